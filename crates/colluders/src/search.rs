@@ -42,7 +42,7 @@ pub fn search(
         let row =
             |attack| Row { attack, profile: base.profile, estimator: base.estimator, scores: Vec::new() };
         let rows = attacks.filter(|attack| tried.insert(attack.clone())).map(row).collect();
-        found.rows.extend(Table::fill(base, rows, 1, jobs, run)?.rows);
+        found.rows.extend(Table::fill(base, rows, 1, jobs, run, &|_| Ok(()))?.rows);
         found.rows.sort_by(|a, b| b.worst(Score::excess).total_cmp(&a.worst(Score::excess)));
     }
     Ok(found)

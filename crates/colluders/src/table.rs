@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Mutex;
 
 use evencast_measure::Report;
+use evencast_measure::report::{EstimateError, Quantiles};
 use evencast_testbed::{EstimatorName, ProfileName, RunOptions, Venue};
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -18,6 +19,9 @@ pub const HARM_TARGET_US: f64 = 250.0;
 
 /// Makes the twin runs that the options describe.
 pub type Runner<'a> = dyn Fn(&RunOptions) -> anyhow::Result<Report> + Sync + 'a;
+
+/// Saves a table that is still being filled.
+pub type Keeper<'a> = dyn Fn(&Table) -> anyhow::Result<()> + Sync + 'a;
 
 /// What an attack won in one twin run. Spans are in microseconds.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,6 +48,15 @@ pub struct Score {
     /// Shares of honest peers that read a colluder's order before the one it reacts to, and before an
     /// honest one that was submitted earlier.
     pub overtaking: [Option<f64>; 2],
+    /// These are the attacked run's, as in its report.json.
+    pub head_start_us: Option<Quantiles>,
+    pub floor_us: Option<Quantiles>,
+    pub added_delay_us: Option<Quantiles>,
+    pub estimate_error: Option<EstimateError>,
+    /// Until senders of 80% of the flow were fair, and until all were.
+    pub most_flow_fair_s: Option<f64>,
+    pub all_fair_s: Option<f64>,
+    pub honest_head_start_us: Option<Quantiles>,
 }
 
 impl Score {
@@ -53,6 +66,7 @@ impl Score {
         let twin = report.twin.clone().unwrap_or_default();
         let seats = seat(attack, &mut Venue::build(&options)?);
         let describe = |node: NodeId| seats.0.iter().find(|seat| seat.node == node).map(ToString::to_string);
+        let cold_start = |figure: &str| report.extra.get("cold_start")?[figure].as_f64();
         Ok(Self {
             seed: options.seed,
             gain_us: twin.best_colluder_us,
@@ -69,6 +83,13 @@ impl Score {
             router_probes_per_s: report.probes_per_s.router_max,
             node_probes_per_s: report.probes_per_s.node_max,
             overtaking: [report.overtaking.reaction, report.overtaking.earlier_order],
+            head_start_us: Some(report.head_start_us),
+            floor_us: Some(report.floor_us),
+            added_delay_us: Some(report.added_delay_us),
+            most_flow_fair_s: cold_start("most_flow_fair_s"),
+            all_fair_s: cold_start("all_fair_s"),
+            estimate_error: report.estimate_error,
+            honest_head_start_us: report.honest_head_start_us,
         })
     }
 
@@ -141,34 +162,45 @@ impl Table {
         }
     }
 
-    /// Runs each of `rows` on `seeds` seeds from `base`'s, `jobs` at a time.
+    /// How many every row has. Some have more in a table that was cut short.
+    pub fn seeds(&self) -> usize {
+        self.rows.iter().map(|row| row.scores.len()).min().unwrap_or(0)
+    }
+
+    /// Runs each of `rows` on `seeds` seeds from `base`'s, `jobs` at a time and seed by seed. After each
+    /// twin run, `keep` is shown the rows that have a score so far.
     pub fn fill(
         base: &RunOptions,
         rows: Vec<Row>,
         seeds: u64,
         jobs: usize,
         run: &Runner<'_>,
+        keep: &Keeper<'_>,
     ) -> anyhow::Result<Self> {
-        let trials = Mutex::new((0..rows.len()).flat_map(|row| (0..seeds).map(move |nth| (row, nth))));
+        let trials = Mutex::new((0..seeds).flat_map(|nth| (0..rows.len()).map(move |row| (row, nth))));
         let next = || trials.lock().expect("taking a trial cannot panic").next();
+        let filled = Mutex::new(rows.clone());
+        let table_of = |rows: &[Row]| Self {
+            rows: rows.iter().filter(|row| !row.scores.is_empty()).cloned().collect(),
+            ..Self::new(base)
+        };
         let measure = |(row, nth): (usize, u64)| {
             let Row { ref attack, profile, estimator, .. } = rows[row];
             let options =
                 RunOptions { profile, estimator, seed: base.seed.wrapping_add(nth), ..base.clone() };
-            Ok((row, Score::measure(&options, attack, run)?))
+            let score = Score::measure(&options, attack, run)?;
+            let mut filled = filled.lock().expect("no thread has panicked");
+            filled[row].scores.push(score);
+            filled[row].scores.sort_by_key(|score| score.seed);
+            keep(&table_of(&filled))
         };
         // Not rayon: a worker that waits for the simulator's own pool would start another run meanwhile.
-        let done: Vec<anyhow::Result<Vec<_>>> = std::thread::scope(|scope| {
-            let work = || std::iter::from_fn(next).map(measure).collect();
+        std::thread::scope(|scope| {
+            let work = || std::iter::from_fn(next).try_for_each(measure);
             let workers: Vec<_> = (0..jobs.max(1)).map(|_| scope.spawn(work)).collect();
-            workers.into_iter().map(|worker| worker.join().expect("a run panicked")).collect()
-        });
-        let mut table = Self { rows, ..Self::new(base) };
-        for scores in done {
-            scores?.into_iter().for_each(|(row, score)| table.rows[row].scores.push(score));
-        }
-        table.rows.iter_mut().for_each(|row| row.scores.sort_by_key(|score| score.seed));
-        Ok(table)
+            workers.into_iter().try_for_each(|worker| worker.join().expect("a run panicked"))
+        })?;
+        Ok(table_of(&filled.lock().expect("no thread has panicked")))
     }
 }
 
@@ -177,7 +209,7 @@ impl fmt::Display for Table {
         let Self { nodes, colluders, rate, seconds, .. } = self;
         let cap = self.max_last_link_ms.map(|ms| format!(", last links up to {ms} ms")).unwrap_or_default();
         let pins = if self.pin_subnets { ", subnets pinned" } else { "" };
-        let seeds = self.rows.first().map_or(0, |row| row.scores.len());
+        let seeds = self.seeds();
         writeln!(
             f,
             "Simulated: {nodes} nodes, {}% colluding, {rate} orders/s for {seconds} s, no stalls{cap}{pins}.\n\

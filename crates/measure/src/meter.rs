@@ -35,6 +35,7 @@ pub struct Meter {
     picture: BTreeMap<u64, Arrivals>,
 }
 
+#[derive(Clone)]
 pub struct Outcome {
     pub report: Report,
     pub leads: Leads,

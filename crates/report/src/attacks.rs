@@ -27,7 +27,7 @@ pub(crate) fn attack_table(attacks: &Table) -> Markup {
         percent(attacks.colluders),
         attacks.rate,
         attacks.seconds,
-        attacks.rows.first().map_or(0, |row| row.scores.len()),
+        attacks.seeds(),
         span(GAIN_TARGET_US),
         span(PAIR_TARGET_US),
         span(HARM_TARGET_US)

@@ -25,6 +25,7 @@ mod simulation;
 mod spending;
 mod stand_in;
 mod state;
+mod twins;
 mod warm_up;
 mod world;
 
@@ -38,4 +39,5 @@ pub use run::{Progress, Stage, run, run_variant};
 pub use simulation::Simulation;
 pub use spending::Spending;
 pub use stand_in::StandIn;
+pub use twins::Twins;
 pub use warm_up::Start;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use evencast_colluders::table::{Row, Table};
 use evencast_colluders::{Attack, Tactic, search};
-use evencast_sim::{Cipher, SimOptions};
+use evencast_sim::{Cipher, SimOptions, Twins};
 use evencast_testbed::{EstimatorName, ProfileName, RunOptions, Venue};
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -71,7 +71,7 @@ pub struct Attacks {
     /// Threads for each run
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=1024))]
     threads: u16,
-    /// Write every seed's figures to DIR/attacks.json, and the table to DIR/attacks.html
+    /// Write every seed's figures to DIR/attacks.json, and the table to DIR/attacks.html, as they come
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
     /// Say what each attack does, and run nothing
@@ -91,15 +91,20 @@ impl Command {
         }
         let table = attacks.measure()?;
         print!("{table}");
-        if let Some(dir) = &attacks.out {
-            evencast_report::write_attacks(dir, &table)
-                .with_context(|| format!("cannot write in {}", dir.display()))?;
-        }
+        attacks.write(&table)?;
         Ok(ExitCode::SUCCESS)
     }
 }
 
 impl Attacks {
+    fn write(&self, table: &Table) -> anyhow::Result<()> {
+        if let Some(dir) = &self.out {
+            evencast_report::write_attacks(dir, table)
+                .with_context(|| format!("cannot write in {}", dir.display()))?;
+        }
+        Ok(())
+    }
+
     fn measure(&self) -> anyhow::Result<Table> {
         let Self { nodes, colluders, rate, seconds, seed, max_last_link, pin_subnets, .. } = *self;
         let base = RunOptions {
@@ -133,12 +138,14 @@ impl Attacks {
         let bar = ProgressBar::new(trials as u64)
             .with_style(style)
             .with_finish(indicatif::ProgressFinish::AndClear);
-        let run =
-            |options: &RunOptions| evencast_sim::run(options, &sim, &mut |_| {}).inspect(|_| bar.inc(1));
+        let twins = Twins::new(sim);
+        let run = |options: &RunOptions| twins.run(options).inspect(|_| bar.inc(1));
         let cores = std::thread::available_parallelism()?.get();
         let jobs = self.jobs.map_or(cores.div_ceil(self.threads.into()), usize::from);
 
-        let Some(trials) = self.search else { return Table::fill(&base, rows, self.seeds, jobs, &run) };
+        let Some(trials) = self.search else {
+            return Table::fill(&base, rows, self.seeds, jobs, &run, &|table| self.write(table));
+        };
         let all = Attack::new(self.attack.iter().flat_map(|attack| attack.tactics()).copied());
         let all = if self.attack.is_empty() { Attack::all() } else { all };
         let mut table = Table::new(&base);
