@@ -62,6 +62,10 @@ impl<S: Suite> Host<S> {
         }
     }
 
+    pub fn is_running(&self) -> bool {
+        matches!(self.state, State::Running(_))
+    }
+
     pub fn process_mut(&mut self) -> Option<&mut Process<S>> {
         match &mut self.state {
             State::Running(process) | State::Paused { process, .. } => Some(process),

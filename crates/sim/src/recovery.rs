@@ -6,11 +6,15 @@ use std::collections::BTreeMap;
 
 use evencast_distance::Readiness;
 use evencast_netmodel::{Change, Network, Place};
+use evencast_proto::Core;
 use evencast_proto::crypto::Suite;
 use evencast_testbed::{Action, Event};
 use evencast_types::NodeId;
+use rayon::prelude::*;
 use serde_json::{Value, json};
 
+use crate::disk::Disk;
+use crate::host::Host;
 use crate::simulation::Simulation;
 
 /// An estimate is fair from this far below the truth to this far above it.
@@ -31,6 +35,8 @@ struct Duty {
     done_ns: Option<u64>,
     /// Whether the event obliges it to tell its traders, and how long it took.
     told_ns: Option<Option<u64>>,
+    /// The most that it has credited a joiner with, beyond the truth.
+    most_early_ns: i64,
 }
 
 struct Recovery {
@@ -41,8 +47,14 @@ struct Recovery {
     duties: Vec<Duty>,
     /// The node that has started, with what it must learn itself, and when it first took orders.
     starter: Option<(Duty, Option<u64>)>,
-    /// The most that anyone has credited a joiner with, beyond the truth.
-    most_early_ns: i64,
+    /// Its figures, once nothing is left to watch. The duties are then dropped.
+    closed: Option<Vec<(&'static str, f64)>>,
+}
+
+/// What estimates are held against.
+struct Truth<'a> {
+    network: &'a Network,
+    is_running: Vec<bool>,
 }
 
 #[derive(Default)]
@@ -52,17 +64,39 @@ pub(crate) struct Recoveries {
 }
 
 impl Recoveries {
-    pub fn watch<S: Suite>(&mut self, simulation: &Simulation<S>, elapsed_ns: u64) {
+    pub fn watch<S: Suite>(&mut self, simulation: &mut Simulation<S>, elapsed_ns: u64) {
         let events = &simulation.venue.events;
         while let Some(event) = events.get(self.next_event).filter(|event| event.at_ns < elapsed_ns) {
             self.all.extend(Recovery::begin(simulation, event));
             self.next_event += 1;
         }
-        for recovery in self.all.iter_mut().filter(|recovery| recovery.next_look_ns <= elapsed_ns) {
-            let since_ns = elapsed_ns - recovery.at_ns;
-            recovery.watch(simulation, since_ns);
-            recovery.next_look_ns = elapsed_ns + since_ns / LOOKS_PER_AGE;
+        let is_due =
+            |recovery: &&mut Recovery| recovery.closed.is_none() && recovery.next_look_ns <= elapsed_ns;
+        let mut due: Vec<_> = self.all.iter_mut().filter(is_due).collect();
+        if due.is_empty() {
+            return;
         }
+        let truth = Truth::new(&simulation.world.network, simulation);
+        let mut by_shard: Vec<_> = simulation.shards.iter().map(|_| Vec::new()).collect();
+        for recovery in &mut due {
+            let since_ns = elapsed_ns - recovery.at_ns;
+            recovery.next_look_ns = elapsed_ns + since_ns / LOOKS_PER_AGE;
+            let starter = recovery.watch_starter(simulation, &truth, since_ns);
+            for duty in recovery.duties.iter_mut().filter(|duty| duty.done_ns.is_none()) {
+                by_shard[simulation.post.shard_of(duty.sender.0.into())].push((duty, starter, since_ns));
+            }
+        }
+        let nodes_per_shard = simulation.post.nodes_per_shard as usize;
+        let shards = simulation.shards.par_iter_mut().zip(by_shard);
+        simulation.pool.install(|| {
+            shards.for_each(|(shard, duties)| {
+                for (duty, starter, since_ns) in duties {
+                    let process = shard.hosts[duty.sender.index() % nodes_per_shard].process();
+                    duty.watch(&truth, process.map(|process| &process.core), starter, since_ns);
+                }
+            })
+        });
+        due.into_iter().for_each(|recovery| recovery.close_if_over(&simulation.venue.shares));
     }
 
     /// For each phase and kind of event, each figure's median and worst case. Null means never.
@@ -72,7 +106,7 @@ impl Recoveries {
         for recovery in &self.all {
             let phase = venue.phases.iter().position(|phase| recovery.at_ns < phase.to_ns)?;
             let group = groups.entry((phase, recovery.kind)).or_default();
-            for (name, figure) in recovery.figures(&venue.shares) {
+            for (name, figure) in recovery.closed.clone().unwrap_or_else(|| recovery.figures(&venue.shares)) {
                 group.entry(name).or_default().push(figure);
             }
         }
@@ -93,6 +127,7 @@ impl Recoveries {
 impl Recovery {
     fn begin<S: Suite>(simulation: &Simulation<S>, event: &Event) -> Option<Self> {
         let network = simulation.network();
+        let truth = Truth::new(network, simulation);
         let is_honest = |&node: &NodeId| simulation.is_running(node) && !simulation.colludes(node);
         let honest: Vec<_> = simulation.nodes().filter(is_honest).collect();
         // Nobody is expected to get an awkward peer's distance right.
@@ -100,8 +135,9 @@ impl Recovery {
         let duty = |sender: NodeId, peers: &[NodeId]| {
             let mut wrong: Vec<_> =
                 peers.iter().copied().filter(|peer| *peer != sender && plain(peer)).collect();
-            wrong.retain(|&peer| !is_settled(simulation, sender, peer));
-            Duty { sender, wrong, done_ns: None, told_ns: None }
+            wrong.retain(|&peer| !truth.is_settled(simulation.core(sender), sender, peer));
+            wrong.shrink_to_fit();
+            Duty { sender, wrong, done_ns: None, told_ns: None, most_early_ns: 0 }
         };
         let starter = |node| is_honest(&node).then(|| (duty(node, &honest), None));
         let (kind, duties, starter) = match event.action {
@@ -130,28 +166,30 @@ impl Recovery {
             }
             _ => return None,
         };
-        Some(Self { at_ns: event.at_ns, kind, next_look_ns: 0, duties, starter, most_early_ns: 0 })
+        Some(Self { at_ns: event.at_ns, kind, next_look_ns: 0, duties, starter, closed: None })
     }
 
-    fn watch<S: Suite>(&mut self, simulation: &Simulation<S>, since_ns: u64) {
-        let health = |node| simulation.core(node).map(|core| core.health());
-        if let Some((own, ready_ns)) = &mut self.starter {
-            own.watch(simulation, since_ns);
-            if ready_ns.is_none() && health(own.sender).is_none_or(|health| health.refusal.is_none()) {
-                *ready_ns = Some(since_ns);
-            }
+    /// Returns the node that has started, if the event has one.
+    fn watch_starter<S: Suite>(
+        &mut self,
+        simulation: &Simulation<S>,
+        truth: &Truth,
+        since_ns: u64,
+    ) -> Option<NodeId> {
+        let (own, ready_ns) = self.starter.as_mut()?;
+        let core = simulation.core(own.sender);
+        own.watch(truth, core, None, since_ns);
+        if ready_ns.is_none() && core.is_none_or(|core| core.health().refusal.is_none()) {
+            *ready_ns = Some(since_ns);
         }
-        for duty in self.duties.iter_mut().filter(|duty| duty.done_ns.is_none()) {
-            if let Some((joiner, _)) = &self.starter {
-                let error_ns = error_ns(simulation, duty.sender, joiner.sender);
-                self.most_early_ns = self.most_early_ns.max(error_ns.unwrap_or(0));
-            }
-            duty.watch(simulation, since_ns);
-            if duty.told_ns == Some(None)
-                && health(duty.sender).is_some_and(|it| it.fairness != Readiness::Fair)
-            {
-                duty.told_ns = Some(Some(since_ns));
-            }
+        Some(own.sender)
+    }
+
+    fn close_if_over(&mut self, shares: &[f64]) {
+        let has_started = self.starter.iter().all(|(own, ready_ns)| own.done_ns.and(*ready_ns).is_some());
+        if has_started && self.duties.iter().all(|duty| duty.done_ns.is_some()) {
+            self.closed = Some(self.figures(shares));
+            (self.duties, self.starter) = (Vec::new(), None);
         }
     }
 
@@ -167,6 +205,7 @@ impl Recovery {
         });
         let obliged = || self.duties.iter().filter(|duty| duty.told_ns.is_some());
         let starter = self.starter.as_ref();
+        let most_early_ns = self.duties.iter().map(|duty| duty.most_early_ns).max().unwrap_or(0);
         let figures = [
             ("busy_senders_told_s", obliged().map(|duty| seconds(duty.told_ns.flatten())).reduce(f64::max)),
             ("busy_senders_fair_s", obliged().map(|duty| seconds(duty.done_ns)).reduce(f64::max)),
@@ -174,7 +213,7 @@ impl Recovery {
             ("all_senders_fair_s", by_time.last().map(|sender| sender.0)),
             ("takes_orders_s", starter.map(|&(_, ready_ns)| seconds(ready_ns))),
             ("own_estimates_fair_s", starter.map(|(own, _)| seconds(own.done_ns))),
-            ("most_early_us", (self.kind == "join").then_some((self.most_early_ns / 1000) as f64)),
+            ("most_early_us", (self.kind == "join").then_some((most_early_ns / 1000) as f64)),
         ];
         figures.into_iter().filter_map(|(name, figure)| Some((name, figure?))).collect()
     }
@@ -182,10 +221,22 @@ impl Recovery {
 
 impl Duty {
     /// Looks only at the last wrong peer until that is right, which keeps a watch cheap.
-    fn watch<S: Suite>(&mut self, simulation: &Simulation<S>, since_ns: u64) {
-        while self.wrong.pop_if(|peer| is_settled(simulation, self.sender, *peer)).is_some() {}
+    fn watch<S: Suite>(
+        &mut self,
+        truth: &Truth,
+        core: Option<&Core<S, Disk>>,
+        joiner: Option<NodeId>,
+        since_ns: u64,
+    ) {
+        let early_ns = joiner.and_then(|joiner| truth.error_ns(core, self.sender, joiner));
+        self.most_early_ns = self.most_early_ns.max(early_ns.unwrap_or(0));
+        while self.wrong.pop_if(|peer| truth.is_settled(core, self.sender, *peer)).is_some() {}
         if self.wrong.is_empty() {
             self.done_ns.get_or_insert(since_ns);
+            self.wrong = Vec::new();
+        }
+        if self.told_ns == Some(None) && core.is_some_and(|core| core.health().fairness != Readiness::Fair) {
+            self.told_ns = Some(Some(since_ns));
         }
     }
 }
@@ -201,13 +252,19 @@ fn ends(network: &Network, place: Place, nodes: &[NodeId]) -> [Vec<NodeId>; 2] {
     }
 }
 
-/// `None` if either node is down. No estimate counts as zero.
-fn error_ns<S: Suite>(simulation: &Simulation<S>, sender: NodeId, peer: NodeId) -> Option<i64> {
-    let core = simulation.core(sender).filter(|_| simulation.is_running(peer))?;
-    let estimate_ns = core.estimator().one_way(peer).unwrap_or_default().as_nanos() as i64;
-    Some(estimate_ns - simulation.network().last_router_ns(sender.into(), peer.into()) as i64)
-}
+impl<'a> Truth<'a> {
+    fn new<S: Suite>(network: &'a Network, simulation: &Simulation<S>) -> Self {
+        Self { network, is_running: simulation.hosts().map(Host::is_running).collect() }
+    }
 
-fn is_settled<S: Suite>(simulation: &Simulation<S>, sender: NodeId, peer: NodeId) -> bool {
-    error_ns(simulation, sender, peer).is_none_or(|error_ns| FAIR_ERROR_NS.contains(&error_ns))
+    /// `core` is the sender's. `None` if either node is down. No estimate counts as zero.
+    fn error_ns<S: Suite>(&self, core: Option<&Core<S, Disk>>, sender: NodeId, peer: NodeId) -> Option<i64> {
+        let core = core.filter(|_| self.is_running[peer.index()])?;
+        let estimate_ns = core.estimator().one_way(peer).unwrap_or_default().as_nanos() as i64;
+        Some(estimate_ns - self.network.last_router_ns(sender.into(), peer.into()) as i64)
+    }
+
+    fn is_settled<S: Suite>(&self, core: Option<&Core<S, Disk>>, sender: NodeId, peer: NodeId) -> bool {
+        self.error_ns(core, sender, peer).is_none_or(|error_ns| FAIR_ERROR_NS.contains(&error_ns))
+    }
 }

@@ -166,7 +166,7 @@ impl<S: Suite> Simulation<S> {
 
     /// Whether the node is neither down nor paused.
     pub fn is_running(&self, node: NodeId) -> bool {
-        matches!(self.host(node).state, State::Running(_))
+        self.host(node).is_running()
     }
 
     pub fn disk(&self, node: NodeId) -> &Disk {
