@@ -284,6 +284,11 @@ impl<S: Suite> Sessions<S> {
         Some(frames)
     }
 
+    pub fn read_ahead(&self, peer: NodeId) {
+        let session = self.pairs[peer.index()].session.as_ref();
+        std::hint::black_box(session.map(|session| (session.windows, session.sent, session.mutual)));
+    }
+
     /// As `open`, but the datagram does not count as seen.
     pub fn peek<'a>(&self, envelope: Envelope, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         let session = self.pairs.get(envelope.from.index())?.session.as_ref()?;

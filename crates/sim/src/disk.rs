@@ -133,7 +133,7 @@ impl Disk {
         }
     }
 
-    fn tip(&self, publisher: NodeId) -> Option<BatchId> {
+    pub(crate) fn tip(&self, publisher: NodeId) -> Option<BatchId> {
         *self.tips.get(publisher.index())?
     }
 

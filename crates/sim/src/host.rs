@@ -1,11 +1,13 @@
 //! One host: its network stack, its node if that is running, and a colluder's hand on both.
 
+use std::hint::black_box;
+
 use evencast_colluders::{Fate, HostOutput};
 use evencast_netmodel::{HostId, packet};
 use evencast_proto::Departure;
 use evencast_proto::crypto::Suite;
 use evencast_proto::wire::MAX_DATAGRAM_BYTES;
-use evencast_types::Instant;
+use evencast_types::{Instant, NodeId};
 
 use crate::disk::Disk;
 use crate::machine::Machine;
@@ -133,6 +135,23 @@ impl<S: Suite> Host<S> {
             input(process, &self.machine);
             let now_ns = self.machine.now_ns;
             process.drain(&mut self.machine, now_ns, step);
+        }
+    }
+
+    /// Loads what `letter` will need. A run mostly waits for memory, and loads in a row wait together.
+    pub fn read_ahead(&self, letter: &Letter<S>) {
+        let (State::Running(process), from) = (&self.state, NodeId(letter.from as u16)) else { return };
+        match &letter.content {
+            Content::Copy { .. } => {
+                process.core.read_ahead(from);
+                black_box(process.core.store().tip(from));
+            }
+            Content::Datagram(bytes) => {
+                process.core.read_ahead(from);
+                black_box((bytes.first().copied(), bytes.last().copied()));
+            }
+            Content::Packet(bytes) => _ = black_box(bytes.first().copied()),
+            _ => {}
         }
     }
 

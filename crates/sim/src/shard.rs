@@ -1,6 +1,6 @@
 //! Some hosts and routers, which one thread at a time takes through a step.
 
-use std::iter::Peekable;
+use std::vec::Drain;
 
 use evencast_measure::ProbeCounter;
 use evencast_netmodel::RouterState;
@@ -12,6 +12,9 @@ use crate::host::Host;
 use crate::outbox::{Notes, Origin, Outbox, Step, Wave};
 use crate::post::{Content, Inbox, Letter, Post, TICK_NS};
 use crate::world::World;
+
+/// So many letters' worth of state is fetched from memory at once.
+const READ_AHEAD: usize = 64;
 
 pub(crate) struct Router {
     origin: Origin,
@@ -89,12 +92,21 @@ impl<S: Suite> Shard<S> {
         }
         self.events += self.letters.len() as u64;
         self.letters.sort_unstable_by_key(|letter| (letter.to, letter.at_ns, letter.from, letter.serial));
-        let mut letters = self.letters.drain(..).peekable();
+        let mut letters = self.letters.drain(..);
         let step = &mut Step { world, post, outbox: &mut self.outbox };
 
         let first = self.index as u32 * post.nodes_per_shard;
-        for ((host, wake_ns), number) in self.hosts.iter_mut().zip(&mut self.wakes_ns).zip(first..) {
-            if *wake_ns < until_ns || letters.peek().is_some_and(|letter| letter.to == number) {
+        let mut unread = letters.len();
+        for ((place, wake_ns), number) in self.wakes_ns.iter_mut().enumerate().zip(first..) {
+            if *wake_ns < until_ns || is_next_for(&letters, number) {
+                if letters.len() <= unread {
+                    for letter in letters.as_slice().iter().take(READ_AHEAD) {
+                        let Some(host) = self.hosts.get((letter.to - first) as usize) else { break };
+                        host.read_ahead(letter);
+                    }
+                    unread = letters.len().saturating_sub(READ_AHEAD);
+                }
+                let host = &mut self.hosts[place];
                 self.events += run_host(host, number, &mut letters, until_ns, step);
                 *wake_ns = host.wake_ns();
             }
@@ -121,16 +133,22 @@ impl<S: Suite> Shard<S> {
     }
 }
 
+fn is_next_for<S: Suite>(letters: &Drain<Letter<S>>, number: u32) -> bool {
+    letters.as_slice().first().is_some_and(|letter| letter.to == number)
+}
+
 /// Returns how many timers it ran.
 fn run_host<S: Suite>(
     host: &mut Host<S>,
     number: u32,
-    letters: &mut Peekable<impl Iterator<Item = Letter<S>>>,
+    letters: &mut Drain<Letter<S>>,
     until_ns: u64,
     step: &mut Step<S>,
 ) -> u64 {
     let mut timers = 0;
-    while let Some(letter) = letters.next_if(|letter| letter.to == number) {
+    while is_next_for(letters, number)
+        && let Some(letter) = letters.next()
+    {
         timers += host.run_timers(letter.at_ns, step);
         host.receive(letter, step);
     }

@@ -1,6 +1,6 @@
 //! Signatures checked ahead, on a driver's other threads, when copies come faster than one can check them.
 
-use evencast_types::{Instant, Now, PublicKey, Roster};
+use evencast_types::{Instant, NodeId, Now, PublicKey, Roster};
 
 use super::Core;
 use crate::batch::{Batch, Receipt};
@@ -39,6 +39,19 @@ impl Proven {
 }
 
 impl<S: Suite, L: Store> Core<S, L> {
+    /// Loads what a datagram from `peer` will need, for a driver that has many waiting. Nothing changes.
+    #[inline]
+    pub fn read_ahead(&self, peer: NodeId) {
+        if peer.index() < self.context.peers.len() {
+            self.sessions.read_ahead(peer);
+            std::hint::black_box((
+                self.context.is_up(peer),
+                self.streams.head(peer),
+                self.streams.is_barred(peer),
+            ));
+        }
+    }
+
     /// The signature in `datagram`, if that is a whole timed copy that is worth checking. Nothing changes.
     pub fn peek_signature(&self, now: Instant, datagram: &[u8]) -> Option<Unchecked> {
         let Datagram::Sealed(envelope) = Datagram::decode(datagram)? else { return None };
