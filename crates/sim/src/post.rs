@@ -17,6 +17,8 @@ use crate::sender::Shared;
 pub const TICK_NS: u64 = 250_000;
 
 const MOST_SPARE_PILES: usize = 4;
+/// Room for this many letters is never given back.
+const LEAST_ROOM: usize = 32;
 
 pub(crate) enum Content<S: Suite> {
     /// A datagram of a burst. It is sealed only when it arrives, which saves gigabytes in flight.
@@ -47,6 +49,14 @@ pub(crate) struct Letter<S: Suite> {
     /// Counts the sender's letters, so that ties are broken alike on any number of threads.
     pub serial: u32,
     pub content: Content<S>,
+}
+
+/// Gives back some of a list's room if it holds far less, so that a start's rush does not cost
+/// memory for the rest of the run.
+pub(crate) fn trim<T>(list: &mut Vec<T>) {
+    if list.capacity() > LEAST_ROOM && list.len() < list.capacity() / 8 {
+        list.shrink_to(list.capacity() / 2);
+    }
 }
 
 /// Letters for one shard, in a pile for each step.
@@ -91,6 +101,7 @@ impl<S: Suite> Inbox<S> {
             if start_ns + self.step_ns > until_ns {
                 return out.extend(pile.get_mut().extract_if(.., |letter| letter.at_ns < until_ns));
             }
+            trim(pile.get_mut());
             out.append(pile.get_mut());
             self.spare.push(pile.remove());
             self.spare.truncate(MOST_SPARE_PILES);
@@ -158,6 +169,7 @@ impl<S: Suite> Post<S> {
     pub fn collect(&self, shard: usize, inbox: &mut Inbox<S>) {
         let mut letters =
             self.slots[shard][self.turn.load(Relaxed) ^ 1].0.lock().expect("no thread has panicked");
+        trim(&mut letters);
         letters.drain(..).for_each(|letter| inbox.put(letter));
     }
 }

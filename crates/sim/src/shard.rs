@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::host::Host;
 use crate::outbox::{Notes, Origin, Outbox, Step, Wave};
-use crate::post::{Content, Inbox, Letter, Post, TICK_NS};
+use crate::post::{Content, Inbox, Letter, Post, TICK_NS, trim};
 use crate::world::World;
 
 /// So many letters' worth of state is fetched from memory at once.
@@ -91,6 +91,7 @@ impl<S: Suite> Shard<S> {
             return;
         }
         self.events += self.letters.len() as u64;
+        trim(&mut self.letters);
         self.letters.sort_unstable_by_key(|letter| (letter.to, letter.at_ns, letter.from, letter.serial));
         let mut letters = self.letters.drain(..);
         let step = &mut Step { world, post, outbox: &mut self.outbox };
@@ -127,6 +128,7 @@ impl<S: Suite> Shard<S> {
         for (shard, letters) in self.outbox.letters.iter_mut().enumerate() {
             if let Some(first_ns) = letters.iter().map(|letter| letter.at_ns).min() {
                 self.sent_ns = self.sent_ns.min(first_ns);
+                trim(letters);
                 post.send(shard, letters);
             }
         }
