@@ -28,6 +28,7 @@ mod planner;
 mod publisher;
 mod pulse;
 mod repair;
+mod ripening;
 mod session;
 mod status;
 mod streams;

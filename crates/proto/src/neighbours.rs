@@ -124,7 +124,7 @@ impl Neighbours {
     }
 
     fn next_digest<L: Store>(&self, streams: &Streams<L>) -> Instant {
-        let news = if self.moved.is_empty() { streams.next_ripe() } else { Instant::ZERO };
+        let news = if self.moved.is_empty() { streams.ripening.next_named() } else { Instant::ZERO };
         news.max(self.last_digest + DIGEST_EVERY)
     }
 
@@ -162,7 +162,7 @@ impl Neighbours {
         for publishers in self.moved.chunks(DIGEST_HEADS) {
             let heads = publishers
                 .iter()
-                .map(|&publisher| Head { publisher, end: streams.ripe(publisher) })
+                .map(|&publisher| Head { publisher, end: streams.named(publisher) })
                 .collect();
             context.send_to_all(self.followers(), &Frame::Digest { heads });
         }

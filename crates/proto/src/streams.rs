@@ -1,7 +1,6 @@
 //! Every publisher's chain as this node has it: what is handed over, what waits, and what forked.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
@@ -13,18 +12,15 @@ use crate::context::Context;
 use crate::crypto::{Hash, Suite};
 use crate::fork::{Fork, ForkKind};
 use crate::pace::Allowance;
+use crate::ripening::{Ripening, Stage};
 use crate::store::{Mark, Record, Store};
+use crate::wire::Head;
 
 /// A timed copy that becomes readable this long after its instant is flagged late. The instant is signed
 /// before the sync and the calendar, which can move a whole burst by a few milliseconds.
 pub const LATE_AFTER: Duration = Duration::from_millis(5);
 /// A fetched batch whose instant is farther from now than this is history, not repair.
 const HISTORY_AFTER: Duration = Duration::from_secs(1);
-/// A batch is shown to peers only this long after both its arrival and its instant. So a peer that
-/// happens to read early cannot be milked by its neighbours.
-pub(crate) const RIPENING: Duration = Duration::from_millis(2);
-/// The instant is on the publisher's clock, which may be wrong.
-const LONGEST_RIPENING: Duration = Duration::from_millis(50);
 const WAITING_BYTES_EACH: usize = 24 << 20;
 const WAITING_BYTES: usize = 96 << 20;
 /// What even a full node keeps for each publisher, so that others' backlogs cannot shut one out.
@@ -41,7 +37,9 @@ pub(crate) struct Checked {
 #[derive(Clone, Copy, Default)]
 struct Stream {
     head: Place,
-    /// The end of what peers may be told about, and given.
+    /// The end of what followers may be told about.
+    named: u64,
+    /// The end of what any peer may be given.
     ripe: u64,
     allowance: Allowance,
     has_waiting: bool,
@@ -77,10 +75,10 @@ pub(crate) struct Streams<L> {
     pub store: L,
     pub appended: Mark,
     pub changes: Vec<Change>,
+    pub ripening: Ripening,
     streams: Vec<Stream>,
     waiting: FxHashMap<NodeId, Waiting>,
     waiting_bytes: usize,
-    ripening: BinaryHeap<Reverse<(Instant, NodeId, u64)>>,
     forks: BTreeMap<NodeId, Fork>,
 }
 
@@ -94,7 +92,7 @@ impl<L: Store> Streams<L> {
             streams: Vec::new(),
             waiting: FxHashMap::default(),
             waiting_bytes: 0,
-            ripening: BinaryHeap::new(),
+            ripening: Ripening::default(),
         }
     }
 
@@ -102,7 +100,7 @@ impl<L: Store> Streams<L> {
         let restore = |id| {
             let head =
                 self.store.last(NodeId(id as u16)).map_or(Place::default(), |batch| batch.receipt().place());
-            Stream { head, ripe: head.end, ..Stream::default() }
+            Stream { head, named: head.end, ripe: head.end, ..Stream::default() }
         };
         self.streams.extend((self.streams.len()..context.peers.len()).map(restore));
         // A proof lapses with the key that signed it.
@@ -126,6 +124,10 @@ impl<L: Store> Streams<L> {
 
     pub fn head(&self, publisher: NodeId) -> Place {
         self.streams[publisher.index()].head
+    }
+
+    pub fn named(&self, publisher: NodeId) -> u64 {
+        self.streams[publisher.index()].named
     }
 
     pub fn ripe(&self, publisher: NodeId) -> u64 {
@@ -165,6 +167,11 @@ impl<L: Store> Streams<L> {
         let mut reached = self.head(publisher).end;
         let before = move |(start, end)| std::mem::replace(&mut reached, end)..start;
         held.chain([(u64::MAX, u64::MAX)]).map(before).filter(|hole| !hole.is_empty())
+    }
+
+    /// The batch that follows the first hole.
+    pub fn first_waiting(&self, publisher: NodeId) -> Option<&Batch> {
+        self.waiting(publisher)?.batches.values().next().map(|checked| &checked.batch)
     }
 
     /// The first stored batch that ends after `end`.
@@ -276,7 +283,8 @@ impl<L: Store> Streams<L> {
             Some(Header { previous, .. }) => {
                 self.record_fork(context, fork, Some(previous.end));
                 let stream = &mut self.streams[publisher.index()];
-                (stream.head, stream.ripe) = (previous, stream.ripe.min(previous.end));
+                stream.head = previous;
+                (stream.named, stream.ripe) = (stream.named.min(previous.end), stream.ripe.min(previous.end));
                 self.hold(context, checked);
             }
             None => {
@@ -317,24 +325,23 @@ impl<L: Store> Streams<L> {
             Arrival::Replayed => &mut counters.orders_replayed,
         } += u64::from(header.count);
         self.streams[publisher.index()].head = Place { end: header.end(), hash: checked.hash };
-        let ripe_at = now.mono + (header.instant - now.wall).min(LONGEST_RIPENING) + RIPENING;
-        self.ripening.push(Reverse((ripe_at, publisher, header.end())));
+        self.ripening.add(now, header.instant, Head { publisher, end: header.end() });
         self.changes.push(Change::Advanced { publisher, timed: checked.timed });
         self.append(Record::Batch { batch: checked.batch, arrived: now.wall, arrival });
     }
 
-    pub fn next_ripe(&self) -> Instant {
-        self.ripening.peek().map_or(Instant::NEVER, |Reverse((at, ..))| *at)
-    }
-
-    /// Calls `on_ripe` for each publisher that has more to show.
-    pub fn ripen(&mut self, now: Instant, mut on_ripe: impl FnMut(NodeId)) {
-        while self.next_ripe() <= now
-            && let Some(Reverse((_, publisher, end))) = self.ripening.pop()
-        {
+    /// Calls `on_named` for each publisher that has more to tell of.
+    pub fn ripen(&mut self, now: Instant, mut on_named: impl FnMut(NodeId)) {
+        while let Some((stage, Head { publisher, end })) = self.ripening.poll(now) {
             let stream = &mut self.streams[publisher.index()];
-            stream.ripe = stream.ripe.max(end.min(stream.head.end));
-            on_ripe(publisher);
+            let end = end.min(stream.head.end);
+            match stage {
+                Stage::Named => {
+                    stream.named = stream.named.max(end);
+                    on_named(publisher);
+                }
+                Stage::Ripe => stream.ripe = stream.ripe.max(end),
+            }
         }
     }
 

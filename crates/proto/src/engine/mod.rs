@@ -240,7 +240,10 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.sessions.handle_timeout(now.mono, context);
         self.repair.handle_timeout::<S, L>(now, context, streams, neighbours);
         neighbours.handle_timeout(now.mono, context, streams);
-        self.server.handle_timeout(now.mono, context, streams);
+        if self.server.timeout() <= now.mono {
+            neighbours.ripen(now.mono, streams);
+            self.server.handle_timeout::<S, L>(now.mono, context, streams);
+        }
         self.locality.handle_timeout(now.mono, context);
         self.pulse.handle_timeout(now.mono, context, streams);
         let head = streams.head(context.me).end;

@@ -11,8 +11,9 @@ use crate::crypto::Suite;
 use crate::fork::Fork;
 use crate::pulse::{answer_ping, print};
 use crate::repair::Grounds;
+use crate::ripening::NAMED_AFTER;
 use crate::store::Store;
-use crate::streams::{Change, Checked, RIPENING};
+use crate::streams::{Change, Checked};
 use crate::wire::{BodyKey, Datagram, Frame, Head, Hello, MAX_GROUP, Ping, PrintedHead, Shard};
 
 /// A hole may be only two datagrams that swapped places.
@@ -113,7 +114,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.context.set_locality(from, locality);
                 self.handle_pong(now, from, ping, &heads);
             }
-            Frame::Receipt { receipt } => self.handle_receipt(now, *receipt),
+            Frame::Receipt { receipt } => self.handle_receipt(now, from, *receipt),
             Frame::Fork { fork } => self.handle_fork(now, *fork),
             Frame::Solicit { end } => {
                 self.context.peers[from.index()].witnessed = true;
@@ -154,8 +155,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             | Frame::Bypass {}
             | Frame::Status { .. }
             | Frame::Guest { .. } => PING_COST,
-            Frame::Receipt { .. } | Frame::Fork { .. } => PROOF_COST,
-            Frame::Solicit { .. } | Frame::Recover { .. } => REQUEST_COST,
+            Frame::Fork { .. } => PROOF_COST,
+            Frame::Receipt { .. } | Frame::Solicit { .. } | Frame::Recover { .. } => REQUEST_COST,
             // Its answer is charged by size.
             Frame::Fetch { .. } => Duration::ZERO,
             _ => return true,
@@ -185,7 +186,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.context.counters.keys_without_body += 1;
         self.context.charge_waste(arrived.mono, publisher, IDLE_KEY_COST);
         self.handle_claim(
-            arrived.mono + RIPENING,
+            arrived.mono + NAMED_AFTER,
             publisher,
             Head { publisher, end: key.end },
             Grounds::Fresh,
@@ -237,14 +238,15 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
     }
 
-    fn handle_receipt(&mut self, now: Instant, theirs: Receipt) {
+    fn handle_receipt(&mut self, now: Instant, from: NodeId, theirs: Receipt) {
         let publisher = theirs.header.publisher;
-        let mine = self
-            .context
-            .roster
-            .member(publisher)
-            .and_then(|_| self.streams.batch_after(publisher, theirs.header.previous.end));
+        if self.context.roster.member(publisher).is_none() {
+            return;
+        }
+        self.server.handle_later_batch(&self.streams, from, &theirs.header);
+        let mine = self.streams.batch_after(publisher, theirs.header.previous.end);
         if let Some(fork) = mine.and_then(|mine| Fork::between(mine.receipt(), theirs)) {
+            self.context.charge(now, from, PROOF_COST);
             self.handle_fork(now, fork);
         }
     }
@@ -324,7 +326,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                         self.neighbours.handle_copy(now);
                     }
                 }
-                Change::Stalled { publisher } => self.repair.want(now + REORDER_WAIT, publisher),
+                Change::Stalled { publisher } => self.repair.handle_hole(now + REORDER_WAIT, publisher),
                 Change::Forked { publisher } => {
                     let peers = context.sample(FORK_FAN_OUT).into_iter().chain(self.neighbours.followers());
                     context.send_to_all(

@@ -64,8 +64,19 @@ impl Repair {
         self.wants.get(&publisher).is_some_and(|want| want.expects(from))
     }
 
+    /// A batch of `publisher` waits behind a hole.
+    pub fn handle_hole(&mut self, due: Instant, publisher: NodeId) {
+        if let Some(want) = self.wants.get_mut(&publisher)
+            && want.drop_blind_round()
+        {
+            want.due = due;
+            self.timers.push(Reverse((due, publisher)));
+        }
+        self.want(due, publisher);
+    }
+
     /// Looks into `publisher`'s chain at `due`, unless that is under way already.
-    pub fn want(&mut self, due: Instant, publisher: NodeId) {
+    fn want(&mut self, due: Instant, publisher: NodeId) {
         let want = self.wants.entry(publisher).or_insert_with(Want::idle);
         if want.is_idle() && due < want.due {
             want.due = due;
@@ -138,15 +149,7 @@ impl Repair {
             let may_ask = streams.store.has_room()
                 && streams.is_within_rate(now.mono, publisher)
                 && self.in_flight_bytes + want.next_slice_bytes() <= room_bytes;
-            if !(may_ask
-                && want.ask(
-                    now.mono,
-                    context,
-                    neighbours,
-                    publisher,
-                    streams.holes(publisher),
-                    self.in_flight_bytes,
-                ))
+            if !(may_ask && want.ask(now.mono, context, neighbours, streams, publisher, self.in_flight_bytes))
             {
                 want.due = now.mono + QUEUE_RETRY;
             }

@@ -1,5 +1,6 @@
 //! Answers other nodes' fetches from the log. A long answer goes a slice at a time, so that it
-//! floods neither this node's thread nor the asker's socket.
+//! floods neither this node's thread nor the asker's socket. A fetch for a batch that is named but not
+//! yet ripe waits here until it is.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -8,13 +9,13 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 use super::{MAX_WINDOW_BYTES, SLICE_BYTES};
-use crate::batch::Receipt;
+use crate::batch::{Header, Receipt};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::pace::Pace;
 use crate::store::Store;
 use crate::streams::Streams;
-use crate::wire::{Fetch, Fetched, Frame, MAX_FRAMES_BYTES, Piece};
+use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece};
 
 const FETCH_COST: Duration = Duration::from_micros(50);
 /// A peer's allowance holds 1 Gbit/s of answers, which leaves it some to ask with.
@@ -26,10 +27,14 @@ const FIRST_SLICE_BURST: Duration = Duration::from_millis(20);
 const SLICE_EVERY: Duration = Duration::from_millis(1);
 const MAX_ANSWERS: usize = 128;
 const MAX_ANSWERS_EACH: usize = 16;
+const MAX_EARLY: usize = 2048;
+const MAX_EARLY_EACH: usize = 128;
 
 struct Answer {
     to: NodeId,
     until: u64,
+    /// The end of what the asker may have, ripe or not.
+    overdue: u64,
     left_bytes: u32,
     fetched: Fetched,
 }
@@ -40,10 +45,55 @@ pub(crate) struct Server {
     /// They take turns.
     answers: VecDeque<Answer>,
     next_slice: Instant,
+    /// Fetches that wait, each with when its first batch is ripe, the soonest first.
+    early: VecDeque<(Instant, NodeId, Fetch)>,
+    /// The last peer to show that its copies up to this head are overdue. Its fetches come in the same breath.
+    overdue: Option<(NodeId, Head)>,
 }
 
 impl Server {
+    /// Only a later batch tells the hash of one that is not ripe, and timed copies come in order. So a
+    /// peer that knows `later` has lost what it lacks before it, and need not wait.
+    pub fn handle_later_batch<L: Store>(&mut self, streams: &Streams<L>, from: NodeId, later: &Header) {
+        let (publisher, end) = (later.publisher, later.previous.end);
+        if end > streams.ripe(publisher)
+            && streams
+                .batch_after(publisher, end - 1)
+                .is_some_and(|it| it.receipt().place() == later.previous)
+        {
+            self.overdue = Some((from, Head { publisher, end }));
+        }
+    }
+
+    fn overdue(&self, peer: NodeId, publisher: NodeId) -> u64 {
+        self.overdue.filter(|it| (it.0, it.1.publisher) == (peer, publisher)).map_or(0, |it| it.1.end)
+    }
+
     pub fn handle_fetch<S: Suite, L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &Streams<L>,
+        to: NodeId,
+        fetch: Fetch,
+    ) {
+        let Fetch { publisher, after, limit_bytes, .. } = fetch;
+        context.charge(now, to, FETCH_COST);
+        self.early.retain(|it| (it.1, it.2.publisher, it.2.after) != (to, publisher, after));
+        if limit_bytes > 0
+            && (streams.ripe(publisher).max(self.overdue(to, publisher))..streams.named(publisher))
+                .contains(&after)
+            && self.early.len() < MAX_EARLY
+            && self.early.iter().filter(|it| it.1 == to).count() < MAX_EARLY_EACH
+            && let Some(ripe_at) = streams.ripening.next_ripe_after(Head { publisher, end: after })
+        {
+            self.early.insert(self.early.partition_point(|it| it.0 <= ripe_at), (ripe_at, to, fetch));
+        } else {
+            self.answer::<S, L>(now, context, streams, to, fetch);
+        }
+    }
+
+    fn answer<S: Suite, L: Store>(
         &mut self,
         now: Instant,
         context: &mut Context,
@@ -51,7 +101,8 @@ impl Server {
         to: NodeId,
         Fetch { publisher, after, until, limit_bytes }: Fetch,
     ) {
-        let head = streams.ripe(publisher);
+        let overdue = self.overdue(to, publisher);
+        let head = streams.ripe(publisher).max(overdue);
         // A batch whose key has been revoked is as good as gone: nobody could check it.
         let roster = &context.roster;
         let can_be_checked =
@@ -62,7 +113,6 @@ impl Server {
             None => after,
         };
         context.counters.fetches_served += 1;
-        context.charge(now, to, FETCH_COST);
 
         // A fetch that covers an earlier one's ground replaces it.
         self.answers.retain(|it| !(it.to == to && it.fetched.publisher == publisher && it.until == until));
@@ -70,8 +120,13 @@ impl Server {
         let has_room = self.answers.len() < MAX_ANSWERS
             && self.answers.iter().filter(|it| it.to == to).count() < MAX_ANSWERS_EACH;
         let left_bytes = limit_bytes.min(if has_room { MAX_WINDOW_BYTES } else { slice_bytes });
-        let answer =
-            Answer { to, until, left_bytes, fetched: Fetched { publisher, after, sent: after, head, floor } };
+        let answer = Answer {
+            to,
+            until,
+            overdue,
+            left_bytes,
+            fetched: Fetched { publisher, after, sent: after, head, floor },
+        };
         let bytes = self.send_slice(now, context, streams, answer, slice_bytes);
         if slice_bytes > 1 {
             self.first_slices.charge(now, Duration::from_nanos(u64::from(bytes) * FIRST_SLICE_NS_PER_BYTE));
@@ -79,10 +134,20 @@ impl Server {
     }
 
     pub fn timeout(&self) -> Instant {
-        if self.answers.is_empty() { Instant::NEVER } else { self.next_slice }
+        let next_slice = if self.answers.is_empty() { Instant::NEVER } else { self.next_slice };
+        self.early.front().map_or(next_slice, |it| it.0.min(next_slice))
     }
 
-    pub fn handle_timeout<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
+    /// Ripen `streams` first.
+    pub fn handle_timeout<S: Suite, L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &Streams<L>,
+    ) {
+        while let Some((_, to, fetch)) = self.early.pop_front_if(|it| it.0 <= now) {
+            self.answer::<S, L>(now, context, streams, to, fetch);
+        }
         if self.next_slice <= now
             && let Some(answer) = self.answers.pop_front()
         {
@@ -100,8 +165,8 @@ impl Server {
         mut answer: Answer,
         slice_bytes: u32,
     ) -> u32 {
-        let Answer { to, until, left_bytes, ref mut fetched } = answer;
-        fetched.head = streams.ripe(fetched.publisher);
+        let Answer { to, until, overdue, left_bytes, ref mut fetched } = answer;
+        fetched.head = streams.ripe(fetched.publisher).max(overdue);
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let mut pack = |frame: Frame<'_>| {
             let start = datagram.len();

@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
 use rand::seq::IteratorRandom;
 use smallvec::SmallVec;
@@ -10,6 +11,9 @@ use smallvec::SmallVec;
 use super::{MAX_WINDOW_BYTES, SLICE_BYTES};
 use crate::context::{Context, quorum};
 use crate::neighbours::Neighbours;
+use crate::ripening::RIPENING;
+use crate::store::Store;
+use crate::streams::Streams;
 use crate::wire::{Fetch, Fetched, Frame};
 
 const FIRST_WINDOW_BYTES: u32 = 8 << 10;
@@ -113,6 +117,12 @@ impl Want {
     /// Neither waiting for an answer nor backing off.
     pub fn is_idle(&self) -> bool {
         self.round.is_none() && self.failures == 0
+    }
+
+    /// Gives up a round that began with no later batch to show, since one that shows it need not wait.
+    pub fn drop_blind_round(&mut self) -> bool {
+        let is_urgent = self.is_urgent();
+        self.round.take_if(|it| is_urgent && it.last.until == u64::MAX && it.last.after == it.head).is_some()
     }
 
     /// A lost copy, not a backlog.
@@ -262,15 +272,15 @@ impl Want {
         }
     }
 
-    /// Starts a round for `holes`, of which the first follows the head. False if there is nobody to ask.
+    /// Starts a round for the holes in `publisher`'s chain. False if there is nobody to ask.
     /// Its answers will queue behind `others_bytes`.
-    pub fn ask(
+    pub fn ask<L: Store>(
         &mut self,
         now: Instant,
         context: &mut Context,
         neighbours: &Neighbours,
+        streams: &Streams<L>,
         publisher: NodeId,
-        holes: impl Iterator<Item = Range<u64>>,
         others_bytes: u32,
     ) -> bool {
         let proven = self.proven.take().filter(|&peer| context.is_up(peer));
@@ -281,7 +291,7 @@ impl Want {
         let is_flowing = !self.met_retention && self.failures <= HEDGED_FAILURES;
         let (mut left_bytes, mut fetches) = (self.window_bytes, SmallVec::<[Fetch; 1]>::new());
         let (most_holes, mut is_cut_short) = (if is_flowing { MAX_HOLES } else { 1 }, false);
-        for hole in holes {
+        for hole in streams.holes(publisher) {
             let is_unclaimed = hole.end == u64::MAX && self.claims.iter().all(|it| it.end <= hole.start);
             if is_unclaimed && !fetches.is_empty() {
                 break;
@@ -298,16 +308,28 @@ impl Want {
         if is_in_doubt && (self.met_retention || self.failures >= POLL_AFTER_FAILURES) {
             self.open_poll(now, context, first);
         }
-        if self.is_urgent() && self.failures > 0 {
-            self.hedge(context, neighbours, peer, first);
+        // The batch behind the first hole shows that the hole is a loss. Any other fetch may have to wait.
+        let mut opening = Vec::new();
+        if let Some(later) = streams.first_waiting(publisher).filter(|_| self.is_urgent()) {
+            Frame::Receipt { receipt: Box::new(later.receipt()) }.encode(&mut opening);
         }
-        fetches.into_iter().for_each(|fetch| self.send(context, peer, fetch));
+        let may_wait = self.is_urgent() && (opening.is_empty() || fetches.len() > 1);
+        Frame::Fetch { fetch: first }.encode(&mut opening);
+        let others = match self.failures {
+            0 if may_wait => neighbours.feeders().filter(|&feeder| feeder != peer).collect(),
+            1.. if self.is_urgent() => self.hedges(context, neighbours, peer),
+            _ => Vec::new(),
+        };
+        let opening = Bytes::from(opening);
+        others.into_iter().chain([peer]).for_each(|peer| self.send(context, peer, &opening));
+        fetches[1..].iter().for_each(|&fetch| self.send(context, peer, &Frame::Fetch { fetch }.to_bytes()));
 
         self.round = Some(Round { peer, head: first.after, last, is_cut_short, answer: None });
         self.in_flight_bytes = self.next_slice_bytes();
         let transfer =
             Duration::from_nanos(u64::from(others_bytes + self.window_bytes) * TAKE_IN_NS_PER_BYTE);
-        self.due = now + context.rtt(peer) * 5 / 4 + ANSWER_TIME + transfer + self.backoff();
+        let wait = if may_wait { RIPENING } else { Duration::ZERO };
+        self.due = now + context.rtt(peer) * 5 / 4 + ANSWER_TIME + wait + transfer + self.backoff();
         true
     }
 
@@ -335,20 +357,20 @@ impl Want {
         choices.get((self.failures as usize).checked_rem(choices.len())?).copied()
     }
 
-    fn send(&mut self, context: &mut Context, peer: NodeId, fetch: Fetch) {
-        context.send(peer, &Frame::Fetch { fetch });
+    fn send(&mut self, context: &mut Context, peer: NodeId, fetch: &Bytes) {
+        context.send_frames([peer], fetch);
         context.counters.fetches_sent += 1;
         self.sources.retain(|source| *source != peer);
         self.sources.truncate(self.sources.inline_size() - 1);
         self.sources.insert(0, peer);
     }
 
-    /// Asks a few of the nearest peers too, so that the wait for a far or silent one costs nothing.
-    fn hedge(&mut self, context: &mut Context, neighbours: &Neighbours, asked: NodeId, fetch: Fetch) {
+    /// A few of the nearest peers, to be asked too, so that the wait for a far or silent one costs nothing.
+    fn hedges(&self, context: &mut Context, neighbours: &Neighbours, asked: NodeId) -> Vec<NodeId> {
         let others = || neighbours.near().filter(|&peer| peer != asked && Some(peer) != self.let_down_by);
         let mut peers: Vec<_> = others().take(1).collect();
         peers.extend(others().skip(1).take(2 * HEDGES).choose_multiple(&mut context.rng, HEDGES - 1));
-        peers.into_iter().for_each(|peer| self.send(context, peer, fetch));
+        peers
     }
 
     fn open_poll(&mut self, now: Instant, context: &mut Context, fetch: Fetch) {
