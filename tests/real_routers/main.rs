@@ -3,6 +3,7 @@
 
 mod hold;
 mod probe;
+mod pry;
 mod rig;
 mod venue;
 mod wires;

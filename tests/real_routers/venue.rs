@@ -1,7 +1,8 @@
 //! Production daemons across the routers, one of them on a host that forges hops.
 
+use std::fs::File;
 use std::net::SocketAddrV4;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -61,22 +62,36 @@ fn write_files(dir: &Path, sites: &[Site]) {
 /// A node on each site's host, until it is dropped.
 pub struct Venue {
     pub rig: Rig,
-    _spawner: Spawner,
+    dir: PathBuf,
+    spawner: Spawner,
 }
 
 impl Venue {
     pub fn start(sites: &[Site]) -> Self {
+        Self::start_first(sites.len(), sites)
+    }
+
+    /// The other sites are members too, but their nodes are left to the test.
+    pub fn start_first(nodes: usize, sites: &[Site]) -> Self {
         let dir = tempfile::tempdir().unwrap().keep();
         let spawner = Spawner::start(&dir).unwrap();
         let rig = Rig::build(sites);
         write_files(&dir, sites);
-        for (index, host) in rig.hosts.iter().enumerate() {
-            let config = dir.join(format!("{index}.toml"));
-            let mut node = evencast(&["node", "--config", config.to_str().unwrap()]);
-            node.env("EVENCAST_LOG", "error");
-            drop(spawner.spawn(host, node).unwrap());
+        let venue = Self { rig, dir, spawner };
+        for (index, host) in venue.rig.hosts.iter().enumerate().take(nodes) {
+            let mut node = evencast(&["node", "--config", venue.file(index, "toml").to_str().unwrap()]);
+            node.env("EVENCAST_LOG", "trace").stderr(File::create(venue.file(index, "stderr")).unwrap());
+            drop(venue.spawner.spawn(host, node).unwrap());
         }
-        Self { rig, _spawner: spawner }
+        venue
+    }
+
+    pub fn file(&self, node: usize, extension: &str) -> PathBuf {
+        self.dir.join(format!("{node}.{extension}"))
+    }
+
+    pub fn config(&self, node: usize) -> NodeConfig {
+        NodeConfig::read(&self.file(node, "toml")).unwrap()
     }
 
     /// What the first node says of its peers, once it anchors every honest one at its last router.
