@@ -10,6 +10,9 @@ use crate::seal::first_word;
 use crate::wire::{BodyKey, PIECE_BYTES};
 
 const MAX_NEEDED: usize = MAX_BATCH_BYTES.div_ceil(PIECE_BYTES);
+const SMALL_GROUP: usize = 24;
+const HONEST_PARTS: usize = 3;
+const MAX_TOTAL: usize = HONEST_PARTS * MAX_NEEDED + SMALL_GROUP;
 
 /// How a batch of some size is coded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,10 +34,23 @@ impl Shape {
         })
     }
 
+    /// The shape for a group with this many relays, who are dealt its shards round by round. Colluders can
+    /// be most of a small group, so there the shards of any third of the relays are enough.
+    pub fn for_group(self, relays: usize) -> Self {
+        let honest = relays.div_ceil(HONEST_PARTS);
+        let (rounds, short) = ((self.needed - 1) / honest, (self.needed - 1) % honest + 1);
+        let sure = rounds * relays + (relays - honest) + short;
+        Self { total: if relays > SMALL_GROUP { self.total } else { self.total.max(sure) }, ..self }
+    }
+
+    /// A code begins with every shorter one, so a receiver need not know the total.
     fn code(self) -> &'static ReedSolomon {
-        static CODES: [OnceLock<ReedSolomon>; MAX_NEEDED] = [const { OnceLock::new() }; MAX_NEEDED];
-        CODES[self.needed - 1].get_or_init(|| {
-            ReedSolomon::new(self.needed, self.total - self.needed).expect("there are under 256 shards")
+        static CODES: [[OnceLock<Box<ReedSolomon>>; MAX_TOTAL]; MAX_NEEDED] =
+            [const { [const { OnceLock::new() }; MAX_TOTAL] }; MAX_NEEDED];
+        CODES[self.needed - 1][self.total - 1].get_or_init(|| {
+            ReedSolomon::new(self.needed, self.total - self.needed)
+                .expect("there are under 256 shards")
+                .into()
         })
     }
 }
@@ -76,7 +92,8 @@ pub(crate) struct Opening<S: Suite> {
 
 impl<S: Suite> Opening<S> {
     pub fn new(key: &BodyKey) -> Option<Self> {
-        let (cipher, shape) = (S::cipher(&key.key.to_le_bytes()), Shape::of(key.batch_bytes.into())?);
+        let shape = Shape { total: MAX_TOTAL, ..Shape::of(key.batch_bytes.into())? };
+        let cipher = S::cipher(&key.key.to_le_bytes());
         Some(Self { cipher, shape, key: *key, shards: vec![None; shape.total], have: 0 })
     }
 
@@ -115,12 +132,24 @@ mod tests {
     use super::*;
     use crate::crypto::Production;
 
+    #[test]
+    fn any_third_of_a_small_group_is_dealt_enough() {
+        for (needed, relays) in
+            (1..=MAX_NEEDED).flat_map(|needed| (1..=SMALL_GROUP).map(move |it| (needed, it)))
+        {
+            let total = Shape::of(needed * PIECE_BYTES).unwrap().for_group(relays).total;
+            // The last in the round are dealt the fewest.
+            let last_third = (0..total).filter(|index| index % relays >= relays - relays.div_ceil(3));
+            assert!(last_third.count() >= needed && total <= MAX_TOTAL, "{needed} by {relays}");
+        }
+    }
+
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(64))]
         #[test]
-        fn any_enough_shards_give_the_batch_whatever_else_comes(length in 1..=MAX_BATCH_BYTES, seed: u64) {
+        fn any_enough_shards_give_the_batch_whatever_else_comes(length in 1..=MAX_BATCH_BYTES, relays in 1..=2 * SMALL_GROUP, seed: u64) {
             let batch: Vec<u8> = (0..length).map(|i| (i as u64 ^ seed) as u8).collect();
-            let shape = Shape::of(length).unwrap();
+            let shape = Shape::of(length).unwrap().for_group(relays);
             let mut shards: Vec<_> = (0..).zip(seal_shards::<Production>(&batch, shape, 7)).collect();
             shards.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
             let key = BodyKey { body: body_name(&batch, 7), key: 7, end: 0, batch_bytes: length as u16 };

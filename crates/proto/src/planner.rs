@@ -278,12 +278,17 @@ impl Planner {
         let frame = |(sealed, index): (Vec<u8>, u8)| {
             Frame::Shard { shard: Shard { publisher, body: key.body, index, sealed: &sealed } }.to_bytes()
         };
-        let shards: Vec<_> =
-            seal_shards::<S>(batch.bytes(), shape, key.key).into_iter().zip(0..).map(frame).collect();
+        let relaying = self.groups.all.iter().filter(|group| group.relays >= FEWEST_RELAYS);
+        let longest = relaying.map(|group| shape.for_group(group.relays)).max_by_key(|it| it.total);
+        let shards: Vec<_> = seal_shards::<S>(batch.bytes(), longest.unwrap_or(shape), key.key)
+            .into_iter()
+            .zip(0..)
+            .map(frame)
+            .collect();
         // A peer may get a shard both plain and to relay, and the two must not share a counter.
         let (plain_counter, relay_counter) =
             (self.body_counter + 1, self.body_counter + 1 + shape.needed as u64);
-        self.body_counter += (shape.needed + shape.total) as u64;
+        self.body_counter += (shape.needed + shards.len()) as u64;
         let mut add = |index: usize, prefix: Option<&Bytes>| {
             let counter = if prefix.is_some() { relay_counter } else { plain_counter } + index as u64;
             burst.payloads.push(Payload { lane: Lane::Body, counter, frames: shards[index].clone() });
@@ -309,9 +314,9 @@ impl Planner {
                 let asking = members.iter().filter(|id| self.bypassing.contains_key(id));
                 bypassing.extend(asking.map(|&id| (Reverse(relays.ilog2()), id)));
             }
-            let relays: Vec<_> =
-                members[..*relays].choose_multiple(&mut self.rng, shape.total).copied().collect();
-            for (index, &relay) in (0..shape.total).zip(relays.iter().cycle()) {
+            let dealt = shape.for_group(*relays).total;
+            let relays: Vec<_> = members[..*relays].choose_multiple(&mut self.rng, dealt).copied().collect();
+            for (index, &relay) in (0..dealt).zip(relays.iter().cycle()) {
                 departures.push(depart(relay, BODY_LEAD.max(*reach + GUEST_LEAD), add(index, Some(prefix))));
             }
         }
