@@ -1,15 +1,38 @@
 //! Cheats inside the protocol. Distances are not in question here, so honest pings stand in for anchors.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use evencast_baselines::EstimatorKind;
 use evencast_measure::{Report, Variant};
-use evencast_proto::RoutePolicy;
-use evencast_sim::Config;
-use evencast_testbed::{Flow, RunOptions};
+use evencast_proto::batch::Batch;
+use evencast_proto::{Defence, Record, RoutePolicy};
+use evencast_sim::{Config, Simulation, StandIn};
+use evencast_testbed::{Flow, ProfileName, RunOptions};
+use evencast_types::NodeId;
 
 use crate::duel::{holds, options, run, twins};
 
 fn pinging(config: &mut Config) {
     config.estimator = EstimatorKind::DirectPing;
+}
+
+fn without(defence: Option<Defence>) -> impl Fn(&mut Config) {
+    move |config| {
+        pinging(config);
+        (config.without, config.keeps_records) = (defence, true);
+    }
+}
+
+/// The colluders' batches that `node` handed to its traders.
+fn from_colluders(simulation: &Simulation<StandIn>, node: NodeId) -> impl Iterator<Item = &Batch> {
+    simulation.disk(node).records().iter().filter_map(|record| match record {
+        Record::Batch { batch, .. } if simulation.colludes(batch.header().publisher) => Some(batch),
+        _ => None,
+    })
+}
+
+fn honest(simulation: &Simulation<StandIn>) -> impl Iterator<Item = NodeId> {
+    simulation.nodes().filter(|&node| !simulation.colludes(node))
 }
 
 fn counter(report: &Report, name: &str) -> u64 {
@@ -33,6 +56,16 @@ fn asking_for_held_orders_shows_none_by_either_route() {
         assert_harmless(&report);
         assert_eq!(report.early_copies_share, 0.0);
     }
+}
+
+/// Asymmetry makes some colluders late, so their neighbours have something to give.
+#[test]
+fn ripening_stops_a_late_peer_from_gaining_by_asking_blindly() {
+    let options =
+        RunOptions { profile: ProfileName::Internet, nodes: 100, seconds: 4.0, ..options("early-repair") };
+    let [with, bare] = [None, Some(Defence::Ripening)].map(|it| twins(&options, without(it)).twin.unwrap());
+    assert!(holds(&with), "{with:?}");
+    assert!(bare.best_colluder_us > 500.0, "{bare:?}");
 }
 
 #[test]
@@ -60,6 +93,43 @@ fn every_honest_node_bars_every_colluder_that_signed_two_versions() {
         assert!(simulation.core(node).unwrap().peer(colluder).unwrap().barred, "{node} trusts {colluder}");
     }
     assert_eq!(outcome.report.deliveries.missing, 0);
+}
+
+#[test]
+fn fork_proofs_stop_two_versions_from_passing_unexposed() {
+    let options = RunOptions { flow: Flow::Even, seconds: 8.0, ..options("equivocate") };
+    let unexposed = |defence| {
+        let (_, simulation) = run(&options, Variant::Attacked, without(defence));
+        let mut versions = BTreeMap::<_, BTreeSet<_>>::new();
+        for batch in honest(&simulation).flat_map(|node| from_colluders(&simulation, node)) {
+            let header = batch.header();
+            versions.entry((header.publisher, header.end())).or_default().insert(batch.receipt().hash());
+        }
+        let trusts = |node, publisher| !simulation.core(node).unwrap().peer(publisher).unwrap().barred;
+        let is_trusted = |publisher| honest(&simulation).any(|node| trusts(node, publisher));
+        versions.iter().filter(|((publisher, _), hashes)| hashes.len() > 1 && is_trusted(*publisher)).count()
+    };
+    assert_eq!(unexposed(None), 0);
+    assert!(unexposed(Some(Defence::ForkProof)) > 0);
+}
+
+#[test]
+fn the_allowance_stops_a_publisher_from_exceeding_the_venues_rate() {
+    let options = RunOptions { seconds: 4.0, ..options("stuff") };
+    // The most that an honest node took beyond the rate, in seconds of it. A burst of one is allowed.
+    let excess_s = |defence| {
+        let (_, simulation) = run(&options, Variant::Attacked, without(defence));
+        let rate = f64::from(simulation.roster().rules().max_orders_per_s);
+        let at = |node| {
+            let stuffed: Vec<_> =
+                from_colluders(&simulation, node).map(Batch::header).filter(|it| it.count > 100).collect();
+            let orders: f64 = stuffed.iter().map(|it| f64::from(it.count)).sum();
+            Some(orders / rate - (stuffed.last()?.instant - stuffed[0].instant).as_secs_f64())
+        };
+        honest(&simulation).filter_map(at).fold(0.0, f64::max)
+    };
+    let (with, bare) = (excess_s(None), excess_s(Some(Defence::Allowance)));
+    assert!(with < 1.4 && bare > 5.0, "{with} s with the allowance, and {bare} s without");
 }
 
 #[test]

@@ -14,7 +14,7 @@ use crate::wire::{Frame, Head};
 const FEEDERS: usize = 2;
 const NEAR: usize = 16;
 const MAX_FOLLOWERS: usize = 16;
-const DIGEST_EVERY: Duration = Duration::from_millis(8);
+pub(crate) const DIGEST_EVERY: Duration = Duration::from_millis(8);
 const DIGEST_HEADS: usize = 128;
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 const FOLLOW_LIFE: Duration = Duration::from_millis(3500);
@@ -124,7 +124,7 @@ impl Neighbours {
     }
 
     fn next_digest<L: Store>(&self, streams: &Streams<L>) -> Instant {
-        let news = if self.moved.is_empty() { streams.ripening.next_named() } else { Instant::ZERO };
+        let news = if self.moved.is_empty() { streams.ripening.next_naming() } else { Instant::ZERO };
         news.max(self.last_digest + DIGEST_EVERY)
     }
 

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use crate::context::{Context, quorum};
 use crate::crypto::Hash;
 use crate::fork::ForkKind;
+use crate::ripening::RIPENING;
 use crate::seal::first_word;
 use crate::store::Store;
 use crate::streams::Streams;
@@ -169,6 +170,7 @@ pub(crate) fn print(hash: &Hash, salt: u8) -> u32 {
 }
 
 pub(crate) fn answer_ping<L: Store>(
+    now: Instant,
     context: &mut Context,
     streams: &Streams<L>,
     to: NodeId,
@@ -177,8 +179,10 @@ pub(crate) fn answer_ping<L: Store>(
 ) {
     let mut heads = Vec::new();
     if let Some(ids) = page_ids(context, ping.page) {
-        for publisher in (ids.start().0..=ids.end().0).map(NodeId).filter(|&id| streams.ripe(id) > 0) {
-            let (end, head) = (streams.ripe(publisher), streams.head(publisher));
+        // Prints add up to a hash, which would let the asker fetch without waiting.
+        let ripe = (ids.start().0..=ids.end().0).map(NodeId).map(|id| (id, streams.ripe(now, id, RIPENING)));
+        for (publisher, end) in ripe.filter(|&(_, end)| end > 0) {
+            let head = streams.head(publisher);
             heads.push(PrintedHead {
                 publisher,
                 end,

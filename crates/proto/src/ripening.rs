@@ -1,60 +1,76 @@
-//! When a batch that is here may be named to peers, and when given to them.
+//! When a batch that is here may be named to peers, and when it is ripe to be given to them.
 //!
 //! A peer whose timed copy is only slow asks just as one whose copy is lost, and nothing that it says
-//! tells them apart. So a batch is given only once nearly every timed copy has arrived. It is named
-//! well before that, so that an honest fetch is already waiting, and asking blindly is no quicker.
+//! tells them apart. So a batch is given to a peer only when that peer could have heard of it in a digest
+//! and asked. An honest fetch is waiting by then, and asking blindly is no quicker.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now, WallTime};
+use evencast_types::{Instant, NodeId, Now};
 
-use crate::wire::Head;
+use crate::batch::Header;
+use crate::neighbours::DIGEST_EVERY;
 
-/// A batch is named in digests this long after both its arrival and its instant.
+/// A batch is named in digests this long after both its arrival and its instant. So a peer that happens
+/// to read early tells its neighbours nothing.
 pub(crate) const NAMED_AFTER: Duration = Duration::from_millis(2);
-/// It is ripe this long after that: as late as still repairs a lost copy within 20 ms.
-pub(crate) const RIPENING: Duration = Duration::from_millis(12);
+/// The least that it then takes to ripen: for the next digest to go, and for a follower to wake and ask.
+pub(crate) const RIPENING: Duration = DIGEST_EVERY.saturating_add(Duration::from_micros(500));
+/// By then a timed copy has come, however lopsided its path.
+const LONGEST_RIPENING: Duration = Duration::from_millis(60);
 /// The instant is on the publisher's clock, which may be wrong.
 const LONGEST_WAIT_FOR_INSTANT: Duration = Duration::from_millis(50);
 
-pub(crate) enum Stage {
-    Named,
-    Ripe,
+/// How long a named batch takes to ripen for a peer at `rtt`. A peer can only stretch its round
+/// trip, and so only lengthen its own wait.
+pub(crate) fn ripening_for(rtt: Duration) -> Duration {
+    (RIPENING + rtt).min(LONGEST_RIPENING)
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Naming {
+    pub at: Instant,
+    pub publisher: NodeId,
+    /// The end of the batch before.
+    pub after: u64,
+    pub end: u64,
 }
 
 #[derive(Default)]
 pub(crate) struct Ripening {
-    unnamed: BinaryHeap<Reverse<(Instant, NodeId, u64)>>,
-    /// Each with when it is ripe, the soonest first.
-    named: VecDeque<(Instant, Head)>,
+    unnamed: BinaryHeap<Reverse<Naming>>,
+    /// Those that are not yet ripe for every peer, the oldest first.
+    named: VecDeque<Naming>,
 }
 
 impl Ripening {
-    pub fn add(&mut self, arrived: Now, instant: WallTime, head: Head) {
-        let wait = (instant - arrived.wall).min(LONGEST_WAIT_FOR_INSTANT) + NAMED_AFTER;
-        self.unnamed.push(Reverse((arrived.mono + wait, head.publisher, head.end)));
+    pub fn add(&mut self, arrived: Now, header: &Header) {
+        let at = arrived.mono + (header.instant - arrived.wall).min(LONGEST_WAIT_FOR_INSTANT) + NAMED_AFTER;
+        let (publisher, after, end) = (header.publisher, header.previous.end, header.end());
+        self.unnamed.push(Reverse(Naming { at, publisher, after, end }));
     }
 
-    pub fn next_named(&self) -> Instant {
-        self.unnamed.peek().map_or(Instant::NEVER, |Reverse((at, ..))| *at)
+    pub fn next_naming(&self) -> Instant {
+        self.unnamed.peek().map_or(Instant::NEVER, |Reverse(naming)| naming.at)
     }
 
-    /// When a named batch that ends after `head` is first ripe.
-    pub fn next_ripe_after(&self, head: Head) -> Option<Instant> {
-        self.named.iter().find(|(_, it)| it.publisher == head.publisher && it.end > head.end).map(|it| it.0)
+    pub fn poll_naming(&mut self, now: Instant) -> Option<Naming> {
+        while self.named.pop_front_if(|it| it.at + LONGEST_RIPENING <= now).is_some() {}
+        let Reverse(naming) = (self.next_naming() <= now).then(|| self.unnamed.pop())??;
+        self.named.insert(self.named.partition_point(|it| it.at <= naming.at), naming);
+        Some(naming)
     }
 
-    /// The next batch that has come to a new stage.
-    pub fn poll(&mut self, now: Instant) -> Option<(Stage, Head)> {
-        if self.next_named() <= now
-            && let Some(Reverse((at, publisher, end))) = self.unnamed.pop()
-        {
-            let (ripe_at, head) = (at + RIPENING, Head { publisher, end });
-            self.named.insert(self.named.partition_point(|it| it.0 <= ripe_at), (ripe_at, head));
-            return Some((Stage::Named, head));
-        }
-        self.named.pop_front_if(|it| it.0 <= now).map(|(_, head)| (Stage::Ripe, head))
+    /// The batches of `publisher` that were named less than `ripening` ago.
+    pub fn unripe(
+        &self,
+        now: Instant,
+        publisher: NodeId,
+        ripening: Duration,
+    ) -> impl Iterator<Item = &Naming> {
+        let young = self.named.iter().rev().take_while(move |it| now < it.at + ripening);
+        young.filter(move |it| it.publisher == publisher)
     }
 }

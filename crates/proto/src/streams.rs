@@ -10,11 +10,11 @@ use rustc_hash::FxHashMap;
 use crate::batch::{Batch, Header, Place, Receipt};
 use crate::context::Context;
 use crate::crypto::{Hash, Suite};
+use crate::defence::Defence;
 use crate::fork::{Fork, ForkKind};
 use crate::pace::Allowance;
-use crate::ripening::{Ripening, Stage};
+use crate::ripening::{Naming, Ripening};
 use crate::store::{Mark, Record, Store};
-use crate::wire::Head;
 
 /// A timed copy that becomes readable this long after its instant is flagged late. The instant is signed
 /// before the sync and the calendar, which can move a whole burst by a few milliseconds.
@@ -39,8 +39,7 @@ struct Stream {
     head: Place,
     /// The end of what followers may be told about.
     named: u64,
-    /// The end of what any peer may be given.
-    ripe: u64,
+    named_at: Instant,
     allowance: Allowance,
     has_waiting: bool,
     barred: bool,
@@ -76,6 +75,7 @@ pub(crate) struct Streams<L> {
     pub appended: Mark,
     pub changes: Vec<Change>,
     pub ripening: Ripening,
+    pub without: Option<Defence>,
     streams: Vec<Stream>,
     waiting: FxHashMap<NodeId, Waiting>,
     waiting_bytes: usize,
@@ -93,6 +93,7 @@ impl<L: Store> Streams<L> {
             waiting: FxHashMap::default(),
             waiting_bytes: 0,
             ripening: Ripening::default(),
+            without: None,
         }
     }
 
@@ -100,7 +101,7 @@ impl<L: Store> Streams<L> {
         let restore = |id| {
             let head =
                 self.store.last(NodeId(id as u16)).map_or(Place::default(), |batch| batch.receipt().place());
-            Stream { head, named: head.end, ripe: head.end, ..Stream::default() }
+            Stream { head, named: head.end, ..Stream::default() }
         };
         self.streams.extend((self.streams.len()..context.peers.len()).map(restore));
         // A proof lapses with the key that signed it.
@@ -130,8 +131,16 @@ impl<L: Store> Streams<L> {
         self.streams[publisher.index()].named
     }
 
-    pub fn ripe(&self, publisher: NodeId) -> u64 {
-        self.streams[publisher.index()].ripe
+    /// The end of what was named at least `ripening` ago.
+    pub fn ripe(&self, now: Instant, publisher: NodeId, ripening: Duration) -> u64 {
+        let Stream { head, named, named_at, .. } = self.streams[publisher.index()];
+        if self.without == Some(Defence::Ripening) {
+            return head.end;
+        }
+        if named_at + ripening <= now {
+            return named;
+        }
+        self.ripening.unripe(now, publisher, ripening).map(|it| it.after).fold(named, u64::min)
     }
 
     pub fn is_barred(&self, publisher: NodeId) -> bool {
@@ -139,7 +148,7 @@ impl<L: Store> Streams<L> {
     }
 
     pub fn is_within_rate(&self, now: Instant, publisher: NodeId) -> bool {
-        self.streams[publisher.index()].allowance.allows(now)
+        self.streams[publisher.index()].allowance.allows(now) || self.without == Some(Defence::Allowance)
     }
 
     pub fn forks(&self) -> &BTreeMap<NodeId, Fork> {
@@ -283,8 +292,7 @@ impl<L: Store> Streams<L> {
             Some(Header { previous, .. }) => {
                 self.record_fork(context, fork, Some(previous.end));
                 let stream = &mut self.streams[publisher.index()];
-                stream.head = previous;
-                (stream.named, stream.ripe) = (stream.named.min(previous.end), stream.ripe.min(previous.end));
+                (stream.head, stream.named) = (previous, stream.named.min(previous.end));
                 self.hold(context, checked);
             }
             None => {
@@ -295,7 +303,8 @@ impl<L: Store> Streams<L> {
     }
 
     pub fn is_news(&self, fork: &Fork) -> bool {
-        self.forks.get(&fork.publisher()).is_none_or(|known| known.kind() < fork.kind())
+        self.without != Some(Defence::ForkProof)
+            && self.forks.get(&fork.publisher()).is_none_or(|known| known.kind() < fork.kind())
     }
 
     /// Takes in a fork whose signatures hold. One is kept for each publisher: the gravest, then the latest.
@@ -325,23 +334,18 @@ impl<L: Store> Streams<L> {
             Arrival::Replayed => &mut counters.orders_replayed,
         } += u64::from(header.count);
         self.streams[publisher.index()].head = Place { end: header.end(), hash: checked.hash };
-        self.ripening.add(now, header.instant, Head { publisher, end: header.end() });
+        self.ripening.add(now, &header);
         self.changes.push(Change::Advanced { publisher, timed: checked.timed });
         self.append(Record::Batch { batch: checked.batch, arrived: now.wall, arrival });
     }
 
     /// Calls `on_named` for each publisher that has more to tell of.
     pub fn ripen(&mut self, now: Instant, mut on_named: impl FnMut(NodeId)) {
-        while let Some((stage, Head { publisher, end })) = self.ripening.poll(now) {
+        while let Some(Naming { at, publisher, end, .. }) = self.ripening.poll_naming(now) {
             let stream = &mut self.streams[publisher.index()];
-            let end = end.min(stream.head.end);
-            match stage {
-                Stage::Named => {
-                    stream.named = stream.named.max(end);
-                    on_named(publisher);
-                }
-                Stage::Ripe => stream.ripe = stream.ripe.max(end),
-            }
+            stream.named = stream.named.max(end.min(stream.head.end));
+            stream.named_at = stream.named_at.max(at);
+            on_named(publisher);
         }
     }
 

@@ -51,6 +51,7 @@ impl Starter {
             Setup { me, secret, roster, seed: seed("core"), costs, route, estimator, store: disk },
             now,
         );
+        core = self.config.without.into_iter().fold(core, Core::without);
         if let Some(conduct) = self.coalition.as_ref().and_then(|coalition| coalition.conduct::<S>(me)) {
             core.set_conduct(conduct);
         }

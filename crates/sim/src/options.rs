@@ -101,6 +101,8 @@ pub struct Config {
     pub retention: Duration,
     /// Keep each node's log records and acknowledgements, for a checker. Only for a small venue.
     pub keeps_records: bool,
+    /// Shows that an attack pays once a defence is gone. No option names it.
+    pub without: Option<evencast_proto::Defence>,
 }
 
 impl Config {
@@ -113,6 +115,7 @@ impl Config {
             threads: 1,
             retention: Duration::from_secs(600),
             keeps_records: false,
+            without: None,
         }
     }
 }

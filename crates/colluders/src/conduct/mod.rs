@@ -50,14 +50,26 @@ fn frames_in(mut bytes: &[u8]) -> impl Iterator<Item = Frame<'_>> {
     std::iter::from_fn(move || Frame::decode(&mut bytes))
 }
 
+fn shows_batch_of(node: NodeId, frame: &Frame<'_>) -> bool {
+    match frame {
+        Frame::Repair { piece } => piece.publisher == node,
+        Frame::Receipt { receipt } => receipt.header.publisher == node,
+        Frame::Fork { fork } => fork.publisher() == node,
+        _ => false,
+    }
+}
+
 impl<S: Suite> Conduct<S> for Cheat {
     fn filter(&mut self, now: Now, output: Output<S>, out: &mut Vec<Output<S>>) {
         match output {
+            // Its node's own batches would now fork the chain, and a proven fork would end the stuffing.
+            Output::Frames { frames, .. }
+                if self.forger.has_stuffed()
+                    && frames_in(&frames).any(|it| shows_batch_of(self.node, &it)) => {}
             Output::Frames { to, frames } if self.plot.plays(Tactic::Withhold) => {
                 let frames = withhold::spoil(&frames, self.node);
                 out.extend((!frames.is_empty()).then_some(Output::Frames { to, frames }));
             }
-            // Its node's own batches would now fork the chain, and a proven fork would end the stuffing.
             Output::Burst(mut burst) if self.forger.has_stuffed() => {
                 burst.departures.clear();
                 out.push(Output::Burst(burst));

@@ -22,6 +22,7 @@ use crate::calendar::WireCosts;
 use crate::conduct::Conduct;
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
+use crate::defence::Defence;
 use crate::locality::Locality;
 use crate::neighbours::Neighbours;
 use crate::planner::{Planner, RoutePolicy};
@@ -158,6 +159,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.conduct = Some(conduct);
     }
 
+    /// Only for tests: no setup, option or file names a defence.
+    pub fn without(mut self, defence: Defence) -> Self {
+        self.streams.without = Some(defence);
+        self
+    }
+
     pub fn set_costs(&mut self, costs: WireCosts) {
         self.publisher.planner.costs = costs;
     }
@@ -240,10 +247,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.sessions.handle_timeout(now.mono, context);
         self.repair.handle_timeout::<S, L>(now, context, streams, neighbours);
         neighbours.handle_timeout(now.mono, context, streams);
-        if self.server.timeout() <= now.mono {
-            neighbours.ripen(now.mono, streams);
-            self.server.handle_timeout::<S, L>(now.mono, context, streams);
-        }
+        self.server.handle_timeout::<S, L>(now.mono, context, streams);
         self.locality.handle_timeout(now.mono, context);
         self.pulse.handle_timeout(now.mono, context, streams);
         let head = streams.head(context.me).end;

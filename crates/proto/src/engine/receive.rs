@@ -11,7 +11,7 @@ use crate::crypto::Suite;
 use crate::fork::Fork;
 use crate::pulse::{answer_ping, print};
 use crate::repair::Grounds;
-use crate::ripening::NAMED_AFTER;
+use crate::ripening::{NAMED_AFTER, RIPENING};
 use crate::store::Store;
 use crate::streams::{Change, Checked};
 use crate::wire::{BodyKey, Datagram, Frame, Head, Hello, MAX_GROUP, Ping, PrintedHead, Shard};
@@ -106,7 +106,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Fetched { fetched } => self.repair.handle_fetched(now, from, fetched),
             Frame::Ping { ping } => {
                 self.neighbours.ripen(now, &mut self.streams);
-                answer_ping(&mut self.context, &self.streams, from, ping, self.locality.name());
+                answer_ping(now, &mut self.context, &self.streams, from, ping, self.locality.name());
             }
             Frame::Pong { ping, locality, heads }
                 if self.context.handle_stamp(now, from, ping.page, ping.stamp) =>
@@ -229,7 +229,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             if differs
                 && !has_sent_receipt
                 && !self.streams.is_barred(publisher)
-                && self.streams.ripe(publisher) == end
+                && self.streams.ripe(now, publisher, RIPENING) == end
                 && let Some(receipt) = self.streams.head_receipt(publisher)
             {
                 self.context.send(from, &Frame::Receipt { receipt: Box::new(receipt) });

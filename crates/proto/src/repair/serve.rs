@@ -13,6 +13,7 @@ use crate::batch::{Header, Receipt};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::pace::Pace;
+use crate::ripening::ripening_for;
 use crate::store::Store;
 use crate::streams::Streams;
 use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece};
@@ -33,8 +34,6 @@ const MAX_EARLY_EACH: usize = 128;
 struct Answer {
     to: NodeId,
     until: u64,
-    /// The end of what the asker may have, ripe or not.
-    overdue: u64,
     left_bytes: u32,
     fetched: Fetched,
 }
@@ -56,17 +55,26 @@ impl Server {
     /// peer that knows `later` has lost what it lacks before it, and need not wait.
     pub fn handle_later_batch<L: Store>(&mut self, streams: &Streams<L>, from: NodeId, later: &Header) {
         let (publisher, end) = (later.publisher, later.previous.end);
-        if end > streams.ripe(publisher)
-            && streams
-                .batch_after(publisher, end - 1)
-                .is_some_and(|it| it.receipt().place() == later.previous)
+        if streams
+            .batch_after(publisher, end.saturating_sub(1))
+            .is_some_and(|it| it.receipt().place() == later.previous)
         {
             self.overdue = Some((from, Head { publisher, end }));
         }
     }
 
-    fn overdue(&self, peer: NodeId, publisher: NodeId) -> u64 {
-        self.overdue.filter(|it| (it.0, it.1.publisher) == (peer, publisher)).map_or(0, |it| it.1.end)
+    /// The end of what `to` may be given.
+    fn ripe<L: Store>(
+        &self,
+        now: Instant,
+        context: &Context,
+        streams: &Streams<L>,
+        to: NodeId,
+        publisher: NodeId,
+    ) -> u64 {
+        let overdue = self.overdue.filter(|&(peer, head)| peer == to && head.publisher == publisher);
+        let overdue = overdue.map_or(0, |(_, head)| head.end.min(streams.head(publisher).end));
+        streams.ripe(now, publisher, ripening_for(context.rtt(to))).max(overdue)
     }
 
     pub fn handle_fetch<S: Suite, L: Store>(
@@ -77,17 +85,22 @@ impl Server {
         to: NodeId,
         fetch: Fetch,
     ) {
-        let Fetch { publisher, after, limit_bytes, .. } = fetch;
+        let (Fetch { publisher, after, limit_bytes, .. }, ripening) = (fetch, ripening_for(context.rtt(to)));
         context.charge(now, to, FETCH_COST);
-        self.early.retain(|it| (it.1, it.2.publisher, it.2.after) != (to, publisher, after));
+        self.early.retain(|&(_, peer, it)| (peer, it.publisher, it.after) != (to, publisher, after));
         if limit_bytes > 0
-            && (streams.ripe(publisher).max(self.overdue(to, publisher))..streams.named(publisher))
-                .contains(&after)
+            && after >= self.ripe(now, context, streams, to, publisher)
+            && let Some(named_at) = streams
+                .ripening
+                .unripe(now, publisher, ripening)
+                .filter(|it| it.end > after)
+                .map(|it| it.at)
+                .min()
             && self.early.len() < MAX_EARLY
-            && self.early.iter().filter(|it| it.1 == to).count() < MAX_EARLY_EACH
-            && let Some(ripe_at) = streams.ripening.next_ripe_after(Head { publisher, end: after })
+            && self.early.iter().filter(|(_, peer, _)| *peer == to).count() < MAX_EARLY_EACH
         {
-            self.early.insert(self.early.partition_point(|it| it.0 <= ripe_at), (ripe_at, to, fetch));
+            let ripe_at = named_at + ripening;
+            self.early.insert(self.early.partition_point(|(at, ..)| *at <= ripe_at), (ripe_at, to, fetch));
         } else {
             self.answer::<S, L>(now, context, streams, to, fetch);
         }
@@ -101,8 +114,7 @@ impl Server {
         to: NodeId,
         Fetch { publisher, after, until, limit_bytes }: Fetch,
     ) {
-        let overdue = self.overdue(to, publisher);
-        let head = streams.ripe(publisher).max(overdue);
+        let head = self.ripe(now, context, streams, to, publisher);
         // A batch whose key has been revoked is as good as gone: nobody could check it.
         let roster = &context.roster;
         let can_be_checked =
@@ -120,13 +132,8 @@ impl Server {
         let has_room = self.answers.len() < MAX_ANSWERS
             && self.answers.iter().filter(|it| it.to == to).count() < MAX_ANSWERS_EACH;
         let left_bytes = limit_bytes.min(if has_room { MAX_WINDOW_BYTES } else { slice_bytes });
-        let answer = Answer {
-            to,
-            until,
-            overdue,
-            left_bytes,
-            fetched: Fetched { publisher, after, sent: after, head, floor },
-        };
+        let answer =
+            Answer { to, until, left_bytes, fetched: Fetched { publisher, after, sent: after, head, floor } };
         let bytes = self.send_slice(now, context, streams, answer, slice_bytes);
         if slice_bytes > 1 {
             self.first_slices.charge(now, Duration::from_nanos(u64::from(bytes) * FIRST_SLICE_NS_PER_BYTE));
@@ -138,7 +145,6 @@ impl Server {
         self.early.front().map_or(next_slice, |it| it.0.min(next_slice))
     }
 
-    /// Ripen `streams` first.
     pub fn handle_timeout<S: Suite, L: Store>(
         &mut self,
         now: Instant,
@@ -165,8 +171,8 @@ impl Server {
         mut answer: Answer,
         slice_bytes: u32,
     ) -> u32 {
-        let Answer { to, until, overdue, left_bytes, ref mut fetched } = answer;
-        fetched.head = streams.ripe(fetched.publisher).max(overdue);
+        let Answer { to, until, left_bytes, ref mut fetched } = answer;
+        fetched.head = self.ripe(now, context, streams, to, fetched.publisher);
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let mut pack = |frame: Frame<'_>| {
             let start = datagram.len();

@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::{MAX_WINDOW_BYTES, SLICE_BYTES};
 use crate::context::{Context, quorum};
 use crate::neighbours::Neighbours;
-use crate::ripening::RIPENING;
+use crate::ripening::ripening_for;
 use crate::store::Store;
 use crate::streams::Streams;
 use crate::wire::{Fetch, Fetched, Frame};
@@ -328,7 +328,7 @@ impl Want {
         self.in_flight_bytes = self.next_slice_bytes();
         let transfer =
             Duration::from_nanos(u64::from(others_bytes + self.window_bytes) * TAKE_IN_NS_PER_BYTE);
-        let wait = if may_wait { RIPENING } else { Duration::ZERO };
+        let wait = if may_wait { ripening_for(context.rtt(peer)) } else { Duration::ZERO };
         self.due = now + context.rtt(peer) * 5 / 4 + ANSWER_TIME + wait + transfer + self.backoff();
         true
     }

@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use evencast_proto::batch::Receipt;
 use evencast_proto::wire::{Datagram, Fetch, Frame, Lane};
 use evencast_proto::{Conduct, Output, Production, Record, RoutePolicy};
 use evencast_types::Now;
@@ -67,6 +68,21 @@ fn withholding_relays_make_nobody_late() {
 }
 
 #[test]
+fn a_small_city_that_is_two_thirds_withholders_is_never_late() {
+    for (hosts, bytes) in [(6, 3000), (7, 100), (12, 4096), (24, 3000)] {
+        let mut net = Net::new(hosts + 1, 8);
+        net.route = RoutePolicy::Relayed;
+        net.places_us = (0..=hosts).map(|node| if node == 0 { 0 } else { 50_000 }).collect();
+        let mut net = net.started();
+        (1..=hosts * 2 / 3).for_each(|node| net.core(node).set_conduct(Box::new(Withhold)));
+        net.publish(0, 40, bytes, ms(4));
+        net.run(ms(300));
+        let lags = net.lags(hosts);
+        assert!(lags.len() == 40 && lags.iter().all(|&lag| lag < TIGHT), "{hosts} hosts: {lags:?}");
+    }
+}
+
+#[test]
 fn a_peer_alone_among_withholders_soon_gets_its_shards_directly() {
     let mut net = Net::new(70, 5);
     net.route = RoutePolicy::Relayed;
@@ -96,6 +112,50 @@ fn nothing_shows_an_order_before_its_instant() {
     net.run(ms(1));
     assert!(net.core(0).counters().fetches_served > 400);
     assert!(net.lags(3)[0] < TIGHT);
+}
+
+/// Node 1 loses its copies of two batches, and all the while sends its neighbours what `pry` makes of the
+/// second one's receipt. Returns how long after them it reads the first.
+fn lag_while_prying(pry: impl Fn(Receipt) -> Vec<Frame<'static>>) -> Duration {
+    let mut net = Net::new(6, 9);
+    net.places_us = vec![0, 50_000, 50_000, 50_000, 50_000, 50_000];
+    let mut net = net.started();
+    net.passes = Box::new(|from, to| (from, to) != (0, 1));
+    net.publish(0, 2, 100, ms(4));
+    let Some(Record::Signed(second)) = net.records(0).last() else { panic!("both batches are held") };
+    let frames: Vec<u8> = pry(second.receipt()).iter().flat_map(Frame::to_bytes).collect();
+    for _ in 0..400 {
+        (2..6).for_each(|node| net.send_frames(1, node, &frames));
+        net.run(ms(1) / 4);
+    }
+    net.lags(1)[0]
+}
+
+#[test]
+fn only_the_proof_of_a_loss_gets_a_batch_sooner_than_waiting_for_a_digest() {
+    let fetch =
+        || Frame::Fetch { fetch: Fetch { publisher: id(0), after: 0, until: u64::MAX, limit_bytes: 9000 } };
+    let showing = |receipt| vec![Frame::Receipt { receipt: Box::new(receipt) }, fetch()];
+    let guessing = |mut receipt: Receipt| {
+        receipt.header.previous.hash[31] ^= 1;
+        showing(receipt)
+    };
+    let patient = lag_while_prying(|_| Vec::new());
+    for pried in [lag_while_prying(|_| vec![fetch()]), lag_while_prying(guessing)] {
+        assert!(pried + TIGHT > patient, "{pried:?}, and {patient:?} by waiting");
+    }
+    assert!(lag_while_prying(showing) < ms(1));
+}
+
+#[test]
+fn a_hole_is_filled_as_soon_as_the_next_batch_shows_it() {
+    let mut net = Net::new(14, 10).started();
+    net.passes = Box::new(|from, to| (from, to) != (0, 3));
+    let mut orders = net.publish(0, 1, 100, ms(3));
+    net.passes = Box::new(|_, _| true);
+    orders.extend(net.publish(0, 1, 100, ms(200)));
+    net.assert_everyone_has(0, &orders);
+    assert!((ms(3)..ms(5)).contains(&net.lags(3)[0]), "{:?}", net.lags(3));
 }
 
 #[test]
