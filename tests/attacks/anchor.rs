@@ -1,45 +1,48 @@
 //! Every trick against the product.
 
 use evencast_baselines::EstimatorKind::Anchor;
-use evencast_colluders::Trick::*;
-
 use evencast_colluders::{Tactic, Trick};
-use evencast_testbed::RunOptions;
+use evencast_testbed::{RunOptions, Vouch};
 
 use crate::duel::{assert_holds, duel, holds, lying, options, twins};
 
-/// A round trip just under the default `max_last_link`, and one far over it.
+/// A round trip like that of a remote site's last link, and one like that to another city.
 const SMALL_LIE: &str = "6400us";
 const LARGE_LIE: &str = "30ms";
 
-/// These pay if they start before the first survey. docs/threat-model.md has their sizes.
-const WIN_THE_WHOLE_LIE: &[Trick] = &[LongLinkFirst, Staircase];
-const WIN_A_LAST_LINK: &[Trick] = &[TwoBlocks, Block, BlockOverLink, SteadyQueue, SlowRouter];
-
-/// A hole that has closed fails too, so that the lists and the docs cannot outlive it.
-fn assert_only_these_pay(known: &[Trick], lie: &str) {
-    let mut surprises = Vec::new();
+fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
+    let mut winners = Vec::new();
     for &trick in Tactic::CATALOGUE.iter().flat_map(|&tactic| Trick::forms_of(tactic)) {
-        let twin = duel(&lying(trick, lie), Anchor);
-        if holds(&twin) == known.contains(&trick) {
-            surprises.push(format!("{trick:?}: {twin:?}"));
+        let twin = duel(&RunOptions { vouch, ..lying(trick, lie) }, Anchor);
+        if !holds(&twin) {
+            winners.push(format!("{trick:?}: {twin:?}"));
         }
     }
-    assert!(surprises.is_empty(), "{}", surprises.join("\n"));
+    assert!(winners.is_empty(), "{}", winners.join("\n"));
 }
 
 #[test]
-fn no_large_lie_pays_but_the_known_ones() {
-    assert_only_these_pay(WIN_THE_WHOLE_LIE, LARGE_LIE);
+fn no_large_lie_pays() {
+    assert_no_trick_pays(LARGE_LIE, Vouch::None);
 }
 
 #[test]
-fn no_small_lie_pays_but_the_known_ones() {
-    assert_only_these_pay(&[WIN_THE_WHOLE_LIE, WIN_A_LAST_LINK].concat(), SMALL_LIE);
+fn no_small_lie_pays() {
+    assert_no_trick_pays(SMALL_LIE, Vouch::None);
 }
 
 #[test]
-fn the_known_holes_pay_nothing_after_the_first_survey() {
+fn no_large_lie_pays_in_a_subnet_that_is_vouched_for() {
+    assert_no_trick_pays(LARGE_LIE, Vouch::All);
+}
+
+#[test]
+fn no_small_lie_pays_in_a_subnet_that_is_vouched_for() {
+    assert_no_trick_pays(SMALL_LIE, Vouch::All);
+}
+
+#[test]
+fn lies_that_start_after_the_first_survey_pay_nothing() {
     let options = RunOptions {
         nodes: 70,
         seconds: 15.0,

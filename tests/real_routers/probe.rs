@@ -61,16 +61,16 @@ const CASES: &[Case] = &[
     ("routed block, second address", |at| Site { routed_block: true, ..liar(at, 22, &[at.rented(2)]) }),
 ];
 
-/// These win the whole lie, as docs/threat-model.md says. The test checks that they still do, so that the
-/// list cannot outlive a fix.
-const KNOWN_HOLES: &[&str] = &["two routed blocks"];
+/// To a probe these are a real last router, so only the rule that no last link is credited stops them.
+const PASS_FOR_A_LAST_ROUTER: &[&str] = &["two routed blocks"];
 
 struct Finding {
     case: &'static str,
     lies: bool,
     anchor_is_last_router: bool,
-    /// The estimate, minus the true delay to the last router.
+    /// The measured delay, and then what an unvouched host is credited, minus the true delay to the last router.
     error_us: i64,
+    credit_error_us: i64,
 }
 
 fn prober() -> Site {
@@ -105,27 +105,35 @@ fn probe_every_case() -> Vec<Finding> {
         let report: serde_json::Value = serde_json::from_str(&printed).expect(case);
         let anchor = report["anchor"].as_str().and_then(|anchor| anchor.parse().ok());
         let truth = ACCESS + prober().to_last_router() + target.to_last_router();
-        let error_us = report["one_way_us"].as_i64().unwrap_or(0) - truth.as_micros() as i64;
-        println!("{case:36} anchor {:16} error {error_us:+} us", report["anchor"].to_string());
+        let [error_us, credit_error_us] = ["one_way_us", "credit_us"]
+            .map(|key| report[key].as_i64().unwrap_or(0) - truth.as_micros() as i64);
+        println!("{case:36} measured {error_us:+} us, credited {credit_error_us:+} us");
         let anchor_is_last_router = addresses.is_last_router(anchor);
-        findings.push(Finding { case, lies: target.liar.is_some(), anchor_is_last_router, error_us });
+        findings.push(Finding {
+            case,
+            lies: target.liar.is_some(),
+            anchor_is_last_router,
+            error_us,
+            credit_error_us,
+        });
     }
     findings
 }
 
 #[test]
-fn honest_hosts_get_their_last_router_and_only_known_lies_are_credited() {
-    if !in_isolation("probe::honest_hosts_get_their_last_router_and_only_known_lies_are_credited") {
+fn honest_hosts_get_their_last_router_and_no_lie_is_credited() {
+    if !in_isolation("probe::honest_hosts_get_their_last_router_and_no_lie_is_credited") {
         return;
     }
     // A credited lie would add half of `LIE`. The margin below that is for a busy machine.
     let credited_us = LIE.as_micros() as i64 / 3;
-    for Finding { case, lies, anchor_is_last_router, error_us } in probe_every_case() {
+    for Finding { case, lies, anchor_is_last_router, error_us, credit_error_us } in probe_every_case() {
+        assert!(credit_error_us < credited_us, "{case}: credited {credit_error_us} us");
         match lies {
             true => assert_eq!(
                 error_us > credited_us,
-                KNOWN_HOLES.contains(&case),
-                "{case}: credited {error_us} us"
+                PASS_FOR_A_LAST_ROUTER.contains(&case),
+                "{case}: measured {error_us} us"
             ),
             false => assert!(anchor_is_last_router, "{case}: the anchor is not the last router"),
         }
@@ -138,8 +146,9 @@ fn estimates_are_within_500_us() {
     if !in_isolation("probe::estimates_are_within_500_us") {
         return;
     }
-    for Finding { case, lies, error_us, .. } in probe_every_case() {
-        assert!(error_us <= 500 && (lies || error_us >= -500), "{case}: off by {error_us} us");
+    for Finding { case, lies, error_us, credit_error_us, .. } in probe_every_case() {
+        assert!(credit_error_us <= 500, "{case}: credited {credit_error_us} us");
+        assert!(lies || error_us.abs() <= 500, "{case}: off by {error_us} us");
     }
 }
 

@@ -28,9 +28,9 @@ pub enum EstimatorKind {
     DirectPing,
     /// Sends every copy at once.
     None,
-    /// Shows that an attack pays once a defence is gone. No option names it.
+    /// Shows that an attack pays once some defences are gone. No option names it.
     #[serde(skip)]
-    AnchorWithout(Defence),
+    AnchorWithout(&'static [Defence]),
 }
 
 impl EstimatorKind {
@@ -57,9 +57,9 @@ impl EstimatorKind {
     ) -> Box<dyn Estimator> {
         match self {
             Self::Anchor => Box::new(Anchors::new(me, roster, seed, saved, now)),
-            Self::AnchorWithout(defence) => {
-                Box::new(Anchors::new(me, roster, seed, saved, now).without(defence))
-            }
+            Self::AnchorWithout(defences) => Box::new(
+                defences.iter().copied().fold(Anchors::new(me, roster, seed, saved, now), Anchors::without),
+            ),
             Self::LastHop => Box::new(Prober::new(Method::LastHop, me, roster, seed, now)),
             Self::DirectPing => Box::new(Prober::new(Method::DirectPing, me, roster, seed, now)),
             Self::None => Box::new(NoEstimates),

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 
 use evencast_measure::Report;
 use evencast_measure::report::{EstimateError, Quantiles};
-use evencast_testbed::{EstimatorName, ProfileName, RunOptions, Venue};
+use evencast_testbed::{EstimatorName, ProfileName, RunOptions, Venue, Vouch};
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -143,13 +143,15 @@ pub struct Table {
     pub seconds: f64,
     pub max_last_link_ms: Option<f64>,
     pub pin_subnets: bool,
+    #[serde(default)]
+    pub vouch: Vouch,
     pub rows: Vec<Row>,
 }
 
 impl Table {
     /// An empty table of runs like `base`.
     pub fn new(base: &RunOptions) -> Self {
-        let RunOptions { nodes, colluders, rate, seconds, max_last_link, pin_subnets, .. } = *base;
+        let RunOptions { nodes, colluders, rate, seconds, max_last_link, pin_subnets, vouch, .. } = *base;
         Self {
             version: TABLE_VERSION,
             nodes,
@@ -158,6 +160,7 @@ impl Table {
             seconds,
             max_last_link_ms: max_last_link,
             pin_subnets,
+            vouch,
             rows: Vec::new(),
         }
     }
@@ -208,11 +211,15 @@ impl fmt::Display for Table {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { nodes, colluders, rate, seconds, .. } = self;
         let cap = self.max_last_link_ms.map(|ms| format!(", last links up to {ms} ms")).unwrap_or_default();
+        let vouched = match self.vouch {
+            Vouch::None => String::new(),
+            vouch => format!(", {vouch} last links vouched for"),
+        };
         let pins = if self.pin_subnets { ", subnets pinned" } else { "" };
         let seeds = self.seeds();
         writeln!(
             f,
-            "Simulated: {nodes} nodes, {}% colluding, {rate} orders/s for {seconds} s, no stalls{cap}{pins}.\n\
+            "Simulated: {nodes} nodes, {}% colluding, {rate} orders/s for {seconds} s, no stalls{vouched}{cap}{pins}.\n\
              Microseconds, the worst of {seeds} seed(s). Targets: gain and coalition {GAIN_TARGET_US}, \
              pair {PAIR_TARGET_US}, harm {HARM_TARGET_US}.\n\
              A busy pair had ten orders in the 10 s. Lead is over the honest median, seat included.\n",

@@ -4,12 +4,13 @@ use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 
-use evencast_types::{Member, NodeId, PublicKey, Roster, Rules};
+use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
+use ipnet::Ipv4Net;
 use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, Value};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::file::{self, FileError};
-use crate::venue::{WrittenMember, parse_venue, venue_text};
+use crate::venue::{WrittenMember, WrittenPrefix, parse_venue, venue_text};
 
 /// One change to a venue file. Nothing is written unless the result is a valid file.
 pub struct VenueEdit {
@@ -36,8 +37,10 @@ impl VenueEdit {
         let roster = parse_venue(path, &text)?;
         let mut document: DocumentMut = text.parse().map_err(|error| FileError::new(path, error))?;
         // `member = [{ .. }]` means the same as `[[member]]`, and only the second is edited.
-        if let Some(members) = document.get_mut("member").filter(|members| members.is_array()) {
-            *members = std::mem::take(members).into_array_of_tables().unwrap_or_default().into();
+        for key in ["member", "prefix"] {
+            if let Some(tables) = document.get_mut(key).filter(|tables| tables.is_array()) {
+                *tables = std::mem::take(tables).into_array_of_tables().unwrap_or_default().into();
+            }
         }
         Ok(Self { path: path.to_owned(), document, roster, _lock })
     }
@@ -66,10 +69,7 @@ impl VenueEdit {
             .map(NodeId)
             .map_err(|_| FileError::new(&self.path, "the venue has used every id"))?;
         let member = Member { id, name: name.to_owned(), keys: vec![key], address, gateway };
-        let text = toml::to_string(&WrittenMember::from(&member)).expect("every field is a TOML value");
-        let mut table = Table::new();
-        table.extend(text.parse::<DocumentMut>().expect("it was just written").into_table());
-        self.members().push(table);
+        self.members().push(table_of(&WrittenMember::from(&member)));
         self.save().map(|()| id)
     }
 
@@ -98,6 +98,20 @@ impl VenueEdit {
         self.save()
     }
 
+    /// Pins `prefix` as one subnet, whose last link is at least this long. Its landmarks stay.
+    pub fn vouch(mut self, prefix: Ipv4Net, last_link_us: u32) -> Result<(), FileError> {
+        let place = self.roster.prefixes().iter().position(|note| note.prefix == prefix);
+        let tables = self.tables("prefix");
+        if place.is_none() {
+            let note = PrefixNote { prefix, pinned: true, last_link: None, landmarks: Vec::new() };
+            tables.push(table_of(&WrittenPrefix::from(&note)));
+        }
+        let table = tables.get_mut(place.unwrap_or(tables.len() - 1)).expect("each note is a table");
+        set(&mut table["pinned"], true.into());
+        set(&mut table["last_link_us"], i64::from(last_link_us).into());
+        self.save()
+    }
+
     /// Draws a fresh seed, and so new panels and witnesses.
     pub fn reseed(mut self) -> Result<(), FileError> {
         set(&mut self.document["seed"], hex::encode(rand::random::<[u8; 32]>()).into());
@@ -105,13 +119,24 @@ impl VenueEdit {
     }
 
     fn members(&mut self) -> &mut ArrayOfTables {
-        let members = self.document.entry("member").or_insert(ArrayOfTables::new().into());
-        members.as_array_of_tables_mut().expect("`open` made it so")
+        self.tables("member")
+    }
+
+    fn tables(&mut self, key: &str) -> &mut ArrayOfTables {
+        let tables = self.document.entry(key).or_insert(ArrayOfTables::new().into());
+        tables.as_array_of_tables_mut().expect("`open` made it so")
     }
 
     fn save(self) -> Result<(), FileError> {
         save(&self.path, &self.document.to_string())
     }
+}
+
+fn table_of(written: &impl serde::Serialize) -> Table {
+    let text = toml::to_string(written).expect("every field is a TOML value");
+    let mut table = Table::new();
+    table.extend(text.parse::<DocumentMut>().expect("it was just written").into_table());
+    table
 }
 
 fn has_id(member: &Table, id: NodeId) -> bool {

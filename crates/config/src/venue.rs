@@ -107,10 +107,11 @@ pub(crate) struct WrittenMember {
 
 #[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
-struct WrittenPrefix {
+pub(crate) struct WrittenPrefix {
     prefix: Spanned<Ipv4Net>,
     #[serde(default)]
     pinned: bool,
+    last_link_us: Option<Spanned<u32>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     landmarks: Vec<Spanned<Ipv4Addr>>,
 }
@@ -131,7 +132,8 @@ impl From<&Member> for WrittenMember {
 impl From<&PrefixNote> for WrittenPrefix {
     fn from(note: &PrefixNote) -> Self {
         let landmarks = note.landmarks.iter().copied().map(unplaced).collect();
-        Self { prefix: unplaced(note.prefix), pinned: note.pinned, landmarks }
+        let last_link_us = note.last_link.map(|link| unplaced(link.as_micros() as u32));
+        Self { prefix: unplaced(note.prefix), pinned: note.pinned, last_link_us, landmarks }
     }
 }
 
@@ -195,7 +197,12 @@ impl WrittenVenue {
                 return Err(source.error(landmark.span(), cause));
             }
             let landmarks = written.landmarks.iter().map(|landmark| *landmark.get_ref()).collect();
-            Ok(PrefixNote { prefix, pinned: written.pinned, landmarks })
+            if let Some(link) = written.last_link_us.as_ref().filter(|_| !written.pinned) {
+                return Err(source.error(link.span(), "last_link_us counts only with pinned = true"));
+            }
+            let last_link_us = source.within(&written.last_link_us, "last_link_us", 0..=1_000_000)?;
+            let last_link = last_link_us.map(|us| Duration::from_micros(us.into()));
+            Ok(PrefixNote { prefix, pinned: written.pinned, last_link, landmarks })
         };
         self.prefix.iter().map(check).collect()
     }

@@ -64,7 +64,12 @@ fn a_roster_of_ten_thousand_survives_writing_and_reading() {
         gateway: id.is_multiple_of(3).then_some(Ipv4Addr::new(10, 0, 255, 254)),
     };
     let landmarks = vec![Ipv4Addr::new(10, 1, 0, 1)];
-    let note = PrefixNote { prefix: "10.0.0.0/16".parse().unwrap(), pinned: true, landmarks };
+    let note = PrefixNote {
+        prefix: "10.0.0.0/16".parse().unwrap(),
+        pinned: true,
+        last_link: Some(Duration::from_micros(2400)),
+        landmarks,
+    };
     let rules = Rules {
         max_delay: Duration::from_millis(20),
         max_last_link: Duration::ZERO,

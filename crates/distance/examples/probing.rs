@@ -1,4 +1,4 @@
-//! Measures a cold start with probes and notes alone: `probing PROFILE NODES SEED [EXTRA_SECONDS]`.
+//! Measures a cold start with probes and notes alone: `probing PROFILE NODES SEED [EXTRA_SECONDS [vouched]]`.
 
 #[path = "../tests/estimator/harness.rs"]
 mod harness;
@@ -6,6 +6,7 @@ mod harness;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use evencast_distance::Estimator;
 use evencast_netmodel::{HostId, Profile};
 use harness::{Venue, quantile};
 
@@ -17,7 +18,8 @@ fn main() {
     let profile =
         if args.get(1).is_some_and(|it| it == "internet") { Profile::INTERNET } else { Profile::CLEAN };
     let nodes = number(2).unwrap_or(100) as usize;
-    let mut venue = Venue::cold(harness::network(profile, nodes, number(3).unwrap_or(1)), nodes);
+    let start = if args.get(5).is_some_and(|it| it == "vouched") { Venue::cold } else { Venue::bare };
+    let mut venue = start(harness::network(profile, nodes, number(3).unwrap_or(1)), nodes);
     let start = venue.now;
     let step = Duration::from_secs((nodes as u64 / 100).max(2));
     while venue.run_until(step, |venue| venue.all_fair()).is_none() && venue.now - start < LIMIT {
@@ -36,6 +38,21 @@ fn main() {
     venue.run(Duration::from_secs(number(4).unwrap_or(0)));
     print_load(&venue, (venue.now - start).as_secs_f64());
     print_errors(&venue);
+    print_anchors(&venue);
+}
+
+/// What kind of router stands in for each peer of node 0.
+fn print_anchors(venue: &Venue) {
+    let mut by_role = BTreeMap::new();
+    for &peer in &venue.roster.ids()[1..] {
+        let (network, anchor) = (&venue.network, venue.node(0).verdict(peer).anchor);
+        let traces =
+            network.host_ids().flat_map(|from| network.trace(from, network.host(peer.into()).socket()));
+        let hop = traces.take(4000).find(|hop| Some(hop.address) == anchor);
+        let role = hop.map_or("other".into(), |hop| format!("{:?}", network.router(hop.router).role));
+        *by_role.entry(if anchor.is_some() { role } else { "none".into() }).or_insert(0) += 1;
+    }
+    println!("anchors: {by_role:?}");
 }
 
 fn print_load(venue: &Venue, seconds: f64) {

@@ -8,13 +8,13 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 /// Probes a second at one router, shared equally by all senders.
-const EQUAL_POOL: f64 = 39.0;
+const EQUAL_POOL: f64 = 36.0;
 /// Shared by senders in proportion to their orders.
-const BUSY_POOL: f64 = 10.0;
+const BUSY_POOL: f64 = 8.0;
 /// Shared by senders that are not yet fair.
 const NEWCOMER_POOL: f64 = 18.0;
 /// For probes that an alarm or a change brings forward. It is seldom all in use.
-const URGENT_POOL: f64 = 16.0;
+const URGENT_POOL: f64 = 12.0;
 /// Probes a second from one node: everyone's part, the venue's mean by orders, and the most.
 const NODE_EQUAL: f64 = 25.0;
 const NODE_BUSY: f64 = 15.0;

@@ -4,10 +4,14 @@
 pub enum Defence {
     /// Cut the trace where an address that no host can see stops.
     BlindAddress,
+    /// Credit nothing past the gate of a member's town, unless the venue pins its subnet.
+    Gate,
     /// Believe a hop only if a trace to its own address takes the same path.
     SamePath,
     /// Accept a finding only from enough of a panel to include an honest member.
     Quorum,
+    /// Credit a last link only with what the venue vouches for.
+    LinkCap,
     /// Refuse a rise in the last link while its hops are unchanged.
     LowestLink,
     /// Time the ECMP branch that each peer's orders take.

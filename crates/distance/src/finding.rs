@@ -38,6 +38,12 @@ pub enum Proof {
     /// No router lies between the surveyor and the target.
     OnLink,
     Nothing,
+    /// The gate of the target's town. A host could have forged or slowed what lies past it.
+    Gate {
+        gate: Beacon,
+        /// The router one hop on, which shows whether two members behind one gate are neighbours.
+        next: Option<Ipv4Addr>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +65,7 @@ impl Proof {
     pub fn beacon(self) -> Option<Beacon> {
         match self {
             Self::LastRouter(beacon) | Self::Upstream(beacon, _) | Self::Landmark(beacon) => Some(beacon),
-            Self::Unbacked { gateway, .. } => Some(gateway),
+            Self::Unbacked { gateway: beacon, .. } | Self::Gate { gate: beacon, .. } => Some(beacon),
             Self::OnLink | Self::Nothing => None,
         }
     }
@@ -74,6 +80,10 @@ impl Proof {
                 "gateway {} is one hop past {parent}, but its router could not be given the same-path check",
                 gateway.address
             ),
+            Self::Gate { gate, .. } => format!(
+                "{} is the gate of its town; the rest earns credit only if the venue file vouches for it",
+                gate.address
+            ),
             Self::Upstream(beacon, _) => format!("{} is the deepest proven router", beacon.address),
             Self::Landmark(beacon) => format!("the venue file names {} as a landmark", beacon.address),
             Self::OnLink => "no router lies in between".into(),
@@ -84,7 +94,7 @@ impl Proof {
     /// The cause, and what the peer can do about it.
     pub(crate) fn late_because(self) -> Option<&'static str> {
         match self {
-            Self::LastRouter(_) | Self::Landmark(_) | Self::OnLink => None,
+            Self::LastRouter(_) | Self::Landmark(_) | Self::Gate { .. } | Self::OnLink => None,
             Self::Upstream(_, Shortfall::Silent) => Some(
                 "no router answers past the anchor, so the rest of the path earns no credit; ask the \
                  provider to let the gateway answer ping, or name a landmark in the venue file",

@@ -5,6 +5,8 @@ use std::net::Ipv4Addr;
 use serde::{Deserialize, Serialize};
 
 use crate::Finding;
+pub(crate) use crate::survey::MOST_HOPS;
+pub use crate::survey::{TownHop, Way};
 
 const VERSION: u8 = 1;
 /// As many as always fit in [`MAX_NOTE_BYTES`](crate::MAX_NOTE_BYTES).
@@ -32,6 +34,10 @@ pub enum Note {
     Ask,
     /// Your copies have begun to arrive earlier or later than they did.
     Alarm,
+    /// From one member of a panel to the others: the towns that it passes on its way to this address.
+    Way { to: Ipv4Addr, way: Way },
+    /// The sender sits far past its gate, and so is served late. It only informs the operator.
+    PastGate,
 }
 
 impl Note {

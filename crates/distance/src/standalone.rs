@@ -15,7 +15,13 @@ pub struct Report {
     pub target: Ipv4Addr,
     /// Half the least round trip to the anchor. With none, nothing could be proven.
     pub one_way_us: Option<u32>,
+    /// The last router, or the deepest that is proven, if the target's prefix is a real subnet.
     pub anchor: Option<Ipv4Addr>,
+    /// How much of `one_way_us` is the link into a last router.
+    pub last_link_us: Option<u32>,
+    /// What a sender here credits unless the venue vouches for that link, and the router that it times.
+    pub credit_us: Option<u32>,
+    pub credited_hop: Option<Ipv4Addr>,
     /// The broadcast address that the last router swallowed.
     pub blind_address: Option<Ipv4Addr>,
     pub evidence: String,
@@ -89,12 +95,15 @@ impl Survey {
 
     /// `None` until the survey has ended.
     pub fn report(&self) -> Option<Report> {
-        let Outcome { finding, blind, hops, timed, .. } = self.outcome.clone()?;
+        let Outcome { finding, blind, hops, timed, credited, last_link_us, .. } = self.outcome.clone()?;
         let on_link = (finding.proof == Proof::OnLink).then_some(0);
         Some(Report {
             target: *self.inquiry.plan().target.ip(),
             one_way_us: timed.map(|(_, rtt_us)| rtt_us as u32 / 2).or(on_link),
             anchor: timed.map(|(address, _)| address),
+            last_link_us: last_link_us.map(|rtt_us| rtt_us as u32 / 2),
+            credit_us: credited.map(|(_, rtt_us)| rtt_us as u32 / 2).or(on_link),
+            credited_hop: credited.map(|(address, _)| address),
             blind_address: blind,
             evidence: finding.proof.evidence(),
             late_because: finding.proof.late_because().map(Into::into),

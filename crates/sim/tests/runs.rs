@@ -76,7 +76,7 @@ fn a_slow_sender_shows_in_the_head_start() {
 fn a_saved_state_skips_the_cold_start_of_its_own_venue_only() {
     let dir = tempfile::tempdir().unwrap();
     let sim = SimOptions { state: Some(dir.path().into()), ..quick() };
-    let options = small(EstimatorName::Anchor);
+    let options = RunOptions { vouch: evencast_testbed::Vouch::All, ..small(EstimatorName::Anchor) };
     let (cold, warm) = (run(&options, &sim), run(&RunOptions { rate: 300.0, ..options.clone() }, &sim));
     assert!(!cold.extra.contains_key("restart"));
     assert_eq!(warm.extra["cold_start"], cold.extra["cold_start"]);

@@ -10,7 +10,7 @@ mod traffic;
 mod venue;
 
 pub use files::matrix::{Comparison, RttMatrix};
-pub use options::{EstimatorName, Flow, MAX_NODES, ProfileName, RunOptions};
+pub use options::{EstimatorName, Flow, MAX_NODES, ProfileName, RunOptions, Vouch};
 pub use order::Order;
 pub use scenario::built_in_scenarios;
 pub use timeline::{Action, Disk, Event, Phase};

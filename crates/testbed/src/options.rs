@@ -54,7 +54,10 @@ pub struct RunOptions {
     /// A TOML timeline of changes and faults, or the name of one that `evencast world scenarios` lists
     #[arg(long, value_name = "FILE")]
     pub scenario: Option<PathBuf>,
-    /// The venue's cap on the credit for a peer's last link, in place of the default
+    /// Whose subnet and last link the venue file vouches for, with lengths that it takes from the model
+    #[arg(long, value_enum, default_value_t)]
+    pub vouch: Vouch,
+    /// The most credit for the last link of a pinned subnet that is not vouched for [default: 0]
     #[arg(long, value_name = "MS")]
     pub max_last_link: Option<f64>,
     /// Have the venue file pin each member's true subnet, and credit nobody outside one
@@ -133,6 +136,18 @@ pub enum Flow {
     Uneven,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, ValueEnum, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Vouch {
+    /// Nobody's: senders have only their probes, and the landmarks of clouds
+    #[default]
+    None,
+    /// Those of sites whose last link is over half a millisecond
+    Remote,
+    /// Those of every real subnet
+    All,
+}
+
 macro_rules! display_as_typed {
     ($($name:ty),*) => {$(
         impl fmt::Display for $name {
@@ -143,4 +158,4 @@ macro_rules! display_as_typed {
     )*};
 }
 
-display_as_typed!(ProfileName, EstimatorName, Flow);
+display_as_typed!(ProfileName, EstimatorName, Flow, Vouch);

@@ -13,7 +13,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::files::matrix::RttMatrix;
 use crate::files::workload::Workload;
-use crate::options::RunOptions;
+use crate::options::{RunOptions, Vouch};
 use crate::order::Order;
 use crate::scenario::Scenario;
 use crate::timeline::{Event, Phase};
@@ -22,6 +22,10 @@ use crate::{derive, nanos, rng_for};
 
 /// More than the links inside two cities add to a trunk.
 const INSIDE_CITIES: Duration = Duration::from_millis(15);
+/// A site whose last link is longer than this has reason to get it vouched for.
+const REMOTE_LINK_NS: u32 = 500_000;
+/// A keeper knows a link's length to within this, which is 20 km of fibre, and rounds it down.
+const VOUCHING_STEP_NS: u32 = 100_000;
 
 #[derive(Clone, Debug)]
 pub struct Venue {
@@ -170,7 +174,7 @@ impl Venue {
         self.roster_of(self.ids().take(self.founders).map(|node| self.member(node)))
     }
 
-    /// It names the landmarks of the members' subnets.
+    /// It names the landmarks of the members' subnets, and vouches for those that the options say.
     ///
     /// # Panics
     /// If two members have the same id, key or address.
@@ -180,11 +184,21 @@ impl Venue {
             members.iter().filter_map(|member| self.network.subnet_at(*member.address.ip())).collect();
         let notes = subnets.into_iter().map(|id| self.network.subnet(id)).filter_map(|subnet| {
             // A routed block is no subnet, so a venue that checks what it pins would not pin one.
-            let pinned = self.options.pin_subnets && subnet.routed_to.is_none();
+            let is_real = subnet.routed_to.is_none();
+            let link_ns = self.network.router(subnet.router).uplink_ns;
+            let is_vouched_for = match self.options.vouch {
+                Vouch::None => false,
+                Vouch::Remote => is_real && link_ns > REMOTE_LINK_NS,
+                Vouch::All => is_real,
+            };
+            let last_link =
+                is_vouched_for.then(|| Duration::from_nanos((link_ns - link_ns % VOUCHING_STEP_NS).into()));
+            let pinned = is_vouched_for || (self.options.pin_subnets && is_real);
             let landmarks = Vec::from_iter(subnet.landmark);
             (pinned || !landmarks.is_empty()).then_some(PrefixNote {
                 prefix: subnet.prefix,
                 pinned,
+                last_link,
                 landmarks,
             })
         });
@@ -215,7 +229,8 @@ impl Venue {
             ("estimator", Some(options.estimator.to_string())),
             ("flow", Some(flow)),
             ("seconds", Some((self.duration_ns as f64 / 1e9).to_string())),
-            ("most credit for a last link", Some(format!("{:?}", self.rules.max_last_link))),
+            ("last links vouched for", Some(options.vouch.to_string())),
+            ("most credit for another last link", options.max_last_link.map(|ms| format!("{ms} ms"))),
             ("pinned subnets", options.pin_subnets.then(|| "all".into())),
             ("seed", Some(self.seed.to_string())),
             ("scenario", options.scenario.as_ref().map(|path| path.display().to_string())),

@@ -60,6 +60,9 @@ pub struct PrefixNote {
     pub prefix: Ipv4Net,
     /// The prefix is exactly one subnet, so its broadcast address is the blind one.
     pub pinned: bool,
+    /// The link into a pinned prefix's router is at least this long, one way. No probe can show that,
+    /// since a queue or a slow router looks the same.
+    pub last_link: Option<Duration>,
     /// Addresses next to the prefix that its provider runs.
     pub landmarks: Vec<Ipv4Addr>,
 }
@@ -68,11 +71,10 @@ pub struct PrefixNote {
 pub struct Rules {
     /// The longest one-way delay that is credited, so that one remote node cannot slow everyone.
     pub max_delay: Duration,
-    /// The most that is credited for the link into an anchor. A host can stretch that link with
-    /// a steady queue, and no probe tells that from an honest remote site.
+    /// The most that is credited for the last link of a pinned prefix whose note gives no length. A host
+    /// can win this much with a steady queue.
     pub max_last_link: Duration,
-    /// Credit nothing to a member outside the pinned prefixes. A host with a block routed to it can fake
-    /// a whole chain of routers, which only the venue's word on its prefix rules out.
+    /// Credit nothing to a member outside the pinned prefixes, not even the way to its town's gate.
     pub pinned_only: bool,
     /// What one publisher may send.
     pub max_orders_per_s: u32,
@@ -83,7 +85,7 @@ impl Default for Rules {
     fn default() -> Self {
         Self {
             max_delay: Duration::from_millis(175),
-            max_last_link: Duration::from_micros(3500),
+            max_last_link: Duration::ZERO,
             pinned_only: false,
             max_orders_per_s: 50_000,
             max_bytes_per_s: 16_000_000,
@@ -113,6 +115,8 @@ pub struct Roster {
     by_id: Vec<Option<Member>>,
     ids: Vec<NodeId>,
     prefixes: Vec<PrefixNote>,
+    /// By id, the place in `prefixes` of the longest one that holds the member.
+    notes: Vec<Option<u32>>,
     former_keys: Vec<(NodeId, PublicKey)>,
 }
 
@@ -150,7 +154,14 @@ impl Roster {
             by_id[id.index()] = Some(member);
         }
         let ids = by_id.iter().flatten().map(|member| member.id).collect();
-        Ok(Self { name, seed, rules, by_id, ids, prefixes, former_keys: Vec::new() })
+        let places: HashMap<_, _> = prefixes.iter().map(|note| note.prefix.trunc()).zip(0..).collect();
+        let note_on = |member: &Member| {
+            let mut holding =
+                std::iter::successors(Some(Ipv4Net::from(*member.address.ip())), Ipv4Net::supernet);
+            holding.find_map(|prefix| places.get(&prefix).copied())
+        };
+        let notes = by_id.iter().map(|member| member.as_ref().and_then(note_on)).collect();
+        Ok(Self { name, seed, rules, by_id, ids, prefixes, notes, former_keys: Vec::new() })
     }
 
     /// Keys that members have rotated away from. They vouch only for the part of a chain that comes
@@ -179,6 +190,11 @@ impl Roster {
 
     pub fn prefixes(&self) -> &[PrefixNote] {
         &self.prefixes
+    }
+
+    /// The venue's note on the longest prefix that holds the member.
+    pub fn note_on(&self, id: NodeId) -> Option<&PrefixNote> {
+        self.notes.get(id.index())?.map(|place| &self.prefixes[place as usize])
     }
 
     pub fn member(&self, id: NodeId) -> Option<&Member> {

@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use evencast_colluders::table::{Row, Table};
 use evencast_colluders::{Attack, Tactic, search};
 use evencast_sim::{Cipher, SimOptions, Twins};
-use evencast_testbed::{EstimatorName, ProfileName, RunOptions, Venue};
+use evencast_testbed::{EstimatorName, ProfileName, RunOptions, Venue, Vouch};
 use indicatif::{ProgressBar, ProgressStyle};
 
 const EXAMPLES: &str = "\
@@ -47,7 +47,10 @@ pub struct Attacks {
     /// How long to measure, from when estimates have converged
     #[arg(long, default_value_t = 20.0)]
     seconds: f64,
-    /// The venue's cap on the credit for a peer's last link, in place of the default
+    /// Whose subnet and last link the venue file vouches for, with lengths that it takes from the model
+    #[arg(long, value_enum, default_value_t)]
+    vouch: Vouch,
+    /// The most credit for the last link of a pinned subnet that is not vouched for [default: 0]
     #[arg(long, value_name = "MS")]
     max_last_link: Option<f64>,
     /// Have the venue file pin each member's true subnet, and credit nothing outside those
@@ -106,13 +109,14 @@ impl Attacks {
     }
 
     fn measure(&self) -> anyhow::Result<Table> {
-        let Self { nodes, colluders, rate, seconds, seed, max_last_link, pin_subnets, .. } = *self;
+        let Self { nodes, colluders, rate, seconds, seed, vouch, max_last_link, pin_subnets, .. } = *self;
         let base = RunOptions {
             nodes,
             colluders,
             rate,
             seconds,
             seed,
+            vouch,
             max_last_link,
             pin_subnets,
             ..RunOptions::default()

@@ -7,7 +7,7 @@ use std::time::Duration;
 use evencast_lab::{Pace, Patience, Progress, Run, Script, Setup};
 use evencast_measure::{Micros, Report};
 use evencast_sim::{SimOptions, Stage};
-use evencast_testbed::{EstimatorName, RunOptions};
+use evencast_testbed::{EstimatorName, RunOptions, Vouch};
 
 use super::progress::Line;
 
@@ -33,6 +33,9 @@ pub struct Args {
     /// Draws the network, the liars and the orders
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Whose subnet and last link the venue file vouches for, with lengths that it takes from the model
+    #[arg(long, value_enum, default_value_t)]
+    vouch: Vouch,
 }
 
 impl Args {
@@ -43,6 +46,7 @@ impl Args {
             rate: (12 * cores).clamp(50, 400) as f64,
             seconds: SECONDS,
             seed: self.seed,
+            vouch: self.vouch,
             attack: Some(ATTACK.into()),
             ..RunOptions::default()
         };
@@ -80,6 +84,12 @@ impl Args {
         drop(line);
         print_side_by_side(&reports);
         println!("\nThe head start is how long the first reader has an order before nearly everyone has it.");
+        if self.vouch == Vouch::None {
+            println!(
+                "Most of Evencast's is remote sites, which are late by a last link that no probe can prove.\n\
+                 `--vouch remote` shows a venue file that vouches for those links."
+            );
+        }
         reports.last().iter().flat_map(|report| &report.notes).for_each(|note| println!("note: {note}"));
         println!("report: {} (the other three are beside it)", page.display());
         Ok(ExitCode::SUCCESS)
@@ -109,6 +119,7 @@ fn print_side_by_side(reports: &[Report]) {
     row("", ESTIMATORS.map(|(_, meaning)| format!("({meaning})")).into());
     row("head start, median", spans(|report| report.head_start_us.p50));
     row("head start, 99th percentile", spans(|report| report.head_start_us.p99));
+    row("first reader's lead, median", spans(|report| report.early_side_us.p50));
     row("best liar's lead on the median", spans(|report| report.bias_us.best_colluder.or(Some(0.0))));
     row(
         "copies delivered",

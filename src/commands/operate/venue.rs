@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::ensure;
 use evencast_config::{VenueEdit, fingerprint, read_venue};
 use evencast_types::{Member, PublicKey, Roster};
+use ipnet::Ipv4Net;
 
 use super::text::{counted, print, table};
 
@@ -15,6 +16,7 @@ Examples:
   evencast venue add amsterdam 192.0.2.7:7400 $(evencast pubkey node.key)
   evencast venue rotate amsterdam $(evencast keygen new.key)
   evencast venue rotate amsterdam --finish
+  evencast venue vouch 192.0.2.0/25 --last-link-us 2400
   evencast venue remove amsterdam
 
 Comments in the file are kept. Give every member the changed file: a running node takes it up by itself.";
@@ -73,6 +75,17 @@ enum Action {
         #[arg(value_parser = public_key)]
         key: PublicKey,
     },
+    /// Vouch for a subnet, so that its members are credited up to their own router
+    ///
+    /// Take both facts from the provider, never from the member: each microsecond too many is one that a
+    /// member there can win by flooding its router.
+    Vouch {
+        /// Exactly one subnet, on a router that the provider runs
+        prefix: Ipv4Net,
+        /// The least that the link into that router takes, one way. A kilometre of fibre takes 5
+        #[arg(long, value_name = "US")]
+        last_link_us: u32,
+    },
     /// Draw a new seed, and so new panels and witnesses. Do it once the founding members are in
     Reseed,
     /// Print the members
@@ -109,6 +122,11 @@ impl Args {
                 let Member { id, name, .. } = edit.find(&member)?;
                 edit.set_keys(id, &[key], None)?;
                 format!("{name:?} has only the new key; restart its node with it")
+            }
+            Action::Vouch { prefix, last_link_us } => {
+                VenueEdit::open(path)?.vouch(prefix, last_link_us)?;
+                let held = read_venue(path)?.members().filter(|it| prefix.contains(it.address.ip())).count();
+                format!("vouched for {prefix}, which holds {}", counted(held, "member"))
             }
             Action::Reseed => {
                 VenueEdit::open(path)?.reseed()?;

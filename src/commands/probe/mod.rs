@@ -8,7 +8,6 @@ use std::process::ExitCode;
 use anyhow::{Context, bail, ensure};
 use evencast_distance::{HopReport, Report, Standing, Survey};
 use evencast_sys::host::{ProbeSocket, clock, wait_readable};
-use evencast_types::Rules;
 use ipnet::Ipv4Net;
 
 /// Traceroute's own port, which hosts leave closed.
@@ -105,31 +104,29 @@ fn print(out: &mut impl Write, report: &Report) -> std::io::Result<()> {
     }
     writeln!(out, "\ntarget    {}", report.target)?;
     writeln!(out, "anchor    {}", report.anchor.map_or("none".into(), |anchor| anchor.to_string()))?;
-    writeln!(out, "one way   {}", report.one_way_us.map_or("no credit".into(), millis))?;
+    writeln!(out, "one way   {}", report.one_way_us.map_or("unknown".into(), millis))?;
     if let Some(blind) = report.blind_address {
         writeln!(out, "blind     {blind}")?;
     }
     writeln!(out, "evidence  {}", report.evidence)?;
-    let limit_us = Rules::default().max_last_link.as_micros() as u32;
-    if let Some(link_us) = last_link_us(report).filter(|&link_us| link_us > limit_us) {
-        writeln!(
+    if let Some(link_us) = report.last_link_us {
+        writeln!(out, "last link {}", millis(link_us))?;
+    }
+    match report.credit_us.zip(report.credited_hop) {
+        Some((credit_us, hop)) => writeln!(
             out,
-            "note      a venue credits this last link of {} only if its max_last_link allows",
-            millis(link_us)
-        )?;
+            "credit    {}, as far as {hop}; the rest counts only if the venue vouches for it",
+            millis(credit_us)
+        )?,
+        None => writeln!(out, "credit    none")?,
     }
     report.late_because.iter().try_for_each(|cause| writeln!(out, "late      {cause}"))
-}
-
-fn last_link_us(report: &Report) -> Option<u32> {
-    let [before, _] = report.hops.array_windows().find(|[_, hop]| hop.standing == Standing::Anchor)?;
-    report.one_way_us?.checked_sub(before.round_trip_us? / 2)
 }
 
 fn reason(standing: Standing) -> &'static str {
     match standing {
         Standing::Proven => "believed: it lies before the anchor",
-        Standing::Anchor => "anchor: the deepest hop that no host can have forged",
+        Standing::Anchor => "anchor: the deepest hop that no host in a real subnet can have forged",
         Standing::Silent => "no reply",
         Standing::Unbacked => "not believed: its own address does not answer by the same path",
         Standing::Unproven => "not believed: it lies past the last router, so a host may have forged it",

@@ -90,8 +90,17 @@ impl Draw {
 
     /// Whether colluders are too unlikely to hold all of these ranks.
     pub fn is_quorum(&self, ranks: Ranks) -> bool {
-        (1..=PANEL_SIZE)
-            .any(|asked| (ranks << (PANEL_SIZE - asked)).count_ones() >= self.needed[asked].into())
+        self.is_quorum_without(ranks, 0)
+    }
+
+    /// The same, where the ranks in `unable` could not have agreed. Leaving them out raises the colluders'
+    /// share of the rest, so at most one is left out for every two that agree.
+    fn is_quorum_without(&self, ranks: Ranks, unable: Ranks) -> bool {
+        (1..=PANEL_SIZE).any(|leading| {
+            let count = |ranks: Ranks| (ranks << (PANEL_SIZE - leading)).count_ones() as usize;
+            let asked = leading - count(unable & !ranks).min(count(ranks) / 2);
+            count(ranks) >= self.needed[asked].into()
+        })
     }
 }
 
@@ -104,6 +113,15 @@ pub(crate) struct Panel<'a> {
 impl Panel<'_> {
     pub fn size(self) -> usize {
         if self.draw.has_panels() { self.draw.ring.len().min(PANEL_SIZE) } else { 0 }
+    }
+
+    /// Where it starts on the ring, from 0 to 1.
+    pub fn place(self) -> f64 {
+        self.start as f64 / self.draw.ring.len().max(1) as f64
+    }
+
+    pub fn is_quorum_without(self, ranks: Ranks, unable: Ranks) -> bool {
+        self.draw.is_quorum_without(ranks, unable)
     }
 
     pub fn rank(self, id: NodeId) -> Option<usize> {

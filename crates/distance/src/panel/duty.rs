@@ -8,7 +8,7 @@ use evencast_types::{Instant, NodeId};
 use rand::Rng;
 
 use super::draw::Block;
-use super::{Event, Panels, Status, note_on};
+use super::{Event, Panels, Status};
 use crate::note::Vote;
 use crate::prober::{Heard, Query};
 use crate::survey::{Inquiry, Limits, Outcome, Plan, Rigour};
@@ -23,21 +23,13 @@ const MOST_RUNNING: usize = 24;
 const REVIEW: Duration = Duration::from_secs(3600);
 const REVIEWING_RANKS: usize = 20;
 
-/// How long one rank has for its surveys of `blocks` blocks. What limits it is the router before the
-/// last, which gets 4 to 15 probes from each survey and may lead to a few dozen blocks. The backbone's
-/// load grows with all of them. Up to 50 blocks a quick start is put first.
-pub(super) fn turn_for(blocks: usize) -> Duration {
-    let blocks = blocks as u32;
-    let small = Duration::from_millis(200) + Duration::from_millis(30) * blocks.min(20);
-    let shared_routers = Duration::from_millis(45) * (blocks.clamp(50, 210) - 50);
-    small + shared_routers + Duration::from_micros(1500) * blocks
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Reason {
+pub(super) enum Reason {
     Vote,
     Review,
     Alone,
+    /// Send the vote that was kept back, if it is still needed.
+    Speak,
 }
 
 struct Running {
@@ -57,7 +49,7 @@ pub(super) struct Duties {
     unsent: Vec<Vote>,
     send_at: Instant,
     /// How long a vote may wait for others to share its note.
-    gathering: Duration,
+    pub gathering: Duration,
     review_at: Instant,
 }
 
@@ -80,6 +72,21 @@ impl Duties {
         self.cast.iter().rfind(|vote| vote.covers(address)).map(|vote| vote.finding)
     }
 
+    pub fn plan(&mut self, at: Instant, reason: Reason, from: Ipv4Addr) {
+        self.planned.insert((at, reason, from));
+    }
+
+    /// It is this node's answer if it is asked.
+    pub fn keep(&mut self, vote: Vote) {
+        self.forget(vote.first);
+        self.cast.push(vote);
+    }
+
+    /// The member has gone, or the venue says something new of it.
+    pub fn forget(&mut self, address: Ipv4Addr) {
+        self.cast.retain(|vote| !vote.covers(address));
+    }
+
     fn next_start(&self) -> Instant {
         self.planned.first().filter(|_| self.running.len() < MOST_RUNNING).map_or(Instant::NEVER, |it| it.0)
     }
@@ -91,11 +98,18 @@ impl Duties {
 }
 
 impl Panels {
-    pub(super) fn plan_vote(&mut self, now: Instant, block: Block, rank: usize, turn: Duration) {
+    pub(super) fn plan_vote(
+        &mut self,
+        now: Instant,
+        reason: Reason,
+        block: Block,
+        rank: usize,
+        turn: Duration,
+    ) {
         // The later ranks are needed only if some of the first fail, so they wait to hear.
         let pause = if rank < self.draw.smallest_quorum() + 2 { Duration::ZERO } else { SURVEY_TIME };
         let at = now + pause + turn.mul_f64(rank as f64 + self.rng.random::<f64>());
-        self.duties.planned.insert((at, Reason::Vote, block.first()));
+        self.duties.plan(at, reason, block.first());
         self.duties.gathering =
             if self.draw.is_small() { Duration::ZERO } else { turn + Duration::from_secs(6) };
     }
@@ -122,14 +136,21 @@ impl Panels {
         while self.duties.next_start() <= now
             && let Some((_, reason, from)) = self.duties.planned.pop_first()
         {
-            self.start(now, reason, from, None);
+            match reason {
+                Reason::Speak => self.speak(now, from),
+                _ => self.start(now, reason, from, None),
+            }
         }
         while let Some(index) = self.duties.running.iter().position(|running| running.wake <= now) {
             self.advance(now, index);
         }
-        let duties = &mut self.duties;
-        let all_done = duties.running.is_empty() && duties.next_start() > duties.send_at;
-        if !duties.unsent.is_empty() && (all_done || now >= duties.send_at) {
+        let all_done = || {
+            self.duties.running.is_empty()
+                && self.duties.next_start() > self.duties.send_at
+                && !self.awaits_a_ruling()
+        };
+        if !self.duties.unsent.is_empty() && (now >= self.duties.send_at || all_done()) {
+            let duties = &mut self.duties;
             duties.send_at = Instant::NEVER;
             let (votes, roster) = (std::mem::take(&mut duties.unsent), self.roster.clone());
             self.send_votes(roster.ids(), &votes);
@@ -138,6 +159,7 @@ impl Panels {
 
     fn plan_review(&mut self, now: Instant) {
         self.duties.review_at = now + REVIEW;
+        self.inquests.retain(|id, _| self.seats[id.index()].status < Status::Placed);
         for &(block, _) in self.sittings.iter().filter(|&&(_, rank)| rank < REVIEWING_RANKS) {
             self.duties.planned.insert((
                 now + REVIEW.mul_f64(self.rng.random()),
@@ -163,9 +185,11 @@ impl Panels {
         let needs_one = |&&(address, id): &&(Ipv4Addr, NodeId)| {
             let status = self.seats[id.index()].status;
             id != self.me
+                && !(reason != Reason::Alone && self.is_traced_by_panel(id) && self.has_traced(id))
                 && match reason {
                     Reason::Vote => status < Status::Placed && self.duties.cast_for(address).is_none(),
                     Reason::Review => status < Status::Given,
+                    Reason::Speak => false,
                     Reason::Alone => {
                         status < Status::Proven
                             || self.finding(id).is_some_and(|it| it.0.proof == Proof::Nothing)
@@ -178,10 +202,14 @@ impl Panels {
         let alone = reason == Reason::Alone || !self.draw.has_panels();
         let plan = Plan {
             target: member.address,
-            rigour: if alone { Rigour::Alone } else { Rigour::Vote },
+            rigour: match alone {
+                true => Rigour::Alone,
+                false if self.is_traced_by_panel(id) => Rigour::Way,
+                false => Rigour::Vote,
+            },
             source: *me.address.ip(),
             claimed_gateway: member.gateway,
-            pinned: note_on(&self.roster, address).filter(|note| note.pinned).map(|note| note.prefix.trunc()),
+            pinned: self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.trunc()),
             neighbour: members.iter().map(|it| it.0).find(|&other| other > address),
             dice: self.rng.random(),
             defences: self.defences,
@@ -228,15 +256,16 @@ impl Panels {
 
     fn finish(&mut self, now: Instant, plan: &Plan, outcome: Outcome) {
         let vote = Vote { first: *plan.target.ip(), last: outcome.last, finding: outcome.finding };
-        let covered = self.by_address[self.members_in(vote.first, vote.last)].to_vec();
-        let agrees = |it: Finding| (it.proof, it.router) == (vote.finding.proof, vote.finding.router);
-        let is_news = covered.iter().any(|&(_, id)| !self.finding(id).is_some_and(|(it, _)| agrees(it)));
+        if let Some(way) = outcome.way {
+            self.share_way(now, vote.first, way);
+        }
         if plan.rigour == Rigour::Alone {
             if vote.finding.proof == Proof::Nothing {
                 let wait = RETRY + Duration::from_millis(500) * self.peers_up as u32;
                 self.duties.planned.insert((now + wait, Reason::Alone, vote.first));
             }
-            for (_, id) in covered {
+            for index in self.members_in(vote.first, vote.last) {
+                let id = self.by_address[index].1;
                 if !self.draw.has_panels() {
                     self.send_votes(&[id], &[vote]);
                 }
@@ -245,9 +274,23 @@ impl Panels {
                 }
             }
         }
-        if plan.rigour == Rigour::Vote && is_news {
-            self.duties.cast.retain(|earlier| earlier.first != vote.first);
-            self.duties.cast.push(vote);
+        if plan.rigour == Rigour::Vote {
+            self.cast(now, vote);
+        }
+    }
+
+    fn speak(&mut self, now: Instant, address: Ipv4Addr) {
+        if let Some(finding) = self.duties.cast_for(address) {
+            self.cast(now, Vote { first: address, last: address, finding });
+        }
+    }
+
+    /// Tells everyone, unless that is what they have already been told.
+    pub(super) fn cast(&mut self, now: Instant, vote: Vote) {
+        let covered = &self.by_address[self.members_in(vote.first, vote.last)];
+        let agrees = |it: Finding| (it.proof, it.router) == (vote.finding.proof, vote.finding.router);
+        if covered.iter().any(|&(_, id)| !self.finding(id).is_some_and(|(it, _)| agrees(it))) {
+            self.duties.keep(vote);
             self.knows_something = true;
             self.duties.unsent.push(vote);
             self.duties.send_at = self.duties.send_at.min(now + self.duties.gathering);

@@ -2,6 +2,9 @@
 
 mod draw;
 mod duty;
+mod gate;
+mod inquest;
+mod schedule;
 mod tally;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,7 +18,9 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use draw::{Block, Draw, PANEL_SIZE};
-use duty::Duties;
+use duty::{Duties, Reason};
+use inquest::Inquest;
+use schedule::Round;
 use tally::{Decision, Tally};
 
 use crate::defence::Defences;
@@ -66,6 +71,13 @@ pub(crate) struct Panels {
     /// Sorted.
     by_address: Vec<(Ipv4Addr, NodeId)>,
     tallies: FxHashMap<Block, Tally>,
+    /// For the members on whose panels this node sits.
+    inquests: FxHashMap<NodeId, Inquest>,
+    rounds: Vec<Round>,
+    /// When the latest round ends, and the share of a gate's budget that it takes.
+    tracing: (Instant, f64),
+    /// Most of the open blocks are pinned, and so have their subnets surveyed.
+    surveys_subnets: bool,
     /// Blocks with a member that has no finding, and when to stop waiting for their panels.
     open: FxHashMap<Block, Instant>,
     /// The blocks on whose panels this node sits, with its rank.
@@ -96,6 +108,10 @@ impl Panels {
             seats: Vec::new(),
             by_address: Vec::new(),
             tallies: FxHashMap::default(),
+            inquests: FxHashMap::default(),
+            rounds: Vec::new(),
+            tracing: (now, 0.0),
+            surveys_subnets: false,
             open: FxHashMap::default(),
             sittings: Vec::new(),
             duties: Duties::new(now),
@@ -124,17 +140,17 @@ impl Panels {
         let old = std::mem::replace(&mut self.roster, roster.clone());
         let first = self.seats.is_empty();
         let address_in = |roster: &Roster, id| roster.member(id).map(|member| *member.address.ip());
-        let notes_changed = old.prefixes() != roster.prefixes();
-        let note_in = |roster: &Roster, address| note_on(roster, address).cloned();
         let is_kept = |id| {
             let address = address_in(&old, id).filter(|&it| !first && Some(it) == address_in(&roster, id));
-            address.is_some_and(|it| !notes_changed || note_in(&old, it) == note_in(&roster, it))
+            address.is_some() && old.note_on(id) == roster.note_on(id)
         };
         self.seats.resize(self.seats.len().max(roster.id_limit()), Seat::default());
         let is_gone = |&(_, id): &(_, NodeId)| !is_kept(id);
-        for (_, id) in self.by_address.extract_if(.., |entry| is_gone(entry)) {
+        for (address, id) in self.by_address.extract_if(.., |entry| is_gone(entry)) {
             self.disputed -=
                 usize::from(std::mem::take(&mut self.seats[id.index()]).status == Status::Disputed);
+            self.inquests.remove(&id);
+            self.duties.forget(address);
             self.events.push_back(Event::Finding(id, None));
         }
         let arrivals: Vec<_> =
@@ -163,7 +179,7 @@ impl Panels {
 
     fn given(&self, id: NodeId, address: Ipv4Addr) -> Option<Proof> {
         let own_address = self.roster.member(self.me).map(|me| *me.address.ip());
-        let landmark = note_on(&self.roster, address).and_then(|note| note.landmarks.first());
+        let landmark = self.roster.note_on(id).and_then(|note| note.landmarks.first());
         match landmark {
             _ if address.is_loopback() || (id != self.me && own_address == Some(address)) => {
                 Some(Proof::OnLink)
@@ -172,22 +188,30 @@ impl Panels {
         }
     }
 
-    /// Ranks survey one after another, and each only if those before it have not made a quorum.
+    /// The later ranks survey only if those before them have not made a quorum.
     fn open_blocks(&mut self, now: Instant, blocks: BTreeSet<Block>) {
-        if blocks.is_empty() {
+        if !self.draw.has_panels() {
+            self.open.extend(blocks.into_iter().map(|block| (block, now)));
+            self.chase_at = now;
             return;
         }
-        let turn = duty::turn_for(blocks.len());
-        let patience = turn * PANEL_SIZE as u32 + Duration::from_secs(20);
-        for block in blocks {
-            self.open.insert(block, if self.draw.has_panels() { now + patience } else { now });
-            if let Some(rank) = self.draw.panel(block).rank(self.me) {
-                self.plan_vote(now, block, rank, turn);
+        let has_gate = |block: Block| self.members_of(block).iter().any(|&(_, id)| self.needs_a_gate(id));
+        let (traced, pinned): (Vec<_>, Vec<_>) = blocks.into_iter().partition(|&block| has_gate(block));
+        self.surveys_subnets = pinned.len() > traced.len() || (self.surveys_subnets && !self.open.is_empty());
+        self.chase_gap = Duration::from_secs(2);
+        if !pinned.is_empty() {
+            let turn = schedule::turn_for(pinned.len());
+            for &block in &pinned {
+                self.open.insert(block, now + schedule::patience_for(pinned.len()));
+                if let Some(rank) = self.draw.panel(block).rank(self.me) {
+                    self.plan_vote(now, Reason::Vote, block, rank, turn);
+                }
             }
+            self.chase_gap = self.chase_gap.max(turn * 2);
+            self.chase_at = self.chase_at.min(now + turn * 12 + Duration::from_secs(6));
         }
-        self.chase_gap = (turn * 2).max(Duration::from_secs(2));
-        let wait = if self.draw.has_panels() { turn * 12 + Duration::from_secs(6) } else { Duration::ZERO };
-        self.chase_at = self.chase_at.min(now + wait);
+        self.open.extend(traced.iter().map(|&block| (block, Instant::NEVER)));
+        self.start_round(now, Round { at: now, number: 0, blocks: traced });
     }
 
     fn members_in(&self, first: Ipv4Addr, last: Ipv4Addr) -> std::ops::Range<usize> {
@@ -207,11 +231,6 @@ impl Panels {
         if seat.finding.replace(finding) != Some(finding) {
             self.events.push_back(Event::Finding(id, Some(finding)));
         }
-    }
-
-    /// Surveys of many blocks are still under way, here and so probably everywhere.
-    pub fn are_busy(&self) -> bool {
-        self.open.len() * 20 > self.by_address.len()
     }
 
     pub fn finding(&self, id: NodeId) -> Option<(Finding, Status)> {
@@ -322,6 +341,7 @@ impl Panels {
         if self.fair || !votes.is_empty() {
             self.send_votes(&[peer], &votes);
         }
+        self.share_ways_again(peer);
     }
 
     pub fn handle_ask(&mut self, now: Instant, peer: NodeId) {
@@ -330,6 +350,7 @@ impl Panels {
         }
         if self.answered.insert(peer) {
             self.send_votes(&[peer], &self.vouched(PANEL_SIZE));
+            self.share_ways_again(peer);
         }
     }
 
@@ -406,6 +427,10 @@ impl Panels {
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
+        while let Some(index) = self.rounds.iter().position(|round| round.at <= now) {
+            let round = self.rounds.swap_remove(index);
+            self.start_round(now, round);
+        }
         if now >= self.chase_at {
             self.chase(now);
         }
@@ -413,12 +438,9 @@ impl Panels {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        self.chase_at.min(self.duties.poll_timeout())
+        self.rounds
+            .iter()
+            .map(|round| round.at)
+            .fold(self.chase_at.min(self.duties.poll_timeout()), Instant::min)
     }
-}
-
-/// The venue's note on the longest prefix that holds `address`.
-pub(crate) fn note_on(roster: &Roster, address: Ipv4Addr) -> Option<&evencast_types::PrefixNote> {
-    let holding = roster.prefixes().iter().filter(|note| note.prefix.contains(&address));
-    holding.max_by_key(|note| note.prefix.prefix_len())
 }

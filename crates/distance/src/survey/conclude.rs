@@ -8,7 +8,7 @@ use super::cut::{Candidate, Cut, Role, Stop, around, offset};
 use super::evidence::{Known, all};
 use super::{Inquiry, MAX_TTL, Outcome, Rigour};
 use crate::prober::{FULL_TTL, Heard, Query};
-use crate::{Beacon, Finding, JUMP_US, Proof, Shortfall};
+use crate::{Beacon, Defence, Finding, JUMP_US, Proof, Shortfall};
 
 /// Why a hop was believed or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -38,9 +38,17 @@ impl Inquiry {
         if target.ip().is_loopback() {
             return Ok(Outcome::bare(Proof::OnLink, target));
         }
+        if self.plan.rigour == Rigour::Way {
+            return Ok(Outcome { way: Some(self.way()?), ..Outcome::bare(Proof::Nothing, target) });
+        }
         let Some(start) = self.starting_depth()? else { return Ok(Outcome::bare(Proof::OnLink, target)) };
         if start == 0 && self.evidence.peek(Query::echo(*target.ip(), FULL_TTL)).is_none() {
             return Ok(self.give_up());
+        }
+        if self.plan.rigour != Rigour::Report
+            && let Some((proof, _)) = self.gate()?
+        {
+            return Ok(Outcome::bare(proof, target));
         }
         // Most surveys end where they start, so this check need not wait for the cut.
         if self.plan.rigour == Rigour::Vote && start > 0 {
@@ -67,6 +75,15 @@ impl Inquiry {
                 proof => (proof.beacon(), depth),
             };
             outcome.timed = beacon.map(|beacon| self.time(beacon, depth)).transpose()?.flatten();
+            let before = match finding.proof {
+                Proof::LastRouter(_) => self.time_deepest(depth - 1)?,
+                _ => outcome.timed,
+            };
+            outcome.last_link_us = outcome.timed.zip(before).map(|(own, before)| (own.1 - before.1).max(0));
+            outcome.credited = match self.gate()? {
+                Some((_, gate)) if gate < depth => self.time_deepest(gate)?,
+                _ => before,
+            };
             outcome.hops = self.hop_reports(depth, cut.depth);
         }
         Ok(outcome)
@@ -76,17 +93,47 @@ impl Inquiry {
         Outcome { hops: self.hop_reports(0, 0), ..Outcome::bare(Proof::Nothing, self.plan.target) }
     }
 
+    /// With no other ways to compare, any town could be the target's, so the first one sets the gate.
+    fn gate(&mut self) -> Known<Option<(Proof, u8)>> {
+        if self.plan.pinned.is_some() || !self.plan.defences.has(Defence::Gate) {
+            return Ok(None);
+        }
+        let trace = self.trace()?;
+        let Some(town) = trace.towns().into_iter().next() else { return Ok(None) };
+        Ok(Some(match self.deepest_beacon(town[0])? {
+            Some((gate, depth)) => (Proof::Gate { gate, next: trace.address(depth + 1) }, depth),
+            None => (Proof::Nothing, 0),
+        }))
+    }
+
+    /// The deepest hop up to `depth` that passes the same-path check and can be timed.
+    fn deepest_beacon(&mut self, depth: u8) -> Known<Option<(Beacon, u8)>> {
+        for depth in (1..=depth).rev() {
+            if self.is_backed(depth)?
+                && let Some(beacon) = self.own_address(depth)?
+            {
+                return Ok(Some((beacon, depth)));
+            }
+        }
+        Ok(None)
+    }
+
     /// The finding, and the depth of its anchor.
     fn anchor(&mut self, cut: &Cut) -> Known<(Finding, u8)> {
         let (gateway, backed) = (self.gateway(cut), self.is_backed(cut.depth));
         let (gateway, router, parent) = (gateway?, self.hop(cut.depth)?, self.hop(cut.depth - 1)?);
-        let found = |proof| Ok((Finding { proof, router, parent }, cut.depth));
+        // Credit for the last link counts from the parent, so silencing that must not leave none.
+        let before = self.last_expiry(Query::udp(self.plan.target, cut.depth - 1))?.map(|(_, hop)| hop);
+        let found = |proof| Ok((Finding { proof, router, parent: before }, cut.depth));
         if let Some(gateway) = gateway {
             if backed? {
                 return found(Proof::LastRouter(gateway));
             }
             if self.plan.pinned.is_some() || cut.depth == 1 {
-                return Ok((Finding { proof: Proof::LastRouter(gateway), router: None, parent }, cut.depth));
+                return Ok((
+                    Finding { proof: Proof::LastRouter(gateway), router: None, parent: before },
+                    cut.depth,
+                ));
             }
             if let Some(parent) = parent
                 && self.is_backed(cut.depth - 1)?
@@ -99,18 +146,14 @@ impl Inquiry {
             Some(_) => Shortfall::Unbacked,
             None => Shortfall::Silent,
         };
-        for depth in (1..=cut.depth).rev() {
-            if self.is_backed(depth)?
-                && let Some(beacon) = self.own_address(depth)?
-            {
-                if depth == cut.depth && !cut.filtered {
-                    return found(Proof::LastRouter(beacon));
-                }
+        match self.deepest_beacon(cut.depth)? {
+            Some((beacon, depth)) if depth == cut.depth && !cut.filtered => found(Proof::LastRouter(beacon)),
+            Some((beacon, depth)) => {
                 let proof = Proof::Upstream(beacon, shortfall);
-                return Ok((Finding { proof, router: Some(beacon.address), parent: None }, depth));
+                Ok((Finding { proof, router: Some(beacon.address), parent: None }, depth))
             }
+            None => Ok((Finding::bare(Proof::Nothing), 0)),
         }
-        Ok((Finding::bare(Proof::Nothing), 0))
     }
 
     /// An address in the target's subnet that the router at the cut answers for.
@@ -225,6 +268,10 @@ impl Inquiry {
         replies.extend(own_flow.into_iter().flatten().filter(Heard::expired));
         let address = self.evidence.known_hop(depth).unwrap_or(beacon.address);
         Ok(replies.iter().map(|heard| heard.rtt_us).min().map(|rtt_us| (address, rtt_us)))
+    }
+
+    fn time_deepest(&mut self, depth: u8) -> Known<Option<(Ipv4Addr, i32)>> {
+        self.deepest_beacon(depth)?.map_or(Ok(None), |(beacon, depth)| self.time(beacon, depth))
     }
 
     fn hop_reports(&self, anchor: u8, cut: u8) -> Vec<HopReport> {

@@ -9,13 +9,11 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use ipnet::Ipv4Net;
 
 use super::evidence::{Known, all};
-use super::{Inquiry, MAX_TTL, Rigour};
+use super::{Inquiry, MAX_TTL, Rigour, TOWN_US};
 use crate::packet::{NET_UNREACHABLE, ReplyKind};
 use crate::prober::{Heard, Query};
 use crate::{Defence, JUMP_US};
 
-/// The longest round trip within one city.
-const TOWN_US: i32 = 13_000;
 const WIDEST_LEN: u8 = 22;
 /// Two ECMP branches are taken to differ by at most this many hops.
 const MOST_SKEW: u8 = 2;

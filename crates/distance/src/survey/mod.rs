@@ -9,6 +9,7 @@ mod evidence;
 mod limits;
 mod same_path;
 mod trace;
+mod way;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
@@ -19,18 +20,26 @@ use ipnet::Ipv4Net;
 pub use conclude::{HopReport, Standing};
 use evidence::Evidence;
 pub(crate) use limits::Limits;
+pub(crate) use way::MOST_HOPS;
+pub use way::{TownHop, Way};
 
 use crate::defence::Defences;
 use crate::prober::{Heard, Query};
 use crate::{Finding, Proof};
 
 const MAX_TTL: u8 = 40;
+/// The longest round trip within one city.
+const TOWN_US: i32 = 13_000;
+/// The hops up to here lead everywhere, so comparing them shows nothing.
+const OWN_HOPS: u8 = 4;
 /// A person is waiting for a report. A node's surveys may have to share a router's rate limit.
 const REPORT_LIMIT: Duration = Duration::from_secs(38);
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rigour {
+    /// Only the way there, for the rest of a panel to compare with theirs.
+    Way,
     /// One vote of many. Costly checks are sampled, since a lie must then fool most of a panel.
     Vote,
     /// Trusted by itself.
@@ -58,15 +67,30 @@ pub(crate) struct Outcome {
     pub finding: Finding,
     /// The finding holds for every address from the target up to this one.
     pub last: Ipv4Addr,
+    /// All that [`Rigour::Way`] finds.
+    pub way: Option<Way>,
     /// The rest is filled in only for [`Rigour::Report`].
     pub blind: Option<Ipv4Addr>,
     pub hops: Vec<HopReport>,
     pub timed: Option<(Ipv4Addr, i32)>,
+    /// The same for the hop that stands in for the target where nothing vouches for its last link.
+    pub credited: Option<(Ipv4Addr, i32)>,
+    /// The round trip of the link into the anchor.
+    pub last_link_us: Option<i32>,
 }
 
 impl Outcome {
     fn bare(proof: Proof, target: SocketAddrV4) -> Self {
-        Self { finding: Finding::bare(proof), last: *target.ip(), blind: None, hops: Vec::new(), timed: None }
+        Self {
+            finding: Finding::bare(proof),
+            last: *target.ip(),
+            way: None,
+            blind: None,
+            hops: Vec::new(),
+            timed: None,
+            credited: None,
+            last_link_us: None,
+        }
     }
 }
 
@@ -78,16 +102,18 @@ pub(crate) struct Inquiry {
     plan: Plan,
     evidence: Evidence,
     deadline: Instant,
+    /// The last address in the target's /24 that has been traced whole.
+    traced: Option<(SocketAddrV4, Way)>,
 }
 
 impl Inquiry {
     pub fn new(plan: Plan, now: Instant) -> Self {
         let deadline = now + if plan.rigour == Rigour::Report { REPORT_LIMIT } else { TIME_LIMIT };
-        Self { evidence: Evidence::new(plan.target), plan, deadline }
+        Self { evidence: Evidence::new(plan.target), plan, deadline, traced: None }
     }
 
     pub fn inherit(&mut self, earlier: Self) {
-        self.plan.dice = earlier.plan.dice;
+        (self.plan.dice, self.traced) = (earlier.plan.dice, earlier.traced);
         self.evidence.inherit(earlier.evidence);
     }
 

@@ -6,15 +6,13 @@ use std::net::Ipv4Addr;
 
 use super::cut::{around, offset};
 use super::evidence::{Known, all};
-use super::{Inquiry, Rigour};
+use super::{Inquiry, OWN_HOPS, Rigour};
 use crate::packet::ReplyKind;
 use crate::prober::{Heard, Query};
 use crate::{Defence, JUMP_US};
 
 /// A borrowed route differs from the liar's own for at least this many hops in a row.
 const STRIDE: u8 = 3;
-/// The hops up to here lead everywhere, so comparing them shows nothing.
-const OWN_HOPS: u8 = 4;
 
 impl Inquiry {
     pub(super) fn is_backed(&mut self, depth: u8) -> Known<bool> {
@@ -49,12 +47,14 @@ impl Inquiry {
             }
         }
         let sample = match self.plan.rigour {
-            Rigour::Vote => STRIDE,
+            Rigour::Way | Rigour::Vote => STRIDE,
             Rigour::Alone | Rigour::Report => 2,
         };
         let phase = (self.plan.dice % u32::from(sample)) as u8;
-        let earlier = (OWN_HOPS + 1..parent).rev().skip(phase.into()).step_by(sample.into());
-        let checks = [parent].into_iter().chain(earlier).map(|before| self.passes_hop(address, before));
+        // Every way into a town passes the hop before its gate, which could not answer them all twice.
+        let always = Some(parent).filter(|_| self.plan.rigour != Rigour::Way);
+        let sampled = (OWN_HOPS + 1..always.unwrap_or(depth)).rev().skip(phase.into()).step_by(sample.into());
+        let checks = always.into_iter().chain(sampled).map(|before| self.passes_hop(address, before));
         Ok(!all(checks)?.contains(&false))
     }
 
@@ -84,7 +84,7 @@ impl Inquiry {
     /// Whether the address is in a subnet whose gateway is the hop before, as a rented address would be.
     fn is_on_a_lan(&mut self, address: Ipv4Addr, depth: u8) -> Known<bool> {
         let lens: Vec<u8> = match self.plan.rigour {
-            Rigour::Vote => vec![
+            Rigour::Way | Rigour::Vote => vec![
                 24,
                 [22, 23, 25, 26, 27, 28, 29].get((self.plan.dice >> 8) as usize % 14).map_or(24, |&len| len),
             ],

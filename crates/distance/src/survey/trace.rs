@@ -39,7 +39,7 @@ impl Inquiry {
         }
     }
 
-    fn whole_trace(&mut self) -> Known<u8> {
+    pub(super) fn whole_trace(&mut self) -> Known<u8> {
         let (mut deepest, mut asked) = (0, 0);
         while asked < (deepest + LONGEST_SILENCE).min(MAX_TTL) {
             let depths = asked + 1..=(deepest + LONGEST_SILENCE).min(MAX_TTL);

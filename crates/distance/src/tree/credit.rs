@@ -58,13 +58,22 @@ impl Tree {
         self.peers.get(id.index()).is_some_and(|peer| peer.barred)
     }
 
-    pub fn has_too_long_a_link(&self, id: NodeId) -> bool {
-        let Some(hop) = self.peers.get(id.index()).and_then(|peer| peer.hop) else { return false };
+    /// How much of the peer's last link is not credited, one way.
+    pub fn uncredited_link(&self, id: NodeId) -> Duration {
+        let Some(hop) = self.peers.get(id.index()).and_then(|peer| peer.hop) else { return Duration::ZERO };
         // From this node, its own last link lies beyond its router.
-        let own_link =
-            self.hop(hop).parent.and_then(|parent| Some(self.believed(parent)? - self.believed(hop)?));
-        let is_own_too_long = id == self.me && self.is_capped() && own_link > Some(self.longest_link_us());
-        is_own_too_long || self.is_too_long(hop)
+        let own_link = || Some(self.believed(self.hop(hop).parent?)? - self.believed(hop)?);
+        let excess_us = match id == self.me {
+            true => own_link().map_or(0, |link_us| self.excess_us(id, hop, link_us)),
+            false => self.link_us(hop).map_or(0, |link_us| self.excess_us(id, hop, link_us)),
+        };
+        Duration::from_micros(excess_us as u64 / 2)
+    }
+
+    /// How far this node is from its own gate, if that is what stands in for it.
+    pub fn own_way_to_gate(&self) -> Option<Duration> {
+        let gate = self.peers.get(self.me.index())?.hop.filter(|&hop| self.is_transit(hop))?;
+        Some(Duration::from_micros(self.believed(gate)?.max(0) as u64 / 2))
     }
 
     /// When the route change in progress will count as over, if it touches one peer in a hundred.
@@ -91,23 +100,43 @@ impl Tree {
     }
 
     fn is_capped(&self) -> bool {
-        self.defences.has(Defence::LowestLink)
+        self.defences.has(Defence::LinkCap)
     }
 
-    fn longest_link_us(&self) -> i32 {
-        2 * self.roster.rules().max_last_link.as_micros().min(1_000_000) as i32
+    /// What the link into the hop adds to the round trip.
+    fn link_us(&self, id: HopId) -> Option<i32> {
+        let parent = self.hop(id).parent?;
+        let before = self.believed(parent)? + self.hop(parent).measured.range.low;
+        Some(self.believed(id)? + self.quickest(id) - before)
     }
 
-    /// A slow router, a queue held from the start and a forged hop all look just like a long last link.
-    pub(super) fn is_too_long(&self, id: HopId) -> bool {
-        let hop = self.hop(id);
-        let Some(parent) = hop.parent.filter(|_| self.is_capped() && !hop.measured.guard.is_detoured())
-        else {
+    /// A slow router, a queue held from the start and a forged hop all look just like a long last link, so
+    /// it earns only what the venue vouches for. In a pinned subnet no host can add a hop to it.
+    fn excess_us(&self, peer: NodeId, hop: HopId, link_us: i32) -> i32 {
+        let vouched_us = self.peers[peer.index()].link_us;
+        let is_detoured = vouched_us.is_some() && self.hop(hop).measured.guard.is_detoured();
+        if is_detoured || !self.is_capped() { 0 } else { (link_us - vouched_us.unwrap_or(0)).max(0) }
+    }
+
+    /// Whether the way to a peer that is timed at `timed` may turn before it gets there.
+    fn may_be_nearer(&self, id: NodeId, timed: HopId) -> bool {
+        let Some(me) = self.peers.get(self.me.index()).filter(|_| self.is_transit(timed)) else {
             return false;
         };
-        let own = self.believed(id).map(|rtt| rtt + self.quickest(id));
-        let before = self.believed(parent).map(|rtt| rtt + self.hop(parent).measured.range.low);
-        own.zip(before).is_some_and(|(own, before)| own - before > self.longest_link_us())
+        let Some(own) = me.hop else { return false };
+        let (own_gate, own_next) = match self.hop(own).parent {
+            Some(parent) => (parent, self.hop(own).address),
+            None => (own, me.next),
+        };
+        let next = self.peers[id.index()].next;
+        match own_gate == timed {
+            true => next.is_none() || own_next.is_none() || next == own_next,
+            false => {
+                let is =
+                    |hop, address: Option<Ipv4Addr>| address.is_some() && self.hop(hop).address == address;
+                is(own_gate, next) || is(timed, own_next)
+            }
+        }
     }
 
     /// The hop whose round trip counts for the peers of `id`.
@@ -116,11 +145,7 @@ impl Tree {
         let is_credible =
             hop.role != Role::Unbacked || hop.parent.is_some_and(|it| self.hop(it).role != Role::Last);
         let is_lost = hop.turns.misses >= if hop.heard { MISSES_TO_EXPIRE } else { MISSES_TO_GO_ON };
-        if is_credible && !is_lost && !self.is_too_long(id) {
-            Some(id)
-        } else {
-            hop.parent.and_then(|parent| self.stand_in(parent))
-        }
+        if is_credible && !is_lost { Some(id) } else { hop.parent.and_then(|parent| self.stand_in(parent)) }
     }
 
     /// Where the flows of the peers of `id` are made to expire.
@@ -177,15 +202,10 @@ impl Tree {
         {
             return (None, Progress::Waiting);
         }
-        // A peer that is timed at the hop before this node's own last router may be behind that router.
-        if let Some(own) = self.peers.get(self.me.index()).and_then(|me| me.hop) {
-            if self.hop(own).parent == Some(timed) {
-                return (Some(self.believed(own).map_or(0, |own| own.min(rtt))), Progress::Done);
-            }
-            if own == timed && hop.role == Role::Upstream {
-                return (Some(0), Progress::Done);
-            }
+        if self.may_be_nearer(id, timed) {
+            return (Some(0), Progress::Done);
         }
+        let rtt = rtt - self.link_us(timed).map_or(0, |link_us| self.excess_us(id, timed, link_us));
         let (branches, flow) = (&self.hop(self.leader(timed)).measured.branches, self.peers[id.index()].flow);
 
         if !self.defences.has(Defence::OwnFlow) {

@@ -26,7 +26,6 @@ use probing::Turns;
 use sweep::Sweep;
 
 use crate::defence::Defences;
-use crate::panel::note_on;
 use crate::{Beacon, Finding, Proof};
 
 type HopId = u32;
@@ -83,6 +82,10 @@ struct Peer {
     progress: Progress,
     /// The venue credits only what it vouches for, and has not vouched for this peer.
     barred: bool,
+    /// The most that is credited for its last link, as a round trip. `None` if its subnet is not pinned.
+    link_us: Option<i32>,
+    /// The router one hop past its gate.
+    next: Option<Ipv4Addr>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -153,9 +156,11 @@ impl Tree {
         self.credits_us.resize(self.peers.len(), credit::NONE);
         for member in roster.members() {
             let is_vouched_for = |note: &PrefixNote| note.pinned || !note.landmarks.is_empty();
-            let barred = roster.rules().pinned_only
-                && !note_on(&roster, *member.address.ip()).is_some_and(is_vouched_for);
-            self.peers[member.id.index()].barred = barred;
+            let (note, peer) = (roster.note_on(member.id), &mut self.peers[member.id.index()]);
+            peer.barred = roster.rules().pinned_only && !note.is_some_and(is_vouched_for);
+            let link =
+                note.filter(|it| it.pinned).map(|it| it.last_link.unwrap_or(roster.rules().max_last_link));
+            peer.link_us = link.map(|link| 2 * link.as_micros().min(1_000_000) as i32);
             // Another port may be another branch.
             if old.member(member.id).is_some_and(|before| before.address != member.address) {
                 self.peers[member.id.index()].flow = Flow::default();
@@ -185,6 +190,10 @@ impl Tree {
 
     pub fn set_finding(&mut self, now: Instant, id: NodeId, finding: Option<Finding>) {
         let hop = finding.and_then(|finding| self.anchor_for(now, finding));
+        self.peers[id.index()].next = match finding.map(|finding| finding.proof) {
+            Some(Proof::Gate { next, .. }) => next,
+            _ => None,
+        };
         let old = std::mem::replace(&mut self.peers[id.index()].hop, hop);
         if old != hop {
             self.peers[id.index()].flow = Flow::default();
@@ -213,7 +222,8 @@ impl Tree {
     /// A subnet has been renumbered, so the old address may now be a host's.
     fn replace_beacon(&mut self, id: HopId, beacon: Beacon) {
         let hop = &mut self.hops[id as usize];
-        if std::mem::replace(&mut hop.beacon, beacon) != beacon {
+        if hop.beacon.address != beacon.address {
+            hop.beacon = beacon;
             // The new flow may take another ECMP branch. The floor stays, so that can only make a peer late.
             (hop.measured.range, hop.measured.flows, hop.turns.misses) = (Range::default(), 0, 0);
             hop.peers.iter().for_each(|peer| self.peers[peer.index()].flow = Flow::default());
@@ -234,7 +244,8 @@ impl Tree {
         let address = finding.router.filter(|&router| parent.is_some() || !is_ambiguous(router));
         let needs_parent = role == Role::Unbacked || address.is_some_and(is_ambiguous);
         let key = Key { address: address.unwrap_or(beacon.address), within: parent.filter(|_| needs_parent) };
-        let id = self.find_or_add(now, key, beacon, finding.router);
+        let is_gate = matches!(finding.proof, Proof::Gate { .. });
+        let id = self.find_or_add(now, key, beacon, finding.router.or(is_gate.then_some(beacon.address)));
         if role > self.hop(id).role {
             let hop = self.hop_mut(id);
             if hop.measured.gauge.is_none() {

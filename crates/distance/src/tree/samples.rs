@@ -14,6 +14,9 @@ use crate::prober::Heard;
 /// If two paths in five had unequal branches, this many flows would hardly ever all agree.
 const AGREEING_TO_PRESUME: u32 = 32;
 const UNEQUAL_GROUPS_TO_DOUBT: u32 = 3;
+/// A probe that went unanswered, or showed a jump, is repeated within this time. Senders come to that a
+/// whole sweep apart, so it starts no rush.
+const FOLLOW_UP: Duration = Duration::from_secs(4);
 const TRIES_TO_CLEAR: u8 = 3;
 /// Hops whose round trips differ by less than this may be in one city, and share a route change.
 const SAME_CITY_US: i32 = 1500;
@@ -54,9 +57,14 @@ impl Tree {
     }
 
     fn miss(&mut self, now: Instant, id: HopId, task: Task) {
-        // One lost packet should not cost a starting node a whole sweep.
-        if task == Task::Watch && !self.hop(id).heard && self.hop(id).turns.misses == 0 {
-            self.hasten(now, id, self.sweep.period() / 2);
+        // One lost packet should not cost a whole sweep.
+        if task == Task::Watch && self.hop(id).turns.misses == 0 {
+            self.hasten(now, id, FOLLOW_UP.min(self.sweep.period() / 2));
+        }
+        // Nobody has tried whether a gate answers ping.
+        if task == Task::Watch && !self.hop(id).heard && self.hop(id).turns.misses == 1 && self.is_transit(id)
+        {
+            self.hop_mut(id).beacon.echo = false;
         }
         let turns = &mut self.hop_mut(id).turns;
         match task {
@@ -93,7 +101,7 @@ impl Tree {
         match parent {
             Some(parent) if self.rose_with(id, parent) => self.corroborate(parent),
             Some(parent) if jumped || rerouted => self.hasten(now, parent, urgency),
-            None if jumped => self.hasten(now, id, urgency),
+            None if jumped => self.hasten(now, id, urgency.min(FOLLOW_UP)),
             _ => {}
         }
         if self.hop(id).children.iter().any(|&child| self.rose_with(child, id)) {

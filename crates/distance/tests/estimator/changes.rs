@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_distance::{Defence, Estimator, Readiness};
+use evencast_distance::{Anchors, Defence, Estimator, Readiness};
 use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId};
 use evencast_types::NodeId;
 
@@ -64,7 +64,8 @@ fn error_under_a_queue(without: Option<Defence>) -> i64 {
     let network = network();
     let ((peer, router), roster) = (far_peer(&network), harness::roster(&network, 0..MEMBERS));
     let mut venue = Venue::idle(network, roster);
-    venue.start_all(|anchors| without.into_iter().fold(anchors, |anchors, defence| anchors.without(defence)));
+    // As where the venue allows more for the link than it takes.
+    venue.start_all(|anchors| without.into_iter().fold(anchors.without(Defence::LinkCap), Anchors::without));
     venue.run_until(seconds(60), |venue| venue.all_fair()).unwrap();
     // It creeps, and the trunk changes meanwhile, which might have let it in.
     for step in 1..=30 {

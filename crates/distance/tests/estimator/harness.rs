@@ -49,15 +49,29 @@ pub fn network(profile: Profile, nodes: usize, seed: u64) -> Network {
     Network::generate(Map::built_in(), profile, nodes, seed)
 }
 
+/// It vouches for every subnet and its last link, so last routers are the anchors.
 pub fn roster(network: &Network, ids: impl IntoIterator<Item = usize>) -> Arc<Roster> {
+    roster_vouching(network, ids, true)
+}
+
+/// It names only the clouds' landmarks, so gates are the anchors.
+pub fn bare_roster(network: &Network, ids: impl IntoIterator<Item = usize>) -> Arc<Roster> {
+    roster_vouching(network, ids, false)
+}
+
+fn roster_vouching(network: &Network, ids: impl IntoIterator<Item = usize>, pinned: bool) -> Arc<Roster> {
     let member = |index: usize| {
         let key = PublicKey(*blake3::hash(&index.to_le_bytes()).as_bytes());
         let gateway = Some(network.subnet_of(HostId(index as u32)).gateway);
         let address = network.host(HostId(index as u32)).socket();
         Member { id: NodeId(index as u16), name: index.to_string(), keys: vec![key], address, gateway }
     };
-    let notes = network.subnets().iter().filter_map(|subnet| {
-        Some(PrefixNote { prefix: subnet.prefix, pinned: false, landmarks: vec![subnet.landmark?] })
+    let noted = network.subnets().iter().filter(|subnet| pinned || subnet.landmark.is_some());
+    let notes = noted.map(|subnet| {
+        let router = network.router(subnet.router);
+        let last_link =
+            pinned.then(|| Duration::from_nanos((router.uplink_ns + router.detour.extra_ns).into()));
+        PrefixNote { prefix: subnet.prefix, pinned, last_link, landmarks: Vec::from_iter(subnet.landmark) }
     });
     let members = ids.into_iter().map(member).collect();
     Arc::new(Roster::new("test".into(), [7; 32], Rules::default(), members, notes.collect()).unwrap())
@@ -91,6 +105,14 @@ impl Venue {
     /// The first `members` hosts start together.
     pub fn cold(network: Network, members: usize) -> Self {
         let roster = roster(&network, 0..members);
+        let mut venue = Self::idle(network, roster);
+        venue.start_all(|anchors| anchors);
+        venue
+    }
+
+    /// The same, with a venue file that vouches for nobody.
+    pub fn bare(network: Network, members: usize) -> Self {
+        let roster = bare_roster(&network, 0..members);
         let mut venue = Self::idle(network, roster);
         venue.start_all(|anchors| anchors);
         venue

@@ -1,6 +1,7 @@
 //! The estimator and the survey, against the network model in virtual time.
 
 mod changes;
+mod gates;
 mod harness;
 mod liars;
 mod oddities;

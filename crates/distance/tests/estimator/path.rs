@@ -59,6 +59,11 @@ impl Path {
         let router = network.add_last_hop(city, LAST_LINK_US as u32 * 1000);
         let subnet = network.add_subnet_of(router, prefix_len);
         let target = network.add_host(subnet, 150_000).unwrap();
+        Self::to(network, target)
+    }
+
+    pub fn to(network: Network, target: HostId) -> Self {
+        let router = network.host(target).router;
         Self { network, target, router, pinned: None, now: Instant::ZERO, states: Vec::new(), serial: 0 }
     }
 

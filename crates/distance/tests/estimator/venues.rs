@@ -40,7 +40,7 @@ pub fn assert_errors_within(venue: &Venue, least_us: i64, most_us: i64) {
     }
 }
 
-fn edited(roster: &Roster, edit: impl Fn(&mut Member), notes: Vec<PrefixNote>) -> Arc<Roster> {
+pub fn edited(roster: &Roster, edit: impl Fn(&mut Member), notes: Vec<PrefixNote>) -> Arc<Roster> {
     let mut members: Vec<_> = roster.members().cloned().collect();
     members.iter_mut().for_each(edit);
     Arc::new(Roster::new(roster.name().into(), *roster.seed(), roster.rules(), members, notes).unwrap())
@@ -103,10 +103,8 @@ fn a_joiner_is_late_and_never_early_until_it_is_served_fairly() {
     let mut venue = started(network, 100);
     // A new seed draws new panels, whose members vouch for what the old ones found.
     let grown = harness::roster(&venue.network, 0..101);
-    let members = grown.members().cloned().collect();
-    venue.set_roster(Arc::new(
-        Roster::new("test".into(), [8; 32], grown.rules(), members, Vec::new()).unwrap(),
-    ));
+    let (members, notes) = (grown.members().cloned().collect(), grown.prefixes().to_vec());
+    venue.set_roster(Arc::new(Roster::new("test".into(), [8; 32], grown.rules(), members, notes).unwrap()));
     venue.start(100, None);
     let served = venue.run_until(seconds(30), |venue| {
         let errors = venue.errors_us(|host| host == HostId(100));
@@ -127,7 +125,7 @@ fn a_member_that_moves_or_leaves_loses_its_credit_at_once() {
             member.address = elsewhere;
         }
     };
-    venue.set_roster(edited(&fewer, moved, Vec::new()));
+    venue.set_roster(edited(&fewer, moved, fewer.prefixes().to_vec()));
     assert_eq!([1, 39].map(|id| venue.node(0).one_way(NodeId(id))), [None; 2]);
     venue.run(seconds(30));
     let credit_us = venue.node(0).one_way(NodeId(1)).unwrap().as_micros() as u64;
@@ -176,19 +174,31 @@ fn a_late_peer_and_its_senders_are_told_why() {
 }
 
 #[test]
-fn a_slow_router_or_a_very_long_link_earns_nothing_without_a_landmark() {
+fn a_last_link_earns_only_what_is_vouched_for() {
     let slow = with_an_awkward_member(30, 100_000, Behaviour { slow_ns: 15_000_000, ..Behaviour::default() });
     assert!(slow.error_us(0, 29).abs() <= 250);
 
     let mut far = with_an_awkward_member(30, 20_000_000, Behaviour::default());
-    assert!((far.error_us(0, 29) + 20_000).abs() <= 250);
-    for node in [0, 29] {
-        assert!(far.node(node).verdict(NodeId(29)).late_because.unwrap().contains("max_last_link"));
+    assert_all_exact(&far);
+    let subnet = far.network.subnet_of(HostId(29)).clone();
+    let renote = |venue: &mut Venue, last_link, landmarks| {
+        let mut notes = venue.roster.prefixes().to_vec();
+        let note = notes.iter_mut().find(|note| note.prefix == subnet.prefix).unwrap();
+        *note = PrefixNote { last_link, landmarks, ..note.clone() };
+        venue.set_roster(edited(&venue.roster, |_| {}, notes));
+        venue.run(seconds(30));
+    };
+    for (last_link, late_us) in [(None, 20_000), (Some(Duration::from_millis(15)), 5000)] {
+        renote(&mut far, last_link, Vec::new());
+        assert!((far.error_us(0, 29) + late_us).abs() <= 250);
+        for node in [0, 29] {
+            assert!(far.node(node).verdict(NodeId(29)).late_because.unwrap().contains("venue vouch"));
+        }
     }
-    let subnet = far.network.subnet_of(HostId(29));
-    let note = PrefixNote { prefix: subnet.prefix, pinned: false, landmarks: vec![subnet.gateway] };
-    far.set_roster(edited(&far.roster, |_| {}, vec![note]));
-    far.run(seconds(30));
+    // Too long a figure earns an honest member nothing more.
+    renote(&mut far, Some(Duration::from_millis(25)), Vec::new());
+    assert_all_exact(&far);
+    renote(&mut far, None, vec![subnet.gateway]);
     assert_all_exact(&far);
 }
 
@@ -202,14 +212,13 @@ fn a_venue_can_credit_pinned_prefixes_alone() {
     let other = NodeId((1..40).filter(is_far).find(is_outside).unwrap() as u16);
 
     let rules = Rules { pinned_only: true, ..Rules::default() };
-    let (members, pin) = (
-        venue.roster.members().cloned().collect(),
-        PrefixNote { prefix, pinned: true, landmarks: Vec::new() },
-    );
+    let members = venue.roster.members().cloned().collect();
+    let pin = venue.roster.note_on(NodeId(pinned as u16)).unwrap().clone();
     venue.set_roster(Arc::new(Roster::new("test".into(), [7; 32], rules, members, vec![pin]).unwrap()));
+    assert_eq!(venue.node(0).one_way(other).unwrap_or_default(), Duration::ZERO);
+    venue.run(seconds(30));
     assert_eq!(venue.node(0).one_way(other), Some(Duration::ZERO));
     assert!(venue.node(0).verdict(other).late_because.unwrap().contains("only pinned"));
-    venue.run(seconds(30));
     assert!(venue.error_us(0, pinned).abs() <= 250);
 }
 

@@ -1,5 +1,7 @@
 //! The production estimator.
 
+mod verdict;
+
 use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
@@ -8,7 +10,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Roster};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::alarm::Alarms;
@@ -17,13 +19,11 @@ use crate::note::Note;
 use crate::panel::{Event, Panels, Status};
 use crate::prober::{Answer, Prober};
 use crate::tree::{Errand, Progress, SavedTree, Tree};
-use crate::{Defence, Estimator, Finding, Output, ProbeId, Proof, Readiness, Verdict};
+use crate::{Defence, Estimator, Finding, Output, ProbeId, Readiness, Verdict};
 
 const SAVE_VERSION: u8 = 2;
 const PATIENCE: Duration = Duration::from_secs(1);
 const LONG_START: Duration = Duration::from_secs(5 * 60);
-/// Some peers' branches take longer than this to time, and meanwhile they are only late.
-const LONGEST_START: Duration = Duration::from_secs(25 * 60);
 
 enum Purpose {
     Survey(u32),
@@ -49,6 +49,8 @@ pub struct Anchors {
     budget: Budget,
     alarms: Alarms,
     notes: VecDeque<(NodeId, Vec<u8>)>,
+    /// The members that say they sit far past their gates, this one included.
+    past_gate: FxHashSet<NodeId>,
     started: Instant,
     readiness: Readiness,
     wake: Instant,
@@ -70,6 +72,7 @@ impl Anchors {
             budget: Budget::new(now),
             alarms: Alarms::default(),
             notes: VecDeque::new(),
+            past_gate: FxHashSet::default(),
             started: now,
             readiness: Readiness::Surveying,
             wake: now,
@@ -108,9 +111,8 @@ impl Anchors {
     }
 
     fn retime(&mut self, now: Instant) {
-        // Panels need most of the routers' budget while they survey.
-        let slowing = if self.panels.are_busy() { 8 } else { 1 };
-        self.tree.set_period(now, self.budget.sweep(self.tree.routers()) * slowing);
+        let left = 1.0 - self.panels.share_of_budget(now);
+        self.tree.set_period(now, self.budget.sweep(self.tree.routers()).div_f64(left));
     }
 
     fn pass_on_events(&mut self, now: Instant) {
@@ -135,6 +137,12 @@ impl Anchors {
             (self.readiness, self.budget.fair, self.panels.fair) = (Readiness::Fair, true, true);
             self.retime(now);
         }
+        if !self.is_far_from_gate() {
+            self.past_gate.remove(&self.me);
+        } else if self.past_gate.insert(self.me) {
+            let peers = self.roster.ids().iter().filter(|&&peer| peer != self.me);
+            self.notes.extend(peers.map(|&peer| (peer, Note::PastGate.encode())));
+        }
         self.tree.forget_old_moves(now);
         let unsettled_until = self.tree.unsettled_until().filter(|&until| until > now);
         if self.readiness != Readiness::Surveying {
@@ -147,18 +155,15 @@ impl Anchors {
     }
 
     /// The bar falls as the sweeps go by, so that a few awkward routers cannot keep a node out for ever.
+    /// Peers' own ECMP branches are not waited for: a large venue takes hours to time them all.
     fn knows_enough(&self, now: Instant) -> bool {
-        let per_mille =
-            |progress| (self.tree.count(progress) * 1000).div_ceil(self.roster.ids().len().max(1));
-        let (waiting, rough) = (per_mille(Progress::Waiting), per_mille(Progress::Rough));
+        let waiting_per_mille =
+            (self.tree.count(Progress::Waiting) * 1000).div_ceil(self.roster.ids().len().max(1));
         match self.tree.laps() {
-            _ if now >= self.started + LONGEST_START => waiting <= 20,
             // A liar can split its own panel, so disputes are waited for only at first.
-            ..12 if self.panels.disputed > 0 => false,
-            ..4 => waiting + rough == 0,
-            4..12 => waiting + rough <= 2,
-            12..40 => waiting <= 5 && rough <= 50,
-            40.. => waiting <= if now >= self.started + LONG_START { 20 } else { 5 },
+            ..12 if self.panels.disputed > 0 && now < self.started + LONG_START => false,
+            ..12 => waiting_per_mille <= 2,
+            _ => waiting_per_mille <= if now >= self.started + LONG_START { 10 } else { 5 },
         }
     }
 
@@ -204,6 +209,10 @@ impl Estimator for Anchors {
 
     fn handle_peer_up(&mut self, now: Instant, peer: NodeId) {
         self.panels.handle_peer_up(peer);
+        self.past_gate.remove(&peer);
+        if self.past_gate.contains(&self.me) {
+            self.notes.push_back((peer, Note::PastGate.encode()));
+        }
         self.pass_on_events(now);
     }
 
@@ -217,6 +226,8 @@ impl Estimator for Anchors {
                 self.pass_on_events(now);
                 self.retime(now);
             }
+            Some(Note::Way { to, way }) => self.panels.handle_way(now, from, to, way),
+            Some(Note::PastGate) => _ = self.past_gate.insert(from),
             Some(Note::Ask) => self.panels.handle_ask(now, from),
             Some(Note::Alarm) if !self.tree.defences.has(Defence::AlarmCap) => {
                 self.tree.handle_alarm(now, from, Duration::ZERO);
@@ -288,49 +299,7 @@ impl Estimator for Anchors {
     }
 
     fn verdict(&self, peer: NodeId) -> Verdict {
-        let one_way_us = self.one_way(peer).map(|delay| delay.as_micros() as u64);
-        let told = || self.panels.told().filter(|_| peer == self.me).map(|finding| (finding, Status::Placed));
-        let Some((finding, status)) = self.panels.finding(peer).or_else(told) else {
-            let evidence = match peer == self.me && self.readiness != Readiness::Surveying {
-                true => {
-                    "no panel has reported on this node; run `evencast probe` on its address from another host"
-                }
-                false => "its survey has not ended",
-            };
-            let late_because = (peer != self.me).then(|| "its distance is not known yet; wait".into());
-            return Verdict { one_way_us, anchor: None, evidence: evidence.into(), late_because };
-        };
-        let (anchor, is_as_found) = self.tree.anchor(peer).unzip();
-        let late_because = match (finding.proof, is_as_found) {
-            _ if self.tree.is_barred(peer) => {
-                Some("the venue credits only pinned prefixes; have its subnet pinned in the venue file")
-            }
-            _ if status == Status::Disputed => {
-                Some("its panel does not agree; pin the subnet's prefix or name a landmark in the venue file")
-            }
-            _ if self.tree.has_too_long_a_link(peer) => Some(
-                "its last link is longer than the venue's max_last_link, as a slow or flooded router would \
-                 make it seem; if it really is that long, name its gateway as a landmark in the venue file",
-            ),
-            (Proof::LastRouter(_) | Proof::Landmark(_), None | Some(false)) if peer != self.me => {
-                Some("its anchor does not answer; check the provider's ICMP limits, or name a landmark")
-            }
-            _ if self.tree.progress(peer) == Progress::Waiting => {
-                Some("its anchor is still being timed; wait")
-            }
-            _ if self.tree.progress(peer) == Progress::Rough => {
-                Some("it is credited the quickest ECMP branch until its own has been timed; wait")
-            }
-            (Proof::Unbacked { .. }, Some(true)) => None,
-            (Proof::Unbacked { .. }, None) if peer == self.me => None,
-            (proof, _) => proof.late_because(),
-        };
-        Verdict {
-            one_way_us,
-            anchor,
-            evidence: finding.proof.evidence(),
-            late_because: late_because.map(Into::into),
-        }
+        self.explain(peer)
     }
 
     fn save(&self) -> Vec<u8> {

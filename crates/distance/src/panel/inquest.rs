@@ -1,0 +1,119 @@
+//! A panel's members tell each other their ways to a member, and each votes for the gate that they show.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+
+use super::draw::Block;
+use super::duty::Reason;
+use super::gate::{Ruling, Ways};
+use super::{Event, Panels, Status, schedule};
+use crate::Defence;
+use crate::note::{MOST_HOPS, Note, Vote, Way};
+
+/// This many ranks beyond the smallest quorum vote at once. The rest speak only if those were too few.
+const SPARE_RANKS: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Inquest {
+    ways: Ways,
+    pub ruling: Option<Ruling>,
+}
+
+impl Panels {
+    /// Nobody vouches for the member's subnet, so its gate is what stands in for it.
+    pub(super) fn needs_a_gate(&self, id: NodeId) -> bool {
+        self.defences.has(Defence::Gate) && !self.roster.note_on(id).is_some_and(|note| note.pinned)
+    }
+
+    /// Whether this node's part is to trace the way, and not to survey the subnet.
+    pub(super) fn is_traced_by_panel(&self, id: NodeId) -> bool {
+        self.needs_a_gate(id) && self.inquests.get(&id).is_none_or(|it| it.ruling != Some(Ruling::NoGate))
+    }
+
+    pub(super) fn has_traced(&self, id: NodeId) -> bool {
+        self.inquests.get(&id).is_some_and(|it| it.ways.of(self.me).is_some())
+    }
+
+    /// Some member's panel is still tracing, so more of this node's votes are about to follow.
+    pub(super) fn awaits_a_ruling(&self) -> bool {
+        self.inquests
+            .iter()
+            .any(|(id, it)| it.ruling.is_none() && self.seats[id.index()].status < Status::Placed)
+    }
+
+    pub(super) fn share_way(&mut self, now: Instant, address: Ipv4Addr, way: Way) {
+        let note = Note::Way { to: address, way: way.clone() }.encode();
+        let others = self.draw.panel(Block::of(address)).members().filter(|&id| id != self.me);
+        self.events.extend(others.map(|id| Event::Note(id, note.clone())));
+        self.handle_way(now, self.me, address, way);
+    }
+
+    /// For a member of the same panels that started late, or lost a note.
+    pub(super) fn share_ways_again(&mut self, peer: NodeId) {
+        let mut open: Vec<_> =
+            self.inquests.iter().filter(|(id, _)| self.seats[id.index()].status < Status::Placed).collect();
+        open.sort_unstable_by_key(|(id, _)| **id);
+        for (&id, inquest) in open {
+            if let (Some(way), Some(member)) = (inquest.ways.of(self.me), self.roster.member(id))
+                && self.draw.panel(Block::of(*member.address.ip())).rank(peer).is_some()
+            {
+                let note = Note::Way { to: *member.address.ip(), way: way.clone() };
+                self.events.push_back(Event::Note(peer, note.encode()));
+            }
+        }
+    }
+
+    pub fn handle_way(&mut self, now: Instant, voter: NodeId, address: Ipv4Addr, way: Way) {
+        let panel = self.draw.panel(Block::of(address));
+        if panel.rank(voter).and(panel.rank(self.me)).is_none()
+            || way.home.len().max(way.away.len()) > MOST_HOPS
+        {
+            return;
+        }
+        for index in self.members_in(address, address) {
+            let id = self.by_address[index].1;
+            if self.needs_a_gate(id) && self.seats[id.index()].status != Status::Given {
+                self.inquests.entry(id).or_default().ways.add(voter, way.clone());
+                self.rule(now, address, id, false);
+            }
+        }
+    }
+
+    /// Every rank has had its turn.
+    pub(super) fn close_inquests(&mut self, now: Instant, block: Block) {
+        for (address, id) in self.members_of(block).to_vec() {
+            self.rule(now, address, id, true);
+        }
+    }
+
+    fn rule(&mut self, now: Instant, address: Ipv4Addr, id: NodeId, is_over: bool) {
+        let panel = self.draw.panel(Block::of(address));
+        let Some(inquest) = self.inquests.get_mut(&id).filter(|it| it.ruling.is_none()) else { return };
+        inquest.ruling = inquest.ways.rule(panel, is_over);
+        let (Some(ruling), Some(rank)) = (inquest.ruling, panel.rank(self.me)) else { return };
+        match ruling {
+            Ruling::Gate(finding) => {
+                let vote = Vote { first: address, last: address, finding };
+                match rank.checked_sub(self.draw.smallest_quorum() + SPARE_RANKS) {
+                    Some(place) if self.seats[id.index()].status < Status::Placed => {
+                        self.duties.keep(vote);
+                        let wait = self.duties.gathering + Duration::from_millis(100) * (8 + place as u32);
+                        self.duties.plan(now + wait, Reason::Speak, address);
+                    }
+                    _ => self.cast(now, vote),
+                }
+            }
+            Ruling::NoGate => {
+                let reason = if self.seats[id.index()].status < Status::Placed {
+                    Reason::Vote
+                } else {
+                    Reason::Review
+                };
+                let turn = schedule::turn_for(self.open.len());
+                self.plan_vote(now, reason, Block::of(address), rank, turn);
+            }
+        }
+    }
+}

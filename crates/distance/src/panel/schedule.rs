@@ -1,0 +1,87 @@
+//! When each member of a panel surveys, so that no router gets the whole venue's probes at once.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use evencast_types::Instant;
+use rand::Rng;
+
+use super::Panels;
+use super::draw::{Block, PANEL_SIZE};
+use super::duty::Reason;
+
+/// The ranks that trace in each round. A block that has its gates takes no part in the next.
+const ROUNDS: [Range<usize>; 4] = [0..10, 10..14, 14..20, 20..PANEL_SIZE];
+/// Between two traces anywhere in the venue. About two in three cross the busiest city's backbone.
+const TRACE_GAP: Duration = Duration::from_micros(11_500);
+/// A trace, and the notes and votes that follow it.
+const TRACE_TIME: Duration = Duration::from_secs(2);
+/// A round this long takes all that a gate with a dozen last routers can answer.
+const FULL_ROUND: Duration = Duration::from_secs(14);
+
+/// The next round of traces for some blocks that were opened together.
+pub(super) struct Round {
+    pub at: Instant,
+    pub number: usize,
+    pub blocks: Vec<Block>,
+}
+
+/// How long one rank has for its surveys of `blocks` subnets. What limits it is the router before the
+/// last, which gets 4 to 15 probes from each survey and may lead to a few dozen blocks. The backbone's
+/// load grows with all of them.
+pub(super) fn turn_for(blocks: usize) -> Duration {
+    let blocks = blocks as u32;
+    let small = Duration::from_millis(200) + Duration::from_millis(50) * blocks.min(20);
+    let shared_routers = Duration::from_millis(45) * (blocks.clamp(50, 210) - 50);
+    small + shared_routers + Duration::from_micros(1500) * blocks
+}
+
+/// How long panels get for their surveys of `blocks` subnets, before each sender makes its own.
+pub(super) fn patience_for(blocks: usize) -> Duration {
+    turn_for(blocks) * PANEL_SIZE as u32 + Duration::from_secs(20)
+}
+
+impl Panels {
+    /// Panels go one after another, so the first gates are being timed while the last are still sought.
+    /// Every node hears the same votes, so all agree on how many blocks are left, and on the round's length.
+    pub(super) fn start_round(&mut self, now: Instant, Round { number, mut blocks, .. }: Round) {
+        blocks.retain(|block| self.open.contains_key(block));
+        let Some(ranks) = ROUNDS.get(number).filter(|_| !blocks.is_empty()) else {
+            for &block in &blocks {
+                self.open.insert(block, now + patience_for(blocks.len()));
+                self.close_inquests(now, block);
+            }
+            return;
+        };
+        let wave = TRACE_GAP * (blocks.len() * ranks.len()) as u32;
+        // A node's own routers answer it once a second.
+        let own_traces = (blocks.len() * PANEL_SIZE) as f64 / self.by_address.len() as f64;
+        let window = Duration::from_secs_f64(own_traces * 0.75).min(wave / 2);
+        for &block in &blocks {
+            let panel = self.draw.panel(block);
+            if panel.rank(self.me).is_some_and(|rank| ranks.contains(&rank)) {
+                let at = now + wave.mul_f64(panel.place()) + window.mul_f64(self.rng.random());
+                self.duties.plan(at, Reason::Vote, block.first());
+            }
+        }
+        let gathering = if self.draw.is_small() { Duration::ZERO } else { window + TRACE_TIME / 2 };
+        self.duties.gathering = gathering;
+        let at = now + wave + window + TRACE_TIME;
+        if blocks.len() > 1 {
+            self.tracing = (at, (FULL_ROUND.div_duration_f64(wave) * ranks.len() as f64 / 10.0).min(0.85));
+        }
+        if number > 1 {
+            self.chase_at = self.chase_at.min(at);
+        }
+        self.rounds.push(Round { at, number: number + 1, blocks });
+    }
+
+    /// The share of a router's budget that surveys need just now, here and so probably everywhere.
+    pub fn share_of_budget(&self, now: Instant) -> f64 {
+        match self.open.len() * 20 > self.by_address.len() {
+            true if self.surveys_subnets => 0.875,
+            true if now < self.tracing.0 => self.tracing.1,
+            _ => 0.0,
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Venues whose file vouches for nobody, so that each member's gate stands in for it.
+
+use std::time::Duration;
+
+use evencast_distance::note::{Note, TownHop, Way};
+use evencast_distance::{Estimator, Readiness};
+use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId};
+use evencast_types::NodeId;
+
+use crate::harness::{self, Venue};
+use crate::venues::{edited, seconds};
+
+fn started(network: Network, members: usize) -> Venue {
+    let mut venue = Venue::bare(network, members);
+    venue.run_until(seconds(300), |venue| venue.all_fair()).expect("every node becomes fair");
+    venue.run(seconds(10));
+    venue
+}
+
+fn last_link_us(network: &Network, host: usize) -> i64 {
+    i64::from(network.router(network.host(HostId(host as u32)).router).uplink_ns) / 1000
+}
+
+/// Nobody is early, and a peer is late by its last link, or by the sender's too if they share a router.
+#[track_caller]
+fn assert_credited_to_gates(venue: &Venue) {
+    for from in venue.running() {
+        for to in venue.roster.ids().iter().map(|id| id.index()).filter(|&to| to != from) {
+            let past_gate_us = venue.error_us(from, to) + last_link_us(&venue.network, to);
+            let router = |host: usize| venue.network.host(HostId(host as u32)).router;
+            let allowed = if router(from) == router(to) {
+                -200..=200 + last_link_us(&venue.network, to)
+            } else {
+                -200..=200
+            };
+            let verdict = || venue.node(from).verdict(NodeId(to as u16));
+            assert!(allowed.contains(&past_gate_us), "{from} to {to}: {past_gate_us} us, {:?}", verdict());
+        }
+    }
+}
+
+/// Adds a member in another city than node 0's, `link_ns` behind its gate.
+fn with_a_site(members: usize, link_ns: u32) -> (Network, RouterId) {
+    let mut network = harness::network(Profile::CLEAN, members - 1, 1);
+    let cities = network.host_ids().map(|host| network.city_of(host));
+    let city = cities.filter(|&city| city != network.city_of(HostId(0))).min().unwrap();
+    let router = network.add_last_hop(city, link_ns);
+    let subnet = network.add_subnet(router);
+    network.add_host(subnet, 150_000).unwrap();
+    (network, router)
+}
+
+#[test]
+fn every_peer_is_credited_up_to_its_gate_within_the_probe_budget() {
+    for (members, seed) in [(2, 1), (5, 2), (15, 3), (16, 4), (40, 1), (100, 2), (300, 3)] {
+        let venue = started(harness::network(Profile::CLEAN, members, seed), members);
+        assert_credited_to_gates(&venue);
+        assert!(venue.busiest_router_second() <= 100, "{members}: {}", venue.busiest_router_second());
+    }
+}
+
+/// This is why no last link is credited on a probe's word: whatever one earned, the other would too.
+#[test]
+fn a_remote_site_and_a_queue_draw_the_same_replies() {
+    let survey = |link_us: u32, queue_us: u32| {
+        let (mut network, router) = with_a_site(40, link_us * 1000);
+        network.apply(&Change::Queue { router, up_ns: queue_us * 1000, down_ns: 0 });
+        crate::path::Path::to(network, HostId(39)).survey()
+    };
+    assert_eq!(survey(3000, 0), survey(100, 2 * 2900));
+}
+
+#[test]
+fn a_remote_site_is_told_why_it_is_late_until_the_venue_vouches_for_it() {
+    let mut venue = started(with_a_site(40, 2_500_000).0, 40);
+    assert!((venue.error_us(0, 39) + 2500).abs() <= 200);
+    let is_told = |venue: &Venue, node: usize, peer| {
+        venue.node(node).verdict(NodeId(peer)).late_because.is_some_and(|cause| cause.contains("venue vouch"))
+    };
+    assert!(is_told(&venue, 0, 39) && is_told(&venue, 39, 39));
+    let near = (1..39).find(|&host| last_link_us(&venue.network, host) < 500).unwrap();
+    assert!(!is_told(&venue, 0, near as u16) && !is_told(&venue, near, near as u16));
+
+    let note = harness::roster(&venue.network, 0..40).note_on(NodeId(39)).unwrap().clone();
+    venue.set_roster(edited(&venue.roster, |_| {}, vec![note]));
+    venue.run(seconds(40));
+    assert!(venue.error_us(0, 39).abs() <= 200);
+    assert!(!is_told(&venue, 0, 39) && !is_told(&venue, 39, 39));
+}
+
+#[test]
+fn a_joiner_gets_its_gate_and_a_restart_keeps_them() {
+    let mut venue = started(with_a_site(61, 300_000).0, 60);
+    venue.set_roster(harness::bare_roster(&venue.network, 0..61));
+    venue.start(60, None);
+    venue.run(seconds(15));
+    assert!(venue.all_fair());
+    assert_credited_to_gates(&venue);
+
+    let saved = venue.node(0).save();
+    venue.start(0, Some(&saved));
+    assert!(venue.run_until(seconds(5), |venue| venue.all_fair()).is_some());
+    assert_credited_to_gates(&venue);
+}
+
+#[test]
+fn members_that_start_one_by_one_find_their_gates() {
+    let network = harness::network(Profile::CLEAN, 40, 1);
+    let roster = harness::bare_roster(&network, 0..40);
+    let mut venue = Venue::idle(network, roster);
+    for node in 0..40 {
+        venue.start(node, None);
+        venue.run(Duration::from_millis(500));
+    }
+    venue.run_until(seconds(60), |venue| venue.all_fair()).unwrap();
+    venue.run(seconds(10));
+    assert_credited_to_gates(&venue);
+}
+
+#[test]
+fn a_node_finds_gates_alone_when_its_panels_are_down() {
+    let network = harness::network(Profile::CLEAN, 40, 1);
+    let roster = harness::bare_roster(&network, 0..40);
+    let mut venue = Venue::idle(network, roster);
+    (0..3).for_each(|node| venue.start(node, None));
+    venue.run_until(seconds(150), |venue| venue.all_fair()).unwrap();
+    assert_credited_to_gates(&venue);
+}
+
+#[test]
+fn routes_to_a_gate_are_followed_and_a_gate_need_not_answer_ping() {
+    let (mut network, router) = with_a_site(40, 300_000);
+    let gate = network.router(router).parent.unwrap();
+    let behaviour = Behaviour { ignores_ping: true, ..Behaviour::default() };
+    network.apply(&Change::Behaviour { router: gate, behaviour });
+    let mut venue = started(network, 40);
+    assert_credited_to_gates(&venue);
+    let place = Place::Trunk(venue.network.city_of(HostId(0)), venue.network.city_of(HostId(39)));
+    for detour in [Detour { extra_ns: 13_000_000, extra_hop: false }, Detour::default()] {
+        venue.network.apply(&Change::Route { place, detour });
+        venue.run(seconds(15));
+        assert_credited_to_gates(&venue);
+        assert_eq!(venue.node(0).readiness(), Readiness::Fair);
+    }
+}
+
+/// Six of forty tell every panel that the way to member 39 ends at the farthest member's gate.
+#[test]
+fn false_ways_move_no_gate() {
+    let (network, _) = with_a_site(40, 300_000);
+    let far = network.host_ids().max_by_key(|&host| network.one_way_ns(HostId(0), host)).unwrap();
+    let gate = network.trace(HostId(0), network.host(far).socket()).iter().nth_back(1).unwrap().address;
+    let away = [TownHop { depth: 9, address: gate, backed: true }].into_iter().collect();
+    let note =
+        Note::Way { to: network.host(HostId(39)).address, way: Way { away, ..Way::default() } }.encode();
+    let mut venue = Venue::bare(network, 40);
+    (1..=6).for_each(|liar| venue.mute[liar] = true);
+    for (node, liar) in (0..40).flat_map(|node| (1..=6).map(move |liar| (node, liar))) {
+        venue.input(node, |node, now| node.handle_note(now, NodeId(liar), &note));
+    }
+    venue.run(seconds(90));
+    assert_credited_to_gates(&venue);
+}
+
+#[test]
+fn nobody_is_credited_too_much_on_the_internet() {
+    let mut venue = started(harness::network(Profile::INTERNET, 100, 2), 100);
+    venue.run(seconds(120));
+    let errors = venue.errors_us(|_| true);
+    assert!(harness::quantile(&errors, 0.5) >= -500 && harness::quantile(&errors, 0.998) <= 250);
+}
