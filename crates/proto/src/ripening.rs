@@ -22,6 +22,8 @@ pub(crate) const RIPENING: Duration = DIGEST_EVERY.saturating_add(Duration::from
 const LONGEST_RIPENING: Duration = Duration::from_millis(60);
 /// The instant is on the publisher's clock, which may be wrong.
 const LONGEST_WAIT_FOR_INSTANT: Duration = Duration::from_millis(50);
+/// Catching up takes room for many thousands of batches, which is given back down to this.
+const USUAL_ROOM: usize = 256;
 
 /// How long a named batch takes to ripen for a peer at `rtt`. A peer can only stretch its round
 /// trip, and so only lengthen its own wait.
@@ -58,6 +60,10 @@ impl Ripening {
 
     pub fn poll_naming(&mut self, now: Instant) -> Option<Naming> {
         while self.named.pop_front_if(|it| it.at + LONGEST_RIPENING <= now).is_some() {}
+        if self.named.is_empty() {
+            self.named.shrink_to(USUAL_ROOM);
+            self.unnamed.shrink_to(USUAL_ROOM.max(2 * self.unnamed.len()));
+        }
         let Reverse(naming) = (self.next_naming() <= now).then(|| self.unnamed.pop())??;
         self.named.insert(self.named.partition_point(|it| it.at <= naming.at), naming);
         Some(naming)
