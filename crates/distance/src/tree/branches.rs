@@ -12,7 +12,7 @@ use crate::JUMP_US;
 const FLOWS_TO_RULE_OUT: u16 = 9;
 /// And this many miss the lowest level once in 300.
 pub(super) const FLOWS_TO_SEE_ALL: u16 = 20;
-const MOST_SAMPLES: u8 = 9;
+const MOST_SAMPLES: u8 = 12;
 const MOST_MISSES: u8 = 4;
 
 /// The least and the greatest of some samples.

@@ -118,27 +118,6 @@ impl Tree {
         if is_detoured || !self.is_capped() { 0 } else { (link_us - vouched_us.unwrap_or(0)).max(0) }
     }
 
-    /// Whether the way to a peer that is timed at `timed` may turn before it gets there.
-    fn may_be_nearer(&self, id: NodeId, timed: HopId) -> bool {
-        let Some(me) = self.peers.get(self.me.index()).filter(|_| self.is_transit(timed)) else {
-            return false;
-        };
-        let Some(own) = me.hop else { return false };
-        let (own_gate, own_next) = match self.hop(own).parent {
-            Some(parent) => (parent, self.hop(own).address),
-            None => (own, me.next),
-        };
-        let next = self.peers[id.index()].next;
-        match own_gate == timed {
-            true => next.is_none() || own_next.is_none() || next == own_next,
-            false => {
-                let is =
-                    |hop, address: Option<Ipv4Addr>| address.is_some() && self.hop(hop).address == address;
-                is(own_gate, next) || is(timed, own_next)
-            }
-        }
-    }
-
     /// The hop whose round trip counts for the peers of `id`.
     pub(super) fn stand_in(&self, id: HopId) -> Option<HopId> {
         let hop = self.hop(id);

@@ -3,6 +3,7 @@
 mod branches;
 mod credit;
 mod gauge;
+mod neighbours;
 mod probing;
 mod samples;
 mod sweep;

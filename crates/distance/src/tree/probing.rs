@@ -6,7 +6,7 @@ use evencast_types::{Instant, NodeId};
 use rand::Rng;
 use smallvec::{SmallVec, smallvec};
 
-use super::branches::Flow;
+use super::branches::{FLOWS_TO_SEE_ALL, Flow};
 use super::{HopId, Progress, Role, Tree};
 use crate::prober::{FULL_TTL, Heard, Query};
 
@@ -143,7 +143,10 @@ impl Tree {
     fn unfinished(&mut self, id: HopId) -> Option<Task> {
         let branches = self.hop(self.leader(id)).measured.branches;
         if !branches.are_unequal() {
-            return (!branches.are_known() && !self.census.presumes_equal).then(|| self.sounding(id));
+            // It is credited sooner, but every peer behind it is early if a quicker branch has been missed.
+            let is_in_doubt = branches.flows < FLOWS_TO_SEE_ALL && !self.census.presumes_equal;
+            let is_watched = branches.are_known() && self.hop(id).turns.unwatched == 1;
+            return (is_in_doubt && (is_watched || !branches.are_known())).then(|| self.sounding(id));
         }
         let leader = self.leader(id);
         // On a longer branch a peer's first probe expires a hop early, at the parent's expense.

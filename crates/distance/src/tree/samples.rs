@@ -94,6 +94,7 @@ impl Tree {
         if rerouted {
             self.hop_mut(self.leader(id)).measured.branches.depths = None;
         }
+        self.meet_neighbours(now, id);
         self.guard_link(id, rtt, hops);
         self.settle_children(id, old_shift, rerouted);
 

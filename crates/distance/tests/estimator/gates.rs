@@ -89,6 +89,17 @@ fn a_remote_site_is_told_why_it_is_late_until_the_venue_vouches_for_it() {
 }
 
 #[test]
+fn draining_a_senders_router_makes_none_of_its_neighbours_late() {
+    let (mut network, router) = with_a_site(40, 2_500_000);
+    network
+        .apply(&Change::Behaviour { router, behaviour: Behaviour { drained: true, ..Behaviour::default() } });
+    let venue = started(network, 40);
+    let gate = |host: usize| venue.network.router(venue.network.host(HostId(host as u32)).router).parent;
+    let neighbour = (0..39).find(|&host| gate(host) == gate(39)).unwrap();
+    assert!((venue.error_us(39, neighbour) + last_link_us(&venue.network, neighbour)).abs() <= 200);
+}
+
+#[test]
 fn a_joiner_gets_its_gate_and_a_restart_keeps_them() {
     let mut venue = started(with_a_site(61, 300_000).0, 60);
     venue.set_roster(harness::bare_roster(&venue.network, 0..61));

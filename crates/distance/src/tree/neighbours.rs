@@ -1,0 +1,53 @@
+//! Peers behind this node's own gate. The way to one behind the same last router never gets as far as
+//! the gate, so crediting that would send it its copy early.
+
+use std::net::Ipv4Addr;
+
+use evencast_types::{Instant, NodeId};
+
+use super::{HopId, Key, Tree};
+use crate::Beacon;
+
+impl Tree {
+    /// This node's gate, and the address of the router one hop nearer, if that is known.
+    fn own_gate(&self) -> Option<(HopId, Option<Ipv4Addr>)> {
+        let me = self.peers.get(self.me.index())?;
+        let own = self.hop(me.hop?);
+        Some(own.parent.map_or((me.hop?, me.next), |parent| (parent, own.address)))
+    }
+
+    /// Whether the way to a peer that is timed at `timed` may turn before it gets there.
+    pub(super) fn may_be_nearer(&self, id: NodeId, timed: HopId) -> bool {
+        let Some((gate, own_next)) = self.own_gate().filter(|_| self.is_transit(timed)) else { return false };
+        let is = |hop, address: Option<Ipv4Addr>| address.is_some() && self.hop(hop).address == address;
+        match (self.peers[id.index()].next, own_next) {
+            (next, _) if gate != timed => is(gate, next) || is(timed, own_next),
+            (Some(next), Some(own_next)) => next == own_next,
+            (Some(next), None) => !self.lies_beyond_gate(next, gate),
+            (None, _) => true,
+        }
+    }
+
+    fn lies_beyond_gate(&self, address: Ipv4Addr, gate: HopId) -> bool {
+        let hops = |id: HopId| Some(self.hop(id).measured.gauge?.hops);
+        let own_hops = self.by_key.get(&Key { address, within: None }).and_then(|&id| hops(id));
+        own_hops.zip(hops(gate)).is_some_and(|(own_hops, gate_hops)| own_hops > gate_hops)
+    }
+
+    /// If this node's router kept silent for its panel, as any colluder can make it, then a ping to each
+    /// neighbour's shows which are others.
+    pub(super) fn meet_neighbours(&mut self, now: Instant, heard: HopId) {
+        if self.own_gate() == Some((heard, None)) {
+            for peer in self.hop(heard).peers.clone() {
+                if let Some(address) = self.peers[peer.index()].next.filter(|next| !next.is_private()) {
+                    self.find_or_add(
+                        now,
+                        Key { address, within: None },
+                        Beacon { address, echo: true },
+                        Some(address),
+                    );
+                }
+            }
+        }
+    }
+}
