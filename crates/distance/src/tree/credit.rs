@@ -217,7 +217,8 @@ impl Tree {
             }
             true => Progress::Rough,
         };
-        (Some(rtt + offset), progress)
+        // What the slower branch adds is all on the way out, so it is not halved.
+        (Some(rtt + offset + (offset - quickest).max(0) * i32::from(seen_all)), progress)
     }
 
     pub(super) fn publish(&mut self, id: NodeId, rtt_us: Option<i32>, progress: Progress) {
