@@ -10,8 +10,8 @@ use crate::JUMP_US;
 
 /// With two branches each way, this many random flows all miss the other levels once in 500 times at worst.
 const FLOWS_TO_RULE_OUT: u16 = 9;
-/// And this many miss the lowest level once in 300.
-pub(super) const FLOWS_TO_SEE_ALL: u16 = 20;
+/// And this many miss the lowest level once in 3,000.
+pub(super) const FLOWS_TO_SEE_ALL: u16 = 28;
 const MOST_SAMPLES: u8 = 12;
 const MOST_MISSES: u8 = 4;
 

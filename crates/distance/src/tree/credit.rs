@@ -217,8 +217,7 @@ impl Tree {
             }
             true => Progress::Rough,
         };
-        // What the slower branch adds is all on the way out, so it is not halved.
-        (Some(rtt + offset + (offset - quickest).max(0) * i32::from(seen_all)), progress)
+        (Some(rtt + offset), progress)
     }
 
     pub(super) fn publish(&mut self, id: NodeId, rtt_us: Option<i32>, progress: Progress) {
