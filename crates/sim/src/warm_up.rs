@@ -17,6 +17,8 @@ const STEP_NS: u64 = 20_000_000;
 const NODES_GREETED_PER_S: u64 = 5000;
 /// Estimates count as converged once they have stopped rising for this long.
 const QUIET_S: u64 = 5;
+/// Or for this part of the time so far, since a slow start also ends slowly.
+const QUIET_PART: u64 = 8;
 /// What their mean may still rise by in that time.
 const QUIET_RISE_NS: u64 = 2000;
 /// Orders that come closer together than this are offered in groups.
@@ -93,7 +95,7 @@ impl<S: Suite> Simulation<S> {
                 if means_ns
                     .iter()
                     .rev()
-                    .nth(QUIET_S as usize)
+                    .nth(QUIET_S.max(second / QUIET_PART) as usize)
                     .is_some_and(|&earlier| Some(&(earlier + QUIET_RISE_NS)) >= means_ns.last())
                 {
                     break;
