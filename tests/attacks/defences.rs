@@ -62,7 +62,7 @@ fn the_lowest_delay_of_a_link_stops_a_later_queue() {
 /// A port still moves a copy by half of what its branch adds, as any asymmetry does.
 #[test]
 fn timing_the_orders_own_flow_lessens_what_a_port_wins() {
-    let options = RunOptions { profile: ProfileName::Internet, vouch: Vouch::All, ..playing(Trick::QuickestPort) };
+    let options = RunOptions { profile: ProfileName::Internet, ..playing(Trick::QuickestPort) };
     let [with, without] =
         [Anchor, AnchorWithout(&[Defence::OwnFlow])].map(|it| duel(&options, it).best_colluder_us);
     assert!(without > with * 1.4, "{with} us with the defence, and {without} without");

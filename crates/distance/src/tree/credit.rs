@@ -210,11 +210,13 @@ impl Tree {
             _ => quickest,
         };
         let can_time_flow = flow.needs_probes() && self.can_time_flows(flow_hop);
+        // A sample at the lowest level or the highest can have gone out by only one branch.
+        let is_extreme = flow.range.low - quickest < JUMP_US
+            || (hop.measured.range.high - flow.range.high < JUMP_US && offset - quickest > JUMP_US);
+        let is_resolved = flow.is_resolved() || (seen_all && flow.samples > 0 && is_extreme);
         let progress = match branches.are_known() {
             false => Progress::Waiting,
-            true if (flow.is_resolved() && flow_hop == timed) || (seen_all && !can_time_flow) => {
-                Progress::Done
-            }
+            true if (is_resolved && flow_hop == timed) || (seen_all && !can_time_flow) => Progress::Done,
             true => Progress::Rough,
         };
         (Some(rtt + offset), progress)

@@ -210,11 +210,9 @@ impl Tree {
         peers.copied().filter(|&peer| peer != self.me)
     }
 
-    /// It reports expired probes, and is not this node's own router, which the parent lies beyond. A gate
-    /// has too many peers behind it to time each one's flow within its budget, so they get its quickest.
+    /// It reports expired probes, and is not this node's own router, which the parent lies beyond.
     pub(super) fn can_time_flows(&self, id: HopId) -> bool {
-        let is_gate = self.is_transit(id) && !self.hop(id).peers.is_empty();
-        !is_gate && self.reports_expiry(id) && self.hop(id).measured.gauge.is_some_and(|it| it.hops > 1)
+        self.reports_expiry(id) && self.hop(id).measured.gauge.is_some_and(|it| it.hops > 1)
     }
 
     pub(super) fn reports_expiry(&self, id: HopId) -> bool {

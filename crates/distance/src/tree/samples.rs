@@ -319,14 +319,19 @@ impl Tree {
     fn time_flow(&mut self, id: HopId, peer: NodeId, heard: Heard, deviation: i32, paired: bool) {
         let (hop, leader) = (self.hop(id), self.leader(id));
         let branches = self.hop(leader).measured.branches;
-        let is_from_hop = hop.address == Some(heard.from);
+        // Where branches meet at a gate, each shows it under another address. The hop after it is real too.
+        let next = self.peers[peer.index()].next;
+        let is_from_hop = [hop.address, next].contains(&Some(heard.from));
         let is_from_before = hop.parent.is_none() || self.hop(leader).address == Some(heard.from);
         self.hop_mut(id).turns.udp_misses = 0;
         let flow = &mut self.peers[peer.index()].flow;
         if !is_from_hop {
             // A real router that is not the last one proves that the next is real too.
             match branches.depths {
-                Some((least, most)) if is_from_before && least + flow.longer_by < most.max(least + 1) => {
+                Some((least, most))
+                    if is_from_before
+                        && least + flow.longer_by < (most + u8::from(next.is_some())).max(least + 1) =>
+                {
                     flow.longer_by += 1
                 }
                 _ => flow.misses = flow.misses.saturating_add(1),
