@@ -60,12 +60,13 @@ def test_refusals_are_typed_and_an_id_publishes_once(venue: Venue) -> None:
         assert [order.data for order in take(subscriber, 2)] == [b"buy", b"last"]
 
 
-def test_a_saved_cursor_resumes_on_another_node(venue: Venue) -> None:
+@pytest.mark.parametrize("is_bare", [False, True])
+def test_a_saved_cursor_resumes_on_another_node(venue: Venue, is_bare: bool) -> None:
     with Publisher(venue.unix(0)) as publisher:
         with Subscriber(venue.unix(1)) as first:
             publish(publisher, b"seen")
             take(first, 1)
-            saved = json.dumps(first.cursor)
+            saved = json.dumps(first.cursor if is_bare else first.save())
         with Subscriber(venue.unix(2)) as witness:
             publish(publisher, b"missed")
             wait_for(witness, lambda event: isinstance(event, Order) and event.data == b"missed")

@@ -1,11 +1,22 @@
 """The cases that real nodes cannot be made to produce on demand."""
 
+import json
+from pathlib import Path
+
+import pytest
+
 from evencast import Abandoned, Arrival, Order, Restart
 from evencast._cursor import Cursor
 
+FIXTURES = Path(__file__).parents[3] / "crates/client/fixtures"
 
-def order(sequence: int, id: int) -> Order:
-    return Order(7, sequence, id, 0, 0, Arrival.ON_TIME, b"")
+
+def order(sequence: int, id: int, second: int = 0, data: bytes = b"x") -> Order:
+    return Order(7, sequence, id, second * 10**9, second * 10**9, Arrival.ON_TIME, data)
+
+
+def reopened(cursor: Cursor, brief: bool = False) -> Cursor:
+    return Cursor(json.loads(json.dumps(cursor.save(brief))))
 
 
 def test_a_retry_of_an_abandoned_order_is_dropped() -> None:
@@ -24,3 +35,59 @@ def test_it_steps_back_for_orders_that_a_second_restart_brings_back() -> None:
     cursor.admit(abandoned := Abandoned(7, 110, 5000))
     assert cursor.must_resubscribe(abandoned)
     assert cursor.positions == {7: 100}
+
+
+@pytest.mark.parametrize("brief", [False, True])
+def test_a_cursor_saved_between_two_lost_disks_misses_no_revived_order(brief: bool) -> None:
+    cursor = Cursor({7: 100})
+    cursor.admit(Restart(7, 5000))
+    cursor.admit(order(5000, 2))
+    cursor = reopened(cursor, brief)
+    cursor.admit(abandoned := Abandoned(7, 102, 5001))
+    assert cursor.must_resubscribe(abandoned)
+    assert [cursor.admit(order(100, 1)), cursor.admit(order(101, 2))] == [True, brief]
+
+
+def test_a_retry_is_dropped_after_a_minute_a_step_of_the_clock_and_two_restarts() -> None:
+    cursor = Cursor({})
+    assert all(cursor.admit(order(n, n, n // 4000 + n // 120_000 * 3600)) for n in range(240_000))
+    cursor = reopened(cursor)
+    cursor.admit(Abandoned(7, 1, 240_000))
+    cursor.admit(Restart(7, 5_000_000))
+    cursor = reopened(cursor)
+    assert [cursor.admit(order(n, id)) for n, id in enumerate([1, 0], 5_000_000)] == [False, True]
+
+
+def test_a_new_order_under_an_abandoned_id_is_shown() -> None:
+    cursor = Cursor({7: 10})
+    for event in (order(10, 1), Abandoned(7, 10, 11), Restart(7, 5000)):
+        cursor.admit(event)
+    assert cursor.admit(order(5000, 1, data=b"other"))
+
+
+@pytest.mark.parametrize(("orders", "rate", "kept"), [(20_000, 100, 10_000), (400_000, 10**9, 268_928)])
+def test_memory_is_bounded(orders: int, rate: int, kept: int) -> None:
+    cursor = Cursor({})
+    assert all(cursor.admit(order(n, n, n // rate)) for n in range(orders))
+    assert cursor.save()["memory"]["7"]["recent"][0]["first"] == orders - kept
+
+
+def test_a_saved_cursor_has_the_shared_format() -> None:
+    cursor = Cursor({7: 10})
+    assert all(cursor.admit(order(n, n, n // 4)) for n in range(10, 14))
+    for event in (Abandoned(7, 13, 14), Restart(7, 5000), order(5000, 99, 9)):
+        cursor.admit(event)
+    sample = json.loads((FIXTURES / "cursor.json").read_text())
+    assert cursor.save() == Cursor(sample).save() == sample
+
+
+def test_cursors_saved_by_the_first_release_open() -> None:
+    saved = json.loads((FIXTURES / "cursor-0.1.0.json").read_text())
+    assert Cursor(saved).positions == Cursor(saved["cursor"]).positions == {1: 1_799_121_803_296_139}
+
+
+def test_a_damaged_or_newer_cursor_is_refused() -> None:
+    sample = (FIXTURES / "cursor.json").read_text()
+    for old, new in [('"version":1', '"version":2'), ("AAAAAAAA", "AAAA"), ("jumps", "lumps")]:
+        with pytest.raises(ValueError, match="the saved cursor"):
+            Cursor(json.loads(sample.replace(old, new)))

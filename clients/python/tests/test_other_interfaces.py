@@ -11,6 +11,8 @@ from websockets.exceptions import InvalidStatus
 from websockets.sync.client import ClientConnection, connect
 from websockets.typing import Origin
 
+from evencast import Subscriber
+
 
 def stream(venue: Venue, node: int, origin: Origin | None = None) -> ClientConnection:
     return connect(f"ws://{venue.tcp(node)}/v1/stream", origin=origin, proxy=None)
@@ -55,6 +57,20 @@ def test_the_commands_publish_and_resume(venue: Venue, tmp_path: Path) -> None:
     texts = [[line.split()[-1] for line in run(venue, 1, *resume, "--count", n)[1]] for n in "21"]
     assert texts == [["one", "two\\u{1b}[2J"], ["three"]]
     assert run(venue, 0, "publish", "x" * 4097)[0] == 1
+
+
+def test_the_command_and_the_library_resume_from_each_others_cursors(venue: Venue, tmp_path: Path) -> None:
+    path = tmp_path / "cursor.json"
+    resume = ["subscribe", "--cursor", str(path), "--count", "1"]
+    with Subscriber(venue.unix(1)) as subscriber:
+        # As release 0.1.0 wrote it.
+        path.write_text(json.dumps({"cursor": subscriber.cursor, "version": 1}))
+    assert run(venue, 0, "publish", lines="a\nb\nc")[0] == 0
+    assert run(venue, 1, *resume)[1][0].endswith(" a")
+    with Subscriber(venue.unix(2), start=json.loads(path.read_text())) as subscriber:
+        assert next(subscriber.orders()).data == b"b"
+        path.write_text(json.dumps(subscriber.save()))
+    assert run(venue, 1, *resume)[1][0].endswith(" c")
 
 
 def test_subscribe_ends_with_its_reader_though_the_venue_is_quiet(venue: Venue) -> None:

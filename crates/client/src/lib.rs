@@ -30,7 +30,7 @@ mod subscriber;
 mod target;
 
 pub use connection::{Connection, Error};
-pub use cursor::{Cursor, Positions};
+pub use cursor::{Cursor, CursorError, Positions};
 pub use evencast_types::{Arrival, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, WallTime};
 pub use message::{
     CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Request, VERSION, Welcome,

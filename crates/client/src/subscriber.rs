@@ -95,7 +95,12 @@ impl Subscriber {
         self.state = State::Reopening(Box::pin(Connection::reopen(self.target.clone())));
     }
 
-    /// Just past the last event that [`next`](Self::next) returned.
+    /// Just past the last event that [`next`](Self::next) returned. [`Cursor::save`] it to resume in another process.
+    pub fn cursor(&self) -> &Cursor {
+        &self.cursor
+    }
+
+    /// The cursor's positions, which are not enough to resume from after lost disks.
     pub fn positions(&self) -> Positions {
         self.cursor.positions()
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
-use evencast_client::{Arrival, Event, Fairness, Health, Order, Positions, Start, Subscriber};
+use evencast_client::{Arrival, Cursor, Event, Fairness, Health, Order, Start, Subscriber};
 use tokio::io::Interest;
 use tokio::net::unix::pipe;
 
@@ -54,12 +54,12 @@ enum Origin {
 impl Args {
     pub async fn run(self) -> anyhow::Result<ExitCode> {
         let start = match (self.cursor.as_deref().map(load).transpose()?.flatten(), self.from) {
-            (Some(positions), _) => Start::At(positions.into()),
+            (Some(cursor), _) => Start::At(cursor),
             (None, Origin::Now) => Start::Now,
             (None, Origin::Beginning) => Start::Beginning,
         };
         let mut subscriber = self.node.explain(Subscriber::connect(self.node.target()?, start).await)?;
-        self.save(&subscriber)?;
+        self.save(&subscriber, Cursor::save)?;
         let mut out = BufWriter::with_capacity(64 * 1024, io::stdout().lock());
         let outcome = tokio::select! {
             biased;
@@ -69,7 +69,7 @@ impl Args {
         };
         // The cursor never moves past what the reader was given.
         if outcome? && unless_closed(out.flush())? {
-            self.save(&subscriber)?;
+            self.save(&subscriber, Cursor::save)?;
         }
         Ok(ExitCode::SUCCESS)
     }
@@ -95,7 +95,10 @@ impl Args {
             match event {
                 Event::Order(_) => orders += 1,
                 Event::Live if self.until_live => break,
-                Event::Heartbeat { .. } if unless_closed(out.flush())? => self.save(subscriber)?,
+                // The whole cursor would hold up orders. This one serves only after a crash, which repeats some anyway.
+                Event::Heartbeat { .. } if unless_closed(out.flush())? => {
+                    self.save(subscriber, Cursor::save_brief)?
+                }
                 _ => {}
             }
         }
@@ -116,9 +119,9 @@ impl Args {
         }
     }
 
-    fn save(&self, subscriber: &Subscriber) -> anyhow::Result<()> {
+    fn save(&self, subscriber: &Subscriber, form: fn(&Cursor) -> String) -> anyhow::Result<()> {
         let Some(path) = &self.cursor else { return Ok(()) };
-        let text = serde_json::json!({"version": 1, "cursor": subscriber.positions()}).to_string();
+        let text = form(subscriber.cursor());
         let draft = path.with_added_extension("new");
         let saved = std::fs::write(&draft, text + "\n").and_then(|()| std::fs::rename(&draft, path));
         saved.with_context(|| format!("cannot save the cursor in {}", path.display()))
@@ -138,15 +141,13 @@ async fn reader_gone() {
     std::future::pending().await
 }
 
-fn load(path: &Path) -> anyhow::Result<Option<Positions>> {
+fn load(path: &Path) -> anyhow::Result<Option<Cursor>> {
     let read = || {
         let text = match std::fs::read_to_string(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
-        let mut saved: serde_json::Map<_, _> = serde_json::from_str(text.trim_start_matches('\u{feff}'))?;
-        anyhow::ensure!(saved.get("version") == Some(&1.into()), "its `version` is not 1");
-        Ok(Some(serde_json::from_value(saved.remove("cursor").context("it has no `cursor`")?)?))
+        anyhow::Ok(Some(Cursor::load(text.trim_start_matches('\u{feff}'))?))
     };
     read().with_context(|| format!("cannot resume from {}", path.display()))
 }

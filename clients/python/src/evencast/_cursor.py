@@ -1,29 +1,57 @@
 """A subscriber's place in every publisher's stream."""
 
+from base64 import b64decode, b64encode
 from collections import defaultdict, deque
 from collections.abc import Mapping
+from typing import Any
 
 from ._events import Abandoned, Event, Gap, Order, Restart
+from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, mark_of, split
 
-# Only a publisher's last, unconfirmed orders can be abandoned. The span ends at the publisher's own last
-# order, so that it does not run out while the publisher is down.
-_RECENT_SPAN_NS = 10_000_000_000
-_MIN_RECENT_ORDERS = 128
-_MAX_RECENT_ORDERS = 1 << 17
+_VERSION = 1
 _MAX_JUMPS = 16
 
 
 class Cursor:
-    def __init__(self, positions: Mapping[int, int]) -> None:
-        # Saved as JSON, the publishers come back as text.
-        self.positions = {int(publisher): next for publisher, next in positions.items()}
-        # Each order's arrival, sequence number and id.
-        self._recent: defaultdict[int, deque[tuple[int, int, int]]] = defaultdict(
-            lambda: deque(maxlen=_MAX_RECENT_ORDERS)
-        )
-        self._abandoned: dict[int, set[int]] = {}
+    def __init__(self, saved: Mapping[Any, Any]) -> None:
+        """From what `save` returned, or from positions alone."""
+        self._recent: defaultdict[int, Recent] = defaultdict(Recent)
+        # Orders that were shown and then abandoned. A retry would bring them again.
+        self._abandoned: defaultdict[int, set[bytes]] = defaultdict(set)
         # The numbers that each publisher's latest restarts passed over.
         self._jumps: defaultdict[int, deque[range]] = defaultdict(lambda: deque(maxlen=_MAX_JUMPS))
+        if "version" not in saved:
+            saved = {"version": _VERSION, "cursor": saved}
+        if saved["version"] != _VERSION:
+            raise ValueError(f"the saved cursor's version is not {_VERSION}")
+        try:
+            # Saved as JSON, the publishers come back as text.
+            self.positions: dict[int, int] = {int(key): next for key, next in saved["cursor"].items()}
+            for key, memory in saved.get("memory", {}).items():
+                self._jumps[int(key)].extend(range(start, end) for start, end in memory["jumps"])
+                self._abandoned[int(key)].update(split(_decode(memory["abandoned"])))
+                self._recent[int(key)] = Recent(
+                    Stretch(it["first"], it["second"], _decode(it["orders"])) for it in memory["recent"]
+                )
+        except (AttributeError, KeyError, TypeError) as error:
+            raise ValueError(f"the saved cursor is damaged: {error!r}") from error
+
+    def save(self, brief: bool = False) -> dict[str, Any]:
+        def memory(publisher: int) -> dict[str, Any]:
+            return {
+                "jumps": [[jump.start, jump.stop] for jump in self._jumps[publisher]],
+                "abandoned": b64encode(b"".join(sorted(self._abandoned[publisher]))).decode(),
+                "recent": [
+                    {"first": it.first, "second": it.second, "orders": b64encode(it.marks).decode()}
+                    for it in (() if brief else self._recent[publisher].stretches)
+                ],
+            }
+
+        return {
+            "version": _VERSION,
+            "cursor": {str(publisher): next for publisher, next in self.positions.items()},
+            "memory": {str(publisher): memory(publisher) for publisher in self.positions},
+        }
 
     def admit(self, event: Event) -> bool:
         """Moves past `event`. False if it is an order that has been shown before."""
@@ -49,14 +77,12 @@ class Cursor:
         if order.sequence < self.positions.get(publisher, 0):
             return False
         self.positions[publisher] = order.sequence + 1
-        recent = self._recent[publisher]
-        while len(recent) >= _MIN_RECENT_ORDERS and order.arrived_ns - recent[0][0] > _RECENT_SPAN_NS:
-            recent.popleft()
+        mark = mark_of(order)
         # A repeat is remembered too, since it can be abandoned in its turn.
-        recent.append((order.arrived_ns, order.sequence, order.id))
+        self._recent[publisher].push(order, mark)
         abandoned = self._abandoned.get(publisher)
-        if abandoned and order.id in abandoned:
-            abandoned.remove(order.id)
+        if abandoned and mark in abandoned:
+            abandoned.remove(mark)
             return False
         return True
 
@@ -65,8 +91,14 @@ class Cursor:
         while jumps and start < jumps[-1].stop:
             position = min(position, jumps.pop().start)
         self.positions[publisher] = position
-        recent, ids = self._recent[publisher], set()
-        while recent and recent[-1][1] >= start:
-            ids.add(recent.pop()[2])
-        both = ids | self._abandoned.get(publisher, set())
-        self._abandoned[publisher] = both if len(both) <= _MAX_RECENT_ORDERS else ids
+        tail, abandoned = self._recent[publisher].split_off(start), self._abandoned[publisher]
+        if len(abandoned) + len(tail) > 2 * MAX_UNCONFIRMED:
+            abandoned.clear()
+        abandoned |= tail
+
+
+def _decode(text: str) -> bytearray:
+    marks = bytearray(b64decode(text, validate=True))
+    if len(marks) % MARK_BYTES:
+        raise ValueError("the saved cursor is damaged: a list of orders is cut short")
+    return marks

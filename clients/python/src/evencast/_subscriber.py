@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Iterator, Mapping
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 from . import _wire
 from ._connection import RECONNECT_PAUSE_S, Connection, Target
@@ -15,21 +15,21 @@ class Subscriber:
     """An iterator of events, for one thread.
 
     A lost connection is told as `Disconnected`, and then made again for as long as that takes. Only the
-    first connection is not retried. `start` may be the `cursor` of an earlier subscriber, on any node.
+    first connection is not retried. `start` may be what an earlier subscriber's `save` returned, on any node.
     """
 
     def __init__(
         self,
         endpoint: str | None = None,
         *,
-        start: Literal["now", "beginning"] | Mapping[int, int] = "now",
+        start: Literal["now", "beginning"] | Mapping[int, int] | Mapping[str, Any] = "now",
         credential: str | None = None,
         silence_limit_s: float = 3.0,
     ) -> None:
         if isinstance(start, str) and start not in ("now", "beginning"):
             raise ValueError(f"start is 'now', 'beginning' or a cursor, not {start!r}")
-        positions = Cursor({} if isinstance(start, str) else start).positions
-        request = _wire.subscribe(None if start == "now" else positions)
+        self._cursor = Cursor({} if isinstance(start, str) else start)
+        request = _wire.subscribe(None if start == "now" else self._cursor.positions)
         self._target = Target(endpoint, credential, silence_limit_s)
         self._is_closed = False
         connection = Connection(self._target)
@@ -44,12 +44,23 @@ class Subscriber:
         connection.messages.extendleft(reversed(early))
         self._connection: Connection | None = connection
         self._venue = connection.welcome.venue
-        self._cursor = Cursor(message.cursor)
+        self._cursor.positions = message.cursor
 
     @property
     def cursor(self) -> dict[int, int]:
-        """Each publisher's next sequence number, just past the last event that was returned."""
+        """Each publisher's next sequence number, just past the last event that was returned.
+
+        It serves as a `start`, but after lost disks it can miss or repeat orders. Resume from `save` instead.
+        """
         return dict(self._cursor.positions)
+
+    def save(self, *, brief: bool = False) -> dict[str, Any]:
+        """A `start` from which another process goes on exactly as this one would. It can be kept as JSON.
+
+        It takes 27 bytes for each order of the last 100 s. A `brief` one is small, to save often: it misses
+        nothing, but shows an order again if that is later abandoned and retried.
+        """
+        return self._cursor.save(brief)
 
     def orders(self) -> Iterator[Order]:
         """The orders alone. This passes over gaps, forks and changes of health in silence."""

@@ -1,24 +1,20 @@
 //! A subscriber's place in every publisher's stream.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
-use std::time::Duration;
+mod recent;
+mod saved;
 
-use evencast_types::{NodeId, OrderId, WallTime};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 
 use crate::{Event, Order};
+use recent::{MAX_UNCONFIRMED, Mark, Recent};
+pub use saved::CursorError;
 
 /// The next sequence number of each publisher. It means the same on every node and after any crash.
 pub type Positions = BTreeMap<NodeId, u64>;
 
-/// Only a publisher's last, unconfirmed orders can be abandoned, and a node that is cut off stops
-/// taking orders within a second. The span ends at the publisher's own last order, so that it does
-/// not run out while the publisher is down.
-const RECENT_SPAN: Duration = Duration::from_secs(10);
-/// Kept whatever the clock says, since it may step.
-const MIN_RECENT_ORDERS: usize = 128;
-const MAX_RECENT_ORDERS: usize = 1 << 17;
 const MAX_JUMPS: usize = 16;
 
 /// Follows a subscription's events, to know where to resume and which orders are repeats.
@@ -31,22 +27,16 @@ pub struct Cursor {
 #[derive(Clone, Debug, Default)]
 struct Stream {
     next: u64,
-    recent: VecDeque<Seen>,
+    recent: Recent,
     /// Orders that were shown and then abandoned. A retry would bring them again.
-    abandoned: BTreeSet<OrderId>,
-    /// The numbers that the publisher's latest restarts passed over.
-    jumps: VecDeque<Range<u64>>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Seen {
-    id: OrderId,
-    sequence: u64,
-    arrived: WallTime,
+    abandoned: BTreeSet<Mark>,
+    /// The numbers that the publisher's latest restarts passed over: from, and up to.
+    jumps: VecDeque<(u64, u64)>,
 }
 
 impl Cursor {
-    /// What to save in order to resume in another process.
+    /// What a node is asked for. To resume in another process, [`save`](Self::save) the whole cursor: after
+    /// lost disks, positions alone can miss or repeat orders.
     pub fn positions(&self) -> Positions {
         self.streams.iter().map(|(&publisher, stream)| (publisher, stream.next)).collect()
     }
@@ -91,43 +81,40 @@ impl Stream {
             return false;
         }
         self.next = order.sequence.saturating_add(1);
-        while self.recent.len() >= MAX_RECENT_ORDERS
-            || (self.recent.len() >= MIN_RECENT_ORDERS
-                && order.arrived - self.recent[0].arrived > RECENT_SPAN)
-        {
-            self.recent.pop_front();
-        }
+        let mark = recent::mark(order);
         // A repeat is remembered too, since it can be abandoned in its turn.
-        self.recent.push_back(Seen { id: order.id, sequence: order.sequence, arrived: order.arrived });
-        !self.abandoned.remove(&order.id)
+        self.recent.push(order, mark);
+        !self.abandoned.remove(&mark)
     }
 
     fn jump(&mut self, to: u64) {
-        if self.jumps.len() == MAX_JUMPS {
+        if self.jumps.len() >= MAX_JUMPS {
             self.jumps.pop_front();
         }
-        self.jumps.push_back(self.next..to);
+        self.jumps.push_back((self.next, to));
         self.next = to;
     }
 
     /// Returns the new position.
     fn abandon(&mut self, from: u64) -> u64 {
         self.next = from;
-        while let Some(jump) = self.jumps.pop_back_if(|jump| from < jump.end) {
-            self.next = self.next.min(jump.start);
+        while let Some((start, _)) = self.jumps.pop_back_if(|&mut (_, end)| from < end) {
+            self.next = self.next.min(start);
         }
-        let tail = self.recent.drain(self.recent.partition_point(|seen| seen.sequence < from)..);
-        if self.abandoned.len() + tail.len() > MAX_RECENT_ORDERS {
+        let tail = self.recent.split_off(from);
+        if self.abandoned.len() + tail.len() > 2 * MAX_UNCONFIRMED {
             self.abandoned.clear();
         }
-        self.abandoned.extend(tail.map(|seen| seen.id));
+        self.abandoned.extend(tail);
         self.next
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use evencast_types::Arrival;
+    use std::time::Duration;
+
+    use evencast_types::{Arrival, OrderId, WallTime};
 
     use super::*;
 
@@ -166,6 +153,39 @@ mod tests {
     }
 
     #[test]
+    fn a_retry_is_dropped_after_a_minute_of_orders_that_were_never_confirmed() {
+        let mut cursor = Cursor::default();
+        assert!((0..240_000).all(|sequence| cursor.admit(&order(
+            sequence,
+            sequence.into(),
+            sequence / 4_000
+        ))));
+        restart(&mut cursor, 0..240_000, 5_000_000);
+        assert!(!cursor.admit(&order(5_000_000, 0, 80)));
+    }
+
+    #[test]
+    fn a_retry_is_dropped_though_the_clock_stepped() {
+        let mut cursor = Cursor::default();
+        assert!((0..400).all(|sequence| cursor.admit(&order(
+            sequence,
+            sequence.into(),
+            sequence / 200 * 3_600
+        ))));
+        restart(&mut cursor, 0..400, 5_000);
+        assert!(!cursor.admit(&order(5_000, 0, 3_600)));
+    }
+
+    #[test]
+    fn a_new_order_under_an_abandoned_id_is_shown() {
+        let mut cursor = Cursor::default();
+        cursor.admit(&order(10, 1, 0));
+        restart(&mut cursor, 10..11, 5_000);
+        let Event::Order(old) = order(5_000, 1, 600) else { unreachable!() };
+        assert!(cursor.admit(&Event::Order(Order { bytes: "other".into(), ..old })));
+    }
+
+    #[test]
     fn an_order_behind_the_cursor_is_dropped() {
         let mut cursor = Cursor::from(Positions::from([(PUBLISHER, 5)]));
         assert!(!cursor.admit(&order(4, 1, 0)));
@@ -178,6 +198,53 @@ mod tests {
         for sequence in 0..100_000 {
             cursor.admit(&order(sequence, sequence.into(), sequence / 100));
         }
-        assert_eq!(cursor.streams[&PUBLISHER].recent.len(), 1_100);
+        assert_eq!(cursor.streams[&PUBLISHER].recent.len(), 10_000);
+    }
+
+    #[test]
+    fn memory_is_bounded_though_the_publishers_clock_stands_still() {
+        let mut cursor = Cursor::default();
+        for sequence in 0..600_000 {
+            cursor.admit(&order(sequence, sequence.into(), 0));
+        }
+        assert!((MAX_UNCONFIRMED..330_000).contains(&cursor.streams[&PUBLISHER].recent.len()));
+    }
+
+    /// The Python package's tests tell the same story, and expect the same file.
+    #[test]
+    fn a_saved_cursor_has_the_shared_format() {
+        let mut cursor = Cursor::from(Positions::from([(PUBLISHER, 10)]));
+        assert!((10..14).all(|sequence| cursor.admit(&order(sequence, sequence.into(), sequence / 4))));
+        restart(&mut cursor, 13..14, 5_000);
+        cursor.admit(&order(5_000, 99, 9));
+        let sample = include_str!("../../fixtures/cursor.json").trim_end();
+        assert_eq!(cursor.save(), sample);
+        assert_eq!(Cursor::load(sample).unwrap().save(), sample);
+    }
+
+    #[test]
+    fn a_brief_cursor_steps_back_and_knows_what_was_abandoned() {
+        let mut cursor = Cursor::default();
+        cursor.admit(&order(100, 1, 0));
+        restart(&mut cursor, 100..101, 5_000);
+        let mut cursor = Cursor::load(&cursor.save_brief()).unwrap();
+        cursor.admit(&Event::Abandoned { publisher: PUBLISHER, from: 102, to: 5_000 });
+        assert!(cursor.must_resubscribe());
+        assert_eq!([order(100, 1, 0), order(101, 2, 0)].map(|it| cursor.admit(&it)), [false, true]);
+    }
+
+    #[test]
+    fn a_cursor_saved_by_the_first_release_opens() {
+        let cursor = Cursor::load(include_str!("../../fixtures/cursor-0.1.0.json")).unwrap();
+        assert_eq!(cursor.positions(), [(NodeId(1), 1_799_121_803_296_139)].into());
+    }
+
+    #[test]
+    fn a_damaged_or_newer_cursor_is_refused() {
+        let sample = include_str!("../../fixtures/cursor.json");
+        assert!(matches!(Cursor::load(r#"{"version":2,"cursor":[]}"#), Err(CursorError::Version)));
+        for damaged in [&sample[..90], &sample.replace("AAAAAAAA", "AAAA"), r#"{"version":1}"#] {
+            assert!(matches!(Cursor::load(damaged), Err(CursorError::Json(_))), "{damaged}");
+        }
     }
 }

@@ -1,0 +1,68 @@
+"""The orders of one publisher that may yet be abandoned and retried."""
+
+from collections import deque
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from zlib import crc32
+
+from ._events import Order
+
+MARK_BYTES = 20
+# The most that a publisher has out without confirmation.
+MAX_UNCONFIRMED = 1 << 18
+# A retry comes within 90 s. The rest is for restarts and steps of the clock, which each begin a stretch.
+_MAX_STRETCHES = 100
+# Lets the oldest go, whatever the publisher's clock says.
+_MAX_STRETCH_ORDERS = MAX_UNCONFIRMED // 8
+
+
+def mark_of(order: Order) -> bytes:
+    """Its id and the CRC-32 of its bytes. An id that the node has forgotten may be used for another order."""
+    return (order.id << 32 | crc32(order.data)).to_bytes(MARK_BYTES)
+
+
+def split(marks: bytes | bytearray) -> Iterator[bytes]:
+    return (bytes(marks[at : at + MARK_BYTES]) for at in range(0, len(marks), MARK_BYTES))
+
+
+@dataclass(slots=True)
+class Stretch:
+    """Orders with consecutive numbers, whose instants are in one second."""
+
+    first: int
+    second: int
+    marks: bytearray
+
+
+class Recent:
+    """It counts only the seconds in which the publisher sent something, so it does not run out while that is
+    down, or when a clock steps."""
+
+    def __init__(self, stretches: Iterable[Stretch] = ()) -> None:
+        self.stretches = deque(stretches, maxlen=_MAX_STRETCHES)
+
+    def push(self, order: Order, mark: bytes) -> None:
+        stretches, second = self.stretches, order.instant_ns // 1_000_000_000
+        if stretches:
+            last = stretches[-1]
+            count = len(last.marks) // MARK_BYTES
+            # A batch's instant can be a little before that of the batch before.
+            if 0 <= last.second - second <= 1 and order.sequence - last.first == count < _MAX_STRETCH_ORDERS:
+                last.marks += mark
+                return
+        spare = sum(len(stretch.marks) for stretch in stretches) - MAX_UNCONFIRMED * MARK_BYTES
+        while stretches and len(stretches[0].marks) <= spare:
+            spare -= len(stretches.popleft().marks)
+        stretches.append(Stretch(order.sequence, second, bytearray(mark)))
+
+    def split_off(self, start: int) -> set[bytes]:
+        """Takes out the orders numbered `start` and up."""
+        tail: set[bytes] = set()
+        while self.stretches and start <= self.stretches[-1].first:
+            tail.update(split(self.stretches.pop().marks))
+        if self.stretches:
+            last = self.stretches[-1]
+            kept = (start - last.first) * MARK_BYTES
+            tail.update(split(last.marks[kept:]))
+            del last.marks[kept:]
+        return tail

@@ -1,0 +1,100 @@
+//! A cursor as JSON, which the commands and both libraries share.
+
+use std::borrow::Cow;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use evencast_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::recent::{Mark, Recent};
+use super::{Cursor, Positions, Stream};
+
+const VERSION: u64 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CursorError {
+    #[error(transparent)]
+    Json(#[from] serde_json::Error),
+    #[error("its `version` is not {VERSION}")]
+    Version,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Saved<'a> {
+    version: u64,
+    cursor: Positions,
+    /// Release 0.1.0 neither writes nor reads it.
+    #[serde(default)]
+    memory: BTreeMap<NodeId, Memory<'a>>,
+}
+
+#[derive(Deserialize)]
+struct Heading {
+    version: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Memory<'a> {
+    jumps: Cow<'a, VecDeque<(u64, u64)>>,
+    #[serde(with = "marks")]
+    abandoned: Vec<Mark>,
+    recent: Cow<'a, Recent>,
+}
+
+impl Cursor {
+    /// All that another process needs in order to go on exactly as this one would, as JSON. It takes 27 bytes
+    /// for each order of the last 100 s.
+    pub fn save(&self) -> String {
+        self.save_with(|recent| Cow::Borrowed(recent))
+    }
+
+    /// A small form, to save often. A subscriber that starts from it misses nothing, but is shown an order
+    /// again if that is later abandoned and retried.
+    pub fn save_brief(&self) -> String {
+        self.save_with(|_| Cow::default())
+    }
+
+    fn save_with(&self, keep: fn(&Recent) -> Cow<'_, Recent>) -> String {
+        let memory = self.streams.iter().map(|(&publisher, Stream { jumps, abandoned, recent, .. })| {
+            let abandoned = abandoned.iter().copied().collect();
+            (publisher, Memory { jumps: Cow::Borrowed(jumps), abandoned, recent: keep(recent) })
+        });
+        let saved = Saved { version: VERSION, cursor: self.positions(), memory: memory.collect() };
+        serde_json::to_string(&saved).expect("every key is a number")
+    }
+
+    /// Reads either form, whether a library or `evencast subscribe` saved it.
+    pub fn load(text: &str) -> Result<Self, CursorError> {
+        if serde_json::from_str::<Heading>(text)?.version != Some(VERSION) {
+            return Err(CursorError::Version);
+        }
+        let saved: Saved = serde_json::from_str(text)?;
+        let mut cursor = Self::from(saved.cursor);
+        for (publisher, Memory { jumps, abandoned, recent }) in saved.memory {
+            let stream = cursor.stream(publisher);
+            (stream.jumps, stream.recent) = (jumps.into_owned(), recent.into_owned());
+            stream.abandoned = BTreeSet::from_iter(abandoned);
+        }
+        Ok(cursor)
+    }
+}
+
+/// Marks end to end, in base64.
+pub(super) mod marks {
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::Mark;
+
+    pub fn serialize<S: Serializer>(marks: &[Mark], out: S) -> Result<S::Ok, S::Error> {
+        out.serialize_str(&BASE64_STANDARD.encode(marks.as_flattened()))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Mark>, D::Error> {
+        match BASE64_STANDARD.decode(String::deserialize(input)?).map_err(Error::custom)?.as_chunks() {
+            (marks, []) => Ok(marks.to_vec()),
+            _ => Err(Error::custom("a list of orders is cut short")),
+        }
+    }
+}
