@@ -5,18 +5,20 @@ use evencast_proto::batch::Batch;
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::store::Record;
 use evencast_types::{Arrival, NodeId, WallTime};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The node's side of one subscription. The client's [`Cursor`](evencast_client::Cursor) reaches the
 /// same positions from the events alone.
 #[derive(Clone, Debug, Default)]
 pub struct Feed {
     next: FxHashMap<NodeId, u64>,
+    /// The publishers whose last batch in the replay was of a run that has been given up.
+    astray: FxHashSet<NodeId>,
 }
 
 impl Feed {
     pub fn new(positions: Positions) -> Self {
-        Self { next: positions.into_iter().collect() }
+        Self { next: positions.into_iter().collect(), astray: FxHashSet::default() }
     }
 
     pub fn position(&self, publisher: NodeId) -> u64 {
@@ -33,7 +35,24 @@ impl Feed {
     }
 
     /// A record from before the subscription began: its orders are marked as replayed.
-    pub fn replay(&mut self, record: &Record, emit: impl FnMut(Event)) {
+    ///
+    /// A run that was later given up whole is left out, since its opening would withdraw orders that stand
+    /// again, and may be confirmed. `batch_after` is the first batch past an end, in a chain as it now is.
+    pub fn replay(
+        &mut self,
+        record: &Record,
+        batch_after: impl FnOnce(NodeId, u64) -> Option<Batch>,
+        emit: impl FnMut(Event),
+    ) {
+        if let Record::Batch { batch, .. } = record
+            && let header = batch.header()
+            && (self.astray.remove(&header.publisher) || header.is_opening())
+            && batch_after(header.publisher, header.end() - 1)
+                .is_none_or(|it| it.header().previous.end < header.end() && header.end() < it.header().first)
+        {
+            self.astray.insert(header.publisher);
+            return;
+        }
         self.read(record, Some(Arrival::Replayed), emit);
     }
 
@@ -96,9 +115,9 @@ impl Feed {
 
         // A subscriber that has come from another node, or that reads this record a second time, may
         // already be on the surviving chain. Moving it back would show it the same orders twice. So only
-        // a position that the surviving chain jumps over goes back.
-        let (next, survivor) = (self.position(publisher), fork.receipts()[1].header);
-        let is_stranded = survivor.previous.end < next && next < survivor.first;
+        // a position that has followed the lost run, and that the surviving chain jumps over, goes back.
+        let (next, [lost, survivor]) = (self.position(publisher), fork.receipts().map(|it| it.header));
+        let is_stranded = (lost.end()..survivor.first).contains(&next);
         if let Some(from) = rewind_to.filter(|&end| is_stranded && end < next) {
             self.next.insert(publisher, from);
             emit(Event::Abandoned { publisher, from, to: next });

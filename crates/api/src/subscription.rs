@@ -16,6 +16,7 @@ use crate::wire::Wire;
 const MAX_DIRECT_BYTES: u64 = 64 * 1024;
 
 pub struct Subscription {
+    log: Reader,
     tail: Tail,
     feed: Feed,
     records: Vec<Record>,
@@ -42,13 +43,13 @@ impl Subscription {
         // No batch follows an equivocation, so no cursor can say whether the subscriber has heard of it.
         for fork in log.forks().into_iter().filter(|fork| fork.kind() == ForkKind::Equivocated) {
             let record = Record::Fork { fork: Box::new(fork), rewind_to: None };
-            feed.replay(&record, |event| wire.send(&Message::Event(event)));
+            feed.step(&record, |event| wire.send(&Message::Event(event)));
         }
         if is_from_now {
             wire.send(&Message::Event(Event::Live));
         }
         let level_at = is_from_now.then(Instant::now);
-        Self { tail, feed, records: Vec::new(), silences: Silences::default(), level_at }
+        Self { log: log.clone(), tail, feed, records: Vec::new(), silences: Silences::default(), level_at }
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -72,7 +73,7 @@ impl Subscription {
         let is_replay = self.level_at.is_none();
         for record in self.records.drain(..) {
             if is_replay {
-                self.feed.replay(&record, &mut emit);
+                self.feed.replay(&record, |publisher, end| self.log.batch_after(publisher, end), &mut emit);
                 continue;
             }
             if let Record::Batch { batch, .. } = &record

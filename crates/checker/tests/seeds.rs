@@ -2,7 +2,7 @@
 
 use evencast_checker::campaign::virtual_time::{self, Setup};
 use evencast_checker::record::{Fact, Sight};
-use evencast_checker::{Tally, judge};
+use evencast_checker::{Promise, Tally, judge};
 
 #[test]
 fn no_seed_breaks_a_promise() {
@@ -37,6 +37,19 @@ fn withheld_batches_stop_no_publisher() {
     let setup = Setup { nodes: Some(20), attack: Some("withhold".into()), ..Setup::default() };
     let verdict = judge(&virtual_time::run(14, &setup).unwrap());
     assert!(verdict.is_clean(), "{verdict}");
+}
+
+#[test]
+fn saved_cursors_outlast_a_revival_that_bare_positions_do_not() {
+    let judge_seeds = |saves_bare_positions| {
+        let setup = Setup { nodes: Some(5), has_revival: true, saves_bare_positions, ..Setup::default() };
+        virtual_time::judge_seeds(1..5, &setup, || ()).unwrap()
+    };
+    for (seed, verdict) in judge_seeds(false) {
+        assert!(verdict.is_clean(), "seed {seed}\n{verdict}");
+    }
+    let broken: Vec<_> = judge_seeds(true).into_iter().flat_map(|(_, it)| it.broken.into_keys()).collect();
+    assert!(broken.contains(&Promise::Confirmed) && broken.contains(&Promise::Once), "{broken:?}");
 }
 
 #[test]

@@ -50,6 +50,11 @@ impl Reader {
         self.shared.state.lock().index.chains.get(&publisher).map(|chain| chain.last().clone())
     }
 
+    /// The first readable batch of `publisher`'s chain that ends after `end`. It may read the disk.
+    pub fn batch_after(&self, publisher: NodeId, end: u64) -> Option<Batch> {
+        self.shared.stretch(publisher, end).into_iter().next().map(|link| link.batch)
+    }
+
     /// The last fork recorded for each publisher.
     pub fn forks(&self) -> Vec<Fork> {
         let fork = |entry: &Entry| match &entry.record {

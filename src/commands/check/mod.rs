@@ -45,6 +45,9 @@ pub enum Check {
         /// First keep some nodes away for longer than their peers retain
         #[arg(long)]
         gaps: bool,
+        /// First have a publisher lose two disks, and build on orders that it had passed over
+        #[arg(long, conflicts_with = "gaps")]
+        revival: bool,
         /// Save the record and the faults of each seed that breaks a promise
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
@@ -115,12 +118,14 @@ impl Command {
         let Self::Check(check) = self;
         let is_clean = match check {
             Check::Record { file } => report(&record::read(&file)?, None)?,
-            Check::Sim { seeds, seed, nodes, rate, attack, gaps, out } => {
+            Check::Sim { seeds, seed, nodes, rate, attack, gaps, revival, out } => {
                 let setup = virtual_time::Setup {
                     nodes: nodes.map(usize::from),
                     rate_per_s: rate.map(f64::from),
                     attack,
                     has_gaps: gaps,
+                    has_revival: revival,
+                    ..Default::default()
                 };
                 simulate(seed.into(), seeds.into(), &setup, make(&out)?)?
             }

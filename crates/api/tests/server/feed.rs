@@ -12,7 +12,8 @@ fn what_is_past_retention_is_a_gap() {
     let mut chain = Chain::new(1);
     chain.open(100, 0..10, b"dropped");
     let (mut feed, mut events) = (Feed::new(Positions::from([(NodeId(1), 104)])), Vec::new());
-    feed.replay(&handed_over(chain.open(500, [], b"")), |event| events.push(event));
+    let opening = chain.open(500, [], b"");
+    feed.replay(&handed_over(opening.clone()), |_, _| Some(opening), |event| events.push(event));
     let publisher = NodeId(1);
     assert_eq!(
         events,

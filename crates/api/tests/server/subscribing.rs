@@ -1,5 +1,6 @@
 use evencast_client::{
-    Arrival, CloseReason, Connection, Error, Event, NodeId, OrderId, Positions, Request, Start, Subscriber,
+    Arrival, CloseReason, Connection, Cursor, Error, Event, NodeId, OrderId, Positions, Request, Start,
+    Subscriber,
 };
 use evencast_proto::fork::Fork;
 use evencast_proto::store::Record;
@@ -95,6 +96,82 @@ async fn orders_that_a_second_restart_brings_back_are_not_missed() {
     rig.restart();
     for id in 3..=4 {
         assert_eq!(next_order(&mut subscriber).await.id, OrderId(id));
+    }
+}
+
+#[tokio::test]
+async fn a_replay_does_not_withdraw_orders_that_were_revived() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+    let first = chain.open(100, [1], b"x");
+    let mut lost_run = chain.clone();
+    let (lost_opening, lost) = (lost_run.open(5_000, [], b""), lost_run.next([9], b"x"));
+    let revived = chain.next([2], b"x");
+    let (stranded, reopening) = (chain.clone().next([3], b"x"), chain.open(9_000, [4], b"x"));
+    let fork = Box::new(Fork::between(lost.receipt(), reopening.receipt()).unwrap());
+    for batch in [first, revived.clone(), stranded, lost_opening, lost] {
+        rig.append(handed_over(batch));
+    }
+    rig.append(Record::Fork { fork, rewind_to: Some(101) });
+    rig.append(handed_over(revived));
+    rig.append(handed_over(reopening));
+
+    let (mut subscriber, mut shown, mut withdrawn) =
+        (subscribe(&rig, Start::Beginning).await, vec![], vec![]);
+    next_where(&mut subscriber, |event| {
+        match event {
+            Event::Order(ref order) => shown.push(order.id.0),
+            Event::Abandoned { from, to, .. } => withdrawn.push((from, to)),
+            _ => {}
+        }
+        (event == Event::Live).then_some(())
+    })
+    .await;
+    assert_eq!((shown, withdrawn), (vec![1, 2, 3, 4], vec![(102, 103)]));
+}
+
+/// Ends the subscriber's program, and returns what the next one starts from.
+fn save_and_load(subscriber: Subscriber) -> Start {
+    Start::At(Cursor::load(&subscriber.cursor().save()).unwrap())
+}
+
+#[tokio::test]
+async fn a_cursor_saved_between_two_lost_disks_misses_no_revived_order() {
+    let (follower, other, mut chain) = (Rig::unix(), Rig::unix(), Chain::new(1));
+    let mut subscriber = subscribe(&follower, Start::Now).await;
+    let (first, passing_over) = (chain.open(100, [1], b"x"), chain.clone().open(5_000, [2], b"x"));
+    follower.append(handed_over(first.clone()));
+    follower.append(handed_over(passing_over));
+    for id in 1..=2 {
+        assert_eq!(next_order(&mut subscriber).await.id, OrderId(id));
+    }
+    let start = save_and_load(subscriber);
+
+    // This node never saw the second run, so it cannot know where that branched off.
+    for batch in [first, chain.next([3, 2, 4], b"x"), chain.open(9_000, [5], b"x")] {
+        other.append(handed_over(batch));
+    }
+    let mut subscriber = subscribe(&other, start).await;
+    for id in 3..=5 {
+        assert_eq!(next_order(&mut subscriber).await.id, OrderId(id));
+    }
+}
+
+#[tokio::test]
+async fn a_cursor_saved_between_an_order_and_its_retry_shows_it_once() {
+    for is_saved_after_abandonment in [false, true] {
+        let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+        let mut subscriber = subscribe(&rig, Start::Now).await;
+        rig.append(handed_over(chain.open(100, [1], b"x")));
+        rig.append(handed_over(chain.clone().next([2], b"x")));
+        rig.append(handed_over(chain.open(900, [2, 3], b"x")));
+        for id in 1..=2 {
+            assert_eq!(next_order(&mut subscriber).await.id, OrderId(id));
+        }
+        if is_saved_after_abandonment {
+            next_where(&mut subscriber, |it| matches!(it, Event::Abandoned { .. }).then_some(())).await;
+        }
+        let mut subscriber = subscribe(&rig, save_and_load(subscriber)).await;
+        assert_eq!(next_order(&mut subscriber).await.id, OrderId(3));
     }
 }
 

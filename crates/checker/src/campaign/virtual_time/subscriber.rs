@@ -1,7 +1,10 @@
 //! A subscriber in virtual time: the node's real feed and the library's real cursor, with no socket between.
 
+use std::ops::ControlFlow;
+
 use evencast_api::{Feed, client_health};
 use evencast_client::{Cursor, Health};
+use evencast_proto::Store;
 use evencast_types::NodeId;
 
 use super::{Log, Nodes};
@@ -31,6 +34,15 @@ impl Subscriber {
         (self.node, self.has_moved, self.connection) = (node, true, None);
     }
 
+    /// The next process has only what this one saved.
+    pub fn restart(&mut self, saves_bare_positions: bool) {
+        self.cursor = if saves_bare_positions {
+            self.cursor.positions().into()
+        } else {
+            Cursor::load(&self.cursor.save()).expect("a saved cursor opens")
+        };
+    }
+
     pub fn disconnect(&mut self, from: NodeId, log: &mut Log) {
         if self.node == from && self.connection.take().is_some() {
             log.add(Fact::Subscriber(self.number, Sight::Disconnected));
@@ -44,6 +56,7 @@ impl Subscriber {
             see(Sight::Subscribed { node: *node, cursor: cursor.positions() });
         }
         let Some(core) = nodes.core(*node).filter(|_| nodes.is_running(*node)) else { return };
+        let is_replay = connection.is_none();
         let open = connection.get_or_insert_with(|| Connection {
             feed: Feed::new(cursor.positions()),
             records_read: 0,
@@ -53,16 +66,26 @@ impl Subscriber {
         if open.health.replace(health) != Some(health) {
             see(Sight::Health(health));
         }
-        let records = nodes.disk(*node).records();
+        let disk = nodes.disk(*node);
+        let batch_after = |publisher, end| {
+            let mut first = None;
+            disk.read(publisher, end, &mut |batch| {
+                first = Some(batch);
+                ControlFlow::Break(())
+            });
+            first
+        };
+        let records = disk.records();
         let mut must_resubscribe = false;
         for record in &records[std::mem::replace(&mut open.records_read, records.len())..] {
-            open.feed.step(record, |event| {
+            let show = |event| {
                 if !must_resubscribe && cursor.admit(&event) {
                     let is_promised = |sight: &Sight| !sight.publisher().is_some_and(|it| nodes.colludes(it));
                     Sight::of(&event).into_iter().filter(is_promised).for_each(&mut see);
                     must_resubscribe = cursor.must_resubscribe();
                 }
-            });
+            };
+            if is_replay { open.feed.replay(record, batch_after, show) } else { open.feed.step(record, show) }
         }
         if must_resubscribe {
             *connection = None;

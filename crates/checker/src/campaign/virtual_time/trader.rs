@@ -46,11 +46,12 @@ impl Trader {
         self.open.push(Open::new(order, now_ms, false));
     }
 
-    pub fn disconnect(&mut self) {
+    pub fn disconnect(&mut self, retry_from_ms: u64) {
         (self.accepted, self.confirmed) = (0, 0);
         for open in &mut self.open {
             if let State::Taken(_) | State::Accepted(_) = open.state {
-                (open.state, open.is_retry, open.is_fresh) = (State::Waiting { until_ms: 0 }, true, true);
+                (open.state, open.is_retry, open.is_fresh) =
+                    (State::Waiting { until_ms: retry_from_ms }, true, true);
             }
         }
     }
