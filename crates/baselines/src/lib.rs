@@ -1,6 +1,5 @@
 //! Naive distance estimators that Evencast is compared with. A production node has none of them.
 
-mod none;
 mod prober;
 mod trace;
 
@@ -8,11 +7,10 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use evencast_distance::{Anchors, Defence, Estimator};
+use evencast_distance::{Anchors, Defence, Estimator, FixedDelays};
 use evencast_types::{Instant, NodeId, Roster};
 use serde::{Deserialize, Serialize};
 
-use crate::none::NoEstimates;
 use crate::prober::Prober;
 use crate::trace::Method;
 
@@ -62,7 +60,7 @@ impl EstimatorKind {
             ),
             Self::LastHop => Box::new(Prober::new(Method::LastHop, me, roster, seed, now)),
             Self::DirectPing => Box::new(Prober::new(Method::DirectPing, me, roster, seed, now)),
-            Self::None => Box::new(NoEstimates),
+            Self::None => Box::new(FixedDelays::Zero),
         }
     }
 }

@@ -2,16 +2,15 @@
 
 use std::io::{self, Read, Write};
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use evencast_config::NodeConfig;
-use evencast_distance::{Estimator, ProbeId, Readiness, Verdict};
+use evencast_distance::FixedDelays;
 use evencast_node::Parts;
 use evencast_proto::{Burst, Conduct, Output, Production};
-use evencast_types::{Instant, NodeId, Now, Roster};
+use evencast_types::{Instant, NodeId, Now};
 
 pub(crate) const CONFIG_FILE: &str = "node.toml";
 pub(crate) const DISTANCES_FILE: &str = "distances.json";
@@ -19,51 +18,12 @@ pub(crate) const DISTANCES_FILE: &str = "distances.json";
 /// Runs the node that the benchmark has laid out in `dir`.
 pub fn run(dir: &Path) -> anyhow::Result<()> {
     evencast_node::init_logging()?;
-    let one_way_ns = serde_json::from_slice(&std::fs::read(dir.join(DISTANCES_FILE))?)?;
-    let parts = Parts {
-        conduct: Some(Box::new(Telling(None))),
-        ..Parts::with_estimator(|_| Box::new(Told { one_way_ns }))
-    };
+    let one_way_ns: Vec<u64> = serde_json::from_slice(&std::fs::read(dir.join(DISTANCES_FILE))?)?;
+    // There are no routers here to survey.
+    let delays = FixedDelays::ByPeer(one_way_ns.into_iter().map(Duration::from_nanos).collect());
+    let parts =
+        Parts { conduct: Some(Box::new(Telling(None))), ..Parts::with_estimator(|_| Box::new(delays)) };
     evencast_node::run(&NodeConfig::read(&dir.join(CONFIG_FILE))?, parts)
-}
-
-/// There are no routers here to survey.
-struct Told {
-    one_way_ns: Vec<u64>,
-}
-
-impl Estimator for Told {
-    fn set_roster(&mut self, _now: Instant, _roster: Arc<Roster>) {}
-
-    fn handle_icmp(&mut self, _arrived: Instant, _packet: &[u8]) {}
-
-    fn handle_probe_sent(&mut self, _id: ProbeId, _left: Instant) {}
-
-    fn handle_timeout(&mut self, _now: Instant) {}
-
-    fn poll_timeout(&self) -> Option<Instant> {
-        None
-    }
-
-    fn poll_output(&mut self) -> Option<evencast_distance::Output> {
-        None
-    }
-
-    fn one_way(&self, peer: NodeId) -> Option<Duration> {
-        self.one_way_ns.get(peer.index()).copied().map(Duration::from_nanos)
-    }
-
-    fn revision(&self) -> u64 {
-        0
-    }
-
-    fn readiness(&self) -> Readiness {
-        Readiness::Fair
-    }
-
-    fn verdict(&self, _peer: NodeId) -> Verdict {
-        Verdict::default()
-    }
 }
 
 /// Writes each burst's booking to standard output, from a thread of its own, and changes nothing.

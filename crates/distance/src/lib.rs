@@ -10,6 +10,7 @@ mod budget;
 mod defence;
 mod estimator;
 mod finding;
+mod fixed;
 pub mod note;
 pub mod packet;
 mod panel;
@@ -22,6 +23,7 @@ pub use anchors::Anchors;
 pub use defence::Defence;
 pub use estimator::{Estimator, MAX_NOTE_BYTES, Output, Probe, ProbeId, Readiness, Verdict};
 pub use finding::{Beacon, Finding, Proof, Shortfall};
+pub use fixed::FixedDelays;
 pub use standalone::{Report, Survey};
 pub use survey::{HopReport, Standing};
 

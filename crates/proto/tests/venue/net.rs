@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_distance::{Estimator, ProbeId, Readiness, Verdict};
+use evencast_distance::FixedDelays;
 use evencast_proto::batch::Batch;
 use evencast_proto::{
     BurstId, Core, MAX_DATAGRAM_BYTES, Mark, Output, Production, Record, RoutePolicy, SecretKey, Setup, Tap,
@@ -36,33 +36,6 @@ pub fn member(node: usize) -> Member {
 
 pub fn roster(members: Vec<Member>, rules: Rules) -> Arc<Roster> {
     Arc::new(Roster::new("test".into(), [7; 32], rules, members, Vec::new()).unwrap())
-}
-
-struct Known(Vec<Duration>);
-
-impl Estimator for Known {
-    fn set_roster(&mut self, _: Instant, _: Arc<Roster>) {}
-    fn handle_icmp(&mut self, _: Instant, _: &[u8]) {}
-    fn handle_probe_sent(&mut self, _: ProbeId, _: Instant) {}
-    fn handle_timeout(&mut self, _: Instant) {}
-    fn poll_timeout(&self) -> Option<Instant> {
-        None
-    }
-    fn poll_output(&mut self) -> Option<evencast_distance::Output> {
-        None
-    }
-    fn one_way(&self, peer: NodeId) -> Option<Duration> {
-        self.0.get(peer.index()).copied()
-    }
-    fn revision(&self) -> u64 {
-        0
-    }
-    fn readiness(&self) -> Readiness {
-        Readiness::Fair
-    }
-    fn verdict(&self, _: NodeId) -> Verdict {
-        Verdict::default()
-    }
 }
 
 enum Event {
@@ -174,7 +147,9 @@ impl Net {
             seed: self.rng.random(),
             costs: WireCosts { copy_ns: 1000, threads: 1, link_mbit_s: 25_000 },
             route: self.route,
-            estimator: Box::new(Known((0..self.nodes.len()).map(|to| self.delay(node, to)).collect())),
+            estimator: Box::new(FixedDelays::ByPeer(
+                (0..self.nodes.len()).map(|to| self.delay(node, to)).collect(),
+            )),
             store: MemoryStore::holding(&self.nodes[node].disk),
         };
         self.nodes[node].restored = self.nodes[node].disk.len();
