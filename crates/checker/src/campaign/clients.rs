@@ -162,7 +162,7 @@ async fn roam(recorder: Arc<Recorder>, seats: Vec<(NodeId, Target)>, mut cursor:
             return stay(recorder, number, subscriber).await;
         }
         let _ = timeout(ROAM_EVERY, read(&recorder, number, &mut subscriber)).await;
-        cursor = subscriber.into_cursor();
+        cursor = Cursor::load(&subscriber.cursor().save()).expect("a saved cursor opens");
     }
 }
 
