@@ -36,7 +36,8 @@ They differ only in whether a number has two meanings, which decides whether the
 - **Two lost disks in a row** can bring a passed-over batch back: the third run finds n at X and builds on it, while Y has handed over the
   second run's orders. I sketched a signed, two-phase cut to forbid that, and found that with promises in memory it could drop confirmed orders for
   everyone. Instead Y rewinds, says so in a fork event, and fetches n. Nothing is lost, and Y's sequence steps back once.
-  The test is `two_lost_disks_in_a_row_lose_no_confirmed_order`.
+  The test is `two_lost_disks_in_a_row_lose_no_confirmed_order`. That was right of nodes, and wrong of subscribers that restart
+  or replay: see [saved cursors](saved-cursors.md).
 - **Acknowledgements from before the opening do not count.** A witness on the stranded branch reports a higher end than the publisher's, which
   says nothing of the publisher's branch. An empty opening batch gives them all something of this run to acknowledge.
 - **"Catch up before you vouch" was first one flag.** On rereading, a colluder could keep it off for ever by claiming batches that it never

@@ -40,4 +40,5 @@ while that publisher is down.
 Reading the core's fork handling showed one more hole. After two lost disks in a row, the second restart can build on
 orders that the first passed over. A subscriber that followed the first restart and was away for the second has a cursor
 beyond those orders, and would never see them. No node can know that. The cursor now remembers the numbers that it
-jumped over, steps back when the surviving chain ends among them, and subscribes again.
+jumped over, steps back when the surviving chain ends among them, and subscribes again. [Saved cursors](saved-cursors.md) carries
+that memory across a restart.
