@@ -15,6 +15,7 @@ pub mod wire;
 mod assembly;
 mod audience;
 mod burst;
+mod bypass;
 mod calendar;
 mod conduct;
 mod context;

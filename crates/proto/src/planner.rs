@@ -15,6 +15,7 @@ use crate::audience::Audience;
 use crate::batch::Batch;
 use crate::body::{Shape, body_name, seal_shards};
 use crate::burst::{Burst, BurstId, Departure, Links, Payload};
+use crate::bypass::BYPASS_LIFE;
 use crate::calendar::{Calendar, Load, SLOT_NS, WireCosts, slot_at_or_after, slot_start, slots};
 use crate::context::Context;
 use crate::crypto::Suite;
@@ -43,7 +44,6 @@ const DIRECT_BURST: Duration = Duration::from_millis(50);
 const LONGEST_MOVE: Duration = Duration::from_millis(5);
 /// With fewer, two or three withholders would starve a group, so each member gets the plain shards.
 const FEWEST_RELAYS: usize = 6;
-const BYPASS_LIFE: Duration = Duration::from_secs(60);
 /// Anyone can ask for a bypass, so past the first few they get, by lot, only what peers without
 /// relays leave of one part in this many of the wire.
 const BYPASS_WIRE_PARTS: u32 = 4;

@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 
 use crate::assembly::Assembly;
 use crate::burst::{Burst, BurstId};
+use crate::bypass::Relaying;
 use crate::calendar::WireCosts;
 use crate::conduct::Conduct;
 use crate::context::Context;
@@ -103,8 +104,8 @@ pub struct Core<S: Suite, L> {
     voucher: Voucher,
     witnesses: Witnesses,
     publisher: Publisher,
-    /// For each publisher whose relays have lately failed this node, how badly.
-    missed_bodies: FxHashMap<NodeId, u32>,
+    /// For each publisher that has sent a key.
+    relaying: FxHashMap<NodeId, Relaying>,
     public: PublicKey,
     listed: bool,
     started: Instant,
@@ -139,7 +140,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             pulse: Pulse::new(now.mono, &mut context),
             voucher: Voucher::default(),
             witnesses: Witnesses::new(now.mono),
-            missed_bodies: FxHashMap::default(),
+            relaying: FxHashMap::default(),
             listed: false,
             started: now.mono,
             caught_up: false,

@@ -26,9 +26,6 @@ const PROOF_COST: Duration = Duration::from_millis(5);
 const PING_COST: Duration = Duration::from_millis(1);
 const REQUEST_COST: Duration = Duration::from_micros(200);
 const FORWARD_COST: Duration = Duration::from_micros(10);
-/// A missed body counts this much and a whole one takes one off, so the score rises above 5% missed.
-const MISS_WEIGHT: u32 = 20;
-const MISSES_TO_BYPASS: u32 = 3 * MISS_WEIGHT;
 
 impl<S: Suite, L: Store> Core<S, L> {
     /// Opens `datagram` in place. `arrived` is the kernel's timestamp.
@@ -177,10 +174,16 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     fn handle_key(&mut self, arrived: Now, publisher: NodeId, key: &BodyKey) {
         let batch = self.assembly.handle_key(arrived.mono, publisher, key);
+        let head = self.caught_up.then(|| self.streams.head(publisher).end);
+        if self.relaying.entry(publisher).or_default().handle_key(
+            arrived.mono,
+            key.end,
+            head,
+            batch.is_some(),
+        ) {
+            self.context.send(publisher, &Frame::Bypass {});
+        }
         if batch.is_some() {
-            if let Some(score) = self.missed_bodies.get_mut(&publisher) {
-                *score = score.saturating_sub(1);
-            }
             return self.take_in(arrived, batch, publisher, true);
         }
         self.context.counters.keys_without_body += 1;
@@ -191,12 +194,6 @@ impl<S: Suite, L: Store> Core<S, L> {
             Head { publisher, end: key.end },
             Grounds::Fresh,
         );
-        let score = self.missed_bodies.entry(publisher).or_default();
-        *score += MISS_WEIGHT;
-        if *score >= MISSES_TO_BYPASS {
-            *score = 0;
-            self.context.send(publisher, &Frame::Bypass {});
-        }
     }
 
     /// Whether this node follows `publisher`'s chain from what others send. Once it publishes, it leads its own.

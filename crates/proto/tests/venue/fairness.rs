@@ -97,6 +97,41 @@ fn a_peer_alone_among_withholders_soon_gets_its_shards_directly() {
     assert!(net.lags(1)[20..].iter().all(|&lag| lag < TIGHT), "{:?}", net.lags(1));
 }
 
+/// Passes on no shards of one body in this many, and repairs nothing.
+struct Drip(u64);
+
+impl Conduct<Production> for Drip {
+    fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
+        let is_kept = |mut frames: &[u8]| match Frame::decode(&mut frames) {
+            Some(Frame::Shard { shard }) => shard.body % self.0 == 0,
+            other => matches!(other, Some(Frame::Repair { .. })),
+        };
+        if !matches!(&output, Output::Frames { frames, .. } if is_kept(frames)) {
+            out.push(output);
+        }
+    }
+}
+
+#[test]
+fn colluders_who_fill_a_city_cannot_keep_a_peer_late_however_seldom_they_withhold() {
+    for one_in in [1, 40, 100] {
+        let mut net = Net::new(9, 11);
+        net.route = RoutePolicy::Relayed;
+        net.places_us = (0..9).map(|node| [0, 70_000].get(node).copied().unwrap_or(100_000)).collect();
+        let mut net = net.started();
+        (3..9).for_each(|node| net.core(node).set_conduct(Box::new(Drip(one_in))));
+        // Past the minute for which a publisher honours one request for a bypass.
+        net.publish(0, 3500, 100, ms(20));
+        net.run(ms(1000));
+        let lags = net.lags(2);
+        assert!(lags.len() == 3500 && lags.iter().any(|&lag| lag > TIGHT));
+        // Nothing can help in the first second, while the publisher has yet to hear.
+        let harm = lags[50..].iter().sum::<Duration>() / 3450;
+        assert!(harm < Duration::from_micros(250), "one in {one_in}: {harm:?}");
+        assert!(lags[2900..].iter().all(|&lag| lag < TIGHT), "one in {one_in}: the bypass lapsed");
+    }
+}
+
 #[test]
 fn nothing_shows_an_order_before_its_instant() {
     let mut net = Net::new(7, 6).started();
