@@ -57,6 +57,42 @@ agree (ee9a2ee). The same run then gave 2.6 Gbit/s and no refusals, and added de
 - Still open: a peer that names a locality of its own gets whole bodies, as an honest remote peer must. That costs the publisher
   bandwidth, and in a burst refusals, but makes nobody late.
 
+## Small cities
+The odds above take 15% of each group to withhold. That holds for the venue and not for a city: at 1,000 nodes one had six hosts, three of them withholding, by chance alone. Its honest hosts read
+8-10 ms late, and up to 43 ms in a run with a burst. They did ask for a bypass, but it takes three misses and a round trip to the publisher.
+
+| Option | Verdict |
+|---|---|
+| Whole bodies to every group of up to 24 | Safe, but about 290 of the 1,000 nodes are in cities that small. It would nearly double the busiest node's bandwidth. Not built. |
+| Relays from another city | The shards would leave tens of milliseconds early, and show a batch's size by as much. The farthest cities have nobody on their way. Not built. |
+| A quicker bypass | The first round trip is lost whatever the trigger. |
+| **More shards for a small group, so that any third of it is enough** (73a1e79) | Certain, not likely, and with no state. |
+
+Simulated, `--nodes 1000 --rate 20000 --attack withhold --estimator direct-ping`:
+
+| | Harm | Busiest node | With `short-burst`: the latest honest peer | Busiest node |
+|---|---|---|---|---|
+| Before | 9.9 ms | 2.96 Gbit/s | 43 ms | 4.80 Gbit/s |
+| After | 13 us | 3.09 Gbit/s | 13 us | 5.20 Gbit/s |
+
+Members of small groups pay too: at 500 nodes the ordinary node receives 61 Mbit/s, where it had 50. A longer Reed-Solomon code begins with the shorter one, so older nodes still read it.
+
+**A city that is all colluders but one** cannot be coded for: the publisher does not know which is the one. Only the bypass helps, and writing the attack showed two holes in it. It
+was prompted by missing 5% of bodies, so colluders could withhold fewer for ever. And it lapsed each minute. A peer now adds up how long its batches waited, and renews a bypass that
+this prompts for half an hour. In the protocol's own test network, with six colluders round one peer that repair nothing, the nearest honest peer 30 ms away, and 250 batches a second for 160 s:
+
+| Bodies withheld | Mean lateness before | After | Last late batch |
+|---|---|---|---|
+| All | 1.8 ms | 0.69 ms | at 0.6 s |
+| One in 40 | 9.3 ms | 0.48 ms | at 0.5 s |
+| One in 200 | 1.1 ms | 27 us | at 6.5 s |
+| One in 2,000 | 196 us | 24 us | at 6.7 s |
+
+All that is left is one spell, while the publisher has yet to hear and repair works its way past the colluders. They can have it again each half hour, which averages about 60 us. Over a short run it is above
+the target. Bypasses also still share a quarter of the wire, so in a burst colluders who ask for them can crowd out an honest peer. I did not measure that.
+
+My first version never counted a publisher's very first key, to spare a node that has just started. The peer whose every body was withheld then never had a whole chain to count from.
+
 ## Direct against relayed
 Simulated, 1,000 nodes, 20,000 orders/s of uneven flow, 8 sending threads, under `withhold`:
 

@@ -38,8 +38,38 @@ The model loses each packet independently. Real losses come in bursts, so two co
   two failures the node sat out a whole round trip to the publisher. After a failure it now asks three neighbours at once, and drops a feeder
   that claimed a batch which another peer then gave (32529c7): 12.7 ms at p99, at 500 nodes and 0.1% loss.
 - "Serve anything that has been handed over" satisfies the rule that nothing shows an order early, but on asymmetric paths some honest peer reads
-  early, and a colluder could poll it. A batch is now served only 2 ms after both its arrival and its signed instant. The wall clock is used
+  early, and a colluder could poll it. So a batch was served only 2 ms after both its arrival and its signed instant, which the next section shows was not enough. The wall clock is used
   there only to withhold, and for at most 50 ms, so a wrong clock costs time and no answer.
+
+## Asking blindly
+On `internet`, `early-repair` gained 574 us, `withhold` 182 us, and two honest runs differed by 182 us (2.7 ms for a pair). I took all three for one fault: peers that
+asymmetry makes late get orders by repair, at times set by digest phases and the choice of feeders.
+
+To test that, I held every batch for 100 ms, so that repair could never beat a timed copy. `early-repair` fell to 0, and the other two did not move. With `direct-ping` the
+noise was 3 us. So only the first was repair's. The rest is the estimator's: between the two honest runs 167 of 9,900 estimates differed by over 250 us, in both directions, and in most of
+those that I read the anchor was the same.
+
+A source cannot tell a slow copy from a lost one, and the asker's word is worth nothing. So there are two ways out: give nothing until slow copies are in, or give an honest peer
+all that a blind asker can get. All figures are simulated. Gain is `early-repair`'s at 100 nodes for 10 s on `internet`. Repair is at 1,000 nodes on `clean` with 0.1% loss.
+
+| A batch is given | Gain | Worst of 5 seeds, `direct-ping` | Repair p50 | p99 |
+|---|---|---|---|---|
+| After 2 ms (c57d7a9) | 574 us | 976 us | 5.1 ms | 12.5 ms |
+| After 100 ms | 0 | | not run | |
+| After 14 ms, named in digests at 2 ms, and the fetch waits at its source (3c6953b) | 241 us | | 5.4 ms | 15.7 ms |
+| The same, or after 11 ms and the asker's round trip if that is later | 2 us | 7 us | not run | |
+| **After 10.5 ms and the asker's round trip** (dfe8ce9) | 5 us | 5 us | 5.5 ms | 14.5 ms |
+
+- I expected 14 ms to do, as the longest wait that repair's 20 ms allows. What remained was one colluder alone in Melbourne, 11 ms late on average, with feeders in Sydney. When honest,
+  its digest and fetch came back after the batch was ripe. What matters is not how long the wait is, but that an honest fetch is there before it ends.
+- With that, the floor of 14 ms bought nothing, and it broke two tests that want a repair within 12 ms. It went.
+- A wait on every repair would stall a busy stream for four batches at each loss. But there the next batch comes within 3 ms and names the lost one's hash, which proves the loss. The
+  existing `Receipt` frame carries it, so the wire format is unchanged. Pongs had to wait too, since eight of their prints add up to that hash.
+- A fetch that waits cannot time out quickly, so it goes to both feeders at once.
+- Not built: an honest peer that waits out its usual lateness before it asks. It would only hand the blind asker more.
+
+What is left is the choice of source. A colluder that I had ask all 100 members every 8 ms gained 66 us (worst of three seeds of 5 s, `direct-ping`), presumably since the best of many
+neighbours is ripe sooner than the better of two feeders. And none of this stops a colluder from passing an order to a late friend.
 
 ## Catching up
 A node away for 30 s at 20,000 orders/s must catch up in 10 s. My own test of that passed, with a neighbour 40 ms away and no flow meanwhile. The checker's, with the flow
