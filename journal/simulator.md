@@ -54,6 +54,38 @@ Filing each letter into the receiver's queue, under its lock, was the largest si
 own hashing leads with 14%. Transparent huge pages saved 11% of user time and cost some of that again in
 system time (87.6 + 5.4 s against 98.6 + 2.1 s), so they were left out.
 
+## Long runs at a low rate
+
+An hour of churn at 4,000 nodes is 1.4 billion reads, each with about five events. Such a run mostly waits for memory: an
+event touches one session and one chain out of 16 million, and no function takes over a tenth of the time. These were
+timed on 30 s of churn with its cold start, on an AMD VM whose load moved single runs by a tenth, so pairs ran side by side.
+All but the longer step gave the same report, byte for byte.
+
+| Tried | Nodes | Effect | |
+|---|---|---|---|
+| Loading 64 letters' sessions and chains in a row, before handling them | 1,500 | 150 to 134 s of CPU | kept |
+| Giving back the room of letter lists after a rush | 1,500 | 1.74 to 1.51 GiB | kept |
+| mimalloc, preloaded | 1,200 | 90 to 82 s; 91 to 77 s with its large pages, on a fifth more memory | not linked in, since the daemon is the same program |
+| glibc's huge pages | 1,200 | 91 to 89 s | no |
+| Fat LTO; a profile-guided build | 1,500; 1,200 | No gain that the noise did not hide | no |
+| Steps of 20 ms for 5 ms | 1,500 | No gain, and repair took 49 ms at p99 for 19 | no |
+
+The last two were wrong guesses. I took the cost for each node's core going cold between steps, which longer steps would
+cure, and then for branches. It is each peer's state, which is cold at any step.
+
+The recovery watcher had a duty for every sender in every event, kept them all, and looked at them on one thread. It now
+looks on all, and keeps only the figures of an event that is over. A heap profile of 15 minutes of churn found one more
+thing that grew, in the product: a node that had joined and replayed ten minutes of history kept 2.6 MB of empty queues.
+What still grows is the archive and the meter's lines, about 0.5 kB an order, and 0.5 kB at each node for each id that has
+ever been a member.
+
+## The attack table
+
+Each attack needs an honest twin and a noise run with the colluders in the same seats. Many attacks move nobody, so honest
+runs are kept under a hash of the seated network, its events and its roster. A seed of the 24 attacks then takes 52 runs
+and not 72. A job first makes any honest run that nobody has begun, then its attack, and only then waits, so that jobs
+which start together do not all wait for one.
+
 ## What it charges
 
 The first sender model let any of a node's eight threads take over at once from one that had stalled. The
@@ -74,6 +106,11 @@ luck was keyed by its batch and payload. The repeat now has its own key.
 A second comparison, with `direct-ping` at 100 nodes and the lab's own lateness taken out, gave 83 us at the
 median against the lab's 103 us. Raising a small venue's waking cost from 12 to 21 us closed that. Runs that it
 was not fitted to came out 7 to 11 us under the lab.
+
+The simulator's added delay is 4.4 ms at p99 where the lab's is 7.1. Timing every `fdatasync` of a 50-node lab gave 0.43 and
+0.63 ms at p50, as modelled, but 3.9 and 4.4 ms at p99, where the model stops at 1.8 ms. So the disk's tail is a likely
+part. It was not charged: other work had overloaded that machine, and with logs on a tmpfs the lab still added 33 to 53 ms
+at p99. The comparison needs a quiet one.
 
 ## What it found in the product
 
