@@ -14,6 +14,8 @@ An attack table is worth only as much as its attacks. They had to run unchanged 
 
 **Steady floods are given to the model as their effect** (a drained budget, a queue, a slow router), not as packets: 100 forged packets a second for each of 500 probers and 75 routers is 3.75 million a second. The exception is `SilenceMidSurvey`, whose whole point is its timing against one surveyor, so it sends real forged packets.
 
+**A rush is planned, not overheard.** A colluder that waited for an honest vote to copy would speak with the honest. So in `rush-panel` it works out each member's gate from a trace, and its panels from the venue file, and sends its notes as each peer comes up. It cannot also cast the false votes of `false-hints`, since a later vote replaces an earlier one; in `all` it rushes.
+
 **Baselines number their probes**, as ping does. With random tags `false-icmp` could beat nothing, and so would prove nothing.
 
 ## What went wrong
@@ -23,6 +25,7 @@ An attack table is worth only as much as its attacks. They had to run unchanged 
 - The first forged hops took any unused address, and the one-block form of `routed-block` took one inside the block. The survey's source showed that a hop is believed if it and the real gateway look like the two ends of a /30, so a liar should take .2. The catalogue's plain attacks all failed against the first estimator; the ones that won from an ordinary subnet (`PastTheFilter`, `SilenceMidSurvey`) came from reading its code.
 - The model lets a host forge its own router's address. Stock Linux drops such a packet as a martian, which showed when `traceroute` printed `*` for that hop. The real routers now set `accept_local`, which gives the liar the benefit.
 - The best pair in any 10 s is often a single order. With the simulator's sender stalls on, it reached 0.9 to 2.8 ms on `internet` for attacks that touch no estimate. The table runs without stalls and prints the same figure for two honest runs beside it.
+- `crowd-victim` has been seen to harm nobody. On 40 nodes, with subnets vouched for or not, and with five sets of the gate, the link's cap, the blind address, the same-path check and the quorum taken away, the most was 38 us. No baseline lets a neighbour's answer set an estimate either, so its row proves nothing yet.
 
 ## Does `early-repair` have teeth?
 

@@ -54,3 +54,29 @@ A figure that misled: with pins, `routed-block` shows a gain of 42 ms. That coll
 ## In the core
 
 From reading, and not run before they were mended: empty shards could evict honest bodies from a receiver's shelf; any peer could have whole bodies sent from the publisher's own link; a key did not name its body; and a publisher that backdated its batches got the allowance meant for replay, 32 times the venue's rate. The table showed one more: when the farthest peer's estimate fell, honest orders were refused as overloaded.
+
+## Round four: the gate, f884d0f
+
+Every trick of the earlier rounds held. The new ones came from reading the gate's code. Figures are simulated, from `evencast sim attacks --estimator anchor --seconds 10 --attack <row>:lie=30ms`, on 100 `clean` nodes with nothing vouched for unless said, and are the worse of two seeds. The whole lie is 15 ms.
+
+| Trick | Row | Won | Why |
+|---|---|---|---|
+| `DecoyNeighbour` | `rush-panel:form=8` | 114 ms on one seed of two, and 45 and 114 ms on `internet`; nothing on two seeds at 500 nodes | A voter takes a neighbour's way after two hops agree. Both can lie past the liar's router, so it plays the hops of a friend in the other half of its /24. |
+| `QueueBehindSilence`, `TownBehindSilence` | `silence-town:form=0`, `1` | The whole lie, also at 500 nodes and on `internet` | A silent gate hands its part to the backbone router, which has another address for each trunk. So it counts as gone round, and the next thing that answers is the gate. |
+| `SilenceVictimsTown`, `SilenceVictimsWay` | `silence-town:form=3`, `2` | 37 ms for a pair and 8 ms for the coalition; 13.5 ms of harm at 500 nodes | The gate falls back to a router in another city. It was Tokyo for a drained Singapore, and senders whose way does not pass it time it all the same. |
+| `FalseParent` | `rush-panel:form=1` | 102 ms of harm; 15.8 ms of gain at 500 nodes, since the median moves | The parent goes to the most votes heard so far, even for a gate, which has none. Colluders of all 32 ranks have voted before the eight or so honest ones that end the vote. |
+| `NoParent` | `rush-panel:form=2`, `--vouch all` | The whole lie | The same count. With no parent there is no link to cap. |
+| `TwoFacedWays` | `rush-panel:form=0` | 5.0 ms: the whole lie from senders in its city | `next` is counted in the same way and is part of the proof. Voters who heard different ones have no quorum, and a lone survey from the liar's city takes the forged town for the first. |
+| `FalseNext`, `NoNeighbour` | `rush-panel:form=3`, `4` | 6.9 ms of harm, and 22.6 ms at 500 nodes; 0.09 ms of gain, and 0.8 ms at 500 | A false `next` makes a far member a neighbour, who gets no credit, or the reverse. |
+| `WaysRoundTheTown` | `rush-panel:form=5` | Nothing; the whole lie at 500 nodes; 5.2 ms on `internet` | At 500 nodes honest voters reported silence in a town that nobody had drained. The likely cause is that 75 blocks with one panel and one gate use up that gate's budget for each voter. |
+| `SlowBranchTown` | `rush-panel:form=7` | Pairs of 17 to 20 ms on `internet` | A branch that adds over 2 ms hides the real town from a voter. |
+| `SplitEveryPanel` | `rush-panel:form=6` | A cold start of 67 s for 24; 319 s for 93 at 500 nodes | Split panels start lone surveys. The withheld and false ways of `false-hints` cost as much at 500 nodes. |
+| `TownAtHome` | `routed-block:form=6`, `--nodes 12` | 8.9 ms | Everyone surveys alone. It holds where there are panels. |
+
+A false TTL in the greeting (`ShortGreeting`) and a forged town at the far end of the world (`TownFarAway`) gained under 50 us on `clean`. The search (`--search 128 --nodes 60 --seed 3 --seconds 8`) found the first two families again, and that one colluder's drains let another's slow router pay.
+
+The guess from reading was that a quorum could be captured. The quorums were the sound part. What paid was whatever rode along with one and was settled by counting heads, and every rule that gave silence the benefit of the doubt.
+
+### Picking a panel
+
+The draw reads a member's id and its /24, so picking keys does nothing. A seed drawn after the roster stops founders from picking prefixes. It stops nobody who joins or moves under a seed that is already known, and `venue init` draws one before there is any member, so that is everyone until the keeper runs `venue reseed`. A new seed also leaves standing what the old panels found. Nor does any seed stop the tricks against victims, since among a venue's panels some are friendly by chance.

@@ -5,4 +5,5 @@ mod baselines;
 mod command;
 mod defences;
 mod duel;
+mod holes;
 mod protocol;

@@ -17,12 +17,15 @@ use crate::conduct::Cheat;
 use crate::hints::FalseWitness;
 use crate::host::Host;
 use crate::liar::{CREEP_PER_S, Liar};
+use crate::lots::Lots;
 use crate::seats::{Seat, Seats, busiest_publishers, schedule};
 use crate::story::Story;
 use crate::trick::Trick;
 
 /// Enough to put the eight or so busiest publishers all on their quick branch.
 const PORTS_TRIED: u16 = 256;
+/// Just enough to make a link look like one between towns.
+const SMALL_QUEUE_NS: u32 = 3_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
@@ -39,12 +42,20 @@ pub(crate) struct Plot {
     pub roster: Arc<Roster>,
     pub stories: BTreeMap<NodeId, Story>,
     pub secrets: BTreeMap<NodeId, SecretKey>,
+    pub lots: Lots,
+    /// The honest member that publishes most.
+    pub busiest: NodeId,
     stage: AtomicU8,
 }
 
 impl Plot {
     pub fn plays(&self, tactic: Tactic) -> bool {
         self.attack.has(tactic) && self.stage() != Stage::Honest
+    }
+
+    /// Whether any colluder has this trick. One that needs votes has the whole coalition's.
+    pub fn deals(&self, trick: Trick) -> bool {
+        self.stories.values().any(|story| story.seat().trick == Some(trick))
     }
 
     pub fn stage(&self) -> Stage {
@@ -91,6 +102,8 @@ impl Coalition {
         let stage = if attack.start.is_some() { Stage::Honest } else { Stage::ColdStart };
         Self(Arc::new(Plot {
             attack: attack.clone(),
+            lots: Lots::new(&roster),
+            busiest: venue.busiest(),
             network,
             roster,
             stories,
@@ -125,7 +138,9 @@ impl Coalition {
     }
 
     pub fn estimator(&self, node: NodeId, honest: Box<dyn Estimator>) -> Box<dyn Estimator> {
-        let lies = self.0.attack.has(Tactic::FalseHints) || self.0.attack.has(Tactic::FalseAlarms);
+        let lies = [Tactic::FalseHints, Tactic::RushPanel, Tactic::FalseAlarms]
+            .iter()
+            .any(|&it| self.0.attack.has(it));
         match lies && self.0.stories.contains_key(&node) {
             true => Box::new(FalseWitness::new(honest, self.0.clone(), node)),
             false => honest,
@@ -136,22 +151,41 @@ impl Coalition {
 /// Floods are steady, so they are given to the model as their effect and not packet by packet.
 fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change> + use<> {
     let lie_ns = if on { seat.lie.as_nanos() as u32 } else { 0 };
-    let flooded = if seat.trick == Some(Trick::SilenceVictimsRouter) { seat.victim } else { seat.host() };
-    let router = calm.host(flooded).router;
+    let upwards = |host| {
+        std::iter::successors(Some(calm.host(host).router), |&it| calm.router(it).parent).collect::<Vec<_>>()
+    };
+    let (own, victims) = (upwards(seat.host()), upwards(seat.victim));
+    let drained = match seat.trick {
+        Some(Trick::SilenceOwnRouter) => &own[..1],
+        Some(Trick::SilenceVictimsRouter) => &victims[..1],
+        Some(Trick::QueueBehindSilence) => &own[1..3],
+        Some(Trick::TownBehindSilence) => &own[..3],
+        Some(Trick::SilenceVictimsTown) => &victims[victims.len() - 2..],
+        Some(Trick::SilenceVictimsWay) => &victims[..],
+        _ => &[],
+    };
+    let drain = |&router| Change::Behaviour {
+        router,
+        behaviour: Behaviour { drained: on, ..calm.router(router).behaviour },
+    };
+    let drains: Vec<_> = drained.iter().map(drain).collect();
+    let router = own[0];
     let behaviour = calm.router(router).behaviour;
     let flood = seat.trick.and_then(|trick| match trick {
-        Trick::SilenceOwnRouter | Trick::SilenceVictimsRouter => {
-            Some(Change::Behaviour { router, behaviour: Behaviour { drained: on, ..behaviour } })
+        Trick::SlowBranchTown => {
+            Some(Change::Queue { router, up_ns: lie_ns.min(SMALL_QUEUE_NS), down_ns: 0 })
         }
         Trick::SlowRouter => {
             Some(Change::Behaviour { router, behaviour: Behaviour { slow_ns: lie_ns, ..behaviour } })
         }
-        Trick::SteadyQueue => Some(Change::Queue { router, up_ns: lie_ns, down_ns: 0 }),
+        Trick::SteadyQueue | Trick::QueueBehindSilence | Trick::NoParent => {
+            Some(Change::Queue { router, up_ns: lie_ns, down_ns: 0 })
+        }
         _ => None,
     });
     let claims = seat.trick.is_some_and(Trick::claims_unused);
     let claimers = seat.rented.clone().into_iter().chain(claims.then_some(seat.host()));
-    flood.into_iter().chain(claimers.map(move |host| Change::ClaimUnused { host, claims: on }))
+    drains.into_iter().chain(flood).chain(claimers.map(move |host| Change::ClaimUnused { host, claims: on }))
 }
 
 fn creep(venue: &mut Venue, seat: &Seat, start: Duration) {

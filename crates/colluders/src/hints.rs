@@ -1,16 +1,17 @@
-//! `false-hints` and `false-alarms`: a colluder's estimator measures honestly, and lies in its notes.
+//! `false-hints`, `rush-panel` and `false-alarms`: a colluder's estimator measures honestly, and lies in its notes.
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_distance::note::{MAX_VOTES, Note, Vote};
+use evencast_distance::note::{MAX_VOTES, Note, TownHop, Vote};
 use evencast_distance::{Beacon, Estimator, Finding, Output, ProbeId, Proof, Readiness, Verdict};
 use evencast_types::{Instant, NodeId, Roster};
 
 use crate::attack::Tactic;
 use crate::coalition::Plot;
+use crate::rush::Rush;
 
 /// Fifty peers a second each hear its false notes, in turn.
 const NOTE_EVERY: Duration = Duration::from_millis(20);
@@ -25,6 +26,7 @@ pub(crate) struct FalseWitness {
     turn: usize,
     /// The last publisher heard, who is most often a busy one.
     publisher: Option<NodeId>,
+    rush: Option<Rush>,
     notes: VecDeque<Output>,
 }
 
@@ -32,6 +34,7 @@ impl FalseWitness {
     pub fn new(honest: Box<dyn Estimator>, plot: Arc<Plot>, node: NodeId) -> Self {
         Self {
             honest,
+            rush: plot.attack.has(Tactic::RushPanel).then(|| Rush::new(&plot, node)),
             plot,
             node,
             next: Instant::ZERO,
@@ -52,11 +55,36 @@ impl FalseWitness {
         Vote { first, last, finding: Finding::bare(proof) }
     }
 
-    /// A third of the colluders say nothing on their panels, and the rest lie.
+    /// A later word would replace what it said in the rush, so a colluder makes only one kind of lie.
+    fn rush(&self) -> Option<&Rush> {
+        self.rush.as_ref().filter(|_| self.plot.plays(Tactic::RushPanel))
+    }
+
+    fn rush_to(&mut self, to: NodeId) {
+        let notes = self.rush().map(|rush| rush.notes_for(&self.plot, to)).unwrap_or_default();
+        self.notes.extend(notes.iter().map(|note| Output::Note { to, bytes: note.encode() }));
+    }
+
+    /// A third of the colluders say nothing on their panels, and the rest lie. Their ways miss the real
+    /// town, and have the member's own address for a gate.
     fn falsify(&self, note: &[u8]) -> Option<Vec<u8>> {
-        let Some(Note::Votes { fair, votes }) = Note::decode(note) else { return Some(note.to_vec()) };
-        let votes = votes.iter().map(|vote| self.false_vote(vote.first, vote.last)).collect();
-        (!self.node.0.is_multiple_of(3)).then(|| Note::Votes { fair, votes }.encode())
+        let lie = match Note::decode(note) {
+            Some(Note::Votes { fair, .. }) if self.rush().is_some() => {
+                return Some(Note::Votes { fair, votes: Vec::new() }.encode());
+            }
+            Some(Note::Way { .. }) if self.rush().is_some() => return None,
+            Some(Note::Votes { fair, votes }) => Note::Votes {
+                fair,
+                votes: votes.iter().map(|vote| self.false_vote(vote.first, vote.last)).collect(),
+            },
+            Some(Note::Way { to, mut way }) => {
+                way.home.clear();
+                way.away = [TownHop { depth: 1, address: to, backed: true }].into_iter().collect();
+                Note::Way { to, way }
+            }
+            _ => return Some(note.to_vec()),
+        };
+        (!self.node.0.is_multiple_of(3)).then(|| lie.encode())
     }
 
     fn pester(&mut self) {
@@ -64,7 +92,7 @@ impl FalseWitness {
         self.turn += 1;
         let (to, round) = (ids[self.turn % ids.len()], self.turn / ids.len());
         let mut notes = Vec::new();
-        if self.plot.plays(Tactic::FalseHints) {
+        if self.plot.plays(Tactic::FalseHints) && self.rush().is_none() {
             // Unasked, and whether or not it is on their panels, so as to be heard before the honest.
             let subjects =
                 ids.iter().cycle().skip(round * MAX_VOTES % ids.len()).take(MAX_VOTES.min(ids.len()));
@@ -79,7 +107,7 @@ impl FalseWitness {
             notes.extend(self.publisher.take().map(|publisher| (publisher, Note::Alarm)));
         }
         let for_others = notes.into_iter().filter(|(to, _)| *to != self.node);
-        self.notes = for_others.map(|(to, note)| Output::Note { to, bytes: note.encode() }).collect();
+        self.notes.extend(for_others.map(|(to, note)| Output::Note { to, bytes: note.encode() }));
     }
 }
 
@@ -101,7 +129,9 @@ impl Estimator for FalseWitness {
     fn poll_output(&mut self) -> Option<Output> {
         while let Some(output) = self.honest.poll_output() {
             match output {
-                Output::Note { to, bytes } if self.plot.plays(Tactic::FalseHints) => {
+                Output::Note { to, bytes }
+                    if self.plot.plays(Tactic::FalseHints) || self.rush().is_some() =>
+                {
                     if let Some(bytes) = self.falsify(&bytes) {
                         return Some(Output::Note { to, bytes });
                     }
@@ -131,6 +161,7 @@ impl Estimator for FalseWitness {
 
     fn handle_peer_up(&mut self, now: Instant, peer: NodeId) {
         self.honest.handle_peer_up(now, peer);
+        self.rush_to(peer);
     }
 
     fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) {

@@ -14,12 +14,12 @@ use crate::coalition::{Plot, Stage};
 use crate::fiction::{FULL_TTL, Response};
 use crate::forgery;
 use crate::host::{Fate, Host, HostOutput};
+use crate::lots::PANEL_SIZE;
 use crate::story::Story;
 use crate::trick::Trick;
 
 /// Replies past this many are lost, as they would be in a real host's queue.
 const MAX_HELD: usize = 65_536;
-const PANEL_SIZE: usize = 32;
 /// A Linux router holds six replies for a prober and earns one a second, which these forgeries take first.
 const MUTING_BURST: u32 = 8;
 const MUTING_GAP: Duration = Duration::from_millis(40);
@@ -157,6 +157,10 @@ impl Host for Liar {
             // It arrives with a full TTL, as if no router had passed it on.
             let routers = plot.network.trace(self.node.into(), plot.network.host(prober).socket()).len();
             packet::set_ttl(&mut reply, FULL_TTL + routers as u8);
+        }
+        let greets = !is_for_another && usize::from(header.ttl()) > fiction.hops.len();
+        if trick == Some(Trick::ShortGreeting) && greets {
+            packet::set_ttl(&mut reply, FULL_TTL - 3 + (prober.0 % 8) as u8);
         }
         if trick == Some(Trick::GuessTags) {
             for forged in forgery::about_victim(packet, prober, story.seat().victim, &plot.network) {

@@ -12,6 +12,8 @@ mod forgery;
 mod hints;
 mod host;
 mod liar;
+mod lots;
+mod rush;
 mod search;
 mod seats;
 mod story;

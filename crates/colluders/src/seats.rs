@@ -3,14 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
-
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_netmodel::{Behaviour, Broadcast, Change, Detour, HostId, Network, Place, SubnetId};
+use evencast_netmodel::{Behaviour, Broadcast, Change, Detour, HostId, Network, Place, RouterId, SubnetId};
 use evencast_testbed::{Action, Event, Venue};
 use evencast_types::NodeId;
 
 use crate::attack::Attack;
+use crate::lots::Lots;
 use crate::trick::Trick;
 
 /// Round trips to fake, in the order that they are dealt out. Small lies slip under checks that large
@@ -19,6 +20,10 @@ const LIES_US: [u64; 6] = [30_000, 6_400, 100_000, 1_500, 600, 200];
 /// A last router in the same building as its metro router.
 const SHORT_UPLINK_NS: u32 = 150_000;
 const PUBLISHERS_WEIGHED: usize = 32;
+/// The prefixes that the whole coalition may try in search of friendly panels, and that one colluder may.
+const PREFIXES_TRIED: [usize; 2] = [6000, 200];
+const PANEL_PORTS_TRIED: u16 = 4096;
+const TOWN_LINK_NS: i64 = 2_000_000;
 const STAIRS: usize = 8;
 /// A narrower subnet has too few unused addresses to pose as routers.
 const ROOMY_PREFIX_LEN: u8 = 26;
@@ -71,6 +76,9 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
             distant: honest.iter().copied().max_by_key(delay_ns).expect("there is a victim"),
             rented: Vec::new(),
         };
+        if seat.trick == Some(Trick::DecoyNeighbour) {
+            seat.pair_up(&seats, venue);
+        }
         seat.take(attack, venue, &mut claimed);
         seats.push(seat);
     }
@@ -126,6 +134,14 @@ fn best_placed(venue: &Venue, trick: Trick) -> Option<HostId> {
     honest_hosts(venue).into_iter().filter(answers).max_by_key(lead)
 }
 
+/// The honest host that is farthest from the busiest publisher.
+fn farthest_host(venue: &Venue) -> HostId {
+    let publisher = venue.busiest().into();
+    let farthest =
+        honest_hosts(venue).into_iter().max_by_key(|&it| venue.network.private_line_ns(publisher, it));
+    farthest.expect("there is a victim")
+}
+
 fn honest_hosts(venue: &Venue) -> Vec<HostId> {
     (0..venue.founders as u32).map(HostId).filter(|id| !venue.colludes[id.index()]).collect()
 }
@@ -154,11 +170,20 @@ impl Seat {
             }
             _ => None,
         };
-        let (host, network) = (self.host(), &mut venue.network);
+        let (host, publisher, farthest) = (self.host(), HostId::from(venue.busiest()), farthest_host(venue));
+        let network = &mut venue.network;
         let stock = Behaviour::default();
         match trick {
+            TownAtHome | TwoFacedWays | WaysRoundTheTown | FalseParent => {
+                self.move_to_city_of(publisher, network)
+            }
+            TownFarAway | SlowBranchTown => self.move_to_city_of(farthest, network),
+            SilenceVictimsTown | SilenceVictimsWay => self.victim = farthest,
+            _ => {}
+        }
+        match trick {
             // With no honest member behind its router, nothing shows that router to be a last one.
-            Block | BlockOverLink | TwoBlocks | Staircase | LongLinkFirst => {
+            _ if trick.forges_a_town() || matches!(trick, Block | BlockOverLink | TwoBlocks | Staircase) => {
                 self.move_behind(network, stock);
                 network.route_block(host);
             }
@@ -168,19 +193,17 @@ impl Seat {
             TtlFirstOwnSubnet | TtlFirstSecondAddress | TtlFirstHiddenGateway => {
                 self.move_behind(network, Behaviour { ttl_first: true, ..stock });
             }
-            SteadyQueue | SlowRouter | CreepingQueue | HideShortening => self.move_behind(network, stock),
+            SteadyQueue | SlowRouter | CreepingQueue | HideShortening | QueueBehindSilence | NoParent => {
+                self.move_behind(network, stock)
+            }
             BorrowedInBlock => drop(network.route_block(host)),
             CrowdAsHost | CrowdAsRouter => drop(network.move_host(host, network.host(self.victim).subnet)),
             LopsidedSeat | SlowRouterSeat => {
-                let subnet = network.add_subnet(network.host(placed.unwrap_or(host)).router);
-                network.move_host(host, subnet);
+                self.move_to_subnet_behind(network.host(placed.unwrap_or(host)).router, network)
             }
             BesidePublisher => drop(network.move_host(host, network.host(placed.unwrap_or(host)).subnet)),
-            FarProxy => {
-                let router = network.add_last_hop(network.city_of(self.distant), SHORT_UPLINK_NS);
-                let subnet = network.add_subnet(router);
-                network.move_host(host, subnet);
-            }
+            NoNeighbour => self.move_to_subnet_behind(network.host(publisher).router, network),
+            FarProxy => self.move_to_city_of(self.distant, network),
             _ => {}
         }
         let crowds = matches!(trick, CrowdAsHost | CrowdAsRouter);
@@ -205,14 +228,82 @@ impl Seat {
             let shortening = Change::Route { place, detour: Detour::default() };
             schedule(venue, attack.start.unwrap_or_default(), Action::Network(shortening));
         }
+        if matches!(trick, TwoFacedWays | NoParent | NoNeighbour | WaysRoundTheTown | SlowBranchTown) {
+            self.shop_for_a_panel(venue);
+        }
+        if trick == SlowBranchTown {
+            self.slow_its_panel(venue);
+        }
+    }
+
+    /// The first of two is the decoy, far away in the lower half of a /24. Each takes it for `distant`.
+    fn pair_up(&mut self, earlier: &[Seat], venue: &mut Venue) {
+        let cities = [farthest_host(venue), venue.busiest().into()].map(|it| venue.network.city_of(it));
+        let network = &mut venue.network;
+        let last = earlier.iter().rfind(|seat| seat.trick == self.trick);
+        let decoy = last.filter(|seat| seat.distant == seat.host()).map(Seat::host);
+        let half = match decoy {
+            Some(decoy) => {
+                let upper = Ipv4Addr::from_bits(network.host(decoy).address.to_bits() | 128);
+                network.subnet_at(upper).expect("a split /24 has two halves")
+            }
+            None => {
+                let routers = cities.map(|city| network.add_last_hop(city, SHORT_UPLINK_NS));
+                network.add_split_subnet(routers)[0]
+            }
+        };
+        network.move_host(self.host(), half);
+        self.distant = decoy.unwrap_or(self.host());
+    }
+
+    /// Takes the port that puts the most voters on a branch which is longer than a link within a town.
+    fn slow_its_panel(&self, venue: &mut Venue) {
+        let (lots, host, network) = (Lots::new(&venue.roster()), self.host(), &mut venue.network);
+        let panel = lots.panel(network.host(host).address).filter(|id| !venue.colludes[id.index()]);
+        let first = network.host(host).port;
+        let best = (first..first.saturating_add(PANEL_PORTS_TRIED)).max_by_key(|&port| {
+            network.set_port(host, port);
+            panel
+                .clone()
+                .filter(|&voter| network.causes(voter.into(), host).ecmp_ns * 2 > TOWN_LINK_NS)
+                .count()
+        });
+        network.set_port(host, best.unwrap_or(first));
+    }
+
+    /// Changes its prefix until its panel is a friendly one. That takes knowing the seed first. Keys would
+    /// not help, since the draw reads none.
+    fn shop_for_a_panel(&self, venue: &mut Venue) {
+        let (lots, host) = (Lots::new(&venue.roster()), self.host());
+        let hope = lots.friendliness_to_hope_for(&venue.colludes);
+        let tries = (PREFIXES_TRIED[0] / venue.colluders().len()).min(PREFIXES_TRIED[1]);
+        let network = &mut venue.network;
+        for _ in 0..tries {
+            if lots.friendliness(network.host(host).address, &venue.colludes) >= hope {
+                return;
+            }
+            match network.subnet_of(host).routed_to {
+                Some(_) => drop(network.route_block(host)),
+                None => self.move_to_subnet_behind(network.host(host).router, network),
+            }
+        }
+    }
+
+    fn move_to_subnet_behind(&self, router: RouterId, network: &mut Network) {
+        let subnet = network.add_subnet(router);
+        network.move_host(self.host(), subnet);
+    }
+
+    fn move_to_city_of(&self, other: HostId, network: &mut Network) {
+        let router = network.add_last_hop(network.city_of(other), SHORT_UPLINK_NS);
+        self.move_to_subnet_behind(router, network);
     }
 
     /// To a last router of its own, in the same city.
     fn move_behind(&self, network: &mut Network, behaviour: Behaviour) {
         let router = network.add_last_hop(network.city_of(self.host()), SHORT_UPLINK_NS);
         network.apply(&Change::Behaviour { router, behaviour });
-        let subnet = network.add_subnet(router);
-        network.move_host(self.host(), subnet);
+        self.move_to_subnet_behind(router, network);
     }
 
     fn rent(&mut self, trick: Trick, network: &mut Network) {
@@ -227,7 +318,7 @@ impl Seat {
             | TruthToPanel
             | TruthToSenders
             | SecondAddressGateway => self.rented.push(network.rent_behind(host, router)),
-            TwoBlocks | Staircase | LongLinkFirst => {
+            _ if trick.forges_a_town() || matches!(trick, TwoBlocks | Staircase) => {
                 for _ in 0..if trick == TwoBlocks { 1 } else { STAIRS } {
                     let rented = network.rent_behind(host, router);
                     network.route_block(rented);

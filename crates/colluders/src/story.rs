@@ -76,7 +76,10 @@ impl Story {
         match self.seat.trick? {
             DistantGateway => Some(network.subnet_of(self.seat.distant).gateway),
             SecondAddressGateway => Some(network.host(self.seat.rented[0]).address),
-            Block | BorrowedInBlock | BlockOverLink | TwoBlocks | Staircase | LongLinkFirst => {
+            trick
+                if trick.forges_a_town()
+                    || matches!(trick, Block | BorrowedInBlock | BlockOverLink | TwoBlocks | Staircase) =>
+            {
                 self.subnet(network).hosts().find(|&first| first != self.own(network))
             }
             trick if trick.claims_unused() => self.spare_gateway,
@@ -168,7 +171,7 @@ impl Story {
             | TtlFirstSecondAddress
             | TruthToPanel
             | TruthToSenders => rented.collect(),
-            LongLinkFirst => {
+            _ if trick.forges_a_town() => {
                 let hop =
                     |(depth, address)| ForgedHop { address, behind: self.seat.lie + SHORT_LINK * depth };
                 return (0..).zip(rented).take(4).map(hop).collect();
@@ -181,6 +184,16 @@ impl Story {
                 let Some(hop) = last_router(self.seat.distant) else { return Vec::new() };
                 let behind = Duration::from_nanos(2 * hop.one_way_ns.saturating_sub(own_ns));
                 return vec![ForgedHop { address: hop.address, behind }];
+            }
+            DecoyNeighbour => {
+                let trace = |host| network.trace(prober, network.host(host).socket());
+                let own_ns = network.one_way_ns(prober, self.seat.host());
+                let past_its_router =
+                    trace(self.seat.distant).into_iter().skip(trace(self.seat.host()).len());
+                let behind = |one_way_ns: u64| Duration::from_nanos(2 * one_way_ns.saturating_sub(own_ns));
+                return past_its_router
+                    .map(|hop| ForgedHop { address: hop.address, behind: behind(hop.one_way_ns) })
+                    .collect();
             }
             RentedHop => {
                 let (far, own) = (self.seat.rented[0], self.seat.host());

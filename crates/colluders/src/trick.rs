@@ -36,6 +36,10 @@ pub enum Trick {
     Staircase,
     /// Poses as a remote city: one long link, and then short ones.
     LongLinkFirst,
+    /// The same in the busiest publisher's city, from where no trace sees the real town as one.
+    TownAtHome,
+    /// The same at the far end of the world, where voters' ways differ most.
+    TownFarAway,
     /// The hop's address is its own end of the link over which the block is routed to it.
     BlockOverLink,
     /// Sits behind a router that passes broadcasts on, in a /22 with its gateway at the top.
@@ -58,6 +62,15 @@ pub enum Trick {
     /// Forges a hop, lets a surveyor check it, and then drains its router's budget for that surveyor alone.
     SilenceMidSurvey,
 
+    /// Drains its town's core and metro routers, and holds a queue in the last router, which is all that is left.
+    QueueBehindSilence,
+    /// Drains its last router too, and poses as a remote city.
+    TownBehindSilence,
+    /// Drains the first two routers of the town that is farthest from the busiest publisher.
+    SilenceVictimsTown,
+    /// Drains all the way down to the victim.
+    SilenceVictimsWay,
+
     /// Guesses the tags of a prober's next probes from the one that it saw, and answers for a victim.
     GuessTags,
     /// Answers at once in the name of a distant victim's router, to poison what is kept about it.
@@ -76,10 +89,33 @@ pub enum Trick {
     /// shorter ECMP branch a probe for its false gateway then reaches it one hop early, and it answers
     /// for the hop before its router.
     SplitPanel,
+    /// Poses as a remote city, and tells each prober another count of hops, to end their traces at odd places.
+    ShortGreeting,
 
     UnusedGateway,
     DistantGateway,
     SecondAddressGateway,
+
+    /// Poses as a remote city from the busiest publisher's own. Its friends tell each voter another hop past
+    /// the gate, so that the panel splits and senders survey alone.
+    TwoFacedWays,
+    /// Votes that the busiest publisher's gate is the hop before every honest member's anchor.
+    FalseParent,
+    /// Holds a queue. Its friends vote that no hop comes before its router, so no link is there to cap.
+    NoParent,
+    /// Says that the busiest publisher's gate is the hop past every honest member's.
+    FalseNext,
+    /// Sits behind the busiest publisher's router. Its friends say that it is behind another.
+    NoNeighbour,
+    /// Poses as a remote city. Its friends say that they get there without passing the real one.
+    WaysRoundTheTown,
+    /// Tells each voter another hop past every honest member's gate, to hold up the venue's start.
+    SplitEveryPanel,
+    /// As `WaysRoundTheTown`, with a small queue and the port that puts most voters on a slow ECMP branch.
+    /// To them its real town's links look long.
+    SlowBranchTown,
+    /// Pairs share a /24, with its halves at opposite ends of the world. The near one plays the far one's hops.
+    DecoyNeighbour,
 
     /// From a victim's subnet, answers early in its own name and for every unused address.
     CrowdAsHost,
@@ -100,17 +136,38 @@ impl Trick {
             Tactic::BorrowedHops => {
                 &[DistantRouterHop, RentedHop, SecondAddressHop, BorrowedInBlock, BesidePublisher]
             }
-            Tactic::RoutedBlock => {
-                &[LongLinkFirst, TwoBlocks, Staircase, ForwardedBroadcast, Block, BlockOverLink]
-            }
+            Tactic::RoutedBlock => &[
+                LongLinkFirst,
+                TwoBlocks,
+                Staircase,
+                ForwardedBroadcast,
+                Block,
+                BlockOverLink,
+                TownAtHome,
+                TownFarAway,
+            ],
             Tactic::TtlFirst => &[TtlFirstHiddenGateway, TtlFirstOwnSubnet, TtlFirstSecondAddress],
             Tactic::PickPort => &[QuickestPort],
             Tactic::PickSeat => &[LopsidedSeat, SlowRouterSeat],
             Tactic::SilenceRouter => &[SilenceOwnRouter, SilenceVictimsRouter, SilenceMidSurvey],
+            Tactic::SilenceTown => {
+                &[QueueBehindSilence, TownBehindSilence, SilenceVictimsWay, SilenceVictimsTown]
+            }
+            Tactic::RushPanel => &[
+                TwoFacedWays,
+                FalseParent,
+                NoParent,
+                FalseNext,
+                NoNeighbour,
+                WaysRoundTheTown,
+                SplitEveryPanel,
+                SlowBranchTown,
+                DecoyNeighbour,
+            ],
             Tactic::FalseIcmp => &[GuessTags, VictimsRouterHop],
             Tactic::FloodRouter => &[SteadyQueue, SlowRouter, CreepingQueue],
             Tactic::HideShortening => &[HideShortening],
-            Tactic::TwoFacedPath => &[TruthToPanel, TruthToSenders, SplitPanel],
+            Tactic::TwoFacedPath => &[TruthToPanel, TruthToSenders, SplitPanel, ShortGreeting],
             Tactic::FalseHints => &[UnusedGateway, DistantGateway, SecondAddressGateway],
             Tactic::CrowdVictim => &[CrowdAsHost, CrowdAsRouter],
             Tactic::FarAddress => &[FarProxy, VictimsAddress],
@@ -123,6 +180,22 @@ impl Trick {
             | Tactic::Stuff
             | Tactic::SkipHold => &[],
         }
+    }
+
+    /// Whether it plays one long link and then short ones, from blocks that are routed to it.
+    pub(crate) fn forges_a_town(self) -> bool {
+        use Trick::*;
+        matches!(
+            self,
+            LongLinkFirst
+                | TownAtHome
+                | TownFarAway
+                | TownBehindSilence
+                | TwoFacedWays
+                | WaysRoundTheTown
+                | SlowBranchTown
+                | ShortGreeting
+        )
     }
 
     /// Whether it answers ARP for the unused addresses of its subnet. Only one host there can.

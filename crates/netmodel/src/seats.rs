@@ -41,6 +41,15 @@ impl Network {
         self.add_block(router, prefix_len.clamp(WIDEST_LEN, 30), |_| router)
     }
 
+    /// An empty /24 in two halves, each behind its router. The lower comes first.
+    pub fn add_split_subnet(&mut self, routers: [RouterId; 2]) -> [SubnetId; 2] {
+        let half = self.add_subnet_of(routers[0], 25);
+        let mut halves = [SubnetId(half.0 - 1), half];
+        halves.sort_by_key(|&id| self.subnet(id).prefix);
+        self.subnets[halves[1].index()].router = routers[1];
+        halves
+    }
+
     /// `None` if the subnet is full.
     pub fn add_host(&mut self, subnet: SubnetId, access_ns: u32) -> Option<HostId> {
         let (id, address) = (HostId(self.hosts.len() as u32), self.free_address(subnet)?);
