@@ -17,6 +17,7 @@ const FIGURES: [(&str, &str); 7] = [
     ("most_flow_fair_s", "Senders of 80% of the flow are fair"),
     ("all_senders_fair_s", "All senders are fair"),
     ("most_early_us", "The most that it was over-credited meanwhile"),
+    ("most_ahead_of_a_neighbour_us", "The same, less what an older member behind its router was"),
 ];
 
 pub(crate) fn recovery(report: &Report) -> Markup {

@@ -37,6 +37,10 @@ struct Duty {
     told_ns: Option<Option<u64>>,
     /// The most that it has credited a joiner with, beyond the truth.
     most_early_ns: i64,
+    /// An older member behind the joiner's router.
+    neighbour: Option<NodeId>,
+    /// The same as `most_early_ns`, less what a route that shortened still gave that member too.
+    most_ahead_ns: i64,
 }
 
 struct Recovery {
@@ -137,13 +141,25 @@ impl Recovery {
                 peers.iter().copied().filter(|peer| *peer != sender && plain(peer)).collect();
             wrong.retain(|&peer| !truth.is_settled(simulation.core(sender), sender, peer));
             wrong.shrink_to_fit();
-            Duty { sender, wrong, done_ns: None, told_ns: None, most_early_ns: 0 }
+            Duty {
+                sender,
+                wrong,
+                done_ns: None,
+                told_ns: None,
+                most_early_ns: 0,
+                neighbour: None,
+                most_ahead_ns: 0,
+            }
         };
         let starter = |node| is_honest(&node).then(|| (duty(node, &honest), None));
         let (kind, duties, starter) = match event.action {
             Action::Join(node) => {
                 let others = honest.iter().filter(|&&sender| sender != node);
-                ("join", others.map(|&sender| duty(sender, &[node])).collect(), Some(starter(node)?))
+                let router = |node: NodeId| network.host(node.into()).router;
+                let is_beside = |&other: &NodeId| other != node && router(other) == router(node);
+                let neighbour = simulation.nodes().filter(|&it| simulation.is_running(it)).find(is_beside);
+                let duties = others.map(|&sender| Duty { neighbour, ..duty(sender, &[node]) });
+                ("join", duties.collect(), Some(starter(node)?))
             }
             Action::Restart { node, .. } => ("restart", Vec::new(), Some(starter(node)?)),
             Action::Network(Change::Route { place, .. }) => {
@@ -205,7 +221,10 @@ impl Recovery {
         });
         let obliged = || self.duties.iter().filter(|duty| duty.told_ns.is_some());
         let starter = self.starter.as_ref();
-        let most_early_ns = self.duties.iter().map(|duty| duty.most_early_ns).max().unwrap_or(0);
+        let most_us = |early_ns: fn(&Duty) -> i64| {
+            let most_ns = self.duties.iter().map(early_ns).max().unwrap_or(0);
+            (self.kind == "join").then_some((most_ns / 1000) as f64)
+        };
         let figures = [
             ("busy_senders_told_s", obliged().map(|duty| seconds(duty.told_ns.flatten())).reduce(f64::max)),
             ("busy_senders_fair_s", obliged().map(|duty| seconds(duty.done_ns)).reduce(f64::max)),
@@ -213,7 +232,8 @@ impl Recovery {
             ("all_senders_fair_s", by_time.last().map(|sender| sender.0)),
             ("takes_orders_s", starter.map(|&(_, ready_ns)| seconds(ready_ns))),
             ("own_estimates_fair_s", starter.map(|(own, _)| seconds(own.done_ns))),
-            ("most_early_us", (self.kind == "join").then_some((most_early_ns / 1000) as f64)),
+            ("most_early_us", most_us(|duty| duty.most_early_ns)),
+            ("most_ahead_of_a_neighbour_us", most_us(|duty| duty.most_ahead_ns)),
         ];
         figures.into_iter().filter_map(|(name, figure)| Some((name, figure?))).collect()
     }
@@ -230,6 +250,9 @@ impl Duty {
     ) {
         let early_ns = joiner.and_then(|joiner| truth.error_ns(core, self.sender, joiner));
         self.most_early_ns = self.most_early_ns.max(early_ns.unwrap_or(0));
+        if let Some(shared_ns) = self.neighbour.and_then(|it| truth.error_ns(core, self.sender, it)) {
+            self.most_ahead_ns = self.most_ahead_ns.max(early_ns.unwrap_or(0) - shared_ns.max(0));
+        }
         while self.wrong.pop_if(|peer| truth.is_settled(core, self.sender, *peer)).is_some() {}
         if self.wrong.is_empty() {
             self.done_ns.get_or_insert(since_ns);

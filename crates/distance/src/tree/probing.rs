@@ -16,6 +16,9 @@ pub(super) const CENSUS_PROBES: u32 = 48;
 const RECHECK_EVERY: u8 = 16;
 /// At most this many turns pass without the beacon's own flow.
 const LONGEST_UNWATCHED: u8 = 4;
+/// Only a sender with a thirtieth of the flow has so short a spread, and there are too few to make a rush.
+const FEW_SENDERS_SPREAD: Duration = Duration::from_millis(2500);
+const AT_ONCE: Duration = Duration::from_millis(50);
 pub(super) const MISSES_TO_STOP_UDP: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -254,7 +257,8 @@ impl Tree {
         let urgent_after = self.hop(id).turns.urgent_after;
         if spread < self.sweep.period() && !self.hop(id).turns.hastened {
             let start = now.max(urgent_after);
-            self.sweep.bring_forward(start + spread.mul_f64(self.rng.random()), id);
+            let window = if spread < FEW_SENDERS_SPREAD { spread.min(AT_ONCE) } else { spread };
+            self.sweep.bring_forward(start + window.mul_f64(self.rng.random()), id);
             let turns = &mut self.hop_mut(id).turns;
             (turns.urgent_after, turns.hastened) = (start + spread, true);
         }
