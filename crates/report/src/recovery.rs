@@ -9,7 +9,7 @@ use crate::widgets::{section, span, table, text};
 /// Where the simulator leaves these figures, among the report's extras.
 pub(crate) const KEY: &str = "recovery";
 
-const FIGURES: [(&str, &str); 7] = [
+const FIGURES: [(&str, &str); 8] = [
     ("takes_orders_s", "The node takes orders"),
     ("own_estimates_fair_s", "Its own estimates are fair"),
     ("busy_senders_told_s", "Busy senders have told their traders"),

@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::draw::Block;
 use super::duty::Reason;
@@ -14,11 +15,31 @@ use crate::note::{MOST_HOPS, Note, Vote, Way};
 
 /// This many ranks beyond the smallest quorum vote at once. The rest speak only if those were too few.
 const SPARE_RANKS: usize = 4;
+const FEWEST_TO_SHOW_AN_EXIT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Inquest {
     ways: Ways,
     pub ruling: Option<Ruling>,
+}
+
+/// The routers of this node's own town that its traces have passed.
+#[derive(Default)]
+pub(super) struct Exits {
+    blocks: FxHashSet<Block>,
+    passed: FxHashMap<Ipv4Addr, usize>,
+}
+
+impl Exits {
+    /// Leaves out the routers that lead to most blocks. Colluders hold too few for one of those to be a
+    /// liar's last router, so the panel need not wait for voters who go round it.
+    fn strip(&mut self, block: Block, way: &mut Way) {
+        if self.blocks.insert(block) {
+            way.home.iter().for_each(|&address| *self.passed.entry(address).or_default() += 1);
+        }
+        let enough = (self.blocks.len() / 2 + 1).max(FEWEST_TO_SHOW_AN_EXIT);
+        way.home.retain(|address| self.passed.get(address).is_none_or(|&count| count < enough));
+    }
 }
 
 impl Panels {
@@ -43,7 +64,8 @@ impl Panels {
             .any(|(id, it)| it.ruling.is_none() && self.seats[id.index()].status < Status::Placed)
     }
 
-    pub(super) fn share_way(&mut self, now: Instant, address: Ipv4Addr, way: Way) {
+    pub(super) fn share_way(&mut self, now: Instant, address: Ipv4Addr, mut way: Way) {
+        self.exits.strip(Block::of(address), &mut way);
         let note = Note::Way { to: address, way: way.clone() }.encode();
         let others = self.draw.panel(Block::of(address)).members().filter(|&id| id != self.me);
         self.events.extend(others.map(|id| Event::Note(id, note.clone())));

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use draw::{Block, Draw, PANEL_SIZE};
 use duty::{Duties, Reason};
-use inquest::Inquest;
+use inquest::{Exits, Inquest};
 use schedule::Round;
 use tally::{Decision, Tally};
 
@@ -73,6 +73,7 @@ pub(crate) struct Panels {
     tallies: FxHashMap<Block, Tally>,
     /// For the members on whose panels this node sits.
     inquests: FxHashMap<NodeId, Inquest>,
+    exits: Exits,
     rounds: Vec<Round>,
     /// When the latest round ends, and the share of a gate's budget that it takes.
     tracing: (Instant, f64),
@@ -109,6 +110,7 @@ impl Panels {
             by_address: Vec::new(),
             tallies: FxHashMap::default(),
             inquests: FxHashMap::default(),
+            exits: Exits::default(),
             rounds: Vec::new(),
             tracing: (now, 0.0),
             surveys_subnets: false,

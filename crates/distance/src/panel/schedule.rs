@@ -14,6 +14,8 @@ use super::duty::Reason;
 const ROUNDS: [Range<usize>; 4] = [0..10, 10..14, 14..20, 20..PANEL_SIZE];
 /// Between two traces anywhere in the venue. About two in three cross the busiest city's backbone.
 const TRACE_GAP: Duration = Duration::from_micros(11_500);
+/// The same, if they all end at one gate.
+const GATE_GAP: Duration = Duration::from_millis(30);
 /// A trace, and the notes and votes that follow it.
 const TRACE_TIME: Duration = Duration::from_secs(2);
 /// A round this long takes all that a gate with a dozen last routers can answer.
@@ -53,10 +55,17 @@ impl Panels {
             }
             return;
         };
-        let wave = TRACE_GAP * (blocks.len() * ranks.len()) as u32;
+        let all = TRACE_GAP * (blocks.len() * ranks.len()) as u32;
         // A node's own routers answer it once a second.
         let own_traces = (blocks.len() * PANEL_SIZE) as f64 / self.by_address.len() as f64;
-        let window = Duration::from_secs_f64(own_traces * 0.75).min(wave / 2);
+        let own_time = Duration::from_secs_f64(own_traces * 0.75).min(all / 2);
+        // What is left after the first round lies with a few panels, and mostly in the busiest city.
+        let members: usize = blocks.iter().map(|&block| self.members_of(block).len()).sum();
+        let at_one_gate = (GATE_GAP * (members * ranks.len()) as u32).min(FULL_ROUND / 2);
+        let (wave, window) = match number {
+            0 => (all, own_time),
+            _ => (Duration::ZERO, (all * 5 / 4).max(at_one_gate)),
+        };
         for &block in &blocks {
             let panel = self.draw.panel(block);
             if panel.rank(self.me).is_some_and(|rank| ranks.contains(&rank)) {
@@ -64,11 +73,10 @@ impl Panels {
                 self.duties.plan(at, Reason::Vote, block.first());
             }
         }
-        let gathering = if self.draw.is_small() { Duration::ZERO } else { window + TRACE_TIME / 2 };
-        self.duties.gathering = gathering;
+        self.duties.gathering = if self.draw.is_small() { Duration::ZERO } else { own_time + TRACE_TIME / 2 };
         let at = now + wave + window + TRACE_TIME;
         if blocks.len() > 1 {
-            self.tracing = (at, (FULL_ROUND.div_duration_f64(wave) * ranks.len() as f64 / 10.0).min(0.85));
+            self.tracing = (at, (FULL_ROUND.div_duration_f64(all) * ranks.len() as f64 / 10.0).min(0.85));
         }
         if number > 1 {
             self.chase_at = self.chase_at.min(at);

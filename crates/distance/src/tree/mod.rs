@@ -315,7 +315,7 @@ impl Tree {
     /// The first turns of a young tree are two probes each, so they come more slowly.
     pub fn set_period(&mut self, now: Instant, period: Duration) {
         let slowing =
-            if self.census_probes < probing::CENSUS_PROBES.min(self.routers() as u32) { 2 } else { 1 };
+            if self.is_taking_census() && self.census_probes < self.routers() as u32 { 2 } else { 1 };
         self.sweep.set_period(now, period * slowing);
     }
 

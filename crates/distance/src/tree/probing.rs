@@ -116,7 +116,7 @@ impl Tree {
         let hop = self.hop(id);
         let is_calm = hop.turns.misses == 0 && hop.measured.gauge.is_some_and(|it| !it.is_in_doubt());
         let partner = if !hop.heard {
-            let counts = self.census_probes < CENSUS_PROBES && hop.beacon.echo;
+            let counts = self.is_taking_census() && hop.beacon.echo;
             self.census_probes += u32::from(counts);
             counts.then(|| self.sounding(id))
         } else if let Some(suspect) = hop.turns.suspect {
@@ -132,6 +132,10 @@ impl Tree {
         };
         self.hop_mut(id).turns.unwatched = 0;
         [Task::Watch].into_iter().chain(partner).collect()
+    }
+
+    pub(super) fn is_taking_census(&self) -> bool {
+        self.census_probes < CENSUS_PROBES && !self.census.presumes_equal
     }
 
     /// Gateways with no known router may all be one router's, so they take turns.
