@@ -1,4 +1,4 @@
-//! Each of the product's defences, shown to be all that stops some attack.
+//! Each of the product's defences, shown to stop some attack. Several stand behind others, which go first.
 
 use evencast_baselines::EstimatorKind::{Anchor, AnchorWithout};
 use evencast_colluders::Trick;
@@ -11,7 +11,9 @@ use crate::duel::{assert_holds, duel, lying, options, playing, run};
 /// With the defences in `without` gone the attack pays, and with the last of them back it does not.
 #[track_caller]
 fn assert_stopped_by_last_of(without: &'static [Defence], options: &RunOptions) {
-    assert_holds(options, &duel(options, AnchorWithout(&without[..without.len() - 1])));
+    for estimator in [Anchor, AnchorWithout(&without[..without.len() - 1])] {
+        assert_holds(options, &duel(options, estimator));
+    }
     let twin = duel(options, AnchorWithout(without));
     assert!(twin.best_colluder_us > 1000.0, "{twin:?}");
 }
@@ -45,12 +47,8 @@ fn the_same_path_check_stops_a_borrowed_router_where_nothing_is_blind() {
 fn the_quorum_stops_false_votes() {
     let options = options("false-hints:lie=30ms:form=0");
     assert_holds(&options, &duel(&options, Anchor));
-    // Told that no distance can be proven, senders never take an order.
-    let report =
-        run(&options, Variant::Attacked, |config| config.estimator = AnchorWithout(&[Defence::Quorum]))
-            .0
-            .report;
-    assert!(report.refused > report.orders, "{} refused and {} taken", report.refused, report.orders);
+    let twin = duel(&options, AnchorWithout(&[Defence::Quorum]));
+    assert!(twin.best_colluder_us > 1000.0, "{twin:?}");
 }
 
 #[test]

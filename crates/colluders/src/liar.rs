@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etherparse::Ipv4HeaderSlice;
+use evencast_distance::PANEL_SIZE;
 use evencast_netmodel::{HostId, packet};
 use evencast_types::{Instant, NodeId};
 
@@ -14,7 +15,6 @@ use crate::coalition::{Plot, Stage};
 use crate::fiction::{FULL_TTL, Response};
 use crate::forgery;
 use crate::host::{Fate, Host, HostOutput};
-use crate::lots::PANEL_SIZE;
 use crate::story::Story;
 use crate::trick::Trick;
 

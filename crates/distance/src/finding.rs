@@ -18,6 +18,7 @@ pub enum Shortfall {
     Silent,
     Unbacked,
     Filtered,
+    /// Only in the votes and saved estimates of release 0.1.0.
     Disputed,
 }
 
@@ -44,6 +45,8 @@ pub enum Proof {
         /// The router one hop on, which shows whether two members behind one gate are neighbours.
         next: Option<Ipv4Addr>,
     },
+    /// The way does not leave the surveyor's own town, and one surveyor alone can find no gate there.
+    InTown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -66,7 +69,7 @@ impl Proof {
         match self {
             Self::LastRouter(beacon) | Self::Upstream(beacon, _) | Self::Landmark(beacon) => Some(beacon),
             Self::Unbacked { gateway: beacon, .. } | Self::Gate { gate: beacon, .. } => Some(beacon),
-            Self::OnLink | Self::Nothing => None,
+            Self::OnLink | Self::InTown | Self::Nothing => None,
         }
     }
 
@@ -86,6 +89,9 @@ impl Proof {
             ),
             Self::Upstream(beacon, _) => format!("{} is the deepest proven router", beacon.address),
             Self::Landmark(beacon) => format!("the venue file names {} as a landmark", beacon.address),
+            Self::InTown => {
+                "it is in this node's own town, where only a panel or the venue file earns it credit".into()
+            }
             Self::OnLink => "no router lies in between".into(),
             Self::Nothing => "no router on the path could be proven".into(),
         }
@@ -94,7 +100,7 @@ impl Proof {
     /// The cause, and what the peer can do about it.
     pub(crate) fn late_because(self) -> Option<&'static str> {
         match self {
-            Self::LastRouter(_) | Self::Landmark(_) | Self::Gate { .. } | Self::OnLink => None,
+            Self::LastRouter(_) | Self::Landmark(_) | Self::Gate { .. } | Self::OnLink | Self::InTown => None,
             Self::Upstream(_, Shortfall::Silent) => Some(
                 "no router answers past the anchor, so the rest of the path earns no credit; ask the \
                  provider to let the gateway answer ping, or name a landmark in the venue file",

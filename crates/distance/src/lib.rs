@@ -24,6 +24,7 @@ pub use defence::Defence;
 pub use estimator::{Estimator, MAX_NOTE_BYTES, Output, Probe, ProbeId, Readiness, Verdict};
 pub use finding::{Beacon, Finding, Proof, Shortfall};
 pub use fixed::FixedDelays;
+pub use panel::{Draw, PANEL_SIZE};
 pub use standalone::{Report, Survey};
 pub use survey::{HopReport, Standing};
 

@@ -55,6 +55,8 @@ impl Survey {
             pinned,
             neighbour: None,
             dice: seed[0].into(),
+            scouts: Default::default(),
+            is_small_venue: true,
             defences: Default::default(),
         };
         let (inquiry, prober) = (Inquiry::new(plan, now), Prober::new(source, &seed));

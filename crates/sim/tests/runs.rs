@@ -2,7 +2,7 @@
 
 use evencast_measure::Report;
 use evencast_sim::{Cipher, Route, SimOptions};
-use evencast_testbed::{EstimatorName, ProfileName, RunOptions};
+use evencast_testbed::{EstimatorName, ProfileName, RunOptions, Vouch};
 
 fn small(estimator: EstimatorName) -> RunOptions {
     RunOptions { nodes: 40, rate: 200.0, seconds: 1.0, estimator, ..RunOptions::default() }
@@ -74,15 +74,22 @@ fn a_slow_sender_shows_in_the_head_start() {
 
 #[test]
 fn a_saved_state_skips_the_cold_start_of_its_own_venue_only() {
+    // With no vouching, remote sites are late by their last links, of up to 3 ms.
+    for (vouch, head_start_us) in [(Vouch::All, 500.0), (Vouch::None, 3500.0)] {
+        starts_from_a_saved_state(vouch, head_start_us);
+    }
+}
+
+fn starts_from_a_saved_state(vouch: Vouch, head_start_us: f64) {
     let dir = tempfile::tempdir().unwrap();
     let sim = SimOptions { state: Some(dir.path().into()), ..quick() };
-    let options = RunOptions { vouch: evencast_testbed::Vouch::All, ..small(EstimatorName::Anchor) };
+    let options = RunOptions { vouch, ..small(EstimatorName::Anchor) };
     let (cold, warm) = (run(&options, &sim), run(&RunOptions { rate: 300.0, ..options.clone() }, &sim));
     assert!(!cold.extra.contains_key("restart"));
     assert_eq!(warm.extra["cold_start"], cold.extra["cold_start"]);
     let fair_s = |start: &str| warm.extra[start]["all_fair_s"].as_f64().unwrap();
     assert!(fair_s("restart") < fair_s("cold_start"));
-    assert!(warm.counts && warm.head_start_us.p90.unwrap() < 500.0, "{warm}");
+    assert!(warm.counts && warm.head_start_us.p90.unwrap() < head_start_us, "{warm}");
 
     let file = std::fs::read_dir(dir.path()).unwrap().next().unwrap().unwrap().path();
     std::fs::write(&file, &std::fs::read(&file).unwrap()[..100]).unwrap();

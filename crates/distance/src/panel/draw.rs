@@ -4,13 +4,13 @@ use std::net::Ipv4Addr;
 
 use evencast_types::{NodeId, Roster};
 
-pub(crate) const PANEL_SIZE: usize = 32;
+pub const PANEL_SIZE: usize = 32;
 /// Below this, too many voters sit beside the target to agree, so each member surveys alone.
 const FEWEST_MEMBERS: usize = 16;
 /// Up to this, each block has a panel of its own, which spreads the work. Above it blocks share panels,
 /// so that one note carries many votes.
 const SMALL_VENUE: usize = 256;
-const COLLUDING_SHARE: f64 = 0.15;
+pub(super) const COLLUDING_SHARE: f64 = 0.15;
 
 /// A /24: the unit that a panel is drawn for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -35,7 +35,7 @@ pub(crate) type Ranks = u32;
 
 /// The members stand in a ring by lot. A panel is those who follow a point on it, so a member who
 /// joins or leaves changes few panels.
-pub(crate) struct Draw {
+pub struct Draw {
     seed: [u8; 32],
     ring: Vec<(u32, NodeId)>,
     places: Vec<u16>,
@@ -74,7 +74,12 @@ impl Draw {
         self.ring.len() <= SMALL_VENUE
     }
 
-    pub fn panel(&self, block: Block) -> Panel<'_> {
+    /// The panel for an address, in order of rank.
+    pub fn members_for(&self, address: Ipv4Addr) -> impl Iterator<Item = NodeId> + Clone {
+        self.panel(Block::of(address)).members()
+    }
+
+    pub(crate) fn panel(&self, block: Block) -> Panel<'_> {
         let hash = blake3::keyed_hash(&self.seed, &block.0.to_le_bytes());
         let mut point = u32::from_le_bytes(hash.as_bytes().as_chunks().0[0]);
         if !self.is_small() {
@@ -89,7 +94,7 @@ impl Draw {
     }
 
     /// Whether colluders are too unlikely to hold all of these ranks.
-    pub fn is_quorum(&self, ranks: Ranks) -> bool {
+    pub(crate) fn is_quorum(&self, ranks: Ranks) -> bool {
         self.is_quorum_without(ranks, 0)
     }
 
@@ -130,7 +135,7 @@ impl Panel<'_> {
         (rank < self.size() && ring[place].1 == id).then_some(rank)
     }
 
-    pub fn members(self) -> impl Iterator<Item = NodeId> {
+    pub fn members(self) -> impl Iterator<Item = NodeId> + Clone {
         let ring = &self.draw.ring;
         (0..self.size()).map(move |rank| ring[(self.start + rank) % ring.len()].1)
     }

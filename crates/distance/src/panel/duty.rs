@@ -6,18 +6,24 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 use rand::Rng;
+use rand::seq::IndexedRandom;
 
-use super::draw::Block;
+use super::draw::{Block, COLLUDING_SHARE};
 use super::{Event, Panels, Status};
 use crate::note::Vote;
 use crate::prober::{Heard, Query};
-use crate::survey::{Inquiry, Limits, Outcome, Plan, Rigour};
+use crate::survey::{Exit, Inquiry, Limits, Outcome, Plan, Rigour, Scouts};
 use crate::{Finding, Proof};
 
 const SURVEY_TIME: Duration = Duration::from_secs(1);
 const TIME_TO_REFILL: Duration = Duration::from_secs(6);
 /// After a survey that proved nothing.
 const RETRY: Duration = Duration::from_secs(20);
+/// Colluders are as many of this many drawn members once in 10,000 times.
+const ENOUGH_SCOUTS: usize = 13;
+const MOST_SCOUTS: usize = 28;
+/// Between two lone surveys anywhere in the venue, where panels have left many members to them.
+const LONE_GAP: Duration = Duration::from_millis(45);
 const MOST_RUNNING: usize = 24;
 /// Panels survey again this often, in case a subnet has been renumbered or moved.
 const REVIEW: Duration = Duration::from_secs(3600);
@@ -45,6 +51,7 @@ pub(super) struct Duties {
     running: Vec<Running>,
     started: u32,
     limits: Limits,
+    exit: Option<Exit>,
     cast: Vec<Vote>,
     unsent: Vec<Vote>,
     send_at: Instant,
@@ -60,6 +67,7 @@ impl Duties {
             running: Vec::new(),
             started: 0,
             limits: Limits::default(),
+            exit: None,
             cast: Vec::new(),
             unsent: Vec::new(),
             send_at: Instant::NEVER,
@@ -120,6 +128,7 @@ impl Panels {
         let each = if self.draw.has_panels() { 0.5 } else { 0.2 };
         let crowd = if self.draw.has_panels() { self.peers_up } else { self.by_address.len() };
         let spread = Duration::from_secs_f64(each * crowd as f64 * (1.0 + blocks.len() as f64 / 20.0));
+        let spread = spread.max(LONE_GAP * (crowd * (self.disputed + self.open.len())) as u32);
         for block in blocks {
             self.duties.planned.insert((
                 now + spread.mul_f64(self.rng.random()),
@@ -198,6 +207,8 @@ impl Panels {
         };
         let members = &self.by_address[self.members_in(from, Block::of(from).last())];
         let Some(&(address, id)) = members.iter().find(needs_one) else { return };
+        let neighbour = members.iter().map(|it| it.0).find(|&other| other > address);
+        let scouts = self.scouts(id);
         let (Some(member), Some(me)) = (self.roster.member(id), self.roster.member(self.me)) else { return };
         let alone = reason == Reason::Alone || !self.draw.has_panels();
         let plan = Plan {
@@ -210,14 +221,24 @@ impl Panels {
             source: *me.address.ip(),
             claimed_gateway: member.gateway,
             pinned: self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.trunc()),
-            neighbour: members.iter().map(|it| it.0).find(|&other| other > address),
+            neighbour,
             dice: self.rng.random(),
+            scouts,
+            is_small_venue: self.draw.is_small(),
             defences: self.defences,
         };
         self.duties.started += 1;
         let mut inquiry = Inquiry::new(plan, now);
         earlier.into_iter().for_each(|earlier| inquiry.inherit(earlier));
         self.duties.running.push(Running { id: self.duties.started, reason, inquiry, wake: now });
+    }
+
+    fn scouts(&mut self, target: NodeId) -> Scouts {
+        let drawn = self.roster.ids().choose_multiple(&mut self.rng, MOST_SCOUTS + 2);
+        let others = drawn.filter(|&&id| id != target && id != self.me).take(MOST_SCOUTS);
+        let members = others.filter_map(|&id| Some(self.roster.member(id)?.address)).collect();
+        let colluders = (self.by_address.len() as f64 * COLLUDING_SHARE) as usize;
+        Scouts { members, enough: colluders.min(ENOUGH_SCOUTS) }
     }
 
     /// A probe that was no survey's has been answered, which may have spent the same rate limit.
@@ -241,7 +262,10 @@ impl Panels {
         let running = &mut self.duties.running[index];
         let survey = running.id;
         let send = |query, patience| self.events.push_back(Event::Probe { survey, query, patience });
-        match running.inquiry.advance(now, &self.duties.limits, send) {
+        running.inquiry.exit = self.duties.exit;
+        let outcome = running.inquiry.advance(now, &self.duties.limits, send);
+        self.duties.exit = running.inquiry.exit;
+        match outcome {
             None => running.wake = running.inquiry.poll_timeout(),
             Some(outcome) => {
                 let Running { reason, inquiry, .. } = self.duties.running.swap_remove(index);

@@ -14,9 +14,10 @@ use crate::{Beacon, Finding, Proof};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Ruling {
-    Gate(Finding),
-    /// No town shows on the way, or the voters agree on none.
-    NoGate,
+    /// A gate, or that silence or disagreement hides it.
+    Found(Finding),
+    /// The voters see the whole way, and no town on it but their own.
+    NoTown,
 }
 
 /// The latest way of each voter to one member.
@@ -27,7 +28,7 @@ pub(super) struct Ways(Vec<(NodeId, Way)>);
 struct Count<'a> {
     panel: Panel<'a>,
     ways: Vec<(Ranks, &'a Way)>,
-    /// No more ways will come, so a clear majority must do in place of a quorum.
+    /// No more ways will come, so two fifths of the panel must do in place of a quorum.
     is_final: bool,
 }
 
@@ -44,26 +45,31 @@ impl Ways {
     /// `None` while more ways could change it. `is_over` says that every rank has had its turn.
     pub fn rule(&self, panel: Panel, is_over: bool) -> Option<Ruling> {
         let ways: Vec<_> = self.0.iter().filter_map(|(id, way)| Some((1 << panel.rank(*id)?, way))).collect();
-        let has_half = ways.len() * 2 >= panel.size();
-        let is_final = ways.len() * 8 >= panel.size() * 7 || (is_over && has_half);
+        let is_final = is_over || ways.len() == panel.size();
         let count = Count { panel, ways, is_final };
-        let mut named: Vec<_> = count.ways.iter().flat_map(|(_, way)| &way.away).collect();
-        named.sort_unstable_by_key(|hop| hop.address);
-        named.dedup_by_key(|hop| hop.address);
-        let gates = named.iter().map(|hop| hop.address).filter(|&address| count.is_gate(address));
-        let gates: Vec<_> = gates.collect();
-        // If a majority lets two stand, the one that more voters meet first is the safer.
-        let first = |&gate: &Ipv4Addr| {
-            count.ranks(|way| {
-                way.away.iter().find(|hop| gates.contains(&hop.address)).is_some_and(|it| it.address == gate)
-            })
+        let mut gates: Vec<_> =
+            count.ways.iter().flat_map(|(_, way)| &way.away).map(|hop| hop.address).collect();
+        gates.sort_unstable();
+        gates.dedup();
+        gates.retain(|&address| count.is_gate(address));
+        // Where two stand, the one that more voters pass on their way to the other is the safer.
+        let lead = |&gate: &Ipv4Addr| {
+            let is_first = |way: &Way| {
+                way.reaches(gate).is_some_and(|own| gates.iter().any(|&other| way.reaches(other) > Some(own)))
+            };
+            (count.ranks(is_first).count_ones(), count.backers(gate).count_ones())
         };
-        let townless = count.ranks(|way| way.away.is_empty()).count_ones() as usize;
-        match gates.iter().max_by_key(|gate| first(gate).count_ones()) {
-            Some(&gate) => Some(Ruling::Gate(count.finding(gate))),
-            None => {
-                (is_final || (has_half && townless * 8 >= count.ways.len() * 7)).then_some(Ruling::NoGate)
-            }
+        let townless = count.ranks(|way| way.away.is_empty() && !way.is_cut).count_ones() as usize;
+        let has_half = count.ways.len() * 2 >= panel.size();
+        match gates.iter().copied().max_by_key(lead) {
+            Some(gate) => match count.contested_above(gate) {
+                Some(above) => Some(Ruling::Found(finding(above, Some(gate)))),
+                None => count.next_after(gate).map(|next| Ruling::Found(finding(gate, next))),
+            },
+            None if has_half && townless * 8 >= count.ways.len() * 7 => Some(Ruling::NoTown),
+            None if is_final && townless * 3 >= panel.size() * 2 => Some(Ruling::NoTown),
+            // With under half of the ways, the rest of the panel may just be starting late.
+            None => (is_final && has_half).then_some(Ruling::Found(Finding::bare(Proof::Nothing))),
         }
     }
 }
@@ -77,25 +83,36 @@ impl Count<'_> {
         self.ranks(|way| way.reaches(gate).is_some_and(|index| way.away[index].backed))
     }
 
+    /// Those who live in the town cannot tell their way in from their way out.
+    fn locals(&self, gate: Ipv4Addr) -> Ranks {
+        self.ranks(|way| (way.away.is_empty() && !way.is_cut) || way.home.contains(&gate))
+    }
+
+    /// `unable` could not have agreed.
+    fn are_enough(&self, agreeing: Ranks, unable: Ranks) -> bool {
+        self.panel.is_quorum_without(agreeing, unable)
+            || (self.is_final && agreeing.count_ones() as usize * 5 > self.panel.size() * 2)
+    }
+
     fn is_gate(&self, gate: Ipv4Addr) -> bool {
-        // Those who live in the town cannot tell their way in from their way out.
-        let locals = self.ranks(|way| way.away.is_empty() || way.home.contains(&gate));
-        let (backers, voted) = (self.backers(gate) & !locals, self.ranks(|_| true));
-        let is_majority = self.is_final && backers.count_ones() * 2 > voted.count_ones();
-        if gate.is_private() || !(is_majority || self.panel.is_quorum_without(backers, locals)) {
+        let locals = self.locals(gate);
+        let backers = self.backers(gate) & !locals;
+        if gate.is_private() || !self.are_enough(backers, locals) {
             return false;
         }
         let is_gone_round = |earlier: Ipv4Addr| {
-            let (at_home, met) = (
-                self.ranks(|way| way.home.contains(&earlier)),
-                self.ranks(|way| way.reaches(earlier).is_some()),
-            );
-            let (round, silent) = match met {
-                0 => (voted & !at_home, at_home),
-                _ => (backers & !at_home & !met, locals | at_home),
-            };
-            self.panel.is_quorum_without(round, silent)
-                || (self.is_final && round.count_ones() * 3 >= (met | at_home).count_ones() * 2)
+            let at_home = self.ranks(|way| way.home.contains(&earlier));
+            let met = self.ranks(|way| way.reaches(earlier).is_some());
+            // If no outsider meets it, any way from elsewhere shows that it only leads out of a town.
+            let round =
+                if met == 0 { self.ranks(|way| !way.away.is_empty()) } else { backers & !met } & !at_home;
+            // ECMP branches split the voters, so that neither those who meet a hop nor the rest are enough.
+            let is_outvoted = self.is_final
+                && backers.count_ones() as usize * 3 >= self.panel.size() * 2
+                && round.count_ones() > met.count_ones();
+            // Where honest voters disagree, a few colluders could tip an early count, so all are heard.
+            let is_contested = !self.is_final && met.count_ones() as usize * 5 > self.ways.len();
+            is_outvoted || (!is_contested && self.are_enough(round, locals | at_home))
         };
         self.ways.iter().filter(|(rank, _)| rank & backers != 0).all(|(_, way)| {
             let towns = way.away.iter().map(|hop| hop.address).take_while(|&address| address != gate);
@@ -103,13 +120,36 @@ impl Count<'_> {
         })
     }
 
-    fn finding(&self, gate: Ipv4Addr) -> Finding {
+    /// The hop before the gate, if nearly all voters pass it and many take it for the gate. So low a bar
+    /// leaves a few colluders no way to tip such a town to the deeper hop.
+    fn contested_above(&self, gate: Ipv4Addr) -> Option<Ipv4Addr> {
         let backers = self.backers(gate);
-        let has_majority = |&next: &Ipv4Addr| {
-            (self.ranks(|way| way.after(gate) == Some(next)) & backers).count_ones() * 2
-                > backers.count_ones()
-        };
-        let next = self.ways.iter().filter_map(|(_, way)| way.after(gate)).find(has_majority);
-        Finding::bare(Proof::Gate { gate: Beacon { address: gate, echo: true }, next })
+        let count = |holds: &dyn Fn(&Way) -> bool| (self.ranks(holds) & backers).count_ones();
+        let mut named = self.ways.iter().flat_map(|(_, way)| &way.away).map(|hop| hop.address);
+        named.find(|&above| {
+            let takes_it = |way: &Way| way.after(above) == Some(gate);
+            let passing =
+                count(&|way| takes_it(way) || (way.above == Some(above) && way.reaches(gate) == Some(0)));
+            self.is_final
+                && !above.is_private()
+                && count(&takes_it) * 5 >= backers.count_ones()
+                && passing * 3 > backers.count_ones() * 2
+                && passing as usize * 5 > self.panel.size() * 2
+        })
     }
+
+    /// `None` while the voters may yet agree on it.
+    fn next_after(&self, gate: Ipv4Addr) -> Option<Option<Ipv4Addr>> {
+        let (backers, locals) = (self.backers(gate), self.locals(gate));
+        let naming = |next| self.ranks(|way| way.after(gate) == next) & backers;
+        let named = self.ways.iter().map(|(_, way)| way.after(gate));
+        let agreed = named
+            .filter(|&next| self.are_enough(naming(next), locals))
+            .max_by_key(|&next| naming(next).count_ones());
+        agreed.or(self.is_final.then_some(None))
+    }
+}
+
+fn finding(gate: Ipv4Addr, next: Option<Ipv4Addr>) -> Finding {
+    Finding::bare(Proof::Gate { gate: Beacon { address: gate, echo: true }, next })
 }

@@ -4,7 +4,6 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
-use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::draw::Block;
 use super::duty::Reason;
@@ -12,34 +11,15 @@ use super::gate::{Ruling, Ways};
 use super::{Event, Panels, Status, schedule};
 use crate::Defence;
 use crate::note::{MOST_HOPS, Note, Vote, Way};
+use crate::survey::Traced;
 
 /// This many ranks beyond the smallest quorum vote at once. The rest speak only if those were too few.
 const SPARE_RANKS: usize = 4;
-const FEWEST_TO_SHOW_AN_EXIT: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Inquest {
     ways: Ways,
     pub ruling: Option<Ruling>,
-}
-
-/// The routers of this node's own town that its traces have passed.
-#[derive(Default)]
-pub(super) struct Exits {
-    blocks: FxHashSet<Block>,
-    passed: FxHashMap<Ipv4Addr, usize>,
-}
-
-impl Exits {
-    /// Leaves out the routers that lead to most blocks. Colluders hold too few for one of those to be a
-    /// liar's last router, so the panel need not wait for voters who go round it.
-    fn strip(&mut self, block: Block, way: &mut Way) {
-        if self.blocks.insert(block) {
-            way.home.iter().for_each(|&address| *self.passed.entry(address).or_default() += 1);
-        }
-        let enough = (self.blocks.len() / 2 + 1).max(FEWEST_TO_SHOW_AN_EXIT);
-        way.home.retain(|address| self.passed.get(address).is_none_or(|&count| count < enough));
-    }
 }
 
 impl Panels {
@@ -50,7 +30,7 @@ impl Panels {
 
     /// Whether this node's part is to trace the way, and not to survey the subnet.
     pub(super) fn is_traced_by_panel(&self, id: NodeId) -> bool {
-        self.needs_a_gate(id) && self.inquests.get(&id).is_none_or(|it| it.ruling != Some(Ruling::NoGate))
+        self.needs_a_gate(id) && self.inquests.get(&id).is_none_or(|it| it.ruling != Some(Ruling::NoTown))
     }
 
     pub(super) fn has_traced(&self, id: NodeId) -> bool {
@@ -64,12 +44,13 @@ impl Panels {
             .any(|(id, it)| it.ruling.is_none() && self.seats[id.index()].status < Status::Placed)
     }
 
-    pub(super) fn share_way(&mut self, now: Instant, address: Ipv4Addr, mut way: Way) {
-        self.exits.strip(Block::of(address), &mut way);
-        let note = Note::Way { to: address, way: way.clone() }.encode();
-        let others = self.draw.panel(Block::of(address)).members().filter(|&id| id != self.me);
-        self.events.extend(others.map(|id| Event::Note(id, note.clone())));
-        self.handle_way(now, self.me, address, way);
+    pub(super) fn share_way(&mut self, now: Instant, address: Ipv4Addr, traced: Traced) {
+        for (address, way) in self.exits.pass(address, traced) {
+            let note = Note::Way { to: address, way: way.clone() }.encode();
+            let others = self.draw.members_for(address).filter(|&id| id != self.me);
+            self.events.extend(others.map(|id| Event::Note(id, note.clone())));
+            self.handle_way(now, self.me, address, way);
+        }
     }
 
     /// For a member of the same panels that started late, or lost a note.
@@ -116,7 +97,7 @@ impl Panels {
         inquest.ruling = inquest.ways.rule(panel, is_over);
         let (Some(ruling), Some(rank)) = (inquest.ruling, panel.rank(self.me)) else { return };
         match ruling {
-            Ruling::Gate(finding) => {
+            Ruling::Found(finding) => {
                 let vote = Vote { first: address, last: address, finding };
                 match rank.checked_sub(self.draw.smallest_quorum() + SPARE_RANKS) {
                     Some(place) if self.seats[id.index()].status < Status::Placed => {
@@ -127,7 +108,7 @@ impl Panels {
                     _ => self.cast(now, vote),
                 }
             }
-            Ruling::NoGate => {
+            Ruling::NoTown => {
                 let reason = if self.seats[id.index()].status < Status::Placed {
                     Reason::Vote
                 } else {

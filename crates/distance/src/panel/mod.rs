@@ -2,6 +2,7 @@
 
 mod draw;
 mod duty;
+mod exits;
 mod gate;
 mod inquest;
 mod schedule;
@@ -17,9 +18,11 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use draw::{Block, Draw, PANEL_SIZE};
+use draw::Block;
+pub use draw::{Draw, PANEL_SIZE};
 use duty::{Duties, Reason};
-use inquest::{Exits, Inquest};
+use exits::Exits;
+use inquest::Inquest;
 use schedule::Round;
 use tally::{Decision, Tally};
 
@@ -303,11 +306,12 @@ impl Panels {
 
     fn apply(&mut self, now: Instant, block: Block, id: NodeId, decision: Decision) {
         let Seat { finding: held, status } = self.seats[id.index()];
-        let is_on_link = |finding: Finding| finding.proof == Proof::OnLink;
+        let is_local =
+            |finding: Finding| matches!(finding.proof, Proof::OnLink | Proof::InTown | Proof::Nothing);
         match decision {
             _ if status == Status::Given => {}
-            // Being on the voters' link says nothing of the way from here.
-            Decision::Placed(finding) | Decision::Proven(finding) if is_on_link(finding) => {
+            // Being on the voters' link, or hidden from them, says nothing of the way from here.
+            Decision::Placed(finding) | Decision::Proven(finding) if is_local(finding) => {
                 self.dispute(now, block, id)
             }
             Decision::Placed(finding) => self.accept(id, finding, Status::Placed),
@@ -316,11 +320,8 @@ impl Panels {
             {
                 self.accept(id, finding, Status::Proven);
             }
-            Decision::Fallback(finding) if status < Status::Proven => {
-                self.accept(id, finding, Status::Proven)
-            }
             Decision::Disputed => self.dispute(now, block, id),
-            Decision::Proven(_) | Decision::Fallback(_) | Decision::Open => {}
+            Decision::Proven(_) | Decision::Open => {}
         }
     }
 

@@ -12,12 +12,14 @@ use super::duty::Reason;
 
 /// The ranks that trace in each round. A block that has its gates takes no part in the next.
 const ROUNDS: [Range<usize>; 4] = [0..10, 10..14, 14..20, 20..PANEL_SIZE];
-/// Between two traces anywhere in the venue. About two in three cross the busiest city's backbone.
-const TRACE_GAP: Duration = Duration::from_micros(11_500);
+/// Between two traces anywhere in the venue. About three in four cross the busiest city's backbone.
+const TRACE_GAP: Duration = Duration::from_micros(15_000);
 /// The same, if they all end at one gate.
 const GATE_GAP: Duration = Duration::from_millis(30);
 /// A trace, and the notes and votes that follow it.
 const TRACE_TIME: Duration = Duration::from_secs(2);
+/// With waits for silent hops. After the last round a panel rules on the ways that it has.
+const SLOWEST_TRACE: Duration = Duration::from_secs(10);
 /// A round this long takes all that a gate with a dozen last routers can answer.
 const FULL_ROUND: Duration = Duration::from_secs(14);
 
@@ -49,8 +51,12 @@ impl Panels {
     pub(super) fn start_round(&mut self, now: Instant, Round { number, mut blocks, .. }: Round) {
         blocks.retain(|block| self.open.contains_key(block));
         let Some(ranks) = ROUNDS.get(number).filter(|_| !blocks.is_empty()) else {
+            // A panel that has found no town goes on to survey the subnet, if it is there at all.
+            let are_up = self.peers_up * 2 >= self.by_address.len();
+            let until = now + if are_up { patience_for(blocks.len()) } else { TRACE_TIME };
+            self.chase_at = self.chase_at.min(until);
             for &block in &blocks {
-                self.open.insert(block, now + patience_for(blocks.len()));
+                self.open.insert(block, until);
                 self.close_inquests(now, block);
             }
             return;
@@ -74,7 +80,7 @@ impl Panels {
             }
         }
         self.duties.gathering = if self.draw.is_small() { Duration::ZERO } else { own_time + TRACE_TIME / 2 };
-        let at = now + wave + window + TRACE_TIME;
+        let at = now + wave + window + if ranks.end == PANEL_SIZE { SLOWEST_TRACE } else { TRACE_TIME };
         if blocks.len() > 1 {
             self.tracing = (at, (FULL_ROUND.div_duration_f64(all) * ranks.len() as f64 / 10.0).min(0.85));
         }

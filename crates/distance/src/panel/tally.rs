@@ -7,16 +7,14 @@ use smallvec::{SmallVec, smallvec};
 
 use super::draw::{Panel, Ranks};
 use crate::note::Vote;
-use crate::{Beacon, Finding, Proof, Shortfall};
+use crate::{Finding, Proof};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Decision {
-    /// A quorum agrees on the proof and on the router, so nothing more is to be learned.
+    /// A quorum agrees on the whole finding, so nothing more is to be learned.
     Placed(Finding),
-    /// Half the panel has voted, and a quorum agrees on the proof alone. The router is left out, so the peer shares no probe.
+    /// Half the panel has voted, and a quorum agrees on all but the last router's address.
     Proven(Finding),
-    /// Most of the panel has voted, and agrees only on a router on the way.
-    Fallback(Finding),
     /// Most of the panel has voted, and agrees on nothing.
     Disputed,
     Open,
@@ -52,45 +50,8 @@ impl Tally {
         ranks.fold(0, |ranks, rank| ranks | 1 << rank)
     }
 
-    /// Voters reach a parent by different interfaces, so it can have no quorum.
-    fn commonest_parent(
-        &self,
-        panel: Panel,
-        address: Ipv4Addr,
-        among: impl Fn(&Finding) -> bool,
-    ) -> Option<Ipv4Addr> {
-        let support = |parent: &Option<Ipv4Addr>| {
-            self.ranks(panel, address, |finding| among(finding) && finding.parent == *parent).count_ones()
-        };
-        let findings = self.votes.iter().map(|(vote, _)| vote.finding).filter(&among);
-        findings.map(|finding| finding.parent).max_by_key(support).flatten()
-    }
-
-    /// The deepest router that a quorum has proven, whatever else its members disagree on.
-    fn common_ground(&self, panel: Panel, address: Ipv4Addr, is_quorum: impl Fn(Ranks) -> bool) -> Decision {
-        let proven = |finding: &Finding| {
-            let router = finding.router.filter(|_| !matches!(finding.proof, Proof::Unbacked { .. }));
-            [router, finding.parent].map(|hop| hop.filter(|hop| !hop.is_private() || address.is_private()))
-        };
-        let findings =
-            || self.votes.iter().filter(|(vote, _)| vote.covers(address)).map(|(vote, _)| vote.finding);
-        let agreed = |depth: usize| {
-            let mut named = findings().filter_map(|finding| proven(&finding)[depth]);
-            named.find(|&hop| {
-                is_quorum(self.ranks(panel, address, |it| proven(it)[..=depth].contains(&Some(hop))))
-            })
-        };
-        match agreed(0).or_else(|| agreed(1)) {
-            Some(router) => {
-                let proof = Proof::Upstream(Beacon { address: router, echo: true }, Shortfall::Disputed);
-                let parent = self.commonest_parent(panel, address, |finding| finding.router == Some(router));
-                Decision::Fallback(Finding { proof, router: Some(router), parent })
-            }
-            None => Decision::Disputed,
-        }
-    }
-
-    /// What is decided about `address` now that `newest` has been voted for.
+    /// What is decided about `address` now that `newest` has been voted for. A parent sets the credit as
+    /// much as a proof does, so it needs the same support.
     pub fn decide(
         &self,
         panel: Panel,
@@ -98,22 +59,37 @@ impl Tally {
         newest: Finding,
         is_quorum: impl Fn(Ranks) -> bool,
     ) -> Decision {
-        let same_proof = |finding: &Finding| finding.proof == newest.proof;
-        let voted = || self.ranks(panel, address, |_| true).count_ones() as usize;
-        if !is_quorum(self.ranks(panel, address, same_proof)) {
-            return if voted() * 8 >= panel.size() * 7 {
-                self.common_ground(panel, address, is_quorum)
-            } else {
-                Decision::Open
-            };
+        let ranks = |finding: Finding| self.ranks(panel, address, |other| *other == finding);
+        if is_quorum(ranks(newest)) {
+            return Decision::Placed(newest);
         }
-        let finding = Finding { parent: self.commonest_parent(panel, address, same_proof), ..newest };
-        if is_quorum(self.ranks(panel, address, |other| same_proof(other) && other.router == newest.router)) {
-            Decision::Placed(finding)
-        } else if voted() * 2 >= panel.size() {
-            Decision::Proven(Finding { router: None, ..finding })
-        } else {
-            Decision::Open
+        let voted = self.ranks(panel, address, |_| true).count_ones() as usize;
+        if voted * 2 < panel.size() {
+            return Decision::Open;
+        }
+        let is_final = voted * 8 >= panel.size() * 7;
+        let is_enough =
+            |ranks: Ranks| is_quorum(ranks) || (is_final && ranks.count_ones() as usize * 2 > voted);
+        let findings =
+            || self.votes.iter().filter(|(vote, _)| vote.covers(address)).map(|(vote, _)| vote.finding);
+        if let Some(finding) = findings().find(|&finding| is_enough(ranks(finding))) {
+            return Decision::Placed(finding);
+        }
+        let has_support =
+            |&gist: &Finding| is_enough(self.ranks(panel, address, |&other| gist_of(other) == gist));
+        match findings().map(gist_of).find(has_support) {
+            Some(gist) => Decision::Proven(gist),
+            None if is_final => Decision::Disputed,
+            None => Decision::Open,
         }
     }
+}
+
+/// A finding without the addresses that only tell neighbours apart, which a drained router hides from some.
+fn gist_of(finding: Finding) -> Finding {
+    let proof = match finding.proof {
+        Proof::Gate { gate, .. } => Proof::Gate { gate, next: None },
+        proof => proof,
+    };
+    Finding { proof, router: None, ..finding }
 }

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 use super::cut::{Candidate, Cut, Role, Stop, around, offset};
 use super::evidence::{Known, all};
-use super::{Inquiry, MAX_TTL, Outcome, Rigour};
+use super::{Inquiry, MAX_TTL, Outcome, Rigour, TOWN_US};
 use crate::prober::{FULL_TTL, Heard, Query};
 use crate::{Beacon, Defence, Finding, JUMP_US, Proof, Shortfall};
 
@@ -46,9 +46,12 @@ impl Inquiry {
             return Ok(self.give_up());
         }
         if self.plan.rigour != Rigour::Report
-            && let Some((proof, _)) = self.gate()?
+            && let Some((proof, depth)) = self.gate()?
         {
-            return Ok(Outcome::bare(proof, target));
+            return Ok(Outcome::bare(
+                if self.holds_for_all(proof, depth) { proof } else { Proof::Nothing },
+                target,
+            ));
         }
         // Most surveys end where they start, so this check need not wait for the cut.
         if self.plan.rigour == Rigour::Vote && start > 0 {
@@ -62,6 +65,9 @@ impl Inquiry {
             cut = self.find_cut(start, true)?;
             last = self.covered_up_to(&cut);
             (finding, depth) = self.anchor(&cut)?;
+        }
+        if !self.holds_for_all(finding.proof, depth) {
+            finding = Finding::bare(Proof::Nothing);
         }
         let mut outcome = Outcome { finding, last: last?, ..Outcome::bare(finding.proof, target) };
         if self.plan.rigour == Rigour::Report {
@@ -93,15 +99,36 @@ impl Inquiry {
         Outcome { hops: self.hop_reports(0, 0), ..Outcome::bare(Proof::Nothing, self.plan.target) }
     }
 
+    /// A vote is for every sender, and one that has a shorter way to the target than to an anchor far upstream
+    /// would credit too much. The target's reply can show that it is close by, and cannot come too soon.
+    fn holds_for_all(&self, proof: Proof, depth: u8) -> bool {
+        let rtt_us = |query| self.evidence.peek(query).map(|heard| heard.rtt_us);
+        let both = rtt_us(Query::udp(self.plan.target, depth))
+            .zip(rtt_us(Query::echo(*self.plan.target.ip(), FULL_TTL)));
+        let is_close =
+            self.plan.pinned.is_some() && both.is_some_and(|(anchor, target)| target - anchor < TOWN_US);
+        self.plan.rigour != Rigour::Vote
+            || !matches!(proof, Proof::Upstream(..))
+            || is_close
+            || !self.plan.defences.has(Defence::Gate)
+    }
+
     /// With no other ways to compare, any town could be the target's, so the first one sets the gate.
     fn gate(&mut self) -> Known<Option<(Proof, u8)>> {
         if self.plan.pinned.is_some() || !self.plan.defences.has(Defence::Gate) {
             return Ok(None);
         }
         let trace = self.trace()?;
-        let Some(town) = trace.towns().into_iter().next() else { return Ok(None) };
-        Ok(Some(match self.deepest_beacon(town[0])? {
-            Some((gate, depth)) => (Proof::Gate { gate, next: trace.address(depth + 1) }, depth),
+        if self.plan.rigour == Rigour::Alone && !self.leaves_by_an_exit(&trace)? {
+            return Ok(Some((if trace.is_cut { Proof::Nothing } else { Proof::InTown }, 0)));
+        }
+        let town = trace.surest_gate();
+        let Some(deepest) = town.or(trace.is_cut.then(|| trace.deepest())) else { return Ok(None) };
+        Ok(Some(match self.deepest_beacon(deepest)? {
+            Some((gate, depth)) if town.is_some() => {
+                (Proof::Gate { gate, next: trace.address(depth + 1) }, depth)
+            }
+            Some((beacon, depth)) => (Proof::Upstream(beacon, Shortfall::Silent), depth),
             None => (Proof::Nothing, 0),
         }))
     }

@@ -8,6 +8,7 @@ mod cut;
 mod evidence;
 mod limits;
 mod same_path;
+mod towns;
 mod trace;
 mod way;
 
@@ -20,7 +21,7 @@ use ipnet::Ipv4Net;
 pub use conclude::{HopReport, Standing};
 use evidence::Evidence;
 pub(crate) use limits::Limits;
-pub(crate) use way::MOST_HOPS;
+pub(crate) use way::{MOST_HOPS, Traced};
 pub use way::{TownHop, Way};
 
 use crate::defence::Defences;
@@ -59,7 +60,20 @@ pub(crate) struct Plan {
     pub neighbour: Option<Ipv4Addr>,
     /// Secret, so that a liar cannot know which checks are sampled.
     pub dice: u32,
+    pub scouts: Scouts,
+    pub is_small_venue: bool,
     pub defences: Defences,
+}
+
+/// The third hop and the last of a way that has been shown to lead out of this node's town.
+pub(crate) type Exit = [Option<Ipv4Addr>; 2];
+
+/// Other members, in random order, whose ways show which router leads out of this node's town.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Scouts {
+    pub members: Vec<SocketAddrV4>,
+    /// With the target, this many are not all colluders.
+    pub enough: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -68,7 +82,7 @@ pub(crate) struct Outcome {
     /// The finding holds for every address from the target up to this one.
     pub last: Ipv4Addr,
     /// All that [`Rigour::Way`] finds.
-    pub way: Option<Way>,
+    pub way: Option<Traced>,
     /// The rest is filled in only for [`Rigour::Report`].
     pub blind: Option<Ipv4Addr>,
     pub hops: Vec<HopReport>,
@@ -103,13 +117,15 @@ pub(crate) struct Inquiry {
     evidence: Evidence,
     deadline: Instant,
     /// The last address in the target's /24 that has been traced whole.
-    traced: Option<(SocketAddrV4, Way)>,
+    traced: Option<(SocketAddrV4, Traced)>,
+    /// Surveys pass it on to each other.
+    pub exit: Option<Exit>,
 }
 
 impl Inquiry {
     pub fn new(plan: Plan, now: Instant) -> Self {
         let deadline = now + if plan.rigour == Rigour::Report { REPORT_LIMIT } else { TIME_LIMIT };
-        Self { evidence: Evidence::new(plan.target), plan, deadline, traced: None }
+        Self { evidence: Evidence::new(plan.target), plan, deadline, traced: None, exit: None }
     }
 
     pub fn inherit(&mut self, earlier: Self) {

@@ -12,7 +12,7 @@ use crate::prober::{Heard, Query};
 use crate::{Defence, JUMP_US};
 
 /// A borrowed route differs from the liar's own for at least this many hops in a row.
-const STRIDE: u8 = 3;
+pub(super) const STRIDE: u8 = 3;
 
 impl Inquiry {
     pub(super) fn is_backed(&mut self, depth: u8) -> Known<bool> {

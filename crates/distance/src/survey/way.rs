@@ -1,9 +1,4 @@
-//! The towns that a trace passes through.
-//!
-//! A host with address blocks routed to it can play any chain of routers, so nothing behind its last
-//! router can be told from the real thing. What it cannot change is the way there. That way leaves the
-//! long links and goes down through a *town*: routers in a row, close together. The third of them is the
-//! town's *gate*, which is too far up to be any host's last router.
+//! The way to a member, as one surveyor sees it.
 
 use std::net::Ipv4Addr;
 
@@ -11,13 +6,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::evidence::{Known, all};
-use super::{Inquiry, MAX_TTL, OWN_HOPS, TOWN_US};
+use super::same_path::STRIDE;
+use super::towns::Trace;
+use super::{Inquiry, MAX_TTL, OWN_HOPS};
 use crate::prober::{FULL_TTL, Heard, Query};
 
-/// Two links in a row lie in one town if they add no more than this to the round trip.
-const SHORT_US: i32 = 2000;
-/// This many silent hops in a row could hide a whole town, and any colluder can silence a router.
-const SILENT_TOWN: usize = 4;
 /// A trace that stays near its source for fewer hops than this has not left by the town's own exit.
 const SHORTEST_EXIT: u8 = 3;
 /// In each of a way's two lists. It bounds the note, and what is cut off could only earn more credit.
@@ -39,6 +32,17 @@ pub struct Way {
     pub home: SmallVec<[Ipv4Addr; 4]>,
     /// Those in other towns, nearest first.
     pub away: SmallVec<[TownHop; 2]>,
+    /// The router just before the first of those.
+    pub above: Option<Ipv4Addr>,
+    /// Silence kept the surveyor from seeing the rest.
+    pub is_cut: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Traced {
+    pub way: Way,
+    /// A silent hop in the surveyor's own town may be the target's last router.
+    pub has_silence_at_home: bool,
 }
 
 impl Way {
@@ -53,60 +57,6 @@ impl Way {
     }
 }
 
-/// Who reported the orders' own flow as expired at each depth. Depth zero is the surveyor.
-pub(super) struct Trace(Vec<Option<Heard>>);
-
-impl Trace {
-    /// The depth of the last hop in the surveyor's own town. Its first link may be a long one.
-    fn home_depth(&self) -> u8 {
-        let mut heard = (0..).zip(&self.0).skip(2).filter_map(|(depth, hop)| Some((depth, (*hop)?.rtt_us)));
-        let Some((first, first_us)) = heard.next() else { return 1 };
-        heard.take_while(|&(_, rtt_us)| rtt_us - first_us <= SHORT_US).last().map_or(first, |hop| hop.0)
-    }
-
-    /// Whether the hop at `depth` is the third in a town, or silence leaves that in doubt.
-    fn is_gate(&self, depth: usize) -> bool {
-        let [first, second, third] = [2, 1, 0].map(|back| self.0[depth - back]);
-        let is_short = |from: Heard, to: Heard| to.rtt_us - from.rtt_us <= SHORT_US;
-        match (first, second, third) {
-            // Hops in an MPLS tunnel all show the delay of its end, and all reply from there.
-            (Some(first), _, Some(third)) => is_short(first, third) && third.hops_back > first.hops_back,
-            (Some(from), Some(to), None) | (None, Some(from), Some(to)) => is_short(from, to),
-            _ => true,
-        }
-    }
-
-    /// The depths of the hops in each town after the surveyor's own, from its gate on.
-    pub fn towns(&self) -> Vec<Vec<u8>> {
-        let home = usize::from(self.home_depth());
-        let (mut towns, mut gate_us) = (Vec::<Vec<u8>>::new(), None);
-        let (mut last_heard, mut last_listed) = (home, home);
-        for depth in home + 1..self.0.len() {
-            let is_gate = depth >= home + 3 && self.is_gate(depth);
-            last_heard = if self.0[depth].is_some() { depth } else { last_heard };
-            // A silent gate hands its part to the hop before.
-            if let Some(hop) = self.0[last_heard].filter(|_| last_heard > last_listed) {
-                if gate_us.is_none_or(|gate_us| hop.rtt_us - gate_us >= TOWN_US) {
-                    gate_us = is_gate.then_some(hop.rtt_us);
-                    towns.extend(gate_us.map(|_| Vec::new()));
-                }
-                if let Some(town) = towns.last_mut().filter(|_| gate_us.is_some()) {
-                    town.push(last_heard as u8);
-                    last_listed = last_heard;
-                }
-            }
-            if depth - last_heard >= SILENT_TOWN {
-                break;
-            }
-        }
-        towns
-    }
-
-    pub fn address(&self, depth: u8) -> Option<Ipv4Addr> {
-        self.0.get(usize::from(depth)).copied().flatten().map(|hop| hop.from)
-    }
-}
-
 impl Inquiry {
     /// Every hop, at least as far as the first town after this node's own.
     pub(super) fn trace(&mut self) -> Known<Trace> {
@@ -114,8 +64,11 @@ impl Inquiry {
         let greeting = self.evidence.get(Query::echo(*self.plan.target.ip(), FULL_TTL))?;
         let guess = greeting.filter(Heard::arrived).map_or(0, |heard| heard.hops_back.min(MAX_TTL));
         let trace = self.trace_to(guess)?;
-        if !trace.towns().is_empty() {
-            return Ok(trace);
+        match trace.towns().last() {
+            // The reply may have come by a shorter branch than the trace takes.
+            Some(town) if town[..] == [guess] => return self.trace_to(guess + 1),
+            None if !trace.is_cut => {}
+            _ => return Ok(trace),
         }
         let deepest = self.whole_trace()?;
         self.trace_to(deepest)
@@ -126,43 +79,80 @@ impl Inquiry {
             ..2 => Ok(None),
             _ => Ok(self.evidence.get(Query::udp(self.plan.target, depth))?.filter(Heard::expired)),
         };
-        let mut hops = all((0..=deepest).map(hop))?;
-        hops.truncate(hops.iter().rposition(Option::is_some).map_or(0, |last| last + 1));
-        Ok(Trace(hops))
+        Ok(Trace::new(all((0..=deepest).map(hop))?))
     }
 
     /// What this node tells the rest of the target's panel.
-    pub(super) fn way(&mut self) -> Known<Way> {
-        if let Some(way) = self.way_of_neighbour()? {
-            return Ok(way);
+    pub(super) fn way(&mut self) -> Known<Traced> {
+        if let Some(traced) = self.way_of_neighbour()? {
+            return Ok(traced);
         }
         let trace = self.trace()?;
-        let home = (SHORTEST_EXIT..=trace.home_depth()).filter_map(|depth| trace.address(depth));
-        let mut way = Way { home: home.take(MOST_HOPS).collect(), away: SmallVec::new() };
-        if trace.home_depth() >= SHORTEST_EXIT {
-            let towns = trace.towns();
-            let backed = all(towns.iter().map(|town| self.is_backed(town[0])))?;
-            let hops = towns.iter().zip(backed).flat_map(|(town, backed)| {
-                let trace = &trace;
-                town.iter()
-                    .filter_map(move |&depth| Some(TownHop { depth, address: trace.address(depth)?, backed }))
-            });
-            way.away.extend(hops.take(MOST_HOPS));
-        }
-        self.traced = Some((self.plan.target, way.clone()));
-        Ok(way)
+        // In its own town the surveyor goes down from its fourth hop on, if it goes up at all.
+        let is_in_town = !trace.is_cut && trace.deepest() <= trace.home + 1 && trace.home >= OWN_HOPS;
+        let (home, towns) = match trace.home {
+            _ if is_in_town => (SHORTEST_EXIT, vec![(OWN_HOPS..=trace.deepest()).collect()]),
+            home @ SHORTEST_EXIT.. => (home, trace.towns()),
+            home => (home, Vec::new()),
+        };
+        let above = towns.first().and_then(|town| trace.address(town[0] - 1));
+        let backed = all(towns.iter().map(|town| self.is_backed(town[0])))?;
+        let away = towns.iter().zip(backed).flat_map(|(town, backed)| {
+            let trace = &trace;
+            town.iter()
+                .filter_map(move |&depth| Some(TownHop { depth, address: trace.address(depth)?, backed }))
+        });
+        let way = Way {
+            home: (SHORTEST_EXIT..=home).filter_map(|depth| trace.address(depth)).take(MOST_HOPS).collect(),
+            away: away.take(MOST_HOPS).collect(),
+            above,
+            is_cut: trace.is_cut,
+        };
+        let traced = Traced { way, has_silence_at_home: trace.has_silence_at_home() };
+        self.traced = Some((self.plan.target, traced.clone()));
+        Ok(traced)
     }
 
-    /// The way to an address in the same /24, if this one's flow meets its last router and one drawn at
-    /// random. A host nearer than that would have to forge nearly every hop for nearly every voter.
-    fn way_of_neighbour(&mut self) -> Known<Option<Way>> {
-        let Some((neighbour, way)) = self.traced.clone() else { return Ok(None) };
-        let Some(last) = way.away.iter().take(2).next_back().map(|hop| hop.depth) else { return Ok(None) };
-        let spot = OWN_HOPS + (self.plan.dice >> 16) as u8 % last.saturating_sub(OWN_HOPS).max(1);
-        let agrees = [last, spot].map(|depth| {
+    /// The way to an address in the same /24, if this one's flow meets its last router and every few hops
+    /// before. A host elsewhere has its own town on its way, which is longer than the stride.
+    fn way_of_neighbour(&mut self) -> Known<Option<Traced>> {
+        let Some((neighbour, traced)) = self.traced.clone() else { return Ok(None) };
+        let last = match traced.way.away.iter().take(2).next_back() {
+            Some(hop) => hop.depth,
+            None if traced.way.is_cut => return Ok(None),
+            // It backs no gate, so it can do no more than leave this voter out.
+            None => return Ok(Some(traced)),
+        };
+        // In a small venue many voters share a gate with the host, whose last router is then their third hop.
+        let third = self.plan.is_small_venue.then_some(SHORTEST_EXIT);
+        let agrees = (OWN_HOPS..=last).rev().step_by(STRIDE.into()).chain(third).map(|depth| {
             let theirs = self.evidence.peek(Query::udp(neighbour, depth)).filter(Heard::expired);
             Ok(self.hop(depth)? == theirs.map(|hop| hop.from))
         });
-        Ok((!all(agrees)?.contains(&false)).then_some(way))
+        Ok((!all(agrees)?.contains(&false)).then_some(traced))
+    }
+
+    /// Whether the trace leaves this node's town by a router that leads on to more members than collude.
+    /// Otherwise that router may be the target's last, and the world beyond it forged.
+    pub(super) fn leaves_by_an_exit(&mut self, trace: &Trace) -> Known<bool> {
+        let depth = trace.home.max(SHORTEST_EXIT);
+        let leaves = trace.address(depth).is_some() && (trace.is_cut || trace.deepest() >= depth + 2);
+        if !leaves {
+            return Ok(false);
+        }
+        // A host behind this node's own gate can forge the exit, but not the hop before it.
+        let exit = [SHORTEST_EXIT, depth].map(|depth| trace.address(depth));
+        let (mut scouts, mut wanted) = (&self.plan.scouts.members.clone()[..], self.plan.scouts.enough);
+        while self.exit != Some(exit) && wanted > 0 {
+            let Some(asked) = scouts.split_off(..wanted) else { return Ok(false) };
+            let passes = asked.iter().map(|&to| {
+                let hops =
+                    all([SHORTEST_EXIT, depth, depth + 2].map(|depth| self.expiry(Query::udp(to, depth))))?;
+                Ok(hops[..2] == exit && hops[2].is_some())
+            });
+            wanted = all(passes)?.iter().filter(|passes| !**passes).count();
+        }
+        self.exit = Some(exit);
+        Ok(true)
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 use super::branches::{FLOWS_TO_SEE_ALL, Flow};
-use super::{HopId, Role, Tree};
+use super::{HopId, Measured, Role, Tree};
 use crate::{Defence, JUMP_US};
 
 pub(super) const NONE: u32 = u32::MAX;
@@ -106,7 +106,8 @@ impl Tree {
     /// What the link into the hop adds to the round trip.
     fn link_us(&self, id: HopId) -> Option<i32> {
         let parent = self.hop(id).parent?;
-        let before = self.believed(parent)? + self.hop(parent).measured.range.low;
+        let Measured { range, branches, .. } = self.hop(parent).measured;
+        let before = self.believed(parent)? + if branches.are_unequal() { range.low } else { 0 };
         Some(self.believed(id)? + self.quickest(id) - before)
     }
 

@@ -212,9 +212,11 @@ impl Tree {
             _ if id == self.me => self.refresh_all(),
             (Some(hop), _) if self.hop(hop).peers.len() == 1 => self.refresh_group(hop),
             (Some(_), _) => self.refresh_peer(id),
-            (None, Some(finding)) => {
-                self.publish(id, (finding.proof == Proof::OnLink).then_some(0), Progress::Done)
-            }
+            (None, Some(finding)) => self.publish(
+                id,
+                matches!(finding.proof, Proof::OnLink | Proof::InTown).then_some(0),
+                Progress::Done,
+            ),
             (None, None) if self.roster.member(id).is_some() => self.publish(id, None, Progress::Waiting),
             (None, None) => self.publish(id, None, Progress::Absent),
         }
@@ -240,6 +242,7 @@ impl Tree {
             Proof::Unbacked { parent, .. } => (Role::Unbacked, Some(parent)),
             Proof::LastRouter(_) => (Role::Last, finding.parent),
             Proof::Landmark(_) => (Role::Landmark, None),
+            Proof::Gate { .. } => (Role::Upstream, None),
             _ => (Role::Upstream, finding.parent),
         };
         let address = finding.router.filter(|&router| parent.is_some() || !is_ambiguous(router));

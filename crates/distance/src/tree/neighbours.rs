@@ -10,15 +10,21 @@ use crate::Beacon;
 
 impl Tree {
     /// This node's gate, and the address of the router one hop nearer, if that is known.
-    fn own_gate(&self) -> Option<(HopId, Option<Ipv4Addr>)> {
+    /// If no panel has found it, `near` is taken for it when that is only two hops off.
+    fn own_gate(&self, near: HopId) -> Option<(HopId, Option<Ipv4Addr>)> {
         let me = self.peers.get(self.me.index())?;
+        if me.hop.is_none() {
+            return self.hop(near).measured.gauge.filter(|gauge| gauge.hops <= 2).map(|_| (near, None));
+        }
         let own = self.hop(me.hop?);
         Some(own.parent.map_or((me.hop?, me.next), |parent| (parent, own.address)))
     }
 
     /// Whether the way to a peer that is timed at `timed` may turn before it gets there.
     pub(super) fn may_be_nearer(&self, id: NodeId, timed: HopId) -> bool {
-        let Some((gate, own_next)) = self.own_gate().filter(|_| self.is_transit(timed)) else { return false };
+        let Some((gate, own_next)) = self.own_gate(timed).filter(|_| self.is_transit(timed)) else {
+            return false;
+        };
         let is = |hop, address: Option<Ipv4Addr>| address.is_some() && self.hop(hop).address == address;
         match (self.peers[id.index()].next, own_next) {
             (next, _) if gate != timed => is(gate, next) || is(timed, own_next),
@@ -37,7 +43,7 @@ impl Tree {
     /// If this node's router kept silent for its panel, as any colluder can make it, then a ping to each
     /// neighbour's shows which are others.
     pub(super) fn meet_neighbours(&mut self, now: Instant, heard: HopId) {
-        if self.own_gate() == Some((heard, None)) {
+        if self.own_gate(heard) == Some((heard, None)) {
             for peer in self.hop(heard).peers.clone() {
                 if let Some(address) = self.peers[peer.index()].next.filter(|next| !next.is_private()) {
                     self.find_or_add(

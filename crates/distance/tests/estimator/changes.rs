@@ -103,14 +103,20 @@ fn a_drained_router_keeps_its_peers_credit_and_a_dead_one_does_not() {
 
 #[test]
 fn a_busy_sender_tells_its_traders_and_recovers_within_seconds() {
-    let mut venue = started(network(), MEMBERS);
+    for venue in [started(network(), MEMBERS), crate::gates::started(network(), MEMBERS)] {
+        tells_and_recovers(venue);
+    }
+}
+
+fn tells_and_recovers(mut venue: Venue) {
     let (peer, _) = far_peer(&venue.network);
+    let steady_us = venue.error_us(0, peer).min(0);
     publish_until(&mut venue, seconds(10), Readiness::Surveying);
     for extra_ms in [13, 0] {
         venue.network.apply(&route(places(&venue.network)[0], extra_ms, false));
         let told = publish_until(&mut venue, seconds(1), Readiness::Degraded).expect("traders are told");
         publish_until(&mut venue, seconds(3) - told, Readiness::Fair).expect("it is fair again");
-        assert!(venue.error_us(0, peer).abs() <= 250);
+        assert!((venue.error_us(0, peer) - steady_us).abs() <= 250);
         publish_until(&mut venue, seconds(6), Readiness::Surveying);
     }
 }

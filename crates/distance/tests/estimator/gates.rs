@@ -5,12 +5,12 @@ use std::time::Duration;
 use evencast_distance::note::{Note, TownHop, Way};
 use evencast_distance::{Estimator, Readiness};
 use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId};
-use evencast_types::NodeId;
+use evencast_types::{Member, NodeId};
 
 use crate::harness::{self, Venue};
 use crate::venues::{edited, seconds};
 
-fn started(network: Network, members: usize) -> Venue {
+pub fn started(network: Network, members: usize) -> Venue {
     let mut venue = Venue::bare(network, members);
     venue.run_until(seconds(300), |venue| venue.all_fair()).expect("every node becomes fair");
     venue.run(seconds(10));
@@ -33,6 +33,15 @@ fn assert_credited_to_gates(venue: &Venue) {
             } else {
                 -200..=200
             };
+            // A lone surveyor credits nothing within its own town, and nobody does before the way turns.
+            let is_near = |host| {
+                venue.network.city_of(HostId(host as u32)) == venue.network.city_of(HostId(from as u32))
+            };
+            let is_small = venue.roster.ids().len() <= 40;
+            if is_small && is_near(to) && venue.node(from).one_way(NodeId(to as u16)) == Some(Duration::ZERO)
+            {
+                continue;
+            }
             let verdict = || venue.node(from).verdict(NodeId(to as u16));
             assert!(allowed.contains(&past_gate_us), "{from} to {to}: {past_gate_us} us, {:?}", verdict());
         }
@@ -115,6 +124,33 @@ fn a_joiner_gets_its_gate_and_a_restart_keeps_them() {
 }
 
 #[test]
+fn a_member_that_moves_loses_its_gate_at_once_and_gets_its_new_one() {
+    let mut venue = started(with_a_site(41, 300_000).0, 40);
+    let elsewhere = venue.network.host(HostId(40)).socket();
+    let moved = |member: &mut Member| {
+        member.address = if member.id == NodeId(1) { elsewhere } else { member.address }
+    };
+    venue.nodes[1] = None;
+    venue.set_roster(edited(&venue.roster, moved, Vec::new()));
+    assert_eq!(venue.node(0).one_way(NodeId(1)), None);
+    venue.run(seconds(30));
+    let credit_us = venue.node(0).one_way(NodeId(1)).unwrap().as_micros() as u64;
+    assert!((credit_us + 300).abs_diff(venue.network.last_router_ns(HostId(0), HostId(40)) / 1000) <= 200);
+}
+
+#[test]
+fn draining_a_gate_that_is_known_costs_its_peers_nothing() {
+    let (network, router) = with_a_site(40, 300_000);
+    let mut venue = started(network, 40);
+    let (gate, behaviour) =
+        (venue.network.router(router).parent.unwrap(), Behaviour { drained: true, ..Behaviour::default() });
+    venue.network.apply(&Change::Behaviour { router: gate, behaviour });
+    // Panels review their members in this time.
+    venue.run(seconds(2 * 3600 + 120));
+    assert_credited_to_gates(&venue);
+}
+
+#[test]
 fn members_that_start_one_by_one_find_their_gates() {
     let network = harness::network(Profile::CLEAN, 40, 1);
     let roster = harness::bare_roster(&network, 0..40);
@@ -178,5 +214,6 @@ fn nobody_is_credited_too_much_on_the_internet() {
     let mut venue = started(harness::network(Profile::INTERNET, 100, 2), 100);
     venue.run(seconds(120));
     let errors = venue.errors_us(|_| true);
-    assert!(harness::quantile(&errors, 0.5) >= -500 && harness::quantile(&errors, 0.998) <= 250);
+    let [median, high] = [0.5, 0.998].map(|share| harness::quantile(&errors, share));
+    assert!(median >= -500 && high <= 250, "{median} us, and {high} us");
 }
