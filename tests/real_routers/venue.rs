@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use evencast_config::{NodeConfig, generate_key, write_key, write_venue};
 use evencast_node::status::PeerStatus;
 use evencast_sys::lab::{Namespace, Spawner};
-use evencast_types::{Member, NodeId, Roster, Rules};
+use evencast_types::{Member, NodeId, PrefixNote, Roster, Rules};
 
 use crate::probe::{LIE, PORT, liar, site};
 use crate::rig::{ACCESS, Addresses, Rig, Site, in_isolation};
@@ -40,6 +40,7 @@ pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     }
 }
 
+/// The venue vouches for the honest sites, and a liar has only what probes can prove.
 fn write_files(dir: &Path, sites: &[Site]) {
     let member = |(index, site): (u8, &Site)| {
         let key = generate_key();
@@ -55,7 +56,14 @@ fn write_files(dir: &Path, sites: &[Site]) {
         }
     };
     let members = (0..).zip(sites).map(member).collect();
-    let roster = Roster::new("real routers".into(), [1; 32], Rules::default(), members, Vec::new()).unwrap();
+    let vouch = |(index, site): (u8, &Site)| PrefixNote {
+        prefix: format!("{}/{}", Addresses(index).in_subnet(0), site.prefix_len).parse().unwrap(),
+        pinned: true,
+        last_link: Some(site.uplink),
+        landmarks: Vec::new(),
+    };
+    let notes = (0..).zip(sites).filter(|(_, site)| site.liar.is_none()).map(vouch).collect();
+    let roster = Roster::new("real routers".into(), [1; 32], Rules::default(), members, notes).unwrap();
     write_venue(&dir.join("venue.toml"), &roster).unwrap();
 }
 
