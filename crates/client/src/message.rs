@@ -148,7 +148,7 @@ pub enum Fairness {
     /// The node does not yet know its peers' distances, and refuses orders.
     Surveying,
     Fair,
-    /// Some peers get this node's orders late: routes have changed, or its host is slow.
+    /// Some peers get this node's orders late: routes are being timed, or its host is slow.
     Degraded,
 }
 

@@ -124,7 +124,7 @@ impl Budget {
             // Colluders and dead nodes say nothing, and one node in a hundred may join in a minute.
             let newcomers = (members - self.fair_peers as f64 / 0.8).max(members / 100.0).max(1.0);
             // At a cold start the panels' surveys need room too.
-            at_router += NEWCOMER_POOL / newcomers * (1.0 - 0.7 * newcomers / members);
+            at_router += NEWCOMER_POOL / newcomers * (1.0 - 0.3 * newcomers / members);
             in_all = (in_all + NODE_BUSY * members / newcomers).min(NODE_NEWCOMER);
         }
         Duration::from_secs_f64((1.0 / at_router).max(routers as f64 / in_all)).max(SHORTEST_SWEEP)

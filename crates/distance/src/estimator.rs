@@ -36,7 +36,8 @@ pub enum Readiness {
     /// Too few distances are known to send fairly, so the node refuses orders.
     Surveying,
     Fair,
-    /// Routes have changed and some peers are served late. The node sends, and tells its traders.
+    /// Routes have changed, or are not all timed yet, and some peers are served late.
+    /// The node sends, and tells its traders.
     Degraded,
 }
 

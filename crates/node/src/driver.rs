@@ -301,7 +301,8 @@ fn log_change(before: Option<Health>, health: Health) {
         Health { refusal: Some(reason), .. } => (false, format!("refusing orders: {reason}")),
         Health { fairness: Readiness::Degraded, .. } => (
             true,
-            "taking orders, but some peers are served late: routes have changed, or this host is slow".into(),
+            "taking orders, but some peers are served late: routes are being timed, or this host is slow"
+                .into(),
         ),
         Health { confirming: false, .. } => {
             (true, "taking orders, but their witnesses are not keeping up".into())

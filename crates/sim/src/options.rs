@@ -57,7 +57,7 @@ pub struct SimOptions {
     #[arg(long)]
     pub no_twin: bool,
     /// Start measuring after this many virtual seconds, even if some nodes are not ready
-    #[arg(long, value_name = "SECONDS", default_value_t = 1800, value_parser = clap::value_parser!(u32).range(1..=86_400))]
+    #[arg(long, value_name = "SECONDS", default_value_t = 3600, value_parser = clap::value_parser!(u32).range(1..=86_400))]
     pub warm_up_limit: u32,
     /// Step by this many microseconds while measuring. Over 250, a busy node may act up to a step late
     #[arg(long, value_name = "US", default_value_t = 250, value_parser = clap::value_parser!(u32).range(250..=50_000))]
@@ -82,7 +82,7 @@ impl Default for SimOptions {
             route: Route::Auto,
             no_noise: false,
             no_twin: false,
-            warm_up_limit: 1800,
+            warm_up_limit: 3600,
             step_us: 250,
             send_threads: None,
             copy_ns: None,

@@ -90,7 +90,7 @@ fn troubles(health: &Health) -> Vec<String> {
         (health.fairness == Readiness::Surveying, "surveying"),
         (
             health.fairness == Readiness::Degraded,
-            "some peers are served late: a route change, or a slow host",
+            "some peers are served late: routes are being timed, or the host is slow",
         ),
         (!health.caught_up, "catching up"),
         (health.cut_off, "cut off"),

@@ -23,6 +23,7 @@ use crate::{Defence, Estimator, Finding, Output, ProbeId, Readiness, Verdict};
 
 const SAVE_VERSION: u8 = 2;
 const PATIENCE: Duration = Duration::from_secs(1);
+const SHORT_START: Duration = Duration::from_secs(45);
 const LONG_START: Duration = Duration::from_secs(5 * 60);
 
 enum Purpose {
@@ -133,9 +134,19 @@ impl Anchors {
         self.pass_on_events(now);
         // Most likely this node's own firewall drops ICMP.
         let is_blind = self.tree.count(Progress::Unproven) * 2 >= self.roster.ids().len().max(1);
-        if self.readiness == Readiness::Surveying && !is_blind && self.knows_enough(now) {
+        let (waiting, unsounded) = (self.tree.count(Progress::Waiting), self.tree.count(Progress::Unsounded));
+        if !self.budget.fair && !is_blind && self.knows_enough(now, waiting + unsounded) {
             (self.readiness, self.budget.fair, self.panels.fair) = (Readiness::Fair, true, true);
             self.retime(now);
+        }
+        // A large venue takes a dozen slow sweeps to learn its branches. Until then they only make peers late.
+        if self.readiness == Readiness::Surveying
+            && !is_blind
+            && self.tree.knows_widest_branch()
+            && now >= self.started + LONG_START
+            && self.knows_enough(now, waiting)
+        {
+            self.readiness = Readiness::Degraded;
         }
         if !self.is_far_from_gate() {
             self.past_gate.remove(&self.me);
@@ -145,7 +156,7 @@ impl Anchors {
         }
         self.tree.forget_old_moves(now);
         let unsettled_until = self.tree.unsettled_until().filter(|&until| until > now);
-        if self.readiness != Readiness::Surveying {
+        if self.budget.fair {
             self.readiness =
                 if unsettled_until.is_some() || is_blind { Readiness::Degraded } else { Readiness::Fair };
         }
@@ -156,12 +167,13 @@ impl Anchors {
 
     /// The bar falls as the sweeps go by, so that a few awkward routers cannot keep a node out for ever.
     /// Peers' own ECMP branches are not waited for: a large venue takes hours to time them all.
-    fn knows_enough(&self, now: Instant) -> bool {
-        let waiting_per_mille =
-            (self.tree.count(Progress::Waiting) * 1000).div_ceil(self.roster.ids().len().max(1));
+    fn knows_enough(&self, now: Instant, waiting: usize) -> bool {
+        let waiting_per_mille = (waiting * 1000).div_ceil(self.roster.ids().len().max(1));
         match self.tree.laps() {
             // A liar can split its own panel, so disputes are waited for only at first.
             ..12 if self.panels.disputed > 0 && now < self.started + LONG_START => false,
+            // One node that starts alone hears from every router within seconds.
+            ..12 if now < self.started + SHORT_START => waiting_per_mille == 0,
             ..12 => waiting_per_mille <= 2,
             _ => waiting_per_mille <= if now >= self.started + LONG_START { 10 } else { 5 },
         }

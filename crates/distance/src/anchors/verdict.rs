@@ -51,7 +51,7 @@ impl Anchors {
             {
                 Some("its anchor does not answer; check the provider's ICMP limits, or name a landmark")
             }
-            _ if self.tree.progress(peer) == Progress::Waiting => {
+            _ if matches!(self.tree.progress(peer), Progress::Waiting | Progress::Unsounded) => {
                 Some("its anchor is still being timed; wait")
             }
             _ if self.tree.progress(peer) == Progress::Rough => {

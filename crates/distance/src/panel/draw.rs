@@ -120,9 +120,9 @@ impl Panel<'_> {
         if self.draw.has_panels() { self.draw.ring.len().min(PANEL_SIZE) } else { 0 }
     }
 
-    /// Where it starts on the ring, from 0 to 1.
-    pub fn place(self) -> f64 {
-        self.start as f64 / self.draw.ring.len().max(1) as f64
+    /// Where it starts on the ring.
+    pub fn start(self) -> usize {
+        self.start
     }
 
     pub fn is_quorum_without(self, ranks: Ranks, unable: Ranks) -> bool {

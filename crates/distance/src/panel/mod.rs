@@ -398,10 +398,11 @@ impl Panels {
 
     /// Asks again for votes that are missing, and gives up on panels that have had their time.
     fn chase(&mut self, now: Instant) {
-        let mut blocks: Vec<_> = self.open.iter().map(|(&block, &until)| (block, until)).collect();
+        // The asks are limited, so they go first to the panels whose time runs out first.
+        let mut blocks: Vec<_> = self.open.iter().map(|(&block, &until)| (until, block)).collect();
         blocks.sort_unstable();
         let (mut asks, mut abandoned) = (BTreeSet::new(), Vec::new());
-        for (block, until) in blocks {
+        for (until, block) in blocks {
             let lacks =
                 |status| self.members_of(block).iter().find(|(_, id)| self.seats[id.index()].status < status);
             match lacks(Status::Placed) {

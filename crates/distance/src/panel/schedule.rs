@@ -12,9 +12,11 @@ use super::duty::Reason;
 
 /// The ranks that trace in each round. A block that has its gates takes no part in the next.
 const ROUNDS: [Range<usize>; 4] = [0..10, 10..14, 14..20, 20..PANEL_SIZE];
-/// Between two traces anywhere in the venue. About three in four cross the busiest city's backbone.
-const TRACE_GAP: Duration = Duration::from_micros(15_000);
-/// The same, if they all end at one gate.
+/// Between two traces anywhere in the venue. The busiest city's backbone gets about one probe from each.
+const TRACE_GAP: Duration = Duration::from_millis(19);
+/// The first trace to a block takes this many times the probes that each further member of it does.
+const TRACE_COST: usize = 3;
+/// Between two traces, if they all end at one gate.
 const GATE_GAP: Duration = Duration::from_millis(30);
 /// A trace, and the notes and votes that follow it.
 const TRACE_TIME: Duration = Duration::from_secs(2);
@@ -22,6 +24,8 @@ const TRACE_TIME: Duration = Duration::from_secs(2);
 const SLOWEST_TRACE: Duration = Duration::from_secs(10);
 /// A round this long takes all that a gate with a dozen last routers can answer.
 const FULL_ROUND: Duration = Duration::from_secs(14);
+/// A few blocks are little work in all, but may lie behind one gate.
+const LEAST_SHARE: f64 = 0.25;
 
 /// The next round of traces for some blocks that were opened together.
 pub(super) struct Round {
@@ -72,12 +76,17 @@ impl Panels {
             0 => (all, own_time),
             _ => (Duration::ZERO, (all * 5 / 4).max(at_one_gate)),
         };
-        for &block in &blocks {
-            let panel = self.draw.panel(block);
-            if panel.rank(self.me).is_some_and(|rank| ranks.contains(&rank)) {
-                let at = now + wave.mul_f64(panel.place()) + window.mul_f64(self.rng.random());
+        // Panels differ in how much they have to trace, so each block's turn follows from the work before it.
+        blocks.sort_by_cached_key(|&block| (self.draw.panel(block).start(), block));
+        let work = |members: usize, blocks: usize| (members + (TRACE_COST - 1) * blocks) as f64;
+        let mut members_before = 0;
+        for (index, &block) in blocks.iter().enumerate() {
+            if self.draw.panel(block).rank(self.me).is_some_and(|rank| ranks.contains(&rank)) {
+                let place = work(members_before, index) / work(members, blocks.len());
+                let at = now + wave.mul_f64(place) + window.mul_f64(self.rng.random());
                 self.duties.plan(at, Reason::Vote, block.first());
             }
+            members_before += self.members_of(block).len();
         }
         self.duties.gathering = if self.draw.is_small() { Duration::ZERO } else { own_time + TRACE_TIME / 2 };
         let at = now + wave + window + if ranks.end == PANEL_SIZE { SLOWEST_TRACE } else { TRACE_TIME };
@@ -94,7 +103,8 @@ impl Panels {
     pub fn share_of_budget(&self, now: Instant) -> f64 {
         match self.open.len() * 20 > self.by_address.len() {
             true if self.surveys_subnets => 0.875,
-            true if now < self.tracing.0 => self.tracing.1,
+            true if now < self.tracing.0 => self.tracing.1.max(LEAST_SHARE),
+            false if now < self.tracing.0 => LEAST_SHARE,
             _ => 0.0,
         }
     }

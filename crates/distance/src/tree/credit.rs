@@ -26,6 +26,8 @@ pub(crate) enum Progress {
     Absent,
     /// Its distance is not known yet.
     Waiting,
+    /// Its anchor has answered, but may have quicker ECMP branches. It is credited less by the widest seen.
+    Unsounded,
     /// It is credited the quickest ECMP branch until its own has been timed.
     Rough,
     /// Nothing could be proven, or its anchor does not answer.
@@ -194,11 +196,11 @@ impl Tree {
         if !branches.are_unequal() {
             let own_route = if flow.samples > 0 { flow.range.low.min(0) } else { 0 };
             return match hop.turns.suspect {
-                Some(suspect) => (Some(rtt + suspect.deviation.min(own_route)), Progress::Waiting),
+                Some(suspect) => (Some(rtt + suspect.deviation.min(own_route)), Progress::Unsounded),
                 None if branches.are_known() || self.census.presumes_equal => {
                     (Some(rtt + own_route), Progress::Done)
                 }
-                None => (Some(rtt - self.census.widest_us), Progress::Waiting),
+                None => (Some(rtt - self.census.widest_us), Progress::Unsounded),
             };
         }
         let (seen_all, quickest) = (self.has_seen_all(timed), self.quickest(timed));
@@ -216,7 +218,7 @@ impl Tree {
             || (hop.measured.range.high - flow.range.high < JUMP_US && offset - quickest > JUMP_US);
         let is_resolved = flow.is_resolved() || (seen_all && flow.samples > 0 && is_extreme);
         let progress = match branches.are_known() {
-            false => Progress::Waiting,
+            false => Progress::Unsounded,
             true if (is_resolved && flow_hop == timed) || (seen_all && !can_time_flow) => Progress::Done,
             true => Progress::Rough,
         };

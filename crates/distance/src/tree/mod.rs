@@ -116,7 +116,7 @@ pub(crate) struct Tree {
     /// Apart from the rest, since every burst reads it.
     credits_us: Vec<u32>,
     /// How many peers are at each stage of [`Progress`].
-    counts: [usize; 5],
+    counts: [usize; 6],
     census: Census,
     census_probes: u32,
     /// Peers whose credit a route change has just moved, and when the last was.
@@ -136,7 +136,7 @@ impl Tree {
             by_key: FxHashMap::default(),
             peers: Vec::new(),
             credits_us: Vec::new(),
-            counts: [0; 5],
+            counts: [0; 6],
             census: Census::default(),
             census_probes: 0,
             moved: (0, now),

@@ -14,6 +14,7 @@ use crate::prober::Heard;
 /// If two paths in five had unequal branches, this many flows would hardly ever all agree.
 const AGREEING_TO_PRESUME: u32 = 32;
 const UNEQUAL_GROUPS_TO_DOUBT: u32 = 3;
+const UNEQUAL_GROUPS_TO_GAUGE: u32 = 24;
 /// A probe that went unanswered, or showed a jump, is repeated within this time. Senders come to that a
 /// whole sweep apart, so it starts no rush.
 const FOLLOW_UP: Duration = Duration::from_secs(4);
@@ -301,6 +302,11 @@ impl Tree {
         let suspect = &mut self.hop_mut(id).turns.suspect;
         *suspect =
             suspect.map(|it| Suspect { tries: it.tries + 1, ..it }).filter(|it| it.tries < TRIES_TO_CLEAR);
+    }
+
+    /// Enough paths have shown unequal branches that a wider one is unlikely.
+    pub fn knows_widest_branch(&self) -> bool {
+        self.census.unequal_groups >= UNEQUAL_GROUPS_TO_GAUGE
     }
 
     fn widen(&mut self, leader: HopId, spread: i32) {

@@ -58,7 +58,8 @@ impl Sweep {
         let room = self.next().map_or(0, |(_, distance)| distance.saturating_sub(1));
         let travelled = (travelled as u64).min(room) as u32;
         if travelled > 0 {
-            (self.hand, self.passed) = (self.hand.wrapping_add(travelled), None);
+            let (hand, has_lapped) = self.hand.overflowing_add(travelled);
+            (self.hand, self.passed, self.laps) = (hand, None, self.laps + u32::from(has_lapped));
         }
         (self.hand_at, self.period) = (now, period);
     }
