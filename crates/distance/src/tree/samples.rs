@@ -96,12 +96,13 @@ impl Tree {
             self.hop_mut(self.leader(id)).measured.branches.depths = None;
         }
         self.meet_neighbours(now, id);
-        self.guard_link(id, rtt, hops);
+        let has_other_hops = self.guard_link(id, rtt, hops);
         self.settle_children(id, old_shift, rerouted);
 
         let parent = self.hop_before(id);
         match parent {
             Some(parent) if self.rose_with(id, parent) => self.corroborate(parent),
+            Some(parent) if rerouted && has_other_hops => self.hasten(now, parent, urgency.min(FOLLOW_UP)),
             Some(parent) if jumped || rerouted => self.hasten(now, parent, urgency),
             None if jumped => self.hasten(now, id, urgency.min(FOLLOW_UP)),
             _ => {}
@@ -134,7 +135,8 @@ impl Tree {
         fall < -JUMP_US && self.believed(id).is_some_and(|believed| rtt > believed + JUMP_US)
     }
 
-    fn guard_link(&mut self, id: HopId, rtt: i32, hops: u8) {
+    /// True if the link seems to have other hops than it had, which only the parent's next sample can confirm.
+    fn guard_link(&mut self, id: HopId, rtt: i32, hops: u8) -> bool {
         let parent = self.hop_before(id);
         let shift = self.shift(parent);
         let before = parent.map(|parent| (self.hop(parent).measured.gauge, self.hop(parent).turns.misses));
@@ -143,9 +145,10 @@ impl Tree {
         match (parent, before) {
             (Some(parent), Some((Some(gauge), _))) => {
                 // This link is as it was, so the parent's hops are too, and any sibling's new hop is its own.
-                if guard.has_hops(i16::from(hops) - i16::from(gauge.hops)) {
-                    self.compare_links(parent, true);
+                if !guard.has_hops(i16::from(hops) - i16::from(gauge.hops)) {
+                    return true;
                 }
+                self.compare_links(parent, true);
             }
             (_, Some((None, 0))) => {}
             _ => {
@@ -153,6 +156,7 @@ impl Tree {
                 guard.compare_hops(Some(hops.into()), rtt, shift);
             }
         }
+        false
     }
 
     /// Lets the links behind `id` start afresh if they have other hops than they had.
