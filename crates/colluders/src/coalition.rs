@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
 use evencast_distance::Estimator;
-use evencast_netmodel::{Behaviour, Change, HostId, Network};
+use evencast_netmodel::{Behaviour, Change, HostId, Network, RouterId};
 use evencast_proto::{Conduct, SecretKey, Suite};
 use evencast_testbed::{Action, Event, Venue};
 use evencast_types::{Member, NodeId, Roster};
@@ -148,28 +148,52 @@ impl Coalition {
     }
 }
 
+/// The routers whose ICMP budget the colluder uses up.
+fn drained_by(seat: &Seat, network: &Network) -> Vec<RouterId> {
+    let upwards = |host| {
+        std::iter::successors(Some(network.host(host).router), |&it| network.router(it).parent)
+            .collect::<Vec<_>>()
+    };
+    let backbone = |host| upwards(host).pop();
+    let (own, victims) = (upwards(seat.host()), upwards(seat.victim));
+    let mut drained = match seat.trick {
+        Some(Trick::SilenceOwnRouter) => own[..1].to_vec(),
+        Some(Trick::SilenceVictimsRouter) => victims[..1].to_vec(),
+        Some(Trick::QueueBehindSilence) => own[1..3].to_vec(),
+        Some(Trick::TownBehindSilence | Trick::ExitBehindSilence) => own[..3].to_vec(),
+        Some(Trick::SilenceVictimsTown) => victims[victims.len() - 2..].to_vec(),
+        Some(Trick::SilenceVictimsWay) => victims,
+        Some(Trick::DecoyBehindSilence) if seat.distant == seat.host() => own[own.len() - 1..].to_vec(),
+        Some(Trick::DecoyBehindSilence) => own[..3].to_vec(),
+        Some(Trick::NothingBefore) => [&own[1..], &victims].concat(),
+        Some(Trick::SilenceTransit) => {
+            let to = network.host(seat.victim).socket();
+            let transit = network.host_ids().flat_map(|from| {
+                let ends = [network.city_of(from), network.city_of(seat.victim)];
+                let way = network.trace(from, to).into_iter().map(|hop| hop.router);
+                way.filter(move |&it| !ends.contains(&network.router(it).city))
+            });
+            transit.collect()
+        }
+        Some(Trick::SilenceOtherTowns) => {
+            network.host_ids().filter_map(backbone).filter(|it| !own.contains(it)).collect()
+        }
+        _ => Vec::new(),
+    };
+    drained.sort_unstable();
+    drained.dedup();
+    drained
+}
+
 /// Floods are steady, so they are given to the model as their effect and not packet by packet.
 fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change> + use<> {
     let lie_ns = if on { seat.lie.as_nanos() as u32 } else { 0 };
-    let upwards = |host| {
-        std::iter::successors(Some(calm.host(host).router), |&it| calm.router(it).parent).collect::<Vec<_>>()
-    };
-    let (own, victims) = (upwards(seat.host()), upwards(seat.victim));
-    let drained = match seat.trick {
-        Some(Trick::SilenceOwnRouter) => &own[..1],
-        Some(Trick::SilenceVictimsRouter) => &victims[..1],
-        Some(Trick::QueueBehindSilence) => &own[1..3],
-        Some(Trick::TownBehindSilence) => &own[..3],
-        Some(Trick::SilenceVictimsTown) => &victims[victims.len() - 2..],
-        Some(Trick::SilenceVictimsWay) => &victims[..],
-        _ => &[],
-    };
     let drain = |&router| Change::Behaviour {
         router,
         behaviour: Behaviour { drained: on, ..calm.router(router).behaviour },
     };
-    let drains: Vec<_> = drained.iter().map(drain).collect();
-    let router = own[0];
+    let drains: Vec<_> = drained_by(seat, calm).iter().map(drain).collect();
+    let router = calm.host(seat.host()).router;
     let behaviour = calm.router(router).behaviour;
     let flood = seat.trick.and_then(|trick| match trick {
         Trick::SlowBranchTown => {
@@ -178,7 +202,7 @@ fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change
         Trick::SlowRouter => {
             Some(Change::Behaviour { router, behaviour: Behaviour { slow_ns: lie_ns, ..behaviour } })
         }
-        Trick::SteadyQueue | Trick::QueueBehindSilence | Trick::NoParent => {
+        Trick::SteadyQueue | Trick::QueueBehindSilence | Trick::NoParent | Trick::NothingBefore => {
             Some(Change::Queue { router, up_ns: lie_ns, down_ns: 0 })
         }
         _ => None,

@@ -95,7 +95,15 @@ impl Subject {
     fn way(&self, plot: &Plot, publisher: &Self, peer: NodeId) -> Option<Way> {
         let town = self.forged_town(plot).unwrap_or([self.gate, self.next(plot, publisher, peer)]);
         let away = (GATE_DEPTH..).zip(town).map(|(depth, address)| TownHop { depth, address, backed: true });
-        (!self.is_pinned(plot)).then(|| Way { away: away.collect(), ..Way::default() })
+        let home = self.is_vetoed(plot).then_some(self.router).into_iter().collect();
+        (!self.is_pinned(plot)).then(|| Way { home, away: away.collect(), ..Way::default() })
+    }
+
+    /// No honest way to the gate goes round the last router, so a way that has it first spoils the gate.
+    fn is_vetoed(&self, plot: &Plot) -> bool {
+        self.trick(plot) == Some(Trick::ExitNextDoor)
+            || self.is_victim_of(plot, Trick::VetoEveryGate)
+            || plot.deals(Trick::BorrowedExit)
     }
 
     fn is_pinned(&self, plot: &Plot) -> bool {
@@ -107,6 +115,8 @@ impl Subject {
         let mut finding = if self.is_pinned(plot) {
             let gateway = beacon(plot.network.subnet_of(self.node.into()).gateway);
             Finding { proof: Proof::LastRouter(gateway), router: Some(self.router), parent: Some(self.gate) }
+        } else if self.is_vetoed(plot) {
+            Finding::bare(Proof::Nothing)
         } else {
             let [gate, next] =
                 self.forged_town(plot).unwrap_or([self.gate, self.next(plot, publisher, peer)]);

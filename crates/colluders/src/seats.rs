@@ -76,7 +76,7 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
             distant: honest.iter().copied().max_by_key(delay_ns).expect("there is a victim"),
             rented: Vec::new(),
         };
-        if seat.trick == Some(Trick::DecoyNeighbour) {
+        if matches!(seat.trick, Some(Trick::DecoyNeighbour | Trick::DecoyBehindSilence)) {
             seat.pair_up(&seats, venue);
         }
         seat.take(attack, venue, &mut claimed);
@@ -178,10 +178,27 @@ impl Seat {
                 self.move_to_city_of(publisher, network)
             }
             TownFarAway | SlowBranchTown => self.move_to_city_of(farthest, network),
-            SilenceVictimsTown | SilenceVictimsWay => self.victim = farthest,
+            SilenceVictimsTown | SilenceVictimsWay | SilenceTransit => self.victim = farthest,
+            NothingBefore | SilenceOtherTowns => {
+                self.victim = publisher;
+                self.move_to_city_of(publisher, network);
+            }
+            ExitNextDoor => {
+                self.distant = farthest;
+                self.move_to_subnet_behind(network.host(publisher).router, network);
+            }
+            ExitBehindSilence => {
+                self.distant = farthest;
+                self.move_near(publisher, true, network);
+            }
+            BorrowedExit => {
+                self.distant = farthest;
+                self.move_near(publisher, false, network);
+            }
             _ => {}
         }
         match trick {
+            BorrowedExit => drop(network.route_block(host)),
             // With no honest member behind its router, nothing shows that router to be a last one.
             _ if trick.forges_a_town() || matches!(trick, Block | BlockOverLink | TwoBlocks | Staircase) => {
                 self.move_behind(network, stock);
@@ -297,6 +314,19 @@ impl Seat {
     fn move_to_city_of(&self, other: HostId, network: &mut Network) {
         let router = network.add_last_hop(network.city_of(other), SHORT_UPLINK_NS);
         self.move_to_subnet_behind(router, network);
+    }
+
+    /// To another last router in the city of `other`, behind the same gate or not, if the city has one.
+    fn move_near(&self, other: HostId, shares_gate: bool, network: &mut Network) {
+        let (city, theirs) = (network.city_of(other), network.host(other).router);
+        let added = network.add_last_hop(city, SHORT_UPLINK_NS);
+        let fits = |&id: &RouterId| {
+            let router = network.router(id);
+            let is_open = id != theirs && router.city == city && !router.hidden;
+            is_open && (router.parent == network.router(theirs).parent) == shares_gate
+        };
+        let router = [added].into_iter().chain(network.hosts().iter().map(|host| host.router)).find(fits);
+        self.move_to_subnet_behind(router.unwrap_or(added), network);
     }
 
     /// To a last router of its own, in the same city.

@@ -138,6 +138,30 @@ impl Story {
         Ipv4Net::new_assert(self.own(network), prefix_len).trunc()
     }
 
+    fn shares_a_gate_with(&self, prober: HostId, network: &Network) -> bool {
+        let gate = |host| network.router(network.host(host).router).parent;
+        gate(prober) == gate(self.seat.host())
+    }
+
+    /// The last router of its own city that `prober` passes on its way out, answering at once.
+    fn exit_of(&self, prober: HostId, network: &Network) -> Option<ForgedHop> {
+        let way_out = network.trace(prober, network.host(self.seat.distant).socket()).into_iter();
+        let city = network.city_of(self.seat.host());
+        let exit = way_out.take_while(|hop| network.router(hop.router).city == city).last()?;
+        Some(ForgedHop { address: exit.address, behind: Duration::ZERO })
+    }
+
+    /// The real hops to the distant host, from the depth at which probes for this one reach it.
+    fn rest_of_distant_way(&self, prober: HostId, network: &Network) -> Vec<ForgedHop> {
+        let trace = |host| network.trace(prober, network.host(host).socket());
+        let own_ns = network.one_way_ns(prober, self.seat.host());
+        let behind = |one_way_ns: u64| Duration::from_nanos(2 * one_way_ns.saturating_sub(own_ns));
+        let past_its_router = trace(self.seat.distant).into_iter().skip(trace(self.seat.host()).len());
+        past_its_router
+            .map(|hop| ForgedHop { address: hop.address, behind: behind(hop.one_way_ns) })
+            .collect()
+    }
+
     fn hops(&self, prober: HostId, network: &Network) -> Vec<ForgedHop> {
         use Trick::*;
         let Some(trick) = self.seat.trick else { return Vec::new() };
@@ -174,7 +198,8 @@ impl Story {
             _ if trick.forges_a_town() => {
                 let hop =
                     |(depth, address)| ForgedHop { address, behind: self.seat.lie + SHORT_LINK * depth };
-                return (0..).zip(rented).take(4).map(hop).collect();
+                let exit = self.exit_of(prober, network).filter(|_| trick == BorrowedExit);
+                return exit.into_iter().chain((0..).zip(rented).take(4).map(hop)).collect();
             }
             SilenceOwnRouter | HideShortening => {
                 last_router(self.seat.host()).iter().map(|hop| hop.address).collect()
@@ -185,16 +210,12 @@ impl Story {
                 let behind = Duration::from_nanos(2 * hop.one_way_ns.saturating_sub(own_ns));
                 return vec![ForgedHop { address: hop.address, behind }];
             }
-            DecoyNeighbour => {
-                let trace = |host| network.trace(prober, network.host(host).socket());
-                let own_ns = network.one_way_ns(prober, self.seat.host());
-                let past_its_router =
-                    trace(self.seat.distant).into_iter().skip(trace(self.seat.host()).len());
-                let behind = |one_way_ns: u64| Duration::from_nanos(2 * one_way_ns.saturating_sub(own_ns));
-                return past_its_router
-                    .map(|hop| ForgedHop { address: hop.address, behind: behind(hop.one_way_ns) })
-                    .collect();
+            DecoyNeighbour | DecoyBehindSilence => return self.rest_of_distant_way(prober, network),
+            ExitNextDoor | ExitBehindSilence if self.shares_a_gate_with(prober, network) => {
+                return self.rest_of_distant_way(prober, network);
             }
+            // A hop past the silence cuts a voter's trace, so that the panel gives up.
+            ExitBehindSilence => vec![numbered(INVENTED)],
             RentedHop => {
                 let (far, own) = (self.seat.rented[0], self.seat.host());
                 let by_far_ns = network.one_way_ns(prober, far) + network.private_line_ns(far, own);

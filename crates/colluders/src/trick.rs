@@ -70,6 +70,19 @@ pub enum Trick {
     SilenceVictimsTown,
     /// Drains all the way down to the victim.
     SilenceVictimsWay,
+    /// As `DecoyNeighbour`, with the first router of the decoy's town drained, and three of its own. Where the
+    /// two ways would differ, both are silent.
+    DecoyBehindSilence,
+    /// Sits behind the busiest publisher's gate, and drains that, the core and its own router. To senders
+    /// there it plays their own way out of town, and on to the far end of the world.
+    ExitBehindSilence,
+    /// Holds a queue in the busiest publisher's city, and drains every router between the two, so that the
+    /// publisher finds no hop to count a vouched link from.
+    NothingBefore,
+    /// Drains the routers of other cities that carry the way to a victim, and none in the victim's own.
+    SilenceTransit,
+    /// Sits in the busiest publisher's city, and drains the first router of every other.
+    SilenceOtherTowns,
 
     /// Guesses the tags of a prober's next probes from the one that it saw, and answers for a victim.
     GuessTags,
@@ -116,6 +129,14 @@ pub enum Trick {
     SlowBranchTown,
     /// Pairs share a /24, with its halves at opposite ends of the world. The near one plays the far one's hops.
     DecoyNeighbour,
+    /// Backs every honest member's true gate, and says that it passed the member's last router on the way there.
+    VetoEveryGate,
+    /// Sits behind the busiest publisher's router, and its friends veto its gate. To senders there, who then
+    /// survey alone, it plays their own way out of town, and on to the far end of the world.
+    ExitNextDoor,
+    /// Sits behind another gate in the busiest publisher's city, and poses as a remote city past a hop with the
+    /// address of the true way out. Every gate is vetoed, so senders have seen that address lead out.
+    BorrowedExit,
 
     /// From a victim's subnet, answers early in its own name and for every unused address.
     CrowdAsHost,
@@ -150,9 +171,17 @@ impl Trick {
             Tactic::PickPort => &[QuickestPort],
             Tactic::PickSeat => &[LopsidedSeat, SlowRouterSeat],
             Tactic::SilenceRouter => &[SilenceOwnRouter, SilenceVictimsRouter, SilenceMidSurvey],
-            Tactic::SilenceTown => {
-                &[QueueBehindSilence, TownBehindSilence, SilenceVictimsWay, SilenceVictimsTown]
-            }
+            Tactic::SilenceTown => &[
+                QueueBehindSilence,
+                TownBehindSilence,
+                SilenceVictimsWay,
+                SilenceVictimsTown,
+                DecoyBehindSilence,
+                ExitBehindSilence,
+                NothingBefore,
+                SilenceTransit,
+                SilenceOtherTowns,
+            ],
             Tactic::RushPanel => &[
                 TwoFacedWays,
                 FalseParent,
@@ -163,6 +192,9 @@ impl Trick {
                 SplitEveryPanel,
                 SlowBranchTown,
                 DecoyNeighbour,
+                VetoEveryGate,
+                ExitNextDoor,
+                BorrowedExit,
             ],
             Tactic::FalseIcmp => &[GuessTags, VictimsRouterHop],
             Tactic::FloodRouter => &[SteadyQueue, SlowRouter, CreepingQueue],
@@ -195,6 +227,7 @@ impl Trick {
                 | WaysRoundTheTown
                 | SlowBranchTown
                 | ShortGreeting
+                | BorrowedExit
         )
     }
 
