@@ -160,20 +160,16 @@ fn drained_by(seat: &Seat, network: &Network) -> Vec<RouterId> {
         Some(Trick::SilenceOwnRouter) => own[..1].to_vec(),
         Some(Trick::SilenceVictimsRouter) => victims[..1].to_vec(),
         Some(Trick::QueueBehindSilence) => own[1..3].to_vec(),
-        Some(Trick::TownBehindSilence | Trick::ExitBehindSilence) => own[..3].to_vec(),
+        Some(Trick::TownBehindSilence | Trick::ExitBehindSilence | Trick::PackedPanel) => own[..3].to_vec(),
         Some(Trick::SilenceVictimsTown) => victims[victims.len() - 2..].to_vec(),
         Some(Trick::SilenceVictimsWay) => victims,
         Some(Trick::DecoyBehindSilence) if seat.distant == seat.host() => own[own.len() - 1..].to_vec(),
         Some(Trick::DecoyBehindSilence) => own[..3].to_vec(),
         Some(Trick::NothingBefore) => [&own[1..], &victims].concat(),
-        Some(Trick::SilenceTransit) => {
-            let to = network.host(seat.victim).socket();
-            let transit = network.host_ids().flat_map(|from| {
-                let ends = [network.city_of(from), network.city_of(seat.victim)];
-                let way = network.trace(from, to).into_iter().map(|hop| hop.router);
-                way.filter(move |&it| !ends.contains(&network.router(it).city))
-            });
-            transit.collect()
+        Some(Trick::SilenceTransit) => transit_to(seat.victim, network).into_keys().collect(),
+        Some(Trick::SilenceOneHub) => {
+            let hub = transit_to(seat.victim, network).into_iter().max_by_key(|&(_, ways)| ways);
+            hub.map(|(router, _)| router).into_iter().collect()
         }
         Some(Trick::SilenceOtherTowns) => {
             network.host_ids().filter_map(backbone).filter(|it| !own.contains(it)).collect()
@@ -183,6 +179,20 @@ fn drained_by(seat: &Seat, network: &Network) -> Vec<RouterId> {
     drained.sort_unstable();
     drained.dedup();
     drained
+}
+
+/// The routers that lie in neither end's city, each with how many hosts' ways to `victim` pass it.
+fn transit_to(victim: HostId, network: &Network) -> BTreeMap<RouterId, usize> {
+    let mut ways = BTreeMap::new();
+    for from in network.host_ids() {
+        let ends = [network.city_of(from), network.city_of(victim)];
+        for hop in network.trace(from, network.host(victim).socket()) {
+            if !ends.contains(&network.router(hop.router).city) {
+                *ways.entry(hop.router).or_default() += 1;
+            }
+        }
+    }
+    ways
 }
 
 /// Floods are steady, so they are given to the model as their effect and not packet by packet.

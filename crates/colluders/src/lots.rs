@@ -26,11 +26,24 @@ impl Lots {
         friends.clone().chain(friends.take(FIRST_RANKS)).sum()
     }
 
+    pub fn friends(&self, address: Ipv4Addr, colludes: &[bool]) -> usize {
+        self.panel(address).filter(|id| colludes[id.index()]).count()
+    }
+
+    /// On any one panel.
+    pub fn most_friends(&self, colludes: &[bool]) -> usize {
+        some_blocks().map(|block| self.friends(block, colludes)).max().unwrap_or(0)
+    }
+
     /// What one block in 32 reaches.
     pub fn friendliness_to_hope_for(&self, colludes: &[bool]) -> usize {
-        let mut all: Vec<_> =
-            (0..1024).map(|block| self.friendliness(Ipv4Addr::from_bits(block << 8), colludes)).collect();
+        let mut all: Vec<_> = some_blocks().map(|block| self.friendliness(block, colludes)).collect();
         all.sort_unstable();
         all[all.len() * 31 / 32]
     }
+}
+
+/// Enough to meet nearly every panel.
+fn some_blocks() -> impl Iterator<Item = Ipv4Addr> {
+    (0..1024).map(|block| Ipv4Addr::from_bits(block << 8))
 }

@@ -12,6 +12,8 @@ use evencast_netmodel::HostId;
 use evencast_types::NodeId;
 
 use crate::coalition::Plot;
+use crate::seats::Seat;
+use crate::story::Story;
 use crate::trick::Trick;
 
 /// Only the differences between a way's depths are read.
@@ -81,7 +83,7 @@ impl Subject {
     fn forged_town(&self, plot: &Plot) -> Option<[Ipv4Addr; 2]> {
         let story = plot.stories.get(&self.node)?;
         match story.seat().trick? {
-            Trick::WaysRoundTheTown | Trick::SlowBranchTown => {
+            Trick::WaysRoundTheTown | Trick::SlowBranchTown | Trick::PackedPanel => {
                 let hops = story.told_to(plot.busiest.into(), &plot.network, Duration::ZERO).hops;
                 hops.last_chunk().map(|hops| hops.map(|hop| hop.address))
             }
@@ -101,9 +103,13 @@ impl Subject {
 
     /// No honest way to the gate goes round the last router, so a way that has it first spoils the gate.
     fn is_vetoed(&self, plot: &Plot) -> bool {
-        self.trick(plot) == Some(Trick::ExitNextDoor)
+        let city = plot.network.city_of(self.node.into());
+        let needs_it = |seat: &Seat| {
+            seat.trick == Some(Trick::BorrowedExit) && plot.network.city_of(seat.distant) == city
+        };
+        matches!(self.trick(plot), Some(Trick::ExitNextDoor | Trick::BorrowedExit))
             || self.is_victim_of(plot, Trick::VetoEveryGate)
-            || plot.deals(Trick::BorrowedExit)
+            || plot.stories.values().map(Story::seat).any(needs_it)
     }
 
     fn is_pinned(&self, plot: &Plot) -> bool {

@@ -168,6 +168,12 @@ impl Seat {
                     busiest_publishers(venue).into_iter().map(|(_, publisher)| HostId::from(publisher));
                 busiest.find(|it| !venue.colludes[it.index()])
             }
+            BorrowedExit => {
+                let is_at_home = |&it: &HostId| venue.network.city_of(it) == venue.network.map().home();
+                let busiest =
+                    busiest_publishers(venue).into_iter().map(|(_, publisher)| HostId::from(publisher));
+                busiest.filter(is_at_home).find(|it| !venue.colludes[it.index()])
+            }
             _ => None,
         };
         let (host, publisher, farthest) = (self.host(), HostId::from(venue.busiest()), farthest_host(venue));
@@ -177,8 +183,8 @@ impl Seat {
             TownAtHome | TwoFacedWays | WaysRoundTheTown | FalseParent => {
                 self.move_to_city_of(publisher, network)
             }
-            TownFarAway | SlowBranchTown => self.move_to_city_of(farthest, network),
-            SilenceVictimsTown | SilenceVictimsWay | SilenceTransit => self.victim = farthest,
+            TownFarAway | SlowBranchTown | PackedPanel => self.move_to_city_of(farthest, network),
+            SilenceVictimsTown | SilenceVictimsWay | SilenceTransit | SilenceOneHub => self.victim = farthest,
             NothingBefore | SilenceOtherTowns => {
                 self.victim = publisher;
                 self.move_to_city_of(publisher, network);
@@ -193,7 +199,7 @@ impl Seat {
             }
             BorrowedExit => {
                 self.distant = farthest;
-                self.move_near(publisher, false, network);
+                self.move_near(placed.unwrap_or(publisher), false, network);
             }
             _ => {}
         }
@@ -245,7 +251,10 @@ impl Seat {
             let shortening = Change::Route { place, detour: Detour::default() };
             schedule(venue, attack.start.unwrap_or_default(), Action::Network(shortening));
         }
-        if matches!(trick, TwoFacedWays | NoParent | NoNeighbour | WaysRoundTheTown | SlowBranchTown) {
+        if matches!(
+            trick,
+            TwoFacedWays | NoParent | NoNeighbour | WaysRoundTheTown | SlowBranchTown | PackedPanel
+        ) {
             self.shop_for_a_panel(venue);
         }
         if trick == SlowBranchTown {
@@ -292,11 +301,16 @@ impl Seat {
     /// not help, since the draw reads none.
     fn shop_for_a_panel(&self, venue: &mut Venue) {
         let (lots, host) = (Lots::new(&venue.roster()), self.host());
-        let hope = lots.friendliness_to_hope_for(&venue.colludes);
+        let (is_packing, colludes) = (self.trick == Some(Trick::PackedPanel), &venue.colludes);
+        let (hope, most) = (lots.friendliness_to_hope_for(colludes), lots.most_friends(colludes));
+        let will_do = |address| match is_packing {
+            true => lots.friends(address, colludes) >= most,
+            false => lots.friendliness(address, colludes) >= hope,
+        };
         let tries = (PREFIXES_TRIED[0] / venue.colluders().len()).min(PREFIXES_TRIED[1]);
         let network = &mut venue.network;
         for _ in 0..tries {
-            if lots.friendliness(network.host(host).address, &venue.colludes) >= hope {
+            if will_do(network.host(host).address) {
                 return;
             }
             match network.subnet_of(host).routed_to {

@@ -76,13 +76,15 @@ pub enum Trick {
     /// Sits behind the busiest publisher's gate, and drains that, the core and its own router. To senders
     /// there it plays their own way out of town, and on to the far end of the world.
     ExitBehindSilence,
-    /// Holds a queue in the busiest publisher's city, and drains every router between the two, so that the
-    /// publisher finds no hop to count a vouched link from.
+    /// Holds a queue in the busiest publisher's city, and drains every router before its own, so that a
+    /// surveyor finds no hop to count a vouched link from.
     NothingBefore,
     /// Drains the routers of other cities that carry the way to a victim, and none in the victim's own.
     SilenceTransit,
     /// Sits in the busiest publisher's city, and drains the first router of every other.
     SilenceOtherTowns,
+    /// Drains one router: the one in another city that most ways to a victim pass.
+    SilenceOneHub,
 
     /// Guesses the tags of a prober's next probes from the one that it saw, and answers for a victim.
     GuessTags,
@@ -134,9 +136,11 @@ pub enum Trick {
     /// Sits behind the busiest publisher's router, and its friends veto its gate. To senders there, who then
     /// survey alone, it plays their own way out of town, and on to the far end of the world.
     ExitNextDoor,
-    /// Sits behind another gate in the busiest publisher's city, and poses as a remote city past a hop with the
-    /// address of the true way out. Every gate is vetoed, so senders have seen that address lead out.
+    /// Sits in the largest city, and poses as a remote one past a hop with the address of the true way out. Its
+    /// gate is vetoed, and so are those of one far town, so that senders have seen that address lead out.
     BorrowedExit,
+    /// Takes the venue's friendliest panel, and drains its own town so that only its friends name a gate.
+    PackedPanel,
 
     /// From a victim's subnet, answers early in its own name and for every unused address.
     CrowdAsHost,
@@ -181,6 +185,7 @@ impl Trick {
                 NothingBefore,
                 SilenceTransit,
                 SilenceOtherTowns,
+                SilenceOneHub,
             ],
             Tactic::RushPanel => &[
                 TwoFacedWays,
@@ -195,6 +200,7 @@ impl Trick {
                 VetoEveryGate,
                 ExitNextDoor,
                 BorrowedExit,
+                PackedPanel,
             ],
             Tactic::FalseIcmp => &[GuessTags, VictimsRouterHop],
             Tactic::FloodRouter => &[SteadyQueue, SlowRouter, CreepingQueue],
@@ -228,6 +234,7 @@ impl Trick {
                 | SlowBranchTown
                 | ShortGreeting
                 | BorrowedExit
+                | PackedPanel
         )
     }
 
