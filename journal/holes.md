@@ -80,3 +80,51 @@ The guess from reading was that a quorum could be captured. The quorums were the
 ### Picking a panel
 
 The draw reads a member's id and its /24, so picking keys does nothing. A seed drawn after the roster stops founders from picking prefixes. It stops nobody who joins or moves under a seed that is already known, and `venue init` draws one before there is any member, so that is everyone until the keeper runs `venue reseed`. A new seed also leaves standing what the old panels found. Nor does any seed stop the tricks against victims, since among a venue's panels some are friendly by chance.
+
+## Round five: the mends of 1e22908
+
+Figures are simulated, from `evencast sim attacks --estimator anchor --seconds 10 --attack <row>:lie=30ms`, on 100 `clean` nodes with nothing vouched for unless said.
+
+### The holes of round four
+
+On two seeds, with `--vouch none` and `--vouch remote`, no form of `rush-panel` or `silence-town` won its lie. What is left of them:
+
+- `SilenceVictimsWay` and `SilenceVictimsTown` do 25 to 26 ms of harm. With `--vouch remote`, `silence-town:form=0` and `1` do 2.6 ms of harm and gain 97 and 71 us. `DecoyNeighbour` has a pair of 0.4 ms.
+- At 500 nodes (one seed), `silence-town:form=0` and `1` keep the venue from starting: after 600 s it refuses nearly every order.
+- At 500 nodes, `rush-panel:form=0`, `4` and `5` show gains of 5 to 6 ms, but every colluder is behind the median. In the honest twin of form 4, the 75 colluders that had shopped for one panel had no credit from most senders after 600 s. Nor had honest members, in 1,968 pairs, late by up to 146 ms. With ordinary seats there is no such pair. A twin run cannot see this harm, since the seats cause it.
+
+### What paid
+
+The worst of three seeds. A trick that copies a real route wins that route's length, whatever `lie` says.
+
+| Trick | Row | Won | Why |
+|---|---|---|---|
+| `VetoEveryGate` | `rush-panel:form=9` | A cold start of 300 to 328 s for 35, and 0.46 ms of harm. At 260 and 500 nodes, no start in 600 s | A gate must pass a test on the way of every backer. One backer that lists the member's last router before the gate fails it, and the panel finds nothing. So one voter can make every sender survey alone, with no flood. |
+| `ExitNextDoor` | `rush-panel:form=10` | 47 ms, and 144 ms from one sender; 34 ms at 500 nodes; 84 ms at 12 | A lone surveyor knows its exit by two addresses. A host behind its own router forges both, and then a real route to the far end of the world. The veto brings the lone survey about. |
+| `ExitBehindSilence` | `silence-town:form=5` | 47 ms, and 143 ms from one sender | The same from anywhere behind the sender's gate. The third hop is drained on both ways, and silence matches silence. |
+| `BorrowedExit` | `rush-panel:form=11`, `--nodes 300 --seed 3` | 6.2 ms, and the whole lie from some senders; nothing on seeds 1 and 2 | An exit that has been checked is remembered without its depth, so its address passes when forged behind another last router in the city. |
+| `DecoyBehindSilence` | `silence-town:form=4` | 46 ms, and 143 ms for a pair; 33 ms at 500 nodes | A neighbour's way is taken if every third hop agrees. A drained hop in the liar's town agrees with a drained hop at the head of the decoy's. |
+| `PackedPanel` | `rush-panel:form=12`, `--nodes 260 --seed 871` | The whole lie, from every sender | Once all have spoken, 13 of 32 ways make a gate, and honest members then vote for it. A drained town leaves only the colluders' ways. Such a panel exists on 14 of 300 seeds at 4,000 nodes, and on 1 of 1,200 at 260, from which this seed was picked. |
+| `SilenceTransit`, `SilenceOtherTowns` | `silence-town:form=7`, `8` | 140 and 78 ms of harm; gains of 34 and 22 ms; on five runs of six some senders never start | Any drained backbone router can cut the traces that cross it. With enough members late the median moves, so silence does pay. |
+| `NothingBefore` | `silence-town:form=6`, `--vouch all --seed 3` | The whole lie for two pairs; the colluders lose on average | A lone survey named the liar's last router as the deepest proven one. Such a finding has no parent, so no cap on its link. |
+| `VetoEveryGate` and the drains, as a side effect | | A member up to 145 ms late for one sender, for good | Some lone surveys call a member on another continent "in this town", and that is never tried again. The likely cause is that scouts go unanswered once lone surveys have used up the sender's budget at its own routers. |
+
+`ExitNextDoor`, `ExitBehindSilence` and `DecoyBehindSilence` win as much with `--vouch remote`, and on one seed of `internet`. The tests wait 300 s for a start where the command waits 600 s, so they list smaller figures for the tricks that slow it.
+
+### After the first survey
+
+With `:start=0s --seconds 7400 --rate 1 --nodes 60`, which takes in one whole hour of reviews, `silence-town` forms 0, 1, 3, 4 and 7 and `rush-panel:form=10` won nothing. False ways are sent only when a peer comes up, so the veto was not tried on a review. Forms 5 and 7, started late, won nothing from a busiest sender that came back with an empty disk.
+
+At 12 nodes a review is a lone survey, and replaces what was known. There `rush-panel:form=10:start=0s` won 144 ms from one sender, and `silence-town:form=3:start=0s` did 8.7 ms of harm over the two hours.
+
+### Wrong guesses
+
+- One drained transit router (`SilenceOneHub`, `silence-town:form=9`) does no harm: enough voters come by other ways.
+- `NothingBefore` was built to leave a last router with no parent. The cut falls back before the silence instead, and the liar is late.
+- `BorrowedExit` first vetoed every gate, to be sure that senders had an exit in mind. That stopped the venue before anyone could gain.
+
+Read and not run: a panel member passes on what it found alone as its vote, which skips the check that an anchor far upstream holds for all senders.
+
+The search over the catalogue as it was before this round (`--search 128 --nodes 60 --seconds 8`, seeds 4 and 5) found no gain, and harm only from silence: up to 35 ms from a victim's drained town.
+
+The lesson is that of round one. The lone survey is the weakest judge, and anyone who can split a panel gets to choose it.

@@ -5,7 +5,7 @@ use evencast_colluders::{Tactic, Trick};
 use evencast_testbed::{RunOptions, Vouch};
 
 use crate::duel::{assert_holds, duel, holds, lying, options, twins};
-use crate::holes::{OPEN, beyond_known_limits};
+use crate::holes::{beyond_known_limits, is_open};
 
 /// A round trip like that of a remote site's last link, and one like that to another city.
 const SMALL_LIE: &str = "6400us";
@@ -14,7 +14,7 @@ const LARGE_LIE: &str = "30ms";
 fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
     let mut winners = Vec::new();
     let tricks = Tactic::CATALOGUE.iter().flat_map(|&tactic| Trick::forms_of(tactic));
-    for &trick in tricks.filter(|trick| !OPEN.contains(trick)) {
+    for &trick in tricks.filter(|&&trick| !is_open(trick)) {
         let twin = duel(&RunOptions { vouch, ..lying(trick, lie) }, Anchor);
         if !holds(&beyond_known_limits(trick, vouch, twin.clone())) {
             winners.push(format!("{trick:?}: {twin:?}"));
