@@ -12,6 +12,8 @@ use evencast_netmodel::HostId;
 use evencast_types::NodeId;
 
 use crate::coalition::Plot;
+use crate::seats::Seat;
+use crate::story::Story;
 use crate::trick::Trick;
 
 /// Only the differences between a way's depths are read.
@@ -81,7 +83,7 @@ impl Subject {
     fn forged_town(&self, plot: &Plot) -> Option<[Ipv4Addr; 2]> {
         let story = plot.stories.get(&self.node)?;
         match story.seat().trick? {
-            Trick::WaysRoundTheTown | Trick::SlowBranchTown => {
+            Trick::WaysRoundTheTown | Trick::SlowBranchTown | Trick::PackedPanel => {
                 let hops = story.told_to(plot.busiest.into(), &plot.network, Duration::ZERO).hops;
                 hops.last_chunk().map(|hops| hops.map(|hop| hop.address))
             }
@@ -95,7 +97,19 @@ impl Subject {
     fn way(&self, plot: &Plot, publisher: &Self, peer: NodeId) -> Option<Way> {
         let town = self.forged_town(plot).unwrap_or([self.gate, self.next(plot, publisher, peer)]);
         let away = (GATE_DEPTH..).zip(town).map(|(depth, address)| TownHop { depth, address, backed: true });
-        (!self.is_pinned(plot)).then(|| Way { away: away.collect(), ..Way::default() })
+        let home = self.is_vetoed(plot).then_some(self.router).into_iter().collect();
+        (!self.is_pinned(plot)).then(|| Way { home, away: away.collect(), ..Way::default() })
+    }
+
+    /// No honest way to the gate goes round the last router, so a way that has it first spoils the gate.
+    fn is_vetoed(&self, plot: &Plot) -> bool {
+        let city = plot.network.city_of(self.node.into());
+        let needs_it = |seat: &Seat| {
+            seat.trick == Some(Trick::BorrowedExit) && plot.network.city_of(seat.distant) == city
+        };
+        matches!(self.trick(plot), Some(Trick::ExitNextDoor | Trick::BorrowedExit))
+            || self.is_victim_of(plot, Trick::VetoEveryGate)
+            || plot.stories.values().map(Story::seat).any(needs_it)
     }
 
     fn is_pinned(&self, plot: &Plot) -> bool {
@@ -107,6 +121,8 @@ impl Subject {
         let mut finding = if self.is_pinned(plot) {
             let gateway = beacon(plot.network.subnet_of(self.node.into()).gateway);
             Finding { proof: Proof::LastRouter(gateway), router: Some(self.router), parent: Some(self.gate) }
+        } else if self.is_vetoed(plot) {
+            Finding::bare(Proof::Nothing)
         } else {
             let [gate, next] =
                 self.forged_town(plot).unwrap_or([self.gate, self.next(plot, publisher, peer)]);

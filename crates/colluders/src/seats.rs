@@ -76,7 +76,7 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
             distant: honest.iter().copied().max_by_key(delay_ns).expect("there is a victim"),
             rented: Vec::new(),
         };
-        if seat.trick == Some(Trick::DecoyNeighbour) {
+        if matches!(seat.trick, Some(Trick::DecoyNeighbour | Trick::DecoyBehindSilence)) {
             seat.pair_up(&seats, venue);
         }
         seat.take(attack, venue, &mut claimed);
@@ -168,6 +168,12 @@ impl Seat {
                     busiest_publishers(venue).into_iter().map(|(_, publisher)| HostId::from(publisher));
                 busiest.find(|it| !venue.colludes[it.index()])
             }
+            BorrowedExit => {
+                let is_at_home = |&it: &HostId| venue.network.city_of(it) == venue.network.map().home();
+                let busiest =
+                    busiest_publishers(venue).into_iter().map(|(_, publisher)| HostId::from(publisher));
+                busiest.filter(is_at_home).find(|it| !venue.colludes[it.index()])
+            }
             _ => None,
         };
         let (host, publisher, farthest) = (self.host(), HostId::from(venue.busiest()), farthest_host(venue));
@@ -177,11 +183,28 @@ impl Seat {
             TownAtHome | TwoFacedWays | WaysRoundTheTown | FalseParent => {
                 self.move_to_city_of(publisher, network)
             }
-            TownFarAway | SlowBranchTown => self.move_to_city_of(farthest, network),
-            SilenceVictimsTown | SilenceVictimsWay => self.victim = farthest,
+            TownFarAway | SlowBranchTown | PackedPanel => self.move_to_city_of(farthest, network),
+            SilenceVictimsTown | SilenceVictimsWay | SilenceTransit | SilenceOneHub => self.victim = farthest,
+            NothingBefore | SilenceOtherTowns => {
+                self.victim = publisher;
+                self.move_to_city_of(publisher, network);
+            }
+            ExitNextDoor => {
+                self.distant = farthest;
+                self.move_to_subnet_behind(network.host(publisher).router, network);
+            }
+            ExitBehindSilence => {
+                self.distant = farthest;
+                self.move_near(publisher, true, network);
+            }
+            BorrowedExit => {
+                self.distant = farthest;
+                self.move_near(placed.unwrap_or(publisher), false, network);
+            }
             _ => {}
         }
         match trick {
+            BorrowedExit => drop(network.route_block(host)),
             // With no honest member behind its router, nothing shows that router to be a last one.
             _ if trick.forges_a_town() || matches!(trick, Block | BlockOverLink | TwoBlocks | Staircase) => {
                 self.move_behind(network, stock);
@@ -228,7 +251,10 @@ impl Seat {
             let shortening = Change::Route { place, detour: Detour::default() };
             schedule(venue, attack.start.unwrap_or_default(), Action::Network(shortening));
         }
-        if matches!(trick, TwoFacedWays | NoParent | NoNeighbour | WaysRoundTheTown | SlowBranchTown) {
+        if matches!(
+            trick,
+            TwoFacedWays | NoParent | NoNeighbour | WaysRoundTheTown | SlowBranchTown | PackedPanel
+        ) {
             self.shop_for_a_panel(venue);
         }
         if trick == SlowBranchTown {
@@ -275,11 +301,16 @@ impl Seat {
     /// not help, since the draw reads none.
     fn shop_for_a_panel(&self, venue: &mut Venue) {
         let (lots, host) = (Lots::new(&venue.roster()), self.host());
-        let hope = lots.friendliness_to_hope_for(&venue.colludes);
+        let (is_packing, colludes) = (self.trick == Some(Trick::PackedPanel), &venue.colludes);
+        let (hope, most) = (lots.friendliness_to_hope_for(colludes), lots.most_friends(colludes));
+        let will_do = |address| match is_packing {
+            true => lots.friends(address, colludes) >= most,
+            false => lots.friendliness(address, colludes) >= hope,
+        };
         let tries = (PREFIXES_TRIED[0] / venue.colluders().len()).min(PREFIXES_TRIED[1]);
         let network = &mut venue.network;
         for _ in 0..tries {
-            if lots.friendliness(network.host(host).address, &venue.colludes) >= hope {
+            if will_do(network.host(host).address) {
                 return;
             }
             match network.subnet_of(host).routed_to {
@@ -297,6 +328,19 @@ impl Seat {
     fn move_to_city_of(&self, other: HostId, network: &mut Network) {
         let router = network.add_last_hop(network.city_of(other), SHORT_UPLINK_NS);
         self.move_to_subnet_behind(router, network);
+    }
+
+    /// To another last router in the city of `other`, behind the same gate or not, if the city has one.
+    fn move_near(&self, other: HostId, shares_gate: bool, network: &mut Network) {
+        let (city, theirs) = (network.city_of(other), network.host(other).router);
+        let added = network.add_last_hop(city, SHORT_UPLINK_NS);
+        let fits = |&id: &RouterId| {
+            let router = network.router(id);
+            let is_open = id != theirs && router.city == city && !router.hidden;
+            is_open && (router.parent == network.router(theirs).parent) == shares_gate
+        };
+        let router = [added].into_iter().chain(network.hosts().iter().map(|host| host.router)).find(fits);
+        self.move_to_subnet_behind(router.unwrap_or(added), network);
     }
 
     /// To a last router of its own, in the same city.

@@ -70,6 +70,21 @@ pub enum Trick {
     SilenceVictimsTown,
     /// Drains all the way down to the victim.
     SilenceVictimsWay,
+    /// As `DecoyNeighbour`, with the first router of the decoy's town drained, and three of its own. Where the
+    /// two ways would differ, both are silent.
+    DecoyBehindSilence,
+    /// Sits behind the busiest publisher's gate, and drains that, the core and its own router. To senders
+    /// there it plays their own way out of town, and on to the far end of the world.
+    ExitBehindSilence,
+    /// Holds a queue in the busiest publisher's city, and drains every router before its own, so that a
+    /// surveyor finds no hop to count a vouched link from.
+    NothingBefore,
+    /// Drains the routers of other cities that carry the way to a victim, and none in the victim's own.
+    SilenceTransit,
+    /// Sits in the busiest publisher's city, and drains the first router of every other.
+    SilenceOtherTowns,
+    /// Drains one router: the one in another city that most ways to a victim pass.
+    SilenceOneHub,
 
     /// Guesses the tags of a prober's next probes from the one that it saw, and answers for a victim.
     GuessTags,
@@ -116,6 +131,16 @@ pub enum Trick {
     SlowBranchTown,
     /// Pairs share a /24, with its halves at opposite ends of the world. The near one plays the far one's hops.
     DecoyNeighbour,
+    /// Backs every honest member's true gate, and says that it passed the member's last router on the way there.
+    VetoEveryGate,
+    /// Sits behind the busiest publisher's router, and its friends veto its gate. To senders there, who then
+    /// survey alone, it plays their own way out of town, and on to the far end of the world.
+    ExitNextDoor,
+    /// Sits in the largest city, and poses as a remote one past a hop with the address of the true way out. Its
+    /// gate is vetoed, and so are those of one far town, so that senders have seen that address lead out.
+    BorrowedExit,
+    /// Takes the venue's friendliest panel, and drains its own town so that only its friends name a gate.
+    PackedPanel,
 
     /// From a victim's subnet, answers early in its own name and for every unused address.
     CrowdAsHost,
@@ -150,9 +175,18 @@ impl Trick {
             Tactic::PickPort => &[QuickestPort],
             Tactic::PickSeat => &[LopsidedSeat, SlowRouterSeat],
             Tactic::SilenceRouter => &[SilenceOwnRouter, SilenceVictimsRouter, SilenceMidSurvey],
-            Tactic::SilenceTown => {
-                &[QueueBehindSilence, TownBehindSilence, SilenceVictimsWay, SilenceVictimsTown]
-            }
+            Tactic::SilenceTown => &[
+                QueueBehindSilence,
+                TownBehindSilence,
+                SilenceVictimsWay,
+                SilenceVictimsTown,
+                DecoyBehindSilence,
+                ExitBehindSilence,
+                NothingBefore,
+                SilenceTransit,
+                SilenceOtherTowns,
+                SilenceOneHub,
+            ],
             Tactic::RushPanel => &[
                 TwoFacedWays,
                 FalseParent,
@@ -163,6 +197,10 @@ impl Trick {
                 SplitEveryPanel,
                 SlowBranchTown,
                 DecoyNeighbour,
+                VetoEveryGate,
+                ExitNextDoor,
+                BorrowedExit,
+                PackedPanel,
             ],
             Tactic::FalseIcmp => &[GuessTags, VictimsRouterHop],
             Tactic::FloodRouter => &[SteadyQueue, SlowRouter, CreepingQueue],
@@ -195,6 +233,8 @@ impl Trick {
                 | WaysRoundTheTown
                 | SlowBranchTown
                 | ShortGreeting
+                | BorrowedExit
+                | PackedPanel
         )
     }
 
