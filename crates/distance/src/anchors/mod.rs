@@ -132,8 +132,8 @@ impl Anchors {
     /// Ends every input that may have changed something.
     fn settle(&mut self, now: Instant) {
         self.pass_on_events(now);
-        // Most likely this node's own firewall drops ICMP.
-        let is_blind = self.tree.count(Progress::Unproven) * 2 >= self.roster.ids().len().max(1);
+        // This node's firewall drops ICMP, or colluders have silenced so much that most honest peers would be late.
+        let is_blind = self.tree.count(Progress::Unproven) * 5 >= self.roster.ids().len().max(1) * 2;
         let (waiting, unsounded) = (self.tree.count(Progress::Waiting), self.tree.count(Progress::Unsounded));
         if !self.budget.fair && !is_blind && self.knows_enough(now, waiting + unsounded) {
             (self.readiness, self.budget.fair, self.panels.fair) = (Readiness::Fair, true, true);
@@ -171,7 +171,7 @@ impl Anchors {
         let waiting_per_mille = (waiting * 1000).div_ceil(self.roster.ids().len().max(1));
         match self.tree.laps() {
             // A liar can split its own panel, so disputes are waited for only at first.
-            ..12 if self.panels.disputed > 0 && now < self.started + LONG_START => false,
+            ..12 if now < self.started + LONG_START && self.panels.awaits_own_survey() => false,
             // One node that starts alone hears from every router within seconds.
             ..12 if now < self.started + SHORT_START => waiting_per_mille == 0,
             ..12 => waiting_per_mille <= 2,

@@ -36,6 +36,8 @@ pub(super) enum Reason {
     Alone,
     /// Send the vote that was kept back, if it is still needed.
     Speak,
+    /// Trace again a member whose panel found nothing.
+    Retrace,
 }
 
 struct Running {
@@ -95,6 +97,11 @@ impl Duties {
         self.cast.retain(|vote| !vote.covers(address));
     }
 
+    pub fn has_lone_surveys(&self) -> bool {
+        let reasons = self.planned.iter().map(|it| it.1).chain(self.running.iter().map(|it| it.reason));
+        reasons.into_iter().any(|reason| reason == Reason::Alone)
+    }
+
     fn next_start(&self) -> Instant {
         self.planned.first().filter(|_| self.running.len() < MOST_RUNNING).map_or(Instant::NEVER, |it| it.0)
     }
@@ -122,6 +129,12 @@ impl Panels {
             if self.draw.is_small() { Duration::ZERO } else { turn + Duration::from_secs(6) };
     }
 
+    /// One surveyor cannot tell a remote member from a neighbour that plays the way out of town, and a liar
+    /// can make its own panel fail. So it seeks a gate alone only where there is no panel to ask.
+    pub(super) fn may_survey_alone(&self, id: NodeId) -> bool {
+        !self.needs_a_gate(id) || !self.draw.has_panels() || !self.are_most_up()
+    }
+
     /// Everyone else may be about to make the same surveys, so they are spread over a time that grows
     /// with the venue.
     pub(super) fn plan_lone_surveys(&mut self, now: Instant, blocks: &[Block]) {
@@ -129,12 +142,10 @@ impl Panels {
         let crowd = if self.draw.has_panels() { self.peers_up } else { self.by_address.len() };
         let spread = Duration::from_secs_f64(each * crowd as f64 * (1.0 + blocks.len() as f64 / 20.0));
         let spread = spread.max(LONE_GAP * (crowd * (self.disputed + self.open.len())) as u32);
-        for block in blocks {
-            self.duties.planned.insert((
-                now + spread.mul_f64(self.rng.random()),
-                Reason::Alone,
-                block.first(),
-            ));
+        for &block in blocks {
+            if self.members_of(block).iter().any(|&(_, id)| self.may_survey_alone(id)) {
+                self.duties.plan(now + spread.mul_f64(self.rng.random()), Reason::Alone, block.first());
+            }
         }
     }
 
@@ -147,6 +158,7 @@ impl Panels {
         {
             match reason {
                 Reason::Speak => self.speak(now, from),
+                Reason::Retrace => self.retrace(now, from),
                 _ => self.start(now, reason, from, None),
             }
         }
@@ -190,15 +202,17 @@ impl Panels {
         self.duties.cast.retain(|vote| self.sittings.iter().any(|it| it.0 == Block::of(vote.first)));
     }
 
-    fn start(&mut self, now: Instant, reason: Reason, from: Ipv4Addr, earlier: Option<Inquiry>) {
+    pub(super) fn start(&mut self, now: Instant, reason: Reason, from: Ipv4Addr, earlier: Option<Inquiry>) {
         let needs_one = |&&(address, id): &&(Ipv4Addr, NodeId)| {
             let status = self.seats[id.index()].status;
             id != self.me
-                && !(reason != Reason::Alone && self.is_traced_by_panel(id) && self.has_traced(id))
+                && !(reason < Reason::Alone && self.is_traced_by_panel(id) && self.has_traced(id))
                 && match reason {
                     Reason::Vote => status < Status::Placed && self.duties.cast_for(address).is_none(),
                     Reason::Review => status < Status::Given,
                     Reason::Speak => false,
+                    Reason::Retrace => address == from,
+                    Reason::Alone if !self.may_survey_alone(id) => false,
                     Reason::Alone => {
                         status < Status::Proven
                             || self.finding(id).is_some_and(|it| it.0.proof == Proof::Nothing)

@@ -88,10 +88,18 @@ impl Count<'_> {
         self.ranks(|way| (way.away.is_empty() && !way.is_cut) || way.home.contains(&gate))
     }
 
-    /// `unable` could not have agreed.
+    /// `unable` could not have agreed. Short of a quorum, those who agree must outnumber those who were kept
+    /// from seeing, since colluders can see to that.
     fn are_enough(&self, agreeing: Ranks, unable: Ranks) -> bool {
+        let seeing = (agreeing | self.ranks(|way| !way.away.is_empty() && !way.is_cut)).count_ones() as usize;
+        let (count, size) = (agreeing.count_ones() as usize, self.panel.size());
         self.panel.is_quorum_without(agreeing, unable)
-            || (self.is_final && agreeing.count_ones() as usize * 5 > self.panel.size() * 2)
+            || (self.is_final && count * 5 > size * 2 && count > size - seeing)
+    }
+
+    /// Where honest voters disagree, a few colluders could tip an early count, so all are heard.
+    fn is_contested(&self, dissenting: Ranks) -> bool {
+        !self.is_final && dissenting.count_ones() as usize * 5 > self.ways.len()
     }
 
     fn is_gate(&self, gate: Ipv4Addr) -> bool {
@@ -110,14 +118,18 @@ impl Count<'_> {
             let is_outvoted = self.is_final
                 && backers.count_ones() as usize * 3 >= self.panel.size() * 2
                 && round.count_ones() > met.count_ones();
-            // Where honest voters disagree, a few colluders could tip an early count, so all are heard.
-            let is_contested = !self.is_final && met.count_ones() as usize * 5 > self.ways.len();
-            is_outvoted || (!is_contested && self.are_enough(round, locals | at_home))
+            is_outvoted || (!self.is_contested(met) && self.are_enough(round, locals | at_home))
         };
-        self.ways.iter().filter(|(rank, _)| rank & backers != 0).all(|(_, way)| {
-            let towns = way.away.iter().map(|hop| hop.address).take_while(|&address| address != gate);
-            way.home.iter().copied().chain(towns).all(is_gone_round)
-        })
+        // A backer that met something else first is left out. It has no veto, since it may be lying.
+        let doubters = backers
+            & self.ranks(|way| {
+                let towns = way.away.iter().map(|hop| hop.address).take_while(|&address| address != gate);
+                way.reaches(gate).is_some() && !way.home.iter().copied().chain(towns).all(is_gone_round)
+            });
+        let sure = backers & !doubters;
+        !self.is_contested(doubters)
+            && sure.count_ones() > doubters.count_ones()
+            && self.are_enough(sure, locals)
     }
 
     /// The hop before the gate, if nearly all voters pass it and many take it for the gate. So low a bar

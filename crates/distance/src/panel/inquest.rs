@@ -20,6 +20,8 @@ const SPARE_RANKS: usize = 4;
 pub(super) struct Inquest {
     ways: Ways,
     pub ruling: Option<Ruling>,
+    /// Every rank has had its turn.
+    is_over: bool,
 }
 
 impl Panels {
@@ -79,7 +81,7 @@ impl Panels {
             let id = self.by_address[index].1;
             if self.needs_a_gate(id) && self.seats[id.index()].status != Status::Given {
                 self.inquests.entry(id).or_default().ways.add(voter, way.clone());
-                self.rule(now, address, id, false);
+                self.rule(now, address, id);
             }
         }
     }
@@ -87,15 +89,41 @@ impl Panels {
     /// Every rank has had its turn.
     pub(super) fn close_inquests(&mut self, now: Instant, block: Block) {
         for (address, id) in self.members_of(block).to_vec() {
-            self.rule(now, address, id, true);
+            if self.needs_a_gate(id) && self.draw.panel(block).rank(self.me).is_some() {
+                self.inquests.entry(id).or_default().is_over = true;
+                self.rule(now, address, id);
+                self.plan_retrace(now, address, id);
+            }
         }
     }
 
-    fn rule(&mut self, now: Instant, address: Ipv4Addr, id: NodeId, is_over: bool) {
+    /// Silence that hid the member may end, so its panel keeps trying.
+    fn plan_retrace(&mut self, now: Instant, address: Ipv4Addr, id: NodeId) {
+        if self.seats[id.index()].status < Status::Proven && self.is_traced_by_panel(id) {
+            let wait = self.retrace_wait();
+            self.duties.plan(now + wait, Reason::Retrace, address);
+        }
+    }
+
+    pub(super) fn retrace(&mut self, now: Instant, address: Ipv4Addr) {
+        for index in self.members_in(address, address) {
+            let id = self.by_address[index].1;
+            if self.seats[id.index()].status < Status::Proven && self.inquests.contains_key(&id) {
+                self.start(now, Reason::Retrace, address, None);
+                return self.plan_retrace(now, address, id);
+            }
+        }
+    }
+
+    fn rule(&mut self, now: Instant, address: Ipv4Addr, id: NodeId) {
         let panel = self.draw.panel(Block::of(address));
-        let Some(inquest) = self.inquests.get_mut(&id).filter(|it| it.ruling.is_none()) else { return };
-        inquest.ruling = inquest.ways.rule(panel, is_over);
-        let (Some(ruling), Some(rank)) = (inquest.ruling, panel.rank(self.me)) else { return };
+        let is_unproven = self.seats[id.index()].status == Status::Disputed;
+        let is_open =
+            |it: &&mut Inquest| it.ruling.is_none_or(|ruling| is_unproven && ruling != Ruling::NoTown);
+        let Some(inquest) = self.inquests.get_mut(&id).filter(is_open) else { return };
+        let ruling = inquest.ways.rule(panel, inquest.is_over).filter(|&it| Some(it) != inquest.ruling);
+        let (Some(ruling), Some(rank)) = (ruling, panel.rank(self.me)) else { return };
+        inquest.ruling = Some(ruling);
         match ruling {
             Ruling::Found(finding) => {
                 let vote = Vote { first: address, last: address, finding };

@@ -52,7 +52,7 @@ pub(crate) enum Event {
 pub(crate) enum Status {
     #[default]
     Open,
-    /// The panel disagrees. The member is served late until this node has surveyed it.
+    /// The panel disagrees, or cannot see. The member is served late until it, or this node, finds more.
     Disputed,
     Proven,
     Placed,
@@ -95,7 +95,7 @@ pub(crate) struct Panels {
     /// With no panels, what each member has found for this node. It only informs the operator.
     told: BTreeMap<NodeId, Finding>,
     knows_something: bool,
-    pub disputed: usize,
+    disputed: usize,
     pub peers_up: usize,
     pub fair: bool,
     pub defences: Defences,
@@ -336,6 +336,11 @@ impl Panels {
         }
     }
 
+    /// Disputed members that this node is about to survey alone.
+    pub fn awaits_own_survey(&self) -> bool {
+        self.disputed > 0 && self.duties.has_lone_surveys()
+    }
+
     /// A member that has just started gets this node's votes, and word that this node is fair.
     pub fn handle_peer_up(&mut self, peer: NodeId) {
         self.peers_up = (self.peers_up + 1).min(self.by_address.len());
@@ -362,7 +367,10 @@ impl Panels {
         let mut votes: Vec<Vote> = Vec::new();
         for &(block, _) in self.sittings.iter().filter(|&&(_, rank)| rank < ranks) {
             for &(address, id) in self.members_of(block) {
-                let accepted = self.finding(id).filter(|&(_, status)| status == Status::Placed);
+                // What this node found alone, far upstream, holds only for its own way there.
+                let is_own = |it: Finding| matches!(it.proof, Proof::Upstream(..)) && self.needs_a_gate(id);
+                let accepted =
+                    self.finding(id).filter(|&(it, status)| status == Status::Placed && !is_own(it));
                 let proven = self.finding(id).filter(|&(_, status)| status == Status::Proven);
                 let own = self.duties.cast_for(address);
                 let Some(finding) = accepted.map(|it| it.0).or(own).or(proven.map(|it| it.0)) else {
@@ -408,7 +416,8 @@ impl Panels {
             match lacks(Status::Placed) {
                 Some(&(address, _)) if now < until => {
                     let panel = self.draw.panel(block);
-                    let voted = self.tallies.get(&block).map_or(0, |it| it.ranks(panel, address, |_| true));
+                    let has_found = |it: &Finding| it.proof != Proof::Nothing;
+                    let voted = self.tallies.get(&block).map_or(0, |it| it.ranks(panel, address, has_found));
                     let quiet = panel
                         .members()
                         .enumerate()
@@ -417,7 +426,7 @@ impl Panels {
                 }
                 _ => {
                     abandoned.extend(lacks(Status::Proven).map(|_| block));
-                    self.open.remove(&block);
+                    self.give_up_on(now, block);
                 }
             }
         }
@@ -428,6 +437,17 @@ impl Panels {
             None => Instant::NEVER,
         };
         self.chase_gap = (self.chase_gap * 3 / 2).min(LONGEST_CHASE);
+    }
+
+    /// Members that only their panel can place stay late, and it is asked for news from time to time.
+    fn give_up_on(&mut self, now: Instant, block: Block) {
+        self.open.remove(&block);
+        for (_, id) in self.members_of(block).to_vec() {
+            if self.seats[id.index()].status < Status::Proven && id != self.me && !self.may_survey_alone(id) {
+                self.dispute(now, block, id);
+                self.open.insert(block, Instant::NEVER);
+            }
+        }
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {

@@ -24,6 +24,7 @@ const TRACE_TIME: Duration = Duration::from_secs(2);
 const SLOWEST_TRACE: Duration = Duration::from_secs(10);
 /// A round this long takes all that a gate with a dozen last routers can answer.
 const FULL_ROUND: Duration = Duration::from_secs(14);
+const SOONEST_RETRACE: Duration = Duration::from_secs(60);
 /// A few blocks are little work in all, but may lie behind one gate.
 const LEAST_SHARE: f64 = 0.25;
 
@@ -56,8 +57,7 @@ impl Panels {
         blocks.retain(|block| self.open.contains_key(block));
         let Some(ranks) = ROUNDS.get(number).filter(|_| !blocks.is_empty()) else {
             // A panel that has found no town goes on to survey the subnet, if it is there at all.
-            let are_up = self.peers_up * 2 >= self.by_address.len();
-            let until = now + if are_up { patience_for(blocks.len()) } else { TRACE_TIME };
+            let until = now + if self.are_most_up() { patience_for(blocks.len()) } else { TRACE_TIME };
             self.chase_at = self.chase_at.min(until);
             for &block in &blocks {
                 self.open.insert(block, until);
@@ -97,6 +97,16 @@ impl Panels {
             self.chase_at = self.chase_at.min(at);
         }
         self.rounds.push(Round { at, number: number + 1, blocks });
+    }
+
+    pub(super) fn are_most_up(&self) -> bool {
+        self.peers_up * 2 >= self.by_address.len()
+    }
+
+    /// Until this node traces again a member whose panel found nothing. All such members may share a gate.
+    pub(super) fn retrace_wait(&mut self) -> Duration {
+        let all = GATE_GAP * (4 * PANEL_SIZE * self.disputed) as u32;
+        all.max(SOONEST_RETRACE).mul_f64(self.rng.random_range(0.5..1.5))
     }
 
     /// The share of a router's budget that surveys need just now, here and so probably everywhere.

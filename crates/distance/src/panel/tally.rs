@@ -68,15 +68,13 @@ impl Tally {
             return Decision::Open;
         }
         let is_final = voted * 8 >= panel.size() * 7;
-        let is_enough =
-            |ranks: Ranks| is_quorum(ranks) || (is_final && ranks.count_ones() as usize * 2 > voted);
         let findings =
             || self.votes.iter().filter(|(vote, _)| vote.covers(address)).map(|(vote, _)| vote.finding);
-        if let Some(finding) = findings().find(|&finding| is_enough(ranks(finding))) {
+        if let Some(finding) = findings().find(|&finding| is_quorum(ranks(finding))) {
             return Decision::Placed(finding);
         }
         let has_support =
-            |&gist: &Finding| is_enough(self.ranks(panel, address, |&other| gist_of(other) == gist));
+            |&gist: &Finding| is_quorum(self.ranks(panel, address, |&other| gist_of(other) == gist));
         match findings().map(gist_of).find(has_support) {
             Some(gist) => Decision::Proven(gist),
             None if is_final => Decision::Disputed,

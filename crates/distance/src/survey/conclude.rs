@@ -46,7 +46,7 @@ impl Inquiry {
             return Ok(self.give_up());
         }
         if self.plan.rigour != Rigour::Report
-            && let Some((proof, depth)) = self.gate()?
+            && let Some((proof, depth)) = self.gate(start)?
         {
             return Ok(Outcome::bare(
                 if self.holds_for_all(proof, depth) { proof } else { Proof::Nothing },
@@ -86,7 +86,7 @@ impl Inquiry {
                 _ => outcome.timed,
             };
             outcome.last_link_us = outcome.timed.zip(before).map(|(own, before)| (own.1 - before.1).max(0));
-            outcome.credited = match self.gate()? {
+            outcome.credited = match self.gate(start)? {
                 Some((_, gate)) if gate < depth => self.time_deepest(gate)?,
                 _ => before,
             };
@@ -114,13 +114,17 @@ impl Inquiry {
     }
 
     /// With no other ways to compare, any town could be the target's, so the first one sets the gate.
-    fn gate(&mut self) -> Known<Option<(Proof, u8)>> {
+    fn gate(&mut self, start: u8) -> Known<Option<(Proof, u8)>> {
         if self.plan.pinned.is_some() || !self.plan.defences.has(Defence::Gate) {
             return Ok(None);
         }
         let trace = self.trace()?;
-        if self.plan.rigour == Rigour::Alone && !self.leaves_by_an_exit(&trace)? {
-            return Ok(Some((if trace.is_cut { Proof::Nothing } else { Proof::InTown }, 0)));
+        if self.plan.rigour == Rigour::Alone {
+            let Some(leaves) = self.leaves_by_an_exit(&trace)? else { return Ok(Some((Proof::Nothing, 0))) };
+            // A host behind this node's own router can play the whole way out, but not its subnet's blind addresses.
+            if !leaves || self.find_cut(start, false)?.depth <= trace.home {
+                return Ok(Some((Proof::InTown, 0)));
+            }
         }
         let town = trace.surest_gate();
         let Some(deepest) = town.or(trace.is_cut.then(|| trace.deepest())) else { return Ok(None) };
@@ -177,7 +181,9 @@ impl Inquiry {
             Some((beacon, depth)) if depth == cut.depth && !cut.filtered => found(Proof::LastRouter(beacon)),
             Some((beacon, depth)) => {
                 let proof = Proof::Upstream(beacon, shortfall);
-                Ok((Finding { proof, router: Some(beacon.address), parent: None }, depth))
+                // At the cut it may be the last router, whose link must not go unchecked.
+                let parent = before.filter(|_| depth == cut.depth);
+                Ok((Finding { proof, router: Some(beacon.address), parent }, depth))
             }
             None => Ok((Finding::bare(Proof::Nothing), 0)),
         }

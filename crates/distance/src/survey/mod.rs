@@ -65,8 +65,13 @@ pub(crate) struct Plan {
     pub defences: Defences,
 }
 
-/// The third hop and the last of a way that has been shown to lead out of this node's town.
-pub(crate) type Exit = [Option<Ipv4Addr>; 2];
+/// The hops of a way that has been shown to lead out of this node's town.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Exit {
+    third: Ipv4Addr,
+    last: Ipv4Addr,
+    depth: u8,
+}
 
 /// Other members, in random order, whose ways show which router leads out of this node's town.
 #[derive(Clone, Debug, Default)]

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::evidence::{Known, all};
 use super::same_path::STRIDE;
 use super::towns::Trace;
-use super::{Inquiry, MAX_TTL, OWN_HOPS};
+use super::{Exit, Inquiry, MAX_TTL, OWN_HOPS};
 use crate::prober::{FULL_TTL, Heard, Query};
 
 /// A trace that stays near its source for fewer hops than this has not left by the town's own exit.
@@ -127,32 +127,38 @@ impl Inquiry {
         let third = self.plan.is_small_venue.then_some(SHORTEST_EXIT);
         let agrees = (OWN_HOPS..=last).rev().step_by(STRIDE.into()).chain(third).map(|depth| {
             let theirs = self.evidence.peek(Query::udp(neighbour, depth)).filter(Heard::expired);
-            Ok(self.hop(depth)? == theirs.map(|hop| hop.from))
+            // Silence matches nothing, since any colluder can bring it about.
+            Ok(self.hop(depth)?.is_some_and(|own| theirs.is_some_and(|hop| hop.from == own)))
         });
         Ok((!all(agrees)?.contains(&false)).then_some(traced))
     }
 
     /// Whether the trace leaves this node's town by a router that leads on to more members than collude.
-    /// Otherwise that router may be the target's last, and the world beyond it forged.
-    pub(super) fn leaves_by_an_exit(&mut self, trace: &Trace) -> Known<bool> {
+    /// Otherwise that router may be the target's last, and the world beyond it forged. `None` if silence
+    /// hides the answer.
+    pub(super) fn leaves_by_an_exit(&mut self, trace: &Trace) -> Known<Option<bool>> {
         let depth = trace.home.max(SHORTEST_EXIT);
         let leaves = trace.address(depth).is_some() && (trace.is_cut || trace.deepest() >= depth + 2);
         if !leaves {
-            return Ok(false);
+            return Ok((!trace.is_cut).then_some(false));
         }
         // A host behind this node's own gate can forge the exit, but not the hop before it.
-        let exit = [SHORTEST_EXIT, depth].map(|depth| trace.address(depth));
+        let [Some(third), Some(last)] = [SHORTEST_EXIT, depth].map(|depth| trace.address(depth)) else {
+            return Ok(None);
+        };
+        let (exit, mut has_silence) = (Exit { third, last, depth }, false);
         let (mut scouts, mut wanted) = (&self.plan.scouts.members.clone()[..], self.plan.scouts.enough);
         while self.exit != Some(exit) && wanted > 0 {
-            let Some(asked) = scouts.split_off(..wanted) else { return Ok(false) };
+            let Some(asked) = scouts.split_off(..wanted) else { return Ok((!has_silence).then_some(false)) };
             let passes = asked.iter().map(|&to| {
                 let hops =
                     all([SHORTEST_EXIT, depth, depth + 2].map(|depth| self.expiry(Query::udp(to, depth))))?;
-                Ok(hops[..2] == exit && hops[2].is_some())
+                has_silence |= hops[0].is_none() && hops[2].is_some();
+                Ok(hops[..2] == [Some(third), Some(last)] && hops[2].is_some())
             });
             wanted = all(passes)?.iter().filter(|passes| !**passes).count();
         }
         self.exit = Some(exit);
-        Ok(true)
+        Ok(Some(true))
     }
 }
