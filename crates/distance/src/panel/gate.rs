@@ -108,6 +108,7 @@ impl Count<'_> {
         if gate.is_private() || !self.are_enough(backers, locals) {
             return false;
         }
+        let outsiders = self.panel.size() - locals.count_ones().min(backers.count_ones() / 2) as usize;
         let is_gone_round = |earlier: Ipv4Addr| {
             let at_home = self.ranks(|way| way.home.contains(&earlier));
             let met = self.ranks(|way| way.reaches(earlier).is_some());
@@ -116,7 +117,7 @@ impl Count<'_> {
                 if met == 0 { self.ranks(|way| !way.away.is_empty()) } else { backers & !met } & !at_home;
             // ECMP branches split the voters, so that neither those who meet a hop nor the rest are enough.
             let is_outvoted = self.is_final
-                && backers.count_ones() as usize * 3 >= self.panel.size() * 2
+                && backers.count_ones() as usize * 3 >= outsiders * 2
                 && round.count_ones() > met.count_ones();
             is_outvoted || (!self.is_contested(met) && self.are_enough(round, locals | at_home))
         };

@@ -13,6 +13,8 @@ use crate::prober::{FULL_TTL, Heard, Query};
 
 /// A trace that stays near its source for fewer hops than this has not left by the town's own exit.
 const SHORTEST_EXIT: u8 = 3;
+const RESAMPLED_HOPS: u8 = 4;
+const SAMPLES: u8 = 4;
 /// In each of a way's two lists. It bounds the note, and what is cut off could only earn more credit.
 pub(crate) const MOST_HOPS: usize = 24;
 
@@ -71,13 +73,29 @@ impl Inquiry {
             _ => return Ok(trace),
         }
         let deepest = self.whole_trace()?;
-        self.trace_to(deepest)
+        let trace = self.trace_to(deepest)?;
+        if !trace.towns().is_empty() || trace.is_cut || deepest <= trace.home + 2 {
+            return Ok(trace);
+        }
+        // A reply that came back by a slow ECMP branch makes a town's link look long.
+        self.sampled_trace(deepest, deepest.saturating_sub(RESAMPLED_HOPS).max(trace.home))
     }
 
     fn trace_to(&mut self, deepest: u8) -> Known<Trace> {
-        let hop = |depth| match depth {
-            ..2 => Ok(None),
-            _ => Ok(self.evidence.get(Query::udp(self.plan.target, depth))?.filter(Heard::expired)),
+        self.sampled_trace(deepest, deepest)
+    }
+
+    /// The hops past `once_up_to` get the quickest of several replies.
+    fn sampled_trace(&mut self, deepest: u8, once_up_to: u8) -> Known<Trace> {
+        let hop = |depth| {
+            let query = Query::udp(self.plan.target, depth);
+            let samples = match depth {
+                ..2 => 0,
+                _ if depth > once_up_to && self.evidence.peek(query).is_some() => SAMPLES,
+                _ => 1,
+            };
+            let replies = all((0..samples).map(|repeat| self.evidence.get(query.repeated(repeat))))?;
+            Ok(replies.into_iter().flatten().filter(Heard::expired).min_by_key(|heard| heard.rtt_us))
         };
         Ok(Trace::new(all((0..=deepest).map(hop))?))
     }
