@@ -24,6 +24,8 @@ const ENOUGH_SCOUTS: usize = 13;
 const MOST_SCOUTS: usize = 28;
 /// Between two lone surveys anywhere in the venue, where panels have left many members to them.
 const LONE_GAP: Duration = Duration::from_millis(45);
+/// Long enough for a trace to hear from this node's own routers.
+const START_GAP: Duration = Duration::from_millis(30);
 const MOST_RUNNING: usize = 24;
 /// Panels survey again this often, in case a subnet has been renumbered or moved.
 const REVIEW: Duration = Duration::from_secs(3600);
@@ -52,6 +54,8 @@ pub(super) struct Duties {
     planned: BTreeSet<(Instant, Reason, Ipv4Addr)>,
     running: Vec<Running>,
     started: u32,
+    /// No survey starts before this.
+    paced_until: Instant,
     limits: Limits,
     exit: Option<Exit>,
     cast: Vec<Vote>,
@@ -68,6 +72,7 @@ impl Duties {
             planned: BTreeSet::new(),
             running: Vec::new(),
             started: 0,
+            paced_until: now,
             limits: Limits::default(),
             exit: None,
             cast: Vec::new(),
@@ -103,7 +108,8 @@ impl Duties {
     }
 
     fn next_start(&self) -> Instant {
-        self.planned.first().filter(|_| self.running.len() < MOST_RUNNING).map_or(Instant::NEVER, |it| it.0)
+        let first = self.planned.first().filter(|_| self.running.len() < MOST_RUNNING);
+        first.map_or(Instant::NEVER, |it| it.0.max(self.paced_until).max(self.limits.next_trace_at()))
     }
 
     pub fn poll_timeout(&self) -> Instant {
@@ -241,7 +247,7 @@ impl Panels {
             is_small_venue: self.draw.is_small(),
             defences: self.defences,
         };
-        self.duties.started += 1;
+        (self.duties.started, self.duties.paced_until) = (self.duties.started + 1, now + START_GAP);
         let mut inquiry = Inquiry::new(plan, now);
         earlier.into_iter().for_each(|earlier| inquiry.inherit(earlier));
         self.duties.running.push(Running { id: self.duties.started, reason, inquiry, wake: now });

@@ -6,9 +6,12 @@ use serde::Serialize;
 
 use super::cut::{Candidate, Cut, Role, Stop, around, offset};
 use super::evidence::{Known, all};
-use super::{Inquiry, MAX_TTL, Outcome, Rigour, TOWN_US};
+use super::{Inquiry, MAX_TTL, Outcome, Rigour};
 use crate::prober::{FULL_TTL, Heard, Query};
 use crate::{Beacon, Defence, Finding, JUMP_US, Proof, Shortfall};
+
+/// The round trip of a short last link and a host's own.
+const CLOSE_US: i32 = 2500;
 
 /// Why a hop was believed or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -106,7 +109,7 @@ impl Inquiry {
         let both = rtt_us(Query::udp(self.plan.target, depth))
             .zip(rtt_us(Query::echo(*self.plan.target.ip(), FULL_TTL)));
         let is_close =
-            self.plan.pinned.is_some() && both.is_some_and(|(anchor, target)| target - anchor < TOWN_US);
+            self.plan.pinned.is_some() && both.is_some_and(|(anchor, target)| target - anchor < CLOSE_US);
         self.plan.rigour != Rigour::Vote
             || !matches!(proof, Proof::Upstream(..))
             || is_close
@@ -181,8 +184,9 @@ impl Inquiry {
             Some((beacon, depth)) if depth == cut.depth && !cut.filtered => found(Proof::LastRouter(beacon)),
             Some((beacon, depth)) => {
                 let proof = Proof::Upstream(beacon, shortfall);
-                // At the cut it may be the last router, whose link must not go unchecked.
-                let parent = before.filter(|_| depth == cut.depth);
+                // At the cut, or after a silence, it may be the last router, whose link must not go unchecked.
+                let before = self.last_expiry(Query::udp(self.plan.target, depth - 1))?;
+                let parent = before.filter(|it| depth == cut.depth || it.0 + 1 < depth).map(|it| it.1);
                 Ok((Finding { proof, router: Some(beacon.address), parent }, depth))
             }
             None => Ok((Finding::bare(Proof::Nothing), 0)),

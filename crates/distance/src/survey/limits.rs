@@ -31,6 +31,12 @@ impl Limits {
         }
     }
 
+    /// Every trace needs a reply from this node's own routers. One that started sooner could lose to the
+    /// others so often that it took a router for silent.
+    pub fn next_trace_at(&self) -> Instant {
+        self.token_at(None, 2).max(self.token_at(None, 3))
+    }
+
     /// When a probe can next expect an answer from `router`, or from any at `depth` if it is not known.
     pub(super) fn token_at(&self, router: Option<Ipv4Addr>, depth: u8) -> Instant {
         let fits = |bucket: &&Bucket| router.map_or(bucket.depth == depth, |it| it == bucket.router);
