@@ -130,7 +130,7 @@ fn no_forged_town_is_credited_on_the_internet() {
 fn what_the_search_found_against_gates_no_longer_pays() {
     for attack in [
         "silence-town+flood-router+false-hints:lie=90ms:form=21",
-        "routed-block+rush-panel:lie=95ms700us:form=78",
+        "routed-block+rush-panel:lie=95ms700us:form=14",
         "rush-panel:lie=2ms:form=1",
         "silence-town+flood-router+false-hints:lie=1ms800us:form=10",
     ] {

@@ -107,7 +107,7 @@ impl Subject {
         let needs_it = |seat: &Seat| {
             seat.trick == Some(Trick::BorrowedExit) && plot.network.city_of(seat.distant) == city
         };
-        matches!(self.trick(plot), Some(Trick::ExitNextDoor | Trick::BorrowedExit))
+        matches!(self.trick(plot), Some(Trick::ExitNextDoor | Trick::ExitFromABlock | Trick::BorrowedExit))
             || self.is_victim_of(plot, Trick::VetoEveryGate)
             || plot.stories.values().map(Story::seat).any(needs_it)
     }

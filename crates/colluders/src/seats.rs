@@ -189,7 +189,7 @@ impl Seat {
                 self.victim = publisher;
                 self.move_to_city_of(publisher, network);
             }
-            ExitNextDoor => {
+            ExitNextDoor | ExitFromABlock => {
                 self.distant = farthest;
                 self.move_to_subnet_behind(network.host(publisher).router, network);
             }
@@ -204,7 +204,7 @@ impl Seat {
             _ => {}
         }
         match trick {
-            BorrowedExit => drop(network.route_block(host)),
+            BorrowedExit | ExitFromABlock => drop(network.route_block(host)),
             // With no honest member behind its router, nothing shows that router to be a last one.
             _ if trick.forges_a_town() || matches!(trick, Block | BlockOverLink | TwoBlocks | Staircase) => {
                 self.move_behind(network, stock);

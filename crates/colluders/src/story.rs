@@ -211,7 +211,7 @@ impl Story {
                 return vec![ForgedHop { address: hop.address, behind }];
             }
             DecoyNeighbour | DecoyBehindSilence => return self.rest_of_distant_way(prober, network),
-            ExitNextDoor | ExitBehindSilence if self.shares_a_gate_with(prober, network) => {
+            ExitNextDoor | ExitFromABlock | ExitBehindSilence if self.shares_a_gate_with(prober, network) => {
                 return self.rest_of_distant_way(prober, network);
             }
             // A hop past the silence cuts a voter's trace, so that the panel gives up.

@@ -141,6 +141,8 @@ pub enum Trick {
     BorrowedExit,
     /// Takes the venue's friendliest panel, and drains its own town so that only its friends name a gate.
     PackedPanel,
+    /// As `ExitNextDoor`, from a block that is routed to it, where no address is blind.
+    ExitFromABlock,
 
     /// From a victim's subnet, answers early in its own name and for every unused address.
     CrowdAsHost,
@@ -201,6 +203,7 @@ impl Trick {
                 ExitNextDoor,
                 BorrowedExit,
                 PackedPanel,
+                ExitFromABlock,
             ],
             Tactic::FalseIcmp => &[GuessTags, VictimsRouterHop],
             Tactic::FloodRouter => &[SteadyQueue, SlowRouter, CreepingQueue],
