@@ -128,8 +128,16 @@ impl Count<'_> {
                 way.reaches(gate).is_some() && !way.home.iter().copied().chain(towns).all(is_gone_round)
             });
         let sure = backers & !doubters;
-        !self.is_contested(doubters)
-            && sure.count_ones() > doubters.count_ones()
+        // Voters behind the member's own router can be shown any way at all, so those who end elsewhere count too.
+        let naming = |next: &Ipv4Addr| (self.ranks(|way| way.after(gate) == Some(*next)) & sure).count_ones();
+        let next = self.ways.iter().filter_map(|(_, way)| way.after(gate)).max_by_key(naming);
+        let ends_elsewhere = |way: &Way| {
+            let is_missed = |hop| way.reaches(hop).is_none();
+            !way.away.is_empty() && !way.is_cut && is_missed(gate) && next.is_none_or(is_missed)
+        };
+        let dissenting = doubters | (self.ranks(ends_elsewhere) & !locals);
+        !self.is_contested(dissenting)
+            && sure.count_ones() > dissenting.count_ones()
             && self.are_enough(sure, locals)
     }
 

@@ -108,8 +108,7 @@ impl Inquiry {
         let rtt_us = |query| self.evidence.peek(query).map(|heard| heard.rtt_us);
         let both = rtt_us(Query::udp(self.plan.target, depth))
             .zip(rtt_us(Query::echo(*self.plan.target.ip(), FULL_TTL)));
-        let is_close =
-            self.plan.pinned.is_some() && both.is_some_and(|(anchor, target)| target - anchor < CLOSE_US);
+        let is_close = both.is_some_and(|(anchor, target)| target - anchor < CLOSE_US);
         self.plan.rigour != Rigour::Vote
             || !matches!(proof, Proof::Upstream(..))
             || is_close

@@ -32,7 +32,7 @@ const MAX_TTL: u8 = 40;
 /// The longest round trip within one city.
 const TOWN_US: i32 = 13_000;
 /// The hops up to here lead everywhere, so comparing them shows nothing.
-const OWN_HOPS: u8 = 4;
+pub(crate) const OWN_HOPS: u8 = 4;
 /// A person is waiting for a report. A node's surveys may have to share a router's rate limit.
 const REPORT_LIMIT: Duration = Duration::from_secs(38);
 const TIME_LIMIT: Duration = Duration::from_secs(120);

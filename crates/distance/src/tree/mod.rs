@@ -85,6 +85,7 @@ struct Peer {
     barred: bool,
     /// The most that is credited for its last link, as a round trip. `None` if its subnet is not pinned.
     link_us: Option<i32>,
+    has_gate: bool,
     /// The router one hop past its gate.
     next: Option<Ipv4Addr>,
 }
@@ -191,9 +192,10 @@ impl Tree {
 
     pub fn set_finding(&mut self, now: Instant, id: NodeId, finding: Option<Finding>) {
         let hop = finding.and_then(|finding| self.anchor_for(now, finding));
-        self.peers[id.index()].next = match finding.map(|finding| finding.proof) {
-            Some(Proof::Gate { next, .. }) => next,
-            _ => None,
+        let peer = &mut self.peers[id.index()];
+        (peer.has_gate, peer.next) = match finding.map(|finding| finding.proof) {
+            Some(Proof::Gate { next, .. }) => (true, next),
+            _ => (false, None),
         };
         let old = std::mem::replace(&mut self.peers[id.index()].hop, hop);
         if old != hop {

@@ -7,6 +7,7 @@ use evencast_types::{Instant, NodeId};
 
 use super::{HopId, Key, Tree};
 use crate::Beacon;
+use crate::survey::OWN_HOPS;
 
 impl Tree {
     /// This node's gate, and the address of the router one hop nearer, if that is known.
@@ -22,11 +23,17 @@ impl Tree {
 
     /// Whether the way to a peer that is timed at `timed` may turn before it gets there.
     pub(super) fn may_be_nearer(&self, id: NodeId, timed: HopId) -> bool {
+        let peer = self.peers[id.index()];
+        let is_at_home = self.hop(timed).measured.gauge.is_some_and(|gauge| gauge.hops <= OWN_HOPS);
+        // Nothing is known of the way on from a router that this node's own way out may pass.
+        if is_at_home && self.is_transit(timed) && peer.link_us.is_none() && !peer.has_gate {
+            return true;
+        }
         let Some((gate, own_next)) = self.own_gate(timed).filter(|_| self.is_transit(timed)) else {
             return false;
         };
         let is = |hop, address: Option<Ipv4Addr>| address.is_some() && self.hop(hop).address == address;
-        match (self.peers[id.index()].next, own_next) {
+        match (peer.next, own_next) {
             (next, _) if gate != timed => is(gate, next) || is(timed, own_next),
             (Some(next), Some(own_next)) => next == own_next,
             (Some(next), None) => !self.lies_beyond_gate(next, gate),
