@@ -107,18 +107,32 @@ pub enum Sight {
         equivocated: bool,
     },
     Health(Health),
+    /// The order just shown had arrived this long before its instant.
+    Early {
+        ticket: Ticket,
+        by_us: u64,
+    },
 }
 
 impl Sight {
     pub fn publisher(&self) -> Option<NodeId> {
         match *self {
             Self::Order { ticket: Ticket { publisher, .. }, .. }
+            | Self::Early { ticket: Ticket { publisher, .. }, .. }
             | Self::Gap { publisher, .. }
             | Self::Restart { publisher, .. }
             | Self::Abandoned { publisher, .. }
             | Self::Fork { publisher, .. } => Some(publisher),
             Self::Subscribed { .. } | Self::Disconnected | Self::Health(_) => None,
         }
+    }
+
+    /// `None` for all but an order that came over a millisecond early, by its receiver's clock.
+    pub fn earliness(event: &Event) -> Option<Self> {
+        let Event::Order(order) = event else { return None };
+        let by_us = u64::try_from(order.instant.nanos_after(order.arrived) / 1000).ok()?;
+        (by_us > 1000)
+            .then(|| Self::Early { ticket: Ticket::new(order.publisher, order.id, &order.bytes), by_us })
     }
 
     /// `None` for an event that promises nothing.
@@ -150,6 +164,8 @@ pub enum Note {
     Isolated(NodeId),
     /// The node has been started again, and no fault follows.
     Returned(NodeId),
+    /// Routes changed while the node was down. From here on they stay as they are, and the hosts' clocks agree.
+    Rerouted(NodeId),
     /// The faults ended long ago, so every later order must be confirmed.
     Settled,
     /// Logs are too short to hold the whole run, so gaps are to be expected.

@@ -27,6 +27,8 @@ pub enum Promise {
     CutOff,
     CatchUp,
     Recovery,
+    NeverEarly,
+    Surveying,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -41,6 +43,8 @@ pub struct Tally {
     pub orders: u64,
     pub confirmed: u64,
     pub refused: u64,
+    /// Those of `refused` whose reason was that the node did not know its peers' distances.
+    pub refused_surveying: u64,
     pub unknown: u64,
     pub retries: u64,
     pub deliveries: u64,
@@ -53,6 +57,10 @@ pub struct Tally {
     pub isolations: u64,
     pub slowest_cut_off_ms: Option<u64>,
     pub slowest_catch_up_ms: Option<u64>,
+    /// Deliveries of orders that a node took after its routes had changed.
+    pub rerouted: u64,
+    /// The earliest of those, if it was over a millisecond early.
+    pub earliest_us: Option<u64>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -82,6 +90,9 @@ impl Tally {
         self.orders += other.orders;
         self.confirmed += other.confirmed;
         self.refused += other.refused;
+        self.refused_surveying += other.refused_surveying;
+        self.rerouted += other.rerouted;
+        self.earliest_us = self.earliest_us.max(other.earliest_us);
         self.unknown += other.unknown;
         self.retries += other.retries;
         self.deliveries += other.deliveries;
@@ -103,6 +114,9 @@ impl fmt::Display for Tally {
             f,
             "{orders} orders: {confirmed} confirmed, {refused} refused, {unknown} unknown; {retries} retries"
         )?;
+        if self.refused_surveying > 0 {
+            writeln!(f, "{} of the refusals came from a node that was surveying", self.refused_surveying)?;
+        }
         let Self { deliveries, resumptions, lost_disks, abandoned, forks, gaps, .. } = self;
         writeln!(f, "{deliveries} deliveries, {resumptions} resumptions by cursor")?;
         writeln!(
@@ -111,6 +125,10 @@ impl fmt::Display for Tally {
         )?;
         if let Some(ms) = self.slowest_cut_off_ms {
             writeln!(f, "{} nodes cut off; the slowest told its traders after {ms} ms", self.isolations)?;
+        }
+        if self.rerouted > 0 {
+            let earliest = self.earliest_us.map_or("under 1000".into(), |us| us.to_string());
+            writeln!(f, "{} deliveries after a change of route, {earliest} us early at most", self.rerouted)?;
         }
         self.slowest_catch_up_ms.map_or(Ok(()), |ms| writeln!(f, "caught up after {ms} ms"))
     }

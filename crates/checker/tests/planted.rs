@@ -236,6 +236,31 @@ fn a_node_that_never_recovers() {
 }
 
 #[test]
+fn an_early_order_after_a_change_of_route() {
+    let early = |id, by_us| Sight::Early { ticket: ticket(id), by_us };
+    for (id, by_us, promises) in [(3, 5_000, &[][..]), (3, 5_001, &[Promise::NeverEarly]), (2, 20_000, &[])] {
+        Story::new()
+            .note(Note::Rerouted(PUBLISHER))
+            .publish(3, 103)
+            .see(&[1], early(id, by_us))
+            .breaks(promises);
+    }
+}
+
+#[test]
+fn a_surveying_node_that_takes_orders() {
+    let fair = Fact::Subscriber(0, Sight::Health(Health::GOOD));
+    for (told_ms, promises) in [(400, &[][..]), (600, &[Promise::Surveying])] {
+        let mut story = Story::new();
+        story.note(Note::Rerouted(PUBLISHER)).see(&[0], Sight::Health(Health::STARTING));
+        story.publish(3, 103).add(told_ms, fair.clone()).breaks(promises);
+    }
+    Story::new()
+        .see(&[0], Sight::Health(Health { refusal: None, ..Health::STARTING }))
+        .breaks(&[Promise::Surveying]);
+}
+
+#[test]
 fn a_saved_record_reads_back_and_a_bad_line_is_named() {
     let (file, story) = (tempfile::NamedTempFile::new().unwrap(), Story::new());
     record::write(file.path(), &story.0).unwrap();

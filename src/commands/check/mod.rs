@@ -11,7 +11,8 @@ use evencast_checker::record::{self, Entry};
 use evencast_checker::{Tally, judge};
 use evencast_client::{Endpoint, Target};
 use evencast_config::ApiConfig;
-use evencast_testbed::EstimatorName;
+use evencast_lab::Entered;
+use evencast_testbed::{EstimatorName, Vouch};
 use indicatif::ProgressBar;
 
 #[derive(clap::Subcommand)]
@@ -70,6 +71,14 @@ pub enum Check {
         #[command(flatten)]
         venue: LabVenue,
     },
+    /// In the lab, shorten a node's routes while it is down, and start it with its estimates, then with none
+    Reroute {
+        /// Orders a second, over the whole venue
+        #[arg(long, default_value_t = 1000, value_parser = rate())]
+        rate: u32,
+        #[command(flatten)]
+        venue: LabVenue,
+    },
     /// Load a test venue of your own with random orders, while you make the faults
     ///
     /// It must have no other traders. Keep every disk, and have all nodes up again before the time is over.
@@ -101,6 +110,9 @@ pub struct LabVenue {
     /// How senders find their peers' distances
     #[arg(long, value_enum, default_value_t)]
     estimator: EstimatorName,
+    /// Whose subnet and last link the venue file vouches for
+    #[arg(long, value_enum, default_value_t)]
+    vouch: Vouch,
     /// Have each node keep only this much log, so that there are gaps
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=1024))]
     retention_mib: Option<u32>,
@@ -130,9 +142,11 @@ impl Command {
                 simulate(seed.into(), seeds.into(), &setup, make(&out)?)?
             }
             Check::Lab { minutes, rate, venue } => {
-                venue.play(rate, Some(Duration::from_secs(u64::from(minutes) * 60)))?
+                let length = Duration::from_secs(u64::from(minutes) * 60);
+                venue.play(rate, |entered, setup, progress| lab::storm(entered, setup, length, progress))?
             }
-            Check::Absence { rate, venue } => venue.play(rate, None)?,
+            Check::Absence { rate, venue } => venue.play(rate, lab::absence)?,
+            Check::Reroute { rate, venue } => venue.play(rate, lab::reroute)?,
             Check::Venue { apis, credential_file, seconds, rate, out } => {
                 let out = make(&out)?;
                 let credential = ApiConfig { credential_file, ..ApiConfig::default() }.credential()?;
@@ -196,21 +210,27 @@ fn simulate(first: u64, count: u64, setup: &virtual_time::Setup, out: Option<&Pa
 }
 
 impl LabVenue {
-    /// A storm of the given length, or else an absence.
-    fn play(self, rate: u32, storm: Option<Duration>) -> anyhow::Result<bool> {
+    fn play(
+        self,
+        rate: u32,
+        campaign: impl FnOnce(Entered, lab::Setup, &dyn Fn(u64, u64)) -> anyhow::Result<lab::Outcome>,
+    ) -> anyhow::Result<bool> {
         let (out, entered) = (make(&self.out)?, evencast_lab::enter()?);
-        let Self { nodes, seed, estimator, retention_mib, .. } = self;
-        let setup =
-            lab::Setup { nodes: nodes.into(), rate_per_s: rate.into(), seed, estimator, retention_mib };
+        let Self { nodes, seed, estimator, vouch, retention_mib, .. } = self;
+        let setup = lab::Setup {
+            nodes: nodes.into(),
+            rate_per_s: rate.into(),
+            seed,
+            estimator,
+            vouch,
+            retention_mib,
+        };
         let bar = ProgressBar::no_length();
         let progress = |second, seconds| {
             bar.set_length(seconds);
             bar.set_position(second);
         };
-        let outcome = match storm {
-            Some(length) => lab::storm(entered, setup, length, &progress),
-            None => lab::absence(entered, setup, &progress),
-        }?;
+        let outcome = campaign(entered, setup, &progress)?;
         bar.finish_and_clear();
         if let Some(out) = out {
             std::fs::write(out.join("memory.json"), serde_json::to_vec(&outcome.memory)?)?;

@@ -141,7 +141,8 @@ async fn subscribe(
 /// Ends only if the library gives up, and the orders that are then missing tell of that.
 async fn read(recorder: &Recorder, number: u32, subscriber: &mut Subscriber) {
     while let Ok(event) = subscriber.next().await {
-        Sight::of(&event).into_iter().for_each(|sight| recorder.add(Fact::Subscriber(number, sight)));
+        let sights = Sight::of(&event).into_iter().chain(Sight::earliness(&event));
+        sights.for_each(|sight| recorder.add(Fact::Subscriber(number, sight)));
     }
 }
 

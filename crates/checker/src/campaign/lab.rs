@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use evencast_config::NodeConfig;
 use evencast_lab::{Entered, Lab, Pace, Script};
-use evencast_netmodel::Change;
-use evencast_testbed::{Action, Disk, EstimatorName, RunOptions};
+use evencast_netmodel::{Change, CityId, Detour, Place};
+use evencast_testbed::{Action, Disk, EstimatorName, RunOptions, Vouch};
 use evencast_types::NodeId;
 
 use super::Memory;
@@ -18,6 +18,7 @@ const READY_LIMIT: Duration = Duration::from_secs(300);
 /// The last nodes are never killed, so that their memory shows the whole run.
 const SPARED: usize = 2;
 const AWAY_MS: u64 = 30_000;
+const DETOUR: Detour = Detour { extra_ns: 20_000_000, extra_hop: true };
 
 #[derive(Clone, Copy)]
 pub struct Setup {
@@ -25,6 +26,7 @@ pub struct Setup {
     pub rate_per_s: f64,
     pub seed: u64,
     pub estimator: EstimatorName,
+    pub vouch: Vouch,
     /// With none, logs hold the whole run.
     pub retention_mib: Option<u32>,
 }
@@ -44,27 +46,19 @@ pub fn storm(
     length: Duration,
     progress: &dyn Fn(u64, u64),
 ) -> anyhow::Result<Outcome> {
-    let (lab, nodes) = start(entered, setup)?;
+    let (lab, nodes) = start(entered, setup, |_| Vec::new())?;
     let rounds = (length.as_millis() as u64).div_ceil(ROUND_MS).max(1);
     let mut cues = plan::draw(lab.venue(), &nodes[nodes.len() - SPARED..], rounds);
     if setup.retention_mib.is_some() {
         cues.insert(0, Cue { at_ms: 0, what: Move::Say(Note::ShortRetention) });
     }
-    let targets: Vec<_> = nodes.iter().map(|&node| lab.target(node)).collect();
-    let Setup { rate_per_s, seed, .. } = setup;
-    let clients = clients::Setup {
-        publishers: targets.clone(),
-        subscribers: targets,
-        has_visitors: true,
-        rate_per_s,
-        seed,
-    };
+    let clients = everywhere(&lab, &nodes, setup);
     play(lab, clients, cues, rounds * ROUND_MS, progress)
 }
 
 /// One node is cut off for 2 s. Later another is killed, and comes back after 30 s.
 pub fn absence(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> anyhow::Result<Outcome> {
-    let (lab, nodes) = start(entered, setup)?;
+    let (lab, nodes) = start(entered, setup, |_| Vec::new())?;
     let [ref others @ .., lonely, away] = nodes[..] else { anyhow::bail!("the venue is too small") };
     let (cut_ms, killed_ms) = (2_000, 7_000);
     let returned_ms = killed_ms + AWAY_MS;
@@ -86,13 +80,50 @@ pub fn absence(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
     play(lab, clients, cues.map(|(at_ms, what)| Cue { at_ms, what }).into(), returned_ms + 15_000, progress)
 }
 
-fn start(entered: Entered, setup: Setup) -> anyhow::Result<(Lab, Vec<NodeId>)> {
-    let Setup { nodes, seed, estimator, .. } = setup;
+/// The busiest node is killed, its routes to other cities shorten, and it starts from its saved estimates.
+/// Later it starts again with none.
+pub fn reroute(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> anyhow::Result<Outcome> {
+    let routes = |lab: &Lab, detour| {
+        let city_of = |node: NodeId| lab.venue().network.city_of(node.into());
+        let home = city_of(NodeId(0));
+        let away = lab.venue().ids().map(city_of).filter(|&city| city != home);
+        let place = |city: CityId| Place::Trunk(home.min(city), home.max(city));
+        away.map(|city| Action::Network(Change::Route { place: place(city), detour })).collect::<Vec<_>>()
+    };
+    let (lab, nodes) = start(entered, setup, |lab| routes(lab, DETOUR))?;
+    let node = nodes[0];
+    let mut cues = vec![(5_000, Move::Do(Action::Kill(node)))];
+    cues.extend(routes(&lab, Detour::default()).into_iter().map(|action| (6_000, Move::Do(action))));
+    cues.extend([
+        (6_000, Move::Say(Note::Rerouted(node))),
+        (7_000, Move::Do(Action::Restart { node, disk: Disk::Kept })),
+        (20_000, Move::Do(Action::Kill(node))),
+        (21_000, Move::Say(Note::DiskLost(node))),
+        (21_000, Move::Do(Action::Restart { node, disk: Disk::Wiped })),
+    ]);
+    let (clients, cues) = (everywhere(&lab, &nodes, setup), cues.into_iter());
+    play(lab, clients, cues.map(|(at_ms, what)| Cue { at_ms, what }).collect(), ROUND_MS, progress)
+}
+
+/// A trader and a subscriber at each node.
+fn everywhere(lab: &Lab, nodes: &[NodeId], Setup { rate_per_s, seed, .. }: Setup) -> clients::Setup {
+    let targets: Vec<_> = nodes.iter().map(|&node| lab.target(node)).collect();
+    clients::Setup { publishers: targets.clone(), subscribers: targets, has_visitors: true, rate_per_s, seed }
+}
+
+/// What `first` gives is done before any node has found a distance.
+fn start(
+    entered: Entered,
+    setup: Setup,
+    first: impl Fn(&Lab) -> Vec<Action>,
+) -> anyhow::Result<(Lab, Vec<NodeId>)> {
+    let Setup { nodes, seed, estimator, vouch, .. } = setup;
     anyhow::ensure!(nodes > SPARED + 1, "a campaign needs at least {} nodes", SPARED + 2);
-    let options = RunOptions { nodes, seed, estimator, colluders: 0.0, ..RunOptions::default() };
+    let options = RunOptions { nodes, seed, estimator, vouch, colluders: 0.0, ..RunOptions::default() };
     let lab_setup =
         evencast_lab::Setup { pace: Pace::Relaxed, ..evencast_lab::Setup::new(Script::single(options)) };
     let mut lab = Lab::start(entered, lab_setup)?;
+    first(&lab).iter().try_for_each(|action| lab.apply(action))?;
     if let Some(retention_mib) = setup.retention_mib {
         for node in lab.publish_listing()?.nodes {
             let mut config = NodeConfig::read(&node.config)?;

@@ -1,6 +1,7 @@
 //! From a record to a verdict.
 
 mod delivery;
+mod distances;
 mod orders;
 mod readers;
 mod timing;
@@ -19,6 +20,7 @@ pub fn judge(record: &[Entry]) -> Verdict {
     let readers = readers::follow(record, &notes, &orders, &mut verdict);
     delivery::check(&notes, &orders, &readers, &mut verdict);
     timing::check(record, &notes, &orders, &readers, &mut verdict);
+    distances::check(record, &notes, &orders, &mut verdict);
     verdict
 }
 

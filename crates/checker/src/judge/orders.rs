@@ -75,7 +75,10 @@ pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders 
                     format_args!("{ticket} was refused {when}: the node is barred"),
                 );
             }
-            Step::Refused(_) | Step::NotSent => fate.is_denied = true,
+            Step::Refused(_) | Step::NotSent => {
+                fate.is_denied = true;
+                verdict.tally.refused_surveying += u64::from(step == Step::Refused(Refusal::Surveying));
+            }
             Step::Unknown => fate.was_unknown = true,
         }
     }

@@ -151,7 +151,7 @@ impl Follower<'_> {
                 self.verdict.tally.forks += 1;
                 reader.streams.entry(publisher).or_default().forks += 1;
             }
-            Sight::Health(_) => {}
+            Sight::Health(_) | Sight::Early { .. } => {}
         }
     }
 
