@@ -119,6 +119,45 @@ fn mistakes_are_named() {
 }
 
 #[test]
+fn a_keeper_vouches_for_a_subnet_and_is_told_where_that_changes_nothing() {
+    let venue = Venue::new(&[]);
+    for (name, address) in [("ams", "192.0.2.7"), ("fra", "192.0.2.200"), ("nyc", "198.51.100.9")] {
+        venue.ok(&format!("venue add {name} {address}:7400 {}", venue.ok(&format!("keygen {name}.key"))));
+    }
+    let text = || fs::read_to_string(venue.path("venue.toml")).unwrap();
+    let landmarks = |prefix| format!("[[prefix]]\nprefix = '{prefix}'\nlandmarks = ['203.0.113.1']\n");
+    fs::write(venue.path("venue.toml"), text() + &landmarks("192.0.2.192/26") + &landmarks("198.51.0.0/16"))
+        .unwrap();
+
+    let said = venue.ok("venue vouch 192.0.2.0/24 --last-link-us 2400");
+    assert_has(
+        &said,
+        "which holds 2 members\nthis changes nothing for \"fra\", which goes by 192.0.2.192/26\nvenue",
+    );
+    assert_has(&text(), "prefix = \"192.0.2.0/24\"\npinned = true\nlast_link_us = 2400\n");
+    assert_has(
+        &venue.ok("venue vouch 198.51.100.0/24 --last-link-us 5"),
+        "landmarks of 198.51.0.0/16 do not count",
+    );
+
+    let before = text();
+    for (arguments, cause) in [
+        ("192.0.2.7 --last-link-us 5", "such as 192.0.2.0/25"),
+        ("192.0.2.7/24 --last-link-us 5", "write 192.0.2.0/24"),
+        ("192.0.2.0/25 --last-link-us 5", "overlaps 192.0.2.0/25"),
+        ("0.0.0.0/0 --last-link-us 5", "cannot be one subnet"),
+        ("192.0.2.0/24 --last-link-us 2.4", "whole microseconds"),
+        ("192.0.2.0/24 --last-link-us -1", "whole microseconds"),
+        ("192.0.2.0/24 --last-link-us 2400000", "from 0 to 1000000"),
+        ("192.0.2.0/24", "--last-link-us"),
+    ] {
+        let output = venue.run(&format!("venue vouch {arguments}"));
+        assert!(!output.status.success() && text() == before, "{arguments}");
+        assert_has(&String::from_utf8(output.stderr).unwrap(), cause);
+    }
+}
+
+#[test]
 fn completions_know_the_commands() {
     let venue = Venue::new(&[]);
     for shell in ["bash", "zsh", "fish"] {

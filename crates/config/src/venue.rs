@@ -1,7 +1,8 @@
 //! The venue file, which every member holds a copy of.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ use unicode_normalization::UnicodeNormalization;
 use crate::file::{self, FileError, Source, VERSION};
 
 const MAX_NAME_BYTES: usize = 64;
+/// A wider prefix is a provider's whole block, and a narrower one has no broadcast address.
+const SUBNET_LENGTHS: RangeInclusive<u8> = 16..=30;
 
 pub fn read_venue(path: &Path) -> Result<Roster, FileError> {
     parse_venue(path, &file::read_text(path)?)
@@ -178,6 +181,8 @@ impl WrittenVenue {
 
     fn check_prefixes(&self, source: Source, members: &[Member]) -> Result<Vec<PrefixNote>, FileError> {
         let hosts: HashSet<_> = members.iter().map(|member| member.address.ip()).collect();
+        let pins = self.prefix.iter().filter(|written| written.pinned);
+        let pins: BTreeSet<_> = pins.map(|written| written.prefix.get_ref().trunc()).collect();
         let mut seen = HashSet::new();
         let check = |written: &WrittenPrefix| {
             let (prefix, span) = (*written.prefix.get_ref(), written.prefix.span());
@@ -201,6 +206,11 @@ impl WrittenVenue {
                 return Err(source.error(link.span(), "last_link_us counts only with pinned = true"));
             }
             let last_link_us = source.within(&written.last_link_us, "last_link_us", 0..=1_000_000)?;
+            if last_link_us.is_some()
+                && let Some(cause) = why_no_subnet(prefix, &pins, &hosts)
+            {
+                return Err(source.error(span, format!("{prefix} cannot be one subnet: {cause}")));
+            }
             let last_link = last_link_us.map(|us| Duration::from_micros(us.into()));
             Ok(PrefixNote { prefix, pinned: written.pinned, last_link, landmarks })
         };
@@ -253,6 +263,19 @@ impl WrittenMember {
             gateway: self.gateway,
         })
     }
+}
+
+/// Its members are credited past their gate on the keeper's word alone, so a slip must not pass.
+fn why_no_subnet(prefix: Ipv4Net, pins: &BTreeSet<Ipv4Net>, hosts: &HashSet<&Ipv4Addr>) -> Option<String> {
+    if !SUBNET_LENGTHS.contains(&prefix.prefix_len()) {
+        return Some(format!("one is from /{} to /{}", SUBNET_LENGTHS.start(), SUBNET_LENGTHS.end()));
+    }
+    if hosts.contains(&prefix.broadcast()) {
+        return Some(format!("a member has {}, which would be its broadcast address", prefix.broadcast()));
+    }
+    let wider = std::iter::successors(prefix.supernet(), Ipv4Net::supernet).find(|it| pins.contains(it));
+    let narrower = pins.range(prefix..).nth(1).copied().filter(|it| prefix.contains(it));
+    wider.or(narrower).map(|other| format!("it overlaps {other}, which is pinned too; delete the wrong one"))
 }
 
 fn check_key(source: Source, key: &Spanned<String>) -> Result<PublicKey, FileError> {

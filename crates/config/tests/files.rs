@@ -115,6 +115,66 @@ fn each_fault_in_a_venue_file_names_its_line() {
 }
 
 #[test]
+fn a_last_link_counts_only_for_what_could_be_one_pinned_subnet() {
+    let vouching =
+        |prefix: &str| format!("[[prefix]]\nprefix = '{prefix}'\npinned = true\nlast_link_us = 2400\n");
+    let parse = |tail: &str| parse_venue(Path::new("v.toml"), &(venue() + tail));
+    let good = vouching("198.51.100.0/24");
+    let neighbours = parse(&(good.clone() + &vouching("198.51.101.0/24"))).unwrap();
+    assert_eq!(neighbours.note_on(NodeId(2)).unwrap().last_link, Some(Duration::from_micros(2400)));
+
+    let pinning = |prefix| vouching(prefix).replace("last_link_us = 2400\n", "");
+    let cases = [
+        (good.replace("true", "false"), "23: last_link_us counts only with pinned = true"),
+        (good.replace("2400", "1000001"), "23: last_link_us must be from 0 to 1000000"),
+        (good.replace("2400", "-1"), "23: invalid value"),
+        (good.replace("2400", "2.4"), "23: invalid type"),
+        (good.replace("_us", "_ms"), "23: unknown field `last_link_ms`"),
+        (vouching("0.0.0.0/0"), "21: 0.0.0.0/0 cannot be one subnet: one is from /16 to /30"),
+        (vouching("198.51.100.1/32"), "21: 198.51.100.1/32 cannot be one subnet"),
+        (
+            good.clone() + &pinning("198.51.100.128/25"),
+            "21: 198.51.100.0/24 cannot be one subnet: it overlaps",
+        ),
+        (good.clone() + &pinning("198.51.96.0/20"), "21: 198.51.100.0/24 cannot be one subnet: it overlaps"),
+    ];
+    for (tail, message) in cases {
+        let error = parse(&tail).unwrap_err().to_string();
+        assert!(error.starts_with(&format!("v.toml:{message}")), "{error}");
+    }
+    let at_the_end = venue().replace("198.51.100.1:", "198.51.100.255:") + &good;
+    assert!(
+        parse_venue(Path::new("v"), &at_the_end).unwrap_err().cause.contains("a member has 198.51.100.255")
+    );
+}
+
+#[test]
+fn vouching_again_changes_only_the_length() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("venue.toml");
+    fs::write(&path, venue()).unwrap();
+    let vouch = |prefix: &str, us| VenueEdit::open(&path).unwrap().vouch(prefix.parse().unwrap(), us);
+    vouch("198.51.100.0/24", 900).unwrap();
+    vouch("192.0.2.0/25", 100).unwrap();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("= 900", "= 900 # 180 km")).unwrap();
+    vouch("198.51.100.0/24", 0).unwrap();
+
+    let (text, roster) = (fs::read_to_string(&path).unwrap(), read_venue(&path).unwrap());
+    let notes = roster.prefixes().iter().map(|note| (note.pinned, note.last_link, note.landmarks.len()));
+    assert!(notes.eq([(true, Some(Duration::from_micros(100)), 1), (true, Some(Duration::ZERO), 0)]));
+    assert!(text.contains("last_link_us = 0 # 180 km"), "{text}");
+    assert!(vouch("198.51.100.1/24", 5).unwrap_err().cause.contains("write 198.51.100.0/24"));
+    assert_eq!(fs::read_to_string(&path).unwrap(), text);
+}
+
+#[test]
+fn a_venue_file_of_the_first_release_keeps_its_fingerprint() {
+    let roster = parse_venue(Path::new("v"), include_str!("../fixtures/venue-0.1.0.toml")).unwrap();
+    assert_eq!(fingerprint(&roster), "96ea5257f65b99ec");
+    assert_eq!(roster.rules().max_last_link, Duration::from_micros(3500));
+}
+
+#[test]
 fn a_venue_file_saved_on_windows_reads_the_same() {
     let saved = format!("\u{feff}{}", venue().replace('\n', "\r\n"));
     assert_eq!(parse_venue(Path::new("v"), &saved).unwrap(), parse_venue(Path::new("v"), &venue()).unwrap());

@@ -13,8 +13,8 @@ Examples:
   evencast peers --late
   evencast peers singapore --json
 
-ONE WAY is the delay that a peer is credited with: half the round trip to its anchor, the deepest
-router that is proven not to be the peer itself.";
+ONE WAY is the delay that a peer is credited with: half the round trip to its anchor. That is the gate
+of its town, unless the venue file vouches for its subnet or names a landmark.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::ensure;
 use evencast_config::{VenueEdit, fingerprint, read_venue};
-use evencast_types::{Member, PublicKey, Roster};
+use evencast_types::{Member, PrefixNote, PublicKey, Roster};
 use ipnet::Ipv4Net;
 
 use super::text::{counted, print, table};
@@ -78,12 +78,13 @@ enum Action {
     /// Vouch for a subnet, so that its members are credited up to their own router
     ///
     /// Take both facts from the provider, never from the member: each microsecond too many is one that a
-    /// member there can win by flooding its router.
+    /// member there can win by flooding its router. To take it back, delete its [[prefix]] from the file.
     Vouch {
         /// Exactly one subnet, on a router that the provider runs
+        #[arg(value_parser = subnet)]
         prefix: Ipv4Net,
-        /// The least that the link into that router takes, one way. A kilometre of fibre takes 5
-        #[arg(long, value_name = "US")]
+        /// The least that the link into that router takes, one way. A kilometre of fibre takes 5 us
+        #[arg(long, value_name = "US", value_parser = microseconds, allow_negative_numbers = true)]
         last_link_us: u32,
     },
     /// Draw a new seed, and so new panels and witnesses. Do it once the founding members are in
@@ -125,8 +126,7 @@ impl Args {
             }
             Action::Vouch { prefix, last_link_us } => {
                 VenueEdit::open(path)?.vouch(prefix, last_link_us)?;
-                let held = read_venue(path)?.members().filter(|it| prefix.contains(it.address.ip())).count();
-                format!("vouched for {prefix}, which holds {}", counted(held, "member"))
+                vouched(&read_venue(path)?, prefix)
             }
             Action::Reseed => {
                 VenueEdit::open(path)?.reseed()?;
@@ -137,6 +137,37 @@ impl Args {
         print(&format!("{done}\n{}", summary(&read_venue(path)?)))?;
         Ok(())
     }
+}
+
+/// Only the longest prefix that holds a member counts for it, and a landmark comes before a last link.
+fn vouched(roster: &Roster, prefix: Ipv4Net) -> String {
+    let held: Vec<_> = roster.members().filter(|member| prefix.contains(member.address.ip())).collect();
+    let mut lines = vec![format!("vouched for {prefix}, which holds {}", counted(held.len(), "member"))];
+    for Member { id, name, .. } in &held {
+        match roster.note_on(*id) {
+            Some(note) if note.prefix != prefix => {
+                lines.push(format!("this changes nothing for {name:?}, which goes by {}", note.prefix));
+            }
+            Some(note) if !note.landmarks.is_empty() => {
+                lines.push(format!("this changes nothing for {name:?}, which is timed at a landmark"));
+            }
+            _ => {}
+        }
+    }
+    let is_hidden = |note: &&PrefixNote| {
+        note.prefix != prefix && note.prefix.contains(&prefix) && !note.landmarks.is_empty()
+    };
+    let hidden = roster.prefixes().iter().filter(is_hidden);
+    lines.extend(hidden.map(|note| format!("the landmarks of {} do not count inside it", note.prefix)));
+    lines.join("\n")
+}
+
+fn subnet(text: &str) -> Result<Ipv4Net, &'static str> {
+    text.parse().map_err(|_| "a subnet is an IPv4 address and a length, such as 192.0.2.0/25")
+}
+
+fn microseconds(text: &str) -> Result<u32, &'static str> {
+    text.parse().map_err(|_| "give whole microseconds with no unit, such as 2400 for 2.4 ms")
 }
 
 fn rotate(edit: VenueEdit, member: &str, new: Option<PublicKey>) -> anyhow::Result<String> {

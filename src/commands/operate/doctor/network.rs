@@ -6,10 +6,11 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsFd;
 use std::time::Duration;
 
+use evencast_distance::Verdict;
 use evencast_distance::packet::{Tag, parse_reply, udp_probe};
 use evencast_node::status::Status;
 use evencast_sys::host::{ProbeSocket, clock, wait_readable};
-use evencast_types::Member;
+use evencast_types::{Member, PrefixNote};
 use ipnet::Ipv4Net;
 use nix::ifaddrs::getifaddrs;
 use nix::sys::socket::SockaddrStorage;
@@ -21,12 +22,12 @@ const LISTEN_TIME: Duration = Duration::from_secs(2);
 /// Probes go this many hops towards this many peers: within the burst that a Linux router answers.
 const PROBED_HOPS: u8 = 3;
 const PROBED_PEERS: usize = 2;
-/// A survey looks for a blind address in subnets of these lengths.
-const PROVABLE_PREFIX_LENGTHS: std::ops::RangeInclusive<u8> = 22..=30;
+/// A longer prefix has no broadcast address, so nobody can vouch for it.
+const LONGEST_SUBNET_LEN: u8 = 30;
 
 const ALLOW_ICMP: &str = "let ICMP time-exceeded, destination-unreachable and echo-reply in from any address, \
                           and UDP and echo-request out";
-const VOUCH: &str = "move to a subnet from /22 to /30, or ask the venue to list landmarks for this prefix";
+const LANDMARK: &str = "to name a landmark for this address in the venue file";
 
 fn peers(files: &NodeFiles) -> impl Iterator<Item = &Member> {
     files.roster.members().filter(|member| member.id != files.member.id)
@@ -129,35 +130,47 @@ pub fn distance(files: &NodeFiles, running: Option<&Status>) -> io::Result<Findi
     if ip.is_loopback() {
         return Ok(Grade::Good.seen("this venue is on loopback, where there is no distance to prove"));
     }
-    let subnet = subnet_of(ip)?;
-    match running.map(|status| &status.served) {
-        Some(verdict) if let Some(cause) = &verdict.late_because => {
-            let pin = subnet
-                .map(|subnet| format!("if this host's subnet is {subnet}, ask the venue to pin that; or "));
-            let seen = format!("peers serve this node late: {cause}");
-            return Ok(Grade::Warning.seen(seen).fix(pin.unwrap_or_default() + VOUCH));
+    let served = running.map(|status| &status.served);
+    Ok(judge_distance(ip, subnet_of(ip)?, files.roster.note_on(files.member.id), served))
+}
+
+/// `subnet` is what this host's interface says, and `note` what the venue file does.
+fn judge_distance(
+    ip: Ipv4Addr,
+    subnet: Option<Ipv4Net>,
+    note: Option<&PrefixNote>,
+    served: Option<&Verdict>,
+) -> Finding {
+    let has_landmarks = note.is_some_and(|note| !note.landmarks.is_empty());
+    let pin = note.filter(|note| note.pinned && !has_landmarks).map(|note| note.prefix);
+    // An interface may have a /32 in any subnet.
+    let subnet = subnet.filter(|subnet| subnet.prefix_len() <= LONGEST_SUBNET_LEN);
+    let vouch =
+        |subnet| format!("`evencast venue vouch {subnet} --last-link-us N`, with the provider's figure");
+    if let Some((pin, subnet)) = pin.zip(subnet).filter(|(pin, subnet)| pin != subnet) {
+        return Grade::Warning
+            .seen(format!("the venue file pins {pin}, but this host's subnet is {subnet}"))
+            .fix(format!("ask the keeper to delete that prefix, and to run {}", vouch(subnet)));
+    }
+    match served {
+        Some(Verdict { late_because: Some(cause), .. }) => {
+            let fix = subnet.map_or(format!("ask the keeper {LANDMARK}"), |subnet| {
+                format!("ask the keeper to run {}; or {LANDMARK}", vouch(subnet))
+            });
+            return Grade::Warning.seen(format!("peers serve this node late: {cause}")).fix(fix);
         }
-        Some(verdict) if verdict.anchor.is_some() => return Ok(Grade::Good.seen(&verdict.evidence)),
+        Some(verdict) if verdict.anchor.is_some() => return Grade::Good.seen(&verdict.evidence),
         _ => {}
     }
-    let has_landmarks =
-        files.roster.prefixes().iter().any(|note| note.prefix.contains(&ip) && !note.landmarks.is_empty());
-    let ask_peers =
-        format!("run this again once the node is up, or have another member run `evencast probe {ip}`");
-    Ok(match subnet {
-        _ if has_landmarks => {
-            Grade::Unknown.seen("the venue lists landmarks for this address").fix(ask_peers)
-        }
-        Some(subnet) if PROVABLE_PREFIX_LENGTHS.contains(&subnet.prefix_len()) => {
-            let blind = subnet.broadcast();
-            Grade::Unknown
-                .seen(format!("{subnet} has a blind address, {blind}, but only peers can try it"))
-                .fix(ask_peers)
-        }
-        _ => Grade::Warning
-            .seen(format!("{ip} is in no subnet here with a blind address that a survey finds"))
-            .fix(VOUCH),
-    })
+    let seen = match pin {
+        _ if has_landmarks => "the venue file names a landmark for this address".into(),
+        Some(pin) => format!("the venue file pins {pin}, but only peers can try its router"),
+        None => format!("nobody vouches for {ip}, so peers credit it only as far as the gate of its town"),
+    };
+    let pin = pin.map(|pin| format!(" --pin {pin}")).unwrap_or_default();
+    Grade::Unknown.seen(seen).fix(format!(
+        "run this again once the node is up, or have another member run `evencast probe {ip}{pin}`"
+    ))
 }
 
 /// The subnet of the interface that has `ip`. There is none if the address is translated.
@@ -176,5 +189,27 @@ mod tests {
     fn the_subnet_is_that_of_the_interface_with_the_address() {
         assert_eq!(subnet_of(Ipv4Addr::LOCALHOST).unwrap(), "127.0.0.0/8".parse().ok());
         assert_eq!(subnet_of(Ipv4Addr::BROADCAST).unwrap(), None);
+    }
+
+    #[test]
+    fn the_advice_on_distance_follows_what_the_venue_vouches_for() {
+        let (ip, subnet) = (Ipv4Addr::new(192, 0, 2, 7), "192.0.2.0/25".parse().ok());
+        let pin = |prefix: &str| PrefixNote {
+            prefix: prefix.parse().unwrap(),
+            pinned: true,
+            last_link: None,
+            landmarks: Vec::new(),
+        };
+        let late = Verdict { late_because: Some("far".into()), ..Verdict::default() };
+        for (subnet, note, served, grade, words) in [
+            (subnet, None, None, Grade::Unknown, "as far as the gate"),
+            (subnet, None, Some(&late), Grade::Warning, "venue vouch 192.0.2.0/25 --last-link-us"),
+            (Some(ip.into()), None, Some(&late), Grade::Warning, "ask the keeper to name a landmark"),
+            (subnet, Some(pin("192.0.2.0/25")), None, Grade::Unknown, "probe 192.0.2.7 --pin 192.0.2.0/25"),
+            (subnet, Some(pin("192.0.2.0/24")), None, Grade::Warning, "this host's subnet is 192.0.2.0/25"),
+        ] {
+            let finding = judge_distance(ip, subnet, note.as_ref(), served);
+            assert!(finding.grade == grade && format!("{finding:?}").contains(words), "{finding:?}");
+        }
     }
 }
