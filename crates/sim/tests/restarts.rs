@@ -77,7 +77,7 @@ fn trade(simulation: &mut Simulation<StandIn>, seconds: u64) -> Trade {
 }
 
 /// The link loses 13 ms, and maybe a hop, while the publisher is down.
-fn trade_after_a_shortening(mut venue: Venue, link: usize, extra_hop: bool) -> Trade {
+fn restarted_after_a_shortening(mut venue: Venue, link: usize, extra_hop: bool) -> Simulation<StandIn> {
     let place = links(&venue.network)[link];
     let route = |detour| Change::Route { place, detour };
     venue.network.apply(&route(Detour { extra_ns: 13_000_000, extra_hop }));
@@ -86,7 +86,7 @@ fn trade_after_a_shortening(mut venue: Venue, link: usize, extra_hop: bool) -> T
     simulation.apply(&Action::Network(route(Detour::default())));
     simulation.run_until(simulation.now_ns() + SECOND_NS);
     simulation.apply(&Action::Restart { node: PUBLISHER, disk: Disk::Kept });
-    trade(&mut simulation, 10)
+    simulation
 }
 
 #[test]
@@ -94,7 +94,7 @@ fn a_route_that_shortened_while_the_publisher_was_down_makes_no_copy_early() {
     for (nodes, vouch) in [(7, Vouch::None), (7, Vouch::All), (40, Vouch::None), (40, Vouch::All)] {
         for (link, extra_hop) in (0..4).flat_map(|link| [(link, false), (link, true)]) {
             let Trade { refusals, earliest_us, spread_us } =
-                trade_after_a_shortening(venue(nodes, vouch), link, extra_hop);
+                trade(&mut restarted_after_a_shortening(venue(nodes, vouch), link, extra_hop), 10);
             let case = format!("{nodes} nodes, {vouch:?}, link {link}, {extra_hop}");
             println!("{case}: {} refused, {earliest_us} us early, spread {spread_us} us", refusals.len());
             assert!(earliest_us <= EARLY_LIMIT_US, "{case}");
@@ -111,9 +111,23 @@ fn a_route_that_shortened_while_the_publisher_was_down_makes_no_copy_early() {
 #[test]
 #[ignore = "it fails: docs/guarantees.md lists it under known faults"]
 fn a_hop_lost_from_the_publishers_own_link_makes_no_copy_late() {
-    let spreads_us =
-        [7, 40].map(|nodes| trade_after_a_shortening(venue(nodes, Vouch::None), 0, true).spread_us);
+    let spreads_us = [7, 40].map(|nodes| {
+        trade(&mut restarted_after_a_shortening(venue(nodes, Vouch::None), 0, true), 10).spread_us
+    });
     assert!(spreads_us.iter().all(|&spread_us| spread_us <= SPREAD_LIMIT_US), "{spreads_us:?}");
+}
+
+#[test]
+#[ignore = "it fails: docs/guarantees.md lists it under known faults"]
+fn slow_first_replies_make_no_copy_early() {
+    let mut simulation = restarted_after_a_shortening(venue(40, Vouch::None), 1, false);
+    let router = simulation.network().host(PUBLISHER.into()).router;
+    let queue = |up_ns| Action::Network(Change::Queue { router, up_ns, down_ns: 0 });
+    simulation.apply(&queue(30_000_000));
+    simulation.run_until(simulation.now_ns() + SECOND_NS / 2);
+    simulation.apply(&queue(0));
+    let earliest_us = trade(&mut simulation, 10).earliest_us;
+    assert!(earliest_us <= EARLY_LIMIT_US, "{earliest_us} us early");
 }
 
 #[test]

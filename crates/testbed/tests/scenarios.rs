@@ -160,6 +160,7 @@ fn errors_name_the_line_and_the_cause() {
         ("do = 'queue', nodes = 1, up_ms = 'long'", "up_ms"),
         ("do = 'heal', every_s = 1e-9", "at most"),
         ("do = heal", "quoted"),
+        ("do =\u{a0}'heal'", "no-break space"),
     ] {
         let error = with_events(&["do = 'kill', nodes = 0", event]).err().unwrap_or_default();
         assert!(error.contains(" line 6: ") && error.contains(cause), "{event}: {error}");

@@ -85,7 +85,12 @@ impl Scenario {
         };
         let mut scenario = Self { name: path.display().to_string(), text, phases: Vec::new() };
         let file: File = toml::from_str(&scenario.text).map_err(|error| {
-            anyhow!("{}: {}", scenario.place(error.span().unwrap_or_default().start), error.message())
+            let start = error.span().unwrap_or_default().start;
+            let cause = match scenario.text.get(start..).is_some_and(|rest| rest.starts_with('\u{a0}')) {
+                true => "this line has a no-break space, where TOML needs a plain one",
+                false => error.message(),
+            };
+            anyhow!("{}: {cause}", scenario.place(start))
         })?;
         ensure!(!file.phase.is_empty(), "{} has no [[phase]]", scenario.name);
         scenario.phases = file.phase;
