@@ -99,26 +99,12 @@ fn a_route_that_shortened_while_the_publisher_was_down_makes_no_copy_early() {
             println!("{case}: {} refused, {earliest_us} us early, spread {spread_us} us", refusals.len());
             assert!(earliest_us <= EARLY_LIMIT_US, "{case}");
             assert!(refusals.len() as u64 * ORDER_GAP_NS <= 5 * SECOND_NS, "{case}");
-            // That one case has a test of its own, below.
-            assert!(
-                spread_us <= SPREAD_LIMIT_US || (vouch, link, extra_hop) == (Vouch::None, 0, true),
-                "{case}"
-            );
+            assert!(spread_us <= SPREAD_LIMIT_US, "{case}");
         }
     }
 }
 
 #[test]
-#[ignore = "it fails: docs/guarantees.md lists it under known faults"]
-fn a_hop_lost_from_the_publishers_own_link_makes_no_copy_late() {
-    let spreads_us = [7, 40].map(|nodes| {
-        trade(&mut restarted_after_a_shortening(venue(nodes, Vouch::None), 0, true), 10).spread_us
-    });
-    assert!(spreads_us.iter().all(|&spread_us| spread_us <= SPREAD_LIMIT_US), "{spreads_us:?}");
-}
-
-#[test]
-#[ignore = "it fails: docs/guarantees.md lists it under known faults"]
 fn slow_first_replies_make_no_copy_early() {
     let mut simulation = restarted_after_a_shortening(venue(40, Vouch::None), 1, false);
     let router = simulation.network().host(PUBLISHER.into()).router;

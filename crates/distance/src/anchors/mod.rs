@@ -21,7 +21,9 @@ use crate::prober::{Answer, Prober};
 use crate::tree::{Errand, Progress, SavedTree, Tree};
 use crate::{Defence, Estimator, Finding, Output, ProbeId, Readiness, Verdict};
 
-const SAVE_VERSION: u8 = 2;
+const SAVE_VERSION: u8 = 3;
+/// Release 0.1.0 surveyed every member's subnet, and so saved no list of those that it traced.
+const UNTRACED_SAVE_VERSION: u8 = 2;
 const PATIENCE: Duration = Duration::from_secs(1);
 const SHORT_START: Duration = Duration::from_secs(45);
 const LONG_START: Duration = Duration::from_secs(5 * 60);
@@ -36,6 +38,8 @@ struct Saved {
     source: SocketAddrV4,
     findings: Vec<(NodeId, SocketAddrV4, Finding, Status)>,
     tree: SavedTree,
+    /// The members that were not vouched for.
+    traced: Vec<NodeId>,
 }
 
 /// Credits each peer with half the round trip to its anchor: the deepest router on the way to it that
@@ -95,8 +99,9 @@ impl Anchors {
     fn load(&mut self, now: Instant, saved: Option<Saved>) {
         let is_unmoved = |id, address| self.roster.member(id).is_some_and(|it| it.address == address);
         let findings = saved.iter().flat_map(|saved| &saved.findings);
+        let traced: FxHashSet<_> = saved.iter().flat_map(|saved| &saved.traced).collect();
         let known: FxHashMap<_, _> = findings
-            .filter(|it| is_unmoved(it.0, it.1))
+            .filter(|it| is_unmoved(it.0, it.1) && traced.contains(&it.0) == self.panels.needs_a_gate(it.0))
             .map(|&(id, _, finding, status)| (id, (finding, status)))
             .collect();
         self.panels.set_roster(now, self.roster.clone(), |id| known.get(&id).copied());
@@ -324,13 +329,23 @@ impl Estimator for Anchors {
                 status,
             ))
         });
-        let saved = Saved { source: self.source, findings: findings.collect(), tree: self.tree.save() };
+        let traced = self.roster.ids().iter().copied().filter(|&id| self.panels.needs_a_gate(id)).collect();
+        let saved =
+            Saved { source: self.source, findings: findings.collect(), tree: self.tree.save(), traced };
         let body = postcard::to_stdvec(&saved).expect("estimates are plain data");
         [&[SAVE_VERSION][..], blake3::hash(&body).as_bytes(), &body].concat()
     }
 }
 
 fn unseal(bytes: &[u8]) -> Option<Saved> {
-    let (hash, body) = bytes.strip_prefix(&[SAVE_VERSION])?.split_first_chunk::<32>()?;
-    (blake3::hash(body) == *hash).then(|| postcard::from_bytes(body).ok())?
+    let (&version, sealed) = bytes.split_first()?;
+    let (_, body) = sealed.split_first_chunk::<32>().filter(|(hash, body)| blake3::hash(body) == **hash)?;
+    match version {
+        SAVE_VERSION => postcard::from_bytes(body).ok(),
+        UNTRACED_SAVE_VERSION => {
+            let (source, findings, tree) = postcard::from_bytes(body).ok()?;
+            Some(Saved { source, findings, tree, traced: Vec::new() })
+        }
+        _ => None,
+    }
 }

@@ -141,8 +141,8 @@ impl Count<'_> {
             && self.are_enough(sure, locals)
     }
 
-    /// The hop before the gate, if nearly all voters pass it and many take it for the gate. So low a bar
-    /// leaves a few colluders no way to tip such a town to the deeper hop.
+    /// The hop before the gate, if nearly all voters pass it and a third take it for the gate. That is more than
+    /// an early count lets pass, so the two seldom differ.
     fn contested_above(&self, gate: Ipv4Addr) -> Option<Ipv4Addr> {
         let backers = self.backers(gate);
         let count = |holds: &dyn Fn(&Way) -> bool| (self.ranks(holds) & backers).count_ones();
@@ -153,7 +153,7 @@ impl Count<'_> {
                 count(&|way| takes_it(way) || (way.above == Some(above) && way.reaches(gate) == Some(0)));
             self.is_final
                 && !above.is_private()
-                && count(&takes_it) * 5 >= backers.count_ones()
+                && count(&takes_it) * 3 >= backers.count_ones()
                 && passing * 3 > backers.count_ones() * 2
                 && passing as usize * 5 > self.panel.size() * 2
         })

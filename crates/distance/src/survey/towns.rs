@@ -10,6 +10,8 @@ use std::net::Ipv4Addr;
 use super::TOWN_US;
 use crate::prober::Heard;
 
+/// A trace that stays near its source for fewer hops than this has not left by the town's own exit.
+pub(super) const SHORTEST_EXIT: u8 = 3;
 /// Links within one town add no more than this to the round trip.
 const SHORT_US: i32 = 2000;
 
@@ -24,10 +26,21 @@ pub(super) struct Trace {
 }
 
 impl Trace {
-    pub fn new(mut hops: Vec<Option<Heard>>) -> Self {
+    pub fn new(hops: Vec<Option<Heard>>) -> Self {
+        let trace = Self::with_home_from(hops.clone(), 0);
+        if trace.home >= SHORTEST_EXIT {
+            return trace;
+        }
+        // Two routers are a remote site and no town, so the first town on the way out is the surveyor's own.
+        let longer = Self::with_home_from(hops, trace.home + 1);
+        if longer.towns().is_empty() { trace } else { longer }
+    }
+
+    fn with_home_from(mut hops: Vec<Option<Heard>>, from: u8) -> Self {
         let end = |hops: &[Option<Heard>]| hops.iter().rposition(Option::is_some).map_or(0, |last| last + 1);
         hops.truncate(end(&hops));
-        let mut heard = (0..).zip(&hops).filter_map(|(depth, hop)| Some((depth, (*hop)?.rtt_us)));
+        let mut heard =
+            (0..).zip(&hops).skip(from.into()).filter_map(|(depth, hop)| Some((depth, (*hop)?.rtt_us)));
         let home = heard.next().map_or(1, |(first, first_us)| {
             heard.take_while(|&(_, rtt_us)| rtt_us - first_us <= SHORT_US).last().map_or(first, |hop| hop.0)
         });

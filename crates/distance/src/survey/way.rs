@@ -7,12 +7,10 @@ use smallvec::SmallVec;
 
 use super::evidence::{Known, all};
 use super::same_path::STRIDE;
-use super::towns::Trace;
+use super::towns::{SHORTEST_EXIT, Trace};
 use super::{Exit, Inquiry, MAX_TTL, OWN_HOPS};
 use crate::prober::{FULL_TTL, Heard, Query};
 
-/// A trace that stays near its source for fewer hops than this has not left by the town's own exit.
-const SHORTEST_EXIT: u8 = 3;
 const RESAMPLED_HOPS: u8 = 4;
 const SAMPLES: u8 = 4;
 /// In each of a way's two lists. It bounds the note, and what is cut off could only earn more credit.

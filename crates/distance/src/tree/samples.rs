@@ -83,7 +83,9 @@ impl Tree {
         let (old_shift, old_belief) = (self.shift(Some(id)), self.believed(id));
         let (rtt, hops) = (heard.rtt_us, heard.depth.unwrap_or(heard.hops_back + 1));
         let hop = self.hop_mut(id);
-        (hop.heard, hop.turns.misses) = (true, 0);
+        // After a restart, a reply that a queue has delayed must not vouch for the saved figure.
+        let is_slow = hop.measured.gauge.is_some_and(|saved| rtt > saved.level + JUMP_US);
+        (hop.heard, hop.turns.misses) = (hop.heard || !is_slow, 0);
         let rerouted = hop.measured.gauge.is_some_and(|old| old.hops != hops);
         if !rerouted && self.came_back_the_slow_way(id, rtt) {
             self.refresh(id);
