@@ -5,7 +5,7 @@ use evencast_colluders::{Tactic, Trick};
 use evencast_testbed::{RunOptions, Vouch};
 
 use crate::duel::{assert_holds, duel, holds, lying, options, twins};
-use crate::holes::{beyond_known_limits, is_open};
+use crate::holes::{LONGEST_LINK_INTO_A_GATE_US, SILENCING, TIPPING, assert_nobody_is_credited_too_much};
 
 /// A round trip like that of a remote site's last link, and one like that to another city.
 const SMALL_LIE: &str = "6400us";
@@ -14,9 +14,17 @@ const LARGE_LIE: &str = "30ms";
 fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
     let mut winners = Vec::new();
     let tricks = Tactic::CATALOGUE.iter().flat_map(|&tactic| Trick::forms_of(tactic));
-    for &trick in tricks.filter(|&&trick| !is_open(trick)) {
-        let twin = duel(&RunOptions { vouch, ..lying(trick, lie) }, Anchor);
-        if !holds(&beyond_known_limits(trick, vouch, twin.clone())) {
+    for &trick in tricks {
+        let options = RunOptions { vouch, ..lying(trick, lie) };
+        if SILENCING.contains(&trick) {
+            assert_nobody_is_credited_too_much(&options);
+            continue;
+        }
+        let twin = duel(&options, Anchor);
+        let most_us = twin.best_colluder_us.max(twin.coalition_us).max(twin.harm_us);
+        let only_tips =
+            vouch == Vouch::None && TIPPING.contains(&trick) && most_us <= LONGEST_LINK_INTO_A_GATE_US;
+        if !holds(&twin) && !only_tips {
             winners.push(format!("{trick:?}: {twin:?}"));
         }
     }

@@ -27,6 +27,11 @@ const UNTRACED_SAVE_VERSION: u8 = 2;
 const PATIENCE: Duration = Duration::from_secs(1);
 const SHORT_START: Duration = Duration::from_secs(45);
 const LONG_START: Duration = Duration::from_secs(5 * 60);
+/// Traders are told when a greater share of the members is unproven. Colluders alone are too few for that.
+const DIM_SHARE: f64 = 0.25;
+/// With this share unproven, about half the honest peers would be late. This node's firewall drops ICMP, or
+/// colluders have silenced many towns.
+const BLIND_SHARE: f64 = 0.4;
 
 enum Purpose {
     Survey(u32),
@@ -137,8 +142,8 @@ impl Anchors {
     /// Ends every input that may have changed something.
     fn settle(&mut self, now: Instant) {
         self.pass_on_events(now);
-        // This node's firewall drops ICMP, or colluders have silenced so much that most honest peers would be late.
-        let is_blind = self.tree.count(Progress::Unproven) * 5 >= self.roster.ids().len().max(1) * 2;
+        let unproven = self.tree.count(Progress::Unproven) as f64 / self.roster.ids().len().max(1) as f64;
+        let is_blind = unproven >= BLIND_SHARE;
         let (waiting, unsounded) = (self.tree.count(Progress::Waiting), self.tree.count(Progress::Unsounded));
         if !self.budget.fair && !is_blind && self.knows_enough(now, waiting + unsounded) {
             (self.readiness, self.budget.fair, self.panels.fair) = (Readiness::Fair, true, true);
@@ -162,8 +167,11 @@ impl Anchors {
         self.tree.forget_old_moves(now);
         let unsettled_until = self.tree.unsettled_until().filter(|&until| until > now);
         if self.budget.fair {
-            self.readiness =
-                if unsettled_until.is_some() || is_blind { Readiness::Degraded } else { Readiness::Fair };
+            self.readiness = if unsettled_until.is_some() || unproven > DIM_SHARE {
+                Readiness::Degraded
+            } else {
+                Readiness::Fair
+            };
         }
         let next_turn = Some(self.tree.poll_timeout()).filter(|_| !self.prober.is_backed_up());
         let wakes = [self.prober.poll_timeout(), next_turn, unsettled_until];

@@ -11,7 +11,6 @@ use super::gate::{Ruling, Ways};
 use super::{Event, Panels, Status, schedule};
 use crate::Defence;
 use crate::note::{MOST_HOPS, Note, Vote, Way};
-use crate::survey::Traced;
 
 /// This many ranks beyond the smallest quorum vote at once. The rest speak only if those were too few.
 const SPARE_RANKS: usize = 4;
@@ -46,13 +45,12 @@ impl Panels {
             .any(|(id, it)| it.ruling.is_none() && self.seats[id.index()].status < Status::Placed)
     }
 
-    pub(super) fn share_way(&mut self, now: Instant, address: Ipv4Addr, traced: Traced) {
-        for (address, way) in self.exits.pass(address, traced) {
-            let note = Note::Way { to: address, way: way.clone() }.encode();
-            let others = self.draw.members_for(address).filter(|&id| id != self.me);
-            self.events.extend(others.map(|id| Event::Note(id, note.clone())));
-            self.handle_way(now, self.me, address, way);
-        }
+    pub(super) fn share_way(&mut self, now: Instant, address: Ipv4Addr, way: Way) {
+        let way = self.exits.strip(address, way);
+        let note = Note::Way { to: address, way: way.clone() }.encode();
+        let others = self.draw.members_for(address).filter(|&id| id != self.me);
+        self.events.extend(others.map(|id| Event::Note(id, note.clone())));
+        self.handle_way(now, self.me, address, way);
     }
 
     /// For a member of the same panels that started late, or lost a note.

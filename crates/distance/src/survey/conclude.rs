@@ -102,13 +102,15 @@ impl Inquiry {
         Outcome { hops: self.hop_reports(0, 0), ..Outcome::bare(Proof::Nothing, self.plan.target) }
     }
 
-    /// A vote is for every sender, and one that has a shorter way to the target than to an anchor far upstream
-    /// would credit too much. The target's reply can show that it is close by, and cannot come too soon.
+    /// A vote is for every sender, and one that has a shorter way to the target than to an anchor upstream would
+    /// credit too much. So the anchor must lie inside a town, and close to the target, whose reply cannot come too soon.
     fn holds_for_all(&self, proof: Proof, depth: u8) -> bool {
         let rtt_us = |query| self.evidence.peek(query).map(|heard| heard.rtt_us);
-        let both = rtt_us(Query::udp(self.plan.target, depth))
-            .zip(rtt_us(Query::echo(*self.plan.target.ip(), FULL_TTL)));
-        let is_close = both.is_some_and(|(anchor, target)| target - anchor < CLOSE_US);
+        let hop_us = |depth| rtt_us(Query::udp(self.plan.target, depth));
+        let target_us = rtt_us(Query::echo(*self.plan.target.ip(), FULL_TTL));
+        let is_close = [hop_us(depth.saturating_sub(1)), hop_us(depth), target_us]
+            .array_windows()
+            .all(|&[near, far]| near.zip(far).is_some_and(|(near, far)| far - near < CLOSE_US));
         self.plan.rigour != Rigour::Vote
             || !matches!(proof, Proof::Upstream(..))
             || is_close

@@ -21,7 +21,7 @@ use ipnet::Ipv4Net;
 pub use conclude::{HopReport, Standing};
 use evidence::Evidence;
 pub(crate) use limits::Limits;
-pub(crate) use way::{MOST_HOPS, Traced};
+pub(crate) use way::MOST_HOPS;
 pub use way::{TownHop, Way};
 
 use crate::defence::Defences;
@@ -87,7 +87,7 @@ pub(crate) struct Outcome {
     /// The finding holds for every address from the target up to this one.
     pub last: Ipv4Addr,
     /// All that [`Rigour::Way`] finds.
-    pub way: Option<Traced>,
+    pub way: Option<Way>,
     /// The rest is filled in only for [`Rigour::Report`].
     pub blind: Option<Ipv4Addr>,
     pub hops: Vec<HopReport>,
@@ -122,7 +122,7 @@ pub(crate) struct Inquiry {
     evidence: Evidence,
     deadline: Instant,
     /// The last address in the target's /24 that has been traced whole.
-    traced: Option<(SocketAddrV4, Traced)>,
+    traced: Option<(SocketAddrV4, Way)>,
     /// Surveys pass it on to each other.
     pub exit: Option<Exit>,
 }

@@ -45,10 +45,12 @@ impl Trace {
             heard.take_while(|&(_, rtt_us)| rtt_us - first_us <= SHORT_US).last().map_or(first, |hop| hop.0)
         });
         let mut trace = Self { hops, home, is_cut: false };
-        if let Some(cut) =
-            (usize::from(home) + 1..trace.hops.len()).find(|&depth| trace.may_hide_a_town(depth))
-        {
+        // A silent hop at home may be the target's last router, and the way out of town forged behind it.
+        let at_home = (SHORTEST_EXIT..home).map(usize::from).find(|&depth| trace.hops[depth].is_none());
+        let away = || (usize::from(home) + 1..trace.hops.len()).find(|&depth| trace.may_hide_a_town(depth));
+        if let Some(cut) = at_home.or_else(away) {
             trace.hops.truncate(end(&trace.hops[..cut]));
+            trace.home = home.min(trace.deepest());
             trace.is_cut = true;
         }
         trace
@@ -60,10 +62,6 @@ impl Trace {
 
     pub fn address(&self, depth: u8) -> Option<Ipv4Addr> {
         self.hops.get(usize::from(depth)).copied().flatten().map(|hop| hop.from)
-    }
-
-    pub fn has_silence_at_home(&self) -> bool {
-        (2..self.home).any(|depth| self.address(depth).is_none())
     }
 
     fn span_us(&self, from: usize, to: usize) -> Option<i32> {

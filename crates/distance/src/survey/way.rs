@@ -38,13 +38,6 @@ pub struct Way {
     pub is_cut: bool,
 }
 
-#[derive(Clone, Debug)]
-pub(crate) struct Traced {
-    pub way: Way,
-    /// A silent hop in the surveyor's own town may be the target's last router.
-    pub has_silence_at_home: bool,
-}
-
 impl Way {
     pub(crate) fn reaches(&self, address: Ipv4Addr) -> Option<usize> {
         self.away.iter().position(|hop| hop.address == address)
@@ -99,7 +92,7 @@ impl Inquiry {
     }
 
     /// What this node tells the rest of the target's panel.
-    pub(super) fn way(&mut self) -> Known<Traced> {
+    pub(super) fn way(&mut self) -> Known<Way> {
         if let Some(traced) = self.way_of_neighbour()? {
             return Ok(traced);
         }
@@ -124,18 +117,17 @@ impl Inquiry {
             above,
             is_cut: trace.is_cut,
         };
-        let traced = Traced { way, has_silence_at_home: trace.has_silence_at_home() };
-        self.traced = Some((self.plan.target, traced.clone()));
-        Ok(traced)
+        self.traced = Some((self.plan.target, way.clone()));
+        Ok(way)
     }
 
     /// The way to an address in the same /24, if this one's flow meets its last router and every few hops
     /// before. A host elsewhere has its own town on its way, which is longer than the stride.
-    fn way_of_neighbour(&mut self) -> Known<Option<Traced>> {
+    fn way_of_neighbour(&mut self) -> Known<Option<Way>> {
         let Some((neighbour, traced)) = self.traced.clone() else { return Ok(None) };
-        let last = match traced.way.away.iter().take(2).next_back() {
+        let last = match traced.away.iter().take(2).next_back() {
             Some(hop) => hop.depth,
-            None if traced.way.is_cut => return Ok(None),
+            None if traced.is_cut => return Ok(None),
             // It backs no gate, so it can do no more than leave this voter out.
             None => return Ok(Some(traced)),
         };

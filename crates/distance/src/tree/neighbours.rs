@@ -11,11 +11,11 @@ use crate::survey::OWN_HOPS;
 
 impl Tree {
     /// This node's gate, and the address of the router one hop nearer, if that is known.
-    /// If no panel has found it, `near` is taken for it when that is only two hops off.
+    /// If no panel has found it, `near` is taken for it when that is on the way out of town.
     fn own_gate(&self, near: HopId) -> Option<(HopId, Option<Ipv4Addr>)> {
         let me = self.peers.get(self.me.index())?;
         if me.hop.is_none() {
-            return self.hop(near).measured.gauge.filter(|gauge| gauge.hops <= 2).map(|_| (near, None));
+            return self.hop(near).measured.gauge.filter(|gauge| gauge.hops < OWN_HOPS).map(|_| (near, None));
         }
         let own = self.hop(me.hop?);
         Some(own.parent.map_or((me.hop?, me.next), |parent| (parent, own.address)))
@@ -26,7 +26,7 @@ impl Tree {
         let peer = self.peers[id.index()];
         let is_at_home = self.hop(timed).measured.gauge.is_some_and(|gauge| gauge.hops <= OWN_HOPS);
         // Nothing is known of the way on from a router that this node's own way out may pass.
-        if is_at_home && self.is_transit(timed) && peer.link_us.is_none() && !peer.has_gate {
+        if is_at_home && self.is_transit(timed) && !peer.has_gate {
             return true;
         }
         let Some((gate, own_next)) = self.own_gate(timed).filter(|_| self.is_transit(timed)) else {

@@ -124,6 +124,44 @@ fn a_joiner_gets_its_gate_and_a_restart_keeps_them() {
 }
 
 #[test]
+fn a_site_that_was_vouched_for_while_a_sender_was_down_gets_its_last_link() {
+    for members in [7, 40] {
+        let mut venue = started(with_a_site(members, 2_500_000).0, members);
+        let saved = venue.nodes[0].take().unwrap().save();
+        let site = NodeId(members as u16 - 1);
+        let note = harness::roster(&venue.network, 0..members).note_on(site).unwrap().clone();
+        venue.set_roster(edited(&venue.roster, |_| (), vec![note]));
+        venue.run(seconds(60));
+        venue.start(0, Some(&saved));
+        venue.run(seconds(60));
+        assert!(venue.error_us(0, site.index()).abs() <= 250, "{members}");
+    }
+}
+
+#[test]
+fn a_member_whose_panel_saw_nothing_gets_its_gate_once_its_routers_answer() {
+    let (network, last) = with_a_site(41, 300_000);
+    let town = std::iter::successors(Some(last), |&it| network.router(it).parent).skip(1).take(2);
+    let town: Vec<_> = town.map(|router| (router, network.router(router).behaviour)).collect();
+    let roster = harness::bare_roster(&network, 0..41);
+    let mut venue = Venue::idle(network, roster);
+    for &(router, behaviour) in &town {
+        venue
+            .network
+            .apply(&Change::Behaviour { router, behaviour: Behaviour { silent: true, ..behaviour } });
+    }
+    venue.start_all(|anchors| anchors);
+    venue.run(seconds(120));
+    assert!(venue.node(0).verdict(NodeId(40)).late_because.is_some() && venue.error_us(0, 40) < -1000);
+
+    for (router, behaviour) in town {
+        venue.network.apply(&Change::Behaviour { router, behaviour });
+    }
+    venue.run(seconds(300));
+    assert!((venue.error_us(0, 40) + last_link_us(&venue.network, 40)).abs() <= 200);
+}
+
+#[test]
 fn a_member_that_moves_loses_its_gate_at_once_and_gets_its_new_one() {
     let mut venue = started(with_a_site(41, 300_000).0, 40);
     let elsewhere = venue.network.host(HostId(40)).socket();
