@@ -75,6 +75,14 @@ fn closed_holes_stay_closed() {
     assert_nobody_is_credited_too_much(&vouched);
 }
 
+/// Its voters split between two hops of one town, and the withheld ways leave neither side enough.
+#[test]
+fn false_ways_leave_no_member_of_a_contested_town_without_a_gate() {
+    let options = RunOptions { nodes: 500, seed: 2, ..options("false-hints") };
+    let report = run(&options, Variant::Attacked, |_| ()).0.report;
+    assert_eq!(report.estimate_error.unwrap().prompt.unknown_share, 0.0);
+}
+
 /// Twins differ by more than the target there, so this asks only that the lie of 15 ms is not credited.
 #[test]
 fn no_forged_town_is_credited_on_the_internet() {

@@ -10,6 +10,7 @@ use evencast_types::NodeId;
 
 use super::draw::{Panel, Ranks};
 use crate::note::Way;
+use crate::survey::TownHop;
 use crate::{Beacon, Finding, Proof};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,7 +52,8 @@ impl Ways {
             count.ways.iter().flat_map(|(_, way)| &way.away).map(|hop| hop.address).collect();
         gates.sort_unstable();
         gates.dedup();
-        gates.retain(|&address| count.is_gate(address));
+        let (gates, others): (Vec<_>, Vec<_>) =
+            gates.into_iter().partition(|&address| count.is_gate(address));
         // Where two stand, the one that more voters pass on their way to the other is the safer.
         let lead = |&gate: &Ipv4Addr| {
             let is_first = |way: &Way| {
@@ -69,7 +71,11 @@ impl Ways {
             None if has_half && townless * 8 >= count.ways.len() * 7 => Some(Ruling::NoTown),
             None if is_final && townless * 3 >= panel.size() * 2 => Some(Ruling::NoTown),
             // With under half of the ways, the rest of the panel may just be starting late.
-            None => (is_final && has_half).then_some(Ruling::Found(Finding::bare(Proof::Nothing))),
+            None if !is_final || !has_half => None,
+            None => {
+                let shared = others.into_iter().find_map(|above| count.as_gate_one_hop_up(above));
+                Some(Ruling::Found(shared.unwrap_or(Finding::bare(Proof::Nothing))))
+            }
         }
     }
 }
@@ -157,6 +163,20 @@ impl Count<'_> {
                 && passing * 3 > backers.count_ones() * 2
                 && passing as usize * 5 > self.panel.size() * 2
         })
+    }
+
+    /// Where voters split between two hops in a row, those who chose the second have passed the first too.
+    fn as_gate_one_hop_up(&self, above: Ipv4Addr) -> Option<Finding> {
+        let lengthened = |&(rank, way): &(Ranks, &Way)| {
+            let mut way = way.clone();
+            if let Some(&first) = way.away.first().filter(|_| way.above == Some(above)) {
+                way.away.insert(0, TownHop { depth: first.depth.saturating_sub(1), address: above, ..first });
+            }
+            (rank, way)
+        };
+        let ways: Vec<_> = self.ways.iter().map(lengthened).collect();
+        let count = Count { ways: ways.iter().map(|(rank, way)| (*rank, way)).collect(), ..*self };
+        count.is_gate(above).then(|| finding(above, count.next_after(above).flatten()))
     }
 
     /// `None` while the voters may yet agree on it.
