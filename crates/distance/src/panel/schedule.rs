@@ -13,11 +13,11 @@ use super::duty::Reason;
 /// The ranks that trace in each round. A block that has its gates takes no part in the next.
 const ROUNDS: [Range<usize>; 4] = [0..10, 10..14, 14..20, 20..PANEL_SIZE];
 /// Between two traces anywhere in the venue. The busiest city's backbone gets about one probe from each.
-const TRACE_GAP: Duration = Duration::from_millis(19);
+const TRACE_GAP: Duration = Duration::from_millis(21);
 /// The first trace to a block takes this many times the probes that each further member of it does.
 const TRACE_COST: usize = 3;
 /// Between two traces, if they all end at one gate.
-const GATE_GAP: Duration = Duration::from_millis(30);
+const GATE_GAP: Duration = Duration::from_millis(45);
 /// A trace, and the notes and votes that follow it.
 const TRACE_TIME: Duration = Duration::from_secs(2);
 /// With waits for silent hops. After the last round a panel rules on the ways that it has.
@@ -71,7 +71,9 @@ impl Panels {
         let own_time = Duration::from_secs_f64(own_traces * 0.75).min(all / 2);
         // What is left after the first round lies with a few panels, and mostly in the busiest city.
         let members: usize = blocks.iter().map(|&block| self.members_of(block).len()).sum();
-        let at_one_gate = (GATE_GAP * (members * ranks.len()) as u32).min(FULL_ROUND / 2);
+        // After the second, it is mostly one town on whose gate the voters disagree.
+        let longest = if number < 2 { FULL_ROUND / 2 } else { FULL_ROUND * 2 };
+        let at_one_gate = (GATE_GAP * (members * ranks.len()) as u32).min(longest);
         let (wave, window) = match number {
             0 => (all, own_time),
             _ => (Duration::ZERO, (all * 5 / 4).max(at_one_gate)),
@@ -105,7 +107,7 @@ impl Panels {
 
     /// Until this node traces again a member whose panel found nothing. All such members may share a gate.
     pub(super) fn retrace_wait(&mut self) -> Duration {
-        let all = GATE_GAP * (4 * PANEL_SIZE * self.disputed) as u32;
+        let all = GATE_GAP * (3 * PANEL_SIZE * self.disputed) as u32;
         all.max(SOONEST_RETRACE).mul_f64(self.rng.random_range(0.5..1.5))
     }
 
