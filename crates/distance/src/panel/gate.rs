@@ -176,7 +176,18 @@ impl Count<'_> {
         };
         let ways: Vec<_> = self.ways.iter().map(lengthened).collect();
         let count = Count { ways: ways.iter().map(|(rank, way)| (*rank, way)).collect(), ..*self };
-        count.is_gate(above).then(|| finding(above, count.next_after(above).flatten()))
+        let next = count.is_gate(above).then(|| count.next_after(above))??;
+        // A hop that many go round lies on one way in, and is too far for the senders who take another.
+        let later: Vec<_> = count
+            .ways
+            .iter()
+            .filter_map(|(_, way)| Some(&way.away[way.reaches(above)?..]))
+            .flatten()
+            .collect();
+        let round = count.ranks(|way| {
+            way.reaches(above).is_none() && later.iter().any(|hop| way.reaches(hop.address).is_some())
+        });
+        (round.count_ones() * 5 <= count.backers(above).count_ones()).then(|| finding(above, next))
     }
 
     /// `None` while the voters may yet agree on it.
