@@ -128,3 +128,16 @@ Read and not run: a panel member passes on what it found alone as its vote, whic
 The search over the catalogue as it was before this round (`--search 128 --nodes 60 --seconds 8`, seeds 4 and 5) found no gain, and harm only from silence: up to 35 ms from a victim's drained town.
 
 The lesson is that of round one. The lone survey is the weakest judge, and anyone who can split a panel gets to choose it.
+
+### What was done about round five
+
+| Trick | Mend |
+|---|---|
+| `VetoEveryGate` | A backer that met something else first is left out of the count, and has no veto |
+| `ExitNextDoor`, `ExitBehindSilence`, `BorrowedExit` | No lone survey for a gate where there is a panel. Elsewhere an exit has a depth and no silent hop, and the blind addresses must leave town. `ExitFromABlock` was added, and still wins 84 ms at 12 nodes |
+| `DecoyBehindSilence` | Silence matches nothing, and a silent hop in the voter's own town cuts its way |
+| `PackedPanel` | Short of a quorum, those who agree must outnumber those who saw nothing. Votes always need a quorum |
+| `NothingBefore` | An anchor at the cut, or after a silence, gets a parent and so a cap |
+| `SilenceTransit`, `SilenceOtherTowns` | None. The venue refuses orders before the median can move far |
+
+[gates.md](gates.md#when-the-panel-cannot-see) has what that cost. Nobody independent has attacked these mends, and each earlier round found holes in the one before.

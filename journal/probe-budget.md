@@ -35,6 +35,24 @@ All members surveying at once would waste the ranks that a quorum turns out not 
 The aim was 10 s for 100 nodes, and it is missed. A last router with five subnets must answer about 300 probes for its panels before any sender times it,
 and Linux gives each prober one error a second. A small venue can have a quick start or a strict limit, and I gave up a little of both.
 
+## Tracing 1,900 blocks through one city
+With [gates](gates.md), every trace passes the voter's own town and the target's, and a quarter of each is Frankfurt. Its backbone router sets the pace of a cold start.
+Simulated, 4,000 `clean` nodes:
+
+| Between two traces in the venue | Senders of 80% of the flow fair after | Busiest second at a router |
+|---|---|---|
+| 15 ms, each panel at its place on the ring (1e22908) | 317 to 360 s | 103 to 119 |
+| 15 ms, each block's turn set by the work before it | 319 to 360 s | 96 to 124 |
+| 19 ms (74b42a9) | 378 to 473 s | 86 to 115 |
+| **21 ms, and slower last rounds** (a309da5) | See docs/simulator.md | See docs/simulator.md |
+
+The aims were 300 s and 100, and no pace meets both. I kept the one that protects other people's routers. Evening out the panels' work did less than I expected: the bursts
+come from which voters and targets are in Frankfurt, and nobody knows that beforehand. The peaks that were left at 19 ms were not there at all. They were the last two rounds, all at the gate of
+one town on which voters disagreed.
+
+About one node in a hundred used to wait 1,400 s longer. I blamed lost notes, which was half of it. A node asks at most 256 members at a time for missing votes, and asked
+in order of address, so 1,700 blocks that were not due yet crowded out the few whose time was running out. A second fault hid it: a sweep whose speed changed each second never counted its laps.
+
 ## Wrong guesses
 - I took a node's share to be its demand over the flow that it sees. When orders are offered and not yet sent, every node sees only its own and
   claims it all: 279 probes a second at one router. A node now claims a share only after it has seen the venue's orders arrive.

@@ -28,8 +28,8 @@ The host's own ping would expose a slow router, but then a host that delays its 
 | Credit none | nothing | The tenth of last hops that are 1 to 3 ms out are late, which alone breaks a 1 ms head start |
 | Credit up to `max_last_link`, and nothing for a longer one | up to the limit | An honest site farther out needs a landmark |
 
-The third was chosen, at 3.5 ms. That default is just above the model's longest honest link, so it fits this model by construction, and a real venue should set its own.
-A link over the limit earns nothing, not the limit, because most such links in the model are slow routers whose hosts are close by.
+Release 0.1.0 had the third, at 3.5 ms, which fitted the model by construction and let every liar win 3.2 ms. The default is now the second, and the keeper vouches
+for each real long link: see [gates.md](gates.md).
 
 ## Routed blocks
 One routed block earns at most the limit, or nothing if its forged hop hangs off a known last router. A liar with a block for each forged hop
@@ -39,7 +39,7 @@ passes every check, and if it puts the long link first it wins its whole lie. It
   last links, and in a venue of 100 many cities are lone. Not built.
 - Refusing a long link that every voter crosses would catch the liar, and also any honest region with one way in. Not built.
 
-The venue's answer is `pinned_only`. At first a gateway whose router could not be checked earned nothing unless its parent fed other proven
+Release 0.1.0's answer was `pinned_only`. [Gates](gates.md) have replaced it, and are close to the second idea. At first a gateway whose router could not be checked earned nothing unless its parent fed other proven
 routers. That let colluders make a victim 2.8 ms late by draining its router, and it denied a liar nothing that a second block would not give.
 
 ## Neighbouring addresses
