@@ -68,6 +68,19 @@ The estimator's older tests could not see the first, since their harness vouches
 My own first limit was wrong. It held each copy within 3.5 ms of its instant, and failed at 4.0 ms, though no order's copies were over 2.8 ms apart at p99.
 Fairness is that spread, so the test now holds it to the same 3.5 ms.
 
+### After the fixes
+The cases above now pass, but for the rolling upgrade. Each fix was then tried on cases next to its own test, and those that failed are the
+known faults of docs/guarantees.md. Figures are simulated.
+
+| Fix | Holds for | Does not hold for |
+|---|---|---|
+| A trace that is near home for under three hops takes the next town for its own | An added router and 0 to 0.75, or 1.25 to 13 ms, of uplink: 20 seeds each at 7, 12 and 40 members | 1 ms, at 7 and 12 members. The anchor is then the way out of the sender's own town. That uplink's round trip is just the 2 ms that bounds a town. |
+| A slow first reply does not vouch for a saved figure | Queues of 5 to 60 ms for half a second | A queue of 1.5 s or more. It is believed as a longer route, as it is by a running node. |
+| A saved finding is dropped if its member has become pinned, or no longer is | Vouching, withdrawing and changing the length while a sender is down; an upgrade of all nodes together | One pinned prefix changed for another; and old findings that come back as votes. A restart does not shed those, since they are saved as new. |
+
+The rolling upgrade was measured by building the estimator of 0.1.0 into a copy of the simulator, under `routed-block:lie=30ms:form=0`, and restarting
+each node on the new one. At 40 members, 8 honest ones still had their old findings after three hours, and were credited 0.2 to 0.4 ms too little.
+
 ## Tests that changed
 - `--retention-s` became `--gaps` once a log could no longer be under 90 s. It reaches the same holes by keeping nodes away for 100 s, and
   judges gaps more strictly.
@@ -76,3 +89,6 @@ Fairness is that spread, so the test now holds it to the same 3.5 ms.
   rightly retires every segment. But the new one forgave a lapse on an untouched log too. It now allows one only after such a checkpoint.
 - The sender's stall test was wrong, since it could stall a thread that held no copy. Its replacement stalled a lone copy, and so no longer tested
   the bound of one group. A second test now does.
+- Ten silencing tricks are held only to crediting nobody over 250 us too much. That is looser than the twin runs that it replaced, since a venue that credits
+  nobody passes. Two of them, and two finds of the search, held every target before, and now leave the venue taking no order.
+- The real-router venues vouch for their honest sites, so no test shows a daemon crediting an honest gate across real routers.

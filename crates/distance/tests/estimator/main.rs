@@ -7,4 +7,5 @@ mod liars;
 mod oddities;
 mod parsers;
 mod path;
+mod upgrade;
 mod venues;
