@@ -81,6 +81,10 @@ known faults of docs/guarantees.md. Figures are simulated.
 The rolling upgrade was measured by building the estimator of 0.1.0 into a copy of the simulator, under `routed-block:lie=30ms:form=0`, and restarting
 each node on the new one. At 40 members, 8 honest ones still had their old findings after three hours, and were credited 0.2 to 0.4 ms too little.
 
+The six-minute lab run broke Recovery, which no shorter run and no seed did. The seeds cannot, since they use `direct-ping`. Playing the lab's own plan
+of faults in the simulator, with the production estimator, left a node surveying in 7 of 40 plays. A lone survey that proves nothing is saved as settled,
+but its retry is not saved.
+
 ## Tests that changed
 - `--retention-s` became `--gaps` once a log could no longer be under 90 s. It reaches the same holes by keeping nodes away for 100 s, and
   judges gaps more strictly.
