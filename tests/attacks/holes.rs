@@ -100,10 +100,16 @@ fn what_the_search_found_against_gates_no_longer_pays() {
     for options in ["routed-block+rush-panel:lie=95ms700us:form=14", "rush-panel:lie=2ms:form=1"].map(found) {
         assert_holds(&options, &duel(&options, Anchor));
     }
+}
+
+/// These kept to the targets while senders surveyed alone after a panel failed. journal/gates.md says why they no longer do.
+#[test]
+fn what_the_search_found_with_silence_stops_a_cold_start() {
     for attack in [
         "silence-town+flood-router+false-hints:lie=90ms:form=21",
         "silence-town+flood-router+false-hints:lie=1ms800us:form=10",
     ] {
-        assert_nobody_is_credited_too_much(&found(attack));
+        let options = RunOptions { nodes: 60, seed: 3, seconds: 8.0, ..options(attack) };
+        assert_eq!(assert_nobody_is_credited_too_much(&options).orders, 0, "{attack} no longer stops it");
     }
 }

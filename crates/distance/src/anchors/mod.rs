@@ -19,11 +19,11 @@ use crate::note::Note;
 use crate::panel::{Event, Panels, Status};
 use crate::prober::{Answer, Prober};
 use crate::tree::{Errand, Progress, SavedTree, Tree};
-use crate::{Defence, Estimator, Finding, Output, ProbeId, Readiness, Verdict};
+use crate::{Defence, Estimator, Finding, Output, ProbeId, Proof, Readiness, Verdict};
 
 const SAVE_VERSION: u8 = 3;
-/// Release 0.1.0 surveyed every member's subnet, and so saved no list of those that it traced.
-const UNTRACED_SAVE_VERSION: u8 = 2;
+/// Release 0.1.0 surveyed every member's subnet, and saved no pins.
+const UNPINNED_SAVE_VERSION: u8 = 2;
 const PATIENCE: Duration = Duration::from_secs(1);
 const SHORT_START: Duration = Duration::from_secs(45);
 const LONG_START: Duration = Duration::from_secs(5 * 60);
@@ -38,13 +38,16 @@ enum Purpose {
     Tree(Errand),
 }
 
+/// A prefix and its length.
+type Pin = (Ipv4Addr, u8);
+
 #[derive(Serialize, Deserialize)]
 struct Saved {
     source: SocketAddrV4,
     findings: Vec<(NodeId, SocketAddrV4, Finding, Status)>,
     tree: SavedTree,
-    /// The members that were not vouched for.
-    traced: Vec<NodeId>,
+    /// What the venue file pinned for each member at the time.
+    pins: Option<Vec<(NodeId, Option<Pin>)>>,
 }
 
 /// Credits each peer with half the round trip to its anchor: the deepest router on the way to it that
@@ -104,9 +107,12 @@ impl Anchors {
     fn load(&mut self, now: Instant, saved: Option<Saved>) {
         let is_unmoved = |id, address| self.roster.member(id).is_some_and(|it| it.address == address);
         let findings = saved.iter().flat_map(|saved| &saved.findings);
-        let traced: FxHashSet<_> = saved.iter().flat_map(|saved| &saved.traced).collect();
+        let pins: FxHashMap<_, _> =
+            saved.iter().flat_map(|saved| saved.pins.iter().flatten().copied()).collect();
+        let has_same_pin = |id| pins.get(&id).map_or(self.pin(id).is_some(), |&pin| pin == self.pin(id));
         let known: FxHashMap<_, _> = findings
-            .filter(|it| is_unmoved(it.0, it.1) && traced.contains(&it.0) == self.panels.needs_a_gate(it.0))
+            // A survey that proved nothing was to be tried again.
+            .filter(|it| is_unmoved(it.0, it.1) && has_same_pin(it.0) && it.2.proof != Proof::Nothing)
             .map(|&(id, _, finding, status)| (id, (finding, status)))
             .collect();
         self.panels.set_roster(now, self.roster.clone(), |id| known.get(&id).copied());
@@ -114,6 +120,11 @@ impl Anchors {
         if let Some(saved) = saved.filter(|saved| saved.source == self.source) {
             self.tree.restore(saved.tree, |id| known.contains_key(&id));
         }
+    }
+
+    fn pin(&self, id: NodeId) -> Option<Pin> {
+        let note = self.roster.note_on(id).filter(|note| note.pinned)?;
+        Some((note.prefix.network(), note.prefix.prefix_len()))
     }
 
     fn resize(&mut self) {
@@ -337,9 +348,8 @@ impl Estimator for Anchors {
                 status,
             ))
         });
-        let traced = self.roster.ids().iter().copied().filter(|&id| self.panels.needs_a_gate(id)).collect();
-        let saved =
-            Saved { source: self.source, findings: findings.collect(), tree: self.tree.save(), traced };
+        let pins = Some(self.roster.ids().iter().map(|&id| (id, self.pin(id))).collect());
+        let saved = Saved { source: self.source, findings: findings.collect(), tree: self.tree.save(), pins };
         let body = postcard::to_stdvec(&saved).expect("estimates are plain data");
         [&[SAVE_VERSION][..], blake3::hash(&body).as_bytes(), &body].concat()
     }
@@ -350,9 +360,9 @@ fn unseal(bytes: &[u8]) -> Option<Saved> {
     let (_, body) = sealed.split_first_chunk::<32>().filter(|(hash, body)| blake3::hash(body) == **hash)?;
     match version {
         SAVE_VERSION => postcard::from_bytes(body).ok(),
-        UNTRACED_SAVE_VERSION => {
+        UNPINNED_SAVE_VERSION => {
             let (source, findings, tree) = postcard::from_bytes(body).ok()?;
-            Some(Saved { source, findings, tree, traced: Vec::new() })
+            Some(Saved { source, findings, tree, pins: None })
         }
         _ => None,
     }

@@ -25,7 +25,7 @@ pub(super) struct Inquest {
 
 impl Panels {
     /// Nobody vouches for the member's subnet, so its gate is what stands in for it.
-    pub fn needs_a_gate(&self, id: NodeId) -> bool {
+    pub(super) fn needs_a_gate(&self, id: NodeId) -> bool {
         self.defences.has(Defence::Gate) && !self.roster.note_on(id).is_some_and(|note| note.pinned)
     }
 

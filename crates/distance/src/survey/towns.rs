@@ -41,8 +41,10 @@ impl Trace {
         hops.truncate(end(&hops));
         let mut heard =
             (0..).zip(&hops).skip(from.into()).filter_map(|(depth, hop)| Some((depth, (*hop)?.rtt_us)));
-        let home = heard.next().map_or(1, |(first, first_us)| {
-            heard.take_while(|&(_, rtt_us)| rtt_us - first_us <= SHORT_US).last().map_or(first, |hop| hop.0)
+        let home = heard.next().map_or(1, |(first, mut last_us)| {
+            let is_next_door =
+                |&(_, rtt_us): &(u8, i32)| rtt_us - std::mem::replace(&mut last_us, rtt_us) <= SHORT_US;
+            heard.take_while(is_next_door).last().map_or(first, |hop| hop.0)
         });
         let mut trace = Self { hops, home, is_cut: false };
         // A silent hop at home may be the target's last router, and the way out of town forged behind it.

@@ -139,6 +139,36 @@ fn a_site_that_was_vouched_for_while_a_sender_was_down_gets_its_last_link() {
 }
 
 #[test]
+fn a_restart_tries_again_what_a_lone_survey_could_not_prove() {
+    let network = harness::network(Profile::CLEAN, 7, 1);
+    let mut venue = Venue::idle(network.clone(), harness::bare_roster(&network, 0..7));
+    venue.deaf[0] = true;
+    venue.start_all(|anchors| anchors);
+    venue.run(seconds(60));
+    assert!(venue.fair_at[0].is_none());
+
+    let saved = venue.node(0).save();
+    venue.deaf[0] = false;
+    venue.start(0, Some(&saved));
+    assert!(venue.run_until(seconds(60), |venue| venue.all_fair()).is_some());
+}
+
+#[test]
+fn a_sender_with_a_hop_more_in_its_own_link_finds_its_peers_gates() {
+    for (seed, extra_ms) in (1..=8).flat_map(|seed| [(seed, 1), (seed, 3)]) {
+        let mut network = harness::network(Profile::CLEAN, 7, seed);
+        let place = Place::Uplink(network.host(HostId(0)).router);
+        network.apply(&Change::Route {
+            place,
+            detour: Detour { extra_ns: extra_ms * 1_000_000, extra_hop: true },
+        });
+        let venue = started(network, 7);
+        let latest_us = (1..7).map(|to| venue.error_us(0, to)).min().unwrap();
+        assert!(latest_us > -10_000, "seed {seed}, {extra_ms} ms: {latest_us} us");
+    }
+}
+
+#[test]
 fn a_member_whose_panel_saw_nothing_gets_its_gate_once_its_routers_answer() {
     let (network, last) = with_a_site(41, 300_000);
     let town = std::iter::successors(Some(last), |&it| network.router(it).parent).skip(1).take(2);
