@@ -69,10 +69,10 @@ My own first limit was wrong. It held each copy within 3.5 ms of its instant, an
 Fairness is that spread, so the test now holds it to the same 3.5 ms.
 
 ### After the fixes
-The cases above now pass, but for the rolling upgrade. Each fix was then tried on cases next to its own test, and those that failed are the
-known faults of docs/guarantees.md. Figures are simulated.
+The cases above now pass, but for the rolling upgrade. Each fix was then tried on cases next to its own test, and some of those failed. The queue and the
+votes are still known faults in docs/guarantees.md. Figures are simulated.
 
-| Fix | Holds for | Does not hold for |
+| Fix | Held for | Did not hold for |
 |---|---|---|
 | A trace that is near home for under three hops takes the next town for its own | An added router and 0 to 0.75, or 1.25 to 13 ms, of uplink: 20 seeds each at 7, 12 and 40 members | 1 ms, at 7 and 12 members. The anchor is then the way out of the sender's own town. That uplink's round trip is just the 2 ms that bounds a town. |
 | A slow first reply does not vouch for a saved figure | Queues of 5 to 60 ms for half a second | A queue of 1.5 s or more. It is believed as a longer route, as it is by a running node. |
@@ -85,6 +85,21 @@ The six-minute lab run broke Recovery, which no shorter run and no seed did. The
 of faults in the simulator, with the production estimator, left a node surveying in 7 of 40 plays. A lone survey that proves nothing is saved as settled,
 but its retry is not saved.
 
+### After the last fixes
+e901fca mended three of those faults. The six-minute lab run was then made once, unchanged, and kept every promise. It confirmed 64% of its orders, against 39%.
+One run says little of a fault that showed in 7 plays of 40, so the reproductions were repeated too. Figures in the table are simulated.
+
+| Fault | Fix | Before | After |
+|---|---|---|---|
+| A lone survey that proved nothing waited, after a restart, for the hourly review | Such a finding is not loaded | A node was still surveying 400 s after the lab's faults in 7 of 40 plays. The two that were followed took nearly two hours. | None for over 16 s, in the same 40 |
+| A sender with a second router 1 ms before its town took that town's way out for a gate | Its own town runs for as long as each link is short | One or two peers were 44 to 143 ms late, in 12 of 40 venues of 7 or 12 members | None of 20 seeds at 7, 12 and 40 members, with 0 to 13 ms of uplink; nor at 7 and 12, with seven more lengths from 0.85 to 1.1 ms |
+| A saved finding outlived a change from one pinned prefix to another | The prefix is saved with it | 131 ms late for between one and two hours, with 7 members | Within 18 us after a minute |
+
+Dropping findings could have slowed restarts, so I timed some with a town silenced. At 7 and 12 members they took 1.3 s at most. At 40, where that made 11 members late,
+they took 6.7 and 7.0 s against a target of 5. The build before takes exactly as long, so the fix is not the cause. It is now a known fault.
+
+`absence` caught up in 7.2 s, against 4.3 s on the build before and a limit of 10. Each is one run, and I did not trace the difference.
+
 ## Tests that changed
 - `--retention-s` became `--gaps` once a log could no longer be under 90 s. It reaches the same holes by keeping nodes away for 100 s, and
   judges gaps more strictly.
@@ -95,4 +110,8 @@ but its retry is not saved.
   the bound of one group. A second test now does.
 - Ten silencing tricks are held only to crediting nobody over 250 us too much. That is looser than the twin runs that it replaced, since a venue that credits
   nobody passes. Two of them, and two finds of the search, held every target before, and now leave the venue taking no order.
+- Those two finds sat in a test whose name said that they no longer pay. They now have one of their own, with the same options and bound, which also
+  asserts that no order is taken. That is stricter, and it records a known fault: its passing is no promise kept.
+- The two tests that came with the last fixes fail on the build before. The one for a second router bounds only lateness, at 10 ms, and not early copies.
+  The change of pinned prefix has no test in the repository.
 - The real-router venues vouch for their honest sites, so no test shows a daemon crediting an honest gate across real routers.
