@@ -5,7 +5,7 @@ use std::time::Duration;
 use evencast_distance::note::{Note, TownHop, Way};
 use evencast_distance::{Estimator, Readiness};
 use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId};
-use evencast_types::{Member, NodeId};
+use evencast_types::{Member, NodeId, PrefixNote};
 
 use crate::harness::{self, Venue};
 use crate::venues::{edited, seconds};
@@ -136,6 +136,24 @@ fn a_site_that_was_vouched_for_while_a_sender_was_down_gets_its_last_link() {
         venue.run(seconds(60));
         assert!(venue.error_us(0, site.index()).abs() <= 250, "{members}");
     }
+}
+
+#[test]
+fn a_pin_that_was_mended_while_a_sender_was_down_is_surveyed_again() {
+    let network = with_a_site(7, 2_500_000).0;
+    let right = harness::roster(&network, 0..7).note_on(NodeId(6)).unwrap().clone();
+    let prefix = ipnet::Ipv4Net::new(right.prefix.addr(), 16).unwrap().trunc();
+    let bare = harness::bare_roster(&network, 0..7);
+    let mut venue = Venue::idle(network, edited(&bare, |_| (), vec![PrefixNote { prefix, ..right.clone() }]));
+    venue.start_all(|anchors| anchors);
+    venue.run(seconds(120));
+    assert!(venue.error_us(0, 6) < -10_000);
+
+    let saved = venue.nodes[0].take().unwrap().save();
+    venue.set_roster(edited(&bare, |_| (), vec![right]));
+    venue.start(0, Some(&saved));
+    venue.run(seconds(60));
+    assert!(venue.error_us(0, 6).abs() <= 250);
 }
 
 #[test]
