@@ -44,7 +44,7 @@ Simulated, 4,000 `clean` nodes:
 | 15 ms, each panel at its place on the ring (1e22908) | 317 to 360 s | 103 to 119 |
 | 15 ms, each block's turn set by the work before it | 319 to 360 s | 96 to 124 |
 | 19 ms (74b42a9) | 378 to 473 s | 86 to 115 |
-| **21 ms, and slower last rounds** (a309da5) | See docs/simulator.md | See docs/simulator.md |
+| **21 ms, and slower last rounds** (a309da5) | 439 to 536 s | 79 to 99, and once 107 |
 
 The aims were 300 s and 100, and no pace meets both. I kept the one that protects other people's routers. Evening out the panels' work did less than I expected: the bursts
 come from which voters and targets are in Frankfurt, and nobody knows that beforehand. The peaks that were left at 19 ms were not there at all. They were the last two rounds, all at the gate of
