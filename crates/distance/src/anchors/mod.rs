@@ -123,8 +123,7 @@ impl Anchors {
     }
 
     fn pin(&self, id: NodeId) -> Option<Pin> {
-        let note = self.roster.note_on(id).filter(|note| note.pinned)?;
-        Some((note.prefix.network(), note.prefix.prefix_len()))
+        self.panels.pinned_subnet(id).map(|subnet| (subnet.network(), subnet.prefix_len()))
     }
 
     fn resize(&mut self) {

@@ -240,7 +240,7 @@ impl Panels {
             },
             source: *me.address.ip(),
             claimed_gateway: member.gateway,
-            pinned: self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.trunc()),
+            pinned: self.pinned_subnet(id),
             neighbour,
             dice: self.rng.random(),
             scouts,

@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
+use ipnet::Ipv4Net;
 
 use super::draw::Block;
 use super::duty::Reason;
@@ -24,9 +25,13 @@ pub(super) struct Inquest {
 }
 
 impl Panels {
+    pub fn pinned_subnet(&self, id: NodeId) -> Option<Ipv4Net> {
+        self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.trunc())
+    }
+
     /// Nobody vouches for the member's subnet, so its gate is what stands in for it.
     pub(super) fn needs_a_gate(&self, id: NodeId) -> bool {
-        self.defences.has(Defence::Gate) && !self.roster.note_on(id).is_some_and(|note| note.pinned)
+        self.defences.has(Defence::Gate) && self.pinned_subnet(id).is_none()
     }
 
     /// Whether this node's part is to trace the way, and not to survey the subnet.
