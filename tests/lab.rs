@@ -159,7 +159,7 @@ fn a_person_can_publish_subscribe_and_ping_and_a_crash_leaves_nothing() {
 #[test]
 fn stock_traceroute_shows_the_models_routers_and_is_fooled_by_phantom_hops() {
     let attack = Some("phantom-hops".into());
-    let options = evencast_testbed::RunOptions { nodes: 8, colluders: 0.25, attack, ..Default::default() };
+    let options = evencast_world::RunOptions { nodes: 8, colluders: 0.25, attack, ..Default::default() };
     let network = evencast_lab::Script::single(options).cast().unwrap().venue.network;
     let up = Up::start("--nodes 8 --colluders 0.25 --attack phantom-hops --estimator none");
     let true_path = |from: &ListedNode, to: &ListedNode| -> Vec<String> {

@@ -2,7 +2,7 @@
 
 use evencast_baselines::EstimatorKind::Anchor;
 use evencast_colluders::{Tactic, Trick};
-use evencast_testbed::{RunOptions, Vouch};
+use evencast_world::{RunOptions, Vouch};
 
 use crate::duel::{assert_holds, duel, holds, lying, options, twins};
 use crate::holes::{LONGEST_LINK_INTO_A_GATE_US, SILENCING, TIPPING, assert_nobody_is_credited_too_much};

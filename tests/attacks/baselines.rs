@@ -3,7 +3,7 @@
 use evencast_baselines::EstimatorKind::{self, DirectPing, LastHop};
 use evencast_colluders::{Tactic, Trick};
 use evencast_measure::Variant;
-use evencast_testbed::{ProfileName, RunOptions};
+use evencast_world::{ProfileName, RunOptions};
 
 use crate::duel::{duel, options, playing, run};
 

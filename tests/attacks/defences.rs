@@ -4,7 +4,7 @@ use evencast_baselines::EstimatorKind::{Anchor, AnchorWithout};
 use evencast_colluders::Trick;
 use evencast_distance::Defence;
 use evencast_measure::Variant;
-use evencast_testbed::{ProfileName, RunOptions, Vouch};
+use evencast_world::{ProfileName, RunOptions, Vouch};
 
 use crate::duel::{assert_holds, duel, lying, options, playing, run};
 

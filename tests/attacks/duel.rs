@@ -6,7 +6,7 @@ use evencast_colluders::{Tactic, Trick, cast};
 use evencast_measure::report::Twin;
 use evencast_measure::{Outcome, Report, Variant, twin_runs};
 use evencast_sim::{Config, Simulation, StandIn, TICK_NS};
-use evencast_testbed::RunOptions;
+use evencast_world::RunOptions;
 
 const WARM_UP_LIMIT_S: u64 = 300;
 

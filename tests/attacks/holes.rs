@@ -3,7 +3,7 @@
 use evencast_baselines::EstimatorKind::Anchor;
 use evencast_colluders::Trick::{self, *};
 use evencast_measure::{Report, Variant};
-use evencast_testbed::{ProfileName, RunOptions, Vouch};
+use evencast_world::{ProfileName, RunOptions, Vouch};
 
 use crate::duel::{assert_holds, duel, options, playing, run};
 

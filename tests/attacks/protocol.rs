@@ -7,8 +7,8 @@ use evencast_measure::{Report, Variant};
 use evencast_proto::batch::Batch;
 use evencast_proto::{Defence, Record, RoutePolicy};
 use evencast_sim::{Config, Simulation, StandIn};
-use evencast_testbed::{Flow, ProfileName, RunOptions};
 use evencast_types::NodeId;
+use evencast_world::{Flow, ProfileName, RunOptions};
 
 use crate::duel::{holds, options, run, twins};
 
@@ -60,10 +60,10 @@ fn asking_for_held_orders_shows_none_by_either_route() {
 
 /// Asymmetry makes some colluders late, so their neighbours have something to give.
 #[test]
-fn ripening_stops_a_late_peer_from_gaining_by_asking_blindly() {
+fn the_embargo_stops_a_late_peer_from_gaining_by_asking_blindly() {
     let options =
         RunOptions { profile: ProfileName::Internet, nodes: 100, seconds: 4.0, ..options("early-repair") };
-    let [with, bare] = [None, Some(Defence::Ripening)].map(|it| twins(&options, without(it)).twin.unwrap());
+    let [with, bare] = [None, Some(Defence::Embargo)].map(|it| twins(&options, without(it)).twin.unwrap());
     assert!(holds(&with), "{with:?}");
     assert!(bare.best_colluder_us > 500.0, "{bare:?}");
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use evencast_client::{Event, Publisher, Start, Subscriber, Target, http};
-use evencast_sys::lab::Namespace;
+use evencast_netns::Namespace;
 use evencast_types::NodeId;
 
 use crate::probe::site;

@@ -8,7 +8,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use evencast_colluders::{Fiction, link_peer};
-use evencast_sys::lab::{self, LinkIndex, Namespace, Netlink};
+use evencast_netns::{LinkIndex, Namespace, Netlink};
 
 use crate::wires::{Line, Wires};
 
@@ -22,7 +22,7 @@ pub fn in_isolation(test: &str) -> bool {
     }
     let mut again = Command::new(std::env::current_exe().unwrap());
     again.args(["--exact", test, "--nocapture", "--include-ignored"]).env("EVENCAST_ISOLATED", "1");
-    assert!(lab::isolate_child(&mut again).status().unwrap().success());
+    assert!(evencast_netns::isolate_child(&mut again).status().unwrap().success());
     false
 }
 

@@ -7,8 +7,8 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use evencast_config::{NodeConfig, generate_key, write_key, write_venue};
+use evencast_netns::{Namespace, Spawner};
 use evencast_node::status::PeerStatus;
-use evencast_sys::lab::{Namespace, Spawner};
 use evencast_types::{Member, NodeId, PrefixNote, Roster, Rules};
 
 use crate::probe::{LIE, PORT, liar, site};

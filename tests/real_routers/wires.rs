@@ -8,7 +8,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use evencast_colluders::{Fiction, Response};
-use evencast_sys::lab::{self, ETHERNET_HEADER_BYTES, FrameRing, FrameSender, LinkIndex};
+use evencast_netns::{ETHERNET_HEADER_BYTES, FrameRing, FrameSender, LinkIndex};
 
 const IPV4: [u8; 2] = [0x08, 0x00];
 const LONGEST_SLEEP: Duration = Duration::from_millis(50);
@@ -46,7 +46,7 @@ impl Drop for Wires {
 fn carry(mut ring: FrameRing, lines: &HashMap<u32, Line>, stop: &AtomicBool) {
     evencast_sys::host::clock::tighten_timer_slack();
     let sender = FrameSender::open().unwrap();
-    let wall_offset_ns = lab::wall_minus_monotonic_ns();
+    let wall_offset_ns = evencast_netns::wall_minus_monotonic_ns();
     let mut in_flight = BinaryHeap::new();
     while !stop.load(Ordering::Relaxed) {
         while let Some((link, wall_ns, frame)) =
@@ -57,8 +57,9 @@ fn carry(mut ring: FrameRing, lines: &HashMap<u32, Line>, stop: &AtomicBool) {
                 in_flight.push(Reverse((due_ns, to.0, frame)));
             }
         }
-        let wait_ns =
-            in_flight.peek().map(|Reverse((due_ns, ..))| due_ns.saturating_sub(lab::monotonic_ns()));
+        let wait_ns = in_flight
+            .peek()
+            .map(|Reverse((due_ns, ..))| due_ns.saturating_sub(evencast_netns::monotonic_ns()));
         match wait_ns {
             Some(0) => {
                 let Reverse((_, to, frame)) = in_flight.pop().unwrap();

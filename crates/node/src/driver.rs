@@ -16,14 +16,14 @@ use evencast_store::Log;
 use evencast_sys::host::{Alarm, Inbox, ProbeSocket, clock};
 use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 
-use crate::bell::Bell;
 use crate::checkers::Checkers;
 use crate::outbox::{Outbox, Untimed};
+use crate::overload::Overload;
 use crate::reporter::{Reporter, View};
 use crate::sender::{Sender, Wire};
 use crate::status::SocketCounters;
-use crate::strain::Strain;
 use crate::translation::Translation;
+use crate::waker::Waker;
 
 const DATAGRAMS_PER_TURN: usize = 64;
 /// Each hand-over costs a write to every subscriber, but the first of these waits for the last one's check.
@@ -32,9 +32,9 @@ const SAVE_PERIOD: Duration = Duration::from_secs(20);
 /// How long a stopping node waits for the orders that it has taken to be confirmed.
 const LONGEST_DRAIN: Duration = Duration::from_secs(2);
 
-/// What the core thread shares with the others. They ring the bell after writing.
+/// What the core thread shares with the others. They wake it after writing.
 pub struct Shared {
-    pub bell: Bell,
+    pub waker: Waker,
     pub wire: Arc<Wire>,
     pub is_stopping: AtomicBool,
     pub durable: AtomicU64,
@@ -69,7 +69,7 @@ pub struct Driver {
     durable: Mark,
     /// One past the last sequence number given to a client.
     submitted: u64,
-    strain: Strain,
+    overload: Overload,
     core_health: Health,
     /// What traders were last told.
     health: Option<Health>,
@@ -98,7 +98,7 @@ impl Driver {
             counters: SocketCounters::default(),
             durable: Mark::default(),
             submitted: 0,
-            strain: Strain::default(),
+            overload: Overload::default(),
             core_health: pieces.core.health(),
             health: None,
             next_save: now + SAVE_PERIOD,
@@ -114,7 +114,7 @@ impl Driver {
         loop {
             alarm.set(self.pieces.core.poll_timeout().min(stop_by))?;
             let sources = [shared.wire.socket.as_fd(), self.pieces.probes.as_fd()];
-            let [has_datagrams, has_icmp] = shared.bell.wait(sources, (!has_more).then_some(&alarm))?;
+            let [has_datagrams, has_icmp] = shared.waker.wait(sources, (!has_more).then_some(&alarm))?;
             let is_stopping = shared.is_stopping.load(Ordering::Acquire);
 
             // What has come is read before any timer fires: after a stall, a copy that seems lost is here.
@@ -159,7 +159,7 @@ impl Driver {
             return self.counters.receive_errors += 1;
         };
         if let Some(first) = self.inbox.iter_mut().next() {
-            self.strain.note_wait(clock::mono() - first.arrived.mono);
+            self.overload.note_wait(clock::mono() - first.arrived.mono);
         }
         let signatures = self.inbox.iter_mut().map(|it| core.peek_signature(it.arrived.mono, it.bytes));
         let round = checkers.share(count, signatures);
@@ -189,7 +189,7 @@ impl Driver {
         }
     }
 
-    /// What the log's writer, the senders and the keeper have to say.
+    /// What the log's writer, the senders and the chores have to say.
     fn take_news(&mut self, now: Now) {
         let Pieces { core, shared, sent, .. } = &mut self.pieces;
         let durable = Mark(shared.durable.load(Ordering::Acquire));
@@ -242,7 +242,7 @@ impl Driver {
     /// Adds what the core cannot see, and tells traders and the log if that is news.
     fn tell_health(&mut self, of_core: Health) {
         self.core_health = of_core;
-        let health = self.strain.apply(of_core);
+        let health = self.overload.apply(of_core);
         let before = self.health.replace(health);
         if before == Some(health) {
             return;
@@ -269,9 +269,9 @@ impl Driver {
     }
 
     fn report(&mut self, now: Instant) {
-        self.strain.judge(now, || self.pieces.sender.counters().1);
+        self.overload.judge(now, || self.pieces.sender.counters().1);
         self.tell_health(self.core_health);
-        let health = self.strain.apply(self.core_health);
+        let health = self.overload.apply(self.core_health);
         let Pieces { me, core, link, sender, shared, .. } = &mut self.pieces;
         let (connections, subscribers) = (link.connections(), link.subscribers());
         let view = View {

@@ -9,22 +9,22 @@
 //! | `log-writer` | the disk |
 //! | `api` | clients' connections |
 
-mod bell;
 mod checkers;
+mod chores;
 mod driver;
 mod estimates;
-mod keeper;
 mod links;
 mod metrics;
 mod outbox;
+mod overload;
 mod reporter;
 mod sender;
 mod start;
 pub mod status;
-mod strain;
 mod translation;
 mod tuning;
 mod venue_watch;
+mod waker;
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
@@ -35,7 +35,7 @@ use std::time::Duration;
 use anyhow::Context;
 use evencast_config::NodeConfig;
 use evencast_distance::{Anchors, Estimator};
-use evencast_proto::{Conduct, Production, RoutePolicy, WireCosts};
+use evencast_proto::{RoutePolicy, WireCosts};
 use evencast_types::{Instant, NodeId, Roster};
 use tracing::level_filters::LevelFilter;
 
@@ -53,7 +53,8 @@ pub struct EstimatorSetup {
 /// What the testbed may swap in a daemon. No config or option reaches any of it.
 pub struct Parts {
     pub estimator: Box<dyn FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send>,
-    pub conduct: Option<Box<dyn Conduct<Production>>>,
+    #[cfg(feature = "testbed")]
+    pub conduct: Option<Box<dyn evencast_proto::Conduct<evencast_proto::Production>>>,
     pub route: RoutePolicy,
     /// In place of what the node expects of this host, its number of sending threads included.
     pub costs: Option<WireCosts>,
@@ -72,8 +73,16 @@ impl Parts {
 
     /// As in production, but for the estimator.
     pub fn with_estimator(make: impl FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send + 'static) -> Self {
-        let (conduct, route, costs, spin, wall_step_ns) = Default::default();
-        Self { estimator: Box::new(make), conduct, route, costs, spin, wall_step_ns }
+        let (route, costs, spin, wall_step_ns) = Default::default();
+        Self {
+            estimator: Box::new(make),
+            #[cfg(feature = "testbed")]
+            conduct: None,
+            route,
+            costs,
+            spin,
+            wall_step_ns,
+        }
     }
 }
 
@@ -93,8 +102,8 @@ pub fn init_logging() -> anyhow::Result<()> {
 /// it from the main thread before any other has started.
 pub fn run(config: &NodeConfig, parts: Parts) -> anyhow::Result<()> {
     abort_on_panic();
-    let (driver, mut keeper) = start::assemble(config, parts)?;
-    let shared = Arc::clone(&keeper.shared);
+    let (driver, mut chores) = start::assemble(config, parts)?;
+    let shared = Arc::clone(&chores.shared);
     let drive = || {
         let outcome = driver.run();
         shared.is_stopping.store(true, Ordering::Release);
@@ -103,14 +112,14 @@ pub fn run(config: &NodeConfig, parts: Parts) -> anyhow::Result<()> {
     let outcome = std::thread::scope(|scope| {
         let core = std::thread::Builder::new().name("evencast-core".into()).spawn_scoped(scope, drive)?;
         notify_systemd("READY=1");
-        let kept = keeper.run();
+        let kept = chores.run();
         tracing::info!("stopping");
         notify_systemd("STOPPING=1");
         shared.is_stopping.store(true, Ordering::Release);
-        shared.bell.ring();
+        shared.waker.wake();
         core.join().expect("a panic aborts").and(kept)
     });
-    keeper.save_estimates();
+    chores.save_estimates();
     outcome
 }
 

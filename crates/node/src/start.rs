@@ -14,18 +14,18 @@ use evencast_sys::host::checks::WANTED_BUFFER_BYTES;
 use evencast_sys::host::{LinkSocket, ProbeSocket, Routes, Signals, UdpSocket};
 use evencast_types::{Member, NodeId, Roster};
 
-use crate::bell::Bell;
 use crate::checkers::Checkers;
+use crate::chores::Chores;
 use crate::driver::{Driver, Pieces, Shared, read_clocks};
 use crate::estimates::EstimatesFile;
-use crate::keeper::Keeper;
 use crate::links::Links;
 use crate::sender::{Plan, Queue, Sender, Wire};
 use crate::translation::Translation;
 use crate::venue_watch::VenueWatch;
+use crate::waker::Waker;
 use crate::{EstimatorSetup, Parts, tuning};
 
-pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Keeper)> {
+pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Chores)> {
     let signals = Signals::catch()?;
     let secret = evencast_config::read_key(&config.key_file)?;
     let venue = VenueWatch::open(&config.venue_file)?;
@@ -57,7 +57,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ke
         .map_while(|_| socket.sending_twin().ok())
         .collect();
     let shared = Arc::new(Shared {
-        bell: Bell::new()?,
+        waker: Waker::new()?,
         wire: Arc::new(Wire { socket, twins, links: Default::default(), queues }),
         is_stopping: Default::default(),
         durable: Default::default(),
@@ -73,18 +73,18 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ke
         venue: roster.name().to_owned(),
     };
     let for_api = Arc::clone(&shared);
-    let link = evencast_api::start(settings, log.reader(), move || for_api.bell.ring())?;
+    let link = evencast_api::start(settings, log.reader(), move || for_api.waker.wake())?;
 
     // The core's calendar bounds the bursts in flight, and so this channel.
     let (note_sent, sent) = channel();
     let for_sender = Arc::clone(&shared);
     let sender = Sender::new(plan, Arc::clone(&shared.wire), move |id| {
         let _ = note_sent.send(id);
-        for_sender.bell.ring();
+        for_sender.waker.wake();
     })
     .context("cannot start a sending thread")?;
 
-    let Parts { estimator, conduct, route, wall_step_ns, .. } = parts;
+    let Parts { estimator, route, wall_step_ns, .. } = parts;
     let estimates = EstimatesFile::in_dir(&config.data_dir);
     let (saved, now) = (estimates.load(), read_clocks(&wall_step_ns));
     let estimator = estimator(EstimatorSetup {
@@ -96,10 +96,9 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ke
     });
     let (seed, costs) = (rand::random(), plan.costs);
     let setup = Setup { me, secret, roster: Arc::clone(&roster), seed, costs, route, estimator, store: log };
-    let mut core = Core::new(setup, now);
-    if let Some(conduct) = conduct {
-        core.set_conduct(conduct);
-    }
+    let core = Core::new(setup, now);
+    #[cfg(feature = "testbed")]
+    let core = core.with_conduct(parts.conduct);
 
     let endpoints: Vec<_> = link.endpoints().iter().map(ToString::to_string).collect();
     tracing::info!(
@@ -109,10 +108,10 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ke
         endpoints.join(" or ")
     );
     let links = routes.map(|routes| Links::new(routes, Arc::clone(&shared.wire), member.address));
-    let keeper = Keeper { shared: Arc::clone(&shared), signals, venue, estimates, member, links };
+    let chores = Chores { shared: Arc::clone(&shared), signals, venue, estimates, member, links };
     let checkers = Checkers::new(tuning::checkers(&plan));
     let pieces = Pieces { me, checkers, core, wall_step_ns, link, sender, sent, probes, translation, shared };
-    Ok((Driver::new(pieces), keeper))
+    Ok((Driver::new(pieces), chores))
 }
 
 fn open_probes() -> anyhow::Result<ProbeSocket> {
@@ -177,6 +176,6 @@ fn open_log(config: &NodeConfig, venue: &str, node: NodeId, shared: Arc<Shared>)
     };
     Ok(Log::open(options, move |mark| {
         shared.durable.store(mark.0, Ordering::Release);
-        shared.bell.ring();
+        shared.waker.wake();
     })?)
 }

@@ -10,8 +10,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::pace::Pace;
-use crate::seal::first_word;
+use crate::admission::pace::Pace;
+use crate::session::seal::first_word;
 use crate::status::Counters;
 use crate::wire::Frame;
 

@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use evencast_types::{Arrival, NodeId, WallTime};
 
-use crate::batch::Batch;
-use crate::fork::Fork;
+use crate::stream::fork::Fork;
+use crate::wire::batch::Batch;
 
 /// How many records have been appended since the node started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]

@@ -1,7 +1,7 @@
 //! A node's log: checksummed records in segments, with group commit and bounded retention.
 //!
 //! Four kinds of thread meet here. The core appends to memory through [`Log`]. One writer moves
-//! records to disk. A short-lived keeper retires old segments. Subscribers follow through [`Reader`].
+//! records to disk. A short-lived thread retires old segments. Subscribers follow through [`Reader`].
 //! They share one lock, which nobody holds across a system call.
 //!
 //! A record's *position* is its offset in the log as if that were one endless file.
@@ -11,10 +11,10 @@ mod checkpoint;
 mod directory;
 mod entry;
 mod index;
-mod keeper;
 mod log;
 mod reader;
 mod recover;
+mod retention;
 mod segment;
 mod shared;
 #[cfg(test)]

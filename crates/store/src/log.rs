@@ -15,9 +15,9 @@ use evencast_types::NodeId;
 
 use crate::directory::{Directory, OpenError};
 use crate::entry::Entry;
-use crate::keeper::Keeper;
 use crate::reader::Reader;
 use crate::recover::recover;
+use crate::retention::Retention;
 use crate::shared::Shared;
 use crate::writer::{Disk, LAZY_COMMIT_BYTES, MAX_PENDING_BYTES, RealDisk, Writer};
 
@@ -53,8 +53,8 @@ impl Log {
         let io = OpenError::io(&options.dir);
         let directory = Arc::new(Directory::open(&options.dir, &options.venue, options.node)?);
         let shared = Arc::new(Shared::new(recover(&directory).map_err(&io)?));
-        let keeper = Keeper::new(shared.clone(), directory.clone(), options.retention_bytes, least_age);
-        let writer = Writer::new(shared.clone(), directory, keeper, disk);
+        let retention = Retention::new(shared.clone(), directory.clone(), options.retention_bytes, least_age);
+        let writer = Writer::new(shared.clone(), directory, retention, disk);
         let writer =
             thread::Builder::new().name("log-writer".into()).spawn(|| writer.run(on_change)).map_err(&io)?;
         Ok(Self { reader: Reader::new(shared), writer: Some(writer) })

@@ -12,7 +12,7 @@ use evencast_proto::store::Mark;
 
 use crate::directory::Directory;
 use crate::entry::Entry;
-use crate::keeper::Keeper;
+use crate::retention::Retention;
 use crate::segment::Segment;
 use crate::shared::{RECORDS_PER_HOLD, Shared};
 
@@ -45,7 +45,7 @@ impl Disk for RealDisk {
 pub struct Writer<D> {
     shared: Arc<Shared>,
     /// It comes before `directory`, so that it has finished when the lock is released.
-    keeper: Keeper,
+    retention: Retention,
     directory: Arc<Directory>,
     disk: D,
     /// None after a failed commit. Linux marks the pages that it failed to write as clean, so a second
@@ -56,13 +56,13 @@ pub struct Writer<D> {
 }
 
 impl<D: Disk> Writer<D> {
-    pub fn new(shared: Arc<Shared>, directory: Arc<Directory>, keeper: Keeper, disk: D) -> Self {
+    pub fn new(shared: Arc<Shared>, directory: Arc<Directory>, retention: Retention, disk: D) -> Self {
         let segment = shared.state.lock().segments.last().cloned();
-        Self { shared, keeper, directory, disk, segment, frames: Vec::new(), entries: Vec::new() }
+        Self { shared, retention, directory, disk, segment, frames: Vec::new(), entries: Vec::new() }
     }
 
     pub fn run(mut self, on_change: impl Fn(Mark)) {
-        self.keeper.tidy();
+        self.retention.tidy();
         let mut last_commit = Instant::now();
         loop {
             let state = self.shared.state.lock();
@@ -104,11 +104,11 @@ impl<D: Disk> Writer<D> {
         let began = Instant::now();
         let from = self.shared.state.lock().durable_end;
         let segment = match self.segment.take() {
-            Some(segment) if from - segment.start < self.keeper.segment_bytes() => segment,
+            Some(segment) if from - segment.start < self.retention.segment_bytes() => segment,
             _ => self.roll(from)?,
         };
         let offset = from - segment.start;
-        let records = self.gather(from, MAX_COMMIT_BYTES.min(self.keeper.segment_bytes() - offset));
+        let records = self.gather(from, MAX_COMMIT_BYTES.min(self.retention.segment_bytes() - offset));
         if let Err(error) = self.disk.commit(&segment.file, offset, &self.frames) {
             // Otherwise a restart could find these frames in the page cache, and take them for durable.
             drop(segment.file.set_len(offset));
@@ -152,7 +152,7 @@ impl<D: Disk> Writer<D> {
         state.segments.push(segment.clone());
         drop(state);
         if replaced.is_none() {
-            self.keeper.tidy();
+            self.retention.tidy();
         }
         Ok(segment)
     }

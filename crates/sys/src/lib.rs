@@ -2,4 +2,3 @@
 #![allow(unsafe_code)]
 
 pub mod host;
-pub mod lab;

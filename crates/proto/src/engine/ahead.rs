@@ -3,9 +3,9 @@
 use evencast_types::{Instant, NodeId, Now, PublicKey, Roster};
 
 use super::Core;
-use crate::batch::{Batch, Receipt};
 use crate::crypto::{Hash, Signature, Suite};
 use crate::store::Store;
+use crate::wire::batch::{Batch, Receipt};
 use crate::wire::{Datagram, Frame, Lane, MAX_DATAGRAM_BYTES};
 
 /// A signature that the core will have to check.

@@ -1,10 +1,13 @@
 //! The core: one node's whole protocol, as a state machine. Inputs are `handle_*`, outputs `poll_*`.
 
 mod ahead;
+#[cfg(feature = "testbed")]
+mod conducted;
 mod receive;
 
 pub use ahead::{Proven, Unchecked};
 
+#[cfg(feature = "testbed")]
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
@@ -16,30 +19,30 @@ use evencast_types::{Instant, NodeId, Now, OrderId, PublicKey, Refusal, Roster};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
-use crate::assembly::Assembly;
-use crate::burst::{Burst, BurstId};
-use crate::bypass::Relaying;
-use crate::calendar::WireCosts;
-use crate::conduct::Conduct;
+use crate::confirm::attest::Attester;
+use crate::confirm::witnesses::Witnesses;
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
-use crate::defence::Defence;
-use crate::locality::Locality;
-use crate::neighbours::Neighbours;
-use crate::planner::{Planner, RoutePolicy};
-use crate::publisher::{Publisher, Signing};
-use crate::pulse::Pulse;
+#[cfg(feature = "testbed")]
+use crate::hooks::conduct::Conduct;
+use crate::publish::burst::{Burst, BurstId};
+use crate::publish::calendar::WireCosts;
+use crate::publish::planner::{Planner, RoutePolicy};
+use crate::publish::publisher::{Publisher, Signing};
+use crate::relay::bypass::Relaying;
+use crate::relay::locality::Locality;
+use crate::repair::anti_entropy::AntiEntropy;
+use crate::repair::neighbours::Neighbours;
 use crate::repair::{Repair, Server};
 use crate::session::Sessions;
 use crate::status::{Counters, Health, PeerInfo};
 use crate::store::{Mark, Store};
-use crate::streams::Streams;
-use crate::vouch::Voucher;
+use crate::stream::Streams;
+use crate::stream::assembly::Assembly;
 use crate::wire::{Frame, MAX_DATAGRAM_BYTES};
-use crate::witnesses::Witnesses;
 
 /// A publisher can drip an endless past to a node that starts, so past this the node goes ahead.
-/// It still vouches for no chain that it is behind on.
+/// It still attests to no chain that it is behind on.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(45);
 
 /// Nodes take up a roster at different times, so a leaver's last batches reach some only by repair.
@@ -100,8 +103,8 @@ pub struct Core<S: Suite, L> {
     locality: Locality,
     repair: Repair,
     server: Server,
-    pulse: Pulse,
-    voucher: Voucher,
+    anti_entropy: AntiEntropy,
+    attester: Attester,
     witnesses: Witnesses,
     publisher: Publisher,
     /// For each publisher that has sent a key.
@@ -113,7 +116,9 @@ pub struct Core<S: Suite, L> {
     wanted: Mark,
     durable: Mark,
     told: Told,
+    #[cfg(feature = "testbed")]
     conduct: Option<Box<dyn Conduct<S>>>,
+    #[cfg(feature = "testbed")]
     conducted: VecDeque<Output<S>>,
     proven: Option<Proven>,
 }
@@ -137,8 +142,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             locality: Locality::new(now.mono, &context),
             repair: Repair::default(),
             server: Server::default(),
-            pulse: Pulse::new(now.mono, &mut context),
-            voucher: Voucher::default(),
+            anti_entropy: AntiEntropy::new(now.mono, &mut context),
+            attester: Attester::default(),
             witnesses: Witnesses::new(now.mono),
             relaying: FxHashMap::default(),
             listed: false,
@@ -147,23 +152,15 @@ impl<S: Suite, L: Store> Core<S, L> {
             wanted: Mark::default(),
             durable: Mark::default(),
             told: Told::default(),
+            #[cfg(feature = "testbed")]
             conduct: None,
+            #[cfg(feature = "testbed")]
             conducted: VecDeque::new(),
             proven: None,
             context,
         };
         core.follow_roster(now.mono, None);
         core
-    }
-
-    pub fn set_conduct(&mut self, conduct: Box<dyn Conduct<S>>) {
-        self.conduct = Some(conduct);
-    }
-
-    /// Only for tests: no setup, option or file names a defence.
-    pub fn without(mut self, defence: Defence) -> Self {
-        self.streams.without = Some(defence);
-        self
     }
 
     pub fn set_costs(&mut self, costs: WireCosts) {
@@ -211,7 +208,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub fn handle_durable(&mut self, _now: Now, mark: Mark) {
         self.durable = self.durable.max(mark);
-        self.voucher.handle_durable(&mut self.context, self.durable);
+        self.attester.handle_durable(&mut self.context, self.durable);
     }
 
     pub fn handle_burst_sent(&mut self, now: Now, id: BurstId) {
@@ -221,16 +218,17 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn poll_timeout(&self) -> Instant {
         let timeouts = [
             self.estimator.poll_timeout().unwrap_or(Instant::NEVER),
+            #[cfg(feature = "testbed")]
             self.conduct.as_ref().map_or(Instant::NEVER, |conduct| conduct.poll_timeout()),
             self.sessions.timeout(),
             self.neighbours.timeout(&self.streams),
             self.locality.timeout(),
             self.repair.timeout(),
             self.server.timeout(),
-            self.pulse.timeout(),
+            self.anti_entropy.timeout(),
             self.witnesses.timeout(),
             self.publisher.timeout(),
-            if self.caught_up { self.voucher.timeout() } else { Instant::NEVER },
+            if self.caught_up { self.attester.timeout() } else { Instant::NEVER },
         ];
         timeouts.into_iter().fold(Instant::NEVER, Instant::min)
     }
@@ -240,6 +238,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.estimator.poll_timeout().is_some_and(|at| at <= now.mono) {
             self.estimator.handle_timeout(now.mono);
         }
+        #[cfg(feature = "testbed")]
         if self.conduct.as_ref().is_some_and(|conduct| conduct.poll_timeout() <= now.mono) {
             self.run_conduct(|conduct, out| conduct.handle_timeout(now, out));
         }
@@ -250,17 +249,17 @@ impl<S: Suite, L: Store> Core<S, L> {
         neighbours.handle_timeout(now.mono, context, streams);
         self.server.handle_timeout::<S, L>(now.mono, context, streams);
         self.locality.handle_timeout(now.mono, context);
-        self.pulse.handle_timeout(now.mono, context, streams);
+        self.anti_entropy.handle_timeout(now.mono, context, streams);
         let head = streams.head(context.me).end;
         self.witnesses.handle_timeout(now, context, head, head.max(self.publisher.unsent_end()));
         self.follow_changes(now.mono);
-        self.caught_up |= !self.pulse.is_sweeping()
+        self.caught_up |= !self.anti_entropy.is_sweeping()
             && (!self.repair.has_backlog() || now.mono > self.started + LONGEST_CATCH_UP);
         if self.caught_up
-            && let Some(mark) = self.voucher.handle_timeout(now.mono, &self.streams)
+            && let Some(mark) = self.attester.handle_timeout(now.mono, &self.streams)
         {
             self.wanted = self.wanted.max(mark);
-            self.voucher.handle_durable(&mut self.context, self.durable);
+            self.attester.handle_durable(&mut self.context, self.durable);
         }
         self.try_to_open(now);
     }
@@ -294,22 +293,11 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// Drain it after each group of inputs.
     pub fn poll_output(&mut self, now: Now) -> Option<Output<S>> {
-        if self.conduct.is_none() {
-            return self.poll_honest(now);
+        #[cfg(feature = "testbed")]
+        if self.conduct.is_some() {
+            return self.poll_conducted(now);
         }
-        while self.conducted.is_empty() {
-            let output = self.poll_honest(now)?;
-            self.run_conduct(|conduct, out| conduct.filter(now, output, out));
-        }
-        self.conducted.pop_front()
-    }
-
-    fn run_conduct(&mut self, step: impl FnOnce(&mut dyn Conduct<S>, &mut Vec<Output<S>>)) {
-        if let Some(conduct) = &mut self.conduct {
-            let mut out = Vec::new();
-            step(conduct.as_mut(), &mut out);
-            self.conducted.extend(out);
-        }
+        self.poll_honest(now)
     }
 
     fn poll_honest(&mut self, now: Now) -> Option<Output<S>> {
@@ -363,7 +351,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let causes = [
             (!self.listed || self.streams.is_barred(self.context.me), Refusal::Barred),
             (!self.streams.store.has_room(), Refusal::Disk),
-            (self.pulse.cut_off, Refusal::CutOff),
+            (self.anti_entropy.cut_off, Refusal::CutOff),
             (!self.caught_up, Refusal::CatchingUp),
             (self.estimator.readiness() == Readiness::Surveying, Refusal::Surveying),
             (!self.publisher.is_open(), Refusal::CatchingUp),
@@ -376,7 +364,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             refusal: self.refusal(),
             fairness: self.estimator.readiness(),
             caught_up: self.caught_up,
-            cut_off: self.pulse.cut_off,
+            cut_off: self.anti_entropy.cut_off,
             confirming: self.witnesses.is_confirming(),
             disk_ok: self.streams.store.has_room(),
         }

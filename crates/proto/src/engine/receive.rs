@@ -5,15 +5,15 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
-use crate::batch::{Batch, Receipt};
 use crate::context::Guest;
 use crate::crypto::Suite;
-use crate::fork::Fork;
-use crate::pulse::{answer_ping, print};
 use crate::repair::Grounds;
-use crate::ripening::{NAMED_AFTER, RIPENING};
+use crate::repair::anti_entropy::{answer_ping, print};
 use crate::store::Store;
-use crate::streams::{Change, Checked};
+use crate::stream::embargo::{EMBARGO, NAMED_AFTER};
+use crate::stream::fork::Fork;
+use crate::stream::{Change, Checked};
+use crate::wire::batch::{Batch, Receipt};
 use crate::wire::{BodyKey, Datagram, Frame, Head, Hello, MAX_GROUP, Ping, PrintedHead, Shard};
 
 /// A hole may be only two datagrams that swapped places.
@@ -37,6 +37,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             None => return self.context.counters.dropped_malformed += 1,
         };
         let Some(mut frames) = self.sessions.open(&mut self.context, envelope, datagram) else { return };
+        #[cfg(feature = "testbed")]
         self.run_conduct(|conduct, out| conduct.handle_frames(arrived, envelope.from, frames, out));
         while !frames.is_empty() {
             match Frame::decode(&mut frames) {
@@ -97,12 +98,12 @@ impl<S: Suite, L: Store> Core<S, L> {
                 heads.into_iter().for_each(|head| self.handle_claim(now, from, head, Grounds::Fresh));
             }
             Frame::Fetch { fetch } if self.context.is_publisher(fetch.publisher) => {
-                self.neighbours.ripen(now, &mut self.streams);
+                self.neighbours.name_due(now, &mut self.streams);
                 self.server.handle_fetch::<S, L>(now, &mut self.context, &self.streams, from, fetch);
             }
             Frame::Fetched { fetched } => self.repair.handle_fetched(now, from, fetched),
             Frame::Ping { ping } => {
-                self.neighbours.ripen(now, &mut self.streams);
+                self.neighbours.name_due(now, &mut self.streams);
                 answer_ping(now, &mut self.context, &self.streams, from, ping, self.locality.name());
             }
             Frame::Pong { ping, locality, heads }
@@ -115,7 +116,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Fork { fork } => self.handle_fork(now, *fork),
             Frame::Solicit { end } => {
                 self.context.peers[from.index()].witnessed = true;
-                self.voucher.owe(now, from);
+                self.attester.owe(now, from);
                 self.handle_claim(now, from, Head { publisher: from, end }, Grounds::Hearsay);
             }
             Frame::Ack { end } => {
@@ -126,7 +127,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.context.peers[from.index()].witnessed = true;
                 let head = self.streams.head(from).end;
                 if self.caught_up && !self.repair.is_behind(from, head) {
-                    self.voucher.handle_recover(&mut self.context, from, proposal, head);
+                    self.attester.handle_recover(&mut self.context, from, proposal, head);
                 }
             }
             Frame::Recovered { answer } if self.witnesses.handle_recovered(from, answer) => {
@@ -164,7 +165,11 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     fn expects_repair(&self, publisher: NodeId, from: NodeId) -> bool {
-        self.repair.expects(publisher, from) || self.conduct.as_ref().is_some_and(|it| it.takes_unasked())
+        #[cfg(feature = "testbed")]
+        if self.conduct.as_ref().is_some_and(|it| it.takes_unasked()) {
+            return true;
+        }
+        self.repair.expects(publisher, from)
     }
 
     fn handle_shard(&mut self, arrived: Now, shard: &Shard<'_>) {
@@ -213,8 +218,8 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     fn handle_pong(&mut self, now: Instant, from: NodeId, ping: Ping, heads: &[PrintedHead]) {
         self.handle_round_trip(now, from);
-        let grounds = if self.pulse.is_sweeping() { Grounds::Start } else { Grounds::Hearsay };
-        self.pulse.handle_pong(from, ping.page);
+        let grounds = if self.anti_entropy.is_sweeping() { Grounds::Start } else { Grounds::Hearsay };
+        self.anti_entropy.handle_pong(from, ping.page);
         let mut has_sent_receipt = false;
         for &PrintedHead { publisher, end, print: theirs } in heads {
             if publisher.index() >= self.context.peers.len() {
@@ -226,7 +231,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             if differs
                 && !has_sent_receipt
                 && !self.streams.is_barred(publisher)
-                && self.streams.ripe(now, publisher, RIPENING) == end
+                && self.streams.released(now, publisher, EMBARGO) == end
                 && let Some(receipt) = self.streams.head_receipt(publisher)
             {
                 self.context.send(from, &Frame::Receipt { receipt: Box::new(receipt) });
@@ -317,7 +322,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 }
                 Change::Advanced { publisher, timed } => {
                     if context.peers[publisher.index()].witnessed {
-                        self.voucher.owe(now, publisher);
+                        self.attester.owe(now, publisher);
                     }
                     if timed {
                         self.neighbours.handle_copy(now);

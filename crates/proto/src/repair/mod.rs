@@ -1,5 +1,8 @@
 //! Fetches what this node lacks, from whoever is nearest and will give it.
 
+pub(crate) mod anti_entropy;
+pub(crate) mod neighbours;
+
 mod serve;
 mod want;
 
@@ -12,9 +15,9 @@ use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::neighbours::Neighbours;
+use crate::repair::neighbours::Neighbours;
 use crate::store::Store;
-use crate::streams::Streams;
+use crate::stream::Streams;
 use crate::wire::{Fetched, Head};
 
 pub(crate) use serve::Server;
@@ -28,7 +31,7 @@ const SLICE_BYTES: u32 = 64 << 10;
 /// up does not push out timed copies.
 const IN_FLIGHT_BYTES: u32 = 1 << 20;
 const QUEUE_RETRY: Duration = Duration::from_millis(20);
-/// A backlog that fails this often in a row stops holding up the start, though the node still will not vouch for it.
+/// A backlog that fails this often in a row stops holding up the start, though the node still will not attest to it.
 const STUCK_AFTER_FAILURES: u32 = 6;
 
 /// Why a claim was heard.

@@ -1,6 +1,6 @@
 //! Answers other nodes' fetches from the log. A long answer goes a slice at a time, so that it
 //! floods neither this node's thread nor the asker's socket. A fetch for a batch that is named but not
-//! yet ripe waits here until it is.
+//! yet released waits here until it is.
 
 use std::collections::VecDeque;
 use std::ops::ControlFlow;
@@ -9,13 +9,13 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 use super::{MAX_WINDOW_BYTES, SLICE_BYTES};
-use crate::batch::{Header, Receipt};
+use crate::admission::pace::Pace;
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::pace::Pace;
-use crate::ripening::ripening_for;
 use crate::store::Store;
-use crate::streams::Streams;
+use crate::stream::Streams;
+use crate::stream::embargo::embargo_for;
+use crate::wire::batch::{Header, Receipt};
 use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece};
 
 const FETCH_COST: Duration = Duration::from_micros(50);
@@ -44,14 +44,14 @@ pub(crate) struct Server {
     /// They take turns.
     answers: VecDeque<Answer>,
     next_slice: Instant,
-    /// Fetches that wait, each with when its first batch is ripe, the soonest first.
+    /// Fetches that wait, each with when its first batch is released, the soonest first.
     early: VecDeque<(Instant, NodeId, Fetch)>,
     /// The last peer to show that its copies up to this head are overdue. Its fetches come in the same breath.
     overdue: Option<(NodeId, Head)>,
 }
 
 impl Server {
-    /// Only a later batch tells the hash of one that is not ripe, and timed copies come in order. So a
+    /// Only a later batch tells the hash of one that is not released, and timed copies come in order. So a
     /// peer that knows `later` has lost what it lacks before it, and need not wait.
     pub fn handle_later_batch<L: Store>(&mut self, streams: &Streams<L>, from: NodeId, later: &Header) {
         let (publisher, end) = (later.publisher, later.previous.end);
@@ -64,7 +64,7 @@ impl Server {
     }
 
     /// The end of what `to` may be given.
-    fn ripe<L: Store>(
+    fn released<L: Store>(
         &self,
         now: Instant,
         context: &Context,
@@ -74,7 +74,7 @@ impl Server {
     ) -> u64 {
         let overdue = self.overdue.filter(|&(peer, head)| peer == to && head.publisher == publisher);
         let overdue = overdue.map_or(0, |(_, head)| head.end.min(streams.head(publisher).end));
-        streams.ripe(now, publisher, ripening_for(context.rtt(to))).max(overdue)
+        streams.released(now, publisher, embargo_for(context.rtt(to))).max(overdue)
     }
 
     pub fn handle_fetch<S: Suite, L: Store>(
@@ -85,22 +85,25 @@ impl Server {
         to: NodeId,
         fetch: Fetch,
     ) {
-        let (Fetch { publisher, after, limit_bytes, .. }, ripening) = (fetch, ripening_for(context.rtt(to)));
+        let (Fetch { publisher, after, limit_bytes, .. }, embargo) = (fetch, embargo_for(context.rtt(to)));
         context.charge(now, to, FETCH_COST);
         self.early.retain(|&(_, peer, it)| (peer, it.publisher, it.after) != (to, publisher, after));
         if limit_bytes > 0
-            && after >= self.ripe(now, context, streams, to, publisher)
+            && after >= self.released(now, context, streams, to, publisher)
             && let Some(named_at) = streams
-                .ripening
-                .unripe(now, publisher, ripening)
+                .embargo
+                .embargoed(now, publisher, embargo)
                 .filter(|it| it.end > after)
                 .map(|it| it.at)
                 .min()
             && self.early.len() < MAX_EARLY
             && self.early.iter().filter(|(_, peer, _)| *peer == to).count() < MAX_EARLY_EACH
         {
-            let ripe_at = named_at + ripening;
-            self.early.insert(self.early.partition_point(|(at, ..)| *at <= ripe_at), (ripe_at, to, fetch));
+            let embargo_ends = named_at + embargo;
+            self.early.insert(
+                self.early.partition_point(|(at, ..)| *at <= embargo_ends),
+                (embargo_ends, to, fetch),
+            );
         } else {
             self.answer::<S, L>(now, context, streams, to, fetch);
         }
@@ -114,7 +117,7 @@ impl Server {
         to: NodeId,
         Fetch { publisher, after, until, limit_bytes }: Fetch,
     ) {
-        let head = self.ripe(now, context, streams, to, publisher);
+        let head = self.released(now, context, streams, to, publisher);
         // A batch whose key has been revoked is as good as gone: nobody could check it.
         let roster = &context.roster;
         let can_be_checked =
@@ -172,7 +175,7 @@ impl Server {
         slice_bytes: u32,
     ) -> u32 {
         let Answer { to, until, left_bytes, ref mut fetched } = answer;
-        fetched.head = self.ripe(now, context, streams, to, fetched.publisher);
+        fetched.head = self.released(now, context, streams, to, fetched.publisher);
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let mut pack = |frame: Frame<'_>| {
             let start = datagram.len();

@@ -10,10 +10,10 @@ use smallvec::SmallVec;
 
 use super::{MAX_WINDOW_BYTES, SLICE_BYTES};
 use crate::context::{Context, quorum};
-use crate::neighbours::Neighbours;
-use crate::ripening::ripening_for;
+use crate::repair::neighbours::Neighbours;
 use crate::store::Store;
-use crate::streams::Streams;
+use crate::stream::Streams;
+use crate::stream::embargo::embargo_for;
 use crate::wire::{Fetch, Fetched, Frame};
 
 const FIRST_WINDOW_BYTES: u32 = 8 << 10;
@@ -328,7 +328,7 @@ impl Want {
         self.in_flight_bytes = self.next_slice_bytes();
         let transfer =
             Duration::from_nanos(u64::from(others_bytes + self.window_bytes) * TAKE_IN_NS_PER_BYTE);
-        let wait = if may_wait { ripening_for(context.rtt(peer)) } else { Duration::ZERO };
+        let wait = if may_wait { embargo_for(context.rtt(peer)) } else { Duration::ZERO };
         self.due = now + context.rtt(peer) * 5 / 4 + ANSWER_TIME + wait + transfer + self.backoff();
         true
     }

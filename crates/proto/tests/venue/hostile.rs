@@ -174,7 +174,7 @@ fn false_heads_neither_stall_a_start_nor_slow_a_repair() {
 }
 
 #[test]
-fn several_peers_with_one_false_story_cannot_stop_witnesses_from_vouching() {
+fn several_peers_with_one_false_story_cannot_stop_witnesses_from_attesting() {
     let mut net = Net::new(14, 7).started();
     let mut orders = net.publish(1, 1, 10, ms(500));
     for node in 0..14 {

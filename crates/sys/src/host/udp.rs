@@ -101,7 +101,7 @@ impl AsFd for UdpSocket {
 }
 
 /// `Name` is the socket's kind of `sockaddr`.
-pub(crate) fn send_each<'a, Name: Copy>(
+pub fn send_each<'a, Name: Copy>(
     socket: BorrowedFd<'_>,
     mut messages: impl Iterator<Item = (Name, &'a [u8])>,
 ) -> SendReport {

@@ -28,9 +28,9 @@ pub fn wait_readable<const N: usize>(
 
 /// Readable from `wake` until `clear`.
 #[derive(Debug)]
-pub struct Waker(EventFd);
+pub struct WakeFd(EventFd);
 
-impl Waker {
+impl WakeFd {
     pub fn new() -> io::Result<Self> {
         Ok(Self(EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?))
     }
@@ -46,7 +46,7 @@ impl Waker {
     }
 }
 
-impl AsFd for Waker {
+impl AsFd for WakeFd {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.0.as_fd()
     }

@@ -1,0 +1,93 @@
+//! The main thread: the slow chores that must never hold up an order.
+
+use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use evencast_sys::host::{Request, Signals, clock, wait_readable};
+use evencast_types::Member;
+
+use crate::driver::Shared;
+use crate::estimates::EstimatesFile;
+use crate::links::Links;
+use crate::venue_watch::VenueWatch;
+
+const ROUND: Duration = Duration::from_millis(500);
+
+pub struct Chores {
+    pub shared: Arc<Shared>,
+    pub signals: Signals,
+    pub venue: VenueWatch,
+    pub estimates: EstimatesFile,
+    /// This node's entry in the roster with which it started.
+    pub member: Member,
+    /// Present if copies may go straight on the link.
+    pub links: Option<Links>,
+}
+
+impl Chores {
+    /// Returns when a signal asks the node to stop, or the core thread has ended.
+    pub fn run(&mut self) -> anyhow::Result<()> {
+        let mut next_round = clock::mono() + ROUND;
+        self.look_up_routes();
+        while !self.shared.is_stopping.load(Ordering::Acquire) {
+            let deadline = self.links.as_ref().map_or(next_round, |links| links.timeout().min(next_round));
+            let routes_changed = match self.links.as_ref().and_then(Links::changes) {
+                Some(routes) => wait_readable([self.signals.as_fd(), routes.as_fd()], deadline)?[1],
+                None => wait_readable([self.signals.as_fd()], deadline).map(|_| false)?,
+            };
+            match self.signals.take() {
+                Some(Request::Stop) => break,
+                Some(Request::Reload) => self.reload(),
+                None => {}
+            }
+            if routes_changed || self.links.as_ref().is_some_and(Links::is_due) {
+                self.look_up_routes();
+            }
+            if clock::mono() >= next_round {
+                if self.venue.has_settled_change() {
+                    self.reload();
+                }
+                self.save_estimates();
+                next_round = clock::mono() + ROUND;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn save_estimates(&self) {
+        if let Some(state) = self.shared.estimates.swap(None) {
+            self.estimates.save(&state);
+        }
+    }
+
+    fn reload(&mut self) {
+        match self.venue.reload() {
+            Ok(true) => self.adopt_roster(),
+            Ok(false) => self.shared.roster_error.store(None),
+            Err(error) => {
+                tracing::error!("keeping the old roster: {error:#}");
+                self.shared.roster_error.store(Some(Arc::new(format!("{error:#}"))));
+            }
+        }
+    }
+
+    fn adopt_roster(&mut self) {
+        let roster = self.venue.roster();
+        tracing::info!("reloaded the roster, which has {} members", roster.ids().len());
+        if let Some(listed) =
+            roster.member(self.member.id).filter(|listed| listed.address != self.member.address)
+        {
+            tracing::warn!("the roster has moved this node to {}: restart it there", listed.address);
+        }
+        self.shared.roster_error.store(None);
+        self.shared.roster.store(Some(Arc::clone(roster)));
+        self.shared.waker.wake();
+        self.look_up_routes();
+    }
+
+    fn look_up_routes(&mut self) {
+        self.links.iter_mut().for_each(|links| links.refresh(self.venue.roster()));
+    }
+}

@@ -1,0 +1,3 @@
+//! Bounds on the work that peers can cause.
+
+pub(crate) mod pace;

@@ -1,0 +1,69 @@
+//! Rate limits.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, Rules};
+
+use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch};
+
+/// A token bucket, kept as the time at which it will be full again.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Pace(Instant);
+
+impl Pace {
+    pub fn allows(self, now: Instant, burst: Duration) -> bool {
+        self.0 <= now + burst
+    }
+
+    pub fn charge(&mut self, now: Instant, cost: Duration) {
+        self.0 = self.0.max(now) + cost;
+    }
+
+    /// Forgives whatever is owed beyond `most`.
+    pub fn cap(&mut self, now: Instant, most: Duration) {
+        self.0 = self.0.min(now + most);
+    }
+}
+
+/// How long the venue's rate takes to allow these orders.
+pub(crate) fn rate_cost(rules: Rules, orders: u16, bytes: usize) -> Duration {
+    let by_count = u64::from(orders) * 1_000_000_000 / u64::from(rules.max_orders_per_s);
+    let by_size = bytes as u64 * 1_000_000_000 / u64::from(rules.max_bytes_per_s);
+    Duration::from_nanos(by_count.max(by_size))
+}
+
+/// What a receiver lets one publisher send. It is looser than the publisher's own limit, so that
+/// clock drift and bunching on the way never cut an honest one.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Allowance {
+    orders: Pace,
+    /// Each batch costs a signature check, however few orders it holds.
+    batches: Pace,
+    /// A publisher can pass anything off as history, so even that keeps to the rate in the long run.
+    history: Pace,
+}
+
+impl Allowance {
+    const BURST: Duration = Duration::from_secs(1);
+    /// History may come this many times faster than it was made.
+    const REPLAY_SPEED: u32 = 32;
+    /// More than the default retention holds at the default rate.
+    const HISTORY_BURST: Duration = Duration::from_secs(120);
+
+    pub fn allows(self, now: Instant) -> bool {
+        self.orders.allows(now, Self::BURST)
+            && self.batches.allows(now, Self::BURST)
+            && self.history.allows(now, Self::HISTORY_BURST)
+    }
+
+    pub fn charge(&mut self, now: Instant, rules: Rules, batch: &Batch, replayed: bool) {
+        let orders = rate_cost(rules, batch.header().count, batch.bytes().len() - BATCH_OVERHEAD_BYTES);
+        // An honest batch closes before its time only when it is full.
+        let signature = rate_cost(rules, 0, 16 * 1024).min(Duration::from_millis(1));
+        let speed = if replayed { Self::REPLAY_SPEED } else { 1 };
+        let orders = orders - orders / 16;
+        self.orders.charge(now, orders / speed);
+        self.history.charge(now, orders);
+        self.batches.charge(now, signature / speed);
+    }
+}

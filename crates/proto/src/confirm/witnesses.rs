@@ -1,0 +1,206 @@
+//! A publisher's witnesses: the peers whose disks confirm its orders, and whom it asks after a start.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, Now};
+use rand::Rng;
+
+use crate::context::{Context, quorum};
+use crate::wire::batch::SEQUENCE_LIMIT;
+use crate::wire::{Frame, Recovered};
+
+/// The most orders that a publisher has out without confirmation.
+pub(crate) const MAX_UNCONFIRMED: u64 = 1 << 18;
+/// How far an opening jumps past every number known to be used or promised. It is well over
+/// `MAX_UNCONFIRMED`, so it also clears the numbers that a lost disk took with it.
+pub(crate) const OPENING_JUMP: u64 = 1 << 22;
+const DOUBTFUL_STEP: u64 = 1 << 28;
+const RECOVER_EVERY: Duration = Duration::from_millis(350);
+/// How long after a quorum the other witnesses get. They may hold unconfirmed orders worth keeping.
+const STRAGGLER_GRACE: Duration = Duration::from_millis(400);
+/// Longer than the farthest round trip and a witness's sync.
+const SOLICIT_AFTER: Duration = Duration::from_millis(400);
+const SOLICIT_EVERY: Duration = Duration::from_millis(200);
+const STALLED_AFTER: Duration = Duration::from_millis(1500);
+
+struct Witness {
+    id: NodeId,
+    acked: u64,
+    answer: Option<Recovered>,
+}
+
+/// Every start is taken to be from an old disk, since a node cannot tell that it is not.
+struct Recovery {
+    proposal: u64,
+    quorum_since: Option<Instant>,
+}
+
+pub(crate) struct Witnesses {
+    /// In order of id.
+    all: Vec<Witness>,
+    recovery: Option<Recovery>,
+    /// Acknowledgements count from here on. A lower one may be of a tail that this run passed over.
+    opening: u64,
+    confirmed: u64,
+    /// Since when a batch that has been sent has gone without any progress in confirmation.
+    waiting_since: Option<Instant>,
+    next_request: Instant,
+}
+
+impl Witnesses {
+    pub fn new(now: Instant) -> Self {
+        let recovery = Some(Recovery { proposal: 0, quorum_since: None });
+        Self {
+            all: Vec::new(),
+            recovery,
+            opening: u64::MAX,
+            confirmed: 0,
+            waiting_since: None,
+            next_request: now,
+        }
+    }
+
+    pub fn follow_roster(&mut self, context: &mut Context) {
+        let count = (context.peer_count() / 4).clamp(48, 128);
+        let mut ids =
+            context.roster.draw(&[b"witnesses", &context.me.0.to_le_bytes()[..]].concat(), count + 1);
+        ids.retain(|&id| id != context.me);
+        ids.truncate(count);
+        ids.sort_unstable();
+        self.all.retain(|witness| ids.binary_search(&witness.id).is_ok());
+        for (place, id) in ids.into_iter().enumerate() {
+            if self.all.get(place).is_none_or(|witness| witness.id != id) {
+                self.all.insert(place, Witness { id, acked: 0, answer: None });
+                context.send(id, &Frame::Solicit { end: 0 });
+            }
+        }
+    }
+
+    pub fn contains(&self, id: NodeId) -> bool {
+        self.all.binary_search_by_key(&id, |witness| witness.id).is_ok()
+    }
+
+    fn get_mut(&mut self, id: NodeId) -> Option<&mut Witness> {
+        let place = self.all.binary_search_by_key(&id, |witness| witness.id).ok()?;
+        Some(&mut self.all[place])
+    }
+
+    pub fn confirmed(&self) -> u64 {
+        self.confirmed
+    }
+
+    pub fn is_confirming(&self) -> bool {
+        self.waiting_since.is_none_or(|since| self.next_request < since + STALLED_AFTER)
+    }
+
+    pub fn timeout(&self) -> Instant {
+        self.next_request
+    }
+
+    /// `head` is the end of this node's own chain as far as it has been handed over, and `signed`
+    /// the end of all that it knows it signed before this start.
+    pub fn handle_timeout(&mut self, now: Now, context: &mut Context, head: u64, signed: u64) {
+        if now.mono < self.next_request {
+            return;
+        }
+        let Some(recovery) = &mut self.recovery else {
+            self.next_request =
+                if self.waiting_since.is_some() { now.mono + SOLICIT_EVERY } else { Instant::NEVER };
+            let behind =
+                self.all.iter().filter(|witness| self.waiting_since.is_some() && witness.acked < head);
+            return context.send_to_all(behind.map(|witness| witness.id), &Frame::Solicit { end: head });
+        };
+        self.next_request = now.mono + RECOVER_EVERY;
+
+        let promised = highest_promise(&self.all, recovery.proposal);
+        let floor = signed.max(promised) + OPENING_JUMP;
+        if recovery.proposal < floor {
+            // The lot tells apart two starts that know the same, so that one promise cannot serve both.
+            let lot = context.rng.random_range(0..OPENING_JUMP / 4);
+            let clock_us = (now.wall.as_nanos() / 1000).min(SEQUENCE_LIMIT / 2);
+            *recovery = Recovery {
+                proposal: floor.max(clock_us).max(recovery.proposal + OPENING_JUMP) + lot,
+                quorum_since: None,
+            };
+            self.all.iter_mut().for_each(|witness| witness.answer = None);
+        }
+        let proposal = recovery.proposal;
+        let pending = self.all.iter().filter(|witness| !witness.attests(proposal, head));
+        context.send_to_all(pending.map(|witness| witness.id), &Frame::Recover { proposal });
+    }
+
+    /// False if the answer is not to the question now asked.
+    pub fn handle_recovered(&mut self, from: NodeId, answer: Recovered) -> bool {
+        let is_current = self.recovery.as_ref().is_some_and(|recovery| recovery.proposal == answer.proposal);
+        self.get_mut(from).filter(|_| is_current).map(|witness| witness.answer = Some(answer)).is_some()
+    }
+
+    /// Returns the first sequence number of this run, once a quorum has promised it and has nothing
+    /// past `head`. That quorum meets every quorum that ever confirmed an order.
+    pub fn finish_recovery(&mut self, now: Instant, head: u64, signed: u64) -> Option<u64> {
+        let recovery =
+            self.recovery.as_mut().filter(|recovery| recovery.proposal >= signed + OPENING_JUMP)?;
+        let attesting = self.all.iter().filter(|witness| witness.attests(recovery.proposal, head)).count();
+        if attesting < quorum(self.all.len()) {
+            return None;
+        }
+        if attesting < self.all.len() && now < *recovery.quorum_since.get_or_insert(now) + STRAGGLER_GRACE {
+            return None;
+        }
+        self.opening = recovery.proposal;
+        (self.recovery, self.next_request) = (None, Instant::NEVER);
+        Some(self.opening)
+    }
+
+    pub fn handle_ack(&mut self, now: Instant, from: NodeId, end: u64, head: u64, sent: u64) {
+        let counts = (self.opening..=sent).contains(&end);
+        if let Some(witness) = self.get_mut(from).filter(|witness| counts && end > witness.acked) {
+            witness.acked = end;
+            self.tally(now, head, end > self.confirmed);
+        }
+    }
+
+    /// This node's own chain has reached `head`.
+    pub fn handle_released(&mut self, now: Instant, head: u64) {
+        if self.all.is_empty() {
+            self.confirmed = head;
+        }
+        self.tally(now, head, true);
+    }
+
+    fn tally(&mut self, now: Instant, head: u64, recount: bool) {
+        let needed = quorum(self.all.len());
+        let ahead = || self.all.iter().map(|witness| witness.acked).filter(|&acked| acked > self.confirmed);
+        if recount && needed > 0 && ahead().count() >= needed {
+            let mut acks: Vec<_> = ahead().collect();
+            self.confirmed = *acks.select_nth_unstable_by(needed - 1, |a, b| b.cmp(a)).1;
+            self.waiting_since = None;
+        }
+        if self.confirmed >= head {
+            (self.waiting_since, self.next_request) = (None, Instant::NEVER);
+        } else if self.waiting_since.is_none() {
+            (self.waiting_since, self.next_request) = (Some(now), now + SOLICIT_AFTER);
+        }
+    }
+}
+
+/// The promise that a new proposal must clear, or zero if `proposal` can still win a quorum.
+fn highest_promise(witnesses: &[Witness], proposal: u64) -> u64 {
+    let answers = witnesses.iter().filter_map(|witness| witness.answer);
+    let mut others: Vec<_> = answers.map(|it| it.promised).filter(|&it| it != proposal).collect();
+    others.sort_unstable_by(|a, b| b.cmp(a));
+    let silent = witnesses.iter().filter(|witness| witness.answer.is_none()).count();
+    let third = witnesses.len() / 3;
+    match (others.get(third), others.last()) {
+        (Some(&promised), _) => promised.min(SEQUENCE_LIMIT / 4 * 3),
+        // These few may all be liars, who must not be able to use up the numbers.
+        (None, Some(&promised)) if others.len() + silent > third => promised.min(proposal + DOUBTFUL_STEP),
+        _ => 0,
+    }
+}
+
+impl Witness {
+    fn attests(&self, proposal: u64, head: u64) -> bool {
+        self.answer.is_some_and(|answer| answer.promised == proposal && answer.head <= head)
+    }
+}

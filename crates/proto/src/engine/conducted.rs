@@ -1,0 +1,42 @@
+//! The core under a test network's hooks.
+
+use evencast_types::Now;
+
+use super::{Core, Output};
+use crate::crypto::Suite;
+use crate::hooks::conduct::Conduct;
+use crate::hooks::defence::Defence;
+use crate::store::Store;
+
+impl<S: Suite, L: Store> Core<S, L> {
+    pub fn set_conduct(&mut self, conduct: Box<dyn Conduct<S>>) {
+        self.conduct = Some(conduct);
+    }
+
+    pub fn with_conduct(mut self, conduct: Option<Box<dyn Conduct<S>>>) -> Self {
+        self.conduct = conduct;
+        self
+    }
+
+    /// Only for tests: no setup, option or file names a defence.
+    pub fn without(mut self, defence: Defence) -> Self {
+        self.streams.defences.removed = Some(defence);
+        self
+    }
+
+    pub(super) fn poll_conducted(&mut self, now: Now) -> Option<Output<S>> {
+        while self.conducted.is_empty() {
+            let output = self.poll_honest(now)?;
+            self.run_conduct(|conduct, out| conduct.filter(now, output, out));
+        }
+        self.conducted.pop_front()
+    }
+
+    pub(super) fn run_conduct(&mut self, step: impl FnOnce(&mut dyn Conduct<S>, &mut Vec<Output<S>>)) {
+        if let Some(conduct) = &mut self.conduct {
+            let mut out = Vec::new();
+            step(conduct.as_mut(), &mut out);
+            self.conducted.extend(out);
+        }
+    }
+}

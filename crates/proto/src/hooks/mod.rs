@@ -1,0 +1,7 @@
+//! What the test network attaches to a core.
+
+#[cfg(feature = "testbed")]
+pub(crate) mod conduct;
+pub(crate) mod defence;
+#[cfg(feature = "testbed")]
+pub(crate) mod tap;

@@ -1,0 +1,94 @@
+//! The peers that a burst goes to, and when each one's copy is due.
+
+use std::time::Duration;
+
+use evencast_distance::Estimator;
+use evencast_types::NodeId;
+
+use crate::context::Context;
+use crate::publish::calendar::{Load, SLOT_NS, spread};
+
+/// When copies of one cost leave, once crowds are spread as the wire needs.
+pub(crate) struct Layout {
+    load: Load,
+    /// Each wave's size, and how many slots before the last wave it leaves.
+    pub waves: Vec<(u64, u32)>,
+    /// How many slots past the instant the last wave leaves. A crowd at the near end spreads past it.
+    pub tail: u64,
+    /// How far the worst copy is from its time.
+    pub smear: Duration,
+}
+
+/// The peers that are up, the farthest first.
+#[derive(Default)]
+pub(crate) struct Audience {
+    revisions: Option<(u64, u64)>,
+    pub peers: Vec<NodeId>,
+    /// When each one's copy is due, counted from the instant, so never above zero.
+    pub due_ns: Vec<i64>,
+    delay_by_id_ns: Vec<u32>,
+    /// The last two asked for, which are a copy's and a key's.
+    layouts: Vec<Layout>,
+}
+
+impl Audience {
+    pub fn refresh(&mut self, context: &Context, estimator: &dyn Estimator) {
+        let revisions = Some((context.peers_revision, estimator.revision()));
+        if self.revisions == revisions {
+            return;
+        }
+        // The last order is nearly right, which makes the sort cheap, unless the peers have changed.
+        if self.revisions.is_none_or(|(peers_revision, _)| peers_revision != context.peers_revision) {
+            self.peers = context.roster.ids().iter().copied().filter(|&id| context.is_up(id)).collect();
+        }
+        let cap = context.roster.rules().max_delay;
+        let delays = &mut self.delay_by_id_ns;
+        delays.resize(context.peers.len(), 0);
+        for &id in context.roster.ids() {
+            delays[id.index()] = estimator.one_way(id).unwrap_or_default().min(cap).as_nanos() as u32;
+        }
+        let due_ns = |id: &NodeId| -i64::from(delays[id.index()]);
+        self.peers.sort_by_key(due_ns);
+        self.due_ns.clear();
+        self.due_ns.extend(self.peers.iter().map(due_ns));
+        self.layouts.clear();
+        self.revisions = revisions;
+    }
+
+    pub fn delay(&self, id: NodeId) -> Duration {
+        Duration::from_nanos(self.delay_by_id_ns[id.index()].into())
+    }
+
+    pub fn farthest(&self) -> Duration {
+        self.peers.first().map_or(Duration::ZERO, |&id| self.delay(id))
+    }
+
+    pub fn nearest(&self) -> Duration {
+        self.peers.last().map_or(Duration::ZERO, |&id| self.delay(id))
+    }
+
+    /// `load` is what one peer's copy costs.
+    pub fn layout(&mut self, load: Load) -> &Layout {
+        let place =
+            self.layouts.iter().position(|layout| layout.load.span_ns() == load.span_ns()).unwrap_or_else(
+                || {
+                    self.layouts.truncate(1);
+                    self.layouts.insert(0, self.lay_out(load));
+                    0
+                },
+            );
+        &self.layouts[place]
+    }
+
+    fn lay_out(&self, load: Load) -> Layout {
+        let mut offsets = spread(&self.due_ns, load.span_ns().into());
+        let smear_ns = offsets.iter().zip(&self.due_ns).map(|(at, due)| at.abs_diff(*due)).max().unwrap_or(0);
+        offsets.iter_mut().for_each(|ns| *ns = (*ns + SLOT_NS as i64 / 2).div_euclid(SLOT_NS as i64));
+        let tail = offsets.last().map_or(0, |&offset| offset.max(0));
+        let waves = offsets
+            .chunk_by(PartialEq::eq)
+            .map(|wave| ((tail - wave[0]) as u64, wave.len() as u32))
+            .collect();
+        Layout { load, waves, tail: tail as u64, smear: Duration::from_nanos(smear_ns) }
+    }
+}

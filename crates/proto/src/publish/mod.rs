@@ -1,0 +1,8 @@
+//! An order's way out: batch, log, calendar and burst.
+
+pub(crate) mod audience;
+pub(crate) mod burst;
+pub(crate) mod calendar;
+pub(crate) mod order_ids;
+pub(crate) mod planner;
+pub(crate) mod publisher;

@@ -1,0 +1,280 @@
+//! This node's own orders, on their way from a trader to the wire: draft, sign, sync, book, release.
+
+use std::collections::VecDeque;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use evencast_distance::Estimator;
+use evencast_types::{Instant, MAX_ORDER_BYTES, Now, OrderId, Refusal};
+
+use crate::admission::pace::{Pace, rate_cost};
+use crate::confirm::witnesses::MAX_UNCONFIRMED;
+use crate::context::Context;
+use crate::crypto::{Hash, SecretKey, Suite};
+use crate::publish::burst::{Burst, BurstId};
+use crate::publish::order_ids::OrderIds;
+use crate::publish::planner::{Planner, Route};
+use crate::session::Sessions;
+use crate::store::{Mark, Record, Store};
+use crate::stream::{Checked, Streams};
+use crate::wire::batch::{Batch, Draft, Header, ORDER_OVERHEAD_BYTES, Place};
+
+/// The least time between batches, unless one is full. A lone order does not wait.
+pub const BATCH_EVERY: Duration = Duration::from_millis(3);
+/// Own subscribers see an order this long after the nearest peer should have it.
+const RELEASE_GUARD: Duration = Duration::from_millis(1);
+const RATE_BURST: Duration = Duration::from_millis(250);
+/// Orders are refused while a batch has waited this long for the disk.
+const SLOW_DISK: Duration = Duration::from_millis(100);
+/// Orders are refused while a burst is this far behind its instant.
+const SLOW_WIRE: Duration = Duration::from_millis(100);
+const LONGEST_SYNC_ALLOWANCE: Duration = Duration::from_millis(2);
+const MOVED_AFTER: Duration = Duration::from_millis(1);
+
+struct Syncing {
+    batch: Batch,
+    hash: Hash,
+    mark: Mark,
+    route: Route,
+    signed_at: Instant,
+    instant: Instant,
+}
+
+struct Flying {
+    batch: Batch,
+    hash: Hash,
+    route: Route,
+    instant: Instant,
+    /// Known once the last copy has left.
+    release_at: Instant,
+}
+
+pub(crate) struct Publisher {
+    pub planner: Planner,
+    secret: SecretKey,
+    /// Batches that were signed before this start, and that no peer may have.
+    unsent: Vec<Batch>,
+    /// The number of the draft's first order. None until the node has recovered its chain.
+    first: Option<u64>,
+    opening: u64,
+    /// The last batch signed.
+    tip: Place,
+    draft: Draft,
+    closed_at: Instant,
+    syncing: VecDeque<Syncing>,
+    flying: VecDeque<Flying>,
+    ids: OrderIds,
+    rate: Pace,
+    /// A running mean, by which a batch's instant allows for its sync.
+    sync_time: Duration,
+    accepted: u64,
+}
+
+/// What closing a batch touches.
+pub(crate) struct Signing<'a, L> {
+    pub now: Now,
+    pub context: &'a mut Context,
+    pub streams: &'a mut Streams<L>,
+    pub estimator: &'a dyn Estimator,
+}
+
+impl Publisher {
+    pub fn new(secret: SecretKey, planner: Planner, unsent: Vec<Batch>) -> Self {
+        Self {
+            planner,
+            secret,
+            unsent,
+            first: None,
+            opening: 0,
+            tip: Place::default(),
+            draft: Draft::default(),
+            closed_at: Instant::ZERO,
+            syncing: VecDeque::new(),
+            flying: VecDeque::new(),
+            ids: OrderIds::default(),
+            rate: Pace::default(),
+            sync_time: Duration::ZERO,
+            accepted: 0,
+        }
+    }
+
+    pub fn is_open(&self) -> bool {
+        self.first.is_some()
+    }
+
+    pub fn accepted(&self) -> u64 {
+        self.accepted
+    }
+
+    /// The end of the last batch that is known to have been signed before this start.
+    pub fn unsent_end(&self) -> u64 {
+        self.unsent.last().map_or(0, |batch| batch.header().end())
+    }
+
+    /// The mark that the newest batch waits for.
+    pub fn wanted_mark(&self) -> Option<Mark> {
+        self.syncing.back().map(|syncing| syncing.mark)
+    }
+
+    /// Starts this run at `first`, after the recovered chain and whatever the log held back from it.
+    pub fn open<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>, first: u64) {
+        let (now, me) = (signing.now.mono, signing.context.me);
+        let mut remember =
+            |batch: &Batch| batch.orders().for_each(|it| self.ids.insert(now, it.id, it.bytes, it.sequence));
+        signing.streams.store.read(me, 0, &mut |batch| {
+            remember(&batch);
+            ControlFlow::Continue(())
+        });
+        self.tip = signing.streams.head(me);
+        let mut held_back = Vec::new();
+        for batch in std::mem::take(&mut self.unsent) {
+            if batch.header().previous == self.tip {
+                remember(&batch);
+                self.tip = batch.receipt().place();
+                held_back.push((batch, self.tip.hash));
+            }
+        }
+        self.planner.audience.refresh(signing.context, signing.estimator);
+        for (batch, hash) in held_back {
+            let route = self.planner.choose_route(now, batch.bytes().len());
+            self.syncing.push_back(Syncing {
+                batch,
+                hash,
+                mark: signing.streams.appended,
+                route,
+                signed_at: now,
+                instant: now,
+            });
+        }
+        (self.first, self.opening) = (Some(first), first);
+        // An empty batch gives the witnesses something of this run to acknowledge, which confirms all before it.
+        if self.tip.end > 0 {
+            self.close::<S, L>(signing);
+        }
+    }
+
+    pub fn find(&self, id: OrderId, order: &[u8]) -> Option<Result<u64, Refusal>> {
+        self.ids.find(id, order)
+    }
+
+    pub fn submit<S: Suite, L: Store>(
+        &mut self,
+        signing: &mut Signing<'_, L>,
+        confirmed: u64,
+        id: OrderId,
+        order: &[u8],
+    ) -> Result<u64, Refusal> {
+        let now = signing.now.mono;
+        let sequence = self.first.ok_or(Refusal::CatchingUp)? + u64::from(self.draft.count());
+        if order.len() > MAX_ORDER_BYTES {
+            return Err(Refusal::TooLarge);
+        }
+        if !self.rate.allows(now, RATE_BURST) {
+            return Err(Refusal::OverRate);
+        }
+        if self.planner.is_full(now)
+            || sequence - confirmed.max(self.opening) >= MAX_UNCONFIRMED
+            || self.syncing.front().is_some_and(|oldest| now - oldest.signed_at > SLOW_DISK)
+            || self
+                .flying
+                .front()
+                .is_some_and(|oldest| oldest.release_at == Instant::NEVER && now - oldest.instant > SLOW_WIRE)
+        {
+            return Err(Refusal::Overloaded);
+        }
+        if !self.draft.has_room(order) {
+            self.close::<S, L>(signing);
+        }
+        self.rate
+            .charge(now, rate_cost(signing.context.roster.rules(), 1, order.len() + ORDER_OVERHEAD_BYTES));
+        self.draft.push(id, order);
+        self.ids.insert(now, id, order, sequence);
+        Ok(sequence)
+    }
+
+    fn close_at(&self) -> Instant {
+        if self.draft.count() == 0 { Instant::NEVER } else { self.closed_at + BATCH_EVERY }
+    }
+
+    pub fn timeout(&self) -> Instant {
+        self.flying.front().map_or(Instant::NEVER, |oldest| oldest.release_at).min(self.close_at())
+    }
+
+    /// Closes the draft if its time has come, and shows the batches whose instant has passed.
+    pub fn advance<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>) {
+        let now = signing.now;
+        if self.close_at() <= now.mono {
+            self.close::<S, L>(signing);
+        }
+        while let Some(Flying { batch, hash, route, instant, .. }) =
+            self.flying.pop_front_if(|it| it.release_at <= now.mono)
+        {
+            let counters = &mut signing.context.counters;
+            counters.orders_published += u64::from(batch.header().count);
+            counters.batches_moved += u64::from(now.wall_at(instant) - batch.header().instant > MOVED_AFTER);
+            *if route == Route::Direct {
+                &mut counters.batches_direct
+            } else {
+                &mut counters.batches_relayed
+            } += 1;
+            // It is stamped with the instant that it was sent for, as it would be at a peer.
+            let arrived = Now { mono: now.mono, wall: now.wall_at(instant) };
+            signing.streams.hand_over(arrived, signing.context, Checked { batch, hash, timed: true });
+        }
+    }
+
+    fn close<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>) {
+        let Signing { now, context, streams, estimator } = signing;
+        let draft = std::mem::take(&mut self.draft);
+        self.planner.audience.refresh(context, *estimator);
+        let route = self.planner.choose_route(now.mono, draft.batch_bytes());
+        let instant = self.planner.forecast(now.mono + self.sync_time, route);
+        let first = self.first.expect("only an open publisher has a draft");
+        let header = Header {
+            publisher: context.me,
+            previous: self.tip,
+            first,
+            count: 0,
+            instant: now.wall_at(instant),
+        };
+        let batch = draft.sign::<S>(header, &self.secret, context.roster.name());
+        self.tip = batch.receipt().place();
+        (self.first, self.closed_at) = (Some(self.tip.end), now.mono);
+        let mark = streams.append(Record::Signed(batch.clone()));
+        self.syncing.push_back(Syncing {
+            batch,
+            hash: self.tip.hash,
+            mark,
+            route,
+            signed_at: now.mono,
+            instant,
+        });
+    }
+
+    /// Books the next batch that is on disk. No copy leaves before that, so a crash cannot fork the chain.
+    pub fn poll_burst<S: Suite>(
+        &mut self,
+        now: Instant,
+        durable: Mark,
+        context: &mut Context,
+        sessions: &mut Sessions<S>,
+        estimator: &dyn Estimator,
+    ) -> Option<Burst<S>> {
+        let Syncing { batch, hash, route, signed_at, instant, .. } =
+            self.syncing.pop_front_if(|it| it.mark <= durable)?;
+        self.sync_time = (self.sync_time * 7 + (now - signed_at).min(LONGEST_SYNC_ALLOWANCE)) / 8;
+        self.accepted = batch.header().end();
+        self.planner.audience.refresh(context, estimator);
+        let burst = self.planner.book(now, context, sessions.links(context), &batch, route, instant);
+        // With nobody to send to there is no burst to wait for.
+        let release_at = if burst.departures.is_empty() { burst.instant } else { Instant::NEVER };
+        self.flying.push_back(Flying { batch, hash, route, instant: burst.instant, release_at });
+        Some(burst)
+    }
+
+    pub fn handle_burst_sent(&mut self, now: Instant, id: BurstId) {
+        if let Some(flying) = self.flying.iter_mut().find(|flying| flying.batch.header().end() == id.0) {
+            flying.release_at = flying.instant.max(now + self.planner.audience.nearest()) + RELEASE_GUARD;
+        }
+    }
+}

@@ -1,0 +1,200 @@
+//! Pings to random peers. Their answers list chain heads, a page at a time, and so catch whatever
+//! near neighbours missed. Their silence shows that this node is cut off.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use smallvec::SmallVec;
+
+use crate::context::{Context, quorum};
+use crate::crypto::Hash;
+use crate::session::seal::first_word;
+use crate::store::Store;
+use crate::stream::Streams;
+use crate::stream::embargo::EMBARGO;
+use crate::stream::fork::ForkKind;
+use crate::wire::{Frame, PAGE_HEADS, Ping, PrintedHead};
+
+// These three add up to well under a second: the longest that a cut-off node can take to notice.
+// Patience is looked at with each ping, so it is a little under two of their periods.
+const PING_EVERY: Duration = Duration::from_millis(150);
+const PING_PATIENCE: Duration = Duration::from_millis(290);
+const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(400);
+const ROLL_CALL_SIZE: usize = 24;
+const NO_PAGE: u16 = u16::MAX - 1;
+/// A starting node compares each page with a quorum of this many peers.
+const SWEEP_PEERS: usize = 12;
+const FORKS_PER_PONG: usize = 2;
+
+struct RollCall {
+    absent: Vec<NodeId>,
+    /// How many more must answer.
+    needed: usize,
+    until: Instant,
+}
+
+pub(crate) struct AntiEntropy {
+    next_ping: Instant,
+    page: u16,
+    /// Each ping's peer, page and time.
+    unanswered: SmallVec<[(NodeId, u16, Instant); 4]>,
+    /// A ping has gone unanswered since the last roll call began.
+    is_worried: bool,
+    roll_call: Option<RollCall>,
+    pub cut_off: bool,
+    /// Who has answered for each page since the start. Empty once all have enough.
+    sweep: Vec<SmallVec<[NodeId; 8]>>,
+}
+
+impl AntiEntropy {
+    pub fn new(now: Instant, context: &mut Context) -> Self {
+        Self {
+            next_ping: now + PING_EVERY.mul_f32(context.rng.random()),
+            page: context.rng.random_range(0..pages(context)),
+            unanswered: SmallVec::new(),
+            is_worried: false,
+            roll_call: None,
+            cut_off: false,
+            sweep: vec![SmallVec::new(); pages(context).into()],
+        }
+    }
+
+    pub fn is_sweeping(&self) -> bool {
+        !self.sweep.is_empty()
+    }
+
+    pub fn timeout(&self) -> Instant {
+        self.roll_call.as_ref().map_or(self.next_ping, |call| call.until.min(self.next_ping))
+    }
+
+    pub fn handle_timeout<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
+        if self.roll_call.take_if(|call| call.until <= now).is_some() {
+            self.cut_off = true;
+        }
+        if now < self.next_ping {
+            return;
+        }
+        self.next_ping = now + PING_EVERY;
+        let waiting = self.unanswered.len();
+        self.unanswered.retain(|&mut (.., sent)| now < sent + PING_PATIENCE);
+        let peer = context.random_peer();
+        self.is_worried |= self.cut_off || self.unanswered.len() < waiting || peer.is_none();
+        if self.is_worried && self.roll_call.is_none() && !self.is_sweeping() && context.peer_count() > 0 {
+            self.is_worried = false;
+            let absent = context.sample(ROLL_CALL_SIZE);
+            absent.iter().for_each(|&peer| time(now, context, peer));
+            self.roll_call =
+                Some(RollCall { needed: absent.len().div_ceil(3), absent, until: now + ROLL_CALL_PATIENCE });
+        }
+        if let Some(peer) = peer {
+            self.page = (self.page + 1) % pages(context);
+            ping(now, context, streams, peer, self.page);
+            self.unanswered.push((peer, self.page, now));
+        }
+        self.continue_sweep(now, context, streams);
+    }
+
+    fn continue_sweep<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
+        let needed = quorum(context.peer_count().min(SWEEP_PEERS));
+        if self.sweep.iter().all(|answered| answered.len() >= needed) {
+            self.sweep = Vec::new();
+        }
+        for (answered, page) in self.sweep.iter().zip(0..).filter(|(answered, _)| answered.len() < needed) {
+            let mut peers = context.sample(SWEEP_PEERS);
+            peers.retain(|peer| context.is_up(*peer) && !answered.contains(peer));
+            peers.truncate(needed + 1 - answered.len());
+            peers.into_iter().for_each(|peer| ping(now, context, streams, peer, page));
+        }
+    }
+
+    /// Call it for a pong whose stamp holds.
+    pub fn handle_pong(&mut self, peer: NodeId, page: u16) {
+        if let Some(place) = self.unanswered.iter().position(|it| (it.0, it.1) == (peer, page)) {
+            self.unanswered.remove(place);
+        }
+        if let Some(answered) =
+            self.sweep.get_mut(usize::from(page)).filter(|answered| !answered.contains(&peer))
+        {
+            answered.push(peer);
+        }
+        if let Some(call) = &mut self.roll_call
+            && let Some(place) = call.absent.iter().position(|&other| other == peer)
+        {
+            call.absent.swap_remove(place);
+            call.needed -= 1;
+            if call.needed == 0 {
+                (self.roll_call, self.cut_off) = (None, false);
+            }
+        }
+    }
+}
+
+fn pages(context: &Context) -> u16 {
+    context.peers.len().div_ceil(PAGE_HEADS) as u16
+}
+
+fn page_ids(context: &Context, page: u16) -> Option<RangeInclusive<NodeId>> {
+    let first = usize::from(page) * PAGE_HEADS;
+    let end = (first + PAGE_HEADS).min(context.peers.len());
+    (first < end).then(|| NodeId(first as u16)..=NodeId((end - 1) as u16))
+}
+
+fn ping<L: Store>(now: Instant, context: &mut Context, streams: &Streams<L>, peer: NodeId, page: u16) {
+    let forks = page_ids(context, page).map_or(0, |ids| fork_checksum(streams, ids));
+    let ping = Ping { stamp: context.stamp(now, peer, page), page, salt: context.rng.random(), forks };
+    context.send(peer, &Frame::Ping { ping });
+}
+
+/// A ping that asks for nothing but its answer.
+pub(crate) fn time(now: Instant, context: &mut Context, peer: NodeId) {
+    let ping = Ping { stamp: context.stamp(now, peer, NO_PAGE), page: NO_PAGE, salt: 0, forks: 0 };
+    context.send(peer, &Frame::Ping { ping });
+}
+
+fn fork_checksum<L: Store>(streams: &Streams<L>, ids: RangeInclusive<NodeId>) -> u64 {
+    streams.forks().range(ids).fold(0, |sum, (id, fork)| {
+        let rank = match fork.kind() {
+            ForkKind::Abandoned { resumed_at } => resumed_at,
+            ForkKind::Equivocated => u64::MAX,
+        };
+        first_word(&blake3::hash([sum, id.0.into(), rank].map(u64::to_le_bytes).as_flattened()))
+    })
+}
+
+/// Zero stands for no print: the head has moved on, but is not yet to be shown.
+pub(crate) fn print(hash: &Hash, salt: u8) -> u32 {
+    u32::from_le_bytes(hash.as_chunks().0[usize::from(salt % 8)]).max(1)
+}
+
+pub(crate) fn answer_ping<L: Store>(
+    now: Instant,
+    context: &mut Context,
+    streams: &Streams<L>,
+    to: NodeId,
+    ping: Ping,
+    locality: NodeId,
+) {
+    let mut heads = Vec::new();
+    if let Some(ids) = page_ids(context, ping.page) {
+        // Prints add up to a hash, which would let the asker fetch without waiting.
+        let released =
+            (ids.start().0..=ids.end().0).map(NodeId).map(|id| (id, streams.released(now, id, EMBARGO)));
+        for (publisher, end) in released.filter(|&(_, end)| end > 0) {
+            let head = streams.head(publisher);
+            heads.push(PrintedHead {
+                publisher,
+                end,
+                print: if head.end == end { print(&head.hash, ping.salt) } else { 0 },
+            });
+        }
+        if ping.forks != fork_checksum(streams, ids.clone()) {
+            for (_, fork) in streams.forks().range(ids).choose_multiple(&mut context.rng, FORKS_PER_PONG) {
+                context.send(to, &Frame::Fork { fork: Box::new(fork.clone()) });
+            }
+        }
+    }
+    context.send(to, &Frame::Pong { ping, locality, heads });
+}

@@ -1,0 +1,202 @@
+//! Near peers. Feeders tell this node what has reached them, and it tells its followers in turn.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+use smallvec::SmallVec;
+
+use crate::context::Context;
+use crate::relay::locality::METRO_RTT;
+use crate::store::Store;
+use crate::stream::Streams;
+use crate::wire::{Frame, Head};
+
+const FEEDERS: usize = 2;
+const NEAR: usize = 16;
+const MAX_FOLLOWERS: usize = 16;
+pub(crate) const DIGEST_EVERY: Duration = Duration::from_millis(8);
+const DIGEST_HEADS: usize = 128;
+const FOLLOW_EVERY: Duration = Duration::from_secs(1);
+const FOLLOW_LIFE: Duration = Duration::from_millis(3500);
+/// A feeder is replaced once it has been silent for this long about a batch that came here.
+const FEEDER_PATIENCE: Duration = Duration::from_millis(250);
+const SHUN_FOR: Duration = Duration::from_secs(20);
+
+struct Feeder {
+    id: NodeId,
+    /// When a batch came here on time, if the feeder has had no news since.
+    owes_since: Option<Instant>,
+    heard: Instant,
+}
+
+pub(crate) struct Neighbours {
+    /// The best by `rank`, best first.
+    near: Vec<((u32, u64), NodeId)>,
+    feeders: SmallVec<[Feeder; FEEDERS]>,
+    shunned: Vec<(NodeId, Instant)>,
+    followers: Vec<(NodeId, Instant)>,
+    moved: Vec<NodeId>,
+    last_digest: Instant,
+    next_follow: Instant,
+}
+
+impl Neighbours {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            near: Vec::new(),
+            feeders: SmallVec::new(),
+            shunned: Vec::new(),
+            followers: Vec::new(),
+            moved: Vec::new(),
+            last_digest: Instant::ZERO,
+            next_follow: now + FOLLOW_EVERY / 2,
+        }
+    }
+
+    pub fn feeders(&self) -> impl Iterator<Item = NodeId> {
+        self.feeders.iter().map(|feeder| feeder.id)
+    }
+
+    pub fn followers(&self) -> impl Iterator<Item = NodeId> {
+        self.followers.iter().map(|(id, _)| *id)
+    }
+
+    pub fn near(&self) -> impl ExactSizeIterator<Item = NodeId> {
+        self.near.iter().map(|(_, id)| *id)
+    }
+
+    /// Call it when `peer`'s round trip has been measured.
+    pub fn consider(&mut self, context: &Context, peer: NodeId) {
+        if !context.is_up(peer) {
+            return;
+        }
+        self.near.retain(|(_, id)| *id != peer);
+        if self.shunned.iter().all(|(id, _)| *id != peer) {
+            let entry = (rank(context, peer), peer);
+            self.near.insert(self.near.partition_point(|other| *other < entry), entry);
+            self.near.truncate(NEAR);
+        }
+    }
+
+    /// `peer` claimed a batch and would not give it, or has said nothing.
+    pub fn shun(&mut self, now: Instant, peer: NodeId) {
+        if self.feeders().any(|id| id == peer) {
+            self.feeders.retain(|feeder| feeder.id != peer);
+            self.near.retain(|(_, id)| *id != peer);
+            self.shunned.push((peer, now + SHUN_FOR));
+            self.next_follow = now;
+        }
+    }
+
+    pub fn handle_follow(&mut self, now: Instant, context: &mut Context, peer: NodeId) {
+        self.followers.retain(|&(id, until)| id != peer && now < until);
+        self.followers.push((peer, now + FOLLOW_LIFE));
+        if self.followers.len() > MAX_FOLLOWERS {
+            self.followers.sort_by_cached_key(|&(id, _)| rank(context, id));
+            self.followers.pop();
+        }
+        if self.followers().any(|id| id == peer) {
+            context.send(peer, &Frame::Digest { heads: Vec::new() });
+        }
+    }
+
+    /// False if `peer` is not a feeder.
+    pub fn handle_digest(&mut self, now: Instant, peer: NodeId, heads: &[Head]) -> bool {
+        let Some(feeder) = self.feeders.iter_mut().find(|feeder| feeder.id == peer) else { return false };
+        // Its copy may have come first, and been mentioned already, so any news is enough.
+        if !heads.is_empty() {
+            feeder.owes_since = None;
+        }
+        feeder.heard = now;
+        true
+    }
+
+    /// A timed copy has been handed over, which a working feeder will soon mention too.
+    pub fn handle_copy(&mut self, now: Instant) {
+        for feeder in self.feeders.iter_mut().filter(|feeder| feeder.heard + FEEDER_PATIENCE / 2 < now) {
+            feeder.owes_since.get_or_insert(now);
+        }
+    }
+
+    pub fn name_due<L: Store>(&mut self, now: Instant, streams: &mut Streams<L>) {
+        let has_followers = !self.followers.is_empty();
+        streams.name_due(now, |publisher| self.moved.extend(has_followers.then_some(publisher)));
+    }
+
+    fn next_digest<L: Store>(&self, streams: &Streams<L>) -> Instant {
+        let news = if self.moved.is_empty() { streams.embargo.next_naming() } else { Instant::ZERO };
+        news.max(self.last_digest + DIGEST_EVERY)
+    }
+
+    pub fn timeout<L: Store>(&self, streams: &Streams<L>) -> Instant {
+        self.next_digest(streams).min(self.next_follow)
+    }
+
+    pub fn handle_timeout<L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &mut Streams<L>,
+    ) {
+        if self.next_digest(streams) <= now {
+            self.send_digest(now, context, streams);
+        }
+        let is_overdue = |feeder: &Feeder| {
+            feeder.owes_since.is_some_and(|since| since + FEEDER_PATIENCE + context.rtt(feeder.id) < now)
+                || feeder.heard + FOLLOW_LIFE < now
+        };
+        while let Some(id) = self.feeders.iter().find(|feeder| is_overdue(feeder)).map(|feeder| feeder.id) {
+            self.shun(now, id);
+        }
+        if self.next_follow <= now {
+            self.follow(now, context);
+        }
+    }
+
+    fn send_digest<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &mut Streams<L>) {
+        self.name_due(now, streams);
+        self.last_digest = now;
+        self.followers.retain(|&(_, until)| now < until);
+        self.moved.sort_unstable();
+        self.moved.dedup();
+        for publishers in self.moved.chunks(DIGEST_HEADS) {
+            let heads = publishers
+                .iter()
+                .map(|&publisher| Head { publisher, end: streams.named(publisher) })
+                .collect();
+            context.send_to_all(self.followers(), &Frame::Digest { heads });
+        }
+        self.moved.clear();
+    }
+
+    fn follow(&mut self, now: Instant, context: &mut Context) {
+        self.next_follow = now + FOLLOW_EVERY;
+        for (peer, _) in self.shunned.extract_if(.., |(_, until)| *until <= now).collect::<Vec<_>>() {
+            self.consider(context, peer);
+        }
+        self.near.retain(|&(_, id)| context.is_up(id));
+        if self.near.len() < FEEDERS {
+            // With too few left to choose from, even the shunned get another chance.
+            if self.shunned.len() + FEEDERS > context.peer_count() {
+                self.shunned.clear();
+            }
+            context.roster.ids().iter().for_each(|&peer| self.consider(context, peer));
+        }
+        // A feeder that works is kept, unless there are enough peers that are clearly nearer.
+        let far = self.near.get(FEEDERS - 1).map_or(u32::MAX, |((band, _), _)| *band);
+        self.feeders.retain(|feeder| context.is_up(feeder.id) && rank(context, feeder.id).0 <= far);
+        for &(_, id) in &self.near {
+            if self.feeders.len() < FEEDERS && self.feeders.iter().all(|feeder| feeder.id != id) {
+                self.feeders.push(Feeder { id, owes_since: None, heard: now });
+            }
+        }
+        context.send_to_all(self.feeders(), &Frame::Follow {});
+    }
+}
+
+/// All in one metro count as equally near, so being the nearest wins a colluder nothing. The rank is
+/// the same from either side, so that a node's first choices rank it high as well.
+fn rank(context: &Context, peer: NodeId) -> (u32, u64) {
+    let metros = (context.rtt(peer).as_micros() / METRO_RTT.as_micros()) as u32;
+    (u32::BITS - metros.leading_zeros(), context.lot(context.me, peer))
+}

@@ -1,0 +1,165 @@
+//! A batch's body: erasure-coded into shards, each sealed under a key that is sent later.
+
+use std::sync::OnceLock;
+
+use reed_solomon_erasure::galois_8::ReedSolomon;
+
+use crate::crypto::{Suite, TAG_BYTES};
+use crate::session::seal::first_word;
+use crate::wire::batch::MAX_BATCH_BYTES;
+use crate::wire::{BodyKey, PIECE_BYTES};
+
+const MAX_NEEDED: usize = MAX_BATCH_BYTES.div_ceil(PIECE_BYTES);
+const SMALL_GROUP: usize = 24;
+const HONEST_PARTS: usize = 3;
+const MAX_TOTAL: usize = HONEST_PARTS * MAX_NEEDED + SMALL_GROUP;
+
+/// How a batch of some size is coded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// Any this many shards give the batch. The first this many are the batch itself.
+    pub needed: usize,
+    pub total: usize,
+    shard_bytes: usize,
+}
+
+impl Shape {
+    /// The total is such that, with 15% of relays withholding, a group goes short about once in 10,000.
+    pub fn of(batch_bytes: usize) -> Option<Self> {
+        let needed = batch_bytes.div_ceil(PIECE_BYTES);
+        (1..=MAX_NEEDED).contains(&needed).then(|| Self {
+            needed,
+            total: needed * 5 / 3 + 4,
+            shard_bytes: batch_bytes.div_ceil(needed),
+        })
+    }
+
+    /// The shape for a group with this many relays, who are dealt its shards round by round. Colluders can
+    /// be most of a small group, so there the shards of any third of the relays are enough.
+    pub fn for_group(self, relays: usize) -> Self {
+        let honest = relays.div_ceil(HONEST_PARTS);
+        let (rounds, short) = ((self.needed - 1) / honest, (self.needed - 1) % honest + 1);
+        let sure = rounds * relays + (relays - honest) + short;
+        Self { total: if relays > SMALL_GROUP { self.total } else { self.total.max(sure) }, ..self }
+    }
+
+    /// A code begins with every shorter one, so a receiver need not know the total.
+    fn code(self) -> &'static ReedSolomon {
+        static CODES: [[OnceLock<Box<ReedSolomon>>; MAX_TOTAL]; MAX_NEEDED] =
+            [const { [const { OnceLock::new() }; MAX_TOTAL] }; MAX_NEEDED];
+        CODES[self.needed - 1][self.total - 1].get_or_init(|| {
+            ReedSolomon::new(self.needed, self.total - self.needed)
+                .expect("there are under 256 shards")
+                .into()
+        })
+    }
+}
+
+fn nonce(index: usize) -> [u8; 12] {
+    [index as u8; 12]
+}
+
+/// What shards and key call a body. The key is timed and comes from the publisher, so it pins the batch.
+pub fn body_name(batch: &[u8], key: u128) -> u64 {
+    let mut wide = [0; 32];
+    wide[..16].copy_from_slice(&key.to_le_bytes());
+    first_word(&blake3::keyed_hash(&wide, batch))
+}
+
+/// The sealed shards of `batch`, in order of index.
+pub fn seal_shards<S: Suite>(batch: &[u8], shape: Shape, key: u128) -> Vec<Vec<u8>> {
+    let mut shards = vec![vec![0; shape.shard_bytes]; shape.total];
+    for (shard, part) in shards.iter_mut().zip(batch.chunks(shape.shard_bytes)) {
+        shard[..part.len()].copy_from_slice(part);
+    }
+    shape.code().encode(&mut shards).expect("the shards have the code's shape");
+    let cipher = S::cipher(&key.to_le_bytes());
+    for (index, shard) in shards.iter_mut().enumerate() {
+        let tag = S::seal(&cipher, nonce(index), &[], shard);
+        shard.extend(tag);
+    }
+    shards
+}
+
+/// A body whose key is known. A relay that altered its shard fails the seal, and costs only that shard.
+pub(crate) struct Opening<S: Suite> {
+    cipher: S::Cipher,
+    shape: Shape,
+    pub key: BodyKey,
+    shards: Vec<Option<Vec<u8>>>,
+    have: usize,
+}
+
+impl<S: Suite> Opening<S> {
+    pub fn new(key: &BodyKey) -> Option<Self> {
+        let shape = Shape { total: MAX_TOTAL, ..Shape::of(key.batch_bytes.into())? };
+        let cipher = S::cipher(&key.key.to_le_bytes());
+        Some(Self { cipher, shape, key: *key, shards: vec![None; shape.total], have: 0 })
+    }
+
+    /// Returns the batch's bytes with the shard that completes them.
+    pub fn add(&mut self, index: u8, mut sealed: Vec<u8>) -> Option<Vec<u8>> {
+        let (shape, index) = (self.shape, usize::from(index));
+        let place = self.shards.get_mut(index).filter(|place| place.is_none())?;
+        if sealed.len() != shape.shard_bytes + TAG_BYTES
+            || !S::open(&self.cipher, nonce(index), &[], &mut sealed)
+        {
+            return None;
+        }
+        sealed.truncate(shape.shard_bytes);
+        *place = Some(sealed);
+        self.have += 1;
+        if self.have != shape.needed {
+            return None;
+        }
+        if self.shards[..shape.needed].contains(&None) {
+            shape.code().reconstruct_data(&mut self.shards).ok()?;
+        }
+        let mut batch = Vec::with_capacity(shape.needed * shape.shard_bytes);
+        self.shards[..shape.needed].iter().flatten().for_each(|shard| batch.extend_from_slice(shard));
+        batch.truncate(self.key.batch_bytes.into());
+        // A relay that already has the key can seal anything.
+        (body_name(&batch, self.key.key) == self.key.body).then_some(batch)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use rand::SeedableRng;
+    use rand::seq::SliceRandom;
+
+    use super::*;
+    use crate::crypto::Production;
+
+    #[test]
+    fn any_third_of_a_small_group_is_dealt_enough() {
+        for (needed, relays) in
+            (1..=MAX_NEEDED).flat_map(|needed| (1..=SMALL_GROUP).map(move |it| (needed, it)))
+        {
+            let total = Shape::of(needed * PIECE_BYTES).unwrap().for_group(relays).total;
+            // The last in the round are dealt the fewest.
+            let last_third = (0..total).filter(|index| index % relays >= relays - relays.div_ceil(3));
+            assert!(last_third.count() >= needed && total <= MAX_TOTAL, "{needed} by {relays}");
+        }
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(64))]
+        #[test]
+        fn any_enough_shards_give_the_batch_whatever_else_comes(length in 1..=MAX_BATCH_BYTES, relays in 1..=2 * SMALL_GROUP, seed: u64) {
+            let batch: Vec<u8> = (0..length).map(|i| (i as u64 ^ seed) as u8).collect();
+            let shape = Shape::of(length).unwrap().for_group(relays);
+            let mut shards: Vec<_> = (0..).zip(seal_shards::<Production>(&batch, shape, 7)).collect();
+            shards.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
+            let key = BodyKey { body: body_name(&batch, 7), key: 7, end: 0, batch_bytes: length as u16 };
+            let mut opening = Opening::<Production>::new(&key).unwrap();
+            for (count, (index, shard)) in (1..).zip(&shards[..shape.needed]) {
+                let mut altered = shard.clone();
+                altered[0] ^= 1;
+                prop_assert_eq!(opening.add(*index, altered), None);
+                prop_assert_eq!(opening.add(*index, shard.clone()), (count == shape.needed).then(|| batch.clone()));
+            }
+        }
+    }
+}

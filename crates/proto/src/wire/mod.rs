@@ -1,0 +1,403 @@
+//! The bytes between nodes: datagrams, and the frames sealed inside them. All integers are little-endian.
+
+pub mod batch;
+pub mod body;
+
+use bytes::{Buf, BufMut, Bytes};
+use evencast_types::NodeId;
+
+use crate::crypto::TAG_BYTES;
+use crate::stream::fork::Fork;
+use crate::wire::batch::{MAX_BATCH_BYTES, Receipt, take};
+
+pub const WIRE_VERSION: u8 = 1;
+/// Fixed, and small enough for common tunnels, so that no ICMP message can change it.
+pub const MAX_DATAGRAM_BYTES: usize = 1350;
+pub const ENVELOPE_BYTES: usize = 12;
+pub const MAX_FRAMES_BYTES: usize = MAX_DATAGRAM_BYTES - ENVELOPE_BYTES - TAG_BYTES;
+/// A batch is cut into pieces or shards of at most this size.
+pub const PIECE_BYTES: usize = 1024;
+/// The most peers that one relay passes a shard on to.
+pub const MAX_GROUP: usize = 128;
+/// The most chain heads in one frame.
+pub const PAGE_HEADS: usize = 80;
+
+const HELLO_KIND: u8 = 0;
+
+/// Each lane counts its datagrams apart, because their orders of sending are unrelated.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    Control = 1,
+    Timed = 2,
+    Body = 3,
+}
+
+/// The clear header of a sealed datagram. It is authenticated with the frames.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Envelope {
+    pub lane: Lane,
+    pub from: NodeId,
+    pub counter: u64,
+}
+
+impl Envelope {
+    /// Also the nonce: the sender's id keeps the two directions apart.
+    pub fn encode(self) -> [u8; ENVELOPE_BYTES] {
+        let mut bytes = [0; ENVELOPE_BYTES];
+        let mut out = &mut bytes[..];
+        out.put_slice(&[WIRE_VERSION, self.lane as u8]);
+        out.put_u16_le(self.from.0);
+        out.put_u64_le(self.counter);
+        bytes
+    }
+}
+
+/// One step of the handshake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    pub from: NodeId,
+    /// The first bytes of the key that the sender holds, of the two that it may have in the roster.
+    pub key_hint: [u8; 4],
+    /// The sender already has a session on these two tokens.
+    pub settled: bool,
+    pub token: u64,
+    /// The receiver's token, or zero.
+    pub token_echo: u64,
+    pub stamp: u64,
+    pub stamp_echo: u64,
+}
+
+impl Hello {
+    /// Everything but the tag that follows it.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::with_capacity(64);
+        out.put_slice(&[WIRE_VERSION, HELLO_KIND]);
+        out.put_u16_le(self.from.0);
+        out.put_slice(&self.key_hint);
+        out.put_u8(self.settled.into());
+        for word in [self.token, self.token_echo, self.stamp, self.stamp_echo] {
+            out.put_u64_le(word);
+        }
+        out
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Datagram {
+    Hello(Hello),
+    Sealed(Envelope),
+    OtherVersion,
+}
+
+impl Datagram {
+    /// Reads the clear part. Nothing in it is authentic until its tag has been checked.
+    pub fn decode(datagram: &[u8]) -> Option<Self> {
+        if datagram.len() > MAX_DATAGRAM_BYTES {
+            return None;
+        }
+        let bytes = &mut datagram.get(..datagram.len().checked_sub(TAG_BYTES)?)?;
+        if u8::get(bytes)? != WIRE_VERSION {
+            return Some(Self::OtherVersion);
+        }
+        let (kind, from) = (u8::get(bytes)?, NodeId::get(bytes)?);
+        let lane = match kind {
+            HELLO_KIND => {
+                let hello = Hello {
+                    from,
+                    key_hint: take(bytes)?,
+                    settled: Field::get(bytes)?,
+                    token: Field::get(bytes)?,
+                    token_echo: Field::get(bytes)?,
+                    stamp: Field::get(bytes)?,
+                    stamp_echo: Field::get(bytes)?,
+                };
+                return bytes.is_empty().then_some(Self::Hello(hello));
+            }
+            1 => Lane::Control,
+            2 => Lane::Timed,
+            3 => Lane::Body,
+            _ => return None,
+        };
+        Some(Self::Sealed(Envelope { lane, from, counter: Field::get(bytes)? }))
+    }
+}
+
+/// A value with one encoding.
+pub trait Field<'a>: Sized {
+    fn put(&self, out: &mut Vec<u8>);
+    fn get(bytes: &mut &'a [u8]) -> Option<Self>;
+}
+
+macro_rules! integer_fields {
+    ($($int:ty),*) => {$(
+        impl Field<'_> for $int {
+            fn put(&self, out: &mut Vec<u8>) {
+                out.put_slice(&self.to_le_bytes());
+            }
+            fn get(bytes: &mut &[u8]) -> Option<Self> {
+                take(bytes).map(Self::from_le_bytes)
+            }
+        }
+    )*};
+}
+integer_fields!(u8, u16, u32, u64, u128);
+
+impl Field<'_> for bool {
+    fn put(&self, out: &mut Vec<u8>) {
+        out.put_u8((*self).into());
+    }
+    fn get(bytes: &mut &[u8]) -> Option<Self> {
+        u8::get(bytes).filter(|&byte| byte <= 1).map(|byte| byte == 1)
+    }
+}
+
+impl Field<'_> for NodeId {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+    }
+    fn get(bytes: &mut &[u8]) -> Option<Self> {
+        u16::get(bytes).map(Self)
+    }
+}
+
+impl<'a> Field<'a> for &'a [u8] {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.len() as u16).put(out);
+        out.put_slice(self);
+    }
+    fn get(bytes: &mut &'a [u8]) -> Option<Self> {
+        let length = u16::get(bytes)?;
+        bytes.split_off(..usize::from(length))
+    }
+}
+
+impl<'a, T: Field<'a>> Field<'a> for Vec<T> {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.len() as u8).put(out);
+        self.iter().for_each(|item| item.put(out));
+    }
+    fn get(bytes: &mut &'a [u8]) -> Option<Self> {
+        let count = usize::from(u8::get(bytes)?);
+        let mut items = Self::with_capacity(count.min(bytes.remaining()));
+        for _ in 0..count {
+            items.push(T::get(bytes)?);
+        }
+        Some(items)
+    }
+}
+
+impl Field<'_> for Box<Receipt> {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.encode(out);
+    }
+    fn get(bytes: &mut &[u8]) -> Option<Self> {
+        Receipt::decode(bytes).map(Box::new)
+    }
+}
+
+impl Field<'_> for Box<Fork> {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.encode(out);
+    }
+    fn get(bytes: &mut &[u8]) -> Option<Self> {
+        Fork::decode(bytes).map(Box::new)
+    }
+}
+
+/// Declares a struct whose encoding is its fields, in order.
+macro_rules! record {
+    ($(#[$doc:meta])* $name:ident $(<$life:lifetime>)? { $($(#[$note:meta])* $field:ident: $type:ty),* $(,)? }) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub struct $name $(<$life>)? { $($(#[$note])* pub $field: $type),* }
+
+        impl<'a> Field<'a> for $name $(<$life>)? {
+            fn put(&self, out: &mut Vec<u8>) {
+                $(self.$field.put(out);)*
+            }
+            fn get(bytes: &mut &'a [u8]) -> Option<Self> {
+                Some(Self { $($field: Field::get(bytes)?),* })
+            }
+        }
+    };
+}
+
+record! {
+    /// Part of a batch, in the clear once its datagram is opened.
+    Piece<'a> { publisher: NodeId, end: u64, batch_bytes: u16, index: u8, bytes: &'a [u8] }
+}
+
+impl<'a> Piece<'a> {
+    pub fn cut(batch: &'a crate::wire::batch::Batch) -> impl Iterator<Item = Self> {
+        let (header, bytes) = (batch.header(), batch.bytes());
+        bytes.chunks(PIECE_BYTES).zip(0..).map(|(part, index)| Self {
+            publisher: header.publisher,
+            end: header.end(),
+            batch_bytes: bytes.len() as u16,
+            index,
+            bytes: part,
+        })
+    }
+
+    /// Whether the piece has a place in its batch, and the length of that place.
+    pub fn fits(&self) -> bool {
+        let (total, offset) = (usize::from(self.batch_bytes), usize::from(self.index) * PIECE_BYTES);
+        total <= MAX_BATCH_BYTES && offset < total && self.bytes.len() == PIECE_BYTES.min(total - offset)
+    }
+}
+
+record! {
+    /// One erasure-coded part of a batch, sealed under a key that has not yet been sent.
+    Shard<'a> {
+        publisher: NodeId,
+        /// A hash of the batch under the key, so until the key comes it tells nothing.
+        body: u64,
+        index: u8,
+        sealed: &'a [u8],
+    }
+}
+
+record! {
+    /// The timed part of a relayed batch.
+    BodyKey { body: u64, key: u128, end: u64, batch_bytes: u16 }
+}
+
+record! {
+    /// The end of a publisher's chain at some node.
+    Head { publisher: NodeId, end: u64 }
+}
+
+record! {
+    /// A head with four bytes of its hash, which show a fork of equal length.
+    PrintedHead { publisher: NodeId, end: u64, print: u32 }
+}
+
+record! {
+    /// Asks for up to about `limit_bytes` of the batches that end after `after` and begin before `until`.
+    /// With a limit of zero it asks only whether they are still kept.
+    Fetch { publisher: NodeId, after: u64, until: u64, limit_bytes: u32 }
+}
+
+record! {
+    /// Ends the answer to a fetch.
+    Fetched {
+        publisher: NodeId,
+        after: u64,
+        /// The end of the last batch sent, or `after`.
+        sent: u64,
+        head: u64,
+        /// Where the batches that are kept here begin, or `after` if they reach back to it.
+        floor: u64,
+    }
+}
+
+impl Fetched {
+    /// The batch that follows `after` is past retention at the sender.
+    pub fn is_trimmed(&self) -> bool {
+        self.floor > self.after
+    }
+}
+
+record! {
+    /// Asks for a page of heads. A page past the roster's end makes it a plain sign of life.
+    Ping {
+        stamp: u64,
+        page: u16,
+        /// Which four bytes of each hash to print. It changes, so that a print cannot be ground out.
+        salt: u8,
+        /// A checksum of the forks that the asker knows in that page.
+        forks: u64,
+    }
+}
+
+record! {
+    /// A witness's answer to a publisher that has just started.
+    Recovered {
+        proposal: u64,
+        /// The end of the publisher's chain here.
+        head: u64,
+        /// The highest proposal that this witness has agreed to.
+        promised: u64,
+    }
+}
+
+/// Declares the frames. Each is its tag, then its fields in order.
+macro_rules! frames {
+    ($($(#[$doc:meta])* $tag:literal $name:ident { $($field:ident: $type:ty),* })*) => {
+        #[derive(Clone, Debug, PartialEq, Eq)]
+        pub enum Frame<'a> {
+            $($(#[$doc])* $name { $($field: $type),* }),*
+        }
+
+        impl<'a> Frame<'a> {
+            pub fn encode(&self, out: &mut Vec<u8>) {
+                match self {
+                    $(Self::$name { $($field),* } => {
+                        out.push($tag);
+                        $($field.put(out);)*
+                    })*
+                }
+            }
+
+            /// Takes one frame off the front of `bytes`.
+            pub fn decode(bytes: &mut &'a [u8]) -> Option<Self> {
+                match u8::get(bytes)? {
+                    $($tag => Some(Self::$name { $($field: Field::get(bytes)?),* }),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+frames! {
+    /// The timed copy of the sender's own batch.
+    1 Copy { piece: Piece<'a> }
+    /// The timed key to the sender's own relayed batch.
+    2 Key { key: BodyKey }
+    3 Shard { shard: Shard<'a> }
+    /// A shard of the sender's own batch, for the receiver to keep and to pass on to `group`.
+    4 Relay { group: Vec<NodeId>, shard: Shard<'a> }
+    /// The sender's relays fail it, so it asks for shards straight from the receiver.
+    5 Bypass {}
+    /// Peers that give the same locality are near each other.
+    6 Status { locality: NodeId }
+    /// Asks for digests, for the next few seconds.
+    7 Follow {}
+    /// The heads that have moved at the sender.
+    8 Digest { heads: Vec<Head> }
+    9 Fetch { fetch: Fetch }
+    10 Repair { piece: Piece<'a> }
+    11 Fetched { fetched: Fetched }
+    12 Ping { ping: Ping }
+    13 Pong { ping: Ping, locality: NodeId, heads: Vec<PrintedHead> }
+    /// The sender's head, where its print differs from the receiver's.
+    14 Receipt { receipt: Box<Receipt> }
+    15 Fork { fork: Box<Fork> }
+    /// Asks the receiver to be a witness for the sender, whose chain has reached `end`.
+    16 Solicit { end: u64 }
+    /// The receiver's chain is on the sender's disk, up to `end`.
+    17 Ack { end: u64 }
+    /// The sender has started, and proposes to number its orders from `proposal`.
+    18 Recover { proposal: u64 }
+    19 Recovered { answer: Recovered }
+    /// From one estimator to another.
+    20 Note { note: &'a [u8] }
+    /// The sender is an outlying site, which the relays of `host` can reach in this time. Zero ends that.
+    21 Guest { host: NodeId, reach_us: u16 }
+}
+
+impl Frame<'_> {
+    pub fn to_bytes(&self) -> Bytes {
+        let mut out = Vec::with_capacity(64);
+        self.encode(&mut out);
+        out.into()
+    }
+}
+
+/// What takes the place of a `Shard` frame's tag to make it a `Relay` frame for `group`.
+pub(crate) fn relay_prefix(group: &[NodeId]) -> Bytes {
+    let shard = Shard { publisher: NodeId(0), body: 0, index: 0, sealed: &[] };
+    let frame = Frame::Relay { group: group.to_vec(), shard }.to_bytes();
+    frame.slice(..frame.len() + 1 - Frame::Shard { shard }.to_bytes().len())
+}

@@ -1,0 +1,242 @@
+//! `evencast check`: holds what clients sent and got back against the guarantees.
+
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Context;
+use evencast_checker::campaign::clients::{self, Clients};
+use evencast_checker::campaign::{lab, virtual_time};
+use evencast_checker::record::{self, Entry};
+use evencast_checker::{Tally, judge};
+use evencast_client::{Endpoint, Target};
+use evencast_config::ApiConfig;
+use evencast_lab::Entered;
+use evencast_world::{EstimatorName, Vouch};
+use indicatif::ProgressBar;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Hold what clients sent and got back against the guarantees; exits with 1 if one is broken
+    #[command(subcommand)]
+    Check(Check),
+}
+
+#[derive(clap::Subcommand)]
+pub enum Check {
+    /// Judge a saved record
+    Record { file: PathBuf },
+    /// Play drawn faults on small venues in virtual time
+    Sim {
+        /// How many seeds to play
+        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+        seeds: u32,
+        /// The first of them
+        #[arg(long, default_value_t = 1)]
+        seed: u32,
+        /// The size of every venue [default: drawn, from 4 to 16]
+        #[arg(long, value_parser = clap::value_parser!(u16).range(4..=300))]
+        nodes: Option<u16>,
+        /// Orders a second, over the whole venue [default: drawn, from 20 to 500]
+        #[arg(long, value_parser = rate())]
+        rate: Option<u32>,
+        /// What 15% of the nodes do meanwhile, such as withhold
+        #[arg(long, value_name = "NAME")]
+        attack: Option<String>,
+        /// First keep some nodes away for longer than their peers retain
+        #[arg(long)]
+        gaps: bool,
+        /// First have a publisher lose two disks, and build on orders that it had passed over
+        #[arg(long, conflicts_with = "gaps")]
+        revival: bool,
+        /// Save the record and the faults of each seed that breaks a promise
+        #[arg(long, value_name = "DIR")]
+        out: Option<PathBuf>,
+    },
+    /// Play drawn faults on real daemons in the lab, and watch their memory
+    Lab {
+        #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=600))]
+        minutes: u16,
+        /// Orders a second, over the whole venue
+        #[arg(long, default_value_t = 200, value_parser = rate())]
+        rate: u32,
+        #[command(flatten)]
+        venue: LabVenue,
+    },
+    /// In the lab, time a cut-off node's warning, and a node's catching up after 30 s away
+    Absence {
+        /// Orders a second, over the whole venue
+        #[arg(long, default_value_t = 20_000, value_parser = rate())]
+        rate: u32,
+        #[command(flatten)]
+        venue: LabVenue,
+    },
+    /// In the lab, shorten a node's routes while it is down, and start it with its estimates, then with none
+    Reroute {
+        /// Orders a second, over the whole venue
+        #[arg(long, default_value_t = 1000, value_parser = rate())]
+        rate: u32,
+        #[command(flatten)]
+        venue: LabVenue,
+    },
+    /// Load a test venue of your own with random orders, while you make the faults
+    ///
+    /// It must have no other traders. Keep every disk, and have all nodes up again before the time is over.
+    Venue {
+        /// The client API of each node
+        #[arg(required = true, value_name = "API")]
+        apis: Vec<Endpoint>,
+        /// The credential that they all ask for
+        #[arg(long, value_name = "FILE")]
+        credential_file: Option<PathBuf>,
+        #[arg(long, default_value_t = 60)]
+        seconds: u32,
+        /// Orders a second, over the whole venue
+        #[arg(long, default_value_t = 200, value_parser = rate())]
+        rate: u32,
+        /// Save the record
+        #[arg(long, value_name = "DIR")]
+        out: Option<PathBuf>,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct LabVenue {
+    #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u16).range(4..=100))]
+    nodes: u16,
+    /// Draws the network, the orders and the faults
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How senders find their peers' distances
+    #[arg(long, value_enum, default_value_t)]
+    estimator: EstimatorName,
+    /// Whose subnet and last link the venue file vouches for
+    #[arg(long, value_enum, default_value_t)]
+    vouch: Vouch,
+    /// Have each node keep only this much log, so that there are gaps
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=1024))]
+    retention_mib: Option<u32>,
+    /// Save the record, and each daemon's memory in every second
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+}
+
+fn rate() -> impl clap::builder::TypedValueParser<Value = u32> {
+    clap::value_parser!(u32).range(1..=100_000)
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Self::Check(check) = self;
+        let is_clean = match check {
+            Check::Record { file } => report(&record::read(&file)?, None)?,
+            Check::Sim { seeds, seed, nodes, rate, attack, gaps, revival, out } => {
+                let setup = virtual_time::Setup {
+                    nodes: nodes.map(usize::from),
+                    rate_per_s: rate.map(f64::from),
+                    attack,
+                    has_gaps: gaps,
+                    has_revival: revival,
+                    ..Default::default()
+                };
+                simulate(seed.into(), seeds.into(), &setup, make(&out)?)?
+            }
+            Check::Lab { minutes, rate, venue } => {
+                let length = Duration::from_secs(u64::from(minutes) * 60);
+                venue.play(rate, |entered, setup, progress| lab::storm(entered, setup, length, progress))?
+            }
+            Check::Absence { rate, venue } => venue.play(rate, lab::absence)?,
+            Check::Reroute { rate, venue } => venue.play(rate, lab::reroute)?,
+            Check::Venue { apis, credential_file, seconds, rate, out } => {
+                let out = make(&out)?;
+                let credential = ApiConfig { credential_file, ..ApiConfig::default() }.credential()?;
+                let target = |api| Target { credential: credential.clone(), ..Target::new(api) };
+                let targets: Vec<_> = apis.into_iter().map(target).collect();
+                let clients = Clients::start(clients::Setup {
+                    publishers: targets.clone(),
+                    subscribers: targets,
+                    has_visitors: true,
+                    rate_per_s: rate.into(),
+                    seed: 1,
+                })?;
+                std::thread::sleep(Duration::from_secs(seconds.into()));
+                report(&clients.finish()?, out)?
+            }
+        };
+        println!("{}", if is_clean { "Every promise was kept." } else { "A promise was broken." });
+        Ok(if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+/// Before the run, so that a bad path does not cost it.
+fn make(out: &Option<PathBuf>) -> anyhow::Result<Option<&Path>> {
+    if let Some(out) = out {
+        std::fs::create_dir_all(out).with_context(|| format!("making {}", out.display()))?;
+    }
+    Ok(out.as_deref())
+}
+
+fn report(record: &[Entry], out: Option<&Path>) -> anyhow::Result<bool> {
+    if let Some(out) = out {
+        record::write(&out.join("record.jsonl"), record)?;
+    }
+    let verdict = judge(record);
+    print!("{}{verdict}", verdict.tally);
+    anyhow::ensure!(verdict.tally.deliveries > 0, "no order was delivered, so the record shows nothing");
+    Ok(verdict.is_clean())
+}
+
+fn simulate(first: u64, count: u64, setup: &virtual_time::Setup, out: Option<&Path>) -> anyhow::Result<bool> {
+    let bar = ProgressBar::new(count);
+    let verdicts = virtual_time::judge_seeds(first..first + count, setup, || bar.inc(1))?;
+    bar.finish_and_clear();
+    let (mut tally, mut failed) = (Tally::default(), 0);
+    for (seed, verdict) in &verdicts {
+        tally.add(&verdict.tally);
+        if verdict.is_clean() {
+            continue;
+        }
+        failed += 1;
+        print!("seed {seed}\n{verdict}");
+        if let Some(out) = out {
+            record::write(&out.join(format!("{seed}.jsonl")), &virtual_time::run(*seed, setup)?)?;
+            let faults = virtual_time::faults(*seed, setup)?.into_iter();
+            let lines: String = faults.map(|cue| format!("{:6} ms  {:?}\n", cue.at_ms, cue.what)).collect();
+            std::fs::write(out.join(format!("{seed}.faults")), lines)?;
+        }
+    }
+    print!("{failed} of {count} seeds broke a promise\n{tally}");
+    Ok(failed == 0)
+}
+
+impl LabVenue {
+    fn play(
+        self,
+        rate: u32,
+        campaign: impl FnOnce(Entered, lab::Setup, &dyn Fn(u64, u64)) -> anyhow::Result<lab::Outcome>,
+    ) -> anyhow::Result<bool> {
+        let (out, entered) = (make(&self.out)?, evencast_lab::enter()?);
+        let Self { nodes, seed, estimator, vouch, retention_mib, .. } = self;
+        let setup = lab::Setup {
+            nodes: nodes.into(),
+            rate_per_s: rate.into(),
+            seed,
+            estimator,
+            vouch,
+            retention_mib,
+        };
+        let bar = ProgressBar::no_length();
+        let progress = |second, seconds| {
+            bar.set_length(seconds);
+            bar.set_position(second);
+        };
+        let outcome = campaign(entered, setup, &progress)?;
+        bar.finish_and_clear();
+        if let Some(out) = out {
+            std::fs::write(out.join("memory.json"), serde_json::to_vec(&outcome.memory)?)?;
+        }
+        print!("{}", outcome.memory);
+        outcome.crashes.iter().for_each(|crash| println!("CRASH: {crash}"));
+        Ok(report(&outcome.record, out)? && outcome.crashes.is_empty())
+    }
+}

@@ -1,0 +1,166 @@
+//! `evencast lab up` and `evencast lab exec`.
+
+use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::{Command, ExitCode};
+use std::time::Duration;
+
+use anyhow::Context;
+use evencast_lab::{Lab, Listing, Pace, Script, Setup, Timeline};
+use evencast_world::{EstimatorName, ProfileName, RunOptions};
+
+use super::progress::Line;
+
+pub const EXAMPLES: &str = "\
+Examples:
+  evencast lab up --attack phantom-hops
+  evencast lab exec 3 -- evencast subscribe
+  evencast lab exec 0 -- evencast publish 'buy 10 at 99'
+  evencast lab exec 0 -- traceroute ADDRESS      (`lab up` lists the addresses)
+  evencast lab exec 0 -- evencast probe ADDRESS";
+
+const MOST_LISTED: usize = 40;
+const CHECK_EVERY_NS: u64 = 500_000_000;
+
+#[derive(clap::Args)]
+struct Place {
+    /// The lab's directory, which it makes and removes [default: evencast-lab-UID in the temporary directory]
+    #[arg(long, value_name = "DIR", env = "EVENCAST_LAB")]
+    dir: Option<PathBuf>,
+}
+
+impl Place {
+    fn directory(self) -> anyhow::Result<PathBuf> {
+        self.dir.map_or_else(evencast_lab::default_directory, Ok)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct UpArgs {
+    /// Members at the start
+    #[arg(long, default_value_t = 20, conflicts_with = "workload")]
+    nodes: usize,
+    /// Draws the network, the keys and the colluders
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How awkward the network is
+    #[arg(long, value_enum, default_value_t)]
+    profile: ProfileName,
+    /// The share of the nodes that collude, from 0 to 1
+    #[arg(long, value_name = "FRACTION", default_value_t = 0.15)]
+    colluders: f64,
+    /// What the colluders do
+    #[arg(long, value_name = "NAME")]
+    attack: Option<String>,
+    /// How senders find their peers' distances
+    #[arg(long, value_enum, default_value_t)]
+    estimator: EstimatorName,
+    /// A CSV of round trips in ms between cities, in place of the built-in map
+    #[arg(long, value_name = "FILE")]
+    rtt_matrix: Option<PathBuf>,
+    /// A directory whose nodes.csv places the nodes. Its orders are not sent
+    #[arg(long, value_name = "DIR")]
+    workload: Option<PathBuf>,
+    /// A timeline of changes and faults, played once from when the venue is ready
+    #[arg(long, value_name = "FILE")]
+    scenario: Option<PathBuf>,
+    /// Keep some cores spinning, as `lab run` does, so that the lab is late by microseconds only
+    #[arg(long)]
+    exact: bool,
+    #[command(flatten)]
+    place: Place,
+}
+
+impl UpArgs {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Self {
+            nodes,
+            seed,
+            profile,
+            colluders,
+            attack,
+            estimator,
+            rtt_matrix,
+            workload,
+            scenario,
+            exact,
+            place,
+        } = self;
+        let options = RunOptions {
+            nodes,
+            seed,
+            profile,
+            colluders,
+            attack,
+            estimator,
+            rtt_matrix,
+            workload,
+            scenario,
+            ..RunOptions::default()
+        };
+        let setup = Setup {
+            pace: if exact { Pace::Exact } else { Pace::Relaxed },
+            directory: Some(place.directory()?),
+            ..Setup::new(Script::single(options))
+        };
+        let mut lab = Lab::start(evencast_lab::enter()?, setup)?;
+        print_nodes(&lab.publish_listing()?, &lab);
+
+        let line = Line::new();
+        line.label("lab");
+        lab.await_ready(Duration::MAX, &|progress| line.show(progress))?;
+        drop(line);
+        println!("The venue is ready. In another terminal, try `evencast lab exec 0 -- evencast status`.");
+        println!("Ctrl-C stops it and removes {}.", lab.directory().display());
+
+        let clock = lab.clock();
+        let mut timeline = Timeline::new(&lab.venue().events, clock.now_ns());
+        loop {
+            timeline.play(&mut lab, clock.now_ns() + CHECK_EVERY_NS, |_, _| {})?;
+        }
+    }
+}
+
+fn print_nodes(listing: &Listing, lab: &Lab) {
+    println!("{:>4}  {:<16} {:<16} {:<16} {:>18}", "node", "name", "city", "address", "round trip from 0");
+    for node in listing.nodes.iter().take(MOST_LISTED) {
+        let round_trip_ms =
+            lab.venue().network.round_trip_ns(listing.nodes[0].id.into(), node.id.into()) as f64 / 1e6;
+        println!(
+            "{:>4}  {:<16} {:<16} {:<16} {round_trip_ms:>15.2} ms{}",
+            node.id,
+            node.name.escape_debug().to_string(),
+            node.city.escape_debug().to_string(),
+            node.address.ip(),
+            if node.colluder { "  colluder" } else { "" },
+        );
+    }
+    if listing.nodes.len() > MOST_LISTED {
+        println!("All {} are in {}.", listing.nodes.len(), lab.directory().join("lab.json").display());
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ExecArgs {
+    /// A node's number or name
+    node: String,
+    #[command(flatten)]
+    place: Place,
+    /// The program and its arguments. `evencast` is this same executable
+    #[arg(required = true, trailing_var_arg = true, value_name = "COMMAND")]
+    command: Vec<OsString>,
+}
+
+impl ExecArgs {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let listing = Listing::read(&self.place.directory()?)?;
+        let (program, arguments) = self.command.split_first().context("no command was given")?;
+        let mut command = match program == "evencast" {
+            true => Command::new(std::env::current_exe()?),
+            false => Command::new(program),
+        };
+        listing.visit(listing.node(&self.node)?, command.args(arguments))?;
+        Err(command.exec()).with_context(|| format!("running {}", program.display()))
+    }
+}

@@ -1,0 +1,47 @@
+//! The test network's subcommands, which the production binary lacks.
+
+mod attacks;
+mod bench;
+mod check;
+mod lab;
+mod sim;
+mod world;
+
+use std::process::ExitCode;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Measure this machine
+    #[command(subcommand)]
+    Bench(bench::Command),
+    #[command(flatten)]
+    Lab(lab::Command),
+    /// Run a venue in virtual time
+    #[command(subcommand)]
+    Sim(SimCommand),
+    #[command(flatten)]
+    World(world::Command),
+    #[command(flatten)]
+    Check(check::Command),
+}
+
+#[derive(clap::Subcommand)]
+pub enum SimCommand {
+    #[command(flatten)]
+    Run(sim::Command),
+    #[command(flatten)]
+    Attacks(attacks::Command),
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self {
+            Self::Bench(command) => command.run(),
+            Self::Lab(command) => command.run(),
+            Self::Sim(SimCommand::Run(command)) => command.run(),
+            Self::Sim(SimCommand::Attacks(command)) => command.run(),
+            Self::World(command) => command.run(),
+            Self::Check(command) => command.run(),
+        }
+    }
+}

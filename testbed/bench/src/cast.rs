@@ -1,0 +1,80 @@
+//! The venue around the subject: who it is, and how far away each peer is.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+use std::time::Duration;
+
+use evencast_netmodel::HostId;
+use evencast_types::{NodeId, Roster};
+use evencast_world::{RunOptions, Venue};
+
+use crate::{Options, Role};
+
+/// Under load, before anything is measured.
+pub const WARM_UP: Duration = Duration::from_secs(2);
+pub const LINK_MBIT_S: u32 = 25_000;
+
+pub struct Cast {
+    pub venue: Venue,
+    pub roster: Roster,
+    pub subject: NodeId,
+    /// From the subject, by id.
+    pub one_way_ns: Vec<u64>,
+    /// By id: the first member in the same city.
+    pub locality: Vec<NodeId>,
+    /// The peers in the largest metro. All are given one distance, the worst case for a sender.
+    pub crowd: Vec<NodeId>,
+    /// The subject's peers, the nearest first.
+    pub nearest: Vec<NodeId>,
+    /// On the orders' clock.
+    pub measured_ns: Range<u64>,
+}
+
+impl Cast {
+    pub fn draw(options: &Options, role: Role) -> anyhow::Result<Self> {
+        let length = WARM_UP + Duration::from_secs(options.seconds.into());
+        let venue = Venue::build(&RunOptions {
+            nodes: options.nodes.into(),
+            rate: options.rate.into(),
+            seconds: length.as_secs_f64(),
+            seed: options.seed,
+            colluders: 0.0,
+            flow: role.flow(),
+            ..RunOptions::default()
+        })?;
+        let subject = if role == Role::Busiest { venue.busiest() } else { most_average(&venue) };
+
+        let network = &venue.network;
+        let city = |id: NodeId| network.city_of(HostId::from(id)).index();
+        let mut by_city: Vec<_> = venue.ids().collect();
+        by_city.sort_by_key(|&id| city(id));
+        let cities = || by_city.chunk_by(|&a, &b| city(a) == city(b));
+        let mut locality = vec![subject; by_city.len()];
+        for members in cities() {
+            members.iter().for_each(|id| locality[id.index()] = members[0]);
+        }
+        let metro = cities().min_by_key(|members| Reverse(members.len())).unwrap_or_default();
+        let crowd: Vec<_> = metro.iter().copied().filter(|&id| id != subject).collect();
+
+        let mut one_way_ns: Vec<_> =
+            venue.ids().map(|id| network.one_way_ns(subject.into(), id.into())).collect();
+        let crowd_ns = crowd.iter().map(|id| one_way_ns[id.index()]).sum::<u64>() / crowd.len().max(1) as u64;
+        crowd.iter().for_each(|id| one_way_ns[id.index()] = crowd_ns);
+        let mut nearest: Vec<_> = venue.ids().filter(|&id| id != subject).collect();
+        nearest.sort_by_key(|id| one_way_ns[id.index()]);
+
+        let measured_ns = WARM_UP.as_nanos() as u64..length.as_nanos() as u64;
+        Ok(Self { roster: venue.roster(), venue, subject, one_way_ns, locality, crowd, nearest, measured_ns })
+    }
+
+    pub fn round_trip(&self, peer: NodeId) -> Duration {
+        Duration::from_nanos(2 * self.one_way_ns[peer.index()])
+    }
+}
+
+fn most_average(venue: &Venue) -> NodeId {
+    let mut orders = vec![0_usize; venue.founders];
+    venue.orders.iter().for_each(|order| orders[order.publisher.index()] += 1);
+    let mean = venue.orders.len().div_ceil(orders.len());
+    venue.ids().min_by_key(|id| orders[id.index()].abs_diff(mean)).expect("a venue has members")
+}

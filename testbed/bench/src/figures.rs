@@ -1,0 +1,289 @@
+//! From what was seen outside the subject to the figures.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use evencast_client::PublishError;
+use evencast_measure::{Quantiles, Spread};
+use evencast_node::status::Status;
+use evencast_types::Instant;
+use serde::Serialize;
+
+use crate::Role;
+use crate::capture::Captured;
+use crate::cast::Cast;
+use crate::subject::Booking;
+use crate::trader::{Received, Submitted};
+use crate::usage::Usage;
+
+pub(crate) struct Record {
+    /// At the start and the end of the measured time.
+    pub usage: [Usage; 2],
+    pub readable: Vec<Instant>,
+    pub received: Received,
+    pub submitted: Vec<Submitted>,
+    pub status: Status,
+}
+
+/// Counts cover the warm-up too. Times and rates do not.
+#[derive(Debug, Serialize)]
+pub struct Figures {
+    pub role: Role,
+    pub members: usize,
+    /// The peers in the largest metro, all due at once.
+    pub crowd: usize,
+    pub cores_allowed: usize,
+    pub orders: Orders,
+    #[serde(flatten)]
+    pub bursts: Bursts,
+    /// One thread's `sendmmsg` loop over the crowd, first packet to last.
+    pub plain_loop_us: Quantiles,
+    /// From the packet that makes an order readable until the subscriber has it.
+    pub hand_over_us: Quantiles,
+    /// From submission to the median arrival, less the farthest peer's delay.
+    pub added_delay_us: Quantiles,
+    pub cores: f64,
+    pub cores_by_thread: BTreeMap<String, f64>,
+    pub peak_memory_mib: f64,
+    pub mbit_s_in: f64,
+    pub mbit_s_out: f64,
+    pub packets_per_s_out: f64,
+    /// The node's own account, which no figure above uses.
+    pub status: Status,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Orders {
+    pub from_peers: usize,
+    pub own: usize,
+    pub refused: usize,
+    /// Neither refused nor confirmed.
+    pub unconfirmed: usize,
+    /// Not refused, and never handed to the subscriber.
+    pub missing: usize,
+    pub wrong: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Bursts {
+    /// For each timed copy: its time on the link, less its booked time.
+    pub departure_error_us: Quantiles,
+    /// The same, for the copies to peers outside the crowd.
+    pub departure_error_elsewhere_us: Quantiles,
+    /// For each burst: the crowd's first copy to its last.
+    pub crowd_span_us: Quantiles,
+    /// For each burst, over perfect links: the 99th-percentile arrival, less the earliest.
+    pub head_start_us: Quantiles,
+    pub copies_early: u64,
+    pub copies_missing: u64,
+    pub capture_dropped: u64,
+}
+
+fn quantiles(spans_ns: impl IntoIterator<Item = i64>) -> Quantiles {
+    let mut spread = Spread::default();
+    spans_ns.into_iter().for_each(|span_ns| spread.add(span_ns, 1));
+    spread.quantiles()
+}
+
+fn span_ns(earlier: Instant, later: Instant) -> i64 {
+    if later == Instant::NEVER { i64::MAX } else { later.nanos_after(earlier) }
+}
+
+impl Bursts {
+    /// Also returns each burst's median arrival, by its end.
+    fn new(
+        cast: &Cast,
+        usage: &[Usage; 2],
+        bookings: &[Booking],
+        captured: &Captured,
+    ) -> (Self, BTreeMap<u64, Instant>) {
+        let (mut errors, mut crowd_spans, mut head_starts) = (Spread::default(), Vec::new(), Vec::new());
+        let (mut copies_early, mut copies_missing, mut medians) = (0, 0, BTreeMap::new());
+        let mut errors_elsewhere = Spread::default();
+        let mut is_in_crowd = vec![false; cast.one_way_ns.len()];
+        cast.crowd.iter().for_each(|id| is_in_crowd[id.index()] = true);
+        for booking in bookings {
+            let is_measured = (usage[0].at..usage[1].at).contains(&booking.instant);
+            // By peer: when the last of its datagrams left.
+            let mut left = vec![Instant::ZERO; cast.one_way_ns.len()];
+            for copy in &booking.copies {
+                let seen = captured.timed.get(&copy.counter).map(|times| times[copy.peer.index()]);
+                let seen = seen.filter(|&at| at != Instant::ZERO).unwrap_or(Instant::NEVER);
+                let error_ns = span_ns(booking.instant, seen).saturating_sub(copy.after_instant_ns.into());
+                copies_early += u64::from(error_ns < 0);
+                copies_missing += u64::from(seen == Instant::NEVER);
+                if is_measured {
+                    let size_ns = if seen == Instant::NEVER { i64::MAX } else { error_ns.abs() };
+                    errors.add(size_ns, 1);
+                    if !is_in_crowd[copy.peer.index()] {
+                        errors_elsewhere.add(size_ns, 1);
+                    }
+                }
+                left[copy.peer.index()] = left[copy.peer.index()].max(seen);
+            }
+            let left = |id: &evencast_types::NodeId| {
+                Some(left[id.index()]).filter(|&at| at != Instant::ZERO).unwrap_or(Instant::NEVER)
+            };
+            let mut arrivals: Vec<_> =
+                cast.nearest.iter().map(|id| left(id) + cast.round_trip(*id) / 2).collect();
+            arrivals.sort_unstable();
+            medians.insert(booking.end, arrivals[arrivals.len() / 2]);
+            if is_measured {
+                head_starts.push(span_ns(arrivals[0], arrivals[(arrivals.len() * 99).div_ceil(100) - 1]));
+                let crowd = || cast.crowd.iter().map(left);
+                crowd_spans
+                    .extend(crowd().min().zip(crowd().max()).map(|(first, last)| span_ns(first, last)));
+            }
+        }
+        let bursts = Self {
+            departure_error_us: errors.quantiles(),
+            departure_error_elsewhere_us: errors_elsewhere.quantiles(),
+            crowd_span_us: quantiles(crowd_spans),
+            head_start_us: quantiles(head_starts),
+            copies_early,
+            copies_missing,
+            capture_dropped: captured.dropped,
+        };
+        (bursts, medians)
+    }
+}
+
+impl Orders {
+    fn new(cast: &Cast, Record { received, submitted, .. }: &Record) -> Self {
+        let is_refused = |it: &&Submitted| matches!(it.outcome, Err(PublishError::Refused(_)));
+        let refused = submitted.iter().filter(is_refused).count();
+        let absent = received.at.iter().filter(|&&at| at == Instant::NEVER).count();
+        let refused_yet_shown = submitted
+            .iter()
+            .filter(is_refused)
+            .filter(|it| received.at[it.order.index as usize] != Instant::NEVER)
+            .count();
+        Self {
+            from_peers: cast.venue.orders.len() - submitted.len(),
+            own: submitted.len(),
+            refused,
+            unconfirmed: submitted.iter().filter(|it| it.outcome.is_err()).count() - refused,
+            missing: absent + refused_yet_shown - refused,
+            wrong: received.wrong + refused_yet_shown as u64,
+        }
+    }
+}
+
+impl Figures {
+    pub(crate) fn new(
+        role: Role,
+        cores_allowed: usize,
+        cast: &Cast,
+        record: &Record,
+        bookings: &[Booking],
+        captured: &Captured,
+        plain_loops: &[Duration],
+    ) -> Self {
+        let (bursts, medians) = Bursts::new(cast, &record.usage, bookings, captured);
+        let is_measured = |order: &evencast_world::Order| cast.measured_ns.contains(&order.at_ns);
+        let from_peers =
+            cast.venue.orders.iter().filter(|order| order.publisher != cast.subject && is_measured(order));
+        let hand_overs = from_peers
+            .map(|order| order.index as usize)
+            .map(|index| span_ns(record.readable[index], record.received.at[index]));
+        let farthest = cast.nearest.last().map_or(Duration::ZERO, |&id| cast.round_trip(id) / 2);
+        let added_delays = record.submitted.iter().filter(|it| is_measured(&it.order)).filter_map(|it| {
+            let burst = medians.range(it.outcome.as_ref().ok()? + 1..).next();
+            Some(span_ns(it.at + farthest, burst.map_or(Instant::NEVER, |(_, median)| *median)))
+        });
+
+        let [before, after] = &record.usage;
+        let seconds = (after.at - before.at).as_secs_f64();
+        let mbit_s = |bytes: u64| bytes as f64 * 8.0 / 1e6 / seconds;
+        let thread_cores = |(name, used): (&String, &Duration)| {
+            let earlier = before.thread_cpu.get(name).copied().unwrap_or_default();
+            (name.clone(), used.saturating_sub(earlier).as_secs_f64() / seconds)
+        };
+        Self {
+            role,
+            members: cast.venue.founders,
+            crowd: cast.crowd.len(),
+            cores_allowed,
+            orders: Orders::new(cast, record),
+            bursts,
+            plain_loop_us: quantiles(plain_loops.iter().map(|span| span.as_nanos() as i64)),
+            hand_over_us: quantiles(hand_overs),
+            added_delay_us: quantiles(added_delays),
+            cores: (after.cpu - before.cpu).as_secs_f64() / seconds,
+            cores_by_thread: after.thread_cpu.iter().map(thread_cores).collect(),
+            peak_memory_mib: after.peak_memory_kib as f64 / 1024.0,
+            mbit_s_in: mbit_s(after.bytes_in - before.bytes_in),
+            mbit_s_out: mbit_s(after.bytes_out - before.bytes_out),
+            packets_per_s_out: (after.packets_out - before.packets_out) as f64 / seconds,
+            status: record.status.clone(),
+        }
+    }
+
+    /// Whether every order and copy went where it should, however slowly.
+    pub fn is_correct(&self) -> bool {
+        let Orders { unconfirmed, missing, wrong, .. } = self.orders;
+        let lost = self.bursts.copies_missing.saturating_sub(self.bursts.capture_dropped);
+        (unconfirmed, missing, wrong, self.bursts.copies_early, lost) == (0, 0, 0, 0, 0)
+    }
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { role, members, crowd, cores_allowed, orders, bursts, .. } = self;
+        let role = clap::ValueEnum::to_possible_value(role).ok_or(fmt::Error)?;
+        writeln!(
+            f,
+            "{}: {members} members, {crowd} peers in one metro, {cores_allowed} cores allowed",
+            role.get_name()
+        )?;
+        writeln!(
+            f,
+            "  {:<30}{:>9}{:>9}{:>9}{:>9}{:>9}{:>10}",
+            "microseconds", "p50", "p90", "p99", "p99.9", "max", "count"
+        )?;
+        let rows = [
+            ("departure error", &bursts.departure_error_us),
+            ("  outside the metro", &bursts.departure_error_elsewhere_us),
+            ("metro burst, first to last", &bursts.crowd_span_us),
+            ("one-thread sendmmsg loop", &self.plain_loop_us),
+            ("head start from the sender", &bursts.head_start_us),
+            ("hand-over", &self.hand_over_us),
+            ("added delay", &self.added_delay_us),
+        ];
+        for (name, Quantiles { count, p50, p90, p99, p999, max }) in rows {
+            write!(f, "  {name:<30}")?;
+            for us in [p50, p90, p99, p999, max] {
+                write!(f, "{:>9}", us.map_or("-".into(), |us| format!("{us:.0}")))?;
+            }
+            writeln!(f, "{count:>10}")?;
+        }
+        let cores_of = |prefix| {
+            self.cores_by_thread
+                .iter()
+                .filter(|(name, _)| name.starts_with(prefix))
+                .fold(0.0, |sum, (_, cores)| sum + cores)
+        };
+        let (core, senders) = (cores_of("evencast-core"), cores_of("evencast-send"));
+        writeln!(
+            f,
+            "  {:.2} cores ({core:.2} core thread, {senders:.2} senders), {:.0} MiB",
+            self.cores, self.peak_memory_mib
+        )?;
+        writeln!(
+            f,
+            "  {:.0} Mbit/s in, {:.0} Mbit/s out in {:.0} packets/s",
+            self.mbit_s_in, self.mbit_s_out, self.packets_per_s_out
+        )?;
+        let Orders { from_peers, own, refused, unconfirmed, missing, wrong } = orders;
+        writeln!(
+            f,
+            "  orders: {from_peers} from peers, {own} own, {refused} refused, {unconfirmed} unconfirmed, {missing} missing, {wrong} wrong"
+        )?;
+        let Bursts { copies_early, copies_missing, capture_dropped, .. } = bursts;
+        writeln!(
+            f,
+            "  copies: {copies_early} early, {copies_missing} unseen, of which the capture dropped up to {capture_dropped}"
+        )
+    }
+}

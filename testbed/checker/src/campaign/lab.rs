@@ -1,0 +1,219 @@
+//! Campaigns on real daemons, disks, sockets and client libraries, in the lab.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use evencast_config::NodeConfig;
+use evencast_lab::{Entered, Lab, Pace, Script};
+use evencast_netmodel::{Change, CityId, Detour, Place};
+use evencast_types::NodeId;
+use evencast_world::{Action, Disk, EstimatorName, RunOptions, Vouch};
+
+use super::Memory;
+use super::clients::{self, Clients};
+use super::plan::{self, Cue, Move, ROUND_MS};
+use crate::record::{Entry, Note};
+
+const READY_LIMIT: Duration = Duration::from_secs(300);
+/// The last nodes are never killed, so that their memory shows the whole run.
+const SPARED: usize = 2;
+const AWAY_MS: u64 = 30_000;
+const DETOUR: Detour = Detour { extra_ns: 20_000_000, extra_hop: true };
+
+#[derive(Clone, Copy)]
+pub struct Setup {
+    pub nodes: usize,
+    pub rate_per_s: f64,
+    pub seed: u64,
+    pub estimator: EstimatorName,
+    pub vouch: Vouch,
+    /// With none, logs hold the whole run.
+    pub retention_mib: Option<u32>,
+}
+
+#[derive(Default)]
+pub struct Outcome {
+    pub record: Vec<Entry>,
+    pub memory: Memory,
+    /// What each daemon that stopped by itself wrote last.
+    pub crashes: Vec<String>,
+}
+
+/// Rounds of every fault, for at least `length`. `progress` hears each second, and how many there are.
+pub fn storm(
+    entered: Entered,
+    setup: Setup,
+    length: Duration,
+    progress: &dyn Fn(u64, u64),
+) -> anyhow::Result<Outcome> {
+    let (lab, nodes) = start(entered, setup, |_| Vec::new())?;
+    let rounds = (length.as_millis() as u64).div_ceil(ROUND_MS).max(1);
+    let mut cues = plan::draw(lab.venue(), &nodes[nodes.len() - SPARED..], rounds);
+    if setup.retention_mib.is_some() {
+        cues.insert(0, Cue { at_ms: 0, what: Move::Say(Note::ShortRetention) });
+    }
+    let clients = everywhere(&lab, &nodes, setup);
+    play(lab, clients, cues, rounds * ROUND_MS, progress)
+}
+
+/// One node is cut off for 2 s. Later another is killed, and comes back after 30 s.
+pub fn absence(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> anyhow::Result<Outcome> {
+    let (lab, nodes) = start(entered, setup, |_| Vec::new())?;
+    let [ref others @ .., lonely, away] = nodes[..] else { anyhow::bail!("the venue is too small") };
+    let (cut_ms, killed_ms) = (2_000, 7_000);
+    let returned_ms = killed_ms + AWAY_MS;
+    let cues = [
+        (cut_ms, Move::Do(Action::Network(Change::Partition { side: vec![lonely.into()], one_way: false }))),
+        (cut_ms, Move::Say(Note::Isolated(lonely))),
+        (cut_ms + 2_000, Move::Do(Action::Network(Change::Heal))),
+        (killed_ms, Move::Do(Action::Kill(away))),
+        (returned_ms, Move::Say(Note::Returned(away))),
+        (returned_ms, Move::Do(Action::Restart { node: away, disk: Disk::Kept })),
+    ];
+    let clients = clients::Setup {
+        publishers: others.iter().map(|&node| lab.target(node)).collect(),
+        subscribers: vec![lab.target(lonely), lab.target(away)],
+        has_visitors: false,
+        rate_per_s: setup.rate_per_s,
+        seed: setup.seed,
+    };
+    play(lab, clients, cues.map(|(at_ms, what)| Cue { at_ms, what }).into(), returned_ms + 15_000, progress)
+}
+
+/// The busiest node is killed, its routes to other cities shorten, and it starts from its saved estimates.
+/// Later it starts again with none.
+pub fn reroute(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> anyhow::Result<Outcome> {
+    let routes = |lab: &Lab, detour| {
+        let city_of = |node: NodeId| lab.venue().network.city_of(node.into());
+        let home = city_of(NodeId(0));
+        let away = lab.venue().ids().map(city_of).filter(|&city| city != home);
+        let place = |city: CityId| Place::Trunk(home.min(city), home.max(city));
+        away.map(|city| Action::Network(Change::Route { place: place(city), detour })).collect::<Vec<_>>()
+    };
+    let (lab, nodes) = start(entered, setup, |lab| routes(lab, DETOUR))?;
+    let node = nodes[0];
+    let mut cues = vec![(5_000, Move::Do(Action::Kill(node)))];
+    cues.extend(routes(&lab, Detour::default()).into_iter().map(|action| (6_000, Move::Do(action))));
+    cues.extend([
+        (6_000, Move::Say(Note::Rerouted(node))),
+        (7_000, Move::Do(Action::Restart { node, disk: Disk::Kept })),
+        (20_000, Move::Do(Action::Kill(node))),
+        (21_000, Move::Say(Note::DiskLost(node))),
+        (21_000, Move::Do(Action::Restart { node, disk: Disk::Wiped })),
+    ]);
+    let (clients, cues) = (everywhere(&lab, &nodes, setup), cues.into_iter());
+    play(lab, clients, cues.map(|(at_ms, what)| Cue { at_ms, what }).collect(), ROUND_MS, progress)
+}
+
+/// A trader and a subscriber at each node.
+fn everywhere(lab: &Lab, nodes: &[NodeId], Setup { rate_per_s, seed, .. }: Setup) -> clients::Setup {
+    let targets: Vec<_> = nodes.iter().map(|&node| lab.target(node)).collect();
+    clients::Setup { publishers: targets.clone(), subscribers: targets, has_visitors: true, rate_per_s, seed }
+}
+
+/// What `first` gives is done before any node has found a distance.
+fn start(
+    entered: Entered,
+    setup: Setup,
+    first: impl Fn(&Lab) -> Vec<Action>,
+) -> anyhow::Result<(Lab, Vec<NodeId>)> {
+    let Setup { nodes, seed, estimator, vouch, .. } = setup;
+    anyhow::ensure!(nodes > SPARED + 1, "a campaign needs at least {} nodes", SPARED + 2);
+    let options = RunOptions { nodes, seed, estimator, vouch, colluders: 0.0, ..RunOptions::default() };
+    let lab_setup =
+        evencast_lab::Setup { pace: Pace::Relaxed, ..evencast_lab::Setup::new(Script::single(options)) };
+    let mut lab = Lab::start(entered, lab_setup)?;
+    first(&lab).iter().try_for_each(|action| lab.apply(action))?;
+    if let Some(retention_mib) = setup.retention_mib {
+        for node in lab.publish_listing()?.nodes {
+            let mut config = NodeConfig::read(&node.config)?;
+            config.log.retention_mib = retention_mib;
+            std::fs::remove_file(&node.config)?;
+            config.write(&node.config)?;
+            lab.apply(&Action::Restart { node: node.id, disk: Disk::Kept })?;
+        }
+    }
+    lab.await_ready(READY_LIMIT, &|_| ())?;
+    let nodes = lab.venue().ids().collect();
+    Ok((lab, nodes))
+}
+
+fn play(
+    mut lab: Lab,
+    clients: clients::Setup,
+    cues: Vec<Cue>,
+    length_ms: u64,
+    progress: &dyn Fn(u64, u64),
+) -> anyhow::Result<Outcome> {
+    let clients = Clients::start(clients)?;
+    let (clock, mut cues) = (lab.clock(), cues.into_iter().peekable());
+    let origin_ns = clock.now_ns();
+    let (mut outcome, mut supervisor) = (Outcome::default(), Supervisor::default());
+    for second in 1..=length_ms / 1000 {
+        while let Some(cue) = cues.next_if(|cue| cue.at_ms < second * 1000) {
+            clock.sleep_until(origin_ns + cue.at_ms * 1_000_000);
+            match cue.what {
+                Move::Do(action) => supervisor.apply(&mut lab, &action)?,
+                Move::BackUp(node) => lab.back_up_disk(node)?,
+                Move::Say(note) => clients.note(note),
+            }
+        }
+        clock.sleep_until(origin_ns + second * 1_000_000_000);
+        lab.venue().ids().for_each(|node| outcome.memory.add(node, lab.resident_bytes(node)));
+        let crashes = supervisor.revive(&mut lab)?;
+        outcome.crashes.extend(crashes.into_iter().map(|crash| format!("at {second} s, {crash}")));
+        progress(second, length_ms / 1000);
+    }
+    outcome.record = clients.finish()?;
+    Ok(outcome)
+}
+
+/// Plays the part of a service manager.
+#[derive(Default)]
+struct Supervisor {
+    killed: BTreeSet<NodeId>,
+    full: BTreeSet<NodeId>,
+    /// Started on a disk that is both new and full. Such a node cannot make its log, and must say so and exit.
+    homeless: BTreeSet<NodeId>,
+}
+
+impl Supervisor {
+    fn apply(&mut self, lab: &mut Lab, action: &Action) -> anyhow::Result<()> {
+        lab.apply(action)?;
+        match *action {
+            Action::Kill(node) => list(&mut self.killed, node, true),
+            Action::DiskFull { node, full } => list(&mut self.full, node, full),
+            Action::Restart { node, .. } => {
+                let is_new = !lab.disk(node).join("identity").exists();
+                list(&mut self.homeless, node, is_new && self.full.contains(&node));
+                list(&mut self.killed, node, false);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Starts every node that has stopped by itself, and returns the last words of those that had no cause to.
+    fn revive(&mut self, lab: &mut Lab) -> anyhow::Result<Vec<String>> {
+        let mut crashes: Vec<_> = std::iter::from_fn(|| Some(lab.check().err()?.to_string())).collect();
+        for node in &self.homeless {
+            crashes.retain(|crash| {
+                !crash.starts_with(&format!("node {node} stopped by itself (exit status: 1)"))
+            });
+        }
+        for node in lab.venue().ids() {
+            if !lab.is_running(node) && !self.killed.contains(&node) {
+                self.apply(lab, &Action::Restart { node, disk: Disk::Kept })?;
+            }
+        }
+        Ok(crashes)
+    }
+}
+
+fn list(nodes: &mut BTreeSet<NodeId>, node: NodeId, is_listed: bool) {
+    if is_listed {
+        nodes.insert(node);
+    } else {
+        nodes.remove(&node);
+    }
+}

@@ -1,0 +1,276 @@
+//! One round of faults on a small venue in the simulator. The cores, the node's feed and the library's
+//! cursor are the real ones; the clients' sockets and timers are modelled.
+
+mod revival;
+mod subscriber;
+mod trader;
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Mutex;
+
+use evencast_baselines::EstimatorKind;
+use evencast_measure::Variant;
+use evencast_proto::ID_MEMORY;
+use evencast_sim::{Config, News, Simulation, StandIn};
+use evencast_types::NodeId;
+use evencast_world::{Action, RunOptions};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::plan::{self, CALM_FROM_MS, Cue, Move};
+use super::workload::Workload;
+use crate::record::{Entry, Fact, Note};
+use crate::{Verdict, judge};
+use revival::{REVIVAL_MS, Revival};
+use subscriber::Subscriber;
+use trader::Trader;
+
+const STEP_MS: u64 = 5;
+const LOAD_UNTIL_MS: u64 = CALM_FROM_MS + 2_000;
+const SETTLED_MS: u64 = CALM_FROM_MS + 20_000;
+const END_MS: u64 = SETTLED_MS + 5_000;
+const PAST_RETENTION_MS: u64 = ID_MEMORY.as_millis() as u64 + 10_000;
+/// Subscribers that carry their cursors from node to node.
+const ROAMERS: usize = 2;
+/// Subscribers whose programs end now and then, and start again from a saved cursor, are numbered from here.
+const FIRST_RESTARTER: u32 = 1 << 20;
+const SIZES: [usize; 8] = [4, 5, 7, 7, 10, 10, 13, 16];
+const RATES_PER_S: [f64; 4] = [20.0, 100.0, 200.0, 500.0];
+
+type Nodes = Simulation<StandIn>;
+
+#[derive(Clone, Default)]
+pub struct Setup {
+    /// At least 4. With none, the seed draws from 4 to 16.
+    pub nodes: Option<usize>,
+    /// With none, the seed draws from 20 to 500.
+    pub rate_per_s: Option<f64>,
+    /// What 15% of the nodes do meanwhile. They have no clients.
+    pub attack: Option<String>,
+    /// Logs keep the least that they may, and some nodes are first away for longer than that.
+    pub has_gaps: bool,
+    /// A publisher first loses two disks in a row, and builds on orders that its first restart passed over.
+    pub has_revival: bool,
+    /// Subscribers save their positions and nothing else, which breaks promises. It tests the campaign.
+    pub saves_bare_positions: bool,
+}
+
+/// The verdict on each seed, worked out on all cores.
+pub fn judge_seeds(
+    seeds: Range<u64>,
+    setup: &Setup,
+    on_done: impl Fn() + Sync,
+) -> anyhow::Result<Vec<(u64, Verdict)>> {
+    let judge_seed = |seed| {
+        let verdict = judge(&run(seed, setup)?);
+        on_done();
+        Ok((seed, verdict))
+    };
+    let seeds = Mutex::new(seeds);
+    let next_seed = || seeds.lock().expect("taking a seed cannot panic").next();
+    let work = || std::iter::from_fn(&next_seed).map(&judge_seed).collect::<Vec<_>>();
+    // Not in a pool: a worker that waits for its simulation would start another seed on the same stack.
+    let mut verdicts = std::thread::scope(|scope| {
+        let workers: Vec<_> = (0..rayon::current_num_threads()).map(|_| scope.spawn(work)).collect();
+        let joined =
+            workers.into_iter().map(|it| it.join().unwrap_or_else(|it| std::panic::resume_unwind(it)));
+        joined.flatten().collect::<anyhow::Result<Vec<_>>>()
+    })?;
+    verdicts.sort_by_key(|&(seed, _)| seed);
+    Ok(verdicts)
+}
+
+/// What is done to the venue in the run of `seed`, but for the half of a revival that waits on the publisher.
+pub fn faults(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Cue>> {
+    Ok(Run::new(seed, setup)?.cues.into())
+}
+
+/// The seed draws the venue's size, network and rate, and every fault. It replays exactly.
+pub fn run(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Entry>> {
+    let mut run = Run::new(seed, setup)?;
+    let origin_ns = run.simulation.now_ns();
+    for now_ms in (0..=run.round_ms + END_MS).step_by(STEP_MS as usize) {
+        let now_ns = origin_ns + now_ms * 1_000_000;
+        if let Some(cues) = run.revival.as_mut().and_then(|it| it.watch(&mut run.simulation, now_ms, now_ns))
+        {
+            run.cues.extend(cues);
+            run.cues.make_contiguous().sort_by_key(|cue| cue.at_ms);
+        }
+        run.simulation.run_until(now_ns);
+        run.log.now_ms = now_ms;
+        run.listen();
+        while let Some(cue) = run.cues.pop_front_if(|cue| cue.at_ms <= now_ms) {
+            run.play(cue.what);
+        }
+        run.restart_subscribers(setup.saves_bare_positions);
+        run.trade();
+    }
+    Ok(run.log.entries)
+}
+
+#[derive(Default)]
+struct Log {
+    now_ms: u64,
+    entries: Vec<Entry>,
+}
+
+impl Log {
+    fn add(&mut self, fact: Fact) {
+        self.entries.push(Entry { at_us: self.now_ms * 1000, fact });
+    }
+}
+
+struct Run {
+    simulation: Nodes,
+    rng: ChaCha8Rng,
+    /// The honest ones.
+    nodes: Vec<NodeId>,
+    rate_per_s: f64,
+    /// When the round of faults begins.
+    round_ms: u64,
+    workload: Workload,
+    cues: VecDeque<Cue>,
+    revival: Option<Revival>,
+    traders: Vec<Trader>,
+    subscribers: Vec<Subscriber>,
+    /// They roam, but some keep to one node until a revival's second disk is lost.
+    restarters: Vec<(Subscriber, Option<NodeId>)>,
+    /// Apart from `rng`, so that the restarters change nothing else in a run.
+    restarters_rng: ChaCha8Rng,
+    log: Log,
+}
+
+impl Run {
+    fn new(seed: u64, setup: &Setup) -> anyhow::Result<Self> {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let size = setup.nodes.unwrap_or(SIZES[rng.random_range(0..SIZES.len())]);
+        let rate_per_s = setup.rate_per_s.unwrap_or(RATES_PER_S[rng.random_range(0..RATES_PER_S.len())]);
+        let mut options =
+            RunOptions { nodes: size, seed, attack: setup.attack.clone(), ..RunOptions::default() };
+        if setup.attack.is_none() {
+            options.colluders = 0.0;
+        }
+        let (venue, coalition) = evencast_colluders::cast(&options, Variant::Attacked)?;
+        let (mut spared, nodes): (Vec<_>, Vec<_>) =
+            venue.ids().partition(|node| venue.colludes[node.index()]);
+        spared.extend(&nodes[nodes.len() - rng.random_range(0..=2)..]);
+        let mut cues = plan::draw(&venue, &spared, 1);
+        // A wiped node has to survey again, which with the production estimator would keep it from
+        // publishing for most of so short a run.
+        let mut config =
+            Config { estimator: EstimatorKind::DirectPing, keeps_records: true, ..Config::new(&venue) };
+        let (mut log, mut round_ms) = (Log::default(), 0);
+        if setup.has_gaps {
+            config.retention = ID_MEMORY;
+            round_ms = plan::prepend_absence(&mut cues, &nodes, PAST_RETENTION_MS, &mut rng);
+            log.add(Fact::Note(Note::ShortRetention));
+        }
+        let (mut revival, mut homes) = (None, vec![None]);
+        if setup.has_revival {
+            anyhow::ensure!(!setup.has_gaps, "a run has gaps or a revival, not both");
+            let (drawn, first_cues) = Revival::draw(&nodes, &mut rng);
+            cues.iter_mut().for_each(|cue| cue.at_ms += REVIVAL_MS);
+            cues.splice(..0, first_cues);
+            homes.extend([Some(drawn.publisher), Some(drawn.follower)]);
+            (revival, round_ms) = (Some(drawn), REVIVAL_MS);
+        }
+        let restarter =
+            |(home, number): (Option<_>, _)| (Subscriber::new(number, home.unwrap_or(nodes[0])), home);
+        let restarters = homes.into_iter().zip(FIRST_RESTARTER..).map(restarter).collect();
+        let mut simulation = Simulation::new(venue, coalition, config);
+        anyhow::ensure!(simulation.warm_up(60, |_, _| ()).all_fair_s.is_some(), "seed {seed} never started");
+
+        let homes = nodes.iter().chain(&nodes[..ROAMERS]);
+        Ok(Self {
+            traders: simulation.nodes().map(|node| Trader::new(node, &simulation)).collect(),
+            subscribers: homes.zip(0..).map(|(&node, number)| Subscriber::new(number, node)).collect(),
+            workload: Workload::new(seed, nodes.clone(), 0),
+            restarters,
+            restarters_rng: ChaCha8Rng::seed_from_u64(!seed),
+            revival,
+            log,
+            simulation,
+            rng,
+            nodes,
+            rate_per_s,
+            round_ms,
+            cues: cues.into(),
+        })
+    }
+
+    fn listen(&mut self) {
+        for happening in self.simulation.take_happenings() {
+            let trader = &mut self.traders[happening.node.index()];
+            match happening.news {
+                News::Accepted(below) => trader.accepted = below,
+                News::Confirmed(below) => trader.confirmed = below,
+                News::Health(_) => {}
+            }
+        }
+        self.traders.iter_mut().for_each(|trader| trader.listen(&self.simulation, &mut self.log));
+        for subscriber in self.subscribers.iter_mut().chain(self.restarters.iter_mut().map(|it| &mut it.0)) {
+            subscriber.read(&self.simulation, &mut self.log);
+        }
+    }
+
+    fn play(&mut self, what: Move) {
+        match what {
+            Move::Do(action) => {
+                if let Action::Kill(node) | Action::Restart { node, .. } = action {
+                    self.listen();
+                    let revival = self.revival.as_ref().filter(|it| it.publisher == node);
+                    self.traders[node.index()].disconnect(revival.map_or(0, |it| it.retries_from_ms));
+                    self.subscribers
+                        .iter_mut()
+                        .chain(self.restarters.iter_mut().map(|it| &mut it.0))
+                        .for_each(|subscriber| subscriber.disconnect(node, &mut self.log));
+                }
+                self.simulation.apply(&action);
+            }
+            Move::BackUp(_) => {}
+            Move::Say(note) => self.log.add(Fact::Note(note)),
+        }
+    }
+
+    fn restart_subscribers(&mut self, saves_bare_positions: bool) {
+        let rng = &mut self.restarters_rng;
+        let stays_home = self.revival.as_ref().is_some_and(|it| self.log.now_ms < it.second_loss_ms);
+        for (subscriber, home) in &mut self.restarters {
+            if self.log.now_ms < self.round_ms + LOAD_UNTIL_MS && rng.random_ratio(1, 200) {
+                subscriber.restart(saves_bare_positions);
+                subscriber.move_to(
+                    home.filter(|_| stays_home)
+                        .unwrap_or(*self.nodes.choose(rng).expect("a venue has nodes")),
+                );
+            }
+        }
+    }
+
+    fn trade(&mut self) {
+        let now_ms = self.log.now_ms;
+        if now_ms < self.round_ms + LOAD_UNTIL_MS {
+            let due = self.rate_per_s * STEP_MS as f64 / 1000.0;
+            // Now and then a burst, which makes batches of many datagrams.
+            let burst = if self.rng.random_ratio(1, 400) { 60 } else { 0 };
+            for _ in 0..(due + self.rng.random::<f64>()) as u32 + burst {
+                let order = self.workload.draw();
+                self.traders[order.ticket.publisher.index()].submit(order, now_ms);
+            }
+            for roamer in &mut self.subscribers[self.nodes.len()..] {
+                if self.rng.random_ratio(1, 200) {
+                    roamer.move_to(*self.nodes.choose(&mut self.rng).expect("a venue has nodes"));
+                }
+            }
+        }
+        if now_ms == self.round_ms + SETTLED_MS {
+            self.log.add(Fact::Note(Note::Settled));
+            for &node in &self.nodes {
+                self.traders[node.index()].submit(self.workload.draw_for(node), now_ms);
+                self.subscribers.push(Subscriber::new(self.subscribers.len() as u32, node));
+            }
+        }
+        self.traders.iter_mut().for_each(|trader| trader.send(&mut self.simulation, &mut self.log));
+    }
+}

@@ -1,0 +1,34 @@
+//! The lab's own clock, on which every measure is taken.
+
+use std::time::Duration;
+
+use evencast_netns::monotonic_ns;
+
+/// Counts nanoseconds from the start of one lab.
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    origin_ns: u64,
+}
+
+impl Clock {
+    pub(crate) fn start() -> Self {
+        Self { origin_ns: monotonic_ns() }
+    }
+
+    pub fn now_ns(self) -> u64 {
+        self.at_monotonic(monotonic_ns())
+    }
+
+    /// What this clock reads when the machine's monotonic clock reads `ns`.
+    pub fn at_monotonic(self, ns: u64) -> u64 {
+        ns.saturating_sub(self.origin_ns)
+    }
+
+    pub fn until(self, at_ns: u64) -> Duration {
+        Duration::from_nanos(at_ns.saturating_sub(self.now_ns()))
+    }
+
+    pub fn sleep_until(self, at_ns: u64) {
+        std::thread::sleep(self.until(at_ns));
+    }
+}

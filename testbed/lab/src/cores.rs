@@ -1,0 +1,142 @@
+//! How the machine's cores are shared between the hub and the nodes.
+
+use std::io;
+use std::panic::resume_unwind;
+use std::time::Duration;
+
+use evencast_netns::{Priority, allowed_cores, pin_thread, set_priority};
+
+/// With fewer cores than this, the hub cannot afford to keep any to itself.
+const FEWEST_TO_RESERVE: usize = 8;
+/// If other programs use more of the cores than this, threads that give way to them would starve.
+const MOST_TAKEN: f64 = 0.5;
+const LOOK: Duration = Duration::from_millis(200);
+
+/// How the hub waits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pace {
+    /// It spins on cores of its own where enough are free, and is late by microseconds.
+    Exact,
+    /// It sleeps, and is late by tens of microseconds. An idle venue then costs next to nothing.
+    Relaxed,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Cores {
+    /// All that the lab was given.
+    pub count: usize,
+    pub nodes: Vec<usize>,
+    pub hub: Vec<usize>,
+    /// Threads that hand frames to hosts. One more routes them.
+    pub couriers: usize,
+    pub spin: bool,
+    /// Other programs were using them when the lab started.
+    pub crowded: bool,
+}
+
+impl Cores {
+    pub fn share(pace: Pace) -> io::Result<Self> {
+        let mut all = allowed_cores()?;
+        let crowded = pace == Pace::Exact && share_taken(&all) > MOST_TAKEN;
+        let (pace, count) = (if crowded { Pace::Relaxed } else { pace }, all.len());
+        if pace == Pace::Exact && count > FEWEST_TO_RESERVE {
+            let interrupted =
+                interrupted_core(&std::fs::read_to_string("/proc/interrupts").unwrap_or_default());
+            all.retain(|&core| Some(core) != interrupted);
+        }
+        Ok(Self { crowded, ..Self::of(all, count, pace) })
+    }
+
+    fn of(all: Vec<usize>, count: usize, pace: Pace) -> Self {
+        // Handing over a frame takes about 4 us, most of it to wake the receiver, and all copies of a
+        // batch fall due together. So the couriers' number sets the least head start that can be seen.
+        let couriers = (count / 4).clamp(1, 6);
+        if pace == Pace::Relaxed || all.len() < FEWEST_TO_RESERVE {
+            return Self { nodes: all.clone(), hub: all, couriers, spin: false, crowded: false, count };
+        }
+        let (nodes, hub) = all.split_at(all.len() - couriers - 1);
+        Self { nodes: nodes.to_vec(), hub: hub.to_vec(), couriers, spin: true, crowded: false, count }
+    }
+
+    /// Runs `work` on a thread that keeps off the hub's cores, as will the threads that it starts.
+    pub fn on_nodes<T: Send>(&self, work: impl FnOnce() -> io::Result<T> + Send) -> io::Result<T> {
+        let pinned = || pin_thread(0, &self.nodes).and_then(|()| work());
+        std::thread::scope(|scope| scope.spawn(pinned).join()).unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    /// Puts a thread behind the timed ones. Thread 0 is the calling one. If this fails, the run is only
+    /// noisier, and shows it.
+    pub fn hold_back(&self, thread: u32) {
+        let _ = set_priority(thread, if self.spin { Priority::Idle } else { Priority::Batch });
+    }
+
+    /// Where the hub's `thread`th thread may run.
+    pub fn of_hub_thread(&self, thread: usize) -> Vec<usize> {
+        if self.spin { vec![self.hub[thread]] } else { self.hub.clone() }
+    }
+}
+
+/// The core that takes most of the devices' interrupts, if one does. A virtual machine's disk often has
+/// just one, and the nodes' logs then stall that core for a millisecond at a time.
+fn interrupted_core(proc_interrupts: &str) -> Option<usize> {
+    let mut lines = proc_interrupts.lines().map(str::split_whitespace);
+    let cores: Vec<usize> = lines.next()?.filter_map(|name| name.strip_prefix("CPU")?.parse().ok()).collect();
+    let mut counts = vec![0u64; cores.len()];
+    for mut columns in lines {
+        // Devices have numbers. The rest, such as timers, have names.
+        if columns.next()?.starts_with(|first: char| first.is_ascii_digit()) {
+            counts.iter_mut().zip(columns).for_each(|(count, column)| *count += column.parse().unwrap_or(0));
+        }
+    }
+    let all: u64 = counts.iter().sum();
+    counts.iter().position(|count| 2 * count > all).map(|index| cores[index])
+}
+
+/// How much of `cores` is in use just now, from 0 to 1.
+fn share_taken(cores: &[usize]) -> f64 {
+    let ticks = || {
+        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
+        let (mut idle, mut all) = (0.0, 0.0);
+        for (core, columns) in stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' ')) {
+            if core.parse().is_ok_and(|core| cores.contains(&core)) {
+                let columns: Vec<f64> = columns.split(' ').filter_map(|ticks| ticks.parse().ok()).collect();
+                // The fourth and fifth columns are idle, and idle while a disk is awaited.
+                idle += columns.iter().skip(3).take(2).sum::<f64>();
+                all += columns.iter().sum::<f64>();
+            }
+        }
+        (all - idle, all)
+    };
+    let before = ticks();
+    std::thread::sleep(LOOK);
+    let after = ticks();
+    (after.0 - before.0) / (after.1 - before.1).max(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_core_with_most_of_the_devices_interrupts_is_avoided() {
+        let table = |disk: &str| {
+            format!("  CPU0 CPU1 CPU4\n 24: {disk} virtio1-req.0\n 25: 9 9 9 eth0\nLOC: 900 1 1 timer\n")
+        };
+        assert_eq!(interrupted_core(&table("0 0 500")), Some(4));
+        assert_eq!(interrupted_core(&table("200 200 200")), None);
+        assert_eq!(interrupted_core(""), None);
+    }
+
+    #[test]
+    fn a_spinning_hub_never_shares_a_core_with_the_nodes() {
+        for count in 1..=96 {
+            let cores = Cores::of((0..count).collect(), count, Pace::Exact);
+            assert_eq!(cores.spin, count >= FEWEST_TO_RESERVE);
+            if cores.spin {
+                assert!(cores.nodes.len() > cores.hub.len());
+                let last = cores.of_hub_thread(cores.couriers);
+                assert!(!cores.nodes.contains(&cores.of_hub_thread(0)[0]) && last == [count - 1]);
+            }
+        }
+    }
+}

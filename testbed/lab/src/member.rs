@@ -1,0 +1,87 @@
+//! One member's host, and the process that runs on it.
+
+use std::fs::DirEntry;
+use std::io::Write;
+use std::process::{Child, ExitStatus};
+use std::time::Duration;
+
+use evencast_netns::{self as sys, Namespace};
+
+use crate::host::Cue;
+
+pub(crate) struct Member {
+    pub namespace: Namespace,
+    pub listed: bool,
+    pub cue: Cue,
+    process: Option<Child>,
+    is_held_back: bool,
+    /// What its earlier processes used.
+    cpu_before: Duration,
+}
+
+impl Member {
+    pub fn new(namespace: Namespace, cue: Cue) -> Self {
+        Self { namespace, listed: false, cue, process: None, is_held_back: false, cpu_before: Duration::ZERO }
+    }
+
+    pub fn adopt(&mut self, process: Child) {
+        self.process = Some(process);
+        self.is_held_back = false;
+        self.tell();
+    }
+
+    pub fn process(&self) -> Option<&Child> {
+        self.process.as_ref()
+    }
+
+    /// Passes on the cue. A process that has died is found by [`Self::take_exit`], and a foreign peer
+    /// has no pipe.
+    pub fn tell(&mut self) {
+        if let Some(pipe) = self.process.as_mut().and_then(|process| process.stdin.as_mut()) {
+            let line = serde_json::to_string(&self.cue).expect("a cue is plain data") + "\n";
+            let _ = pipe.write_all(line.as_bytes());
+        }
+    }
+
+    /// Starts a kill -9, which [`Self::kill`] finishes.
+    pub fn signal_kill(&mut self) {
+        self.process.iter_mut().for_each(|process| drop(process.kill()));
+    }
+
+    pub fn kill(&mut self) {
+        self.cpu_before = self.cpu_time();
+        self.signal_kill();
+        self.process.take().iter_mut().for_each(|process| drop(process.wait()));
+    }
+
+    /// How the process ended, if it has ended by itself since the last call.
+    pub fn take_exit(&mut self) -> Option<ExitStatus> {
+        let status = self.process.as_mut()?.try_wait().ok()??;
+        self.process = None;
+        Some(status)
+    }
+
+    /// The daemon's core thread, at the first call after it has started, once for each process.
+    pub fn take_core_thread(&mut self) -> Option<u32> {
+        let process = self.process.as_ref().filter(|_| !self.is_held_back)?;
+        let is_core = |thread: &DirEntry| {
+            std::fs::read_to_string(thread.path().join("comm"))
+                .is_ok_and(|name| name.trim() == "evencast-core")
+        };
+        let thread =
+            std::fs::read_dir(format!("/proc/{}/task", process.id())).ok()?.flatten().find(is_core)?;
+        self.is_held_back = true;
+        thread.file_name().to_str()?.parse().ok()
+    }
+
+    pub fn cpu_time(&self) -> Duration {
+        self.cpu_before
+            + self.process().and_then(|process| sys::cpu_time(process.id()).ok()).unwrap_or_default()
+    }
+
+    pub fn resident_bytes(&self) -> Option<u64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.process()?.id())).ok()?;
+        let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?.trim().strip_suffix(" kB")?;
+        Some(kib.parse::<u64>().ok()? * 1024)
+    }
+}

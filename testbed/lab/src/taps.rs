@@ -1,0 +1,122 @@
+//! Finds out when each host could read each order, from the datagrams that the hub handed to it.
+//!
+//! The nodes are not asked. A tap holds a host's key and opens copies of its datagrams, well behind the
+//! hub, using the times that the hub wrote down.
+
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use evencast_proto::batch::Batch;
+use evencast_proto::wire::Datagram;
+use evencast_proto::{Production, Tap};
+use evencast_types::{Instant, NodeId, Roster};
+use evencast_world::Order;
+
+use crate::cores::Cores;
+use crate::hub::{Arrival, CaptureFeed};
+use crate::script::Cast;
+use crate::times::Times;
+
+const IDLE_PAUSE: Duration = Duration::from_millis(20);
+
+/// Where the taps write.
+#[derive(Clone)]
+pub(crate) struct Readings {
+    /// When the host's interface had received enough.
+    pub read: Times,
+    /// The same, had the hub been exactly on time.
+    pub read_if_punctual: Times,
+}
+
+/// An order that a host could read only once some other peer than its publisher had sent something.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Detour {
+    pub node: NodeId,
+    pub order: u64,
+}
+
+pub(crate) struct Taps {
+    threads: Vec<JoinHandle<Vec<Detour>>>,
+}
+
+impl Taps {
+    pub fn start(
+        cast: &Cast,
+        cores: &Cores,
+        feeds: Vec<CaptureFeed>,
+        orders: &Arc<[Order]>,
+        readings: &Readings,
+    ) -> std::io::Result<Self> {
+        let (roster, stride) = (Arc::new(cast.roster(cast.venue.ids())), feeds.len());
+        let start = |(index, feed)| {
+            let tap = |node| Tap::new(node, cast.venue.secret(node), roster.clone());
+            let watcher = Watcher {
+                taps: cast.venue.ids().skip(index).step_by(stride).map(tap).collect(),
+                stride,
+                roster: roster.clone(),
+                orders: orders.clone(),
+                readings: readings.clone(),
+                detours: Vec::new(),
+            };
+            let cores = cores.clone();
+            std::thread::Builder::new().name("lab-taps".into()).spawn(move || {
+                cores.hold_back(0);
+                watcher.run(feed)
+            })
+        };
+        Ok(Self { threads: feeds.into_iter().enumerate().map(start).collect::<Result<_, _>>()? })
+    }
+
+    /// Call it once the hub has stopped.
+    pub fn finish(self) -> Vec<Detour> {
+        self.threads.into_iter().flat_map(crate::join).collect()
+    }
+}
+
+/// The taps of one courier's hosts.
+struct Watcher {
+    taps: Vec<Tap<Production>>,
+    stride: usize,
+    roster: Arc<Roster>,
+    orders: Arc<[Order]>,
+    readings: Readings,
+    detours: Vec<Detour>,
+}
+
+impl Watcher {
+    fn run(mut self, mut feed: CaptureFeed) -> Vec<Detour> {
+        while !feed.is_finished() {
+            if !feed.next(|arrival, datagram| self.open(arrival, datagram)) {
+                std::thread::sleep(IDLE_PAUSE);
+            }
+        }
+        self.detours
+    }
+
+    fn open(&mut self, arrival: Arrival, datagram: &[u8]) {
+        let Self { taps, stride, roster, orders, readings, detours } = self;
+        let node = arrival.host;
+        // Opening the start's pings would cost a key agreement for every pair of nodes.
+        if !readings.read.had_begun(arrival.handed_ns)
+            && !matches!(Datagram::decode(datagram), Some(Datagram::Hello(_)))
+        {
+            return;
+        }
+        taps[node.index() / *stride].handle(
+            Instant::from_nanos(arrival.handed_ns),
+            datagram,
+            |batch: &Batch| {
+                let publisher = batch.header().publisher;
+                let direct = roster.member(publisher).is_some_and(|member| member.address == arrival.from);
+                let known = batch.orders().filter_map(|order| orders.get(usize::try_from(order.id.0).ok()?));
+                for order in known.filter(|order| order.publisher == publisher) {
+                    readings.read_if_punctual.set(node, order, arrival.due_ns);
+                    if readings.read.set(node, order, arrival.handed_ns) && !direct {
+                        detours.push(Detour { node, order: order.index });
+                    }
+                }
+            },
+        );
+    }
+}

@@ -1,0 +1,50 @@
+//! A time for every order at every node.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+
+use evencast_types::NodeId;
+use evencast_world::Order;
+
+/// A cell counts these from when its order was due, which gives it a range of over nine minutes.
+pub(crate) const TICK_NS: u64 = 128;
+
+/// Any thread may fill in any cell, once. Clones share the cells.
+#[derive(Clone)]
+pub(crate) struct Times {
+    orders: usize,
+    /// When the first order was due.
+    start_ns: Arc<AtomicU64>,
+    /// Each node's cells lie together, so that the threads of different nodes share no cache line.
+    cells: Arc<[AtomicU32]>,
+}
+
+impl Times {
+    pub fn new(nodes: usize, orders: usize, start_ns: Arc<AtomicU64>) -> Self {
+        Self { orders, start_ns, cells: (0..nodes * orders).map(|_| AtomicU32::new(0)).collect() }
+    }
+
+    /// False if the cell was filled already.
+    pub fn set(&self, node: NodeId, order: &Order, at_ns: u64) -> bool {
+        let ticks = (at_ns.saturating_sub(self.due_ns(order)) / TICK_NS).clamp(1, u32::MAX.into()) as u32;
+        self.cell(node, order).compare_exchange(0, ticks, Ordering::Relaxed, Ordering::Relaxed).is_ok()
+    }
+
+    pub fn get(&self, node: NodeId, order: &Order) -> Option<u64> {
+        let ticks = self.cell(node, order).load(Ordering::Relaxed);
+        (ticks > 0).then(|| self.due_ns(order) + u64::from(ticks) * TICK_NS)
+    }
+
+    /// Whether the first order was due by `at_ns`.
+    pub fn had_begun(&self, at_ns: u64) -> bool {
+        (1..=at_ns).contains(&self.start_ns.load(Ordering::Relaxed))
+    }
+
+    fn due_ns(&self, order: &Order) -> u64 {
+        self.start_ns.load(Ordering::Relaxed) + order.at_ns
+    }
+
+    fn cell(&self, node: NodeId, order: &Order) -> &AtomicU32 {
+        &self.cells[node.index() * self.orders + order.index as usize]
+    }
+}

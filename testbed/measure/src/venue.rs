@@ -1,0 +1,100 @@
+//! What the measures take from the model and the timeline, alike for both drivers.
+
+use std::time::Duration;
+
+use evencast_netmodel::{Change, Network};
+use evencast_types::{Instant, NodeId};
+use evencast_world::{Action, Venue};
+
+use crate::estimates::EstimateErrors;
+use crate::input::{Peer, Phase, Plan, Truth};
+use crate::meter::Meter;
+use crate::report::Report;
+
+/// When a node has "finished joining" is fixed here, by the product's own targets, so that no node's
+/// account of itself decides whether it is measured.
+const TIME_TO_JOIN: Duration = Duration::from_secs(180);
+const TIME_TO_RETURN: Duration = Duration::from_secs(5);
+
+impl Truth for Network {
+    fn one_way(&self, from: NodeId, to: NodeId) -> Duration {
+        Duration::from_nanos(self.one_way_ns(from.into(), to.into()))
+    }
+
+    fn copy(&self, from: NodeId, to: NodeId, key: u64) -> Option<Duration> {
+        self.carry(from.into(), to.into(), key).map(|trip| Duration::from_nanos(trip.delay_ns))
+    }
+}
+
+impl Plan {
+    /// `origin` is when the venue's timeline starts.
+    pub fn of(venue: &Venue, origin: Instant, keep_leads: bool) -> Self {
+        let network = &venue.network;
+        let peer = |node: NodeId| Peer {
+            city: network.city_name(network.city_of(node.into())).into(),
+            colluder: venue.colludes[node.index()],
+            access: Duration::from_nanos(network.host(node.into()).access_ns.into()),
+            obstacle: network.obstacle(node.into()).map(|obstacle| obstacle.name().into()),
+            prompt: network.answers_promptly(node.into()),
+        };
+        let at = |since_ns| origin + Duration::from_nanos(since_ns);
+        let phase = |phase: &evencast_world::Phase| Phase {
+            name: phase.name.clone(),
+            span: at(phase.from_ns)..at(phase.to_ns),
+        };
+        Self {
+            peers: venue.ids().map(peer).collect(),
+            span: origin..at(venue.duration_ns),
+            phases: venue.phases.iter().map(phase).collect(),
+            expected_orders: venue.orders.len() as u64,
+            keep_leads,
+        }
+    }
+}
+
+impl Meter {
+    /// Those who join later start out absent.
+    pub fn for_venue(plan: Plan, venue: &Venue) -> Self {
+        let mut meter = Self::new(plan);
+        venue.ids().skip(venue.founders).for_each(|joiner| meter.leave(joiner, Instant::ZERO));
+        meter
+    }
+
+    /// Tell it each action of the timeline, in order. A node behind a partition is still up, and counts.
+    pub fn apply(&mut self, action: &Action, at: Instant) {
+        match *action {
+            Action::Leave(node)
+            | Action::Kill(node)
+            | Action::Pause(node)
+            | Action::DiskFull { node, full: true } => self.leave(node, at),
+            Action::Restart { node, .. } | Action::Resume(node) | Action::DiskFull { node, full: false } => {
+                self.leave(node, at);
+                self.come_back(node, at + TIME_TO_RETURN);
+            }
+            Action::Join(node) => self.come_back(node, at + TIME_TO_JOIN),
+            Action::Network(Change::Route { .. }) => self.routes_changed(),
+            Action::Network(_) | Action::Attack(_) | Action::ClockStep { .. } => {}
+        }
+    }
+}
+
+impl EstimateErrors {
+    /// `peer` describes `to`.
+    pub fn add_in(
+        &mut self,
+        network: &Network,
+        from: NodeId,
+        to: NodeId,
+        peer: &Peer,
+        estimate: Option<Duration>,
+    ) {
+        self.add(peer, estimate, Duration::from_nanos(2 * network.last_router_ns(from.into(), to.into())));
+    }
+}
+
+impl Report {
+    /// Adds the options and the network's values to the parameters.
+    pub fn describe(&mut self, venue: &Venue) {
+        self.parameters.extend(venue.parameters().into_iter().map(|(name, value)| (name, value.into())));
+    }
+}

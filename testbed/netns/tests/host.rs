@@ -1,0 +1,72 @@
+//! The link path against the real kernel, in namespaces with no link out.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::fd::AsFd;
+use std::process::Command;
+use std::time::Duration;
+
+use evencast_netns::{GATEWAY_MAC, HOST_MAC, HostLink, Namespace, Netlink};
+use evencast_sys::host::{
+    Inbox, LinkSocket, NextHop, Routes, UdpSocket, XdpSocket, clock, packet_header, wait_readable,
+};
+
+#[test]
+fn packets_sent_on_the_link_follow_the_route_to_a_socket() {
+    if std::env::var_os("EVENCAST_ISOLATED").is_none() {
+        let mut again = Command::new(std::env::current_exe().unwrap());
+        return assert!(
+            evencast_netns::isolate_child(again.env("EVENCAST_ISOLATED", "1")).status().unwrap().success()
+        );
+    }
+    let from = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 10), 7400);
+    let to = SocketAddrV4::new(Ipv4Addr::new(198, 51, 100, 255), 7401);
+    let gateway = Ipv4Addr::new(192, 0, 2, 1);
+    let hub = Netlink::open(&Namespace::current().unwrap()).unwrap();
+    let (host, hub_end) =
+        evencast_netns::attach_host(&hub, "host", HostLink { address: *from.ip(), prefix_len: 24, gateway })
+            .unwrap();
+    hub.add_address(hub_end, *to.ip(), 32).unwrap();
+    hub.add_route(Ipv4Addr::UNSPECIFIED, 0, hub_end, None).unwrap();
+    let receiver = UdpSocket::bind(to).unwrap();
+    let (routes, socket) = host.run(|| (Routes::open().unwrap(), LinkSocket::open().unwrap())).unwrap();
+    let inside = Netlink::open(&host).unwrap();
+    let eth0 = inside.index_of("eth0").unwrap();
+    let deadline = clock::mono() + Duration::from_secs(30);
+
+    let hops = routes.next_hops(*from.ip(), [*to.ip(), *from.ip()].into_iter());
+    assert_eq!(hops, [Some(NextHop { link: eth0.0, own_mac: HOST_MAC, mac: GATEWAY_MAC }), None]);
+    assert_eq!(routes.next_hops(Ipv4Addr::new(203, 0, 113, 1), [*to.ip()].into_iter()), [None]);
+
+    let new_mac = [2, 0, 0, 0, 0, 9];
+    hub.set_mac(hub_end, new_mac).unwrap();
+    inside.add_neighbour(eth0, gateway, new_mac).unwrap();
+    assert_eq!(wait_readable([routes.as_fd()], deadline).unwrap(), [true]);
+    let hop = routes.next_hops(*from.ip(), [*to.ip()].into_iter())[0].unwrap();
+    let packet = |number: u16| [&packet_header(from, to, 2)[..], &number.to_le_bytes()].concat();
+    let mut inbox = Inbox::new(1, 64);
+    let mut assert_receives = |number: u16| {
+        assert_eq!(wait_readable([receiver.as_fd()], deadline).unwrap(), [true]);
+        receiver.receive(&mut inbox).unwrap();
+        let received: Vec<_> =
+            inbox.iter_mut().map(|datagram| (datagram.from, datagram.bytes.to_vec())).collect();
+        assert_eq!(received, [(from, number.to_le_bytes().to_vec())]);
+    };
+    assert_eq!(socket.send([(hop, &packet(7)[..])]).sent, 1);
+    assert_receives(7);
+
+    let open = |queue| host.run(|| XdpSocket::open(hop.link, queue)).unwrap();
+    let mut queue = match open(0) {
+        Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => {
+            return eprintln!("skipped: no AF_XDP");
+        }
+        queue => queue.unwrap(),
+    };
+    assert!(open(0).is_err() && open(1).is_err());
+    assert!(!queue.push(NextHop { link: hop.link + 1, ..hop }, &packet(0)));
+    // Enough to go round both rings several times.
+    for first in (0..1000).step_by(50) {
+        assert!((first..first + 50).all(|number| queue.push(hop, &packet(number))));
+        assert_eq!(queue.flush(), 0);
+        (first..first + 50).for_each(&mut assert_receives);
+    }
+}

@@ -1,0 +1,199 @@
+//! What can be done to a venue between steps: starts, kills, joins, and changes to the network.
+
+use std::sync::Arc;
+
+use evencast_colluders::Coalition;
+use evencast_netmodel::mix;
+use evencast_proto::crypto::Suite;
+use evencast_proto::{Core, Setup};
+use evencast_types::{NodeId, Roster};
+use evencast_world::{Action, Disk, Venue};
+
+use crate::host::{Host, State};
+use crate::options::Config;
+use crate::outbox::Step;
+use crate::process::Process;
+use crate::simulation::Simulation;
+
+/// All that it takes to start a node.
+struct Starter {
+    venue: Arc<Venue>,
+    config: Config,
+    coalition: Option<Coalition>,
+    roster: Arc<Roster>,
+}
+
+impl Starter {
+    /// Does nothing unless the node is down, and a member.
+    fn start<S: Suite>(&self, host: &mut Host<S>) {
+        let me = host.machine.id();
+        let (disk, saved) = match std::mem::replace(&mut host.state, State::Changing) {
+            State::Down { disk, saved } if self.roster.member(me).is_some() => (*disk, saved),
+            other => return host.state = other,
+        };
+        host.starts += 1;
+        let seed =
+            |purpose: &str| blake3::derive_key(purpose, &mix(host.machine.key, host.starts).to_le_bytes());
+        let now = host.machine.core_now();
+        let roster = Arc::clone(&self.roster);
+        let mut estimator = self.config.estimator.build(
+            me,
+            Arc::clone(&roster),
+            seed("estimator"),
+            now.mono,
+            saved.as_deref(),
+        );
+        if let Some(coalition) = &self.coalition {
+            estimator = coalition.estimator(me, estimator);
+        }
+        let (secret, costs, route) = (self.venue.secret(me), self.config.costs.wire, self.config.route);
+        let mut core = Core::new(
+            Setup { me, secret, roster, seed: seed("core"), costs, route, estimator, store: disk },
+            now,
+        );
+        core = self.config.without.into_iter().fold(core, Core::without);
+        if let Some(conduct) = self.coalition.as_ref().and_then(|coalition| coalition.conduct::<S>(me)) {
+            core.set_conduct(conduct);
+        }
+        host.state = State::Running(Box::new(Process::new(core, &host.machine, costs.threads)));
+    }
+}
+
+impl<S: Suite> Host<S> {
+    /// As a power cut, which is the worst that a kill can be.
+    fn kill(&mut self) {
+        self.state = match std::mem::replace(&mut self.state, State::Changing) {
+            State::Running(process) | State::Paused { process, .. } => {
+                let saved = Some(process.core.estimator().save());
+                let mut disk = Box::new(process.core.into_store());
+                disk.crash(mix(self.machine.key, self.machine.now_ns));
+                State::Down { disk, saved }
+            }
+            down => down,
+        };
+    }
+
+    fn swap_disk(&mut self, with: Disk) {
+        let State::Down { disk, saved } = &mut self.state else { return };
+        match with {
+            Disk::Kept => {}
+            Disk::RolledBack { by_ns } => disk.roll_back(self.machine.now_ns.saturating_sub(by_ns)),
+            Disk::Wiped => {
+                disk.wipe();
+                *saved = None;
+            }
+        }
+    }
+
+    fn pause(&mut self) {
+        self.state = match std::mem::replace(&mut self.state, State::Changing) {
+            State::Running(process) => State::Paused { process, waiting: Vec::new() },
+            other => other,
+        };
+    }
+
+    fn resume(&mut self, step: &mut Step<S>) {
+        match std::mem::replace(&mut self.state, State::Changing) {
+            State::Paused { process, waiting } => {
+                self.state = State::Running(process);
+                self.resumed_ns = self.machine.now_ns;
+                waiting.into_iter().for_each(|letter| self.deliver(letter, step));
+            }
+            other => self.state = other,
+        }
+    }
+
+    fn set_disk_full(&mut self, full: bool) {
+        let now_ns = self.machine.now_ns;
+        match &mut self.state {
+            State::Running(process) | State::Paused { process, .. } => {
+                process.core.store_mut().full = full;
+                process.poke(now_ns);
+            }
+            State::Down { disk, .. } => disk.full = full,
+            State::Changing => {}
+        }
+    }
+}
+
+impl<S: Suite> Simulation<S> {
+    fn starter(&self) -> Starter {
+        let Self { venue, config, coalition, roster, .. } = self;
+        Starter {
+            venue: venue.clone(),
+            config: config.clone(),
+            coalition: coalition.clone(),
+            roster: roster.clone(),
+        }
+    }
+
+    pub(crate) fn start_founders(&mut self) {
+        let starter = self.starter();
+        self.change_hosts(|host, _| starter.start(host));
+    }
+
+    /// Carries out `action`, now.
+    pub fn apply(&mut self, action: &Action) {
+        self.apply_all([action]);
+    }
+
+    /// Joins and leaves that come together make one new roster, which every node gets at once.
+    pub fn apply_all<'a>(&mut self, actions: impl IntoIterator<Item = &'a Action>) {
+        let (mut joiners, mut is_roster_stale) = (Vec::new(), false);
+        for action in actions {
+            match *action {
+                Action::Network(ref change) => self.world.network.apply(change),
+                Action::Attack(ref attack) => {
+                    self.coalition.iter().for_each(|coalition| coalition.set_active(attack.is_some()))
+                }
+                Action::Join(node) => {
+                    let member = self
+                        .coalition
+                        .iter()
+                        .fold(self.venue.member(node), |member, coalition| coalition.register(member));
+                    self.members.insert(node, member);
+                    joiners.push(node);
+                    is_roster_stale = true;
+                }
+                Action::Leave(node) => {
+                    self.change_host(node, |host, _| host.kill());
+                    self.members.remove(&node);
+                    is_roster_stale = true;
+                }
+                Action::Kill(node) => self.change_host(node, |host, _| host.kill()),
+                Action::Restart { node, disk } => self.restart(node, disk),
+                Action::Pause(node) => self.change_host(node, |host, _| host.pause()),
+                Action::Resume(node) => self.change_host(node, Host::resume),
+                Action::DiskFull { node, full } => self.change_host(node, |host, _| host.set_disk_full(full)),
+                Action::ClockStep { node, by_ns } => {
+                    self.change_host(node, |host, _| host.machine.clock.step_wall(by_ns))
+                }
+            }
+        }
+        if is_roster_stale {
+            self.publish_roster();
+        }
+        joiners.into_iter().for_each(|node| self.restart(node, Disk::Kept));
+    }
+
+    fn restart(&mut self, node: NodeId, disk: Disk) {
+        let starter = self.starter();
+        self.change_host(node, |host, _| {
+            host.kill();
+            host.swap_disk(disk);
+            starter.start(host);
+        });
+    }
+
+    fn publish_roster(&mut self) {
+        let roster = Arc::new(self.venue.roster_of(self.members.values().cloned()));
+        self.roster = Arc::clone(&roster);
+        self.change_hosts(|host, _| {
+            let (now_ns, now) = (host.machine.now_ns, host.machine.core_now());
+            if let Some(process) = host.process_mut() {
+                process.core.set_roster(now, Arc::clone(&roster));
+                process.poke(now_ns);
+            }
+        });
+    }
+}

@@ -1,0 +1,281 @@
+//! A venue in virtual time, and the loop that steps it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use evencast_colluders::Coalition;
+use evencast_measure::report::ProbeRates;
+use evencast_netmodel::Network;
+use evencast_proto::Core;
+use evencast_proto::crypto::Suite;
+use evencast_types::{Member, NodeId, Now, OrderId, Refusal, Roster};
+use evencast_world::{Action, Venue};
+use rayon::prelude::*;
+
+use crate::archive::{Archive, Desk};
+use crate::disk::Disk;
+use crate::host::{Host, State};
+use crate::lockstep::{self, Round};
+use crate::machine::{Machine, Usage};
+use crate::options::Config;
+use crate::outbox::{Happening, Step};
+use crate::post::{Content, Letter, Post, TICK_NS};
+use crate::shard::Shard;
+use crate::world::World;
+
+/// More shards than threads, so that a thread that loses its core holds up little.
+const SHARDS_PER_THREAD: usize = 4;
+/// A step with fewer events than this is over before other threads could wake.
+const LEAST_PARALLEL_EVENTS: u64 = 250;
+
+/// Every node's real core, the network between them, and their disks and clocks.
+///
+/// Times are true nanoseconds since the cold start. The same venue, configuration and calls give the
+/// same run, on any number of threads.
+pub struct Simulation<S: Suite> {
+    /// Its orders have moved to `world`, which also has the network as it is now.
+    pub(crate) venue: Arc<Venue>,
+    pub(crate) config: Config,
+    pub(crate) coalition: Option<Coalition>,
+    pub(crate) world: World,
+    pub(crate) post: Post<S>,
+    pub(crate) shards: Vec<Shard<S>>,
+    pub(crate) archive: Arc<Archive>,
+    pub(crate) members: BTreeMap<NodeId, Member>,
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) pool: Arc<rayon::ThreadPool>,
+    now_ns: u64,
+}
+
+impl<S: Suite> Simulation<S> {
+    /// A cold start of the venue's founders. The venue's own orders and events are left to the caller.
+    pub fn new(venue: Venue, coalition: Option<Coalition>, config: Config) -> Self {
+        Self::with_estimates(venue, coalition, config, Vec::new())
+    }
+
+    /// Each founder starts with what its estimator once saved.
+    pub(crate) fn with_estimates(
+        mut venue: Venue,
+        coalition: Option<Coalition>,
+        config: Config,
+        saved: Vec<Vec<u8>>,
+    ) -> Self {
+        let nodes = venue.colludes.len();
+        let post = Post::new(nodes, if config.threads > 1 { config.threads * SHARDS_PER_THREAD } else { 1 });
+        let archive = Arc::<Archive>::default();
+        let ids = || (0..nodes).map(|index| NodeId(index as u16));
+        let register = |member| coalition.iter().fold(member, |member, coalition| coalition.register(member));
+        let everyone: Vec<_> = ids().map(|id| register(venue.member(id))).collect();
+        let rolls_back = |id| {
+            venue.events.iter().any(|event| matches!(event.action, Action::Restart { node, disk: evencast_world::Disk::RolledBack { .. } } if node == id))
+        };
+
+        let mut saved = saved.into_iter();
+        let mut make_host = |member: &Member, desk: &Desk| {
+            let id = member.id;
+            let disk = Disk::new(
+                id,
+                desk.clone(),
+                config.retention.as_nanos() as u64,
+                config.keeps_records || rolls_back(id),
+            );
+            Host {
+                machine: Machine::new(id, venue.seed, venue.colludes[id.index()]),
+                state: State::Down { disk: Box::new(disk), saved: saved.next() },
+                colluder: coalition.as_ref().and_then(|coalition| coalition.host(id)),
+                demand: None,
+                port: member.address.port(),
+                starts: 0,
+                resumed_ns: 0,
+            }
+        };
+        let make_shard = |(index, members): (usize, &[Member])| {
+            let desk = Desk::new(Arc::clone(&archive));
+            Shard::new(index, members.iter().map(|member| make_host(member, &desk)).collect(), post.shards())
+        };
+        let shards = everyone.chunks(post.nodes_per_shard as usize).enumerate().map(make_shard).collect();
+
+        let world = World {
+            at_home: everyone
+                .iter()
+                .map(|member| member.address == venue.network.host(member.id.into()).socket())
+                .collect(),
+            network: venue.network.clone(),
+            costs: config.costs.clone(),
+            orders: std::mem::take(&mut venue.orders),
+            origin_ns: 0,
+            notes_reads: false,
+            notes_acknowledgements: config.keeps_records,
+        };
+        let founders = &everyone[..venue.founders];
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(config.threads)
+            .build()
+            .expect("threads can be started");
+        let mut simulation = Self {
+            roster: Arc::new(venue.roster_of(founders.iter().cloned())),
+            members: founders.iter().map(|member| (member.id, member.clone())).collect(),
+            pool: Arc::new(pool),
+            now_ns: 0,
+            venue: Arc::new(venue),
+            config,
+            coalition,
+            world,
+            post,
+            shards,
+            archive,
+        };
+        simulation.start_founders();
+        simulation
+    }
+
+    pub fn now_ns(&self) -> u64 {
+        self.now_ns
+    }
+
+    pub fn network(&self) -> &Network {
+        &self.world.network
+    }
+
+    pub fn roster(&self) -> &Arc<Roster> {
+        &self.roster
+    }
+
+    /// Every id that is or may become a member.
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<S> {
+        (0..self.post.nodes).map(|number| NodeId(number as u16))
+    }
+
+    pub fn colludes(&self, node: NodeId) -> bool {
+        self.venue.colludes[node.index()]
+    }
+
+    pub(crate) fn host(&self, node: NodeId) -> &Host<S> {
+        &self.shards[self.post.shard_of(node.0.into())].hosts
+            [node.index() % self.post.nodes_per_shard as usize]
+    }
+
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = &Host<S>> {
+        self.shards.iter().flat_map(|shard| &shard.hosts)
+    }
+
+    /// `None` while the node is down.
+    pub fn core(&self, node: NodeId) -> Option<&Core<S, Disk>> {
+        self.host(node).process().map(|process| &process.core)
+    }
+
+    /// Whether the node is neither down nor paused.
+    pub fn is_running(&self, node: NodeId) -> bool {
+        self.host(node).is_running()
+    }
+
+    pub fn disk(&self, node: NodeId) -> &Disk {
+        self.host(node).disk()
+    }
+
+    /// What the node's own clocks read.
+    pub fn clocks(&self, node: NodeId) -> Now {
+        self.host(node).machine.clock.read(self.now_ns)
+    }
+
+    pub fn usage(&self, node: NodeId) -> Usage {
+        self.host(node).machine.usage
+    }
+
+    /// Of honest nodes, since the cold start.
+    pub fn probe_rates(&self) -> ProbeRates {
+        let honest = self.hosts().filter(|host| !host.machine.colludes && host.starts > 0);
+        let routers = self.shards.iter().flat_map(|shard| shard.routers.values());
+        ProbeRates::of(
+            honest.map(|host| &host.machine.probes),
+            routers.map(|router| &router.honest_probes),
+            self.now_ns as f64 / 1e9,
+        )
+    }
+
+    /// How many packets and timers have been handled.
+    pub fn events(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.events).sum()
+    }
+
+    /// What nodes have told their traders since the last call, in order of time. Acknowledgements are
+    /// there only with [`Config::keeps_records`].
+    pub fn take_happenings(&mut self) -> Vec<Happening> {
+        let mut all: Vec<_> =
+            self.shards.iter_mut().flat_map(|shard| shard.outbox.notes.happenings.drain(..)).collect();
+        all.sort_by_key(|happening| (happening.at_ns, happening.node));
+        all
+    }
+
+    /// A trader hands `order` to `node`, now. `None` if the node is down or paused.
+    pub fn submit(&mut self, node: NodeId, id: OrderId, order: &[u8]) -> Option<Result<u64, Refusal>> {
+        self.change_host(node, |host, _| {
+            let State::Running(process) = &mut host.state else { return None };
+            process.poke(host.machine.now_ns);
+            Some(process.core.submit(host.machine.core_now(), id, order))
+        })
+    }
+
+    /// Has the venue's order with this index submitted at `at_ns`.
+    pub(crate) fn schedule_order(&mut self, index: usize, at_ns: u64) {
+        let to = self.world.orders[index].publisher.0.into();
+        let letter =
+            Letter { at_ns, to, from: u32::MAX, serial: index as u32, content: Content::Order(index as u32) };
+        self.shards[self.post.shard_of(to)].inbox.put(letter);
+    }
+
+    pub(crate) fn change_host<T>(
+        &mut self,
+        node: NodeId,
+        change: impl FnOnce(&mut Host<S>, &mut Step<S>) -> T,
+    ) -> T {
+        let shard = &mut self.shards[self.post.shard_of(node.0.into())];
+        shard.change(
+            node.index() % self.post.nodes_per_shard as usize,
+            &self.world,
+            &self.post,
+            self.now_ns,
+            change,
+        )
+    }
+
+    pub(crate) fn change_hosts(&mut self, change: impl Fn(&mut Host<S>, &mut Step<S>) + Sync) {
+        let Self { shards, world, post, now_ns, .. } = self;
+        let change_all = |shard: &mut Shard<S>| {
+            (0..shard.hosts.len()).for_each(|place| shard.change(place, world, post, *now_ns, &change))
+        };
+        self.pool.install(|| shards.par_iter_mut().for_each(change_all));
+    }
+
+    /// Runs until `until_ns`, rounded up to a whole tick. Every packet is handled at its exact time.
+    pub fn run_until(&mut self, until_ns: u64) {
+        self.run_in_steps(until_ns, TICK_NS);
+    }
+
+    /// Longer steps make threads meet less often. A packet that arrives in the step in which it left
+    /// is then handled in the next: with its true time of arrival, but after what its receiver did since.
+    pub fn run_in_steps(&mut self, until_ns: u64, step_ns: u64) {
+        let (until_ns, step_ns) =
+            (until_ns.next_multiple_of(TICK_NS), step_ns.max(1).next_multiple_of(TICK_NS));
+        let Self { shards, world, post, archive, pool, now_ns, .. } = self;
+        shards.iter_mut().for_each(|shard| shard.inbox.set_step(step_ns));
+        let mut events_before = 0;
+        let plan = |shards: &[&mut Shard<S>]| {
+            if *now_ns >= until_ns {
+                return None;
+            }
+            // Steps lie on a fixed grid, so skipping the empty ones changes nothing.
+            let next_ns = shards.iter().map(|shard| shard.next_ns()).fold(until_ns, u64::min).max(*now_ns);
+            let start_ns = next_ns - next_ns % step_ns;
+            archive.set_time(start_ns.max(*now_ns));
+            post.take_turn();
+            *now_ns = (start_ns + step_ns).min(until_ns);
+
+            let events = shards.iter().map(|shard| shard.events).sum();
+            let last_events = events - std::mem::replace(&mut events_before, events);
+            let letters: usize = shards.iter().map(|shard| shard.inbox.count(start_ns)).sum();
+            Some(Round { task: *now_ns, is_light: last_events.max(letters as u64) < LEAST_PARALLEL_EVENTS })
+        };
+        lockstep::run(pool, shards, plan, |shard, end_ns| shard.step(world, post, end_ns));
+    }
+}

@@ -1,0 +1,130 @@
+//! A publisher that starts with stale estimates, or with none, judged by when its orders truly arrive.
+
+use std::collections::BTreeMap;
+
+use evencast_netmodel::{Change, Detour, Network, Place};
+use evencast_proto::Record;
+use evencast_sim::{Config, Simulation, StandIn};
+use evencast_types::{NodeId, OrderId, Refusal};
+use evencast_world::{Action, Disk, RunOptions, Venue, Vouch};
+
+const PUBLISHER: NodeId = NodeId(0);
+const ORDER_GAP_NS: u64 = 10_000_000;
+const SECOND_NS: u64 = 1_000_000_000;
+/// The most that an estimate may be too high.
+const EARLY_LIMIT_US: i64 = 250;
+/// The longest last link, which earns nothing unless it is vouched for, and the host's own.
+const SPREAD_LIMIT_US: i64 = 3500;
+
+/// Every link of the way to a member in another city, from the publisher's own on.
+fn links(network: &Network) -> [Place; 4] {
+    let home = network.city_of(PUBLISHER.into());
+    let peer = network.host_ids().find(|&host| network.city_of(host) != home).unwrap();
+    let (city, router) = (network.city_of(peer), network.host(peer).router);
+    [
+        Place::Uplink(network.host(PUBLISHER.into()).router),
+        Place::Trunk(home.min(city), home.max(city)),
+        Place::Uplink(network.router(router).parent.unwrap()),
+        Place::Uplink(router),
+    ]
+}
+
+fn started(venue: Venue) -> Simulation<StandIn> {
+    let mut config = Config { keeps_records: true, ..Config::new(&venue) };
+    config.costs.stalls.clear();
+    let mut simulation = Simulation::new(venue, None, config);
+    assert!(simulation.warm_up(300, |_, _| ()).all_fair_s.is_some());
+    simulation
+}
+
+fn venue(nodes: usize, vouch: Vouch) -> Venue {
+    Venue::build(&RunOptions { nodes, vouch, colluders: 0.0, ..RunOptions::default() }).unwrap()
+}
+
+struct Trade {
+    refusals: Vec<Refusal>,
+    /// How long before its instant the earliest copy of any order arrived.
+    earliest_us: i64,
+    /// From an order's first arrival to its last. It is the 99th percentile, since a few copies are lost.
+    spread_us: i64,
+}
+
+/// Offers the publisher an order every 10 ms.
+fn trade(simulation: &mut Simulation<StandIn>, seconds: u64) -> Trade {
+    let (mut refusals, mut lags_us) = (Vec::new(), BTreeMap::<u64, Vec<i64>>::new());
+    let mut read = vec![0; simulation.nodes().count()];
+    for _ in 0..seconds * SECOND_NS / ORDER_GAP_NS {
+        let id = OrderId(simulation.now_ns().into());
+        refusals.extend(simulation.submit(PUBLISHER, id, b"buy").unwrap().err());
+        simulation.run_until(simulation.now_ns() + ORDER_GAP_NS);
+        for node in simulation.nodes().filter(|&node| node != PUBLISHER) {
+            // Two clocks drift apart by under 40 us while an order is held.
+            let ahead_ns = simulation.clocks(node).wall.nanos_after(simulation.clocks(PUBLISHER).wall);
+            let records = simulation.disk(node).records();
+            for record in &records[std::mem::replace(&mut read[node.index()], records.len())..] {
+                if let Record::Batch { batch, arrived, .. } = record {
+                    let lag_us = (arrived.nanos_after(batch.header().instant) - ahead_ns) / 1000;
+                    lags_us.entry(batch.header().end()).or_default().push(lag_us);
+                }
+            }
+        }
+    }
+    let spread = |lags: &Vec<i64>| lags.iter().max().unwrap() - lags.iter().min().unwrap();
+    let mut spreads_us: Vec<_> = lags_us.values().map(spread).collect();
+    spreads_us.sort_unstable();
+    let earliest_us = -lags_us.values().flatten().min().expect("some order is taken");
+    Trade { refusals, earliest_us, spread_us: spreads_us[spreads_us.len() * 99 / 100] }
+}
+
+/// The link loses 13 ms, and maybe a hop, while the publisher is down.
+fn restarted_after_a_shortening(mut venue: Venue, link: usize, extra_hop: bool) -> Simulation<StandIn> {
+    let place = links(&venue.network)[link];
+    let route = |detour| Change::Route { place, detour };
+    venue.network.apply(&route(Detour { extra_ns: 13_000_000, extra_hop }));
+    let mut simulation = started(venue);
+    simulation.apply(&Action::Kill(PUBLISHER));
+    simulation.apply(&Action::Network(route(Detour::default())));
+    simulation.run_until(simulation.now_ns() + SECOND_NS);
+    simulation.apply(&Action::Restart { node: PUBLISHER, disk: Disk::Kept });
+    simulation
+}
+
+#[test]
+fn a_route_that_shortened_while_the_publisher_was_down_makes_no_copy_early() {
+    for (nodes, vouch) in [(7, Vouch::None), (7, Vouch::All), (40, Vouch::None), (40, Vouch::All)] {
+        for (link, extra_hop) in (0..4).flat_map(|link| [(link, false), (link, true)]) {
+            let Trade { refusals, earliest_us, spread_us } =
+                trade(&mut restarted_after_a_shortening(venue(nodes, vouch), link, extra_hop), 10);
+            let case = format!("{nodes} nodes, {vouch:?}, link {link}, {extra_hop}");
+            println!("{case}: {} refused, {earliest_us} us early, spread {spread_us} us", refusals.len());
+            assert!(earliest_us <= EARLY_LIMIT_US, "{case}");
+            assert!(refusals.len() as u64 * ORDER_GAP_NS <= 5 * SECOND_NS, "{case}");
+            assert!(spread_us <= SPREAD_LIMIT_US, "{case}");
+        }
+    }
+}
+
+#[test]
+fn slow_first_replies_make_no_copy_early() {
+    let mut simulation = restarted_after_a_shortening(venue(40, Vouch::None), 1, false);
+    let router = simulation.network().host(PUBLISHER.into()).router;
+    let queue = |up_ns| Action::Network(Change::Queue { router, up_ns, down_ns: 0 });
+    simulation.apply(&queue(30_000_000));
+    simulation.run_until(simulation.now_ns() + SECOND_NS / 2);
+    simulation.apply(&queue(0));
+    let earliest_us = trade(&mut simulation, 10).earliest_us;
+    assert!(earliest_us <= EARLY_LIMIT_US, "{earliest_us} us early");
+}
+
+#[test]
+fn a_publisher_with_no_estimates_refuses_orders_until_it_can_send_them_fairly() {
+    for nodes in [7, 40] {
+        let mut simulation = started(venue(nodes, Vouch::None));
+        simulation.apply(&Action::Restart { node: PUBLISHER, disk: Disk::Wiped });
+        let Trade { refusals, earliest_us, spread_us } = trade(&mut simulation, 60);
+        println!("{nodes} nodes: {} refused, {earliest_us} us early, spread {spread_us} us", refusals.len());
+        assert!(refusals.contains(&Refusal::Surveying));
+        assert!(refusals.iter().all(|reason| matches!(reason, Refusal::Surveying | Refusal::CatchingUp)));
+        assert!(earliest_us <= EARLY_LIMIT_US && spread_us <= SPREAD_LIMIT_US);
+    }
+}
