@@ -10,19 +10,23 @@ use crate::crypto::TAG_BYTES;
 use crate::stream::fork::Fork;
 use crate::wire::batch::{MAX_BATCH_BYTES, Receipt, take};
 
-pub const WIRE_VERSION: u8 = 1;
-/// Fixed, and small enough for common tunnels, so that no ICMP message can change it.
-pub const MAX_DATAGRAM_BYTES: usize = 1350;
+pub const WIRE_VERSION: u8 = 2;
+/// With its IP and UDP headers it fills an MTU of 1,280. It is fixed, so that no ICMP message can change it.
+pub const MAX_DATAGRAM_BYTES: usize = 1252;
 pub const ENVELOPE_BYTES: usize = 12;
 pub const MAX_FRAMES_BYTES: usize = MAX_DATAGRAM_BYTES - ENVELOPE_BYTES - TAG_BYTES;
-/// A batch is cut into pieces or shards of at most this size.
-pub const PIECE_BYTES: usize = 1024;
+/// A batch is cut into pieces or shards of at most this size, which leaves room for a relay's group.
+pub const PIECE_BYTES: usize = 936;
 /// The most peers that one relay passes a shard on to.
 pub const MAX_GROUP: usize = 128;
-/// The most chain heads in one frame.
+/// The most chain heads in a pong.
 pub const PAGE_HEADS: usize = 80;
+/// The most chain heads in a digest.
+pub const DIGEST_HEADS: usize = 120;
 
 const HELLO_KIND: u8 = 0;
+/// In place of a frame's tag: the rest of the datagram is filler.
+const PADDING: u8 = 0;
 
 /// Each lane counts its datagrams apart, because their orders of sending are unrelated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -339,12 +343,16 @@ macro_rules! frames {
                 }
             }
 
-            /// Takes one frame off the front of `bytes`.
+            /// Takes one frame off the front of `bytes`, with any padding that follows it.
             pub fn decode(bytes: &mut &'a [u8]) -> Option<Self> {
-                match u8::get(bytes)? {
-                    $($tag => Some(Self::$name { $($field: Field::get(bytes)?),* }),)*
-                    _ => None,
+                let frame = match u8::get(bytes)? {
+                    $($tag => Self::$name { $($field: Field::get(bytes)?),* },)*
+                    _ => return None,
+                };
+                if bytes.first() == Some(&PADDING) {
+                    *bytes = &[];
                 }
+                Some(frame)
             }
         }
     };
@@ -388,9 +396,13 @@ frames! {
 }
 
 impl Frame<'_> {
+    /// A sign of life fills its datagram, so that it cannot cross a path on which data is lost.
     pub fn to_bytes(&self) -> Bytes {
         let mut out = Vec::with_capacity(64);
         self.encode(&mut out);
+        if matches!(self, Self::Ping { .. } | Self::Pong { .. }) {
+            out.resize(out.len().max(MAX_FRAMES_BYTES), PADDING);
+        }
         out.into()
     }
 }
@@ -400,4 +412,31 @@ pub(crate) fn relay_prefix(group: &[NodeId]) -> Bytes {
     let shard = Shard { publisher: NodeId(0), body: 0, index: 0, sealed: &[] };
     let frame = Frame::Relay { group: group.to_vec(), shard }.to_bytes();
     frame.slice(..frame.len() + 1 - Frame::Shard { shard }.to_bytes().len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_largest_frames_fit_and_signs_of_life_are_as_large() {
+        let (publisher, ping) = (NodeId(0), Ping { stamp: 0, page: 0, salt: 0, forks: 0 });
+        let shard = Shard { publisher, body: 0, index: 0, sealed: &[0; PIECE_BYTES + TAG_BYTES] };
+        let heads = vec![PrintedHead { publisher, end: 0, print: 0 }; PAGE_HEADS];
+        for frame in [
+            Frame::Relay { group: vec![publisher; MAX_GROUP], shard },
+            Frame::Digest { heads: vec![Head { publisher, end: 0 }; DIGEST_HEADS] },
+            Frame::Note { note: &[0; evencast_distance::MAX_NOTE_BYTES] },
+        ] {
+            assert!(frame.to_bytes().len() <= MAX_FRAMES_BYTES, "{frame:?}");
+        }
+        for frame in [Frame::Ping { ping }, Frame::Pong { ping, locality: publisher, heads }] {
+            let bytes = frame.to_bytes();
+            let unread = &mut &bytes[..];
+            assert_eq!(
+                (bytes.len(), Frame::decode(unread), unread.len()),
+                (MAX_FRAMES_BYTES, Some(frame), 0)
+            );
+        }
+    }
 }

@@ -114,7 +114,10 @@ proptest! {
         let mut unread = &bytes[..];
         // A fork puts its two receipts in order, so only its meaning is kept.
         if let Some(frame) = Frame::decode(&mut unread).filter(|frame| !matches!(frame, Frame::Fork { .. })) {
-            prop_assert_eq!(&frame.to_bytes()[..], &bytes[..bytes.len() - unread.len()]);
+            let mut encoded = Vec::new();
+            frame.encode(&mut encoded);
+            let rest = bytes.strip_prefix(&encoded[..]).unwrap();
+            prop_assert_eq!(unread, if rest.first() == Some(&0) { &[] } else { rest });
         }
         if let Some(Datagram::Sealed(envelope)) = Datagram::decode(&bytes) {
             prop_assert!(bytes.starts_with(&envelope.encode()));
