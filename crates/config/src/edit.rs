@@ -10,7 +10,7 @@ use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, Value};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::file::{self, FileError};
-use crate::venue::{WrittenMember, WrittenPrefix, parse_venue, venue_text};
+use crate::venue::{WrittenMember, WrittenPrefix, marked_whole, parse_venue, venue_text};
 
 /// One change to a venue file. Nothing is written unless the result is a valid file.
 pub struct VenueEdit {
@@ -152,6 +152,7 @@ fn set(item: &mut Item, mut value: Value) {
 }
 
 fn save(path: &Path, text: &str) -> Result<(), FileError> {
+    let text = &marked_whole(text);
     parse_venue(path, text)
         .map_err(|error| FileError::new(path, format!("left unchanged: {}", error.cause)))?;
     file::replace(path, text)?;

@@ -10,4 +10,4 @@ pub use edit::VenueEdit;
 pub use file::FileError;
 pub use key::{generate_key, read_key, write_key};
 pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_new_credential};
-pub use venue::{fingerprint, parse_venue, read_venue, write_venue};
+pub use venue::{fingerprint, parse_venue, read_venue, read_venue_after, write_venue};

@@ -20,19 +20,64 @@ const MAX_NAME_BYTES: usize = 64;
 /// A wider prefix is a provider's whole block, and a narrower one has no broadcast address.
 const SUBNET_LENGTHS: RangeInclusive<u8> = 16..=30;
 
+/// The first part of a venue file can be a valid roster of fewer members. So a file that these commands
+/// wrote announces its last line. Both are comments, and a file with neither is still read.
+const OPENING: &str =
+    "# Keep this line and the line \"# end of venue file\": they show that the file is whole.";
+const ENDING: &str = "# end of venue file";
+
 pub fn read_venue(path: &Path) -> Result<Roster, FileError> {
-    parse_venue(path, &file::read_text(path)?)
+    read_venue_after(path, &[])
+}
+
+/// As `read_venue`, for a node whose last roster had the members `before`. A file that cannot show
+/// that it is whole may drop one of them only by naming it in `retired_ids`.
+pub fn read_venue_after(path: &Path, before: &[NodeId]) -> Result<Roster, FileError> {
+    parse_after(Source { path, text: &file::read_text(path)? }, before)
 }
 
 /// As `read_venue`, with the text already in hand. `path` only labels errors.
 pub fn parse_venue(path: &Path, text: &str) -> Result<Roster, FileError> {
-    let source = Source { path, text };
-    source.parse::<WrittenVenue>()?.check(source)
+    parse_after(Source { path, text }, &[])
+}
+
+fn parse_after(source: Source, before: &[NodeId]) -> Result<Roster, FileError> {
+    let has_line = |wanted| source.text.lines().any(|line| is_line(line, wanted));
+    let is_whole = has_line(ENDING);
+    if has_line(OPENING) && !is_whole {
+        return Err(FileError::new(
+            source.path,
+            format!("the file is cut short: it lacks the line {ENDING:?}"),
+        ));
+    }
+    let written = source.parse::<WrittenVenue>()?;
+    let retired: HashSet<_> = written.retired_ids.iter().copied().collect();
+    let roster = written.check(source)?;
+    match before.iter().find(|&&id| !is_whole && roster.member(id).is_none() && !retired.contains(&id)) {
+        Some(id) => Err(FileError::new(
+            source.path,
+            format!(
+                "member {id} is gone, so the file may be cut short; if it has left, put it in retired_ids"
+            ),
+        )),
+        None => Ok(roster),
+    }
+}
+
+fn is_line(line: &str, wanted: &str) -> bool {
+    line.trim_start_matches('\u{feff}').trim() == wanted
+}
+
+/// `text` between the two lines that show it to be whole.
+pub(crate) fn marked_whole(text: &str) -> String {
+    let is_kept = |line: &&str| !is_line(line, OPENING) && !is_line(line, ENDING);
+    let body: String = text.trim_start_matches('\u{feff}').split_inclusive('\n').filter(is_kept).collect();
+    format!("{OPENING}\n{}\n\n{ENDING}\n", body.trim_end())
 }
 
 /// Replaces the file in one step.
 pub fn write_venue(path: &Path, roster: &Roster) -> Result<(), FileError> {
-    file::replace(path, &venue_text(roster))
+    file::replace(path, &marked_whole(&venue_text(roster)))
 }
 
 /// Sixteen hex digits by which members can tell that they hold the same roster.

@@ -280,3 +280,27 @@ fn a_credential_must_be_long_enough() {
     fs::write(file.path(), "short\n").unwrap();
     assert!(api.credential().is_err());
 }
+
+#[test]
+fn no_first_part_of_a_venue_file_passes_for_the_whole() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("venue.toml");
+    fs::write(&path, venue()).unwrap();
+    VenueEdit::open(&path).unwrap().vouch("198.51.100.0/24".parse().unwrap(), 2400).unwrap();
+    VenueEdit::open(&path).unwrap().reseed().unwrap();
+    let whole = fs::read_to_string(&path).unwrap();
+    assert!((0..whole.trim_end().len()).all(|length| parse_venue(&path, &whole[..length]).is_err()));
+    let resaved = format!("\u{feff}{}", whole.replace('\n', "\r\n"));
+    assert!(parse_venue(&path, &resaved).unwrap() == read_venue(&path).unwrap());
+}
+
+#[test]
+fn a_file_written_by_hand_drops_a_member_only_by_retiring_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (path, whole, before) = (dir.path().join("venue.toml"), venue(), [NodeId(1), NodeId(2)]);
+    let first_part = &whole[..whole.rfind("[[member]]").unwrap()];
+    fs::write(&path, first_part).unwrap();
+    assert!(read_venue_after(&path, &before).unwrap_err().cause.contains("member 2 is gone"));
+    fs::write(&path, format!("retired_ids = [2]\n{first_part}")).unwrap();
+    assert_eq!(read_venue_after(&path, &before).unwrap().ids(), [NodeId(1)]);
+}
