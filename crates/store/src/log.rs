@@ -47,12 +47,12 @@ impl Log {
     pub(crate) fn open_on(
         options: Options,
         least_age: Duration,
-        disk: impl Disk,
+        mut disk: impl Disk,
         on_change: impl Fn(Mark) + Send + 'static,
     ) -> Result<Self, OpenError> {
         let io = OpenError::io(&options.dir);
         let directory = Arc::new(Directory::open(&options.dir, &options.venue, options.node)?);
-        let shared = Arc::new(Shared::new(recover(&directory).map_err(&io)?));
+        let shared = Arc::new(Shared::new(recover(&directory, &mut disk).map_err(&io)?));
         let retention = Retention::new(shared.clone(), directory.clone(), options.retention_bytes, least_age);
         let writer = Writer::new(shared.clone(), directory, retention, disk);
         let writer =

@@ -1,10 +1,13 @@
 //! Rebuilding the index from the checkpoint and the segments after it.
 
 use std::io;
+use std::os::unix::fs::FileExt;
 
 use crate::checkpoint::Checkpoint;
 use crate::directory::Directory;
+use crate::entry::MAX_FRAME_BYTES;
 use crate::segment::Segment;
+use crate::writer::{Disk, MAX_COMMIT_BYTES};
 
 pub struct Recovered {
     /// The index at the log's end.
@@ -16,7 +19,7 @@ pub struct Recovered {
 /// Whatever follows the last segment's first bad frame is cut. After a power loss that is a torn
 /// write, which nobody was told is durable. If it is rot instead, the node is as one with an old disk,
 /// and its peers give back what it lost: better than keeping the later records around a hole.
-pub fn recover(directory: &Directory) -> io::Result<Recovered> {
+pub fn recover(directory: &Directory, disk: &mut impl Disk) -> io::Result<Recovered> {
     let mut segments = directory.segments()?;
     let mut state = directory.read_checkpoint()?.unwrap_or_default();
     let unread = state.position;
@@ -29,13 +32,21 @@ pub fn recover(directory: &Directory) -> io::Result<Recovered> {
                 tracing::warn!(cut_bytes, "the log ends in a torn or damaged record, and was cut there");
                 last.file.set_len(valid_bytes)?;
             }
-            // A killed process leaves records that can be read but are not yet on disk.
-            last.file.sync_data()?;
+            commit_again(last, valid_bytes, disk)?;
             directory.sync()?;
         }
         None => segments.push(directory.create_segment(state.position)?),
     }
     Ok(Recovered { state, segments })
+}
+
+/// A killed process leaves a last commit that can be read, but may not be on disk. A sync alone would not
+/// show that: after one has failed, Linux takes the pages for clean. So they are written again.
+fn commit_again(last: &Segment, valid_bytes: u64, disk: &mut impl Disk) -> io::Result<()> {
+    let offset = valid_bytes.saturating_sub(MAX_COMMIT_BYTES + MAX_FRAME_BYTES as u64);
+    let mut bytes = vec![0; (valid_bytes - offset) as usize];
+    last.file.read_exact_at(&mut bytes, offset)?;
+    disk.commit(&last.file, offset, &bytes)
 }
 
 /// Applies the segments that start from `state.position` and before `until`. Damage costs the rest

@@ -20,7 +20,7 @@ use crate::shared::{RECORDS_PER_HOLD, Shared};
 /// The size is also what a commit that somebody does wait for may have to carry along.
 pub const LAZY_COMMIT_BYTES: u64 = 256 * 1024;
 const LAZY_COMMIT_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_COMMIT_BYTES: u64 = 4 << 20;
+pub const MAX_COMMIT_BYTES: u64 = 4 << 20;
 /// With more than this waiting for the disk, the log has no room.
 pub const MAX_PENDING_BYTES: u64 = 32 << 20;
 /// Durable records stay in memory for repairs and subscribers: about half a second at peak load.

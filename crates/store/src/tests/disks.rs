@@ -128,3 +128,31 @@ fn records_that_nobody_waits_for_become_durable_too() {
     Script::default().extend(&mut log, 1, 200, 1);
     assert_eq!(reported.recv().unwrap(), Mark(1));
 }
+
+/// Only what is committed reaches `platter`. The file stands for the page cache.
+struct CachedDisk {
+    platter: Arc<File>,
+    is_failing: bool,
+}
+
+impl Disk for CachedDisk {
+    fn commit(&mut self, _: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.is_failing { Err(ErrorKind::Other.into()) } else { self.platter.write_all_at(bytes, offset) }
+    }
+}
+
+#[test]
+fn a_start_after_one_whose_sync_failed_puts_the_last_records_on_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
+    script.extend(&mut log, 1, 200, 10);
+    drop(log);
+    let after_power_loss = copy_of(dir.path());
+    let platter = Arc::new(File::create(&segment_files(after_power_loss.path())[0]).unwrap());
+    for is_failing in [true, false] {
+        let disk = CachedDisk { platter: Arc::clone(&platter), is_failing };
+        let opened = Log::open_on(options(dir.path(), AMPLE_BYTES), evencast_proto::ID_MEMORY, disk, |_| ());
+        assert_eq!(opened.is_err(), is_failing);
+    }
+    script.assert_whole(&open(after_power_loss.path(), AMPLE_BYTES));
+}
