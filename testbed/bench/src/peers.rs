@@ -198,6 +198,10 @@ impl<'a> Responder<'a> {
                 let locality = self.peers.cast.locality[peer.index()];
                 self.answer(now, peer, &Frame::Pong { ping, locality, heads: Vec::new() });
             }
+            Frame::Echo { mut echo } => {
+                echo.is_answer = true;
+                self.answer(now, peer, &Frame::Echo { echo });
+            }
             Frame::Follow {} => {
                 let mut feeders = self.peers.feeders.lock().expect("no holder panics");
                 if !feeders.contains(&Some(peer)) {

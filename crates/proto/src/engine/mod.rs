@@ -3,6 +3,7 @@
 mod ahead;
 #[cfg(feature = "testbed")]
 mod conducted;
+mod echo;
 mod receive;
 
 pub use ahead::{Proven, Unchecked};
@@ -121,6 +122,7 @@ pub struct Core<S: Suite, L> {
     #[cfg(feature = "testbed")]
     conducted: VecDeque<Output<S>>,
     proven: Option<Proven>,
+    echoes: Vec<(NodeId, bool)>,
 }
 
 impl<S: Suite, L: Store> Core<S, L> {
@@ -157,6 +159,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             #[cfg(feature = "testbed")]
             conducted: VecDeque::new(),
             proven: None,
+            echoes: Vec::new(),
             context,
         };
         core.follow_roster(now.mono, None);

@@ -138,6 +138,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                     Grounds::Hearsay,
                 );
             }
+            Frame::Echo { echo } => self.handle_echo(now, from, echo),
             Frame::Note { note } => self.estimator.handle_note(now, from, note),
             _ => self.context.counters.dropped_unasked += 1,
         }
@@ -149,6 +150,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Relay { group, .. } => FORWARD_COST * group.len() as u32,
             Frame::Ping { .. }
             | Frame::Pong { .. }
+            | Frame::Echo { .. }
             | Frame::Follow {}
             | Frame::Bypass {}
             | Frame::Status { .. }

@@ -325,6 +325,11 @@ record! {
     }
 }
 
+record! {
+    /// Asks only to be sent back. It feeds what a node tells its operator about the path.
+    Echo { stamp: u64, is_full: bool, is_answer: bool }
+}
+
 /// Declares the frames. Each is its tag, then its fields in order.
 macro_rules! frames {
     ($($(#[$doc:meta])* $tag:literal $name:ident { $($field:ident: $type:ty),* })*) => {
@@ -393,6 +398,7 @@ frames! {
     20 Note { note: &'a [u8] }
     /// The sender is an outlying site, which the relays of `host` can reach in this time. Zero ends that.
     21 Guest { host: NodeId, reach_us: u16 }
+    60 Echo { echo: Echo }
 }
 
 impl Frame<'_> {
@@ -400,7 +406,10 @@ impl Frame<'_> {
     pub fn to_bytes(&self) -> Bytes {
         let mut out = Vec::with_capacity(64);
         self.encode(&mut out);
-        if matches!(self, Self::Ping { .. } | Self::Pong { .. }) {
+        if matches!(
+            self,
+            Self::Ping { .. } | Self::Pong { .. } | Self::Echo { echo: Echo { is_full: true, .. } }
+        ) {
             out.resize(out.len().max(MAX_FRAMES_BYTES), PADDING);
         }
         out.into()
