@@ -16,9 +16,10 @@ pub fn cast(options: &RunOptions, variant: Variant) -> anyhow::Result<(Venue, Op
     if variant == Variant::Rejittered {
         venue.network.set_jitter_seed(!options.seed);
     }
-    let Some(attack) = attack_of(options, &venue)? else { return Ok((venue, None)) };
-    let seats = seat(&attack, &mut venue);
-    let coalition = (variant == Variant::Attacked).then(|| Coalition::form(&attack, &mut venue, seats));
+    let seated = attack_of(options, &venue)?.map(|attack| (seat(&attack, &mut venue), attack));
+    venue.form_districts();
+    let attacking = seated.filter(|_| variant == Variant::Attacked);
+    let coalition = attacking.map(|(seats, attack)| Coalition::form(&attack, &mut venue, seats));
     Ok((venue, coalition))
 }
 

@@ -9,6 +9,7 @@
 mod answer;
 mod change;
 mod cities;
+mod districts;
 mod forward;
 mod generate;
 mod luck;

@@ -1,6 +1,7 @@
 //! What the lab and the simulator share: their options, the venue that a seed stands for, its orders,
 //! and the timeline of what happens to it.
 
+mod districts;
 mod files;
 mod options;
 mod order;

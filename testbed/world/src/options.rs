@@ -63,6 +63,12 @@ pub struct RunOptions {
     /// Have the venue file pin each member's true subnet, and credit nobody outside one
     #[arg(long)]
     pub pin_subnets: bool,
+    /// Seat the hosts as a lab on this many machines does. Such a lab sets it by itself
+    #[arg(long, value_name = "MACHINES", default_value_t = 1)]
+    pub districts: u16,
+    /// The least one-way delay between hosts on different machines
+    #[arg(long, value_name = "MS", default_value_t = 2.0)]
+    pub district_gap: f64,
 }
 
 /// What the command line gives with no options.
@@ -86,6 +92,9 @@ impl RunOptions {
             (0.0..1.0).contains(&colluders),
             "--colluders is {colluders}; it must be a fraction below 1, such as 0.15"
         );
+        ensure!(self.districts > 0, "--districts is 0; it must be 1 or more");
+        let gap = self.district_gap;
+        ensure!((0.0..=10.0).contains(&gap), "--district-gap is {gap}; it must be from 0 to 10 ms");
         if let Some(ms) = self.max_last_link {
             ensure!((0.0..=100.0).contains(&ms), "--max-last-link is {ms}; it must be from 0 to 100 ms");
         }

@@ -38,6 +38,8 @@ pub struct Venue {
     pub names: Vec<String>,
     /// Each member's share of the flow.
     pub shares: Vec<f64>,
+    /// The machine that runs each member, once [`Self::form_districts`] has been called.
+    pub machines: Vec<u16>,
     /// In order of time. None is for a node that is killed or not a member at its time.
     pub orders: Vec<Order>,
     /// In order of time.
@@ -65,6 +67,7 @@ impl Venue {
             Some(directory) => Self::from_workload(Workload::read(directory, &map)?, map, options),
             None => Self::drawn(map, options),
         };
+        venue.thin_sites();
         let mut stretches = vec![Stretch { from_ns: 0, to_ns: venue.duration_ns, per_s: options.rate }];
         if let Some(scenario) = &scenario {
             stretches = scenario.play(&mut venue)?;
@@ -101,6 +104,7 @@ impl Venue {
             names: (0..nodes).map(default_name).collect(),
             shares: traffic::shares(options.flow, &ranked),
             orders: Vec::new(),
+            machines: Vec::new(),
             events: Vec::new(),
             phases: Vec::new(),
             duration_ns: nanos(options.seconds),
@@ -125,6 +129,7 @@ impl Venue {
             shares,
             duration_ns: orders.last().map_or(0, |order| order.at_ns + 1),
             orders,
+            machines: Vec::new(),
             events: Vec::new(),
             phases: Vec::new(),
             seed: options.seed,
@@ -232,6 +237,11 @@ impl Venue {
             ("last links vouched for", Some(options.vouch.to_string())),
             ("most credit for another last link", options.max_last_link.map(|ms| format!("{ms} ms"))),
             ("pinned subnets", options.pin_subnets.then(|| "all".into())),
+            (
+                "districts",
+                (options.districts > 1)
+                    .then(|| format!("{}, {} ms apart", options.districts, options.district_gap)),
+            ),
             ("seed", Some(self.seed.to_string())),
             ("scenario", options.scenario.as_ref().map(|path| path.display().to_string())),
         ];
