@@ -56,7 +56,7 @@ pub(crate) struct Context {
     pub counters: Counters,
     /// By id. It never shrinks, so an id that was once valid stays in range.
     pub peers: Vec<Peer>,
-    /// Changes whenever a peer's `up`, `locality` or `guest` does.
+    /// Changes whenever a peer's `up` does.
     pub peers_revision: u64,
     /// Members that have just left the roster, and until when their last batches may be fetched.
     pub leavers: Vec<(Member, Instant)>,
@@ -115,12 +115,11 @@ impl Context {
     }
 
     pub fn set_locality(&mut self, id: NodeId, locality: NodeId) {
-        self.peers_revision += u64::from(self.peers[id.index()].locality.replace(locality) != Some(locality));
+        self.peers[id.index()].locality = Some(locality);
     }
 
     pub fn set_guest(&mut self, id: NodeId, guest: Guest) {
-        self.peers_revision +=
-            u64::from(std::mem::replace(&mut self.peers[id.index()].guest, guest) != guest);
+        self.peers[id.index()].guest = guest;
     }
 
     pub fn peer_count(&self) -> usize {

@@ -51,6 +51,8 @@ pub struct Counters {
     pub fetches_sent: u64,
     pub fetches_served: u64,
     pub keys_without_body: u64,
+    pub spares_asked: u64,
+    pub bypasses_asked: u64,
     pub dropped_malformed: u64,
     pub dropped_other_version: u64,
     pub dropped_forged: u64,

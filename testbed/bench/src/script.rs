@@ -179,8 +179,10 @@ impl<'a> Script<'a> {
         let key = self.rng.random();
         let body = body_name(batch.bytes(), key);
         let shape = Shape::of(batch_bytes).expect("a batch is never empty or oversized");
-        let group: Vec<_> =
+        let mut group: Vec<_> =
             self.cast.nearest.iter().copied().take(MAX_GROUP - 1).chain([self.cast.subject]).collect();
+        group.retain(|&member| member != publisher);
+        group.sort_unstable();
         let relays: Vec<_> = group.choose_multiple(&mut self.rng, shape.total).copied().collect();
         for ((sealed, index), relay) in
             seal_shards::<Production>(batch.bytes(), shape, key).iter().zip(0..).zip(relays)

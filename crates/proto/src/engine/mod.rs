@@ -5,6 +5,7 @@ mod ahead;
 mod conducted;
 mod echo;
 mod receive;
+mod relayed;
 
 pub use ahead::{Proven, Unchecked};
 
@@ -30,8 +31,9 @@ use crate::publish::burst::{Burst, BurstId};
 use crate::publish::calendar::WireCosts;
 use crate::publish::planner::{Planner, RoutePolicy};
 use crate::publish::publisher::{Publisher, Signing};
-use crate::relay::bypass::Relaying;
 use crate::relay::locality::Locality;
+use crate::relay::spares::Spares;
+use crate::relay::supply::Supply;
 use crate::repair::anti_entropy::AntiEntropy;
 use crate::repair::neighbours::Neighbours;
 use crate::repair::{Repair, Server};
@@ -109,7 +111,8 @@ pub struct Core<S: Suite, L> {
     witnesses: Witnesses,
     publisher: Publisher,
     /// For each publisher that has sent a key.
-    relaying: FxHashMap<NodeId, Relaying>,
+    supplies: FxHashMap<NodeId, Supply>,
+    spares: Spares,
     public: PublicKey,
     listed: bool,
     started: Instant,
@@ -147,7 +150,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             anti_entropy: AntiEntropy::new(now.mono, &mut context),
             attester: Attester::default(),
             witnesses: Witnesses::new(now.mono),
-            relaying: FxHashMap::default(),
+            supplies: FxHashMap::default(),
+            spares: Spares::default(),
             listed: false,
             started: now.mono,
             caught_up: false,

@@ -14,7 +14,7 @@ use crate::stream::embargo::{EMBARGO, NAMED_AFTER};
 use crate::stream::fork::Fork;
 use crate::stream::{Change, Checked};
 use crate::wire::batch::{Batch, Receipt};
-use crate::wire::{BodyKey, Datagram, Frame, Head, Hello, MAX_GROUP, Ping, PrintedHead, Shard};
+use crate::wire::{BodyKey, Datagram, Frame, Head, Hello, Ping, PrintedHead, Shard};
 
 /// A hole may be only two datagrams that swapped places.
 const REORDER_WAIT: Duration = Duration::from_micros(300);
@@ -58,6 +58,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 context.send(peer, &Frame::Solicit { end: 0 });
             }
             self.estimator.handle_peer_up(now, peer);
+            self.renew_bypass(peer);
         }
         if greeting.new_session || greeting.wants_proof {
             self.handle_round_trip(now, peer);
@@ -85,12 +86,16 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             Frame::Key { key } if self.context.may_check(now, from) => self.handle_key(arrived, from, &key),
             Frame::Shard { shard } => self.handle_shard(arrived, &shard),
-            Frame::Relay { group, shard } if shard.publisher == from && group.len() <= MAX_GROUP => {
-                self.context
-                    .send_to_all(group.into_iter().filter(|&peer| peer != from), &Frame::Shard { shard });
+            Frame::Relay { group, shard } if shard.publisher == from => {
+                self.spares.handle_relay(&mut self.context, group, shard);
                 self.handle_shard(arrived, &shard);
             }
-            Frame::Bypass {} => self.publisher.planner.handle_bypass(now, from),
+            Frame::Spare { group, shard } if shard.publisher == from => {
+                self.spares.handle_spare(now, &mut self.context, group, shard);
+                self.handle_shard(arrived, &shard);
+            }
+            Frame::Need { publisher } => self.spares.handle_need(now, &mut self.context, from, publisher),
+            Frame::Bypass {} => self.publisher.planner.handle_bypass(now, &self.context, from),
             Frame::Status { locality } => self.context.set_locality(from, locality),
             Frame::Guest { host, reach_us } => self.context.set_guest(from, Guest { host, reach_us }),
             Frame::Follow {} => self.neighbours.handle_follow(now, &mut self.context, from),
@@ -153,6 +158,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             | Frame::Echo { .. }
             | Frame::Follow {}
             | Frame::Bypass {}
+            | Frame::Need { .. }
             | Frame::Status { .. }
             | Frame::Guest { .. } => PING_COST,
             Frame::Fork { .. } => PROOF_COST,
@@ -175,21 +181,12 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     fn handle_shard(&mut self, arrived: Now, shard: &Shard<'_>) {
-        let batch = self.assembly.handle_shard(arrived.mono, shard);
+        let batch = self.assemble_shard(arrived, shard);
         self.take_in(arrived, batch, shard.publisher, true);
     }
 
     fn handle_key(&mut self, arrived: Now, publisher: NodeId, key: &BodyKey) {
-        let batch = self.assembly.handle_key(arrived.mono, publisher, key);
-        let head = self.caught_up.then(|| self.streams.head(publisher).end);
-        if self.relaying.entry(publisher).or_default().handle_key(
-            arrived.mono,
-            key.end,
-            head,
-            batch.is_some(),
-        ) {
-            self.context.send(publisher, &Frame::Bypass {});
-        }
+        let batch = self.assemble_key(arrived.mono, publisher, key);
         if batch.is_some() {
             return self.take_in(arrived, batch, publisher, true);
         }

@@ -92,10 +92,10 @@ impl<S: Suite> Tap<S> {
                 Frame::Copy { piece } | Frame::Repair { piece } => {
                     self.assembly.handle_piece(now, from, &piece)
                 }
-                Frame::Shard { shard } | Frame::Relay { shard, .. } => {
+                Frame::Shard { shard } | Frame::Relay { shard, .. } | Frame::Spare { shard, .. } => {
                     self.assembly.handle_shard(now, &shard)
                 }
-                Frame::Key { key } => self.assembly.handle_key(now, from, &key),
+                Frame::Key { key } => self.assembly.handle_key(now, from, &key).map(|it| it.batch),
                 _ => None,
             };
             if let Some(batch) = batch {

@@ -1,14 +1,11 @@
 //! Turns a batch into a burst: picks its route, its instant, and when each copy leaves.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
-use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::pace::Pace;
@@ -17,20 +14,15 @@ use crate::crypto::Suite;
 use crate::publish::audience::Audience;
 use crate::publish::burst::{Burst, BurstId, Departure, Links, Payload};
 use crate::publish::calendar::{Calendar, Load, SLOT_NS, WireCosts, slot_at_or_after, slot_start, slots};
-use crate::relay::bypass::BYPASS_LIFE;
-use crate::relay::groups::{Group, Groups};
+use crate::relay::deal::{BODY_LEAD, Deal, Dealer};
 use crate::session::seal::sealed_bytes;
 use crate::wire::batch::Batch;
-use crate::wire::body::{Shape, body_name, seal_shards};
-use crate::wire::{BodyKey, Frame, Lane, PIECE_BYTES, Piece, Shard};
+use crate::wire::body::body_name;
+use crate::wire::{BodyKey, Frame, Lane, PIECE_BYTES, Piece};
 
 /// For the burst to reach the sending threads, and for them to wake and seal.
 const MARGIN: Duration = Duration::from_micros(500);
-/// How long before the instant a shard reaches its relay. It covers the relay's work and its hop.
-const BODY_LEAD: Duration = Duration::from_millis(3);
-/// The same for a group with guests, beyond the way out to them.
-const GUEST_LEAD: Duration = Duration::from_micros(2200);
-/// How much of that lead a shard may spend waiting for room on the wire.
+/// How much of its lead a shard may spend waiting for room on the wire.
 const BODY_SLACK: Duration = Duration::from_micros(800);
 /// Direct copies may be spread this much farther from their times than keys would be.
 const DIRECT_EXTRA_SMEAR: Duration = Duration::from_micros(50);
@@ -42,13 +34,9 @@ const DIRECT_LINK_PARTS: u32 = 10;
 const DIRECT_BURST: Duration = Duration::from_millis(50);
 /// Orders are refused while the calendar moves batches by more than this.
 const LONGEST_MOVE: Duration = Duration::from_millis(5);
-/// With fewer, two or three withholders would starve a group, so each member gets the plain shards.
-const FEWEST_RELAYS: usize = 6;
-/// Anyone can ask for a bypass, so past the first few they get, by lot, only what peers without
-/// relays leave of one part in this many of the wire.
-const BYPASS_WIRE_PARTS: u32 = 4;
-const BYPASSES_ASSURED: usize = 16;
-const BYPASS_BURST: Duration = Duration::from_millis(4);
+/// Spares are dealt while bodies take under one part in this many of the wire, over about this long.
+const BODY_WIRE_PARTS: u32 = 2;
+const SPARES_BURST: Duration = Duration::from_millis(8);
 /// Up to this many peers a second small copy costs microseconds, and one loss is 1% of the venue.
 const TWICE_UP_TO_PEERS: usize = 128;
 const COPY_FRAME_BYTES: usize = 16;
@@ -77,14 +65,11 @@ pub(crate) struct Planner {
     policy: RoutePolicy,
     /// Each burst has a stream of its own, so that no other traffic shifts its lots.
     rng: ChaCha8Rng,
-    groups: Groups,
-    calendar: Calendar,
-    /// Peers that get shards straight from here as well, and until when.
-    bypassing: FxHashMap<NodeId, Instant>,
-    bypass: Pace,
+    dealer: Dealer,
+    pub calendar: Calendar,
+    bodies: Pace,
     direct: Pace,
     timed_counter: u64,
-    body_counter: u64,
     last_instant: Instant,
     /// The latest instant that distance alone has asked for. It stays ahead when the farthest peer comes nearer.
     unmoved: Instant,
@@ -98,13 +83,11 @@ impl Planner {
             costs,
             policy,
             rng: ChaCha8Rng::from_seed(seed),
-            groups: Groups::default(),
+            dealer: Dealer::default(),
             calendar: Calendar::default(),
-            bypassing: FxHashMap::default(),
-            bypass: Pace::default(),
+            bodies: Pace::default(),
             direct: Pace::default(),
             timed_counter: 0,
-            body_counter: 0,
             last_instant: Instant::ZERO,
             unmoved: Instant::ZERO,
             full_until: Instant::ZERO,
@@ -115,8 +98,8 @@ impl Planner {
         now < self.full_until
     }
 
-    pub fn handle_bypass(&mut self, now: Instant, peer: NodeId) {
-        self.bypassing.insert(peer, now + BYPASS_LIFE);
+    pub fn handle_bypass(&mut self, now: Instant, context: &Context, peer: NodeId) {
+        self.dealer.groups.handle_bypass(now, context, peer);
     }
 
     /// The instant of a batch that is booked at `booked`, when the calendar is free.
@@ -186,10 +169,7 @@ impl Planner {
         };
         let timed = match route {
             Route::Direct => Piece::cut(batch).map(|piece| Frame::Copy { piece }).collect(),
-            Route::Relayed => {
-                self.groups.refresh(now, context, &self.audience);
-                vec![Frame::Key { key: self.book_body(now, batch, &mut burst) }]
-            }
+            Route::Relayed => vec![Frame::Key { key: self.book_body(now, context, batch, &mut burst) }],
         };
         self.book_timed(now, &timed, &mut burst);
         burst.departures.sort_by_key(|departure| departure.at);
@@ -239,7 +219,13 @@ impl Planner {
         }
     }
 
-    fn book_body<S: Suite>(&mut self, now: Instant, batch: &Batch, burst: &mut Burst<S>) -> BodyKey {
+    fn book_body<S: Suite>(
+        &mut self,
+        now: Instant,
+        context: &Context,
+        batch: &Batch,
+        burst: &mut Burst<S>,
+    ) -> BodyKey {
         let (bytes, key) = (batch.bytes(), self.rng.random());
         let key = BodyKey {
             body: body_name(bytes, key),
@@ -247,7 +233,9 @@ impl Planner {
             end: batch.header().end(),
             batch_bytes: bytes.len() as u16,
         };
-        let mut departures = self.deal_shards(now, batch, &key, burst);
+        let with_spares = self.bodies.allows(now, SPARES_BURST);
+        let deal = Deal { now, context, audience: &self.audience, batch, key: &key, with_spares };
+        let mut departures = self.dealer.deal(deal, &mut self.rng, burst);
         departures.sort_unstable_by_key(|departure| departure.at);
 
         let (mut slot, mut longest_wait, mut whole) = (slot_at_or_after(now + MARGIN), 0, Load::default());
@@ -259,86 +247,10 @@ impl Planner {
             departure.at = slot_start(slot);
         }
         self.charge_link(now, whole);
+        self.bodies.charge(now, Duration::from_nanos(whole.span_ns().into()) * BODY_WIRE_PARTS);
+        self.bodies.cap(now, 2 * SPARES_BURST);
         burst.departures = departures;
         burst.instant += Duration::from_nanos(longest_wait.saturating_sub(slots(BODY_SLACK)) * SLOT_NS);
         key
-    }
-
-    /// Gives each group its own set of shards, each shard through a member drawn by lot.
-    /// Adds the payloads to `burst`, and returns the departures at their ideal times.
-    fn deal_shards<S: Suite>(
-        &mut self,
-        now: Instant,
-        batch: &Batch,
-        key: &BodyKey,
-        burst: &mut Burst<S>,
-    ) -> Vec<Departure> {
-        let shape = Shape::of(batch.bytes().len()).expect("a batch is never empty or oversized");
-        let (publisher, instant) = (burst.from, burst.instant);
-        let frame = |(sealed, index): (Vec<u8>, u8)| {
-            Frame::Shard { shard: Shard { publisher, body: key.body, index, sealed: &sealed } }.to_bytes()
-        };
-        let relaying = self.groups.all.iter().filter(|group| group.relays >= FEWEST_RELAYS);
-        let longest = relaying.map(|group| shape.for_group(group.relays)).max_by_key(|it| it.total);
-        let shards: Vec<_> = seal_shards::<S>(batch.bytes(), longest.unwrap_or(shape), key.key)
-            .into_iter()
-            .zip(0..)
-            .map(frame)
-            .collect();
-        // A peer may get a shard both plain and to relay, and the two must not share a counter.
-        let (plain_counter, relay_counter) =
-            (self.body_counter + 1, self.body_counter + 1 + shape.needed as u64);
-        self.body_counter += (shape.needed + shards.len()) as u64;
-        let mut add = |index: usize, prefix: Option<&Bytes>| {
-            let counter = if prefix.is_some() { relay_counter } else { plain_counter } + index as u64;
-            burst.payloads.push(Payload { lane: Lane::Body, counter, frames: shards[index].clone() });
-            burst.relay_prefixes.push(prefix.cloned());
-            (burst.payloads.len() - 1) as u16
-        };
-        let plain: Vec<_> = (0..shape.needed).map(|index| add(index, None)).collect();
-        let depart = |peer, lead, payload| Departure {
-            at: instant - self.audience.delay(peer) - lead,
-            peer,
-            payload,
-            timed: false,
-        };
-
-        self.bypassing.retain(|_, until| now < *until);
-        let (mut departures, mut lone, mut bypassing) = (Vec::new(), Vec::<NodeId>::new(), Vec::new());
-        for Group { members, relays, reach, prefix } in &self.groups.all {
-            if *relays < FEWEST_RELAYS {
-                lone.extend(members);
-                continue;
-            }
-            if !self.bypassing.is_empty() {
-                let asking = members.iter().filter(|id| self.bypassing.contains_key(id));
-                bypassing.extend(asking.map(|&id| (Reverse(relays.ilog2()), id)));
-            }
-            let dealt = shape.for_group(*relays).total;
-            let relays: Vec<_> = members[..*relays].choose_multiple(&mut self.rng, dealt).copied().collect();
-            for (index, &relay) in (0..dealt).zip(relays.iter().cycle()) {
-                departures.push(depart(relay, BODY_LEAD.max(*reach + GUEST_LEAD), add(index, Some(prefix))));
-            }
-        }
-
-        let body_ns = self.costs.load(sealed_bytes(shards[0].len())).times(shape.needed as u32).span_ns();
-        // Drawn from a generator of their own, so that asking for a bypass shifts no other lot.
-        bypassing.shuffle(&mut ChaCha8Rng::from_seed(self.rng.random()));
-        // The smaller its group, the likelier that a peer's relays really fail it, so it comes first.
-        bypassing.sort_by_key(|(size, _)| *size);
-        let cost = Duration::from_nanos(body_ns.into()) * BYPASS_WIRE_PARTS;
-        self.bypass.charge(now, cost * lone.len() as u32);
-        for (served, (_, peer)) in bypassing.into_iter().rev().enumerate() {
-            if served >= BYPASSES_ASSURED && !self.bypass.allows(now, BYPASS_BURST) {
-                break;
-            }
-            self.bypass.charge(now, cost);
-            lone.push(peer);
-        }
-        self.bypass.cap(now, 2 * BYPASS_BURST);
-        for peer in lone {
-            departures.extend(plain.iter().map(|&payload| depart(peer, BODY_LEAD, payload)));
-        }
-        departures
     }
 }

@@ -3,6 +3,7 @@
 //! A peer names its own locality, which can only cost it its body: a shard's time follows the
 //! relay's estimate, and peers whose estimates disagree are never grouped.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,12 +12,19 @@ use evencast_types::{Instant, NodeId};
 use crate::context::Context;
 use crate::publish::audience::Audience;
 use crate::relay::locality::LONGEST_REACH;
-use crate::wire::{MAX_GROUP, relay_prefix};
+use crate::wire::{Frame, MAX_GROUP, shard_prefix};
 
 /// Peers of one locality are in one group only if their estimates agree this well.
 const DEPTH: Duration = Duration::from_micros(2500);
-/// Estimates change too often to regroup for each.
+/// Estimates and localities change too often to regroup for each.
 const REGROUP_AFTER: Duration = Duration::from_millis(200);
+/// A peer that asks for a bypass is late until it has one, but many ask together.
+const REGROUP_FOR_BYPASS: Duration = Duration::from_millis(10);
+/// With fewer, two or three withholders would starve a group, so each member gets the plain shards.
+const FEWEST_RELAYS: usize = 6;
+/// The latest to ask are bypassed, up to this share of the venue. Colluders and all whom they can starve are
+/// a quarter at most, so they cannot push anyone out. It bounds the cost of a mishap that makes everyone ask.
+const BYPASSED_PERCENT: usize = 30;
 
 pub(crate) struct Group {
     /// Those that can relay come first. The rest are guests: outlying sites, which only receive.
@@ -25,7 +33,9 @@ pub(crate) struct Group {
     /// How far out the farthest guest lies.
     pub reach: Duration,
     /// What turns a shard's frame into one to be relayed to this group.
-    pub prefix: Bytes,
+    pub relay_prefix: Bytes,
+    /// The same, for one to be kept as a spare.
+    pub spare_prefix: Bytes,
 }
 
 /// A peer, filed under the locality and delay of its host if it is a guest, and else under its own.
@@ -40,40 +50,66 @@ struct Seat {
 #[derive(Default)]
 pub(crate) struct Groups {
     pub all: Vec<Group>,
+    /// The peers in no group, who get every body from the publisher.
+    pub alone: Vec<NodeId>,
+    /// Those that have asked for a bypass, the latest last.
+    bypassed: VecDeque<NodeId>,
+    /// Until when the groups stand, and for which peers.
     formed: Option<(Instant, u64)>,
 }
 
 impl Groups {
+    pub fn handle_bypass(&mut self, now: Instant, context: &Context, peer: NodeId) {
+        let known = self.bypassed.iter().position(|&id| id == peer).and_then(|at| self.bypassed.remove(at));
+        self.bypassed.push_back(peer);
+        if self.bypassed.len() > MAX_GROUP.max(context.peer_count() * BYPASSED_PERCENT / 100) {
+            self.bypassed.pop_front();
+        }
+        if let (None, Some((until, _))) = (known, &mut self.formed) {
+            *until = (*until).min(now + REGROUP_FOR_BYPASS);
+        }
+    }
+
     pub fn refresh(&mut self, now: Instant, context: &Context, audience: &Audience) {
-        if self
-            .formed
-            .is_some_and(|(at, revision)| now < at + REGROUP_AFTER && revision == context.peers_revision)
-        {
+        if self.formed.is_some_and(|(until, revision)| now < until && revision == context.peers_revision) {
             return;
         }
-        self.formed = Some((now, context.peers_revision));
+        self.formed = Some((now + REGROUP_AFTER, context.peers_revision));
         self.all.clear();
-        let mut seats: Vec<_> = audience.peers.iter().map(|&id| seat(context, audience, id)).collect();
+        let mut is_bypassed = vec![false; context.peers.len()];
+        self.bypassed.iter().for_each(|id| is_bypassed[id.index()] = true);
+        let grouped: Vec<_>;
+        (self.alone, grouped) = audience.peers.iter().partition(|id| is_bypassed[id.index()]);
+        let mut seats: Vec<_> = grouped.into_iter().map(|id| seat(context, audience, id)).collect();
         seats.sort_unstable();
         for mut rest in seats.chunk_by_mut(|a, b| a.locality.is_some() && a.locality == b.locality) {
             while let Some(limit) = rest.first().map(|nearest| nearest.delay + DEPTH) {
                 let level;
                 (level, rest) = rest.split_at_mut(rest.partition_point(|seat| seat.delay <= limit));
-                level.sort_by_key(|seat| seat.reach);
+                // By id, which a new estimate does not change: relays remember who in their group is short.
+                level.sort_unstable_by_key(|seat| (!seat.reach.is_zero(), seat.id));
                 // Dealt round, so that a subnet full of colluders is not a group by itself.
                 let count = level.len().div_ceil(MAX_GROUP);
-                self.all.extend((0..count).map(|first| {
-                    let hand = level[first..].iter().step_by(count);
-                    let members: Vec<_> = hand.clone().map(|seat| seat.id).collect();
-                    Group {
-                        relays: hand.clone().filter(|seat| seat.reach.is_zero()).count().max(1),
-                        reach: hand.map(|seat| seat.reach).max().unwrap_or_default(),
-                        prefix: relay_prefix(&members),
-                        members,
-                    }
-                }));
+                (0..count).for_each(|first| self.add(level[first..].iter().step_by(count)));
             }
         }
+    }
+
+    fn add<'a>(&mut self, seats: impl Iterator<Item = &'a Seat> + Clone) {
+        let members: Vec<_> = seats.clone().map(|seat| seat.id).collect();
+        let relays = seats.clone().filter(|seat| seat.reach.is_zero()).count();
+        if relays < FEWEST_RELAYS {
+            return self.alone.extend(members);
+        }
+        let mut group = members.clone();
+        group.sort_unstable();
+        self.all.push(Group {
+            members,
+            relays,
+            reach: seats.map(|seat| seat.reach).max().unwrap_or_default(),
+            relay_prefix: shard_prefix(|shard| Frame::Relay { group: group.clone(), shard }),
+            spare_prefix: shard_prefix(|shard| Frame::Spare { group, shard }),
+        });
     }
 }
 

@@ -1,5 +1,10 @@
 //! How a large batch's body reaches peers through their neighbours.
+//!
+//! Peers name their `locality`, a publisher puts them in `groups` and `deal`s each group shards. Relays pass
+//! some on and keep the rest as `spares`. A receiver watches its `supply`, and asks for more if it runs short.
 
-pub(crate) mod bypass;
+pub(crate) mod deal;
 pub(crate) mod groups;
 pub(crate) mod locality;
+pub(crate) mod spares;
+pub(crate) mod supply;

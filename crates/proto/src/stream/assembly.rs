@@ -65,6 +65,12 @@ impl<K: Copy + Eq + Hash, V> Shelf<K, V> {
 /// Pieces or shards, each with its index.
 type Parts = Vec<(u8, Vec<u8>)>;
 
+/// A batch whose body was here before its key.
+pub(crate) struct Opened {
+    pub batch: Batch,
+    pub by_spares: bool,
+}
+
 pub(crate) struct Assembly<S: Suite> {
     /// By sender too, so that one peer's false piece cannot spoil another's true ones.
     pieces: Shelf<(NodeId, NodeId, u64, u16), Parts>,
@@ -116,17 +122,18 @@ impl<S: Suite> Assembly<S> {
         named(bytes.into(), shard.publisher, self.opening.remove(&name)?.key.end)
     }
 
-    pub fn handle_key(&mut self, now: Instant, publisher: NodeId, key: &BodyKey) -> Option<Batch> {
+    pub fn handle_key(&mut self, now: Instant, publisher: NodeId, key: &BodyKey) -> Option<Opened> {
         let (name, mut opening) = ((publisher, key.body), Opening::new(key)?);
         let mut shards = self.sealed.remove(&name).unwrap_or_default();
         let held = OPENING_BYTES + shards.iter().map(|(_, sealed)| sealed.len()).sum::<usize>();
         // The first shards are the batch itself, and need no decoding.
         shards.sort_by_key(|(index, _)| *index);
-        let bytes = shards.into_iter().find_map(|(index, sealed)| opening.add(index, sealed));
-        if bytes.is_none() {
+        let whole = shards.into_iter().find_map(|(index, sealed)| Some((opening.add(index, sealed)?, index)));
+        let Some((bytes, last)) = whole else {
             self.opening.grow(now, name, held, || opening);
-        }
-        named(bytes?.into(), publisher, key.end)
+            return None;
+        };
+        Some(Opened { batch: named(bytes.into(), publisher, key.end)?, by_spares: opening.is_spare(last) })
     }
 }
 

@@ -12,7 +12,12 @@ use crate::wire::{BodyKey, PIECE_BYTES};
 const MAX_NEEDED: usize = MAX_BATCH_BYTES.div_ceil(PIECE_BYTES);
 const SMALL_GROUP: usize = 24;
 const HONEST_PARTS: usize = 3;
-const MAX_TOTAL: usize = HONEST_PARTS * MAX_NEEDED + SMALL_GROUP;
+const MAX_TOTAL: usize = enough_of_a_third(MAX_NEEDED);
+
+/// If each of this many shards comes with a chance of a third, `needed` fail to about once in 2,000.
+const fn enough_of_a_third(needed: usize) -> usize {
+    HONEST_PARTS * needed + (49 * needed).isqrt() + 8
+}
 
 /// How a batch of some size is coded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,13 +39,26 @@ impl Shape {
         })
     }
 
-    /// The shape for a group with this many relays, who are dealt its shards round by round. Colluders can
-    /// be most of a small group, so there the shards of any third of the relays are enough.
+    /// The shards that a group with this many relays passes on unasked. In a small group, where colluders are
+    /// often most, those of any third of the relays are enough.
     pub fn for_group(self, relays: usize) -> Self {
+        if relays > SMALL_GROUP { self } else { self.at_least(self.sure_of_a_third(relays)) }
+    }
+
+    /// The same with the spares, after which a third of any group is enough.
+    pub fn with_spares(self, relays: usize) -> Self {
+        self.for_group(relays).at_least(self.sure_of_a_third(relays).min(enough_of_a_third(self.needed)))
+    }
+
+    /// Dealt round by round, this many shards give any third of the relays enough.
+    fn sure_of_a_third(self, relays: usize) -> usize {
         let honest = relays.div_ceil(HONEST_PARTS);
         let (rounds, short) = ((self.needed - 1) / honest, (self.needed - 1) % honest + 1);
-        let sure = rounds * relays + (relays - honest) + short;
-        Self { total: if relays > SMALL_GROUP { self.total } else { self.total.max(sure) }, ..self }
+        rounds * relays + (relays - honest) + short
+    }
+
+    fn at_least(self, total: usize) -> Self {
+        Self { total: self.total.max(total), ..self }
     }
 
     /// A code begins with every shorter one, so a receiver need not know the total.
@@ -97,6 +115,11 @@ impl<S: Suite> Opening<S> {
         Some(Self { cipher, shape, key: *key, shards: vec![None; shape.total], have: 0 })
     }
 
+    /// Whether the shard of this index is past those that serve a group in which few withhold.
+    pub fn is_spare(&self, index: u8) -> bool {
+        Shape::of(self.key.batch_bytes.into()).is_some_and(|shape| usize::from(index) >= shape.total)
+    }
+
     /// Returns the batch's bytes with the shard that completes them.
     pub fn add(&mut self, index: u8, mut sealed: Vec<u8>) -> Option<Vec<u8>> {
         let (shape, index) = (self.shape, usize::from(index));
@@ -131,6 +154,20 @@ mod tests {
 
     use super::*;
     use crate::crypto::Production;
+
+    #[test]
+    fn a_third_of_a_large_group_seldom_goes_short_with_its_spares() {
+        let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        for (needed, relays) in [(1, 128), (3, 128), (3, 60), (14, 128), (14, 40), (MAX_NEEDED, 128)] {
+            let total = Shape::of(needed * PIECE_BYTES).unwrap().with_spares(relays).total;
+            let mut serves: Vec<_> = (0..relays).map(|relay| relay % 3 == 0).collect();
+            let short = (0..10_000).filter(|_| {
+                serves.shuffle(&mut rng);
+                (0..total).filter(|index| serves[index % relays]).count() < needed
+            });
+            assert!(short.count() <= 10 && total <= MAX_TOTAL, "{needed} by {relays}");
+        }
+    }
 
     #[test]
     fn any_third_of_a_small_group_is_dealt_enough() {

@@ -369,7 +369,7 @@ frames! {
     /// The timed key to the sender's own relayed batch.
     2 Key { key: BodyKey }
     3 Shard { shard: Shard<'a> }
-    /// A shard of the sender's own batch, for the receiver to keep and to pass on to `group`.
+    /// A shard of the sender's own batch, for the receiver to keep and to pass on to `group`, which is in order of id.
     4 Relay { group: Vec<NodeId>, shard: Shard<'a> }
     /// The sender's relays fail it, so it asks for shards straight from the receiver.
     5 Bypass {}
@@ -398,6 +398,10 @@ frames! {
     20 Note { note: &'a [u8] }
     /// The sender is an outlying site, which the relays of `host` can reach in this time. Zero ends that.
     21 Guest { host: NodeId, reach_us: u16 }
+    /// As `Relay`, but to be passed on only to those of `group` that have sent a `Need`.
+    30 Spare { group: Vec<NodeId>, shard: Shard<'a> }
+    /// The sender is short of this publisher's shards, and asks for spares for the next few seconds.
+    31 Need { publisher: NodeId }
     60 Echo { echo: Echo }
 }
 
@@ -416,10 +420,10 @@ impl Frame<'_> {
     }
 }
 
-/// What takes the place of a `Shard` frame's tag to make it a `Relay` frame for `group`.
-pub(crate) fn relay_prefix(group: &[NodeId]) -> Bytes {
+/// What takes the place of a `Shard` frame's tag to make it the frame that `wrap` makes.
+pub(crate) fn shard_prefix(wrap: impl FnOnce(Shard<'static>) -> Frame<'static>) -> Bytes {
     let shard = Shard { publisher: NodeId(0), body: 0, index: 0, sealed: &[] };
-    let frame = Frame::Relay { group: group.to_vec(), shard }.to_bytes();
+    let frame = wrap(shard).to_bytes();
     frame.slice(..frame.len() + 1 - Frame::Shard { shard }.to_bytes().len())
 }
 

@@ -205,6 +205,7 @@ fn outlying_sites_share_their_metros_shards_and_read_on_time() {
     assert!((1..40).all(|node| net.lags(node)[0] < TIGHT));
     let is_from_publisher = |datagram: &[u8]| matches!(Datagram::decode(datagram), Some(Datagram::Sealed(it)) if it.lane == Lane::Body);
     let shards: Vec<_> = net.recording.unwrap().into_iter().filter(|(_, it)| is_from_publisher(it)).collect();
-    assert_eq!(shards.len(), 10);
+    // One set for all: enough for any third of the 36 relays.
+    assert_eq!(shards.len(), 28);
     assert!(shards.iter().all(|(node, _)| *node > 3));
 }

@@ -1,0 +1,51 @@
+//! The frames of a relayed batch, at its relays and receivers.
+
+use evencast_types::{Instant, NodeId, Now};
+
+use super::Core;
+use crate::crypto::Suite;
+use crate::relay::supply::{Body, ask_for_spares};
+use crate::store::Store;
+use crate::wire::batch::Batch;
+use crate::wire::{BodyKey, Frame, Shard};
+
+impl<S: Suite, L: Store> Core<S, L> {
+    /// The batch, if this shard completes one whose key has come.
+    pub(super) fn assemble_shard(&mut self, arrived: Now, shard: &Shard<'_>) -> Option<Batch> {
+        let batch = self.assembly.handle_shard(arrived.mono, shard)?;
+        if let Some(supply) = self.supplies.get_mut(&shard.publisher) {
+            supply.handle_late_body(arrived.mono, batch.header().end());
+        }
+        Some(batch)
+    }
+
+    /// The batch, if its body is here.
+    pub(super) fn assemble_key(&mut self, now: Instant, publisher: NodeId, key: &BodyKey) -> Option<Batch> {
+        let opened = self.assembly.handle_key(now, publisher, key);
+        let body = match &opened {
+            Some(opened) if opened.by_spares => Body::WholeBySpares,
+            Some(_) => Body::Whole,
+            None => Body::Short,
+        };
+        // A node that has just started has no sessions with its relays yet.
+        if self.caught_up {
+            let requests = self.supplies.entry(publisher).or_default().handle_key(now, key.end, body);
+            if requests.bypass {
+                self.context.counters.bypasses_asked += 1;
+                self.context.send(publisher, &Frame::Bypass {});
+            }
+            if requests.spares {
+                self.context.counters.spares_asked += 1;
+                ask_for_spares(&mut self.context, publisher, self.spares.group(publisher));
+            }
+        }
+        opened.map(|opened| opened.batch)
+    }
+
+    /// A publisher that has restarted has forgotten who bypasses its relays.
+    pub(super) fn renew_bypass(&mut self, publisher: NodeId) {
+        if self.supplies.get(&publisher).is_some_and(|supply| supply.is_bypassed()) {
+            self.context.send(publisher, &Frame::Bypass {});
+        }
+    }
+}

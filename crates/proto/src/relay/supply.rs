@@ -1,0 +1,151 @@
+//! A receiver's side: what it does when a publisher's relays leave it short of shards.
+//!
+//! It asks its group for their spares, which takes one round trip inside a city. If that costs it more
+//! than a trifle, it asks the publisher to bypass the relays, and it never goes back to them.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+use rand::seq::IndexedRandom;
+
+use crate::context::Context;
+use crate::relay::locality::{LONGEST_REACH, METRO_RTT};
+use crate::relay::spares::NEED_LIFE;
+use crate::wire::{Frame, MAX_GROUP};
+
+/// Each body forgives this much waiting, so this is the most harm that relays can keep up.
+const FORGIVEN: Duration = Duration::from_micros(50);
+/// Twice what spares take to reach an outlying site.
+const DEBT_TO_BYPASS: Duration = Duration::from_millis(15);
+/// A body that needed a spare came on time, but with under half of a group serving the next may not.
+/// The debt rises once one body in five needs one.
+const SPARE_DEBT: Duration = FORGIVEN.saturating_mul(5);
+/// Asking a whole group is work, which a publisher could otherwise cause without end.
+const ASKING_DEBT: Duration = Duration::from_millis(1);
+/// One renewal may be lost.
+const RENEW_AFTER: Duration = Duration::from_millis(NEED_LIFE.as_millis() as u64 * 2 / 5);
+/// A request may be lost, and a group may change.
+const REPEAT_AFTER: Duration = Duration::from_millis(50);
+
+/// How a body stood when its key came.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Body {
+    Whole,
+    WholeBySpares,
+    Short,
+}
+
+/// How one publisher's relays have served this node.
+#[derive(Default)]
+pub(crate) struct Supply {
+    debt: Duration,
+    /// The end of the oldest batch that waits for its body, and when its key came.
+    waiting: Option<(u64, Instant)>,
+    asked_for_spares: Option<Instant>,
+    asked_for_bypass: Option<Instant>,
+}
+
+/// What to ask for, and of whom.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Requests {
+    pub spares: bool,
+    pub bypass: bool,
+}
+
+impl Supply {
+    pub fn is_bypassed(&self) -> bool {
+        self.asked_for_bypass.is_some()
+    }
+
+    pub fn handle_key(&mut self, now: Instant, end: u64, body: Body) -> Requests {
+        if let Some((oldest, _)) = self.waiting.filter(|&(_, since)| now - since >= DEBT_TO_BYPASS) {
+            self.handle_late_body(now, oldest);
+        }
+        match body {
+            Body::Whole => {}
+            Body::WholeBySpares => self.debt += SPARE_DEBT,
+            Body::Short => self.waiting = self.waiting.or(Some((end, now))),
+        }
+        let bypass = self.debt >= DEBT_TO_BYPASS
+            && self.asked_for_bypass.is_none_or(|asked| now - asked >= REPEAT_AFTER);
+        if bypass {
+            (self.debt, self.asked_for_bypass) = (Duration::ZERO, Some(now));
+        }
+        self.debt = self.debt.saturating_sub(FORGIVEN);
+        let asks_after = if body == Body::Short { REPEAT_AFTER } else { RENEW_AFTER };
+        let spares = body != Body::Whole
+            && !self.is_bypassed()
+            && self.asked_for_spares.is_none_or(|asked| now - asked >= asks_after);
+        if spares {
+            (self.debt, self.asked_for_spares) = (self.debt + ASKING_DEBT, Some(now));
+        }
+        Requests { spares, bypass }
+    }
+
+    /// Shards have completed the batch up to `end`, after its key.
+    pub fn handle_late_body(&mut self, now: Instant, end: u64) {
+        if let Some((_, since)) = self.waiting.take_if(|&mut (oldest, _)| oldest == end) {
+            self.debt += (now - since).min(DEBT_TO_BYPASS);
+        }
+    }
+}
+
+/// Asks `group` for its spares. An outlying site relays nothing and so knows no group, and neither does
+/// a peer that this publisher has yet to draw. They ask the peers near them.
+pub(crate) fn ask_for_spares(context: &mut Context, publisher: NodeId, group: Option<&[NodeId]>) {
+    let asked: Vec<_> = group.map_or_else(|| near_peers(context), <[NodeId]>::to_vec);
+    context.send_to_all(asked, &Frame::Need { publisher });
+}
+
+/// Enough to hold the whole group, even in a metro of eight groups.
+fn near_peers(context: &mut Context) -> Vec<NodeId> {
+    let is_near = |id: &NodeId| context.is_up(*id) && context.rtt(*id) <= 2 * LONGEST_REACH + METRO_RTT;
+    let near: Vec<_> = context.roster.ids().iter().copied().filter(is_near).collect();
+    near.choose_multiple(&mut context.rng, 8 * MAX_GROUP).copied().collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EVERY: Duration = Duration::from_millis(3);
+
+    /// The number of the first of 10,000 bodies at which a bypass is asked for.
+    fn bypass_at(fate: impl Fn(u32) -> (Body, Option<Duration>)) -> Option<u32> {
+        let mut supply = Supply::default();
+        (0..10_000).find(|&count| {
+            let (now, (body, late_by)) = (Instant::ZERO + EVERY * count, fate(count));
+            let requests = supply.handle_key(now, count.into(), body);
+            late_by.inspect(|&wait| supply.handle_late_body(now + wait, count.into()));
+            requests.bypass
+        })
+    }
+
+    #[test]
+    fn one_body_that_never_comes_ends_relaying() {
+        assert_eq!(bypass_at(|count| (if count == 7 { Body::Short } else { Body::Whole }, None)), Some(12));
+    }
+
+    #[test]
+    fn late_bodies_are_borne_only_while_they_cost_a_trifle() {
+        let one_in = |every: u32| {
+            move |count: u32| match count % every {
+                0 => (Body::Short, Some(Duration::from_millis(2))),
+                _ => (Body::Whole, None),
+            }
+        };
+        assert_eq!(bypass_at(one_in(70)), None);
+        assert!(bypass_at(one_in(30)).is_some());
+    }
+
+    #[test]
+    fn a_group_that_lives_on_its_spares_is_left_before_it_fails() {
+        let one_in = |every: u32| {
+            move |count: u32| {
+                ([Body::WholeBySpares, Body::Whole][usize::from(!count.is_multiple_of(every))], None)
+            }
+        };
+        assert_eq!(bypass_at(one_in(10)), None);
+        assert!(bypass_at(one_in(2)).is_some_and(|count| count < 250));
+    }
+}
