@@ -1,6 +1,8 @@
-//! Cheap stand-ins for the cipher and the signature, of the same sizes.
+//! Cheap stand-ins for the handshake, the cipher and the signature, of the same sizes.
 
-use evencast_proto::crypto::{Hash, SecretKey, Signature, Suite, TAG_BYTES, Tag};
+use evencast_proto::crypto::{
+    Hash, NoiseMessage, Parties, SecretKey, SessionKey, Signature, Suite, TAG_BYTES, Tag,
+};
 use evencast_types::PublicKey;
 use xxhash_rust::xxh3::{xxh3_64_with_seed, xxh3_128_with_seed};
 
@@ -20,12 +22,44 @@ fn signature(key: &PublicKey, digest: &Hash) -> Signature {
     signature
 }
 
+/// What the two sides of a handshake have in common before it begins.
+fn common(Parties { mine, theirs, prologue }: Parties<'_>) -> u64 {
+    xxh3_64_with_seed(&mine.public().0, 0) ^ xxh3_64_with_seed(&theirs.0, 0) ^ xxh3_64_with_seed(prologue, 1)
+}
+
+fn message(state: u64, ephemeral: &[u8]) -> NoiseMessage {
+    let mut message = [0; _];
+    message[..32].copy_from_slice(&ephemeral[..32]);
+    message[32..].copy_from_slice(&tag(state, [0; 12], &[], &ephemeral[..32]));
+    message
+}
+
 impl Suite for StandIn {
     type Cipher = u64;
+    type Initiator = u64;
 
     fn agree(mine: &SecretKey, theirs: &PublicKey) -> Option<[u8; 32]> {
         let mine = mine.public();
         Some(blake3::keyed_hash(&mine.min(*theirs).0, &mine.max(*theirs).0).into())
+    }
+
+    fn initiate(parties: Parties<'_>, fresh: [u8; 32]) -> Option<(Self::Initiator, NoiseMessage)> {
+        let offer = message(common(parties), &fresh);
+        Some((xxh3_64_with_seed(&offer, 0), offer))
+    }
+
+    fn respond(
+        parties: Parties<'_>,
+        fresh: [u8; 32],
+        offer: &NoiseMessage,
+    ) -> Option<(SessionKey, NoiseMessage)> {
+        let state = xxh3_64_with_seed(offer, 0);
+        let answer = message(state, &fresh);
+        Self::finish(state, &answer).zip(Some(answer)).filter(|_| message(common(parties), offer) == *offer)
+    }
+
+    fn finish(initiator: Self::Initiator, answer: &NoiseMessage) -> Option<SessionKey> {
+        (message(initiator, answer) == *answer).then(|| tag(initiator, [1; 12], &[], answer))
     }
 
     fn cipher(key: &[u8; 16]) -> u64 {

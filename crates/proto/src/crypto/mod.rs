@@ -1,12 +1,12 @@
 //! Keys, signatures and sealing.
 
 mod comb;
+mod noise;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
 use evencast_types::PublicKey;
-use sha2::{Digest, Sha512};
 use std::sync::Arc;
 use zeroize::Zeroizing;
 
@@ -14,8 +14,20 @@ pub const TAG_BYTES: usize = 16;
 pub type Tag = [u8; TAG_BYTES];
 pub type Hash = [u8; 32];
 pub type Signature = [u8; 64];
+/// An ephemeral public key and a tag.
+pub type NoiseMessage = [u8; 48];
+pub type SessionKey = [u8; 16];
 
-/// A node's Ed25519 key. It signs batches, and agrees pair keys in its X25519 form.
+/// The two sides of a handshake, as one of them sees it.
+#[derive(Clone, Copy)]
+pub struct Parties<'a> {
+    pub mine: &'a SecretKey,
+    pub theirs: &'a PublicKey,
+    /// What the session is for. Both sides must give the same.
+    pub prologue: &'a [u8],
+}
+
+/// A node's Ed25519 key. It signs batches, and shakes hands in its X25519 form.
 #[derive(Clone)]
 pub struct SecretKey {
     seed: Zeroizing<[u8; 32]>,
@@ -45,9 +57,19 @@ pub fn is_usable(key: &PublicKey) -> bool {
 pub trait Suite: Send + Sync + 'static {
     /// A key made ready for sealing. It is cheap to clone.
     type Cipher: Clone + Send + Sync + 'static;
+    /// A handshake that waits for its answer.
+    type Initiator: Send + 'static;
 
     /// The secret that two nodes share: the same from either side.
     fn agree(mine: &SecretKey, theirs: &PublicKey) -> Option<[u8; 32]>;
+    /// `fresh` is the ephemeral key: secret, and never used again.
+    fn initiate(parties: Parties<'_>, fresh: [u8; 32]) -> Option<(Self::Initiator, NoiseMessage)>;
+    fn respond(
+        parties: Parties<'_>,
+        fresh: [u8; 32],
+        offer: &NoiseMessage,
+    ) -> Option<(SessionKey, NoiseMessage)>;
+    fn finish(initiator: Self::Initiator, answer: &NoiseMessage) -> Option<SessionKey>;
     fn cipher(key: &[u8; 16]) -> Self::Cipher;
     fn seal(cipher: &Self::Cipher, nonce: [u8; 12], header: &[u8], text: &mut [u8]) -> Tag;
     /// Opens `sealed`, which ends with its tag, in place.
@@ -56,17 +78,32 @@ pub trait Suite: Send + Sync + 'static {
     fn verify(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool;
 }
 
-/// X25519, AES-128-GCM and Ed25519 under the rules of ZIP 215, by which all checkers agree.
+/// Noise KK, AES-128-GCM and Ed25519 under the rules of ZIP 215, by which all checkers agree.
 #[derive(Clone, Copy, Debug)]
 pub struct Production;
 
 impl Suite for Production {
     type Cipher = Arc<LessSafeKey>;
+    type Initiator = snow::HandshakeState;
 
     fn agree(mine: &SecretKey, theirs: &PublicKey) -> Option<[u8; 32]> {
-        let point = CompressedEdwardsY(theirs.0).decompress().filter(|point| !point.is_small_order())?;
-        let scalar = Zeroizing::new(*Sha512::digest(mine.as_bytes()).first_chunk::<32>()?);
-        Some(point.mul_clamped(*scalar).to_montgomery().0)
+        noise::agree(mine, theirs)
+    }
+
+    fn initiate(parties: Parties<'_>, fresh: [u8; 32]) -> Option<(Self::Initiator, NoiseMessage)> {
+        noise::initiate(parties, fresh)
+    }
+
+    fn respond(
+        parties: Parties<'_>,
+        fresh: [u8; 32],
+        offer: &NoiseMessage,
+    ) -> Option<(SessionKey, NoiseMessage)> {
+        noise::respond(parties, fresh, offer)
+    }
+
+    fn finish(initiator: Self::Initiator, answer: &NoiseMessage) -> Option<SessionKey> {
+        noise::finish(initiator, answer)
     }
 
     fn cipher(key: &[u8; 16]) -> Self::Cipher {
