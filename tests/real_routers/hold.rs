@@ -15,7 +15,7 @@ use evencast_types::NodeId;
 use crate::probe::site;
 use crate::pry::Pryer;
 use crate::rig::{Site, in_isolation};
-use crate::venue::{Venue, eventually, output_on};
+use crate::venue::{Venue, eventually};
 
 /// The farthest peer is beyond this, so every order is held for at least as long. A busy machine can
 /// only make a sighting later, so the test cannot fail for that.
@@ -111,24 +111,24 @@ fn neither_the_publisher_nor_its_neighbour_shows_a_held_order() {
     let far = Site { trunk: HOLD + Duration::from_millis(30), ..site(24) };
     let sites = [near.clone(), near.clone(), far, near];
     let venue = Venue::start_first(3, &sites);
-    let hosts = &venue.rig.hosts;
+    let hosts = [0, 1, 2, 3].map(|id| venue.daemons.host(id));
     let pryer = hosts[3].run(|| Pryer::new(&venue.config(3))).unwrap();
-    let stderr = |node| fs::read_to_string(venue.file(node, "stderr")).unwrap();
+    let stderr = |node| fs::read_to_string(venue.daemons.file(node, "stderr")).unwrap();
     let neighbours_log = venue.config(1).log_dir();
 
     let (watch, watching) = (AtomicBool::new(false), Barrier::new(9));
     std::thread::scope(|scope| {
         let peer = scope.spawn(|| when_a_peer_learns(pryer, &watch, &watching));
         venue.await_anchors(&sites);
-        eventually("an order is confirmed", || output_on(&hosts[0], &["publish", "warm up"]));
+        eventually("an order is confirmed", || venue.daemons.output(0, &["publish", "warm up"]));
         watch.store(true, Ordering::Release);
 
         let file = || when_it_moves(&watching, PATIENCE, || segments(&neighbours_log)).expect("it is stored");
         let watchers = [
-            ("the publisher's metrics", scope.spawn(|| when_metrics_move(&hosts[0], &watching))),
-            ("the neighbour's metrics", scope.spawn(|| when_metrics_move(&hosts[1], &watching))),
-            ("the publisher's subscriber", scope.spawn(|| when_a_subscriber_reads(&hosts[0], &watching))),
-            ("the neighbour's subscriber", scope.spawn(|| when_a_subscriber_reads(&hosts[1], &watching))),
+            ("the publisher's metrics", scope.spawn(|| when_metrics_move(hosts[0], &watching))),
+            ("the neighbour's metrics", scope.spawn(|| when_metrics_move(hosts[1], &watching))),
+            ("the publisher's subscriber", scope.spawn(|| when_a_subscriber_reads(hosts[0], &watching))),
+            ("the neighbour's subscriber", scope.spawn(|| when_a_subscriber_reads(hosts[1], &watching))),
             ("the neighbour's disk", scope.spawn(file)),
             ("an answer to a peer", peer),
         ];

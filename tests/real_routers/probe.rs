@@ -5,12 +5,12 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use evencast_colluders::{Fiction, ForgedHop};
+use evencast_routers::{PORT, Rig};
 
-use crate::rig::{ACCESS, Addresses, Rig, Site, in_isolation};
+use crate::rig::{ACCESS, Addresses, Site, in_isolation, star};
 
 /// The round trip that liars add.
 pub const LIE: Duration = Duration::from_millis(30);
-pub const PORT: u16 = 7400;
 const PROBER_TRUNK: Duration = Duration::from_millis(3);
 
 pub fn site(prefix_len: u8) -> Site {
@@ -81,11 +81,12 @@ fn prober() -> Site {
 /// together and share no router's limit for one prober.
 fn run_on_every_case(program: &[&str]) -> Vec<(&'static str, Site, String)> {
     let targets: Vec<_> = (0..).zip(CASES).map(|(index, (_, site))| site(Addresses(index))).collect();
-    let rig = Rig::build(&[targets.clone(), vec![prober(); CASES.len()]].concat());
+    let world = star(&[targets.clone(), vec![prober(); CASES.len()]].concat());
+    let rig = Rig::build(&world.plan).unwrap();
     let start = |index: usize| {
         let mut command = Command::new(program[0]);
         command.args(&program[1..]).arg(Addresses(index as u8).host().to_string()).stdout(Stdio::piped());
-        rig.hosts[CASES.len() + index].run(|| command.spawn()).flatten().unwrap()
+        rig.namespace(world.members[CASES.len() + index].host).run(|| command.spawn()).flatten().unwrap()
     };
     let running: Vec<_> = (0..CASES.len()).map(start).collect();
     let printed =
@@ -125,31 +126,13 @@ fn honest_hosts_get_their_last_router_and_no_lie_is_credited() {
     if !in_isolation("probe::honest_hosts_get_their_last_router_and_no_lie_is_credited") {
         return;
     }
-    // A credited lie would add half of `LIE`. The margin below that is for a busy machine.
-    let credited_us = LIE.as_micros() as i64 / 3;
     for Finding { case, lies, anchor_is_last_router, error_us, credit_error_us } in probe_every_case() {
-        assert!(credit_error_us < credited_us, "{case}: credited {credit_error_us} us");
-        match lies {
-            true => assert_eq!(
-                error_us > credited_us,
-                PASS_FOR_A_LAST_ROUTER.contains(&case),
-                "{case}: measured {error_us} us"
-            ),
-            false => assert!(anchor_is_last_router, "{case}: the anchor is not the last router"),
-        }
-    }
-}
-
-#[test]
-#[ignore = "a measurement, for a machine with idle cores"]
-fn estimates_are_within_500_us() {
-    if !in_isolation("probe::estimates_are_within_500_us") {
-        return;
-    }
-    for Finding { case, lies, error_us, credit_error_us, .. } in probe_every_case() {
         assert!(credit_error_us <= 500, "{case}: credited {credit_error_us} us");
-        let is_right = error_us <= 500 && (lies || error_us >= -500);
-        assert!(is_right || PASS_FOR_A_LAST_ROUTER.contains(&case), "{case}: off by {error_us} us");
+        assert_eq!(error_us > 500, PASS_FOR_A_LAST_ROUTER.contains(&case), "{case}: measured {error_us} us");
+        assert!(
+            lies || anchor_is_last_router && error_us >= -500,
+            "{case}: the anchor is not the last router"
+        );
     }
 }
 

@@ -1,16 +1,13 @@
-//! A small internet of Linux routers, each in a namespace, with the kernel's default ICMP rate limits.
-//!
-//! Every site is a host, its last router and a metro router, and all sites meet at one core router.
+//! A network of one shape: every site is a host, its last router and a metro router, and all sites meet
+//! at one core router.
 
-use std::collections::HashMap;
 use std::net::Ipv4Addr;
 use std::process::Command;
 use std::time::Duration;
 
-use evencast_colluders::{Fiction, link_peer};
-use evencast_netns::{LinkIndex, Namespace, Netlink};
-
-use crate::wires::{Line, Wires};
+use evencast_colluders::Fiction;
+use evencast_routers::{Block, Fact, Member, World};
+use ipnet::Ipv4Net;
 
 pub const ACCESS: Duration = Duration::from_micros(100);
 pub const HOST_NUMBER: u8 = 10;
@@ -82,115 +79,46 @@ impl Site {
     }
 }
 
-struct Machine {
-    namespace: Namespace,
-    netlink: Netlink,
-}
-
-impl Machine {
-    fn new(forwards: bool) -> Self {
-        let namespace = Namespace::create().unwrap();
-        namespace.set_sysctl("ipv4/ip_forward", if forwards { "1" } else { "0" }).unwrap();
-        // A colluder may forge any source, and by default Linux drops one that is the router's own.
-        for scope in ["all", "default"] {
-            namespace.set_sysctl(&format!("ipv4/conf/{scope}/rp_filter"), "0").unwrap();
-            namespace.set_sysctl(&format!("ipv4/conf/{scope}/accept_local"), "1").unwrap();
+/// The venue vouches for the honest sites, and a liar has only what probes can prove.
+pub fn star(sites: &[Site]) -> World {
+    let mut world = World::default();
+    let plan = &mut world.plan;
+    let core = plan.add_router("core", 0);
+    for (at, site) in (0..).map(Addresses).zip(sites) {
+        let [metro, last] = ["metro", "last"].map(|role| plan.add_router(role, 0));
+        plan.add_link([core, metro], Ipv4Net::new_assert(at.on_link(0, 0), 30), site.trunk);
+        plan.add_link([metro, last], Ipv4Net::new_assert(at.on_link(1, 0), 30), site.uplink);
+        for range in [at.in_subnet(0), at.rented(0)] {
+            plan.blocks.push(Block::Unused {
+                prefix: Ipv4Net::new_assert(range, 16),
+                router: last,
+                tells: true,
+            });
         }
-        let netlink = Netlink::open(&namespace).unwrap();
-        netlink.set_up(LinkIndex::LOOPBACK).unwrap();
-        Self { namespace, netlink }
-    }
 
-    fn route(&self, prefix: Ipv4Addr, prefix_len: u8, link: LinkIndex, via: Ipv4Addr) {
-        self.netlink.add_route(prefix, prefix_len, link, Some(via)).unwrap();
-    }
-}
-
-pub struct Rig {
-    /// One for each site.
-    pub hosts: Vec<Namespace>,
-    _routers: Vec<Machine>,
-    _wires: Wires,
-}
-
-struct Builder {
-    hub: Netlink,
-    lines: HashMap<u32, Line>,
-}
-
-impl Rig {
-    pub fn build(sites: &[Site]) -> Self {
-        let hub = Netlink::open(&Namespace::current().unwrap()).unwrap();
-        let mut builder = Builder { hub, lines: HashMap::new() };
-        let core = Machine::new(true);
-        let (mut hosts, mut routers) = (Vec::new(), Vec::new());
-        for (index, site) in sites.iter().enumerate() {
-            let addresses = Addresses(index as u8);
-            let (metro, last, host) = (Machine::new(true), Machine::new(true), Machine::new(false));
-            builder.join_routers([&core, &metro], addresses, 0, site.trunk);
-            builder.join_routers([&metro, &last], addresses, 1, site.uplink);
-            builder.attach_host(&last, &host, addresses, site);
-            hosts.push(host.namespace);
-            routers.extend([metro, last]);
-        }
-        routers.push(core);
-        Self { hosts, _routers: routers, _wires: Wires::start(builder.lines) }
-    }
-}
-
-impl Builder {
-    /// Returns the link as each machine knows it. `liar` runs on the second.
-    fn wire(&mut self, ends: [&Machine; 2], delay: Duration, liar: Option<Fiction>) -> [LinkIndex; 2] {
-        let [near, far] = [0, 1].map(|end| {
-            let (name, machine) = (format!("wire{}", self.lines.len() + end), ends[end]);
-            let at_hub = self.hub.add_veth(&name, &name, &machine.namespace).unwrap();
-            let link = machine.netlink.index_of(&name).unwrap();
-            machine.netlink.finish_checksums(&name).unwrap();
-            self.hub.set_up(at_hub).unwrap();
-            machine.netlink.set_up(link).unwrap();
-            (at_hub, link)
-        });
-        self.lines.insert(near.0.0, Line { to: far.0, delay, liar });
-        self.lines.insert(far.0.0, Line { to: near.0, delay, liar: None });
-        [near.1, far.1]
-    }
-
-    fn join_routers(&mut self, [upper, lower]: [&Machine; 2], site: Addresses, link: u8, delay: Duration) {
-        let [down, up] = self.wire([upper, lower], delay, None);
-        upper.netlink.add_address(down, site.on_link(link, 1), 30).unwrap();
-        lower.netlink.add_address(up, site.on_link(link, 2), 30).unwrap();
-        lower.route(Ipv4Addr::UNSPECIFIED, 0, up, site.on_link(link, 1));
-        let ranges: &[u8] = if link == 0 { &[240, 241, 242] } else { &[240, 242] };
-        for &range in ranges {
-            upper.route(Ipv4Addr::new(range, site.0, 0, 0), 16, down, site.on_link(link, 2));
-        }
-    }
-
-    fn attach_host(&mut self, router: &Machine, host: &Machine, addresses: Addresses, site: &Site) {
-        let [down, up] = self.wire([router, host], ACCESS, site.liar.clone());
-        let gateway = addresses.in_subnet(site.gateway);
-        router.netlink.add_address(down, addresses.rented(1), 24).unwrap();
-        if site.routed_block {
-            host.netlink.add_address(up, addresses.host(), 32).unwrap();
-            host.netlink.add_address(up, addresses.rented(100), 24).unwrap();
-            router.route(addresses.in_subnet(0), site.prefix_len, down, addresses.rented(100));
-            router.route(addresses.in_second_block(0), 22, down, addresses.rented(100));
-            host.route(Ipv4Addr::UNSPECIFIED, 0, up, addresses.rented(1));
-        } else {
-            router.netlink.add_address(down, gateway, site.prefix_len).unwrap();
-            host.netlink.add_address(up, addresses.host(), site.prefix_len).unwrap();
-            host.route(Ipv4Addr::UNSPECIFIED, 0, up, gateway);
-        }
-        // The liar's kernel answers ARP for the addresses that it poses as.
-        if let Some(fiction) = &site.liar {
-            let hops = fiction.hops.iter().flat_map(|hop| [hop.address, link_peer(hop.address)]);
-            let posed = hops.chain(fiction.gateway).chain([fiction.subnet.broadcast()]);
-            for address in posed.filter(|address| address.octets()[1] == addresses.0) {
-                let is_taken = [gateway, addresses.rented(1)].contains(&address);
-                if !is_taken && address.octets()[3] != 255 && address.octets()[0] != 241 {
-                    host.netlink.add_address(up, address, 32).unwrap();
-                }
+        let (prefix, rented) =
+            (Ipv4Net::new_assert(at.in_subnet(0), site.prefix_len), Ipv4Net::new_assert(at.rented(0), 24));
+        let (host, via) = (plan.add_host(format!("site{}", at.0)), at.rented(100));
+        let (lan, addresses, routed) = match site.routed_block {
+            true => {
+                let blocks = vec![prefix, Ipv4Net::new_assert(at.in_second_block(0), 22)];
+                (plan.add_lan(last, rented, at.rented(1)), vec![at.host(), via], blocks)
             }
+            false => (plan.add_lan(last, prefix, at.in_subnet(site.gateway)), vec![at.host()], Vec::new()),
+        };
+        plan.join(lan, host, addresses, ACCESS).liar = site.liar.clone();
+        plan.blocks.extend(routed.into_iter().map(|prefix| Block::Routed { prefix, router: last, via }));
+        if !site.routed_block {
+            plan[lan].second_prefix = Some(Ipv4Net::new_assert(at.rented(1), 24));
         }
+
+        let gateway = site.liar.as_ref().and_then(|fiction| fiction.gateway);
+        world.members.push(Member { host, address: at.host(), gateway, trick: None });
+        world.facts.extend(site.liar.is_none().then_some(Fact {
+            prefix,
+            last_link: site.uplink,
+            landmark: None,
+        }));
     }
+    world
 }

@@ -4,6 +4,7 @@ mod attacks;
 mod bench;
 mod check;
 mod lab;
+mod routers;
 mod sim;
 mod world;
 
@@ -16,6 +17,9 @@ pub enum Command {
     Bench(bench::Command),
     #[command(flatten)]
     Lab(lab::Command),
+    /// Run whole venues on real Linux routers, with shapes drawn from a seed
+    #[command(subcommand)]
+    Routers(routers::Command),
     /// Run a venue in virtual time
     #[command(subcommand)]
     Sim(SimCommand),
@@ -38,6 +42,7 @@ impl Command {
         match self {
             Self::Bench(command) => command.run(),
             Self::Lab(command) => command.run(),
+            Self::Routers(command) => command.run(),
             Self::Sim(SimCommand::Run(command)) => command.run(),
             Self::Sim(SimCommand::Attacks(command)) => command.run(),
             Self::World(command) => command.run(),

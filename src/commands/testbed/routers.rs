@@ -1,0 +1,182 @@
+//! `evencast routers`.
+
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use clap::{ValueEnum, value_parser};
+use evencast_routers::{Facts, Layout, Leak, Outcome, Recipe, Trial, Trick, flood_leak, try_venue};
+
+const EXAMPLES: &str = "\
+Examples:
+  evencast routers run --seed 3
+  evencast routers run --seed 1-30 --members 8,20 --jobs 8 --json routers.json
+  evencast routers run --seed 3 --trick held-queue --facts none --daemon /usr/local/bin/evencast
+
+It needs `ip` and no root, and sends nothing on the machine's network. It exits with 1 if a venue is unfair.";
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Start venues on networks drawn from seeds, and judge who reads when
+    #[command(after_help = EXAMPLES)]
+    Run(RunArgs),
+    /// Print the networks that seeds draw
+    Show(Worlds),
+    /// Measure how many honest probes a flooded router answers
+    Flood {
+        /// Forged packets a second, in each prober's name
+        #[arg(long, value_delimiter = ',', default_value = "10,50,200", value_parser = value_parser!(u32).range(1..=10_000))]
+        rate: Vec<u32>,
+        /// How many probes each of 100 probers sends
+        #[arg(long, default_value_t = 30)]
+        rounds: u32,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Worlds {
+    /// Seeds, or ranges such as 1-30
+    #[arg(long, value_delimiter = ',', default_value = "1", value_parser = parse_seeds)]
+    seed: Vec<RangeInclusive<u64>>,
+    /// The sizes of venue to draw from each seed
+    #[arg(long, value_delimiter = ',', default_value = "8", value_parser = value_parser!(u8).range(Recipe::MEMBERS))]
+    members: Vec<u8>,
+    /// In place of the one that is drawn
+    #[arg(long)]
+    layout: Option<Layout>,
+    /// One for each liar, in place of those that are drawn. With no value, nobody lies
+    #[arg(long, value_delimiter = ',', num_args = 0..)]
+    trick: Option<Vec<Trick>>,
+}
+
+#[derive(clap::Args)]
+pub struct RunArgs {
+    #[command(flatten)]
+    worlds: Worlds,
+    /// What the venue file says. Each gets a run of its own
+    #[arg(long, value_delimiter = ',', default_value = "none,true")]
+    facts: Vec<Facts>,
+    /// The evencast binary to run on every host [default: this one]
+    #[arg(long)]
+    daemon: Option<PathBuf>,
+    /// How many venues run at once
+    #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
+    jobs: u8,
+    /// How many orders each honest member publishes
+    #[arg(long, default_value_t = 30, value_parser = value_parser!(u16).range(1..=1000))]
+    orders: u16,
+    /// The longest wait for every honest node to say `fair`, in seconds
+    #[arg(long, default_value_t = 90)]
+    patience: u64,
+    /// A further wait before the orders, in seconds
+    #[arg(long, default_value_t = 0)]
+    settle: u64,
+    /// Write every figure here, for each pair of members too
+    #[arg(long)]
+    json: Option<PathBuf>,
+}
+
+fn parse_seeds(text: &str) -> anyhow::Result<RangeInclusive<u64>> {
+    let (first, last) = text.split_once('-').unwrap_or((text, text));
+    let seeds = first.parse()?..=last.parse()?;
+    ensure!((1..=10_000).contains(&seeds.clone().take(10_001).count()), "a range holds 1 to 10,000 seeds");
+    Ok(seeds)
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let isolate = || evencast_netns::isolate().context("cannot make a user namespace");
+        match self {
+            Self::Run(args) => return isolate().and_then(|()| args.run()),
+            Self::Show(worlds) => {
+                worlds.recipes()?.iter().for_each(|it| println!("seed {}: {}", it.seed, it.draw()))
+            }
+            Self::Flood { rate, rounds } => {
+                isolate()?;
+                for per_s in rate {
+                    let Leak { probes, errors, echoes } = flood_leak(per_s, 100, rounds)?;
+                    println!(
+                        "{per_s} a second for each prober: of {probes} probes, {errors} drew an error and {echoes} an echo"
+                    );
+                }
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Worlds {
+    fn recipes(&self) -> anyhow::Result<Vec<Recipe>> {
+        let mut recipes = Vec::new();
+        for members in self.members.iter().map(|&members| usize::from(members)) {
+            let liars = self.trick.as_ref().map_or(0, Vec::len);
+            ensure!(liars * 2 < members, "{liars} liars are too many for {members} members");
+            let recipe = |seed| Recipe { seed, members, layout: self.layout, tricks: self.trick.clone() };
+            recipes.extend(self.seed.iter().cloned().flatten().map(recipe));
+        }
+        Ok(recipes)
+    }
+}
+
+impl RunArgs {
+    fn run(self) -> anyhow::Result<ExitCode> {
+        let daemon = self.daemon.clone().map_or_else(std::env::current_exe, Ok)?;
+        let daemon = daemon.canonicalize().with_context(|| format!("cannot find {}", daemon.display()))?;
+        let trial = |recipe: &Recipe, facts| Trial {
+            recipe: recipe.clone(),
+            facts,
+            daemon: daemon.clone(),
+            orders: self.orders.into(),
+            patience: Duration::from_secs(self.patience),
+            settle: Duration::from_secs(self.settle),
+        };
+        let recipes = self.worlds.recipes()?;
+        let trials =
+            Mutex::new(recipes.iter().flat_map(|it| self.facts.iter().map(|&facts| trial(it, facts))));
+        let next = || trials.lock().expect("no holder panics").next();
+        let work = || std::iter::from_fn(next).map(|trial| try_and_print(&trial)).collect::<Vec<_>>();
+
+        println!("Times are in us, and start in s. Gain, early and late are against what a member is due.");
+        println!("seed members facts start    gain   early    late  spread head start  rig  liars: faults");
+        let outcomes: Vec<_> = std::thread::scope(|scope| {
+            let workers: Vec<_> = (0..self.jobs).map(|_| scope.spawn(work)).collect();
+            workers.into_iter().flat_map(|worker| worker.join().expect("no trial panics")).collect()
+        });
+        let (tried, mut outcomes) = (outcomes.len(), outcomes.into_iter().flatten().collect::<Vec<_>>());
+        outcomes.sort_by_key(|outcome| (outcome.members, outcome.seed, outcome.facts == Facts::True));
+        if let Some(path) = &self.json {
+            std::fs::write(path, serde_json::to_vec(&outcomes)?)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let fair = outcomes.iter().filter(|outcome| outcome.faults.is_empty()).count();
+        println!("{fair} of {tried} venues were fair");
+        Ok(if fair == tried { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn name(value: &impl ValueEnum) -> String {
+    value.to_possible_value().expect("none is hidden").get_name().into()
+}
+
+/// None if the venue could not be run.
+fn try_and_print(trial: &Trial) -> Option<Outcome> {
+    let which = format!("{:4} {:7} {:5}", trial.recipe.seed, trial.recipe.members, name(&trial.facts));
+    let outcome = try_venue(trial).inspect_err(|error| println!("{which} error: {error:#}")).ok()?;
+    let start = outcome.start_s.map_or("never".into(), |seconds| format!("{seconds:.0}"));
+    let it = &outcome.figures;
+    println!(
+        "{which} {start:>5} {:7} {:7} {:7} {:7} {:10} {:4}  {}: {}",
+        it.gain_us,
+        it.early_us,
+        it.late_us,
+        it.spread_us,
+        it.head_start_us,
+        outcome.rig_error_us,
+        outcome.tricks.iter().map(name).collect::<Vec<_>>().join(" "),
+        if outcome.faults.is_empty() { "fair".into() } else { outcome.faults.join("; ") },
+    );
+    Some(outcome)
+}

@@ -1,0 +1,157 @@
+//! The backbone, and each city's routers above its last ones.
+
+use std::net::Ipv4Addr;
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use ipnet::Ipv4Net;
+use rand::Rng;
+
+use super::{Draw, Layout};
+use crate::plan::{Block, MachineId, SegmentId};
+
+pub const SHORT_LINK_US: RangeInclusive<u64> = 20..=300;
+const LONG_HAUL_US: RangeInclusive<u64> = 1_500..=30_000;
+/// On the metric of a link inside a city, so that no site carries others' traffic.
+const NO_TRANSIT: Duration = Duration::from_secs(1);
+const BACKBONE: usize = usize::MAX;
+
+/// City `n` has 240.n.0.0/16: subnets from the bottom, and links from .200.0. The backbone has 241.0.0.0/16.
+#[derive(Default)]
+pub struct City {
+    pub borders: Vec<MachineId>,
+    /// What a new last router is linked to. Empty in a city of one router.
+    pub feeders: Vec<MachineId>,
+    pub lans: Vec<SegmentId>,
+    has_private_links: bool,
+    links: u32,
+    used_addresses: u32,
+}
+
+fn prefix(base: [u8; 4], offset: u32, length: u8) -> Ipv4Net {
+    Ipv4Net::new_assert(Ipv4Addr::from_bits(u32::from_be_bytes(base) + offset), length)
+}
+
+impl Draw {
+    pub(super) fn build_cities(&mut self, count: usize) {
+        match self.layout {
+            Layout::OneLan => self.note("one LAN"),
+            Layout::OneCity => self.note("one city"),
+            Layout::Cities => {}
+        }
+        let mut cores = Vec::new();
+        for number in 0..self.lots.random_range(2..=3) {
+            let core = self.world.plan.add_router(format!("core{number}"), BACKBONE);
+            for &other in &cores {
+                self.long_haul([other, core]);
+            }
+            cores.push(core);
+        }
+        self.world.plan.blocks.push(Block::Unused {
+            prefix: Ipv4Net::default(),
+            router: cores[0],
+            tells: true,
+        });
+        for city in 0..count {
+            self.build_city(city, &cores);
+        }
+    }
+
+    fn build_city(&mut self, city: usize, cores: &[MachineId]) {
+        let has_private_links = self.has("private links", 0.3);
+        self.cities.push(City { has_private_links, ..City::default() });
+        let border = self.router(city, "border");
+        let transits: Vec<_> =
+            self.cities.iter().filter_map(|other| other.feeders.first().copied()).collect();
+        let is_behind = !transits.is_empty() && self.has("through another city", 0.2);
+        let upstream = self.pick(if is_behind { &transits } else { cores });
+        self.long_haul([upstream, border]);
+        let block = prefix([240, city as u8, 0, 0], 0, 16);
+        self.world.plan.blocks.push(Block::Unused {
+            prefix: block,
+            router: border,
+            tells: self.lots.random(),
+        });
+
+        let mut borders = vec![border];
+        let (shape, feeders) = match self.lots.random_range(0..10) {
+            0 | 1 => ("one router", Vec::new()),
+            2 | 3 => ("two routers", vec![border]),
+            4 | 5 => (
+                "chain",
+                (0..self.lots.random_range(1..=3)).fold(vec![border], |above, _| self.tier(city, &above, 1)),
+            ),
+            6 if !is_behind => {
+                let other = self.router(city, "border");
+                let core = *cores.iter().find(|&&core| core != upstream).expect("there are two cores");
+                self.long_haul([core, other]);
+                borders.push(other);
+                (
+                    "two providers",
+                    if self.lots.random() { borders.clone() } else { self.tier(city, &borders, 1) },
+                )
+            }
+            _ => {
+                let mut above = vec![border];
+                for _ in 0..self.lots.random_range(1..=2) {
+                    let width = self.lots.random_range(2..=4);
+                    above = self.tier(city, &above, width);
+                }
+                ("leaf-spine", above)
+            }
+        };
+        self.note(shape);
+        (self.cities[city].borders, self.cities[city].feeders) = (borders, feeders);
+    }
+
+    pub(super) fn router(&mut self, city: usize, role: &str) -> MachineId {
+        let plan = &mut self.world.plan;
+        let router = plan.add_router(format!("c{city}-{role}{}", plan.machines.len()), city);
+        plan[router].hashes_ports = self.lots.random();
+        router
+    }
+
+    /// `width` new routers, each linked to all of those `above`.
+    fn tier(&mut self, city: usize, above: &[MachineId], width: usize) -> Vec<MachineId> {
+        let delay = self.micros(SHORT_LINK_US);
+        (0..width).map(|_| self.router_below(city, "metro", above, delay)).collect()
+    }
+
+    pub(super) fn router_below(
+        &mut self,
+        city: usize,
+        role: &str,
+        above: &[MachineId],
+        delay: Duration,
+    ) -> MachineId {
+        let router = self.router(city, role);
+        for &upper in above {
+            let City { has_private_links, links, .. } = &mut self.cities[city];
+            let base = if *has_private_links { [10, 0, 0, 0] } else { [240, city as u8, 200, 0] };
+            *links += 1;
+            let link = self.world.plan.add_link([upper, router], prefix(base, *links * 4, 30), delay);
+            self.world.plan[link].metric = Some(delay + NO_TRANSIT);
+        }
+        router
+    }
+
+    fn long_haul(&mut self, ends: [MachineId; 2]) {
+        let delay = self.micros(LONG_HAUL_US);
+        self.backbone_link(ends, delay);
+    }
+
+    /// Returns the lower end's address.
+    pub(super) fn backbone_link(&mut self, ends: [MachineId; 2], delay: Duration) -> Ipv4Addr {
+        self.backbone_links += 1;
+        let link = self.world.plan.add_link(ends, prefix([241, 0, 0, 0], self.backbone_links * 4, 30), delay);
+        self.world.plan[link].ports[1].addresses[0]
+    }
+
+    /// The next free prefix of the city's. So subnets behind different routers lie side by side.
+    pub(super) fn allot(&mut self, city: usize, length: u8) -> Ipv4Net {
+        let (size, used) = (1 << (32 - length), &mut self.cities[city].used_addresses);
+        let start = used.next_multiple_of(size);
+        *used = start + size;
+        prefix([240, city as u8, 0, 0], start, length)
+    }
+}

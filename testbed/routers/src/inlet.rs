@@ -1,0 +1,50 @@
+//! Hands a host a frame together with its time of arrival, as a card that stamps frames does.
+//!
+//! The kernel stamps an incoming frame only if it has no stamp yet, and keeps a sender's `SO_TXTIME` across
+//! a veth whose ends are in one namespace. So a host's sockets see when a frame was due, however late the
+//! wires' thread was.
+
+use std::io::{self, IoSlice};
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use evencast_netns::{Mac, Namespace, Netlink};
+use nix::sys::socket::{
+    AddressFamily, ControlMessage, LinkAddr, MsgFlags, SockFlag, SockType, sendmsg, setsockopt, socket,
+    sockopt,
+};
+
+use crate::packets;
+
+const OUTER: &str = "inlet0";
+const INNER: &str = "inlet1";
+const INNER_MAC: Mac = [0x02, 0xed, 0xff, 0xff, 0xff, 0xff];
+
+pub struct Inlet {
+    socket: OwnedFd,
+    outer: LinkAddr,
+}
+
+impl Inlet {
+    pub fn open(host: &Namespace, netlink: &Netlink) -> io::Result<Self> {
+        netlink.set_up(netlink.add_veth(OUTER, INNER, host)?)?;
+        let inner = netlink.index_of(INNER)?;
+        netlink.set_mac(inner, INNER_MAC)?;
+        netlink.set_up(inner)?;
+        host.run(|| {
+            let flags = SockFlag::SOCK_CLOEXEC | SockFlag::SOCK_NONBLOCK;
+            let socket = socket(AddressFamily::Packet, SockType::Raw, flags, None)?;
+            let clock = libc::sock_txtime { clockid: libc::CLOCK_REALTIME, flags: 0 };
+            setsockopt(&socket, sockopt::TxTime, &clock)?;
+            let mut links = nix::ifaddrs::getifaddrs()?.filter(|link| link.interface_name == OUTER);
+            let outer = links.find_map(|link| link.address?.as_link_addr().copied());
+            Ok(Self { socket, outer: outer.ok_or(io::ErrorKind::NotFound)? })
+        })?
+    }
+
+    /// False if the kernel refused it.
+    pub fn deliver(&self, packet: &[u8], wall_ns: u64) -> bool {
+        let frame = packets::frame(INNER_MAC, [0x02, 0, 0, 0, 0, 0], packet);
+        let (socket, stamp) = (self.socket.as_raw_fd(), [ControlMessage::TxTime(&wall_ns)]);
+        sendmsg(socket, &[IoSlice::new(&frame)], &stamp, MsgFlags::empty(), Some(&self.outer)).is_ok()
+    }
+}

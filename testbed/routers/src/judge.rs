@@ -1,0 +1,160 @@
+//! Holds read times against what each member is due.
+//!
+//! Unvouched, a member is due the way to the router before its last one. Vouched, it is due the way to its
+//! last router. Its own link is never credited.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::plan::MachineId;
+use crate::routing;
+use crate::world::{Fact, World};
+
+/// How far from its due a member may read.
+pub const MARGIN_US: i64 = 500;
+
+/// One order at one member's host.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub publisher: usize,
+    pub reader: usize,
+    pub sequence: u64,
+    /// The kernel's stamp of its arrival, minus its instant.
+    pub after_ns: i64,
+}
+
+/// How one honest publisher serves one member.
+#[derive(Clone, Debug, Serialize)]
+pub struct Pair {
+    pub publisher: String,
+    pub reader: String,
+    pub lies: bool,
+    /// Whether the reader's last two routers answer this publisher.
+    pub routers_answer: bool,
+    /// How long after the instant it reads, and how long after it is due to.
+    pub late_us: i64,
+    pub due_us: i64,
+    /// The publisher's own account.
+    pub verdict: serde_json::Value,
+}
+
+/// Each is the worst over all honest publishers.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Figures {
+    /// How far ahead of its due a liar reads, and an honest member.
+    pub gain_us: i64,
+    pub early_us: i64,
+    /// How far an honest member whose routers answer reads behind its due, if it has a last link to wait for.
+    pub late_us: i64,
+    /// From the first such member to the last.
+    pub spread_us: i64,
+    /// The median over orders of the last honest read minus the first of anyone's, with nothing taken out.
+    pub head_start_us: i64,
+    /// Members that are late, and whose nodes do not say so.
+    pub untold: Vec<String>,
+}
+
+fn micros(span: Duration) -> i64 {
+    span.as_micros() as i64
+}
+
+fn quantile(mut values: Vec<i64>, share: f64) -> Option<i64> {
+    values.sort_unstable();
+    values.get((values.len() as f64 * share) as usize).copied()
+}
+
+/// How `publisher` serves each member that read its orders. `verdict` gives its account of one.
+pub fn pairs(
+    world: &World,
+    facts: &[Fact],
+    publisher: usize,
+    readings: &[Reading],
+    verdict: impl Fn(usize) -> serde_json::Value,
+) -> Vec<Pair> {
+    let (plan, from) = (&world.plan, world.members[publisher].host);
+    let mut pairs = Vec::new();
+    for (reader, member) in world.members.iter().enumerate().filter(|(id, _)| *id != publisher) {
+        let own = readings.iter().filter(|it| (it.publisher, it.reader) == (publisher, reader));
+        // A busy machine can only make a copy leave late, so the early ones show what the sender meant.
+        let Some(after_ns) = quantile(own.map(|it| it.after_ns).collect(), 0.1) else { continue };
+        let ((near, out), (far, access)) = (plan.seat_of(from), plan.seat_of(member.host));
+        let path = routing::path(plan, near.router(), far.router());
+        let is_vouched = facts.iter().any(|fact| fact.prefix.contains(&member.address));
+        let last_link = path.last().map_or(out.delay, |step| step.delay);
+        let routers = path.iter().rev().map(|step| step.to).chain([near.router()]);
+        // A flood spares echoes, which is all that a known subnet needs.
+        let is_mute =
+            |router: MachineId| plan[router].is_silent || !is_vouched && world.flooded.contains(&router);
+        pairs.push(Pair {
+            publisher: plan[from].name.clone(),
+            reader: plan[member.host].name.clone(),
+            lies: member.trick.is_some(),
+            routers_answer: !routers.take(2).any(is_mute),
+            late_us: after_ns / 1000,
+            due_us: micros(access.delay + if is_vouched { Duration::ZERO } else { last_link }),
+            verdict: verdict(reader),
+        });
+    }
+    // The instant is the publisher's own word. If every honest member is behind it, the first sets it.
+    let honest = pairs.iter().filter(|pair| !pair.lies);
+    let shift_us = honest.map(|pair| pair.late_us - pair.due_us).min().unwrap_or(0).max(0);
+    pairs.iter_mut().for_each(|pair| pair.late_us -= shift_us);
+    pairs
+}
+
+impl Figures {
+    /// `is_told` says whether a member's node reports that it is served late.
+    pub fn of(world: &World, pairs: &[Pair], readings: &[Reading], is_told: impl Fn(usize) -> bool) -> Self {
+        let ahead = |pair: &Pair| pair.due_us - pair.late_us;
+        let answering = || pairs.iter().filter(|pair| !pair.lies && pair.routers_answer);
+        let spread = |pair: &Pair| {
+            let others = answering().filter(|other| other.publisher == pair.publisher);
+            others.map(|other| pair.late_us - other.late_us).max()
+        };
+        let untold = world.members.iter().enumerate().filter_map(|(id, member)| {
+            let name = &world.plan[member.host].name;
+            let late = answering().filter(|pair| pair.reader == *name).map(|pair| pair.late_us);
+            (quantile(late.collect(), 0.5)? > MARGIN_US && !is_told(id)).then(|| name.clone())
+        });
+        Self {
+            gain_us: pairs.iter().filter(|pair| pair.lies).map(ahead).max().unwrap_or(0),
+            early_us: pairs.iter().filter(|pair| !pair.lies).map(ahead).max().unwrap_or(0),
+            late_us: answering().map(|pair| -ahead(pair)).max().unwrap_or(0),
+            spread_us: answering().filter_map(spread).max().unwrap_or(0),
+            head_start_us: head_start_us(world, readings),
+            untold: untold.collect(),
+        }
+    }
+
+    /// What is wrong, in words.
+    pub fn faults(&self, is_vouched: bool) -> Vec<String> {
+        let figures = [
+            ("a liar gains", self.gain_us),
+            ("an honest member is early by", self.early_us),
+            ("an honest member is late by", self.late_us),
+            ("honest members are spread over", if is_vouched { self.spread_us } else { 0 }),
+        ];
+        let over = figures
+            .into_iter()
+            .filter(|(_, us)| *us >= MARGIN_US)
+            .map(|(what, us)| format!("{what} {us} us"));
+        over.chain((!self.untold.is_empty()).then(|| format!("not told: {}", self.untold.join(" "))))
+            .collect()
+    }
+}
+
+fn head_start_us(world: &World, readings: &[Reading]) -> i64 {
+    let mut orders = HashMap::new();
+    for reading in readings.iter().filter(|it| it.reader != it.publisher) {
+        let (first, last) =
+            orders.entry((reading.publisher, reading.sequence)).or_insert((i64::MAX, i64::MIN));
+        *first = reading.after_ns.min(*first);
+        if world.members[reading.reader].trick.is_none() {
+            *last = reading.after_ns.max(*last);
+        }
+    }
+    quantile(orders.values().map(|(first, last)| last.saturating_sub(*first) / 1000).collect(), 0.5)
+        .unwrap_or(0)
+}

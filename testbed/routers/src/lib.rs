@@ -1,0 +1,28 @@
+//! Whole venues of production daemons on real Linux routers, in namespaces with no link out.
+//!
+//! The network model can share the estimator's mistakes. Here forwarding, ICMP, ARP, ECMP and rate limits
+//! are the kernel's own, and only the wires are emulated. Call [`evencast_netns::isolate`] first.
+//!
+//! A [`World`] is drawn from a seed, a [`Rig`] builds its [`Plan`], and [`try_venue`] judges the daemons on it.
+
+mod daemons;
+mod draw;
+mod inlet;
+mod judge;
+mod packets;
+mod plan;
+mod rig;
+mod routing;
+mod sounding;
+mod trial;
+mod wires;
+mod world;
+
+pub use daemons::Daemons;
+pub use draw::{Layout, Recipe, Trick};
+pub use judge::{Figures, Pair};
+pub use plan::{Block, Flood, MachineId, Plan, SegmentId};
+pub use rig::Rig;
+pub use sounding::{Leak, flood_leak};
+pub use trial::{Facts, Outcome, Trial, try_venue};
+pub use world::{Fact, Member, PORT, World};

@@ -1,0 +1,48 @@
+//! The few packets that the rig makes or looks into.
+
+use std::net::Ipv4Addr;
+
+use etherparse::{Icmpv4Type, IpNumber, Ipv4HeaderSlice, PacketBuilder};
+use evencast_netns::{ETHERNET_HEADER_BYTES, Mac};
+
+const IPV4: [u8; 2] = [0x08, 0x00];
+const ARP: [u8; 2] = [0x08, 0x06];
+/// What Linux starts a packet with.
+pub const FULL_TTL: u8 = 64;
+const ECHO_REQUEST: u8 = 8;
+
+pub fn frame(to: Mac, from: Mac, packet: &[u8]) -> Vec<u8> {
+    [&to[..], &from, &IPV4, packet].concat()
+}
+
+/// The IPv4 packet in a frame, if it holds one.
+pub fn packet_in(frame: &[u8]) -> Option<&[u8]> {
+    let (header, packet) = frame.split_at_checked(ETHERNET_HEADER_BYTES)?;
+    header.ends_with(&IPV4).then_some(packet)
+}
+
+/// Whether the kernel of the machine that sent this frame made it, in answer to a packet.
+pub fn is_own_answer(frame: &[u8]) -> bool {
+    let Some(packet) = packet_in(frame) else { return false };
+    Ipv4HeaderSlice::from_slice(packet).is_ok_and(|header| {
+        let kind = packet.get(header.slice().len());
+        header.protocol() == IpNumber::ICMP && header.ttl() == FULL_TTL && kind != Some(&ECHO_REQUEST)
+    })
+}
+
+/// If `frame` is an ARP request: the address that it asks for, and the reply that claims it for `mac`.
+pub fn claim(frame: &[u8], mac: Mac) -> Option<(Ipv4Addr, Vec<u8>)> {
+    let arp = frame.get(12..)?.strip_prefix(&ARP)?.first_chunk::<28>().filter(|arp| arp[7] == 1)?;
+    let (asker, wanted) = (&arp[8..18], arp.last_chunk::<4>()?);
+    let reply = [&asker[..6], &mac, &ARP, &arp[..7], &[2], &mac, wanted, asker].concat();
+    Some((Ipv4Addr::from(*wanted), reply))
+}
+
+pub fn echo(from: Ipv4Addr, to: Ipv4Addr, ttl: u8, sequence: u16) -> Vec<u8> {
+    let header = etherparse::IcmpEchoHeader { id: 0, seq: sequence };
+    let builder =
+        PacketBuilder::ipv4(from.octets(), to.octets(), ttl).icmpv4(Icmpv4Type::EchoRequest(header));
+    let mut packet = Vec::new();
+    builder.write(&mut packet, &[]).expect("an empty echo fits in a packet");
+    packet
+}

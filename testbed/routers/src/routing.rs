@@ -1,0 +1,51 @@
+//! Shortest paths over a plan. They fill the routers' tables, and tell the judge the truth.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use crate::plan::{MachineId, Plan};
+
+/// From one router to the next.
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    pub to: MachineId,
+    /// The next router's address on the link.
+    pub via: Ipv4Addr,
+    pub delay: Duration,
+}
+
+/// For each machine, its equally good first steps to the nearest of `goals`.
+pub fn steps_toward(plan: &Plan, goals: &[MachineId]) -> Vec<Vec<Step>> {
+    let mut links = vec![Vec::new(); plan.machines.len()];
+    for (segment, metric) in plan.segments.iter().filter_map(|segment| Some((segment, segment.metric?))) {
+        let [upper, lower] = &segment.ports[..] else { unreachable!("a link has two ends") };
+        for (near, far) in [(upper, lower), (lower, upper)] {
+            let step = Step { to: near.machine, via: near.addresses[0], delay: lower.delay };
+            links[near.machine.0].push((far.machine, step, metric));
+        }
+    }
+    let mut costs = vec![None; plan.machines.len()];
+    let mut steps = vec![Vec::new(); plan.machines.len()];
+    let mut frontier: BinaryHeap<_> = goals.iter().map(|&goal| Reverse((Duration::ZERO, goal))).collect();
+    while let Some(Reverse((cost, router))) = frontier.pop() {
+        if costs[router.0].is_none() {
+            costs[router.0] = Some(cost);
+            frontier.extend(links[router.0].iter().map(|&(far, _, metric)| Reverse((cost + metric, far))));
+        }
+    }
+    for &(far, step, metric) in links.iter().flatten() {
+        if costs[step.to.0].is_some_and(|cost| Some(cost + metric) == costs[far.0]) {
+            steps[far.0].push(step);
+        }
+    }
+    steps
+}
+
+/// One of the ways between two routers.
+pub fn path(plan: &Plan, from: MachineId, to: MachineId) -> Vec<Step> {
+    let steps = steps_toward(plan, &[to]);
+    let first = |router: MachineId| steps[router.0].first().copied();
+    std::iter::successors(first(from), |step| first(step.to)).collect()
+}

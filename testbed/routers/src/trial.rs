@@ -1,0 +1,168 @@
+//! One venue, from a cold start to its verdict.
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use serde::Serialize;
+use serde_json::Value;
+
+use crate::daemons::Daemons;
+use crate::draw::{Recipe, Trick};
+use crate::judge::{self, Figures, Pair, Reading};
+use crate::rig::Rig;
+use crate::sounding;
+use crate::world::World;
+
+/// Every honest node must take orders this long after the start.
+const START_LIMIT: Duration = Duration::from_secs(90);
+const ORDERS_PER_S: &str = "10";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum Facts {
+    /// The venue file vouches for nothing
+    None,
+    /// It has what the providers would truly say of every subnet
+    True,
+}
+
+#[derive(Clone, Debug)]
+pub struct Trial {
+    pub recipe: Recipe,
+    pub facts: Facts,
+    pub daemon: PathBuf,
+    /// How many each honest member publishes.
+    pub orders: usize,
+    /// Orders begin once every honest node says `fair`, or after `patience`; and then after `settle`.
+    pub patience: Duration,
+    pub settle: Duration,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Outcome {
+    pub seed: u64,
+    pub members: usize,
+    pub facts: Facts,
+    pub shapes: Vec<&'static str>,
+    pub tricks: Vec<Trick>,
+    /// Until every honest node took orders, and until every one said `fair`.
+    pub start_s: Option<f64>,
+    pub fair_s: Option<f64>,
+    #[serde(flatten)]
+    pub figures: Figures,
+    /// The most by which a round trip across the rig differed from the plan's.
+    pub rig_error_us: u64,
+    pub rig_lost_frames: u64,
+    /// Empty if the venue was fair.
+    pub faults: Vec<String>,
+    pub pairs: Vec<Pair>,
+}
+
+pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
+    let world = trial.recipe.draw();
+    let rig = Rig::build(&world.plan)?;
+    let rig_error = sounding::rig_error(&world, &rig)?;
+    let facts = if trial.facts == Facts::True { &world.facts[..] } else { &[] };
+    let mut daemons = Daemons::prepare(&trial.daemon, &world, &rig, facts)?;
+    let honest: Vec<_> = (0..world.members.len()).filter(|&id| world.members[id].trick.is_none()).collect();
+
+    let [start, fair] = start(&mut daemons, &world, &honest, trial.patience)?;
+    std::thread::sleep(trial.settle);
+    let publishers: Vec<_> =
+        honest.iter().copied().filter(|&id| takes_orders(&health(&daemons, id))).collect();
+    publish(&daemons, &publishers, trial.orders)?;
+    let readings: Vec<_> = (0..world.members.len()).flat_map(|id| readings(&daemons, id)).collect();
+    daemons.check_alive()?;
+
+    let mut pairs = Vec::new();
+    for &publisher in &publishers {
+        let peers = daemons.page(publisher, "/peers").unwrap_or_default();
+        let verdict = |id: usize| peers.as_array()?.iter().find(|peer| peer["id"] == id).cloned();
+        pairs.extend(judge::pairs(&world, facts, publisher, &readings, |id| verdict(id).unwrap_or_default()));
+    }
+    let is_told = |id| daemons.page(id, "/status").is_some_and(|it| it["served"]["late_because"].is_string());
+    let figures = Figures::of(&world, &pairs, &readings, is_told);
+    let mut faults = figures.faults(trial.facts == Facts::True);
+    if start.is_none_or(|start| start > START_LIMIT) {
+        faults.insert(0, format!("it does not start in {START_LIMIT:?}"));
+    } else if pairs.len() < honest.len() * (world.members.len() - 1) {
+        faults.insert(0, "some members read nothing from some publishers".into());
+    }
+    drop(daemons);
+    Ok(Outcome {
+        seed: trial.recipe.seed,
+        members: world.members.len(),
+        facts: trial.facts,
+        tricks: world.members.iter().filter_map(|member| member.trick).collect(),
+        shapes: world.shapes,
+        start_s: start.map(|span| span.as_secs_f64()),
+        fair_s: fair.map(|span| span.as_secs_f64()),
+        figures,
+        rig_error_us: rig_error.as_micros() as u64,
+        rig_lost_frames: rig.finish(),
+        faults,
+        pairs,
+    })
+}
+
+fn health(daemons: &Daemons, id: usize) -> Value {
+    daemons.page(id, "/status").map_or(Value::Null, |mut status| status["health"].take())
+}
+
+fn takes_orders(health: &Value) -> bool {
+    health.get("refusal").is_some_and(Value::is_null)
+}
+
+/// How long it took until all honest nodes took orders, and until they also said `fair`.
+fn start(
+    daemons: &mut Daemons,
+    world: &World,
+    honest: &[usize],
+    patience: Duration,
+) -> anyhow::Result<[Option<Duration>; 2]> {
+    let (began, mut started) = (Instant::now(), None);
+    (0..world.members.len()).try_for_each(|id| daemons.start(id, "info"))?;
+    while began.elapsed() < patience {
+        std::thread::sleep(Duration::from_millis(500));
+        daemons.check_alive()?;
+        let healths: Vec<_> = honest.iter().map(|&id| health(daemons, id)).collect();
+        if healths.iter().all(takes_orders) {
+            started.get_or_insert(began.elapsed());
+            if healths.iter().all(|health| health["fairness"] == "fair") {
+                return Ok([started, Some(began.elapsed())]);
+            }
+        }
+    }
+    Ok([started, None])
+}
+
+fn publish(daemons: &Daemons, publishers: &[usize], orders: usize) -> anyhow::Result<()> {
+    let mut traders = Vec::new();
+    for &id in publishers {
+        let mut trader = daemons.spawn(id, &["publish", "--rate", ORDERS_PER_S, "--timeout", "10"])?;
+        let input = trader.stdin.as_mut().expect("it is piped");
+        input.write_all("buy 10 at 99\n".repeat(orders).as_bytes()).context("a trader has ended")?;
+        trader.stdin = None;
+        traders.push(trader);
+    }
+    traders.into_iter().try_for_each(|trader| trader.wait_with_output().map(drop))?;
+    // The last copies are still on their way to those who are not witnesses.
+    std::thread::sleep(Duration::from_millis(500));
+    Ok(())
+}
+
+fn readings(daemons: &Daemons, reader: usize) -> Vec<Reading> {
+    let printed = daemons.output(reader, &["subscribe", "--from", "beginning", "--until-live", "--json"]);
+    let reading = |line: &str| {
+        let order: Value = serde_json::from_str(line).ok()?;
+        Some(Reading {
+            publisher: order["publisher"].as_u64()? as usize,
+            reader,
+            sequence: order["sequence"].as_u64()?,
+            after_ns: order["arrived_ns"].as_i64()? - order["instant_ns"].as_i64()?,
+        })
+    };
+    printed.unwrap_or_default().lines().filter_map(reading).collect()
+}

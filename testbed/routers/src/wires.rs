@@ -1,0 +1,234 @@
+//! Carries frames between namespaces, and keeps each one's time.
+//!
+//! A router's kernel forwards or answers a frame within the call that hands it over. So what comes out
+//! inherits the time at which its cause was due, and a packet crosses all its routers at once. It waits only
+//! before its last host, whose [`Inlet`] gives it that time. This thread's lateness is thus in no stamp.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, HashMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use evencast_colluders::Response;
+use evencast_netns::{FrameRing, FrameSender, LinkIndex, Mac};
+use evencast_sys::host::clock;
+
+use crate::inlet::Inlet;
+use crate::packets;
+use crate::plan::{MachineId, Plan, Port};
+
+const LONGEST_SLEEP_NS: u64 = 50_000_000;
+
+/// A port, by its segment's place in the plan and its own in the segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Jack(pub usize, pub usize);
+
+impl Jack {
+    pub fn mac(self) -> Mac {
+        let [high, low] = (self.0 as u16).to_be_bytes();
+        [0x02, 0xed, 0, high, low, self.1 as u8]
+    }
+}
+
+/// A frame as it leaves a port.
+struct Sent {
+    from: Jack,
+    wall_ns: u64,
+    frame: Vec<u8>,
+}
+
+/// A frame that has just been handed to a machine.
+#[derive(Clone, Copy)]
+struct Cause {
+    machine: MachineId,
+    due_ns: u64,
+    handed_ns: u64,
+}
+
+pub struct Carrier {
+    plan: Plan,
+    ring: FrameRing,
+    sender: FrameSender,
+    links: HashMap<Jack, LinkIndex>,
+    jacks: HashMap<LinkIndex, Jack>,
+    inlets: HashMap<MachineId, Inlet>,
+    /// What a frame causes goes to the front. So ARP is over before a router sees another packet, which
+    /// would else be released with the first one's time.
+    sent: VecDeque<Sent>,
+    waiting: BinaryHeap<Reverse<(u64, MachineId, Vec<u8>)>>,
+    /// When each of the plan's floods next sends.
+    floods_ns: Vec<u64>,
+    lost: u64,
+}
+
+/// Carries frames until it is dropped.
+pub struct Wires {
+    stop: Arc<AtomicBool>,
+    thread: Option<JoinHandle<u64>>,
+}
+
+impl Wires {
+    pub fn start(mut carrier: Carrier) -> Self {
+        let stop = Arc::new(AtomicBool::new(false));
+        let stopped = stop.clone();
+        let thread = std::thread::spawn(move || {
+            while !stopped.load(Ordering::Relaxed) {
+                carrier.turn();
+            }
+            carrier.lost + carrier.ring.take_dropped().unwrap_or(0)
+        });
+        Self { stop, thread: Some(thread) }
+    }
+
+    /// How many frames the rig itself lost.
+    pub fn stop(&mut self) -> u64 {
+        self.stop.store(true, Ordering::Relaxed);
+        self.thread.take().and_then(|thread| thread.join().ok()).unwrap_or(0)
+    }
+}
+
+impl Drop for Wires {
+    fn drop(&mut self) {
+        self.stop();
+    }
+}
+
+fn wall_ns() -> u64 {
+    clock::now().wall.as_nanos()
+}
+
+fn nanos(span: Duration) -> u64 {
+    span.as_nanos() as u64
+}
+
+impl Carrier {
+    /// Call it from inside the namespace that holds `links`.
+    pub fn new(
+        plan: Plan,
+        links: HashMap<Jack, LinkIndex>,
+        inlets: HashMap<MachineId, Inlet>,
+    ) -> std::io::Result<Self> {
+        Ok(Self {
+            ring: FrameRing::open(None, 8192)?,
+            sender: FrameSender::open()?,
+            jacks: links.iter().map(|(&jack, &link)| (link, jack)).collect(),
+            floods_ns: vec![0; plan.floods.len()],
+            sent: VecDeque::new(),
+            waiting: BinaryHeap::new(),
+            lost: 0,
+            plan,
+            links,
+            inlets,
+        })
+    }
+
+    fn turn(&mut self) {
+        self.collect(None);
+        self.flood();
+        self.carry_all();
+        while self.waiting.peek().is_some_and(|Reverse((due_ns, ..))| *due_ns <= wall_ns()) {
+            let Reverse((due_ns, machine, packet)) = self.waiting.pop().expect("one is due");
+            let handed_ns = wall_ns();
+            self.lost += u64::from(!self.inlets[&machine].deliver(&packet, due_ns));
+            self.collect(Some(Cause { machine, due_ns, handed_ns }));
+            self.carry_all();
+        }
+        let due_ns = self.waiting.peek().map(|Reverse((due_ns, ..))| due_ns);
+        let next_ns = self.floods_ns.iter().chain(due_ns).min().copied().unwrap_or(u64::MAX);
+        self.ring.wait(Duration::from_nanos(next_ns.saturating_sub(wall_ns()).min(LONGEST_SLEEP_NS)));
+    }
+
+    fn port(&self, jack: Jack) -> &Port {
+        &self.plan.segments[jack.0].ports[jack.1]
+    }
+
+    /// Takes in what the machines have sent.
+    fn collect(&mut self, cause: Option<Cause>) {
+        while let Some((link, wall_ns, frame)) = self.ring.next(|it| (it.link, it.wall_ns, it.bytes.to_vec()))
+        {
+            let from = self.jacks[&link];
+            let (id, is_answer) = (self.port(from).machine, packets::is_own_answer(&frame));
+            let machine = &self.plan[id];
+            if is_answer && machine.is_silent {
+                continue;
+            }
+            let making_ns = if is_answer { nanos(machine.icmp_delay) } else { 0 };
+            // A host's programs send in their own time.
+            let is_kernels = machine.is_router || is_answer || packets::packet_in(&frame).is_none();
+            let is_caused = |cause: &Cause| is_kernels && cause.machine == id && cause.handed_ns <= wall_ns;
+            match cause.filter(is_caused) {
+                Some(cause) => self.sent.push_front(Sent { from, wall_ns: cause.due_ns + making_ns, frame }),
+                None => self.sent.push_back(Sent { from, wall_ns: wall_ns + making_ns, frame }),
+            }
+        }
+    }
+
+    fn flood(&mut self) {
+        let now_ns = wall_ns();
+        for (flood, next_ns) in self.plan.floods.iter().zip(&mut self.floods_ns).filter(|it| *it.1 <= now_ns)
+        {
+            // Uneven gaps, or a prober with a steady pace would always get through, or never.
+            *next_ns = now_ns + nanos(flood.gap.mul_f64(rand::random_range(0.5..1.5)));
+            let (lan, _) = self.plan.ports_of(flood.from).next().expect("a flooder is on a LAN");
+            let place = self.plan[lan].ports.iter().position(|port| port.machine == flood.from);
+            let from = Jack(lan.0, place.expect("it has a port there"));
+            self.sent.extend(flood.sources.iter().map(|&source| {
+                let packet = packets::echo(source, flood.toward, flood.ttl, 0);
+                Sent {
+                    from,
+                    wall_ns: now_ns,
+                    frame: packets::frame(Jack(lan.0, 0).mac(), from.mac(), &packet),
+                }
+            }));
+        }
+    }
+
+    fn carry_all(&mut self) {
+        while let Some(Sent { from, wall_ns, frame }) = self.sent.pop_front() {
+            let is_broadcast = frame[0] & 1 == 1;
+            for to in (0..self.plan.segments[from.0].ports.len()).map(|place| Jack(from.0, place)) {
+                if to != from && (is_broadcast || frame[..6] == to.mac()) {
+                    match packets::packet_in(&frame) {
+                        Some(packet) => self.carry_packet(from, to, wall_ns, &frame, packet),
+                        None => self.carry_arp(to, wall_ns, &frame),
+                    }
+                }
+            }
+        }
+    }
+
+    /// ARP takes no time, as if every table were warm.
+    fn carry_arp(&mut self, to: Jack, wall_ns: u64, frame: &[u8]) {
+        let claim = self.port(to).liar.as_ref().and_then(|_| packets::claim(frame, to.mac()));
+        match claim.filter(|(address, _)| !self.plan.segments[to.0].has(*address)) {
+            Some((_, frame)) => self.sent.push_front(Sent { from: to, wall_ns, frame }),
+            None => self.hand_over(to, wall_ns, frame),
+        }
+    }
+
+    fn carry_packet(&mut self, from: Jack, to: Jack, left_ns: u64, frame: &[u8], packet: &[u8]) {
+        let (source, port) = (self.port(from), self.port(to));
+        let due_ns = left_ns + nanos(source.queue + source.delay + port.delay);
+        if self.plan[port.machine].is_router {
+            return self.hand_over(to, due_ns, frame);
+        }
+        match port.liar.as_ref().map_or(Response::Pass, |liar| liar.respond(packet)) {
+            Response::Pass => self.waiting.push(Reverse((due_ns, port.machine, packet.to_vec()))),
+            Response::Swallow => {}
+            // A liar's port holds back what its daemon sends. These replies have their own lateness.
+            Response::Reply { packet, after } => self.sent.push_front(Sent {
+                from: to,
+                wall_ns: due_ns + nanos(after) - nanos(port.queue),
+                frame: packets::frame(from.mac(), to.mac(), &packet),
+            }),
+        }
+    }
+
+    fn hand_over(&mut self, to: Jack, due_ns: u64, frame: &[u8]) {
+        let cause = Cause { machine: self.port(to).machine, due_ns, handed_ns: wall_ns() };
+        self.lost += self.sender.send([(self.links[&to], frame)]) as u64;
+        self.collect(Some(cause));
+    }
+}
