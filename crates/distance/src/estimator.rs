@@ -92,6 +92,24 @@ pub trait Estimator: Send {
     /// For this node's own id: how its peers say that they serve it.
     fn verdict(&self, peer: NodeId) -> Verdict;
 
+    /// At an owner of posts: where `peer` is timed, for a post to [`follow`](Self::follow) with no survey of
+    /// its own. At most 64 bytes. None while nothing is proven.
+    fn lead(&self, _peer: NodeId) -> Option<Vec<u8>> {
+        Some(Vec::new())
+    }
+
+    /// At an owner of posts: gives up this share of its probe budget, and returns how many probes a second
+    /// that is at any one router.
+    fn lend(&mut self, _share: f64) -> f64 {
+        0.0
+    }
+
+    /// At a post: starts to time `peer` by its owner's lead, or with none stops.
+    fn follow(&mut self, _now: Instant, _peer: NodeId, _lead: Option<&[u8]>) {}
+
+    /// At a post: its whole budget, in probes a second at any one router.
+    fn borrow(&mut self, _now: Instant, _probes_per_s: f64) {}
+
     /// What is worth keeping across a restart.
     fn save(&self) -> Vec<u8> {
         Vec::new()

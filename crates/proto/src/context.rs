@@ -56,8 +56,10 @@ pub(crate) struct Context {
     pub counters: Counters,
     /// By id. It never shrinks, so an id that was once valid stays in range.
     pub peers: Vec<Peer>,
-    /// Changes whenever a peer's `up` does.
+    /// Changes whenever a peer's `up` does, or who serves it.
     pub peers_revision: u64,
+    /// By id: the most that this host credits, or none if another serves the peer. Empty without posts.
+    most_credit_us: Vec<Option<u32>>,
     /// Members that have just left the roster, and until when their last batches may be fetched.
     pub leavers: Vec<(Member, Instant)>,
     pub outbox: VecDeque<(NodeId, Bytes)>,
@@ -75,6 +77,7 @@ impl Context {
             rng,
             counters: Counters::default(),
             peers_revision: 0,
+            most_credit_us: Vec::new(),
             leavers: Vec::new(),
             outbox: VecDeque::new(),
         }
@@ -120,6 +123,18 @@ impl Context {
 
     pub fn set_guest(&mut self, id: NodeId, guest: Guest) {
         self.peers[id.index()].guest = guest;
+    }
+
+    /// The most that this host credits `id`. None if it sends `id` no timed copies.
+    pub fn most_credit(&self, id: NodeId) -> Option<Duration> {
+        let most_us = self.most_credit_us.get(id.index()).map_or(Some(u32::MAX), |most_us| *most_us)?;
+        self.is_up(id).then(|| Duration::from_micros(most_us.into()).min(self.roster.rules().max_delay))
+    }
+
+    pub fn set_most_credit(&mut self, id: NodeId, most_us: Option<u32>) {
+        self.most_credit_us.resize(self.peers.len(), Some(u32::MAX));
+        self.peers_revision +=
+            u64::from(std::mem::replace(&mut self.most_credit_us[id.index()], most_us) != most_us);
     }
 
     pub fn peer_count(&self) -> usize {

@@ -2,9 +2,10 @@
 //!
 //! An order leaves through `publish`, and `relay` if its batch is large. It crosses the `wire` in a
 //! `session`, passes `admission`, and joins its publisher's `stream`. What is lost comes by `repair`,
-//! and witnesses `confirm` it. [`Core`] joins them.
+//! and witnesses `confirm` it. [`Core`] joins them. A publisher may have a `post` near each peer send for it.
 
 pub mod crypto;
+pub mod post;
 pub mod store;
 pub mod wire;
 

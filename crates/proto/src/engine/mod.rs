@@ -4,6 +4,7 @@ mod ahead;
 #[cfg(feature = "testbed")]
 mod conducted;
 mod echo;
+mod posts;
 mod receive;
 mod relayed;
 
@@ -27,6 +28,8 @@ use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
 #[cfg(feature = "testbed")]
 use crate::hooks::conduct::Conduct;
+use crate::post::fleet::Fleet;
+use crate::post::lease::Leases;
 use crate::publish::burst::{Burst, BurstId};
 use crate::publish::calendar::WireCosts;
 use crate::publish::planner::{Planner, RoutePolicy};
@@ -110,6 +113,8 @@ pub struct Core<S: Suite, L> {
     attester: Attester,
     witnesses: Witnesses,
     publisher: Publisher,
+    fleet: Fleet<S>,
+    leases: Leases<S>,
     /// For each publisher that has sent a key.
     supplies: FxHashMap<NodeId, Supply>,
     spares: Spares,
@@ -136,6 +141,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             estimator,
             public: secret.public(),
             sessions: Sessions::new(secret.clone()),
+            fleet: Fleet::new(now, secret.clone(), blake3::derive_key("evencast fleet", &seed)),
+            leases: Leases::new(),
             publisher: Publisher::new(
                 secret,
                 Planner::new(costs, route, context.rng.random()),
@@ -235,6 +242,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.anti_entropy.timeout(),
             self.witnesses.timeout(),
             self.publisher.timeout(),
+            self.fleet.timeout(),
             if self.caught_up { self.attester.timeout() } else { Instant::NEVER },
         ];
         timeouts.into_iter().fold(Instant::NEVER, Instant::min)
@@ -249,6 +257,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.conduct.as_ref().is_some_and(|conduct| conduct.poll_timeout() <= now.mono) {
             self.run_conduct(|conduct, out| conduct.handle_timeout(now, out));
         }
+        self.fleet.handle_timeout(now, &mut self.context, self.estimator.as_mut());
+        self.publisher.planner.posts_lead = self.fleet.lead();
         let Self { context, streams, neighbours, .. } = self;
         context.leavers.retain(|(_, until)| now.mono < *until);
         self.sessions.handle_timeout(now.mono, context);
@@ -309,9 +319,13 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     fn poll_honest(&mut self, now: Now) -> Option<Output<S>> {
         let Self { context, sessions, estimator, .. } = self;
-        if let Some(burst) =
+        if let Some(haul) = self.fleet.haul.take() {
+            return Some(Output::Burst(haul));
+        }
+        if let Some((burst, batch)) =
             self.publisher.poll_burst(now.mono, self.durable, context, sessions, estimator.as_ref())
         {
+            self.fleet.load(now, context.me, &mut self.publisher.planner, &batch, burst.instant);
             return Some(Output::Burst(burst));
         }
         self.advance_publisher(now);
@@ -325,7 +339,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         if rise(&mut self.told.confirmed, self.witnesses.confirmed()) {
             return Some(Output::Confirmed(self.told.confirmed));
         }
-        if let Some((to, bytes)) = self.sessions.hellos.pop_front() {
+        if let Some((to, bytes)) =
+            self.sessions.hellos.pop_front().or_else(|| self.fleet.datagrams.pop_front())
+        {
             return Some(Output::Datagram { to, bytes });
         }
         loop {
@@ -369,7 +385,10 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn health(&self) -> Health {
         Health {
             refusal: self.refusal(),
-            fairness: self.estimator.readiness(),
+            fairness: match self.estimator.readiness() {
+                Readiness::Fair if self.fleet.is_degraded(&self.context) => Readiness::Degraded,
+                readiness => readiness,
+            },
             caught_up: self.caught_up,
             cut_off: self.anti_entropy.cut_off,
             confirming: self.witnesses.is_confirming(),

@@ -7,6 +7,7 @@ use evencast_types::{Instant, NodeId, Now};
 use super::Core;
 use crate::context::Guest;
 use crate::crypto::Suite;
+use crate::post::PostNumber;
 use crate::repair::Grounds;
 use crate::repair::anti_entropy::{answer_ping, print};
 use crate::store::Store;
@@ -30,6 +31,9 @@ const FORWARD_COST: Duration = Duration::from_micros(10);
 impl<S: Suite, L: Store> Core<S, L> {
     /// Opens `datagram` in place. `arrived` is the kernel's timestamp.
     pub fn handle_datagram(&mut self, arrived: Now, datagram: &mut [u8]) {
+        if let Some(post) = PostNumber::unmark(datagram) {
+            return self.handle_post_datagram(arrived, post, datagram);
+        }
         let envelope = match Datagram::decode(datagram) {
             Some(Datagram::Sealed(envelope)) => envelope,
             Some(Datagram::Hello(hello)) => return self.handle_hello(arrived.mono, &hello, datagram),
@@ -59,6 +63,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             self.estimator.handle_peer_up(now, peer);
             self.renew_bypass(peer);
+            self.leases.forget(peer);
+            self.fleet.handle_new_session(now, peer);
         }
         if greeting.new_session || greeting.wants_proof {
             self.handle_round_trip(now, peer);
@@ -70,7 +76,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.locality.consider(now, &self.context, peer);
     }
 
-    fn handle_frame(&mut self, arrived: Now, from: NodeId, frame: Frame<'_>) {
+    pub(super) fn handle_frame(&mut self, arrived: Now, from: NodeId, frame: Frame<'_>) {
         let now = arrived.mono;
         if !self.afford(now, from, &frame) {
             return self.context.counters.dropped_over_rate += 1;
@@ -95,7 +101,17 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.handle_shard(arrived, &shard);
             }
             Frame::Need { publisher } => self.spares.handle_need(now, &mut self.context, from, publisher),
-            Frame::Bypass {} => self.publisher.planner.handle_bypass(now, &self.context, from),
+            Frame::Bypass {} => {
+                self.publisher.planner.handle_bypass(now, &self.context, from);
+                self.fleet.handle_bypass(now, from);
+            }
+            Frame::Delegate { serial, posts } => {
+                self.leases.handle_delegate(now, from, serial, &posts);
+                self.send_lease_receipt(from);
+            }
+            Frame::Knock {} => self.send_lease_receipt(from),
+            Frame::Leased { serial, heard } => self.fleet.handle_leased(now, from, serial, &heard),
+            Frame::Unserved {} => self.fleet.handle_unserved(now, from),
             Frame::Status { locality } => self.context.set_locality(from, locality),
             Frame::Guest { host, reach_us } => self.context.set_guest(from, Guest { host, reach_us }),
             Frame::Follow {} => self.neighbours.handle_follow(now, &mut self.context, from),
@@ -157,6 +173,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             | Frame::Pong { .. }
             | Frame::Echo { .. }
             | Frame::Follow {}
+            | Frame::Delegate { .. }
+            | Frame::Knock {}
+            | Frame::Leased { .. }
+            | Frame::Unserved {}
             | Frame::Bypass {}
             | Frame::Need { .. }
             | Frame::Status { .. }
@@ -322,6 +342,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 Change::Advanced { publisher, timed } => {
                     if context.peers[publisher.index()].witnessed {
                         self.attester.owe(now, publisher);
+                    }
+                    if self.leases.handle_advance(now, publisher, timed) {
+                        context.send(publisher, &Frame::Unserved {});
                     }
                     if timed {
                         self.neighbours.handle_copy(now);

@@ -19,7 +19,7 @@ pub(crate) struct Layout {
     pub smear: Duration,
 }
 
-/// The peers that are up, the farthest first.
+/// The peers that are up and served from this host, the farthest first.
 #[derive(Default)]
 pub(crate) struct Audience {
     revisions: Option<(u64, u64)>,
@@ -39,12 +39,18 @@ impl Audience {
         }
         // The last order is nearly right, which makes the sort cheap, unless the peers have changed.
         if self.revisions.is_none_or(|(peers_revision, _)| peers_revision != context.peers_revision) {
-            self.peers = context.roster.ids().iter().copied().filter(|&id| context.is_up(id)).collect();
+            self.peers = context
+                .roster
+                .ids()
+                .iter()
+                .copied()
+                .filter(|&id| context.most_credit(id).is_some())
+                .collect();
         }
-        let cap = context.roster.rules().max_delay;
         let delays = &mut self.delay_by_id_ns;
         delays.resize(context.peers.len(), 0);
         for &id in context.roster.ids() {
+            let cap = context.most_credit(id).unwrap_or(context.roster.rules().max_delay);
             delays[id.index()] = estimator.one_way(id).unwrap_or_default().min(cap).as_nanos() as u32;
         }
         let due_ns = |id: &NodeId| -i64::from(delays[id.index()]);

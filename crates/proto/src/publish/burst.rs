@@ -7,12 +7,19 @@ use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
 
 use crate::crypto::Suite;
+use crate::post::PostNumber;
 use crate::session::seal;
 use crate::wire::{Envelope, Lane, MAX_DATAGRAM_BYTES};
 
 /// The end of the burst's batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct BurstId(pub u64);
+
+impl BurstId {
+    /// Of every burst that takes a batch to its publisher's posts. Its departures' peers are not
+    /// members, but places in its own list of posts.
+    pub const HAUL: Self = Self(u64::MAX);
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Departure {
@@ -48,7 +55,10 @@ pub struct Burst<S: Suite> {
     pub payloads: Vec<Payload>,
     /// For each payload that is a shard to be relayed, its group. Hundreds of them share a few shards.
     pub(crate) relay_prefixes: Vec<Option<Bytes>>,
-    pub(crate) from: NodeId,
+    /// The publisher.
+    pub from: NodeId,
+    /// The publisher's post that sends it, if one does.
+    pub(crate) post: Option<PostNumber>,
     pub(crate) links: Links<S>,
 }
 
@@ -59,7 +69,9 @@ impl<S: Suite> Burst<S> {
             self.links[departure.peer.index()].as_ref().expect("a burst goes only to peers with a session");
         let Payload { lane, counter, .. } = self.payloads[usize::from(departure.payload)];
         let envelope = Envelope { lane, from: self.from, counter };
-        (link.address, seal::seal_parts::<S>(&link.cipher, envelope, self.parts(departure.payload), out))
+        let length = seal::seal_parts::<S>(&link.cipher, envelope, self.parts(departure.payload), out);
+        self.post.iter().for_each(|post| post.mark(out));
+        (link.address, length)
     }
 
     pub fn datagram_bytes(&self, departure: &Departure) -> usize {

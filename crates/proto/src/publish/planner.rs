@@ -62,6 +62,8 @@ pub(crate) struct Planner {
     /// Refresh it before choosing or booking.
     pub audience: Audience,
     pub costs: WireCosts,
+    /// How long the publisher's posts need, between a batch's booking and its instant.
+    pub posts_lead: Duration,
     policy: RoutePolicy,
     /// Each burst has a stream of its own, so that no other traffic shifts its lots.
     rng: ChaCha8Rng,
@@ -81,6 +83,7 @@ impl Planner {
         Self {
             audience: Audience::default(),
             costs,
+            posts_lead: Duration::ZERO,
             policy,
             rng: ChaCha8Rng::from_seed(seed),
             dealer: Dealer::default(),
@@ -107,8 +110,9 @@ impl Planner {
         (booked + self.lead(route)).max(self.last_instant)
     }
 
-    fn lead(&self, route: Route) -> Duration {
-        MARGIN + self.audience.farthest() + if route == Route::Relayed { BODY_LEAD } else { Duration::ZERO }
+    pub fn lead(&self, route: Route) -> Duration {
+        let body_lead = if route == Route::Relayed { BODY_LEAD } else { Duration::ZERO };
+        self.posts_lead.max(MARGIN + self.audience.farthest() + body_lead)
     }
 
     /// Direct copies cost receivers least and show nothing early. They go unless they would crowd the wire.
@@ -165,6 +169,7 @@ impl Planner {
             payloads: Vec::new(),
             relay_prefixes: Vec::new(),
             from: context.me,
+            post: None,
             links,
         };
         let timed = match route {

@@ -259,7 +259,7 @@ impl Publisher {
         context: &mut Context,
         sessions: &mut Sessions<S>,
         estimator: &dyn Estimator,
-    ) -> Option<Burst<S>> {
+    ) -> Option<(Burst<S>, Batch)> {
         let Syncing { batch, hash, route, signed_at, instant, .. } =
             self.syncing.pop_front_if(|it| it.mark <= durable)?;
         self.sync_time = (self.sync_time * 7 + (now - signed_at).min(LONGEST_SYNC_ALLOWANCE)) / 8;
@@ -268,8 +268,14 @@ impl Publisher {
         let burst = self.planner.book(now, context, sessions.links(context), &batch, route, instant);
         // With nobody to send to there is no burst to wait for.
         let release_at = if burst.departures.is_empty() { burst.instant } else { Instant::NEVER };
-        self.flying.push_back(Flying { batch, hash, route, instant: burst.instant, release_at });
-        Some(burst)
+        self.flying.push_back(Flying {
+            batch: batch.clone(),
+            hash,
+            route,
+            instant: burst.instant,
+            release_at,
+        });
+        Some((burst, batch))
     }
 
     pub fn handle_burst_sent(&mut self, now: Instant, id: BurstId) {

@@ -330,6 +330,11 @@ record! {
     Echo { stamp: u64, is_full: bool, is_answer: bool }
 }
 
+record! {
+    /// What the post with this number seals its copies with, for one peer.
+    PostKey { post: u8, key: u128 }
+}
+
 /// Declares the frames. Each is its tag, then its fields in order.
 macro_rules! frames {
     ($($(#[$doc:meta])* $tag:literal $name:ident { $($field:ident: $type:ty),* })*) => {
@@ -402,6 +407,14 @@ frames! {
     30 Spare { group: Vec<NodeId>, shard: Shard<'a> }
     /// The sender is short of this publisher's shards, and asks for spares for the next few seconds.
     31 Need { publisher: NodeId }
+    /// These posts, and no others, send for the sender. A list with a higher serial replaces it.
+    40 Delegate { serial: u32, posts: Vec<PostKey> }
+    /// The sender holds that list, and has heard from these of its posts.
+    41 Leased { serial: u32, heard: Vec<u8> }
+    /// From a post, to be heard.
+    42 Knock {}
+    /// The receiver's batches come only by repair, though it has named posts.
+    43 Unserved {}
     60 Echo { echo: Echo }
 }
 

@@ -1,0 +1,71 @@
+//! The core's part in posts: as the owner of a fleet, and as a peer of other members' posts.
+
+use std::time::Duration;
+
+use evencast_types::{NodeId, Now};
+
+use super::Core;
+use crate::crypto::Suite;
+use crate::post::lease::Unopened;
+use crate::post::{FleetPlan, FleetStatus, PostNumber, handshake};
+use crate::store::Store;
+use crate::wire::{Datagram, Frame};
+
+impl<S: Suite, L: Store> Core<S, L> {
+    /// Replaces this node's posts.
+    pub fn set_fleet(&mut self, now: Now, plan: FleetPlan) {
+        self.fleet.set_plan(now.mono, &self.context, plan, self.publisher.is_open());
+    }
+
+    /// The time source's bound on the wall clock's error. Until it is given, no post serves.
+    pub fn set_clock_error(&mut self, error: Option<Duration>) {
+        self.fleet.clock.error = error;
+    }
+
+    pub fn fleet(&self) -> FleetStatus {
+        self.fleet.status(&self.context, self.estimator.as_ref())
+    }
+
+    /// The post that sends `peer` its copies, and what it credits.
+    pub fn post_for(&self, peer: NodeId) -> Option<(&str, Duration)> {
+        self.fleet.server(peer)
+    }
+
+    pub(super) fn handle_post_datagram(&mut self, arrived: Now, post: PostNumber, datagram: &mut [u8]) {
+        if handshake::owner_of(datagram) == Some(self.context.me) {
+            let taken = self.fleet.handle_datagram(arrived, &self.context, post, datagram);
+            return self.context.counters.dropped_forged += u64::from(taken.is_none());
+        }
+        let Some(Datagram::Sealed(envelope)) = Datagram::decode(datagram) else {
+            return self.context.counters.dropped_malformed += 1;
+        };
+        let (owner, is_up) = (envelope.from, self.context.is_up(envelope.from));
+        let counters = &mut self.context.counters;
+        let mut frames = match self.leases.open(arrived.mono, post, envelope, datagram) {
+            Ok(frames) if is_up => frames,
+            Ok(_) | Err(Unopened::NoLease) => return counters.dropped_no_session += 1,
+            Err(Unopened::Repeated) => return counters.copies_repeated += 1,
+            Err(Unopened::Forged) => return counters.dropped_forged += 1,
+        };
+        #[cfg(feature = "testbed")]
+        self.run_conduct(|conduct, out| conduct.handle_frames(arrived, owner, frames, out));
+        while let Some(frame) = Frame::decode(&mut frames) {
+            // A post speaks for its owner in nothing but the owner's signed batches.
+            match frame {
+                Frame::Copy { .. }
+                | Frame::Key { .. }
+                | Frame::Shard { .. }
+                | Frame::Relay { .. }
+                | Frame::Spare { .. }
+                | Frame::Knock {} => self.handle_frame(arrived, owner, frame),
+                _ => self.context.counters.dropped_unasked += 1,
+            }
+        }
+    }
+
+    pub(super) fn send_lease_receipt(&mut self, owner: NodeId) {
+        if let Some(receipt) = self.leases.receipt(owner) {
+            self.context.send(owner, &receipt);
+        }
+    }
+}

@@ -1,0 +1,325 @@
+//! The owner's side of posts: its links to them, and every batch's way there.
+
+mod grants;
+mod outpost;
+mod review;
+mod search;
+mod seat;
+mod summary;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_distance::Estimator;
+use evencast_types::{Instant, NodeId, Now, PublicKey, WallTime};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use self::outpost::Outpost;
+use self::search::TIMERS;
+use self::seat::Seat;
+use super::clock::ClockWatch;
+use super::handshake::{Pair, is_handshake};
+use super::link::Heard;
+use super::message::{BEAT, Beat, Figure, Pulse};
+use super::{MOST_POSTS, PostNumber, Standing, haul};
+use crate::context::Context;
+use crate::crypto::{SecretKey, Suite};
+use crate::publish::burst::{self, Burst, BurstId, Departure, Payload};
+use crate::publish::calendar::{slot_at_or_after, slot_start};
+use crate::publish::planner::Planner;
+use crate::session::seal::sealed_bytes;
+use crate::wire::batch::Batch;
+use crate::wire::{Datagram, Lane};
+
+const TICK: Duration = Duration::from_millis(25);
+/// While peers wait to be looked at, turns come this often. They are short, to spare the hand-over.
+const BUSY_TICK: Duration = Duration::from_millis(1);
+/// The part of its probe budget that an owner lends to its posts.
+const LENT_SHARE: f64 = 0.6;
+/// For the haul to leave its owner, for its jitter, and for the post to check and book the batch.
+const HAUL_SLACK: Duration = Duration::from_millis(2);
+/// For a haul to reach the sending threads.
+const HAUL_NOTICE: Duration = Duration::from_micros(100);
+/// A peer's word that its copies do not come is about an earlier server, until this long after a change.
+const UNSERVED_GRACE: Duration = Duration::from_millis(600);
+
+/// An owner's word that a host may read its batches early, and send them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Delegation {
+    pub name: String,
+    pub key: PublicKey,
+    pub address: SocketAddrV4,
+    pub expires: WallTime,
+}
+
+/// What a host credits a peer that it serves in place of a nearer post.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fallback {
+    /// Only what is safe on a lopsided route, so the peer is late.
+    #[default]
+    Late,
+    /// Half the round trip, so the peer may be early, and flooding a post may pay.
+    Halved,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct FleetPlan {
+    /// Any past [`MOST_POSTS`] are left out.
+    pub posts: Vec<Delegation>,
+    /// The most that is credited to a peer outside the venue file's pinned prefixes, and so the most that
+    /// it can win with a router of its own.
+    pub unlisted_credit: Duration,
+    pub fallback: Fallback,
+}
+
+impl Default for FleetPlan {
+    fn default() -> Self {
+        Self { posts: Vec::new(), unlisted_credit: Duration::from_millis(2), fallback: Fallback::Late }
+    }
+}
+
+pub(crate) struct Fleet<S: Suite> {
+    secret: SecretKey,
+    plan: FleetPlan,
+    pub clock: ClockWatch,
+    rng: ChaCha8Rng,
+    posts: Vec<Outpost<S>>,
+    /// By id. Empty until there has been a post.
+    seats: Vec<Seat>,
+    /// Peers to be looked at before their turn.
+    stirred: BTreeSet<NodeId>,
+    /// How far the lap of all peers has come.
+    lap: usize,
+    /// How many peers are late, by [`seat::Lateness`].
+    late: [usize; 3],
+    probes_per_s: f64,
+    hauled: u64,
+    tick_at: Instant,
+    beat_at: Instant,
+    wake: Instant,
+    pub datagrams: VecDeque<(SocketAddrV4, Vec<u8>)>,
+    pub haul: Option<Burst<S>>,
+}
+
+impl<S: Suite> Fleet<S> {
+    pub fn new(now: Now, secret: SecretKey, seed: [u8; 32]) -> Self {
+        Self {
+            secret,
+            plan: FleetPlan::default(),
+            clock: ClockWatch::new(now),
+            rng: ChaCha8Rng::from_seed(seed),
+            posts: Vec::new(),
+            seats: Vec::new(),
+            stirred: BTreeSet::new(),
+            lap: 0,
+            late: [0; 3],
+            probes_per_s: 0.0,
+            hauled: 0,
+            tick_at: now.mono,
+            beat_at: now.mono,
+            wake: Instant::NEVER,
+            datagrams: VecDeque::new(),
+            haul: None,
+        }
+    }
+
+    /// A post that is no longer in `plan` gets no further batch. One that is added to a node that
+    /// `is_sending` changes nothing until it has timed its peers.
+    pub fn set_plan(&mut self, now: Instant, context: &Context, plan: FleetPlan, is_sending: bool) {
+        let is_same = |a: &Delegation, b: &Delegation| (a.key, a.address) == (b.key, b.address);
+        let is_revoked = |post: &mut Outpost<S>| !plan.posts.iter().any(|it| is_same(it, &post.delegation));
+        for post in self.posts.extract_if(.., is_revoked) {
+            for seat in &mut self.seats {
+                seat.grants.retain(now, |other| other != post.number);
+                seat.search.forget(post.number);
+                seat.placing.server.take_if(|server| *server == post.number);
+            }
+        }
+        for delegation in &plan.posts {
+            let is_free = |number: &PostNumber| self.posts.iter().all(|post| post.number != *number);
+            let free = (0..MOST_POSTS as u8).map(PostNumber).find(is_free);
+            match self.posts.iter_mut().find(|post| is_same(&post.delegation, delegation)) {
+                Some(post) => post.delegation = delegation.clone(),
+                None => {
+                    let pair =
+                        Pair::new::<S>(context.roster.name(), context.me, &self.secret, delegation.key);
+                    self.posts.extend(free.map(|it| Outpost::new(it, delegation.clone(), pair, is_sending)));
+                }
+            }
+        }
+        self.plan = plan;
+        if !self.posts.is_empty() || !self.seats.is_empty() {
+            self.stir_all(now, context);
+        }
+    }
+
+    fn stir(&mut self, now: Instant, peer: NodeId) {
+        self.stirred.insert(peer);
+        self.wake = self.wake.min(now + BUSY_TICK);
+    }
+
+    fn stir_all(&mut self, now: Instant, context: &Context) {
+        self.seats.resize_with(context.peers.len(), Seat::default);
+        (0..self.seats.len()).for_each(|index| self.stir(now, NodeId(index as u16)));
+    }
+
+    fn with_seat(&mut self, now: Instant, peer: NodeId, change: impl FnOnce(&mut Seat)) {
+        if let Some(seat) = self.seats.get_mut(peer.index()) {
+            change(seat);
+            self.stir(now, peer);
+        }
+    }
+
+    /// The peer has forgotten its leases.
+    pub fn handle_new_session(&mut self, now: Instant, peer: NodeId) {
+        self.with_seat(now, peer, |seat| seat.grants.retain(now, |_| false));
+    }
+
+    pub fn handle_leased(&mut self, now: Instant, peer: NodeId, serial: u32, heard: &[u8]) {
+        self.with_seat(now, peer, |seat| seat.grants.handle_leased(now, serial, heard));
+    }
+
+    /// Its post must be heard anew. Meanwhile a stand-in serves it, which is never sooner.
+    pub fn handle_unserved(&mut self, now: Instant, peer: NodeId) {
+        self.with_seat(now, peer, |seat| {
+            let server = seat.placing.server.filter(|_| now >= seat.since + UNSERVED_GRACE);
+            seat.grants.retain(now, |post| Some(post) != server);
+        });
+    }
+
+    pub fn handle_bypass(&mut self, now: Instant, peer: NodeId) {
+        self.with_seat(now, peer, |seat| seat.bypasses = true);
+    }
+
+    /// From one of this node's own posts. None if it is not authentic.
+    pub fn handle_datagram(
+        &mut self,
+        arrived: Now,
+        context: &Context,
+        number: PostNumber,
+        datagram: &mut [u8],
+    ) -> Option<()> {
+        let now = arrived.mono;
+        let post = self.posts.iter_mut().find(|post| post.number == number)?;
+        if is_handshake(datagram) {
+            post.handle_answer(now, context, datagram).then_some(())?;
+            for seat in &mut self.seats {
+                seat.grants.retain(now, |other| other != number);
+                seat.search.set_figure(number, None);
+            }
+            self.stir_all(now, context);
+            return Some(());
+        }
+        let Datagram::Sealed(envelope) = Datagram::decode(datagram)? else { return None };
+        match post.link.as_mut()?.open::<Pulse, Figure>(envelope, datagram)? {
+            Heard::Sign(pulse) => post.handle_pulse(arrived, pulse),
+            Heard::Entries(figures) => {
+                for (peer, figure) in figures {
+                    self.with_seat(now, peer, |seat| seat.search.set_figure(number, figure));
+                }
+            }
+            Heard::Haul(_) | Heard::Ack => {}
+        }
+        Some(())
+    }
+
+    pub fn timeout(&self) -> Instant {
+        self.wake
+    }
+
+    pub fn handle_timeout(&mut self, now: Now, context: &mut Context, estimator: &mut dyn Estimator) {
+        if now.mono < self.wake {
+            return;
+        }
+        self.seats.resize_with(context.peers.len(), Seat::default);
+        if now.mono >= self.tick_at {
+            self.tick_at = now.mono + TICK;
+            self.tick(now, context, estimator);
+        }
+        self.review_some(now.mono, context, estimator);
+        for post in &mut self.posts {
+            let Some(link) = &mut post.link else { continue };
+            link.flush(now.mono);
+            while let Some(datagram) = link.poll_datagram() {
+                self.datagrams.push_back((post.delegation.address, datagram));
+            }
+        }
+        self.wake = if self.stirred.is_empty() { self.tick_at } else { now.mono + BUSY_TICK };
+    }
+
+    fn tick(&mut self, now: Now, context: &Context, estimator: &mut dyn Estimator) {
+        let (clock, mut has_changed) = (self.clock.observe(now), false);
+        let is_beat = now.mono >= self.beat_at;
+        if is_beat {
+            self.beat_at = now.mono + BEAT - TICK / 2;
+            let share = if self.posts.is_empty() { 0.0 } else { LENT_SHARE };
+            self.probes_per_s = estimator.lend(share) / TIMERS.min(self.posts.len().max(1)) as f64;
+        }
+        for post in &mut self.posts {
+            let standing = post.judge(now, clock, context.roster.rules().max_delay);
+            has_changed |= std::mem::replace(&mut post.standing, standing) != standing;
+            if standing == Standing::Expired {
+                (post.link, post.pulse) = (None, None);
+            }
+            self.datagrams.extend(post.call(now.mono, &mut self.rng).map(|it| (post.delegation.address, it)));
+            if let Some(link) = post.link.as_mut().filter(|_| is_beat) {
+                link.sign(Beat { sent: now.wall, probes_per_s: self.probes_per_s });
+            }
+        }
+        if has_changed {
+            self.stir_all(now.mono, context);
+        }
+        self.go_on_with_lap(now.mono, context);
+    }
+
+    /// How long before its instant a batch must be booked, for every post to have it in time.
+    pub fn lead(&self) -> Duration {
+        let fit = self.posts.iter().filter(|post| post.standing == Standing::Fit && !post.is_joining);
+        fit.map(|post| post.lead() + HAUL_SLACK).max().unwrap_or_default()
+    }
+
+    /// Books the way of `batch` to each post that serves a peer, the one that needs it soonest first.
+    pub fn load(&mut self, now: Now, me: NodeId, planner: &mut Planner, batch: &Batch, instant: Instant) {
+        if self.posts.is_empty() || !self.clock.observe(now).is_trusted() {
+            return;
+        }
+        let serves = |post: &&Outpost<S>| post.standing == Standing::Fit && post.peers > 0;
+        let mut serving: Vec<_> = self.posts.iter().filter(serves).collect();
+        serving.sort_by_key(|post| std::cmp::Reverse(post.lead()));
+        let link = |post: &&Outpost<S>| {
+            Some(burst::Link { address: post.delegation.address, cipher: post.link.as_ref()?.send.clone() })
+        };
+        let links: Arc<[_]> = serving.iter().filter_map(link).map(Some).collect();
+        let payload = |frames| {
+            self.hauled += 1;
+            Payload { lane: Lane::Body, counter: self.hauled, frames }
+        };
+        let payloads: Vec<_> = haul::load::<S>(batch, now.wall_at(instant), self.rng.random())
+            .into_iter()
+            .map(payload)
+            .collect();
+        let load = planner.costs.load(sealed_bytes(payloads[0].frames.len()));
+        let (mut slot, mut departures) = (slot_at_or_after(now.mono + HAUL_NOTICE), Vec::new());
+        for (peer, payload) in (0..links.len()).flat_map(|it| (0..payloads.len()).map(move |part| (it, part)))
+        {
+            slot = planner.calendar.book_body(slot, load);
+            let (peer, payload) = (NodeId(peer as u16), payload as u16);
+            departures.push(Departure { at: slot_start(slot), peer, payload, timed: false });
+        }
+        self.haul = (!departures.is_empty()).then(|| Burst {
+            id: BurstId::HAUL,
+            instant,
+            departures,
+            payloads,
+            relay_prefixes: Vec::new(),
+            from: me,
+            post: None,
+            links,
+        });
+    }
+}

@@ -1,0 +1,119 @@
+//! Who serves one peer, and the most that it may credit.
+//!
+//! Only the nearest host credits a leg in full. Any other credits what is safe however lopsided the leg.
+//! So whatever moves a peer to another host, be it a fault, a flood or the peer's own silence, can only
+//! make it later.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, Roster};
+use rand::Rng;
+use smallvec::SmallVec;
+
+use super::grants::Grants;
+use super::search::{Found, Keepers, Prospect, Search};
+use super::{Fallback, FleetPlan};
+use crate::post::PostNumber;
+use crate::post::message::micros;
+
+/// Hosts that differ by less than this are equally near.
+const TIE_US: u32 = 500;
+/// A post serves unless the owner is nearer by this much, which spares the owner's link.
+const OWNER_HANDICAP_US: u32 = 1000;
+/// A stand-in credits this much beyond the last link that the venue vouches for.
+const SAFE_CREDIT_US: u32 = 1000;
+
+/// Why a peer is credited less than its server has timed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lateness {
+    Fault,
+    Unlisted,
+    Unreached,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Placing {
+    /// None is the owner.
+    pub server: Option<PostNumber>,
+    pub most_credit_us: u32,
+    /// The server's own figure.
+    pub leg_us: u32,
+    pub is_stand_in: bool,
+    pub lateness: Option<Lateness>,
+}
+
+/// What is the same for every peer.
+pub(super) struct Terms<'a> {
+    pub now: Instant,
+    pub roster: &'a Roster,
+    pub plan: &'a FleetPlan,
+    pub posts: &'a [Prospect],
+    pub patience: Duration,
+}
+
+#[derive(Default)]
+pub(super) struct Seat {
+    pub lead: Option<Vec<u8>>,
+    /// The owner's own figure, if the peer has a distance that posts can time.
+    pub own_us: Option<u32>,
+    pub search: Search,
+    pub grants: Grants,
+    pub ready: Keepers,
+    pub placing: Placing,
+    /// When its server last changed.
+    pub since: Instant,
+    pub bypasses: bool,
+    /// The posts that have a duty for it.
+    pub involved: SmallVec<[PostNumber; 8]>,
+}
+
+impl Seat {
+    /// Serves a peer whose distance the posts can time.
+    pub fn place(&mut self, terms: &Terms<'_>, peer: NodeId, own_us: u32, rng: &mut impl Rng) -> Placing {
+        let Found { mut ready, nearest_us } =
+            self.search.advance(terms.now, terms.posts, own_us, terms.patience);
+        let own_rank_us = own_us.saturating_add(OWNER_HANDICAP_US);
+        ready.retain(|post| self.search.figure_us(*post).is_some_and(|us| us <= own_rank_us));
+        let server = self.choose(terms, ready, rng);
+        let leg_us = server.and_then(|post| self.search.figure_us(post)).unwrap_or(own_us);
+        let is_stand_in = leg_us > nearest_us.saturating_add(TIE_US);
+
+        let note = terms.roster.note_on(peer).filter(|note| note.pinned);
+        let has_fleet = terms.posts.iter().any(|post| !post.is_joining);
+        let listed_us =
+            if note.is_none() && has_fleet { micros(terms.plan.unlisted_credit) } else { u32::MAX };
+        let last_link_us = note.and_then(|note| note.last_link).map_or(0, micros);
+        let safe_us = match terms.plan.fallback {
+            Fallback::Late if is_stand_in => SAFE_CREDIT_US.saturating_add(last_link_us),
+            Fallback::Late | Fallback::Halved => u32::MAX,
+        };
+        let is_short = |most_us: u32| leg_us > most_us.saturating_add(TIE_US);
+        let is_unreached = self.ready.first().is_some_and(|&best| {
+            Some(best) != server && self.search.figure_us(best) <= Some(nearest_us.saturating_add(TIE_US))
+        });
+        let lateness = match is_stand_in && is_short(SAFE_CREDIT_US.saturating_add(last_link_us)) {
+            true => Some(if is_unreached { Lateness::Unreached } else { Lateness::Fault }),
+            false => is_short(listed_us).then_some(Lateness::Unlisted),
+        };
+        Placing { server, most_credit_us: listed_us.min(safe_us), leg_us, is_stand_in, lateness }
+    }
+
+    /// Serves a peer with no proven distance from where its neighbours are served. It is credited nothing,
+    /// so it cannot gain by naming false ones.
+    pub fn place_beside(&mut self, terms: &Terms<'_>, neighbours: Keepers, rng: &mut impl Rng) -> Placing {
+        self.search.stop();
+        Placing { server: self.choose(terms, neighbours, rng), ..Placing::default() }
+    }
+
+    /// Introduces the `ready` posts to the peer, and returns the best that it hears.
+    fn choose(&mut self, terms: &Terms<'_>, ready: Keepers, rng: &mut impl Rng) -> Option<PostNumber> {
+        let may_serve =
+            |post: PostNumber| terms.posts.iter().any(|it| it.number == post && it.is_fit && !it.is_joining);
+        let candidates = ready.iter().copied().chain(self.placing.server.filter(|_| !ready.is_empty()));
+        let server = { candidates }.find(|&post| may_serve(post) && self.grants.is_heard(post));
+        self.grants.retain(terms.now, |post| ready.contains(&post) || Some(post) == server);
+        ready.iter().for_each(|&post| self.grants.add(terms.now, post, rng));
+        self.ready = ready;
+        server
+    }
+}

@@ -1,0 +1,64 @@
+//! A batch's untimed way from its owner to the posts. It is erasure-coded, since a loss here would make a
+//! whole metro late, and there is no time to ask again.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use evencast_types::WallTime;
+
+use crate::crypto::Suite;
+use crate::wire::batch::Batch;
+use crate::wire::body::{Opening, Shape, body_name, seal_shards};
+use crate::wire::{BodyKey, Field};
+
+/// One spare shard, and another for each this many.
+const SHARDS_PER_SPARE: usize = 6;
+/// Batches come in order, so few are ever half here.
+const MOST_OPEN: usize = 16;
+
+/// The contents of one datagram each.
+pub(crate) fn load<S: Suite>(batch: &Batch, instant: WallTime, key: u128) -> Vec<Bytes> {
+    let bytes = batch.bytes();
+    let mut shape = Shape::of(bytes.len()).expect("a batch is never empty or oversized");
+    shape.total = shape.needed + 1 + shape.needed / SHARDS_PER_SPARE;
+    let named = BodyKey {
+        body: body_name(bytes, key),
+        key,
+        end: batch.header().end(),
+        batch_bytes: bytes.len() as u16,
+    };
+    let part = |(sealed, index): (Vec<u8>, u8)| {
+        let mut out = Vec::with_capacity(sealed.len() + 64);
+        instant.as_nanos().put(&mut out);
+        named.put(&mut out);
+        index.put(&mut out);
+        out.extend(sealed);
+        out.into()
+    };
+    seal_shards::<S>(bytes, shape, key).into_iter().zip(0..).map(part).collect()
+}
+
+pub(crate) struct Unloading<S: Suite> {
+    /// By the body's name. One that is whole stays for a while as `None`, so that its spares are dropped.
+    open: VecDeque<(u64, Option<Opening<S>>)>,
+}
+
+impl<S: Suite> Unloading<S> {
+    pub fn new() -> Self {
+        Self { open: VecDeque::new() }
+    }
+
+    /// Returns the batch and its instant, with the part that completes it.
+    pub fn add(&mut self, mut part: &[u8]) -> Option<(Batch, WallTime)> {
+        let bytes = &mut part;
+        let (instant, key, index) = (u64::get(bytes)?, BodyKey::get(bytes)?, u8::get(bytes)?);
+        if self.open.iter().all(|(body, _)| *body != key.body) {
+            self.open.truncate(MOST_OPEN - 1);
+            self.open.push_front((key.body, Opening::new(&key)));
+        }
+        let (_, opening) = self.open.iter_mut().find(|(body, _)| *body == key.body)?;
+        let batch = opening.as_mut()?.add(index, part.to_vec())?;
+        *opening = None;
+        Some((Batch::decode(batch.into())?, WallTime::from_nanos(instant)))
+    }
+}

@@ -1,0 +1,153 @@
+//! A post's whole protocol, as a state machine. Inputs are `handle_*`, outputs `poll_*`.
+
+use std::collections::VecDeque;
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_distance::{Estimator, Probe, ProbeId};
+use evencast_types::{Instant, NodeId, Now, Roster};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::clock::{ClockState, ClockWatch};
+use super::handshake::{is_handshake, owner_of};
+use super::service::Service;
+use super::{PostNumber, ServiceStatus};
+use crate::context::Context;
+use crate::crypto::{SecretKey, Suite};
+use crate::publish::burst::Burst;
+use crate::publish::calendar::{Calendar, WireCosts};
+use crate::publish::planner::{Planner, RoutePolicy};
+use crate::wire::Datagram;
+
+pub struct PostSetup {
+    pub secret: SecretKey,
+    pub roster: Arc<Roster>,
+    /// The members that it serves. Each has an estimator of its own, which probes on that member's budget.
+    pub owners: Vec<(NodeId, Box<dyn Estimator>)>,
+    /// Secret, and fresh at every start.
+    pub seed: [u8; 32],
+    pub costs: WireCosts,
+    pub route: RoutePolicy,
+}
+
+pub enum PostOutput<S: Suite> {
+    /// To be sent now.
+    Datagram { to: SocketAddrV4, bytes: Vec<u8> },
+    /// To be sent at its times.
+    Burst(Burst<S>),
+    /// Call [`Post::handle_probe_sent`] for each, in order.
+    Probe(Probe),
+}
+
+pub struct Post<S: Suite> {
+    secret: SecretKey,
+    services: Vec<Service<S>>,
+    /// All owners' bursts share one wire.
+    calendar: Calendar,
+    clock: ClockWatch,
+    /// The service of each probe that has not yet left.
+    probing: VecDeque<usize>,
+}
+
+impl<S: Suite> Post<S> {
+    pub fn new(setup: PostSetup, now: Now) -> Self {
+        let PostSetup { secret, roster, owners, seed, costs, route } = setup;
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        let service = |(owner, estimator)| {
+            let context = Context::new(owner, Arc::clone(&roster), rng.random());
+            Service::new(&secret, context, estimator, Planner::new(costs, route, rng.random()))
+        };
+        let services = owners.into_iter().map(service).collect();
+        Self {
+            secret,
+            services,
+            calendar: Calendar::default(),
+            clock: ClockWatch::new(now),
+            probing: VecDeque::new(),
+        }
+    }
+
+    pub fn set_costs(&mut self, costs: WireCosts) {
+        self.services.iter_mut().for_each(|service| service.planner.costs = costs);
+    }
+
+    pub fn set_roster(&mut self, now: Now, roster: Arc<Roster>) {
+        self.services
+            .iter_mut()
+            .for_each(|service| service.set_roster(now.mono, &self.secret, Arc::clone(&roster)));
+    }
+
+    /// The time source's bound on the wall clock's error. Until it is given, the post sends nothing.
+    pub fn set_clock_error(&mut self, error: Option<Duration>) {
+        self.clock.error = error;
+    }
+
+    /// Opens `datagram` in place. `arrived` is the kernel's timestamp.
+    pub fn handle_datagram(&mut self, arrived: Now, datagram: &mut [u8]) {
+        let number = PostNumber::unmark(datagram);
+        let Some(owner) = owner_of(datagram) else { return };
+        let Some(service) = self.services.iter_mut().find(|service| service.context.me == owner) else {
+            return;
+        };
+        let taken = match (number, Datagram::decode(datagram)) {
+            (Some(number), _) if is_handshake(datagram) => {
+                service.handle_call(arrived.mono, number, datagram)
+            }
+            (None, Some(Datagram::Sealed(envelope))) => service.handle_sealed(arrived, envelope, datagram),
+            _ => None,
+        };
+        service.counters.dropped_datagrams += u64::from(taken.is_none());
+    }
+
+    pub fn handle_icmp(&mut self, arrived: Instant, packet: &[u8]) {
+        self.services.iter_mut().for_each(|service| service.estimator.handle_icmp(arrived, packet));
+    }
+
+    pub fn handle_probe_sent(&mut self, id: ProbeId, left: Instant) {
+        let service = self.probing.pop_front().expect("each probe is sent once");
+        self.services[service].estimator.handle_probe_sent(id, left);
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        self.services.iter().map(Service::timeout).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub fn handle_timeout(&mut self, now: Now) {
+        let clock = self.clock.observe(now);
+        self.services.iter_mut().for_each(|service| service.handle_timeout(now, clock));
+    }
+
+    /// Drain it after each group of inputs.
+    pub fn poll_output(&mut self, now: Now) -> Option<PostOutput<S>> {
+        while let Some(service) = self.services.iter_mut().find(|service| service.has_batch()) {
+            std::mem::swap(&mut service.planner.calendar, &mut self.calendar);
+            let burst = service.book(now, self.clock.observe(now));
+            std::mem::swap(&mut service.planner.calendar, &mut self.calendar);
+            if let Some(burst) = burst {
+                return Some(PostOutput::Burst(burst));
+            }
+        }
+        for (place, service) in self.services.iter_mut().enumerate() {
+            if let Some((to, bytes)) = service.datagrams.pop_front() {
+                return Some(PostOutput::Datagram { to, bytes });
+            }
+            while let Some(output) = service.estimator.poll_output() {
+                if let evencast_distance::Output::Probe(probe) = output {
+                    self.probing.push_back(place);
+                    return Some(PostOutput::Probe(probe));
+                }
+            }
+        }
+        None
+    }
+
+    pub fn clock(&self) -> ClockState {
+        self.clock.state()
+    }
+
+    pub fn status(&self, now: Instant) -> Vec<ServiceStatus> {
+        self.services.iter().map(|service| service.status(now)).collect()
+    }
+}

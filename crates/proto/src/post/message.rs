@@ -1,0 +1,65 @@
+//! What an owner and its post tell each other.
+
+use std::time::Duration;
+
+use evencast_types::{NodeId, WallTime};
+use serde::{Deserialize, Serialize};
+
+use super::clock::ClockState;
+
+/// Each side gives a sign of life this often.
+pub(crate) const BEAT: Duration = Duration::from_millis(100);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Message<Sign, Entry> {
+    Sign(Sign),
+    Entries { page: u64, entries: Vec<(NodeId, Entry)> },
+    Ack { page: u64 },
+}
+
+/// The owner's sign of life.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Beat {
+    pub sent: WallTime,
+    /// The post's part of its owner's probe budget, at any one router.
+    pub probes_per_s: f64,
+}
+
+/// The post's sign of life.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    pub sent: WallTime,
+    /// The longest that a recent beat took to come, by the two wall clocks.
+    pub haul_ns: i64,
+    /// How long before its instant the post needs a batch.
+    pub lead_us: u32,
+    pub clock: ClockState,
+}
+
+/// What a post is to do about one peer. The default is nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Duty {
+    /// Time it, by this finding of the owner's estimator.
+    pub lead: Option<Vec<u8>>,
+    /// The key that the peer holds for this post.
+    pub key: Option<u128>,
+    /// The peer has yet to say that it hears the post.
+    pub knock: bool,
+    pub serve: Option<Serve>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Serve {
+    pub most_credit_us: u32,
+    pub locality: Option<NodeId>,
+    pub guest: (NodeId, u16),
+    /// The peer has asked to bypass its relays.
+    pub bypasses: bool,
+}
+
+/// A post's estimate of a peer's one-way delay in microseconds, while it has one.
+pub(crate) type Figure = Option<u32>;
+
+pub(crate) fn micros(span: Duration) -> u32 {
+    span.as_micros().try_into().unwrap_or(u32::MAX)
+}

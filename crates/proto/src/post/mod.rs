@@ -1,0 +1,48 @@
+//! Posts: a publisher's own hosts in other metros, which make the timed leg short.
+//!
+//! The owner keeps a `link` with each post, and `haul`s every batch to it at once. Its `fleet` decides who
+//! serves which peer, and gives each such pair a key. The peer holds that as a `lease`, and the post as a
+//! duty of its `service`. So a post never shakes hands with a member, and is nothing without its owner.
+
+mod clock;
+pub(crate) mod fleet;
+pub(crate) mod handshake;
+mod haul;
+mod host;
+pub(crate) mod lease;
+mod link;
+mod message;
+mod mirror;
+mod service;
+mod status;
+
+pub use clock::{ClockState, MOST_CLOCK_ERROR};
+pub use fleet::{Delegation, Fallback, FleetPlan};
+pub use host::{Post, PostOutput, PostSetup};
+pub use status::{FleetStatus, Gap, PostCounters, PostStatus, ServiceStatus, Standing};
+
+use crate::wire::WIRE_VERSION;
+
+pub const MOST_POSTS: usize = 127;
+const MARK: u8 = 0x80;
+
+/// A post's place in its owner's fleet, below [`MOST_POSTS`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PostNumber(pub(crate) u8);
+
+impl PostNumber {
+    pub(crate) fn index(self) -> usize {
+        self.0.into()
+    }
+
+    /// A post's datagrams carry its number in place of the wire version, which the seal still covers.
+    pub(crate) fn mark(self, datagram: &mut [u8]) {
+        datagram[0] = MARK | self.0;
+    }
+
+    /// If `datagram` is a post's, makes it an ordinary one and says whose it was.
+    pub(crate) fn unmark(datagram: &mut [u8]) -> Option<Self> {
+        let first = datagram.first_mut().filter(|first| **first & MARK != 0)?;
+        Some(Self(std::mem::replace(first, WIRE_VERSION) & !MARK))
+    }
+}

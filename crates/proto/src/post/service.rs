@@ -1,0 +1,349 @@
+//! All that a post does for one owner: it times the peers it is told to, and sends them the owner's batches.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_distance::Estimator;
+use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
+
+use super::clock::ClockState;
+use super::handshake::Pair;
+use super::haul::Unloading;
+use super::link::{Heard, Link};
+use super::message::{BEAT, Beat, Duty, Figure, Pulse, Serve, micros};
+use super::{PostCounters, PostNumber, ServiceStatus};
+use crate::admission::pace::Pace;
+use crate::context::{Context, Guest};
+use crate::crypto::{SecretKey, Suite};
+use crate::publish::burst::{self, Burst, Links};
+use crate::publish::planner::{Planner, Route};
+use crate::session::seal;
+use crate::wire::batch::Batch;
+use crate::wire::{Envelope, Frame, Lane, MAX_DATAGRAM_BYTES};
+
+/// The haul is taken to be as long as the slowest of this many beats.
+const BEATS_KEPT: usize = 10;
+/// Links that are answered and not yet used. A replayed call makes one, so there is room for several.
+const MOST_OFFERS: usize = 4;
+const CALL_COST: Duration = Duration::from_millis(1);
+const CALL_BURST: Duration = Duration::from_millis(20);
+/// Peers are timed for this long without a duty, so that an owner that restarts finds their figures here.
+const IDLE_TIMING: Duration = Duration::from_secs(30);
+const FIGURE_STEP_US: u32 = 100;
+const FIRST_KNOCK_RETRY: Duration = Duration::from_millis(100);
+const MOST_KNOCK_DOUBLINGS: u32 = 5;
+const MOVED_AFTER: Duration = Duration::from_millis(1);
+
+struct Charge<S: Suite> {
+    duty: Duty,
+    cipher: Option<S::Cipher>,
+}
+
+pub(super) struct Service<S: Suite> {
+    /// Its `me` is the owner, and the peers that are up are those served from here.
+    pub context: Context,
+    pub estimator: Box<dyn Estimator>,
+    pub planner: Planner,
+    pub datagrams: VecDeque<(SocketAddrV4, Vec<u8>)>,
+    pub counters: PostCounters,
+    link: Option<(PostNumber, Link<S, Figure>)>,
+    offers: VecDeque<(PostNumber, Link<S, Figure>)>,
+    /// For each of the owner's keys.
+    pairs: Vec<Pair>,
+    calls: Pace,
+    hauls_ns: VecDeque<i64>,
+    heard: Instant,
+    charges: BTreeMap<NodeId, Charge<S>>,
+    /// Each timed peer's lead.
+    timed: BTreeMap<NodeId, Vec<u8>>,
+    /// When the peers that are timed without a duty are let go.
+    tidy_at: Instant,
+    /// When each is next due, and how often it has gone.
+    knocks: BTreeMap<NodeId, (Instant, u32)>,
+    knocked: u64,
+    links: Option<Links<S>>,
+    unloading: Unloading<S>,
+    unbooked: VecDeque<(Batch, WallTime)>,
+    pulse_at: Instant,
+}
+
+fn pairs<S: Suite>(secret: &SecretKey, context: &Context) -> Vec<Pair> {
+    let keys = context.roster.member(context.me).into_iter().flat_map(|owner| &owner.keys);
+    keys.filter_map(|&key| Pair::new::<S>(context.roster.name(), context.me, secret, key)).collect()
+}
+
+impl<S: Suite> Service<S> {
+    pub fn new(
+        secret: &SecretKey,
+        context: Context,
+        estimator: Box<dyn Estimator>,
+        planner: Planner,
+    ) -> Self {
+        Self {
+            pairs: pairs::<S>(secret, &context),
+            context,
+            estimator,
+            planner,
+            datagrams: VecDeque::new(),
+            counters: PostCounters::default(),
+            link: None,
+            offers: VecDeque::new(),
+            calls: Pace::default(),
+            hauls_ns: VecDeque::new(),
+            heard: Instant::ZERO,
+            charges: BTreeMap::new(),
+            timed: BTreeMap::new(),
+            tidy_at: Instant::NEVER,
+            knocks: BTreeMap::new(),
+            knocked: 0,
+            links: None,
+            unloading: Unloading::new(),
+            unbooked: VecDeque::new(),
+            pulse_at: Instant::NEVER,
+        }
+    }
+
+    pub fn set_roster(&mut self, now: Instant, secret: &SecretKey, roster: Arc<Roster>) {
+        self.estimator.set_roster(now, Arc::clone(&roster));
+        let old = std::mem::replace(&mut self.context.roster, Arc::clone(&roster));
+        self.context.peers.resize(self.context.peers.len().max(roster.id_limit()), Default::default());
+        self.pairs = pairs::<S>(secret, &self.context);
+        let (before, after) = (old.member(self.context.me), roster.member(self.context.me));
+        if before
+            .is_some_and(|before| after.is_none_or(|it| before.keys.iter().any(|key| !it.keys.contains(key))))
+        {
+            self.offers.clear();
+            self.close_link(now);
+        }
+        // The owner may have had this roster first, and named peers that were not yet in the old one.
+        for (peer, charge) in std::mem::take(&mut self.charges) {
+            self.take_duty(now, peer, charge.duty);
+        }
+        self.links = None;
+    }
+
+    /// None if the call is not the owner's.
+    pub fn handle_call(&mut self, now: Instant, number: PostNumber, datagram: &[u8]) -> Option<()> {
+        let owner = self.context.roster.member(self.context.me)?;
+        let pair = self.pairs.iter().find(|pair| pair.is_call(number, datagram))?;
+        self.calls.allows(now, CALL_BURST).then(|| self.calls.charge(now, CALL_COST))?;
+        let (keys, answer) = pair.answer::<S>(number, datagram, &mut self.context.rng)?;
+        self.datagrams.push_back((owner.address, answer));
+        self.offers.truncate(MOST_OFFERS - 1);
+        self.offers.push_front((number, Link::new(owner.id, &keys)));
+        Some(())
+    }
+
+    /// None if the datagram is not the owner's.
+    pub fn handle_sealed(&mut self, arrived: Now, envelope: Envelope, datagram: &mut [u8]) -> Option<()> {
+        if let Some(place) = self.offers.iter().position(|(_, offer)| offer.opens(envelope, datagram)) {
+            self.close_link(arrived.mono);
+            self.link = self.offers.remove(place);
+            self.offers.clear();
+            self.counters.links += 1;
+        }
+        match self.link.as_mut()?.1.open::<Beat, Duty>(envelope, datagram)? {
+            Heard::Sign(beat) => self.handle_beat(arrived, beat),
+            Heard::Entries(duties) => {
+                duties.into_iter().for_each(|(peer, duty)| self.take_duty(arrived.mono, peer, duty));
+                self.knock(arrived.mono);
+            }
+            Heard::Haul(part) => self.unbooked.extend(self.unloading.add(part)),
+            Heard::Ack => {}
+        }
+        self.send_over_link();
+        Some(())
+    }
+
+    /// Every key came over the link, and goes with it.
+    fn close_link(&mut self, now: Instant) {
+        for peer in std::mem::take(&mut self.charges).into_keys() {
+            self.set_served(peer, None);
+        }
+        self.knocks.clear();
+        self.hauls_ns.clear();
+        self.unbooked.clear();
+        (self.link, self.links, self.tidy_at) = (None, None, now + IDLE_TIMING);
+    }
+
+    fn handle_beat(&mut self, arrived: Now, beat: Beat) {
+        self.hauls_ns.truncate(BEATS_KEPT - 1);
+        self.hauls_ns.push_front(arrived.wall.nanos_after(beat.sent));
+        (self.heard, self.pulse_at) = (arrived.mono, self.pulse_at.min(arrived.mono + BEAT));
+        self.estimator.borrow(arrived.mono, beat.probes_per_s);
+    }
+
+    fn take_duty(&mut self, now: Instant, peer: NodeId, duty: Duty) {
+        let old = self.charges.remove(&peer).map(|charge| charge.duty).unwrap_or_default();
+        let is_member = peer != self.context.me && self.context.roster.member(peer).is_some();
+        self.follow(now, peer, duty.lead.as_deref().filter(|_| is_member));
+        if duty.key != old.key {
+            self.links = None;
+        }
+        if !duty.knock {
+            self.knocks.remove(&peer);
+        } else if duty.key != old.key || !old.knock {
+            self.knocks.insert(peer, (now, 0));
+        }
+        let serve = duty.serve.filter(|_| is_member && duty.key.is_some());
+        if serve != old.serve {
+            self.set_served(peer, serve);
+            if serve.is_some_and(|serve| serve.bypasses) {
+                self.planner.handle_bypass(now, &self.context, peer);
+            }
+        }
+        if duty != Duty::default() {
+            let cipher = duty.key.map(|key| S::cipher(&key.to_le_bytes()));
+            self.charges.insert(peer, Charge { duty, cipher });
+        }
+    }
+
+    fn set_served(&mut self, peer: NodeId, serve: Option<Serve>) {
+        let Some(known) = self.context.peers.get_mut(peer.index()) else { return };
+        known.up = serve.is_some();
+        if let Some(serve) = serve {
+            (known.locality, known.guest) =
+                (serve.locality, Guest { host: serve.guest.0, reach_us: serve.guest.1 });
+        }
+        self.context.peers_revision += 1;
+        self.context.set_most_credit(peer, serve.map(|serve| serve.most_credit_us));
+    }
+
+    fn follow(&mut self, now: Instant, peer: NodeId, lead: Option<&[u8]>) {
+        if self.timed.get(&peer).map(Vec::as_slice) == lead {
+            return;
+        }
+        self.estimator.follow(now, peer, lead);
+        match lead {
+            Some(lead) => _ = self.timed.insert(peer, lead.to_vec()),
+            None => {
+                self.timed.remove(&peer);
+                self.link.iter_mut().for_each(|(_, link)| link.table.set(peer, None));
+            }
+        }
+    }
+
+    pub fn timeout(&self) -> Instant {
+        self.pulse_at.min(self.tidy_at).min(self.estimator.poll_timeout().unwrap_or(Instant::NEVER))
+    }
+
+    pub fn handle_timeout(&mut self, now: Now, clock: ClockState) {
+        if self.estimator.poll_timeout().is_some_and(|at| at <= now.mono) {
+            self.estimator.handle_timeout(now.mono);
+        }
+        if now.mono >= self.tidy_at {
+            self.tidy_at = Instant::NEVER;
+            let idle: Vec<_> =
+                self.timed.keys().copied().filter(|it| !self.charges.contains_key(it)).collect();
+            idle.into_iter().for_each(|peer| self.follow(now.mono, peer, None));
+        }
+        if now.mono >= self.pulse_at {
+            if now.mono >= self.heard + IDLE_TIMING {
+                self.close_link(now.mono);
+            }
+            self.pulse_at = if self.link.is_some() { now.mono + BEAT } else { Instant::NEVER };
+            self.pulse(now, clock);
+            self.knock(now.mono);
+        }
+    }
+
+    fn pulse(&mut self, now: Now, clock: ClockState) {
+        let Some((_, link)) = &mut self.link else { return };
+        // A post that hears no beats gets no batches either, and must not seem to be well.
+        let is_hearing = now.mono <= self.heard + 3 * BEAT;
+        let Some(&haul_ns) = self.hauls_ns.iter().max().filter(|_| is_hearing) else { return };
+        self.planner.audience.refresh(&self.context, self.estimator.as_ref());
+        link.sign(Pulse {
+            sent: now.wall,
+            haul_ns,
+            lead_us: micros(self.planner.lead(Route::Relayed)),
+            clock,
+        });
+        for &peer in self.timed.keys() {
+            let (told, figure) =
+                (link.table.get(peer).copied().flatten(), self.estimator.one_way(peer).map(micros));
+            if told.zip(figure).is_none_or(|(told, figure)| told.abs_diff(figure) >= FIGURE_STEP_US) {
+                link.table.set(peer, figure);
+            }
+        }
+        link.flush(now.mono);
+        self.send_over_link();
+    }
+
+    fn send_over_link(&mut self) {
+        let Some((number, link)) = &mut self.link else { return };
+        let owner = self.context.roster.member(self.context.me);
+        while let Some((mut datagram, owner)) = link.poll_datagram().zip(owner) {
+            number.mark(&mut datagram);
+            self.datagrams.push_back((owner.address, datagram));
+        }
+    }
+
+    /// Lets each peer that has not yet heard this post do so. The peer then tells the owner.
+    fn knock(&mut self, now: Instant) {
+        let Some((number, _)) = self.link else { return };
+        for (peer, (due, tries)) in self.knocks.iter_mut().filter(|(_, (due, _))| *due <= now) {
+            (*due, *tries) = (now + FIRST_KNOCK_RETRY * (1 << MOST_KNOCK_DOUBLINGS.min(*tries)), *tries + 1);
+            let cipher = self.charges.get(peer).and_then(|charge| charge.cipher.as_ref());
+            let Some((cipher, member)) = cipher.zip(self.context.roster.member(*peer)) else { continue };
+            self.knocked += 1;
+            let envelope = Envelope { lane: Lane::Control, from: self.context.me, counter: self.knocked };
+            let mut out = [0; MAX_DATAGRAM_BYTES];
+            let length = seal::seal::<S>(cipher, envelope, &Frame::Knock {}.to_bytes(), &mut out);
+            number.mark(&mut out);
+            self.datagrams.push_back((member.address, out[..length].to_vec()));
+        }
+    }
+
+    pub fn has_batch(&self) -> bool {
+        !self.unbooked.is_empty()
+    }
+
+    /// Books the oldest batch that has come, unless it must not be sent.
+    pub fn book(&mut self, now: Now, clock: ClockState) -> Option<Burst<S>> {
+        let ((batch, instant), &(number, _)) = (self.unbooked.pop_front()?, self.link.as_ref()?);
+        let (counters, roster) = (&mut self.counters, &self.context.roster);
+        let refused = if !clock.is_trusted() {
+            &mut counters.dropped_clock_in_doubt
+        } else if instant <= now.wall {
+            &mut counters.dropped_past_instant
+        } else if batch.header().publisher != self.context.me
+            || instant - now.wall > 2 * roster.rules().max_delay + Duration::from_secs(1)
+            || !batch.receipt().is_signed::<S>(roster)
+        {
+            &mut counters.dropped_bad_batch
+        } else {
+            let (wanted, links) = (now.mono + (instant - now.wall), self.links());
+            self.planner.audience.refresh(&self.context, self.estimator.as_ref());
+            let route = self.planner.choose_route(now.mono, batch.bytes().len());
+            let burst = self.planner.book(now.mono, &self.context, links, &batch, route, wanted);
+            assert!(burst.instant >= wanted, "a post is never early");
+            self.counters.batches_sent += 1;
+            self.counters.batches_moved += u64::from(burst.instant > wanted + MOVED_AFTER);
+            return Some(Burst { post: Some(number), ..burst });
+        };
+        *refused += 1;
+        None
+    }
+
+    fn links(&mut self) -> Links<S> {
+        let link = |index: usize| {
+            let peer = NodeId(index as u16);
+            let cipher = self.charges.get(&peer)?.cipher.clone()?;
+            Some(burst::Link { address: self.context.roster.member(peer)?.address, cipher })
+        };
+        Arc::clone(self.links.get_or_insert_with(|| (0..self.context.peers.len()).map(link).collect()))
+    }
+
+    pub fn status(&self, now: Instant) -> ServiceStatus {
+        ServiceStatus {
+            owner: self.context.me,
+            linked: self.link.is_some() && now <= self.heard + 3 * BEAT,
+            peers_served: self.charges.values().filter(|charge| charge.duty.serve.is_some()).count(),
+            peers_timed: self.timed.len(),
+            counters: self.counters,
+        }
+    }
+}

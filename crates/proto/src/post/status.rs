@@ -1,0 +1,95 @@
+//! What an owner says of its fleet, and a post of itself.
+
+use std::net::SocketAddrV4;
+
+use evencast_types::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::clock::ClockState;
+
+/// Whether a post may serve, and if not why.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Fit,
+    /// It does not answer, or has not yet answered for long enough.
+    #[default]
+    Silent,
+    Expired,
+    /// Its clock has stepped, or its time source's error is unknown or too large.
+    ClockInDoubt,
+    /// The same holds for its owner's clock.
+    OwnerClockInDoubt,
+    /// By the two clocks, datagrams arrive before they leave.
+    ClocksDisagree,
+    /// Batches would take so long to reach it that they would delay everyone.
+    TooFar,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PostStatus {
+    pub name: String,
+    pub address: SocketAddrV4,
+    pub standing: Standing,
+    /// It was added while its owner ran, and has yet to time the peers that may be near it.
+    pub joining: bool,
+    /// In seconds since the Unix epoch.
+    pub expires_s: u64,
+    pub clock: ClockState,
+    /// From the owner to the post, by their two clocks.
+    pub haul_us: Option<i64>,
+    pub peers: usize,
+    /// Of those, the peers that it serves in place of a nearer post.
+    pub stands_in_for: usize,
+    pub longest_leg_us: u32,
+}
+
+/// Peers that are near each other and far from every post.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Gap {
+    /// One of them.
+    pub near: NodeId,
+    pub name: String,
+    pub peers: usize,
+    pub mean_leg_us: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FleetStatus {
+    pub posts: Vec<PostStatus>,
+    /// The owner's own.
+    pub clock: ClockState,
+    /// Peers that the owner serves itself.
+    pub own_peers: usize,
+    /// Peers that are late because a post that may be nearer cannot serve them.
+    pub late_for_a_fault: usize,
+    /// Peers that are late because the venue file does not list them, and no post is near.
+    pub late_as_unlisted: usize,
+    /// Peers that are late because they have not said that they hear their post.
+    pub late_as_unreached: usize,
+    /// Where another post would help most, the best first.
+    pub gaps: Vec<Gap>,
+}
+
+/// Totals since the post started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PostCounters {
+    pub links: u64,
+    pub batches_sent: u64,
+    /// Of those, the batches that left over a millisecond late.
+    pub batches_moved: u64,
+    pub dropped_past_instant: u64,
+    pub dropped_clock_in_doubt: u64,
+    pub dropped_bad_batch: u64,
+    pub dropped_datagrams: u64,
+}
+
+/// What a post does for one owner.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ServiceStatus {
+    pub owner: NodeId,
+    pub linked: bool,
+    pub peers_served: usize,
+    pub peers_timed: usize,
+    pub counters: PostCounters,
+}
