@@ -6,4 +6,5 @@ mod hold;
 mod probe;
 mod pry;
 mod rig;
+mod uplinks;
 mod venue;

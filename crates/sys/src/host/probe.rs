@@ -1,10 +1,11 @@
 //! The raw socket that sends probes and hears ICMP.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use evencast_types::Instant;
+use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrIn, sendmsg};
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::inbox::Inbox;
@@ -46,13 +47,23 @@ impl ProbeSocket {
     /// Sends a whole IPv4 packet, and returns when the driver took it. The kernel fills in the
     /// header's checksum and total length, and its id and source where they are zero.
     ///
+    /// It is routed by its source as well as its target, so it takes the uplink of that address's datagrams.
+    ///
     /// If the packet is queued, the time of the call is returned: that sample then comes out long,
     /// like any other that met a queue.
     pub fn send(&mut self, packet: &[u8]) -> io::Result<Instant> {
-        let to: [u8; 4] =
-            *packet.get(16..).and_then(<[u8]>::first_chunk).ok_or(io::ErrorKind::InvalidInput)?;
+        let address = |at: usize| packet.get(at..).and_then(<[u8]>::first_chunk::<4>).copied();
+        let (from, to) = address(12).zip(address(16)).ok_or(io::ErrorKind::InvalidInput)?;
+        // Left to itself, the kernel routes a raw packet with no regard to the source in its header.
+        let route = libc::in_pktinfo {
+            ipi_ifindex: 0,
+            ipi_spec_dst: libc::in_addr { s_addr: u32::from_ne_bytes(from) },
+            ipi_addr: libc::in_addr { s_addr: 0 },
+        };
+        let (route, to) =
+            ([ControlMessage::Ipv4PacketInfo(&route)], SockaddrIn::from(SocketAddrV4::new(to.into(), 0)));
         let called = clock::mono();
-        self.socket.send_to(packet, &SocketAddrV4::new(to.into(), 0).into())?;
+        sendmsg(self.socket.as_raw_fd(), &[IoSlice::new(packet)], &route, MsgFlags::empty(), Some(&to))?;
         Ok(self.take_departures().filter(|&left| left >= called).unwrap_or(called))
     }
 
