@@ -69,3 +69,13 @@ fn errors_name_the_line_and_the_cause() {
         assert!(error.contains(expected), "{error:?} lacks {expected:?}");
     }
 }
+
+#[test]
+fn a_point_that_may_set_off_thousands_is_refused_between_semicolons() {
+    let nodes = NODES.replace("150", "1.250").replace(',', ";");
+    assert!(build(&nodes, ORDERS, MATRIX).err().unwrap().contains("line 2: access_us is 1.250, which"));
+    assert!(
+        build(&nodes.replace("1.250", "150.5"), ORDERS, &MATRIX.replace("70", "70.125").replace(',', ";"))
+            .is_ok()
+    );
+}

@@ -29,6 +29,8 @@ struct Row<'a> {
     path: &'a Path,
     line: usize,
     cells: StringRecord,
+    /// The file is separated by semicolons, as in the languages where a point sets off thousands.
+    may_group_digits: bool,
 }
 
 impl Row<'_> {
@@ -53,7 +55,18 @@ impl Row<'_> {
 
     fn number(&self, column: usize, name: &str, (least, most): (f64, f64)) -> anyhow::Result<f64> {
         let text = self.cell(column);
+        let groups = text
+            .split_once('.')
+            .filter(|(head, tail)| head.len() <= 3 && !head.starts_with('0') && tail.len() == 3);
+        let grouped = groups.and_then(|(head, tail)| format!("{head}{tail}").parse::<u32>().ok());
         match text.parse::<f64>() {
+            Ok(_)
+                if let Some(whole) = grouped.filter(|&it| self.may_group_digits && f64::from(it) <= most) =>
+            {
+                Err(self.error(format!(
+                    "{name} is {text}, which between semicolons may mean {whole}; write {whole}, or {text}0"
+                )))
+            }
             Ok(value) if (least..=most).contains(&value) => Ok(value),
             Ok(_) => Err(self.error(format!("{name} is {text}; it must be from {least} to {most}"))),
             Err(_) => Err(self.error(format!("{name} is {text:?}; it must be a plain number, like 1234.5"))),
@@ -69,8 +82,9 @@ fn rows<'a>(
     // Spreadsheets separate cells by commas, semicolons or tabs, depending on their language.
     let first_line = text.lines().find(|line| !line.trim().is_empty()).unwrap_or("");
     let uses = |delimiter: &u8| first_line.bytes().filter(|byte| byte == delimiter).count();
+    let delimiter = [b'\t', b';', b','].into_iter().max_by_key(uses).unwrap_or(b',');
     let reader = ReaderBuilder::new()
-        .delimiter([b'\t', b';', b','].into_iter().max_by_key(uses).unwrap_or(b','))
+        .delimiter(delimiter)
         .has_headers(false)
         .flexible(true)
         .trim(Trim::All)
@@ -85,7 +99,7 @@ fn rows<'a>(
             let start = text.len() - text[after_last..].trim_start_matches(['\r', '\n']).len();
             line += text[counted..start].matches('\n').count();
             counted = start;
-            anyhow::Ok(Row { path, line, cells })
+            anyhow::Ok(Row { path, line, cells, may_group_digits: delimiter == b';' })
         })
         .filter(|row| !row.as_ref().is_ok_and(|row| row.width() == 0));
     let header = rows.next().with_context(|| format!("{} is empty", path.display()))??;
