@@ -8,7 +8,7 @@ use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use evencast_proto::seal::{self, PairSecret, key_hint};
-use evencast_proto::wire::{Datagram, Envelope, Frame, Hello, Lane, Recovered};
+use evencast_proto::wire::{Datagram, ENVELOPE_BYTES, Envelope, Frame, Hello, Lane, Recovered};
 use evencast_proto::{MAX_DATAGRAM_BYTES, Production, Suite};
 use evencast_sys::host::{LinkSocket, NextHop, clock, packet_header};
 use evencast_types::{Instant, NodeId};
@@ -93,7 +93,7 @@ impl<'a> Peers<'a> {
     /// The packet is in the subject's socket when this returns.
     pub fn send(&self, packet: &[u8]) {
         self.bytes_sent.fetch_add(packet.len() as u64 + FRAMING_BYTES, Ordering::Relaxed);
-        self.socket.send([(self.to_subject, packet)]);
+        self.socket.send([(self.to_subject, packet)], |_| ());
     }
 
     fn packet(&self, from: NodeId, datagram: &[u8]) -> Vec<u8> {
@@ -137,7 +137,7 @@ impl<'a> Responder<'a> {
         match kind {
             Datagram::Hello(hello) => self.greet(now, peer, &hello),
             Datagram::Sealed(envelope) if envelope.lane == Lane::Control => {
-                self.open(now, peer, envelope, &mut datagram.to_vec());
+                self.open(now, peer, envelope, datagram);
             }
             Datagram::Sealed(Envelope { lane: Lane::Timed, counter, .. })
                 if self.next_ack[peer.index()].is_some_and(|at| at <= now) =>
@@ -176,12 +176,14 @@ impl<'a> Responder<'a> {
         self.due.push(Reverse((now + cast.round_trip(peer), peer, Answer::Hello(secret.tag_hello(&reply)))));
     }
 
-    fn open(&mut self, now: Instant, peer: NodeId, envelope: Envelope, datagram: &mut [u8]) {
-        let cipher = self.peers.sessions[peer.index()].cipher.get();
-        let mut frames = cipher
-            .and_then(|cipher| seal::open::<Production>(cipher, envelope, datagram))
-            .unwrap_or_default();
-        while let Some(frame) = Frame::decode(&mut frames) {
+    /// The capture cuts datagrams short, so no tag can be checked. The cipher is a stream, and sealing
+    /// a second time gives back the first frame, which is all that a peer answers.
+    fn open(&mut self, now: Instant, peer: NodeId, envelope: Envelope, datagram: &[u8]) {
+        let Some(cipher) = self.peers.sessions[peer.index()].cipher.get() else { return };
+        let (sealed, mut opened) = (&datagram[ENVELOPE_BYTES..], [0; MAX_DATAGRAM_BYTES]);
+        seal::seal::<Production>(cipher, envelope, sealed, &mut opened);
+        let mut frames = &opened[ENVELOPE_BYTES..][..sealed.len()];
+        if let Some(frame) = Frame::decode(&mut frames) {
             self.handle_frame(now, peer, frame);
         }
     }
