@@ -2,4 +2,5 @@
 
 mod changes;
 mod commands;
+mod hosts;
 mod venue;

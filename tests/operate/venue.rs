@@ -68,7 +68,7 @@ impl Venue {
         Target::new(Endpoint::Unix(self.path(format!("{name}.sock"))))
     }
 
-    fn inside(&self, program: &str) -> Command {
+    pub fn inside(&self, program: &str) -> Command {
         let mut command = Command::new("nsenter");
         command.args(["--user", "--net", "--mount", "--wd", "--preserve-credentials", "--target"]);
         command.arg(self.namespace.id().to_string()).arg(program);
@@ -118,7 +118,12 @@ impl Venue {
 
     pub fn start_with(&mut self, name: &str, mut command: Command) {
         let log = File::options().create(true).append(true).open(self.path(format!("{name}.out"))).unwrap();
-        assert!(self.nodes.insert(name.to_owned(), command.stderr(log).spawn().unwrap()).is_none());
+        command.stderr(log);
+        self.spawn(name, command);
+    }
+
+    pub fn spawn(&mut self, name: &str, mut command: Command) {
+        assert!(self.nodes.insert(name.to_owned(), command.spawn().unwrap()).is_none());
     }
 
     pub fn signal(&self, name: &str, signal: &str) {

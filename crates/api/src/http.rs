@@ -3,8 +3,7 @@
 use std::io::Write;
 use std::net::IpAddr;
 
-use crate::Query;
-use crate::link::Question;
+use crate::mail::{Query, Question};
 
 pub const JSON: &str = "application/json";
 pub const TEXT: &str = "text/plain; charset=utf-8";
@@ -39,11 +38,14 @@ pub enum Route {
 
 /// The route and the length of the head, once all of the head has come.
 pub fn route(input: &[u8], gate: Gate) -> Option<(Route, usize)> {
-    let mut headers = [httparse::EMPTY_HEADER; 48];
+    let mut headers = [httparse::EMPTY_HEADER; 100];
     let mut request = httparse::Request::new(&mut headers);
     match request.parse(input) {
         Ok(httparse::Status::Partial) => None,
         Ok(httparse::Status::Complete(length)) => Some((decide(&request, gate), length)),
+        Err(httparse::Error::TooManyHeaders) => {
+            Some((Route::Mistaken("431 Request Header Fields Too Large", "The limit is 100 headers."), 0))
+        }
         Err(_) => {
             Some((Route::Mistaken("400 Bad Request", "This is neither HTTP nor the binary stream."), 0))
         }
@@ -58,11 +60,18 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
     // Any page may open a WebSocket to this host, but a browser always says which page it is. The node
     // serves no page, so its own origin, which some stock clients send, is no page's.
     let host = header("host").unwrap_or("localhost");
-    if header("origin").is_some_and(|origin| origin.strip_prefix("http://") != Some(host)) {
-        return Route::Denied("403 Forbidden", "Web pages may not use this API.");
+    // A proxy may have replaced the host that the client named.
+    let origin = header("origin");
+    let named = origin.and(header("x-forwarded-host")).unwrap_or(host);
+    if origin.is_some_and(|origin| !is_origin_of(origin, named)) {
+        return Route::Denied(
+            "403 Forbidden",
+            "The Origin header names another site than Host does, and web pages may not use this API. \
+             Send no Origin, or have the proxy pass on Host or X-Forwarded-Host with its port.",
+        );
     }
     // A page could still share that origin by pointing its own domain at this host.
-    if gate.0.is_none() && !is_beyond_dns(host) {
+    if gate.0.is_none() && !(is_beyond_dns(host) && is_beyond_dns(named)) {
         return Route::Denied(
             "403 Forbidden",
             "Without a credential, the host must be localhost or an IP address.",
@@ -90,13 +99,26 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
         Some("/health") => Route::Ask(Question::Alive),
         Some(STREAM_PATH) => match header("sec-websocket-key").filter(|_| is_websocket) {
             Some(key) => Route::Upgrade(tungstenite::handshake::derive_accept_key(key.as_bytes())),
-            None => Route::Mistaken("400 Bad Request", "Open this path as a WebSocket, version 13."),
+            None => Route::Mistaken(
+                "400 Bad Request",
+                "Open this path as a WebSocket, version 13. A proxy must pass on the Upgrade header.",
+            ),
         },
         _ => Route::Mistaken(
             "404 Not Found",
             "The paths are /status, /peers, /metrics, /health, and /v1/stream for a WebSocket.",
         ),
     }
+}
+
+fn is_origin_of(origin: &str, host: &str) -> bool {
+    let (site, usual_port) = match origin.split_once("://") {
+        Some(("http" | "ws", site)) => (site, ":80"),
+        Some(("https" | "wss", site)) => (site, ":443"),
+        _ => return false,
+    };
+    let [site, host] = [site, host].map(|name| name.strip_suffix(usual_port).unwrap_or(name));
+    site.eq_ignore_ascii_case(host)
 }
 
 fn is_beyond_dns(host: &str) -> bool {

@@ -5,45 +5,29 @@
 
 mod acks;
 mod connection;
+mod context;
 mod counters;
 mod feed;
 mod http;
 mod link;
+mod mail;
+mod room;
 mod server;
+mod settings;
 mod silence;
 mod socket;
 mod subscription;
 mod wire;
 
-use std::io;
 use std::sync::Arc;
 
-use evencast_client::Endpoint;
 use evencast_store::Reader;
-use evencast_types::NodeId;
 
 pub use counters::Counters;
 pub use feed::Feed;
-pub use link::{Link, Query, client_health};
-
-#[derive(Clone)]
-pub struct Settings {
-    pub listen: Vec<Endpoint>,
-    /// Asked of every TCP client. A Unix socket is guarded by its file's permissions.
-    pub credential: Option<String>,
-    pub node: NodeId,
-    pub venue: String,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error("the client API may listen on {0} only with a credential, because other hosts can reach it")]
-    NeedsCredential(Endpoint),
-    #[error("the client API cannot listen on {0}")]
-    Listen(Endpoint, #[source] io::Error),
-    #[error("the client API cannot start")]
-    Io(#[from] io::Error),
-}
+pub use link::{Link, client_health};
+pub use mail::Query;
+pub use settings::{Settings, StartError};
 
 /// Binds every endpoint and starts the server's thread. It calls `wake_core` when submissions or
 /// queries wait in the link.

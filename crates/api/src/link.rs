@@ -5,7 +5,6 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 
-use bytes::Bytes;
 use evencast_client::{Endpoint, Fairness, Health};
 use evencast_distance::Readiness;
 use evencast_types::{OrderId, Refusal};
@@ -13,42 +12,11 @@ use evencast_types::{OrderId, Refusal};
 use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::counters::{Counters, Tally};
+use crate::mail::{Answer, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 
-/// The most submissions that the core takes between two looks at the network. It is also how many
-/// answers may gather before the server is woken for them.
-pub const SUBMISSIONS_PER_TURN: usize = 256;
 /// Each costs the core thread a system call. Any further subscribers are left to the server's thread.
 const DIRECT_SUBSCRIBERS: usize = 4;
 const MAX_HEALTH_CHANGES: usize = 16;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Query {
-    /// Answered with JSON.
-    Status,
-    /// Answered with JSON.
-    Peers,
-    /// Answered in Prometheus's text format.
-    Metrics,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Question {
-    Node(Query),
-    /// Any answer shows that the core thread runs.
-    Alive,
-}
-
-pub(crate) struct Submission {
-    pub connection: usize,
-    pub id: OrderId,
-    pub order: Bytes,
-}
-
-pub(crate) struct Answer {
-    pub connection: usize,
-    pub id: OrderId,
-    pub outcome: Result<u64, Refusal>,
-}
 
 /// The server bounds the submissions, and so the answers too. It asks each question once at a time.
 #[derive(Default)]
@@ -72,7 +40,7 @@ pub(crate) struct Shared {
     pub from_core: Mutex<FromCore>,
     pub subscribers: Mutex<Vec<Arc<Mutex<Connection>>>>,
     pub connections: AtomicUsize,
-    pub tally: Tally,
+    pub tally: Arc<Tally>,
     pub is_stopping: AtomicBool,
     /// Set from a wake-up until the server has begun its next turn, so that more cost no system call.
     pub is_woken: AtomicBool,
@@ -88,7 +56,7 @@ impl Shared {
             from_core: Mutex::default(),
             subscribers: Mutex::default(),
             connections: AtomicUsize::default(),
-            tally: Tally::default(),
+            tally: Arc::default(),
             is_stopping: AtomicBool::default(),
             is_woken: AtomicBool::default(),
             waker,

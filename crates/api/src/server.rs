@@ -9,50 +9,37 @@ use std::time::{Duration, Instant, SystemTime};
 use evencast_client::{CloseReason, Endpoint, Health, VERSION, Welcome};
 use evencast_store::Reader;
 use evencast_types::WallTime;
-use mio::{Events, Interest, Poll, Registry, Token};
+use mio::{Events, Interest, Poll, Token};
 
 use crate::acks::Watermarks;
 use crate::connection::Connection;
+use crate::context::Context;
 use crate::http::Gate;
-use crate::link::{Question, Shared, Submission, lock};
+use crate::link::{Shared, lock};
+use crate::mail::Question;
+use crate::room;
+use crate::settings::{Settings, StartError};
 use crate::socket::Listener;
-use crate::{Settings, StartError};
 
-const MAX_CONNECTIONS: usize = 256;
 const TICK: Duration = Duration::from_millis(500);
 const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
 /// Keys are never used again, so that a late answer cannot reach another client.
 const FIRST_CONNECTION: usize = 2;
 
-/// What a connection may use during its turn.
-pub struct Context {
-    pub shared: Arc<Shared>,
-    pub log: Reader,
-    pub registry: Registry,
-    pub welcome: Welcome,
-    pub health: Health,
-    pub marks: Watermarks,
-    pub now: Instant,
-    /// For the core, once this turn ends.
-    pub submissions: Vec<Submission>,
-    pub questions: Vec<Question>,
-    /// Submissions of all connections, closed ones included, that the core has yet to answer.
-    pub unanswered: usize,
-    pub subscribers_changed: bool,
-    pub scratch: Box<[u8]>,
-}
-
 pub struct Server {
     poll: Poll,
     listeners: Vec<(Listener, Gate)>,
     may_accept: bool,
+    /// The last try failed, and that has been logged.
+    cannot_accept: bool,
     connections: BTreeMap<usize, Arc<Mutex<Connection>>>,
     next_key: usize,
     next_tick: Instant,
     /// Questions that the core has yet to answer.
     asked: Vec<Question>,
     wake_core: Box<dyn Fn() + Send>,
+    shared: Arc<Shared>,
     context: Context,
 }
 
@@ -71,8 +58,9 @@ impl Server {
             poll.registry().register(listener.source(), LISTENER, Interest::READABLE)?;
             listeners.push((listener, Gate::new(credential)));
         }
+        let shared = Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?));
         let context = Context {
-            shared: Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?)),
+            tally: Arc::clone(&shared.tally),
             log,
             registry: poll.registry().try_clone()?,
             welcome: Welcome { version: VERSION, node: settings.node, venue: settings.venue },
@@ -82,6 +70,7 @@ impl Server {
             submissions: Vec::new(),
             questions: Vec::new(),
             unanswered: 0,
+            streams: 0,
             subscribers_changed: false,
             scratch: vec![0; 32 * 1024].into(),
         };
@@ -89,17 +78,19 @@ impl Server {
             poll,
             listeners,
             may_accept: false,
+            cannot_accept: false,
             connections: BTreeMap::new(),
             next_key: FIRST_CONNECTION,
             next_tick: context.now,
             asked: Vec::new(),
             wake_core,
+            shared,
             context,
         })
     }
 
     pub fn shared(&self) -> &Arc<Shared> {
-        &self.context.shared
+        &self.shared
     }
 
     pub fn endpoints(&self) -> io::Result<Vec<Endpoint>> {
@@ -109,7 +100,7 @@ impl Server {
     pub fn run(mut self) {
         let mut events = Events::with_capacity(64);
         let mut is_busy = false;
-        while !self.shared().is_stopping.load(SeqCst) {
+        while !self.shared.is_stopping.load(SeqCst) {
             self.wait(&mut events, is_busy);
             is_busy = self.turn();
         }
@@ -119,7 +110,7 @@ impl Server {
             connection.close(CloseReason::ShuttingDown, &mut self.context);
             connection.take_turn(&mut self.context);
         }
-        lock(&self.shared().subscribers).clear();
+        lock(&self.shared.subscribers).clear();
     }
 
     fn wait(&mut self, events: &mut Events, is_busy: bool) {
@@ -129,7 +120,7 @@ impl Server {
         if let Err(error) = self.poll.poll(events, timeout) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "epoll failed: {error}");
         }
-        self.shared().is_woken.store(false, SeqCst);
+        self.shared.is_woken.store(false, SeqCst);
         self.context.now = Instant::now();
         for event in events.iter() {
             self.may_accept |= event.token() == LISTENER;
@@ -148,6 +139,7 @@ impl Server {
         if tick.is_some() {
             self.next_tick = context.now + TICK;
         }
+        let mut streams = 0;
         self.connections.retain(|_, connection| {
             let mut connection = lock(connection);
             is_busy |= connection.take_turn(context);
@@ -156,8 +148,10 @@ impl Server {
                 connection.handle_tick(time, context);
                 is_busy = true;
             }
+            streams += usize::from(connection.is_streaming());
             !connection.is_over()
         });
+        context.streams = streams;
         self.tell_core();
         self.list_subscribers();
         is_busy
@@ -165,7 +159,7 @@ impl Server {
 
     fn hear_core(&mut self) {
         let (answers, replies, health_changes) = {
-            let news = &mut *lock(&self.context.shared.from_core);
+            let news = &mut *lock(&self.shared.from_core);
             self.context.marks = news.marks;
             use std::mem::take;
             (take(&mut news.answers), take(&mut news.replies), take(&mut news.health_changes))
@@ -190,7 +184,7 @@ impl Server {
     }
 
     fn tell_core(&mut self) {
-        let Context { shared, submissions, questions, .. } = &mut self.context;
+        let (shared, Context { submissions, questions, .. }) = (&self.shared, &mut self.context);
         if submissions.is_empty() && questions.is_empty() {
             return;
         }
@@ -210,7 +204,7 @@ impl Server {
     }
 
     fn list_subscribers(&mut self) {
-        let shared = &self.context.shared;
+        let shared = &self.shared;
         shared.connections.store(self.connections.len(), SeqCst);
         if std::mem::take(&mut self.context.subscribers_changed) {
             let is_subscribed = |connection: &&Arc<Mutex<Connection>>| lock(connection).is_subscribed();
@@ -230,27 +224,34 @@ impl Server {
                 Ok(connection) => {
                     has_accepted = true;
                     self.next_key += 1;
+                    let has_room = room::for_connections(self.connections.len() + 1, connection.socket());
+                    if !has_room {
+                        self.shed();
+                    }
                     self.connections.insert(key, Arc::new(Mutex::new(connection)));
-                    self.shed();
                 }
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
                 Err(error) => {
-                    tracing::debug!(%error, "cannot accept a client");
+                    if !self.cannot_accept {
+                        tracing::warn!("cannot accept a client, and will keep trying: {error}");
+                    }
                     has_failed = true;
                 }
             }
         }
+        self.cannot_accept = has_failed;
         self.may_accept = has_accepted || has_failed;
         has_accepted
     }
 
     /// The oldest connection that is not being served goes, so that strangers cannot keep a trader out.
-    /// That is the newcomer itself if all others are being served.
+    /// Failing that, the oldest question does.
     fn shed(&mut self) {
-        if self.connections.len() > MAX_CONNECTIONS {
-            self.connections.extract_if(.., |_, connection| !lock(connection).is_served()).next();
-            self.shared().tally.connections_shed.add(1);
-        }
+        let mut oldest_without = |claim: fn(&Connection) -> bool| {
+            self.connections.extract_if(.., |_, connection| !claim(&lock(connection))).next()
+        };
+        let shed = oldest_without(Connection::is_served).or_else(|| oldest_without(Connection::is_streaming));
+        self.shared.tally.connections_shed.add(shed.is_some().into());
     }
 }
 

@@ -3,6 +3,7 @@
 use std::fs::{self, Permissions};
 use std::io::{self, Read, Write};
 use std::net::Shutdown;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
@@ -10,7 +11,7 @@ use evencast_client::Endpoint;
 use mio::event::Source;
 use mio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
-pub trait Stream: Read + Write + Source + Send {
+pub trait Stream: Read + Write + Source + AsRawFd + Send {
     fn end_output(&self);
 }
 

@@ -21,6 +21,8 @@ mod kind {
     pub const HEARTBEAT: u8 = 0x12;
     pub const INVALID: u8 = 0x13;
     pub const CLOSED: u8 = 0x14;
+    /// A frame of its own, which a client that does not know it skips. It then tries again, as it should.
+    pub const FULL: u8 = 0x15;
     pub const ACCEPTED: u8 = 0x20;
     pub const CONFIRMED: u8 = 0x21;
     pub const REFUSED: u8 = 0x22;
@@ -145,6 +147,7 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
         }),
         Message::Subscribed { cursor } => frame(out, kind::SUBSCRIBED, |out| put_positions(out, cursor)),
         Message::Invalid { detail } => frame(out, kind::INVALID, |out| out.put_slice(detail.as_bytes())),
+        Message::Closed { reason: CloseReason::Full } => frame(out, kind::FULL, |_| ()),
         Message::Closed { reason } => frame(out, kind::CLOSED, |out| put_code(out, &CLOSE_REASONS, *reason)),
         Message::Event(event) => encode_event(event, out),
     }
@@ -210,6 +213,7 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         },
         kind::SUBSCRIBED => Message::Subscribed { cursor: get_positions(body)? },
         kind::INVALID => Message::Invalid { detail: get_text(body)? },
+        kind::FULL => Message::Closed { reason: CloseReason::Full },
         kind::CLOSED => Message::Closed { reason: get_code(body, &CLOSE_REASONS)? },
         other => Message::Event(decode_event(other, body)?),
     })

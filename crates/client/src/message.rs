@@ -201,4 +201,6 @@ pub enum CloseReason {
     Version,
     #[error("a frame was too large, or the stream could not be understood")]
     BadStream,
+    #[error("the node has no room for another client: its limit is 256, or fewer if its `ulimit -n` is low")]
+    Full,
 }

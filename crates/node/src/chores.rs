@@ -8,9 +8,9 @@ use std::time::Duration;
 use evencast_sys::host::{Request, Signals, clock, wait_readable};
 use evencast_types::Member;
 
-use crate::driver::Shared;
 use crate::estimates::EstimatesFile;
 use crate::links::Links;
+use crate::shared::Shared;
 use crate::venue_watch::VenueWatch;
 
 const ROUND: Duration = Duration::from_millis(500);
@@ -50,6 +50,7 @@ impl Chores {
                     self.reload();
                 }
                 self.save_estimates();
+                self.links.iter_mut().for_each(Links::close_stuck_queues);
                 next_round = clock::mono() + ROUND;
             }
         }
@@ -67,8 +68,12 @@ impl Chores {
             Ok(true) => self.adopt_roster(),
             Ok(false) => self.shared.roster_error.store(None),
             Err(error) => {
-                tracing::error!("keeping the old roster: {error:#}");
-                self.shared.roster_error.store(Some(Arc::new(format!("{error:#}"))));
+                let error = Some(Arc::new(format!("{error:#}")));
+                if let Some(cause) =
+                    error.as_ref().filter(|_| self.shared.roster_error.swap(error.clone()) != error)
+                {
+                    tracing::error!("keeping the old roster: {cause}");
+                }
             }
         }
     }

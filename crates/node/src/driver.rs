@@ -4,26 +4,26 @@
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
 use evencast_api::{Link, client_health};
 use evencast_distance::{Probe, Readiness};
 use evencast_proto::{Burst, BurstId, Core, Health, MAX_DATAGRAM_BYTES, Mark, Output, Production};
 use evencast_store::Log;
 use evencast_sys::host::{Alarm, Inbox, ProbeSocket, clock};
-use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
+use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use crate::checkers::Checkers;
 use crate::outbox::{Outbox, Untimed};
 use crate::overload::Overload;
+use crate::presence::Presence;
 use crate::reporter::{Reporter, View};
-use crate::sender::{Sender, Wire};
+use crate::sender::Sender;
+use crate::shared::Shared;
 use crate::status::SocketCounters;
 use crate::translation::Translation;
-use crate::waker::Waker;
 
 const DATAGRAMS_PER_TURN: usize = 64;
 /// Each hand-over costs a write to every subscriber, but the first of these waits for the last one's check.
@@ -31,20 +31,6 @@ const DATAGRAMS_PER_HAND_OVER: usize = 16;
 const SAVE_PERIOD: Duration = Duration::from_secs(20);
 /// How long a stopping node waits for the orders that it has taken to be confirmed.
 const LONGEST_DRAIN: Duration = Duration::from_secs(2);
-
-/// What the core thread shares with the others. They wake it after writing.
-pub struct Shared {
-    pub waker: Waker,
-    pub wire: Arc<Wire>,
-    pub is_stopping: AtomicBool,
-    pub durable: AtomicU64,
-    /// A roster that the core has not yet taken.
-    pub roster: ArcSwapOption<Roster>,
-    /// Why the venue file as it stands is not in use.
-    pub roster_error: ArcSwapOption<String>,
-    /// Estimates that are not yet on disk.
-    pub estimates: ArcSwapOption<Vec<u8>>,
-}
 
 pub struct Pieces {
     pub me: NodeId,
@@ -70,6 +56,7 @@ pub struct Driver {
     /// One past the last sequence number given to a client.
     submitted: u64,
     overload: Overload,
+    presence: Presence,
     core_health: Health,
     /// What traders were last told.
     health: Option<Health>,
@@ -99,6 +86,7 @@ impl Driver {
             durable: Mark::default(),
             submitted: 0,
             overload: Overload::default(),
+            presence: Presence::default(),
             core_health: pieces.core.health(),
             health: None,
             next_save: now + SAVE_PERIOD,
@@ -130,6 +118,7 @@ impl Driver {
             if now.mono >= self.pieces.core.poll_timeout() {
                 self.pieces.core.handle_timeout(now);
             }
+            self.visit_peers(now.mono);
             self.drain_outputs()?;
             self.report(now.mono);
             self.pieces.link.flush();
@@ -212,6 +201,15 @@ impl Driver {
         })
     }
 
+    fn visit_peers(&mut self, now: Instant) {
+        let core = &mut self.pieces.core;
+        core.take_echoes().for_each(|(peer, is_full)| self.presence.handle_answer(peer, is_full));
+        let has_session = |peer| core.peer(peer).is_some_and(|peer| peer.up);
+        for (peer, is_full) in self.presence.poll(now, core.roster().ids(), has_session) {
+            core.send_echo(now, peer, is_full);
+        }
+    }
+
     fn drain_outputs(&mut self) -> anyhow::Result<()> {
         loop {
             let now = self.now();
@@ -269,7 +267,7 @@ impl Driver {
     }
 
     fn report(&mut self, now: Instant) {
-        self.overload.judge(now, || self.pieces.sender.counters().1);
+        self.overload.judge(now, || self.pieces.sender.counters());
         self.tell_health(self.core_health);
         let health = self.overload.apply(self.core_health);
         let Pieces { me, core, link, sender, shared, .. } = &mut self.pieces;
@@ -282,6 +280,7 @@ impl Driver {
             sender,
             shared,
             sockets: &self.counters,
+            presence: &self.presence,
             health,
             connections,
             subscribers,

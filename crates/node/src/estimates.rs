@@ -28,19 +28,20 @@ impl EstimatesFile {
         None
     }
 
-    /// The new file is on disk before it replaces the old, so a power loss leaves one or the other.
     pub fn save(&self, state: &[u8]) {
-        let draft = self.0.with_extension("new");
-        let replace = || {
-            let mut file = File::create(&draft)?;
-            file.write_all(&[MAGIC, blake3::hash(state).as_bytes(), state].concat())?;
-            file.sync_all()?;
-            std::fs::rename(&draft, &self.0)
-        };
-        if let Err(error) = replace() {
+        if let Err(error) = replace(&self.0, &[MAGIC, blake3::hash(state).as_bytes(), state].concat()) {
             tracing::warn!("cannot save {}: {error}", self.0.display());
         }
     }
+}
+
+/// The new file is on disk before it replaces the old, so a power loss leaves one or the other.
+pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = File::create(&draft)?;
+    file.write_all(bytes)?;
+    file.sync_all()?;
+    std::fs::rename(&draft, path)
 }
 
 #[cfg(test)]

@@ -8,17 +8,22 @@
 //! | `evencast-check` | signatures, while there is a backlog of them |
 //! | `log-writer` | the disk |
 //! | `api` | clients' connections |
+//! | `messages` | standard error |
 
 mod checkers;
 mod chores;
 mod driver;
 mod estimates;
 mod links;
+mod logging;
 mod metrics;
 mod outbox;
 mod overload;
+mod parts;
+mod presence;
 mod reporter;
 mod sender;
+mod shared;
 mod start;
 pub mod status;
 mod translation;
@@ -29,74 +34,14 @@ mod waker;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::Context;
 use evencast_config::NodeConfig;
-use evencast_distance::{Anchors, Estimator};
-use evencast_proto::{RoutePolicy, WireCosts};
-use evencast_types::{Instant, NodeId, Roster};
-use tracing::level_filters::LevelFilter;
 
+pub use logging::{init_logging, last_words};
+pub use parts::{EstimatorSetup, Parts};
 pub use tuning::SPIN;
-
-pub struct EstimatorSetup {
-    pub me: NodeId,
-    pub roster: Arc<Roster>,
-    pub seed: [u8; 32],
-    /// What the estimator saved in the last run.
-    pub saved: Option<Vec<u8>>,
-    pub now: Instant,
-}
-
-/// What the testbed may swap in a daemon. No config or option reaches any of it.
-pub struct Parts {
-    pub estimator: Box<dyn FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send>,
-    #[cfg(feature = "testbed")]
-    pub conduct: Option<Box<dyn evencast_proto::Conduct<evencast_proto::Production>>>,
-    pub route: RoutePolicy,
-    /// In place of what the node expects of this host, its number of sending threads included.
-    pub costs: Option<WireCosts>,
-    /// How long before a copy is due its thread stops sleeping, for nodes that share their cores.
-    pub spin: Option<Duration>,
-    /// Added to every reading of the wall clock.
-    pub wall_step_ns: Option<Arc<AtomicI64>>,
-}
-
-impl Parts {
-    pub fn production() -> Self {
-        Self::with_estimator(|EstimatorSetup { me, roster, seed, saved, now }| {
-            Box::new(Anchors::new(me, roster, seed, saved.as_deref(), now))
-        })
-    }
-
-    /// As in production, but for the estimator.
-    pub fn with_estimator(make: impl FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send + 'static) -> Self {
-        let (route, costs, spin, wall_step_ns) = Default::default();
-        Self {
-            estimator: Box::new(make),
-            #[cfg(feature = "testbed")]
-            conduct: None,
-            route,
-            costs,
-            spin,
-            wall_step_ns,
-        }
-    }
-}
-
-/// Logs to standard error, at the level that `EVENCAST_LOG` names.
-pub fn init_logging() -> anyhow::Result<()> {
-    let level = match std::env::var("EVENCAST_LOG") {
-        Ok(name) => name.parse().context("EVENCAST_LOG must be off, error, warn, info or debug")?,
-        Err(_) => LevelFilter::INFO,
-    };
-    let logger =
-        tracing_subscriber::fmt().with_max_level(level).with_target(false).with_writer(std::io::stderr);
-    // A node whose terminal has gone must keep running.
-    logger.log_internal_errors(false).try_init().map_err(anyhow::Error::from_boxed)
-}
 
 /// Runs a node until SIGTERM or SIGINT. It takes over the process's signals and panics, so call
 /// it from the main thread before any other has started.
@@ -120,14 +65,15 @@ pub fn run(config: &NodeConfig, parts: Parts) -> anyhow::Result<()> {
         core.join().expect("a panic aborts").and(kept)
     });
     chores.save_estimates();
+    last_words("");
     outcome
 }
 
 /// A node that has lost a thread would look alive and serve nobody. Its log survives a crash.
 fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, trace) = (std::thread::current(), std::backtrace::Backtrace::capture());
+        last_words(&format!("thread {} {panic}\n{trace}\n", thread.name().unwrap_or_default()));
         std::process::abort();
     }));
 }
@@ -138,7 +84,12 @@ fn notify_systemd(state: &str) {
         [b'@', name @ ..] => SocketAddr::from_abstract_name(name),
         _ => SocketAddr::from_pathname(&socket),
     };
-    if let Err(error) = address.and_then(|to| UnixDatagram::unbound()?.send_to_addr(state.as_bytes(), &to)) {
+    let send = |to| {
+        let socket = UnixDatagram::unbound()?;
+        socket.set_write_timeout(Some(Duration::from_secs(2)))?;
+        socket.send_to_addr(state.as_bytes(), &to)
+    };
+    if let Err(error) = address.and_then(send) {
         tracing::warn!("cannot notify systemd: {error}");
     }
 }

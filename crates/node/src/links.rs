@@ -13,6 +13,8 @@ use crate::sender::{LinkTable, Wire};
 const REST: Duration = Duration::from_millis(200);
 /// The kernel frees the queues of this node's last run a moment after that has ended.
 const QUEUE_RETRY: Duration = Duration::from_secs(2);
+/// A queue that stopped taking frames is tried again after this long.
+const STUCK_RETRY: Duration = Duration::from_secs(60);
 
 pub struct Links {
     routes: Routes,
@@ -53,6 +55,19 @@ impl Links {
         self.rest_until = clock::mono() + REST;
         if self.is_due() {
             self.retry_at = Instant::NEVER;
+        }
+    }
+
+    /// Their copies have gone another way, so the frames left in their rings must never leave.
+    pub fn close_stuck_queues(&mut self) {
+        for (number, queue) in self.wire.queues.iter().enumerate() {
+            let stuck = queue.0.lock().unwrap_or_else(PoisonError::into_inner).take_if(|it| it.is_stuck());
+            if stuck.is_some() {
+                tracing::warn!(
+                    "transmit queue {number} takes no AF_XDP frames, so its copies go a slower way"
+                );
+                self.retry_at = clock::mono() + STUCK_RETRY;
+            }
         }
     }
 

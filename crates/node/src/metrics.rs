@@ -37,7 +37,8 @@ pub fn render(status: &Status) -> String {
     }
     page.gauge("uptime_seconds", "Since the node started", status.uptime_s);
     page.gauge("members", "In the roster, this node included", status.members);
-    page.gauge("peers_up", "Peers that have shown that they receive at their address", status.peers_up);
+    page.gauge("peers_up", "Peers that answered when they were last asked", status.peers_up);
+    page.gauge("peers_narrow", "Peers behind a path whose MTU is under 1,280", status.peers_narrow);
     page.gauge("peers_estimated", "Peers whose distance earns them some credit", status.peers_estimated);
     page.gauge("farthest_one_way_seconds", "The longest estimate", status.farthest_one_way_us as f64 / 1e6);
     page.gauge("api_connections", "Clients connected", status.connections);

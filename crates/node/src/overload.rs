@@ -6,7 +6,7 @@ use evencast_distance::Readiness;
 use evencast_proto::Health;
 use evencast_types::Instant;
 
-use crate::sender::{LATENESS_BOUNDS_US, Lateness};
+use crate::sender::{LATENESS_BOUNDS_US, Lateness, SenderCounters};
 
 const WINDOW: Duration = Duration::from_millis(500);
 /// Far longer than any burst of orders keeps a datagram waiting.
@@ -35,14 +35,16 @@ impl Overload {
     }
 
     /// Cheap until a window has ended.
-    pub fn judge(&mut self, now: Instant, lateness: impl FnOnce() -> Lateness) {
+    pub fn judge(&mut self, now: Instant, totals: impl FnOnce() -> (SenderCounters, Lateness)) {
         if now < self.window_end {
             return;
         }
         self.window_end = now + WINDOW;
         self.reads_late = std::mem::take(&mut self.longest_wait) > LONGEST_WAIT;
 
-        let lateness = lateness();
+        let (counters, mut lateness) = totals();
+        // A copy that never left is as late as can be.
+        lateness.copies[LATENESS_BOUNDS_US.len()] += counters.copies_refused_by_kernel;
         let since = |first_bucket: usize| {
             let sum = |totals: &Lateness| totals.copies[first_bucket..].iter().sum::<u64>();
             sum(&lateness) - sum(&self.judged)
@@ -84,10 +86,18 @@ mod tests {
         let mut overload = Overload::default();
         let caught_up = [(1, 50), (2, 150), (3, 1)].map(|(window, wait_ms)| {
             overload.note_wait(Duration::from_millis(wait_ms));
-            overload.judge(Instant::ZERO + WINDOW * window, Lateness::default);
+            overload.judge(Instant::ZERO + WINDOW * window, Default::default);
             overload.apply(GOOD).caught_up
         });
         assert_eq!(caught_up, [true, false, true]);
+    }
+
+    #[test]
+    fn copies_that_the_kernel_refuses_degrade_the_node() {
+        let (mut overload, refused) = (Overload::default(), FEWEST_COPIES);
+        let counters = SenderCounters { copies_refused_by_kernel: refused, ..Default::default() };
+        overload.judge(Instant::ZERO, || (counters, Lateness::default()));
+        assert_eq!(overload.apply(GOOD).fairness, Readiness::Degraded);
     }
 
     #[test]
@@ -99,7 +109,7 @@ mod tests {
             totals.copies[6] += prompt;
             totals.copies[7] += late;
             now += WINDOW;
-            overload.judge(now, || totals.clone());
+            overload.judge(now, || (SenderCounters::default(), totals.clone()));
             u8::from(overload.apply(GOOD).fairness == Readiness::Degraded)
         });
         assert_eq!(degraded, [0, 1, 0, 0, 1, 0, 0, 0]);

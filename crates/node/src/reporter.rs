@@ -4,18 +4,20 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_api::{Link, Query};
-use evencast_proto::{Burst, Core, Health, Production};
+use evencast_proto::{Burst, Core, Health, PeerInfo, Production};
 use evencast_store::Log;
 use evencast_types::{Instant, NodeId, Roster};
 
-use crate::driver::Shared;
 use crate::metrics;
+use crate::presence::{Presence, Reach};
 use crate::sender::Sender;
-use crate::status::{PeerStatus, SocketCounters, Status, Totals};
+use crate::shared::Shared;
+use crate::status::{PeerStatus, Recent, SocketCounters, Status, Totals};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// Beyond the venue's longest delay, this covers an order's wait for its batch, the disk and the calendar.
 const HOLD_MARGIN: Duration = Duration::from_millis(100);
+const RECENT: Duration = Duration::from_secs(10);
 
 pub struct View<'a> {
     pub now: Instant,
@@ -25,9 +27,19 @@ pub struct View<'a> {
     pub sender: &'a Sender<Burst<Production>>,
     pub shared: &'a Shared,
     pub sockets: &'a SocketCounters,
+    pub presence: &'a Presence,
     pub health: Health,
     pub connections: usize,
     pub subscribers: usize,
+}
+
+impl View<'_> {
+    /// The core says only that a peer has been up. The second value is whether its path is too narrow.
+    fn peer(&self, id: NodeId) -> Option<(PeerInfo, bool)> {
+        let (info, reach) = (self.core.peer(id)?, self.presence.reach(id));
+        let is_narrow = info.up && reach == Reach::Narrow;
+        Some((PeerInfo { up: info.up && reach == Reach::Whole, ..info }, is_narrow))
+    }
 }
 
 /// Samples wait here until every order that they could have counted has had its instant.
@@ -54,11 +66,20 @@ pub struct Reporter {
     started: Instant,
     next_sample: Instant,
     totals: Embargo<Totals>,
+    /// The totals at the starts of the last two spans of `RECENT`, and when this span ends.
+    earlier: [Totals; 2],
+    span_end: Instant,
 }
 
 impl Reporter {
     pub fn new(now: Instant) -> Self {
-        Self { started: now, next_sample: now, totals: Embargo::default() }
+        Self {
+            started: now,
+            next_sample: now,
+            totals: Embargo::default(),
+            earlier: Default::default(),
+            span_end: now,
+        }
     }
 
     /// Cheap unless a sample is due. It asks for no wake-up of its own.
@@ -78,7 +99,11 @@ impl Reporter {
             log: view.core.store().reader().stats(),
             api: link.counters(),
         };
-        self.totals.latest(view.now);
+        let latest = self.totals.latest(view.now);
+        if view.now >= self.span_end {
+            self.earlier = [std::mem::take(&mut self.earlier[1]), latest.clone()];
+            self.span_end = view.now + RECENT;
+        }
         self.totals.hold(view.now + view.roster.rules().max_delay + HOLD_MARGIN, totals);
     }
 
@@ -104,13 +129,15 @@ impl Reporter {
             health: view.health,
             served: core.estimator().verdict(me),
             members: roster.ids().len(),
-            peers_up: peers().filter(|&id| core.peer(id).is_some_and(|peer| peer.up)).count(),
+            peers_up: peers().filter_map(|id| view.peer(id)).filter(|(info, _)| info.up).count(),
+            peers_narrow: peers().filter_map(|id| view.peer(id)).filter(|&(_, is_narrow)| is_narrow).count(),
             peers_estimated: estimates().count(),
             farthest_one_way_us: estimates().max().unwrap_or_default().as_micros() as u64,
             roster_error: view.shared.roster_error.load().as_deref().cloned(),
             costs: view.sender.costs(),
             connections: view.connections,
             subscribers: view.subscribers,
+            recent: Recent::between(&self.earlier[0], self.totals.latest(now)),
             totals: self.totals.latest(now).clone(),
         }
     }
@@ -120,11 +147,13 @@ fn peers(view: &View<'_>) -> Vec<PeerStatus> {
     let peers = view.roster.members().filter(|member| member.id != view.me);
     peers
         .filter_map(|member| {
+            let (info, narrow) = view.peer(member.id)?;
             Some(PeerStatus {
                 id: member.id,
                 name: member.name.clone(),
                 address: member.address,
-                info: view.core.peer(member.id)?,
+                info,
+                narrow,
                 verdict: view.core.estimator().verdict(member.id),
             })
         })

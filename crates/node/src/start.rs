@@ -16,19 +16,22 @@ use evencast_types::{Member, NodeId, Roster};
 
 use crate::checkers::Checkers;
 use crate::chores::Chores;
-use crate::driver::{Driver, Pieces, Shared, read_clocks};
+use crate::driver::{Driver, Pieces, read_clocks};
 use crate::estimates::EstimatesFile;
 use crate::links::Links;
+use crate::parts::{EstimatorSetup, Parts};
 use crate::sender::{Plan, Queue, Sender, Wire};
+use crate::shared::Shared;
 use crate::translation::Translation;
+use crate::tuning;
 use crate::venue_watch::VenueWatch;
 use crate::waker::Waker;
-use crate::{EstimatorSetup, Parts, tuning};
 
 pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Chores)> {
     let signals = Signals::catch()?;
+    evencast_sys::host::checks::raise_descriptor_limit();
     let secret = evencast_config::read_key(&config.key_file)?;
-    let venue = VenueWatch::open(&config.venue_file)?;
+    let venue = VenueWatch::open(&config.venue_file, &config.data_dir)?;
     let roster = Arc::clone(venue.roster());
     let member = roster.member_with_key(&secret.public()).cloned().with_context(|| {
         let (venue_file, key_file) = (config.venue_file.display(), config.key_file.display());
@@ -66,6 +69,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
         estimates: Default::default(),
     });
     let log = open_log(config, roster.name(), me, Arc::clone(&shared))?;
+    venue.remember();
     let settings = evencast_api::Settings {
         listen: config.api.listen.clone(),
         credential: config.api.credential()?,

@@ -21,7 +21,10 @@ pub struct Status {
     /// How its peers say that they serve this node.
     pub served: Verdict,
     pub members: usize,
+    /// The peers that answered when they were last asked.
     pub peers_up: usize,
+    /// The peers that answer only small datagrams: the path's MTU is under 1,280.
+    pub peers_narrow: usize,
     /// The peers whose distance earns them some credit.
     pub peers_estimated: usize,
     pub farthest_one_way_us: u64,
@@ -31,6 +34,43 @@ pub struct Status {
     pub connections: usize,
     pub subscribers: usize,
     pub totals: Totals,
+    pub recent: Recent,
+}
+
+/// What the totals have gained in the last 10 to 20 seconds. Verdicts rest on these.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Recent {
+    pub probes_sent: u64,
+    pub probes_refused_by_kernel: u64,
+    pub icmp_received: u64,
+    pub lateness: Lateness,
+    pub copies_refused_by_kernel: u64,
+    pub copies_diverted: u64,
+    pub commits: u64,
+    pub commit_time_ns: u64,
+    pub connections_shed: u64,
+}
+
+impl Recent {
+    pub(crate) fn between(then: &Totals, now: &Totals) -> Self {
+        let gain = |total: fn(&Totals) -> u64| total(now) - total(then);
+        Self {
+            probes_sent: gain(|it| it.sockets.probes_sent),
+            probes_refused_by_kernel: gain(|it| it.sockets.probes_refused_by_kernel),
+            icmp_received: gain(|it| it.sockets.icmp_received),
+            lateness: Lateness {
+                copies: std::array::from_fn(|bucket| {
+                    now.lateness.copies[bucket] - then.lateness.copies[bucket]
+                }),
+                sum_ns: gain(|it| it.lateness.sum_ns),
+            },
+            copies_refused_by_kernel: gain(|it| it.sender.copies_refused_by_kernel),
+            copies_diverted: gain(|it| it.sender.copies_diverted),
+            commits: gain(|it| it.log.commits),
+            commit_time_ns: gain(|it| it.log.commit_time_ns),
+            connections_shed: gain(|it| it.api.connections_shed),
+        }
+    }
 }
 
 /// They are as of a moment ago, so that none of them shows an order before its instant.
@@ -67,6 +107,8 @@ pub struct PeerStatus {
     pub address: SocketAddrV4,
     #[serde(flatten)]
     pub info: PeerInfo,
+    /// It answers only small datagrams.
+    pub narrow: bool,
     #[serde(flatten)]
     pub verdict: Verdict,
 }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::ensure;
+use evencast_config::read_venue_after;
 use evencast_types::Roster;
 
 /// Inode, length and time of last change: any way of saving a file alters one of them.
@@ -16,24 +17,39 @@ fn stamp(path: &Path) -> Stamp {
 
 pub struct VenueWatch {
     path: PathBuf,
+    /// The ids in the last roster used, by which a start knows a file that is cut short.
+    members_file: PathBuf,
     roster: Arc<Roster>,
     read: Stamp,
     seen: Stamp,
 }
 
 impl VenueWatch {
-    pub fn open(path: &Path) -> anyhow::Result<Self> {
+    pub fn open(path: &Path, data_dir: &Path) -> anyhow::Result<Self> {
         let read = stamp(path);
-        let roster = Arc::new(evencast_config::read_venue(path)?);
-        Ok(Self { path: path.to_owned(), roster, read, seen: read })
+        let members_file = data_dir.join("members");
+        let saved = std::fs::read(&members_file).unwrap_or_default();
+        let (name, before): (String, Vec<_>) = serde_json::from_slice(&saved).unwrap_or_default();
+        let mut roster = read_venue_after(path, &[])?;
+        if roster.name() == name && before.iter().any(|&id| roster.member(id).is_none()) {
+            roster = read_venue_after(path, &before)?;
+        }
+        Ok(Self { path: path.to_owned(), members_file, roster: Arc::new(roster), read, seen: read })
+    }
+
+    /// Call it once the data directory is this node's own.
+    pub fn remember(&self) {
+        let text = serde_json::to_vec(&(self.roster.name(), self.roster.ids())).expect("it has no map");
+        if let Err(error) = crate::estimates::replace(&self.members_file, &text) {
+            tracing::warn!("cannot save {}: {error}", self.members_file.display());
+        }
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
         &self.roster
     }
 
-    /// True once the file has changed and then stayed the same between two calls. The first half
-    /// of a file that is still being written can be a valid roster, of fewer members.
+    /// True once the file has changed and then stayed the same between two calls.
     pub fn has_settled_change(&mut self) -> bool {
         let earlier = std::mem::replace(&mut self.seen, stamp(&self.path));
         self.seen == earlier && self.seen != self.read
@@ -41,8 +57,9 @@ impl VenueWatch {
 
     /// Says whether the roster is now different. After an error it is the one from before.
     pub fn reload(&mut self) -> anyhow::Result<bool> {
-        self.read = stamp(&self.path);
-        let roster = evencast_config::read_venue(&self.path)?;
+        // A file that cannot be opened is tried again, since the cause may lie in this process.
+        self.read = stamp(&self.path).filter(|_| std::fs::File::open(&self.path).is_ok());
+        let roster = read_venue_after(&self.path, self.roster.ids())?;
         ensure!(
             roster.name() == self.roster.name(),
             "{}: the venue's name cannot change from {:?}, since keys and signatures are bound to it",
@@ -52,6 +69,7 @@ impl VenueWatch {
         let is_new = roster != *self.roster;
         if is_new {
             self.roster = Arc::new(roster);
+            self.remember();
         }
         Ok(is_new)
     }
@@ -84,7 +102,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("venue.toml");
         write_venue(&path, &roster("venue", 2)).unwrap();
-        let mut watch = VenueWatch::open(&path).unwrap();
+        let mut watch = VenueWatch::open(&path, dir.path()).unwrap();
         assert!(!watch.has_settled_change());
 
         write_venue(&path, &roster("venue", 3)).unwrap();
@@ -99,5 +117,17 @@ mod tests {
         std::fs::remove_file(&path).unwrap();
         assert!(watch.reload().is_err());
         assert_eq!(**watch.roster(), roster("venue", 3));
+    }
+
+    #[test]
+    fn a_start_refuses_the_first_part_of_a_file_that_was_written_by_hand() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("venue.toml");
+        write_venue(&path, &roster("venue", 3)).unwrap();
+        VenueWatch::open(&path, dir.path()).unwrap().remember();
+        let whole = std::fs::read_to_string(&path).unwrap();
+        std::fs::write(&path, &whole[whole.find("version").unwrap()..whole.rfind("[[member]]").unwrap()])
+            .unwrap();
+        assert!(VenueWatch::open(&path, dir.path()).err().unwrap().to_string().contains("cut short"));
     }
 }

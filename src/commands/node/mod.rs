@@ -26,7 +26,11 @@ impl Command {
         match self {
             Self::Node { config } => {
                 evencast_node::init_logging()?;
-                evencast_node::run(&NodeConfig::read(&config)?, evencast_node::Parts::production())?;
+                let config = NodeConfig::read(&config)?;
+                if let Err(error) = evencast_node::run(&config, evencast_node::Parts::production()) {
+                    evencast_node::last_words(&format!("error: {error:#}\n"));
+                    return Ok(ExitCode::FAILURE);
+                }
             }
         }
         Ok(ExitCode::SUCCESS)

@@ -47,10 +47,11 @@ impl Args {
     }
 }
 
-fn row(PeerStatus { id, name, address, info, verdict }: &PeerStatus) -> [String; 7] {
+fn row(PeerStatus { id, name, address, info, narrow, verdict }: &PeerStatus) -> [String; 7] {
     let flags = [
         (info.up, "up"),
         (!info.up, "down"),
+        (*narrow, "mtu-too-small"),
         (info.barred, "barred"),
         (info.feeder, "feeder"),
         (info.witness, "witness"),

@@ -8,8 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use evencast_client::Target;
 use evencast_distance::{Readiness, Verdict};
-use evencast_node::status::{LATENESS_BOUNDS_US, Lateness, Status, Totals};
-use evencast_proto::Health;
+use evencast_node::status::{LATENESS_BOUNDS_US, Recent, Status, Totals};
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 
 use super::fetch;
@@ -50,7 +49,7 @@ impl Args {
         let json = fetch(&target, "/status")?;
         let status = parse(&json)?;
         print(&if self.json { json } else { render(&status, None) })?;
-        Ok(if troubles(&status.health).is_empty() { ExitCode::SUCCESS } else { UNHEALTHY.into() })
+        Ok(if troubles(&status).is_empty() { ExitCode::SUCCESS } else { UNHEALTHY.into() })
     }
 }
 
@@ -85,7 +84,10 @@ fn watch(target: &Target, as_json: bool) -> anyhow::Result<()> {
     }
 }
 
-fn troubles(health: &Health) -> Vec<String> {
+fn troubles(Status { health, name, .. }: &Status) -> Vec<String> {
+    if name.is_none() {
+        return vec!["removed from the venue, so its peers no longer talk to it".into()];
+    }
     let conditions = [
         (health.fairness == Readiness::Surveying, "surveying"),
         (
@@ -117,7 +119,7 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
         };
         fields.iter().map(count).collect::<Vec<_>>().join(", ")
     };
-    let troubles = troubles(&status.health);
+    let troubles = troubles(status);
     let mut rows = vec![
         ("health", if troubles.is_empty() { "fair and keeping up".into() } else { troubles.join("; ") }),
         ("peers", peers(status)),
@@ -138,7 +140,7 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
                 ("replayed", |t| t.protocol.orders_replayed),
             ]),
         ),
-        ("sender", sender(&totals.lateness, before.map(|(old, _)| &old.lateness))),
+        ("sender", sender(&status.recent)),
         ("probes", counts(&[("sent", |t| t.sockets.probes_sent), ("replies", |t| t.sockets.icmp_received)])),
         (
             "faults",
@@ -148,8 +150,17 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
                 ("datagrams not read in time", |t| t.sockets.datagrams_dropped_by_kernel),
             ]),
         ),
-        ("log", log(&totals.log)),
+        ("log", log(&totals.log, &status.recent)),
     ];
+    rows.extend((status.peers_narrow > 0).then(|| ("paths", super::text::narrow(status.peers_narrow))));
+    let turned_away = status.recent.connections_shed;
+    rows.extend((turned_away > 0).then(|| {
+        let limit = "the limit is 256 clients, or fewer if `ulimit -n` is low";
+        (
+            "clients",
+            format!("{} connected, and {turned_away} lately TURNED AWAY: {limit}", status.connections),
+        )
+    }));
     rows.extend(status.roster_error.as_ref().map(|error| ("venue file", format!("NOT IN USE: {error}"))));
 
     let name = status.name.as_deref().unwrap_or("(no longer in the roster)");
@@ -173,10 +184,17 @@ fn served(verdict: &Verdict) -> String {
     }
 }
 
-fn sender(lateness: &Lateness, before: Option<&Lateness>) -> String {
-    let earlier = before.map(|before| before.copies).unwrap_or_default();
-    let copies: Vec<_> =
-        lateness.copies.iter().zip(earlier).map(|(now, then)| now.saturating_sub(then)).collect();
+fn sender(recent: &Recent) -> String {
+    let faults = [
+        (recent.copies_refused_by_kernel, "NOT SENT: the kernel refused them"),
+        (recent.copies_diverted, "went by UDP, since the link did not take them"),
+    ];
+    let faults =
+        faults.into_iter().filter(|&(count, _)| count > 0).map(|(count, what)| format!("{count} {what}"));
+    [timing(&recent.lateness.copies)].into_iter().chain(faults).collect::<Vec<_>>().join("; ")
+}
+
+fn timing(copies: &[u64]) -> String {
     let total: u64 = copies.iter().sum();
     let mut so_far = 0;
     let p99 = copies.iter().position(|count| {
@@ -185,15 +203,15 @@ fn sender(lateness: &Lateness, before: Option<&Lateness>) -> String {
     });
     let (bound_us, total) = (p99.and_then(|bucket| LATENESS_BOUNDS_US.get(bucket)), HumanCount(total));
     match bound_us {
-        _ if total.0 == 0 => "no timed copies".into(),
-        Some(bound_us) => format!("99% of {total} timed copies left within {bound_us} us of their time"),
-        None => format!("over 1% of {total} timed copies left many milliseconds late"),
+        _ if total.0 == 0 => "no timed copies of late".into(),
+        Some(bound_us) => format!("99% of {total} recent copies left within {bound_us} us of their time"),
+        None => format!("over 1% of {total} recent copies left many milliseconds late"),
     }
 }
 
-fn log(log: &evencast_store::Stats) -> String {
+fn log(log: &evencast_store::Stats, recent: &Recent) -> String {
     let size = HumanBytes(log.retained_bytes);
-    match (&log.failure, (log.commit_time_ns / 1000).checked_div(log.commits)) {
+    match (&log.failure, (recent.commit_time_ns / 1000).checked_div(recent.commits)) {
         (Some(cause), _) => format!("CANNOT WRITE: {cause}"),
         (None, Some(mean_us)) => format!("{size}, {} for a commit", millis(mean_us)),
         (None, None) => size.to_string(),

@@ -35,6 +35,10 @@ pub fn counted(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
+pub fn narrow(peers: usize) -> String {
+    format!("only small datagrams reach {}: the path's MTU is under 1280", counted(peers, "peer"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -51,7 +51,7 @@ fn packets_sent_on_the_link_follow_the_route_to_a_socket() {
             inbox.iter_mut().map(|datagram| (datagram.from, datagram.bytes.to_vec())).collect();
         assert_eq!(received, [(from, number.to_le_bytes().to_vec())]);
     };
-    assert_eq!(socket.send([(hop, &packet(7)[..])]).sent, 1);
+    assert_eq!(socket.send([(hop, &packet(7)[..])], |_| ()).sent, 1);
     assert_receives(7);
 
     let open = |queue| host.run(|| XdpSocket::open(hop.link, queue)).unwrap();
@@ -66,7 +66,7 @@ fn packets_sent_on_the_link_follow_the_route_to_a_socket() {
     // Enough to go round both rings several times.
     for first in (0..1000).step_by(50) {
         assert!((first..first + 50).all(|number| queue.push(hop, &packet(number))));
-        assert_eq!(queue.flush(), 0);
+        queue.flush(|place| panic!("packet {place} was refused"));
         (first..first + 50).for_each(&mut assert_receives);
     }
 }

@@ -28,7 +28,7 @@ _PREAMBLE = b"\xecEVC"
 _VERSION = 1
 
 _HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM = range(0x01, 0x05)
-_WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED = range(0x10, 0x15)
+_WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL = range(0x10, 0x16)
 _ACCEPTED, _CONFIRMED, _REFUSED = range(0x20, 0x23)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT = range(0x30, 0x38)
 
@@ -71,7 +71,7 @@ class Closed:
     reason: str
 
     def error(self) -> Exception:
-        may_pass = self.reason in ("slow_reader", "shutting_down")
+        may_pass = self.reason in ("slow_reader", "shutting_down", "full")
         return (ConnectionError if may_pass else Rejected)(f"the node closed the connection: {self.reason}")
 
 
@@ -138,6 +138,8 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         return Heartbeat(*struct.unpack_from("<Q", body))
     if kind == _CLOSED:
         return Closed(_CLOSE_REASONS[body[0]])
+    if kind == _FULL:
+        return Closed("full")
     if kind == _SUBSCRIBED:
         return Subscribed(dict(_POSITION.iter_unpack(body)))
     if kind == _LIVE:

@@ -3,6 +3,7 @@
 mod requests;
 
 use std::io;
+use std::os::fd::RawFd;
 use std::time::{Duration, Instant};
 
 use evencast_client::{CloseReason, Event, Health, Message};
@@ -10,10 +11,10 @@ use evencast_types::WallTime;
 use mio::{Interest, Token};
 
 use crate::acks::Acks;
+use crate::context::Context;
 use crate::counters::Tally;
 use crate::http::{self, Gate};
-use crate::link::{Answer, Query, Question};
-use crate::server::Context;
+use crate::mail::{Answer, Query, Question};
 use crate::socket::Stream;
 use crate::subscription::Subscription;
 use crate::wire::Wire;
@@ -94,6 +95,14 @@ impl Connection {
         self.subscription.is_some() || matches!(self.phase, Phase::Streaming | Phase::Asking(_))
     }
 
+    pub fn is_streaming(&self) -> bool {
+        self.phase == Phase::Streaming
+    }
+
+    pub fn socket(&self) -> RawFd {
+        self.stream.as_raw_fd()
+    }
+
     pub fn is_subscribed(&self) -> bool {
         self.subscription.is_some()
     }
@@ -133,7 +142,7 @@ impl Connection {
             self.acks.release(context.marks, |message| self.wire.send(&message));
             if self.is_feed_due()
                 && let Some(subscription) = &mut self.subscription
-                && let Err(reason) = subscription.feed(&mut self.wire, context.now, &context.shared.tally)
+                && let Err(reason) = subscription.feed(&mut self.wire, context.now, &context.tally)
             {
                 self.close(reason, context);
             }
@@ -232,7 +241,7 @@ impl Connection {
         }
         if reason == CloseReason::SlowReader {
             tracing::warn!("cut off a client that read too slowly");
-            context.shared.tally.slow_readers_cut.add(1);
+            context.tally.slow_readers_cut.add(1);
         }
         self.acks.release(context.marks, |message| self.wire.send(&message));
         self.wire.close(reason);

@@ -8,9 +8,10 @@ use evencast_client::{CloseReason, Event, Message, Positions, Request, VERSION};
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal};
 
 use super::{Connection, Input, Phase};
+use crate::context::Context;
 use crate::http::{self, Route};
-use crate::link::{SUBMISSIONS_PER_TURN, Submission};
-use crate::server::Context;
+use crate::mail::{SUBMISSIONS_PER_TURN, Submission};
+use crate::room;
 use crate::subscription::Subscription;
 use crate::wire::Incoming;
 
@@ -73,6 +74,7 @@ impl Connection {
     fn take_next(&mut self, context: &mut Context) -> bool {
         let has_progress = match self.phase {
             Phase::Opening => self.take_opening(context),
+            Phase::Greeting if self.is_hello_too_long() => false,
             Phase::Greeting | Phase::Streaming => self.take_frame(context),
             _ => {
                 self.wire.buffers.input.clear();
@@ -81,7 +83,7 @@ impl Connection {
         };
         let is_stranger = matches!(self.phase, Phase::Opening | Phase::Greeting);
         if !has_progress && is_stranger && self.wire.buffers.input.len() > MAX_GREETING_BYTES {
-            context.shared.tally.bad_frames.add(1);
+            context.tally.bad_frames.add(1);
             if self.phase == Phase::Greeting {
                 self.close(CloseReason::BadStream, context);
             } else {
@@ -96,6 +98,11 @@ impl Connection {
         has_progress
     }
 
+    fn is_hello_too_long(&self) -> bool {
+        let length = self.wire.buffers.input.first_chunk().map_or(0, |bytes| u32::from_le_bytes(*bytes));
+        length as usize > MAX_GREETING_BYTES && self.wire.buffers.input.len() > MAX_GREETING_BYTES
+    }
+
     fn take_opening(&mut self, context: &mut Context) -> bool {
         let input = &mut self.wire.buffers.input;
         if input.len() < PREAMBLE.len() {
@@ -106,13 +113,23 @@ impl Connection {
             self.phase = Phase::Greeting;
             return true;
         }
-        let Some((route, head_bytes)) = http::route(input, self.gate) else { return false };
+        let head = &input[..input.len().min(MAX_GREETING_BYTES)];
+        let Some((route, head_bytes)) = http::route(head, self.gate) else { return false };
         input.advance(head_bytes);
-        let tally = &context.shared.tally;
+        let tally = &context.tally;
         match route {
             Route::Ask(question) => {
                 context.questions.push(question);
                 self.enter(Phase::Asking(question), context.now);
+            }
+            Route::Upgrade(_) if !room::for_stream(context.streams, self.socket()) => {
+                tally.connections_shed.add(1);
+                self.respond(
+                    http::UNAVAILABLE,
+                    http::TEXT,
+                    &format!("Sorry: {}.\n", CloseReason::Full),
+                    context,
+                );
             }
             Route::Upgrade(accept) => {
                 http::switch_protocols(&mut self.wire.buffers.output, &accept);
@@ -139,7 +156,7 @@ impl Connection {
                 self.greet(version, &credential, context);
             }
             (Incoming::Broken, _) | (_, Phase::Greeting) => {
-                context.shared.tally.bad_frames.add(1);
+                context.tally.bad_frames.add(1);
                 self.close(CloseReason::BadStream, context);
             }
             (Incoming::Request(Request::Publish { id, order }), _) => self.publish(id, order, context),
@@ -154,23 +171,27 @@ impl Connection {
 
     fn greet(&mut self, version: u16, credential: &str, context: &mut Context) {
         if !self.gate.admits(credential) {
-            context.shared.tally.connections_denied.add(1);
+            context.tally.connections_denied.add(1);
             self.close(CloseReason::Unauthorized, context);
         } else if version != VERSION {
             self.close(CloseReason::Version, context);
+        } else if !room::for_stream(context.streams, self.socket()) {
+            context.tally.connections_shed.add(1);
+            self.close(CloseReason::Full, context);
         } else {
             self.welcome(context);
         }
     }
 
-    fn welcome(&mut self, context: &Context) {
+    fn welcome(&mut self, context: &mut Context) {
+        context.streams += 1;
         self.enter(Phase::Streaming, context.now);
         self.wire.send(&Message::Welcome(context.welcome.clone()));
         self.wire.send(&Message::Event(Event::Health(context.health)));
     }
 
     fn publish(&mut self, id: OrderId, order: Bytes, context: &mut Context) {
-        context.shared.tally.orders_submitted.add(1);
+        context.tally.orders_submitted.add(1);
         if order.len() > MAX_ORDER_BYTES {
             self.refuse(id, Refusal::TooLarge, context);
         } else if self.acks.open_orders() >= MAX_OPEN_ORDERS {
@@ -183,7 +204,7 @@ impl Connection {
     }
 
     pub(super) fn refuse(&mut self, id: OrderId, reason: Refusal, context: &Context) {
-        context.shared.tally.orders_refused.add(1);
+        context.tally.orders_refused.add(1);
         if self.phase == Phase::Streaming {
             self.wire.send(&Message::Refused { id, reason });
         }
@@ -198,7 +219,7 @@ impl Connection {
     }
 
     fn reject(&mut self, detail: &str, context: &Context) {
-        context.shared.tally.bad_frames.add(1);
+        context.tally.bad_frames.add(1);
         // A parser's message can quote the whole frame.
         let detail = detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)].into();
         self.wire.send(&Message::Invalid { detail });

@@ -118,7 +118,7 @@ async fn idle_strangers_cannot_keep_a_trader_out() {
         strangers.push(TcpStream::connect(rig.address()).await.unwrap());
     }
     assert!(Publisher::connect(rig.target.clone()).await.unwrap().publish("buy").await.is_ok());
-    assert!(rig.core().link().connections() <= 256);
+    assert!(rig.core().link().connections() <= 256 + 32);
 }
 
 #[tokio::test]
@@ -139,4 +139,53 @@ async fn no_bytes_at_any_stage_harm_the_server() {
     until(|| rig.core().link().connections() == 0).await;
     assert!(rig.counters().bad_frames > 500);
     assert!(Publisher::connect(rig.target.clone()).await.unwrap().publish("buy").await.is_ok());
+}
+
+#[tokio::test]
+async fn a_websocket_may_come_through_a_tls_proxy() {
+    let rig = Rig::tcp(Some(CREDENTIAL));
+    for (hosts, origin, expected) in [
+        ("Host: node.example", "https://node.example", " 101 "),
+        ("Host: node.example:443", "https://Node.example", " 101 "),
+        ("Host: 127.0.0.1:7411\r\nX-Forwarded-Host: node.example", "https://node.example", " 101 "),
+        ("Host: 127.0.0.1:7411", "https://node.example", "Origin header"),
+    ] {
+        let headers =
+            format!("{hosts}\r\nOrigin: {origin}\r\nAuthorization: Bearer {CREDENTIAL}\r\n{UPGRADE}");
+        let answer =
+            exchange(rig.address(), format!("GET /v1/stream HTTP/1.1\r\n{headers}\r\n").as_bytes()).await;
+        assert!(String::from_utf8_lossy(&answer).contains(expected), "{hosts}");
+    }
+    let rebound =
+        format!("Host: 127.0.0.1\r\nX-Forwarded-Host: a.example\r\nOrigin: https://a.example\r\n{UPGRADE}");
+    assert_eq!(status(&Rig::tcp(None), "/v1/stream", &rebound).await, "403");
+}
+
+#[tokio::test]
+async fn a_long_head_is_refused_even_if_it_comes_in_one_piece() {
+    let rig = Rig::tcp(None);
+    for (bytes, expected) in [(8_000, "200"), (20_000, "431")] {
+        assert_eq!(status(&rig, "/status", &format!("Cookie: {}\r\n", "x".repeat(bytes))).await, expected);
+    }
+    let opened =
+        Connection::open(&Target { credential: Some("x".repeat(20_000)), ..rig.target.clone() }).await;
+    assert!(matches!(opened, Err(Error::Closed(CloseReason::BadStream))));
+}
+
+#[tokio::test]
+async fn a_full_node_names_its_limit_and_still_answers_operators() {
+    let rig = Rig::tcp(None);
+    let mut clients = Vec::new();
+    for _ in 0..256 {
+        clients.push(Connection::open(&rig.target).await.unwrap());
+    }
+    let refusal = Connection::open(&rig.target).await.err().unwrap();
+    assert!(matches!(refusal, Error::Closed(CloseReason::Full)) && !refusal.is_final());
+    assert_eq!(
+        [status(&rig, "/v1/stream", UPGRADE).await, status(&rig, "/status", "").await],
+        ["503", "200"]
+    );
+    clients.clear();
+    until(|| rig.core().link().connections() == 0).await;
+    assert!(Connection::open(&rig.target).await.is_ok());
 }

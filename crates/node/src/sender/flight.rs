@@ -1,47 +1,17 @@
 //! A burst on its way out, shared by all sending threads without a lock.
 
-use std::net::SocketAddrV4;
 use std::ops::Range;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use evencast_proto::{Burst, BurstId, Departure, MAX_DATAGRAM_BYTES, Production};
 use evencast_types::Instant;
 
+use super::copies::Copies;
 use super::outlet::{GROUP, Outlet, Packets};
 
 /// Any copy may be this late.
 const LEAST_SLIP: Duration = Duration::from_micros(50);
-
-pub type Datagram = [u8; MAX_DATAGRAM_BYTES];
-
-/// What the sender needs of a burst. Tests stand in for it to stall a thread.
-pub trait Copies: Send + Sync + 'static {
-    fn id(&self) -> BurstId;
-    /// In order of time.
-    fn departures(&self) -> &[Departure];
-    fn departures_mut(&mut self) -> &mut [Departure];
-    fn seal(&self, departure: &Departure, out: &mut Datagram) -> (SocketAddrV4, usize);
-}
-
-impl Copies for Burst<Production> {
-    fn id(&self) -> BurstId {
-        self.id
-    }
-
-    fn departures(&self) -> &[Departure] {
-        &self.departures
-    }
-
-    fn departures_mut(&mut self) -> &mut [Departure] {
-        &mut self.departures
-    }
-
-    fn seal(&self, departure: &Departure, out: &mut Datagram) -> (SocketAddrV4, usize) {
-        Burst::seal(self, departure, out)
-    }
-}
 
 /// No thread has a share of a flight. Each claims a few copies as they fall due, so one that
 /// stalls holds back those few and the others carry on.

@@ -3,6 +3,7 @@
 //! The first thread sends everything that it can. The others sleep until the copies due together
 //! are more than one thread's work. All but the first two start only when that first happens.
 
+mod copies;
 mod crew;
 mod flight;
 mod outlet;
@@ -21,8 +22,9 @@ use evencast_proto::{BurstId, WireCosts};
 use evencast_sys::host::{LinkSocket, clock};
 use evencast_types::Instant;
 
+use copies::Copies;
 use crew::{Crew, Rota};
-use flight::{Copies, Flight};
+use flight::Flight;
 use outlet::Outlet;
 pub use outlet::{LinkTable, Queue, Wire};
 pub use tally::{LATENESS_BOUNDS_US, Lateness, SenderCounters};

@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex};
 
 use arc_swap::ArcSwap;
 use evencast_proto::{Departure, MAX_DATAGRAM_BYTES};
-use evencast_sys::host::{LinkSocket, NextHop, SendReport, UdpSocket, XdpSocket, packet_header};
+use evencast_sys::host::{LinkSocket, NextHop, PACKET_HEADER_BYTES, UdpSocket, XdpSocket, packet_header};
 
-use super::flight::{Copies, Datagram};
+use super::copies::{Copies, Datagram};
 
 /// The most copies in one system call, and so the most that a stalled thread holds back.
 pub const GROUP: usize = 8;
@@ -39,7 +39,7 @@ pub struct Queue(pub Mutex<Option<XdpSocket>>);
 #[derive(Clone, Copy)]
 enum Way {
     /// The bytes are an IPv4 packet.
-    Link(NextHop),
+    Link(NextHop, SocketAddrV4),
     /// The bytes are a datagram.
     Udp(SocketAddrV4),
 }
@@ -81,9 +81,19 @@ pub struct Outlet {
 
 /// How a group of copies left.
 pub struct Flushed {
-    pub by_queue: SendReport,
-    pub by_link: SendReport,
-    pub by_udp: SendReport,
+    /// In the order in which the copies were added.
+    pub fates: [Fate; GROUP],
+    pub count: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    ByQueue,
+    ByLink,
+    ByUdp,
+    /// By UDP, after a quicker way had refused it.
+    Diverted,
+    Refused,
 }
 
 impl Outlet {
@@ -102,7 +112,7 @@ impl Outlet {
             let datagram = &self.datagram[..length];
             match (links.from, links.hops.get(departure.peer.index())) {
                 (Some(from), Some(&Some((address, hop)))) if address == to && self.link.is_some() => {
-                    self.ready.push(Way::Link(hop), [&packet_header(from, to, length), datagram]);
+                    self.ready.push(Way::Link(hop, to), [&packet_header(from, to, length), datagram]);
                 }
                 _ => self.ready.push(Way::Udp(to), [&[], datagram]),
             }
@@ -121,29 +131,49 @@ impl Outlet {
         packets.iter().skip(first).take(count).for_each(|(way, bytes)| self.ready.push(way, [&[], bytes]));
     }
 
-    /// Each copy goes the quickest way that is open to it.
+    /// Each copy goes the quickest way that is open to it, and by UDP if that way refuses it.
     pub fn flush(&mut self) -> Flushed {
         let mut guard = self.wire.queues.get(self.rank).and_then(|queue| queue.0.try_lock().ok());
         let mut queue = guard.as_deref_mut().and_then(Option::as_mut);
-        let mut queued = 0;
-        let on_link = self.ready.iter().filter_map(|(way, packet)| match way {
-            Way::Link(hop) if queue.as_mut().is_some_and(|queue| queue.push(hop, packet)) => {
-                queued += 1;
-                None
-            }
-            Way::Link(hop) => Some((hop, packet)),
-            Way::Udp(_) => None,
+        let mut fates = [Fate::Refused; GROUP];
+        for ((way, packet), fate) in self.ready.iter().zip(&mut fates) {
+            *fate = match way {
+                Way::Link(hop, _) if queue.as_mut().is_some_and(|it| it.push(hop, packet)) => Fate::ByQueue,
+                Way::Link(..) if self.link.is_some() => Fate::ByLink,
+                _ => Fate::ByUdp,
+            };
+        }
+        // Each way counts places among its own copies.
+        let places = |fates: [Fate; GROUP], ways: &'static [Fate]| {
+            (0..GROUP).filter(move |&at| ways.contains(&fates[at]))
+        };
+        let copies = |fates: [Fate; GROUP], ways: &'static [Fate]| {
+            self.ready.iter().zip(fates).filter(move |(_, fate)| ways.contains(fate)).map(|(copy, _)| copy)
+        };
+        let planned = fates;
+        let mut divert =
+            |way, nth| places(planned, way).nth(nth).into_iter().for_each(|at| fates[at] = Fate::Diverted);
+        if let Some(queue) = queue {
+            queue.flush(|nth| divert(&[Fate::ByQueue], nth));
+        }
+        if let Some(link) = &self.link {
+            let packets = copies(planned, &[Fate::ByLink]).filter_map(|(way, packet)| match way {
+                Way::Link(hop, _) => Some((hop, packet)),
+                Way::Udp(_) => None,
+            });
+            link.send(packets, |nth| divert(&[Fate::ByLink], nth));
+        }
+        const BY_UDP: &[Fate] = &[Fate::ByUdp, Fate::Diverted];
+        let (tried, socket) = (fates, self.wire.twins.get(self.rank).unwrap_or(&self.wire.socket));
+        let datagrams = copies(tried, BY_UDP).map(|(way, bytes)| match way {
+            Way::Link(_, to) => (to, &bytes[PACKET_HEADER_BYTES..]),
+            Way::Udp(to) => (to, bytes),
         });
-        let by_udp = self.ready.iter().filter_map(|(way, datagram)| match way {
-            Way::Link(_) => None,
-            Way::Udp(to) => Some((to, datagram)),
+        socket.send_noting(datagrams, |nth| {
+            places(tried, BY_UDP).nth(nth).into_iter().for_each(|at| fates[at] = Fate::Refused)
         });
-        let by_link = self.link.as_ref().map(|link| link.send(on_link)).unwrap_or_default();
-        let failed = queue.map_or(0, XdpSocket::flush);
-        let by_queue = SendReport { sent: usize::saturating_sub(queued, failed), failed, last_error: None };
-        let socket = self.wire.twins.get(self.rank).unwrap_or(&self.wire.socket);
-        let flushed = Flushed { by_queue, by_link, by_udp: socket.send(by_udp) };
+        let count = self.ready.places.len();
         self.ready.clear();
-        flushed
+        Flushed { fates, count }
     }
 }

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::outlet::Flushed;
+use super::outlet::{Fate, Flushed};
 
 /// The upper bounds of the lateness histogram's buckets. One more holds the rest.
 pub const LATENESS_BOUNDS_US: [u64; 9] = [10, 25, 50, 100, 250, 500, 1_000, 5_000, 25_000];
-/// A burst is late if any timed copy left this long after its booked time.
+/// A burst is late if any timed copy left this long after its booked time, or never.
 pub const LATE_BURST: Duration = Duration::from_micros(250);
 
 const BUCKETS: usize = LATENESS_BOUNDS_US.len() + 1;
@@ -23,6 +23,8 @@ pub struct SenderCounters {
     pub copies_by_xdp: u64,
     pub copies_by_link: u64,
     pub copies_by_udp: u64,
+    /// Of those by UDP, the ones that a quicker way had refused.
+    pub copies_diverted: u64,
     pub copies_refused_by_kernel: u64,
 }
 
@@ -44,6 +46,7 @@ pub struct Tally {
     by_queue: AtomicU64,
     by_link: AtomicU64,
     by_udp: AtomicU64,
+    diverted: AtomicU64,
     refused: AtomicU64,
     lateness: [AtomicU64; BUCKETS],
     lateness_ns: AtomicU64,
@@ -57,10 +60,16 @@ fn add(counter: &AtomicU64, amount: usize) {
 
 impl Tally {
     pub fn note_flush(&self, flushed: &Flushed) {
-        add(&self.by_queue, flushed.by_queue.sent);
-        add(&self.by_link, flushed.by_link.sent);
-        add(&self.by_udp, flushed.by_udp.sent);
-        add(&self.refused, flushed.by_queue.failed + flushed.by_link.failed + flushed.by_udp.failed);
+        for &fate in &flushed.fates[..flushed.count] {
+            add(&self.diverted, usize::from(fate == Fate::Diverted));
+            let counter = match fate {
+                Fate::ByQueue => &self.by_queue,
+                Fate::ByLink => &self.by_link,
+                Fate::ByUdp | Fate::Diverted => &self.by_udp,
+                Fate::Refused => &self.refused,
+            };
+            add(counter, 1);
+        }
     }
 
     pub fn note_copy(&self, late: Duration) {
@@ -95,6 +104,7 @@ impl Tally {
         counters.copies_by_xdp += read(&self.by_queue);
         counters.copies_by_link += read(&self.by_link);
         counters.copies_by_udp += read(&self.by_udp);
+        counters.copies_diverted += read(&self.diverted);
         counters.copies_refused_by_kernel += read(&self.refused);
         lateness.sum_ns += read(&self.lateness_ns);
         for (sum, bucket) in lateness.copies.iter_mut().zip(&self.lateness) {

@@ -4,12 +4,12 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use evencast_proto::{BurstId, Departure, WireCosts};
-use evencast_sys::host::{UdpSocket, clock};
+use evencast_sys::host::{NextHop, UdpSocket, XdpSocket, clock};
 use evencast_types::{Instant, NodeId};
 
-use super::flight::{Copies, Datagram};
+use super::copies::{Copies, Datagram};
 use super::outlet::GROUP;
-use super::{Plan, Sender, Wire};
+use super::{LinkTable, Plan, Queue, Sender, Wire};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 
@@ -58,16 +58,21 @@ impl Rig {
     }
 
     fn with_cost(threads: u32, copy_ns: u32) -> Self {
+        Self::with_queues(threads, copy_ns, Vec::new())
+    }
+
+    fn with_queues(threads: u32, copy_ns: u32, queues: Vec<Queue>) -> Self {
+        let on_link = !queues.is_empty();
         let any_port = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
         let wire = Arc::new(Wire {
             socket: UdpSocket::bind(any_port).unwrap(),
             links: Default::default(),
-            queues: Vec::new(),
+            queues,
             twins: Vec::new(),
         });
         let costs = WireCosts { copy_ns, threads, link_mbit_s: 10_000 };
         let (notify, sent) = channel();
-        let plan = Plan { costs, spin: Duration::from_micros(50), on_link: false, learns: true };
+        let plan = Plan { costs, spin: Duration::from_micros(50), on_link, learns: true };
         let receiver = std::net::UdpSocket::bind(any_port).unwrap();
         receiver.set_read_timeout(Some(PATIENCE)).unwrap();
         let sender = Sender::new(plan, wire, move |id| notify.send(id).unwrap()).unwrap();
@@ -202,4 +207,48 @@ fn stopping_lets_the_bursts_in_flight_finish() {
     rig.send(3, [0, 30_000]);
     drop(rig.sender);
     assert_eq!(rig.sent.try_recv().unwrap().0, 3);
+}
+
+#[test]
+fn a_copy_that_the_kernel_refuses_is_not_counted_as_sent_or_on_time() {
+    let mut rig = Rig::new(1);
+    let departures = vec![Departure { at: clock::mono(), peer: NodeId(1), payload: 0, timed: true }; 3];
+    let to = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
+    rig.sender.send(Numbered { id: 0, to, departures, gate: Arc::default() }).unwrap();
+    rig.sent.recv_timeout(PATIENCE).unwrap();
+    let (counters, lateness) = rig.sender.counters();
+    assert_eq!((counters.copies_by_udp, counters.copies_refused_by_kernel, counters.late_bursts), (0, 3, 1));
+    assert_eq!(lateness, Default::default());
+}
+
+#[test]
+fn copies_that_a_dead_queue_or_link_refuses_go_by_udp() {
+    const NAME: &str = "copies_that_a_dead_queue_or_link_refuses_go_by_udp";
+    const LINK: u32 = 9;
+    if std::env::var_os("EVENCAST_ISOLATED").is_none() {
+        let script = format!(
+            "PATH=$PATH:/usr/sbin; ip link set lo up && ip link add name one index {LINK} up numtxqueues 1 numrxqueues 2 \
+             type veth peer name two && ip link set two up && exec \"$0\" {NAME}"
+        );
+        let mut again = std::process::Command::new("unshare");
+        again.args(["--map-root-user", "--net", "sh", "-c", &script]).arg(std::env::current_exe().unwrap());
+        return assert!(again.env("EVENCAST_ISOLATED", "1").status().unwrap().success());
+    }
+    // The kernel binds a socket to a queue that only receives, and then sends nothing from it.
+    let socket = match XdpSocket::open(LINK, 1) {
+        Err(error) => return eprintln!("skipped: no such AF_XDP socket: {error}"),
+        socket => socket.ok(),
+    };
+    let mut rig = Rig::with_queues(1, 2_000, vec![Queue(Mutex::new(socket))]);
+    let to = SocketAddrV4::new(Ipv4Addr::LOCALHOST, rig.receiver.local_addr().unwrap().port());
+    for (id, link) in [(0, LINK), (1, LINK + 100)] {
+        let hops = vec![Some((to, NextHop { link, own_mac: [2; 6], mac: [4; 6] })); 3];
+        rig.sender.wire.links.store(Arc::new(LinkTable { from: Some(to), hops }));
+        rig.send(id, [0; 3]);
+        assert_eq!(rig.receive(3), [(id, 0), (id, 1), (id, 2)]);
+        rig.sent.recv_timeout(PATIENCE).unwrap();
+    }
+    let (counters, _) = rig.sender.counters();
+    assert_eq!((counters.copies_by_xdp, counters.copies_by_udp, counters.copies_diverted), (0, 6, 6));
+    assert!(rig.sender.wire.queues[0].0.lock().unwrap().as_ref().unwrap().is_stuck());
 }

@@ -13,10 +13,11 @@ use evencast_proto::BurstId;
 use evencast_sys::host::clock;
 use evencast_types::Instant;
 
+use super::copies::Copies;
 use super::crew::{Rota, SLOT_NS};
-use super::flight::{Copies, Flight};
-use super::outlet::{GROUP, Outlet};
-use super::tally::Tally;
+use super::flight::Flight;
+use super::outlet::{Fate, GROUP, Outlet};
+use super::tally::{LATE_BURST, Tally};
 
 /// How long after a copy is due the second thread looks to see whether the first has stalled.
 const WATCH: Duration = Duration::from_micros(400);
@@ -200,18 +201,23 @@ impl<C: Copies> Worker<C> {
             return false;
         }
         let tally = &self.post.tally;
-        tally.note_flush(&self.outlet.flush());
+        let flushed = self.outlet.flush();
         let left = clock::mono();
+        tally.note_flush(&flushed);
+        let mut fates = flushed.fates.into_iter();
         if room == 0 && self.claims.len() == 1 {
             tally.note_cost((left - now) / GROUP as u32, self.role.copy_ns);
         }
         for (flight, claim) in self.claims.drain(..) {
             let (mut worst, left) = (Duration::ZERO, left - flight.slip());
-            for departure in
-                flight.copies.departures()[claim.clone()].iter().filter(|departure| departure.timed)
-            {
-                tally.note_copy(left - departure.at);
-                worst = worst.max(left - departure.at);
+            let departures = flight.copies.departures()[claim.clone()].iter().zip(&mut fates);
+            for (departure, fate) in departures.filter(|(departure, _)| departure.timed) {
+                if fate == Fate::Refused {
+                    worst = worst.max(2 * LATE_BURST);
+                } else {
+                    tally.note_copy(left - departure.at);
+                    worst = worst.max(left - departure.at);
+                }
             }
             if let Some(worst) = flight.note_sent(claim.len(), worst) {
                 tally.note_burst(worst, flight.is_postponed || !flight.slip().is_zero());

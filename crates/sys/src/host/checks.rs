@@ -4,10 +4,21 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+
+pub use super::option::WANTED_BUFFER_BYTES;
 use super::{ProbeSocket, UdpSocket, clock};
 
-/// What a node asks for each way. It holds a tenth of a second of peak traffic.
-pub const WANTED_BUFFER_BYTES: usize = 4 << 20;
+/// How many descriptors this process may have open.
+pub fn descriptor_limit() -> u64 {
+    getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(soft, _)| soft)
+}
+
+/// Takes all the descriptors that the hard limit allows.
+pub fn raise_descriptor_limit() {
+    let _ = getrlimit(Resource::RLIMIT_NOFILE)
+        .and_then(|(_, hard)| setrlimit(Resource::RLIMIT_NOFILE, hard, hard));
+}
 
 /// Fails with `PermissionDenied` without `CAP_NET_RAW`.
 pub fn raw_socket() -> io::Result<()> {

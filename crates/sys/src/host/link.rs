@@ -6,10 +6,10 @@ use std::os::fd::AsFd;
 
 use socket2::{Domain, Socket, Type};
 
-use super::checks::WANTED_BUFFER_BYTES;
 use super::option;
+use super::option::WANTED_BUFFER_BYTES;
 use super::routes::NextHop;
-use super::udp::{SendReport, send_each};
+use super::udp::{SendReport, send_each_noting};
 
 /// An IPv4 header with no options, and a UDP header.
 pub const PACKET_HEADER_BYTES: usize = 28;
@@ -26,8 +26,13 @@ impl LinkSocket {
         Ok(Self(socket))
     }
 
-    /// Sends whole IPv4 packets in order. One that the kernel refuses is skipped, and the rest still go.
-    pub fn send<'a>(&self, packets: impl IntoIterator<Item = (NextHop, &'a [u8])>) -> SendReport {
+    /// Sends whole IPv4 packets in order. One that the kernel refuses is skipped, and
+    /// `note_refused` is given its place.
+    pub fn send<'a>(
+        &self,
+        packets: impl IntoIterator<Item = (NextHop, &'a [u8])>,
+        note_refused: impl FnMut(usize),
+    ) -> SendReport {
         let named = packets.into_iter().map(|(hop, bytes)| {
             let mut name = libc::sockaddr_ll {
                 sll_family: libc::AF_PACKET as u16,
@@ -41,7 +46,7 @@ impl LinkSocket {
             name.sll_addr[..hop.mac.len()].copy_from_slice(&hop.mac);
             (name, bytes)
         });
-        send_each(self.0.as_fd(), named)
+        send_each_noting(self.0.as_fd(), named, note_refused)
     }
 }
 

@@ -6,6 +6,9 @@ use std::os::fd::{AsFd, AsRawFd};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::Socket;
 
+/// What a node asks for each way. It holds a tenth of a second of peak traffic.
+pub const WANTED_BUFFER_BYTES: usize = 4 << 20;
+
 pub fn set<T: Copy>(socket: &impl AsFd, level: i32, name: i32, value: T) -> io::Result<()> {
     let length = size_of::<T>() as libc::socklen_t;
     // SAFETY: the kernel reads `length` bytes at the pointer, which is exactly `value`.

@@ -5,16 +5,23 @@ use std::io::{self, Read, Write};
 use std::net::Ipv4Addr;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
+use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_route::link::{LinkAttribute, LinkLayerType, LinkMessage};
+use netlink_packet_route::neighbour::{
+    NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState,
+};
+use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteType};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use nix::sys::socket::{NetlinkAddr, bind};
 use socket2::{Protocol, Socket, Type};
 
 /// The multicast group of routing rules, which `libc` has only as a number of the newer kind.
 const RTMGRP_IPV4_RULE: i32 = 1 << (libc::RTNLGRP_IPV4_RULE - 1);
-const USABLE_NEIGHBOUR: u16 =
-    libc::NUD_PERMANENT | libc::NUD_REACHABLE | libc::NUD_STALE | libc::NUD_DELAY | libc::NUD_PROBE;
-const HEADER_BYTES: usize = size_of::<libc::nlmsghdr>();
-/// `rtmsg` and `ndmsg` are the same size.
-const FAMILY_HEADER_BYTES: usize = 12;
+const USABLE_NEIGHBOUR: NeighbourState = NeighbourState::Permanent
+    .union(NeighbourState::Reachable)
+    .union(NeighbourState::Stale)
+    .union(NeighbourState::Delay)
+    .union(NeighbourState::Probe);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct NextHop {
@@ -69,78 +76,65 @@ impl Routes {
     }
 
     fn own_mac(&self, link: u32) -> Option<[u8; 6]> {
-        let mut header = [0; size_of::<libc::ifinfomsg>()];
-        header[4..8].copy_from_slice(&link.to_ne_bytes());
-        let reply = self.ask(libc::RTM_GETLINK, header, &[])?;
-        let is_ethernet = u16::from_ne_bytes([reply.header[2], reply.header[3]]) == libc::ARPHRD_ETHER;
-        reply.attribute(libc::IFLA_ADDRESS).filter(|_| is_ethernet)
+        let mut request = LinkMessage::default();
+        request.header.index = link;
+        let Message::NewLink(reply) = self.ask(Message::GetLink(request))? else { return None };
+        let is_ethernet = reply.header.link_layer_type == LinkLayerType::Ether;
+        reply.attributes.into_iter().find_map(|attribute| match attribute {
+            LinkAttribute::Address(mac) if is_ethernet => mac.try_into().ok(),
+            _ => None,
+        })
     }
 
     fn route(&self, from: Ipv4Addr, to: Ipv4Addr) -> Option<(u32, Ipv4Addr)> {
-        let mut header = [0; FAMILY_HEADER_BYTES];
-        header[..3].copy_from_slice(&[libc::AF_INET as u8, 32, 32]);
-        let reply = self.ask(libc::RTM_GETROUTE, header, &[(libc::RTA_SRC, from), (libc::RTA_DST, to)])?;
-        let is_plain =
-            reply.header[7] == libc::RTN_UNICAST && reply.attribute::<2>(libc::RTA_ENCAP_TYPE).is_none();
-        let link = u32::from_ne_bytes(reply.attribute(libc::RTA_OIF)?);
-        is_plain.then_some((link, reply.attribute::<4>(libc::RTA_GATEWAY)?.into()))
+        let mut request = RouteMessage::default();
+        request.header.address_family = AddressFamily::Inet;
+        (request.header.source_prefix_length, request.header.destination_prefix_length) = (32, 32);
+        request.attributes =
+            vec![RouteAttribute::Source(from.into()), RouteAttribute::Destination(to.into())];
+        let Message::NewRoute(reply) = self.ask(Message::GetRoute(request))? else { return None };
+        let (mut link, mut gateway) = (None, None);
+        for attribute in reply.attributes {
+            match attribute {
+                RouteAttribute::Oif(index) => link = Some(index),
+                RouteAttribute::Gateway(RouteAddress::Inet(address)) => gateway = Some(address),
+                RouteAttribute::EncapType(_) => return None,
+                _ => {}
+            }
+        }
+        link.zip(gateway).filter(|_| reply.header.kind == RouteType::Unicast)
     }
 
     fn neighbour(&self, link: u32, address: Ipv4Addr) -> Option<[u8; 6]> {
-        let mut header = [0; FAMILY_HEADER_BYTES];
-        header[0] = libc::AF_INET as u8;
-        header[4..8].copy_from_slice(&link.to_ne_bytes());
-        let reply = self.ask(libc::RTM_GETNEIGH, header, &[(libc::NDA_DST, address)])?;
-        let state = u16::from_ne_bytes([reply.header[8], reply.header[9]]);
-        reply.attribute(libc::NDA_LLADDR).filter(|_| state & USABLE_NEIGHBOUR != 0)
+        let mut request = NeighbourMessage::default();
+        (request.header.family, request.header.ifindex) = (AddressFamily::Inet, link);
+        request.attributes = vec![NeighbourAttribute::Destination(NeighbourAddress::Inet(address))];
+        let Message::NewNeighbour(reply) = self.ask(Message::GetNeighbour(request))? else { return None };
+        let is_usable = reply.header.state.intersects(USABLE_NEIGHBOUR);
+        reply.attributes.into_iter().find_map(|attribute| match attribute {
+            NeighbourAttribute::LinkLayerAddress(mac) if is_usable => mac.try_into().ok(),
+            _ => None,
+        })
     }
 
     /// The kernel answers within the call that asks, so the reply is there at once.
-    fn ask<const H: usize>(
-        &self,
-        kind: u16,
-        header: [u8; H],
-        addresses: &[(u16, Ipv4Addr)],
-    ) -> Option<Reply<H>> {
-        let length = (HEADER_BYTES + H + 8 * addresses.len()) as u32;
-        let flags = libc::NLM_F_REQUEST as u16;
-        let mut request =
-            [&length.to_ne_bytes()[..], &kind.to_ne_bytes(), &flags.to_ne_bytes(), &[0; 8], &header].concat();
-        for (name, address) in addresses {
-            request.extend([&8_u16.to_ne_bytes()[..], &name.to_ne_bytes(), &address.octets()].concat());
+    fn ask(&self, request: Message) -> Option<Message> {
+        let mut request = NetlinkMessage::from(request);
+        request.header.flags = NLM_F_REQUEST;
+        let mut bytes = Vec::new();
+        request.emit(&mut bytes).ok()?;
+        (&self.queries).write_all(&bytes).ok()?;
+        bytes.resize(8192, 0);
+        let length = (&self.queries).read(&mut bytes).ok()?;
+        match NetlinkMessage::deserialize(&bytes[..length]).ok()?.payload {
+            NetlinkPayload::InnerMessage(reply) => Some(reply),
+            _ => None,
         }
-        (&self.queries).write_all(&request).ok()?;
-        let mut reply = [0; 4096];
-        let length = (&self.queries).read(&mut reply).ok()?;
-        let (header, attributes) = reply.get(HEADER_BYTES..length)?.split_first_chunk()?;
-        let is_error = i32::from(u16::from_ne_bytes([reply[4], reply[5]])) == libc::NLMSG_ERROR;
-        (!is_error).then(|| Reply { header: *header, attributes: attributes.to_vec() })
     }
 }
 
 impl AsFd for Routes {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.changes.as_fd()
-    }
-}
-
-struct Reply<const H: usize> {
-    header: [u8; H],
-    attributes: Vec<u8>,
-}
-
-impl<const H: usize> Reply<H> {
-    /// `None` also if the attribute is not `N` bytes long.
-    fn attribute<const N: usize>(&self, wanted: u16) -> Option<[u8; N]> {
-        let mut rest = &self.attributes[..];
-        loop {
-            let &[length_0, length_1, name_0, name_1] = rest.first_chunk()?;
-            let length = usize::from(u16::from_ne_bytes([length_0, length_1]));
-            let value = rest.get(4..length)?;
-            if u16::from_ne_bytes([name_0, name_1]) == wanted {
-                return value.try_into().ok();
-            }
-            rest = rest.get(length.next_multiple_of(4)..)?;
-        }
     }
 }

@@ -7,9 +7,9 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use socket2::{Domain, Socket, Type};
 
-use super::checks::WANTED_BUFFER_BYTES;
 use super::inbox::Inbox;
 use super::option;
+use super::option::WANTED_BUFFER_BYTES;
 
 /// The most datagrams in one `sendmmsg`. Past this the system call's own cost no longer shows.
 const GROUP: usize = 64;
@@ -81,6 +81,15 @@ impl UdpSocket {
 
     /// Sends in order. A datagram that the kernel refuses is skipped, and the rest still go.
     pub fn send<'a>(&self, datagrams: impl IntoIterator<Item = (SocketAddrV4, &'a [u8])>) -> SendReport {
+        self.send_noting(datagrams, |_| ())
+    }
+
+    /// As `send`, and gives `note_refused` the place of each datagram that did not go.
+    pub fn send_noting<'a>(
+        &self,
+        datagrams: impl IntoIterator<Item = (SocketAddrV4, &'a [u8])>,
+        note_refused: impl FnMut(usize),
+    ) -> SendReport {
         let named = datagrams.into_iter().map(|(to, bytes)| {
             let name = libc::sockaddr_in {
                 sin_family: libc::AF_INET as _,
@@ -90,7 +99,7 @@ impl UdpSocket {
             };
             (name, bytes)
         });
-        send_each(self.as_fd(), named)
+        send_each_noting(self.as_fd(), named, note_refused)
     }
 }
 
@@ -103,7 +112,15 @@ impl AsFd for UdpSocket {
 /// `Name` is the socket's kind of `sockaddr`.
 pub fn send_each<'a, Name: Copy>(
     socket: BorrowedFd<'_>,
+    messages: impl Iterator<Item = (Name, &'a [u8])>,
+) -> SendReport {
+    send_each_noting(socket, messages, |_| ())
+}
+
+pub(super) fn send_each_noting<'a, Name: Copy>(
+    socket: BorrowedFd<'_>,
     mut messages: impl Iterator<Item = (Name, &'a [u8])>,
+    mut note_refused: impl FnMut(usize),
 ) -> SendReport {
     let mut report = SendReport::default();
     let mut parts = [const { MaybeUninit::<(Name, libc::iovec)>::uninit() }; GROUP];
@@ -132,6 +149,7 @@ pub fn send_each<'a, Name: Copy>(
                 report.sent += sent as usize;
                 next += sent as usize;
             } else {
+                note_refused(report.sent + report.failed);
                 report.failed += 1;
                 report.last_error = io::Error::last_os_error().raw_os_error();
                 next += 1;

@@ -12,15 +12,15 @@ use std::time::Duration;
 use nix::sys::mman::{MapFlags, ProtFlags, mmap, mmap_anonymous, munmap};
 use socket2::{Socket, Type};
 
-use super::checks::WANTED_BUFFER_BYTES;
+use super::option::WANTED_BUFFER_BYTES;
 use super::routes::NextHop;
 use super::{clock, option};
 
 /// A card may hold this many before it says that the first has left. Both rings are as long.
 const FRAMES: usize = 256;
 const FRAME_BYTES: usize = 2048;
-/// How long a full queue is waited for. What is still in the ring then goes with the next frames.
-const LONGEST_WAIT: Duration = Duration::from_millis(1);
+/// How long a full queue is waited for.
+const LONGEST_WAIT: Duration = Duration::from_micros(200);
 
 struct Mapping {
     start: NonNull<u8>,
@@ -96,6 +96,7 @@ pub struct XdpSocket {
     completed: Ring<u64>,
     /// The frames that the kernel does not hold. The last freed is used first, being still in cache.
     free: Vec<u64>,
+    is_stuck: bool,
 }
 
 impl XdpSocket {
@@ -127,11 +128,17 @@ impl XdpSocket {
             return Err(io::Error::last_os_error());
         }
         let free = (0..FRAMES).map(|frame| (frame * FRAME_BYTES) as u64).collect();
-        Ok(Self { socket, link, frames, transmit, completed, free })
+        Ok(Self { socket, link, frames, transmit, completed, free, is_stuck: false })
     }
 
     pub fn link(&self) -> u32 {
         self.link
+    }
+
+    /// Frames were left in its ring. The kernel reads that only when asked, so they never leave, and
+    /// the socket takes no more.
+    pub fn is_stuck(&self) -> bool {
+        self.is_stuck
     }
 
     /// Queues an IPv4 packet for `flush`. False if it must go some other way.
@@ -139,12 +146,10 @@ impl XdpSocket {
         let parts = [&hop.mac[..], &hop.own_mac, &(libc::ETH_P_IP as u16).to_be_bytes(), packet];
         let length: usize = parts.iter().map(|part| part.len()).sum();
         if self.free.is_empty() {
-            self.kick();
             self.reclaim();
         }
-        let Some(addr) = self.free.pop_if(|_| hop.link == self.link && length <= FRAME_BYTES) else {
-            return false;
-        };
+        let fits = !self.is_stuck && hop.link == self.link && length <= FRAME_BYTES;
+        let Some(addr) = self.free.pop_if(|_| fits) else { return false };
         // SAFETY: a free frame lies in the mapping, and the kernel does not touch it.
         let mut frame =
             unsafe { std::slice::from_raw_parts_mut(self.frames.start.add(addr as usize).as_ptr(), length) };
@@ -160,21 +165,28 @@ impl XdpSocket {
         true
     }
 
-    /// Hands the queued packets to the driver, and returns how many of them it dropped.
-    pub fn flush(&mut self) -> usize {
-        let (mut dropped, mut give_up) = (0, None);
-        while self.transmit.consumer().load(Ordering::Acquire)
-            != self.transmit.producer().load(Ordering::Relaxed)
-        {
-            match self.kick() {
-                Some(libc::EBUSY) => dropped += 1,
-                None | Some(libc::EAGAIN)
+    /// Hands the queued packets to the driver. `note_refused` is given the place of each that did not go.
+    pub fn flush(&mut self, mut note_refused: impl FnMut(usize)) {
+        let first = self.transmit.consumer().load(Ordering::Acquire);
+        let queued = self.transmit.producer().load(Ordering::Relaxed).wrapping_sub(first) as usize;
+        let (mut taken, mut give_up) = (0, None);
+        while taken < queued && !self.is_stuck {
+            let (before, error) = (taken, self.kick());
+            taken = self.transmit.consumer().load(Ordering::Acquire).wrapping_sub(first) as usize;
+            match error {
+                // The driver dropped the last frame that it was given.
+                Some(libc::EBUSY) if taken > before => note_refused(taken - 1),
+                _ if taken > before => {}
+                Some(libc::EAGAIN)
                     if clock::mono() < *give_up.get_or_insert(clock::mono() + LONGEST_WAIT) => {}
-                _ => break,
+                // That includes a queue past the link's last, for which the kernel reports no error.
+                _ => {
+                    self.is_stuck = true;
+                    (taken..queued).for_each(&mut note_refused);
+                }
             }
         }
         self.reclaim();
-        dropped
     }
 
     /// Returns the `errno`, if the kernel stopped short of the ring's end.

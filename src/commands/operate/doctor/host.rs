@@ -6,6 +6,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use evencast_config::NodeConfig;
+use evencast_node::status::Status;
 use evencast_sys::host::checks::{self, ClockState, WANTED_BUFFER_BYTES};
 use indicatif::HumanBytes;
 
@@ -74,7 +75,12 @@ fn judge_clock(ClockState { source, synchronized, max_error }: &ClockState) -> F
     }
 }
 
-pub fn disk(config: &NodeConfig) -> Finding {
+pub fn disk(config: &NodeConfig, running: Option<&Status>) -> Finding {
+    if let Some(cause) = running.and_then(|status| status.totals.log.failure.as_ref()) {
+        return Grade::Failure
+            .seen(format!("the node cannot write its log: {cause}"))
+            .fix("free some space, raise `ulimit -n`, or replace the disk");
+    }
     let log_dir = config.log_dir();
     // The node makes the directories that are missing.
     let dir = log_dir.ancestors().find(|dir| dir.is_dir()).unwrap_or(Path::new("."));

@@ -71,6 +71,11 @@ impl Args {
         let running = files.as_ref().ok().and_then(status_of);
         let running = running.as_ref();
         let of_files = match &files {
+            Ok(_) if let Some(error) = running.and_then(|status| status.roster_error.as_ref()) => {
+                Grade::Failure
+                    .seen(format!("the node does not use this venue file: {error}"))
+                    .fix("mend the file")
+            }
             Ok(files) => Grade::Good.seen(files.summary()),
             Err(error) => Grade::Failure.seen(format!("{error:#}")).fix(
                 "mend the file; `evencast keygen`, `evencast venue` and `evencast config` write new ones",
@@ -85,7 +90,7 @@ impl Args {
         ];
         if let Ok(files) = &files {
             findings.extend([
-                ("disk", Ok(host::disk(&files.config))),
+                ("disk", Ok(host::disk(&files.config, running))),
                 ("firewall, UDP", network::udp(files, running)),
                 ("firewall, ICMP", network::icmp(files, running)),
                 ("distance", network::distance(files, running)),

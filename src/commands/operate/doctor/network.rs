@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use evencast_distance::Verdict;
 use evencast_distance::packet::{Tag, parse_reply, udp_probe};
-use evencast_node::status::Status;
+use evencast_node::status::{Recent, Status};
 use evencast_sys::host::{ProbeSocket, clock, wait_readable};
 use evencast_types::{Member, PrefixNote};
 use ipnet::Ipv4Net;
@@ -16,12 +16,15 @@ use nix::ifaddrs::getifaddrs;
 use nix::sys::socket::SockaddrStorage;
 
 use super::super::setup::NodeFiles;
+use super::super::text::narrow;
 use super::{Finding, Grade};
 
 const LISTEN_TIME: Duration = Duration::from_secs(2);
 /// Probes go this many hops towards this many peers: within the burst that a Linux router answers.
 const PROBED_HOPS: u8 = 3;
 const PROBED_PEERS: usize = 2;
+/// Fewer may all have been lost, or sent where no answer is expected.
+const TELLING_PROBES: u64 = 5;
 /// A longer prefix has no broadcast address, so nobody can vouch for it.
 const LONGEST_SUBNET_LEN: u8 = 30;
 
@@ -36,8 +39,14 @@ fn peers(files: &NodeFiles) -> impl Iterator<Item = &Member> {
 pub fn udp(files: &NodeFiles, running: Option<&Status>) -> io::Result<Finding> {
     let (listed, peer_count) = (files.member.address, peers(files).count());
     let allow = format!("if they are running, let UDP in to {listed} from every member, and out from it");
+    if let Some(&Status { peers_up, peers_narrow, .. }) = running.filter(|it| it.peers_narrow > 0) {
+        let grade = if 2 * peers_narrow > peers_up { Grade::Failure } else { Grade::Warning };
+        return Ok(grade.seen(narrow(peers_narrow)).fix(
+            "raise the MTU of the link or tunnel on the way; `evencast peers` marks the peers behind it",
+        ));
+    }
     if let Some(Status { peers_up, .. }) = running {
-        let seen = format!("{peers_up} of {peer_count} peers have answered");
+        let seen = format!("{peers_up} of {peer_count} peers answer");
         return Ok(match peers_up {
             up if 2 * up >= peer_count => Grade::Good.seen(seen),
             0 => Grade::Failure.seen(seen).fix(allow),
@@ -85,14 +94,22 @@ pub fn icmp(files: &NodeFiles, running: Option<&Status>) -> io::Result<Finding> 
     if targets.is_empty() {
         return Ok(Grade::Good.seen("not needed: no peer is on another host"));
     }
-    if let Some(sockets) =
-        running.map(|status| &status.totals.sockets).filter(|sockets| sockets.probes_sent > 0)
-    {
-        let seen = format!("{} replies to {} probes", sockets.icmp_received, sockets.probes_sent);
-        return Ok(match sockets.icmp_received {
-            0 => Grade::Failure.seen(seen).fix(ALLOW_ICMP),
-            _ => Grade::Good.seen(seen),
-        });
+    match running.map(|status| &status.recent) {
+        Some(&Recent { probes_sent: 0, probes_refused_by_kernel: refused @ 1.., .. }) => {
+            return Ok(Grade::Failure
+                .seen(format!("the kernel refused the last {refused} probes"))
+                .fix(ALLOW_ICMP));
+        }
+        Some(&Recent { probes_sent, icmp_received, .. })
+            if icmp_received > 0 || probes_sent >= TELLING_PROBES =>
+        {
+            let seen = format!("{icmp_received} replies to the last {probes_sent} probes");
+            return Ok(match icmp_received {
+                0 => Grade::Failure.seen(seen).fix(ALLOW_ICMP),
+                _ => Grade::Good.seen(seen),
+            });
+        }
+        _ => {}
     }
     Ok(match ask_near_routers(files.member.address.port(), &targets)? {
         Some(router) => Grade::Good.seen(format!("{router} answered a probe")),

@@ -1,0 +1,31 @@
+//! What a connection may use during its turn.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use evencast_client::{Health, Welcome};
+use evencast_store::Reader;
+use mio::Registry;
+
+use crate::acks::Watermarks;
+use crate::counters::Tally;
+use crate::mail::{Question, Submission};
+
+pub struct Context {
+    pub tally: Arc<Tally>,
+    pub log: Reader,
+    pub registry: Registry,
+    pub welcome: Welcome,
+    pub health: Health,
+    pub marks: Watermarks,
+    pub now: Instant,
+    /// For the core, once this turn ends.
+    pub submissions: Vec<Submission>,
+    pub questions: Vec<Question>,
+    /// Submissions of all connections, closed ones included, that the core has yet to answer.
+    pub unanswered: usize,
+    /// Connections that have been welcomed, and have not begun to close.
+    pub streams: usize,
+    pub subscribers_changed: bool,
+    pub scratch: Box<[u8]>,
+}

@@ -1,0 +1,25 @@
+//! What the server is started with, and why it may not start.
+
+use std::io;
+
+use evencast_client::Endpoint;
+use evencast_types::NodeId;
+
+#[derive(Clone)]
+pub struct Settings {
+    pub listen: Vec<Endpoint>,
+    /// Asked of every TCP client. A Unix socket is guarded by its file's permissions.
+    pub credential: Option<String>,
+    pub node: NodeId,
+    pub venue: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the client API may listen on {0} only with a credential, because other hosts can reach it")]
+    NeedsCredential(Endpoint),
+    #[error("the client API cannot listen on {0}")]
+    Listen(Endpoint, #[source] io::Error),
+    #[error("the client API cannot start")]
+    Io(#[from] io::Error),
+}

@@ -1,0 +1,54 @@
+//! What the test network may swap in a daemon.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::time::Duration;
+
+use evencast_distance::{Anchors, Estimator};
+use evencast_proto::{RoutePolicy, WireCosts};
+use evencast_types::{Instant, NodeId, Roster};
+
+pub struct EstimatorSetup {
+    pub me: NodeId,
+    pub roster: Arc<Roster>,
+    pub seed: [u8; 32],
+    /// What the estimator saved in the last run.
+    pub saved: Option<Vec<u8>>,
+    pub now: Instant,
+}
+
+/// What the testbed may swap in a daemon. No config or option reaches any of it.
+pub struct Parts {
+    pub estimator: Box<dyn FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send>,
+    #[cfg(feature = "testbed")]
+    pub conduct: Option<Box<dyn evencast_proto::Conduct<evencast_proto::Production>>>,
+    pub route: RoutePolicy,
+    /// In place of what the node expects of this host, its number of sending threads included.
+    pub costs: Option<WireCosts>,
+    /// How long before a copy is due its thread stops sleeping, for nodes that share their cores.
+    pub spin: Option<Duration>,
+    /// Added to every reading of the wall clock.
+    pub wall_step_ns: Option<Arc<AtomicI64>>,
+}
+
+impl Parts {
+    pub fn production() -> Self {
+        Self::with_estimator(|EstimatorSetup { me, roster, seed, saved, now }| {
+            Box::new(Anchors::new(me, roster, seed, saved.as_deref(), now))
+        })
+    }
+
+    /// As in production, but for the estimator.
+    pub fn with_estimator(make: impl FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send + 'static) -> Self {
+        let (route, costs, spin, wall_step_ns) = Default::default();
+        Self {
+            estimator: Box::new(make),
+            #[cfg(feature = "testbed")]
+            conduct: None,
+            route,
+            costs,
+            spin,
+            wall_step_ns,
+        }
+    }
+}
