@@ -111,7 +111,7 @@ pub fn icmp(files: &NodeFiles, running: Option<&Status>) -> io::Result<Finding> 
         }
         _ => {}
     }
-    Ok(match ask_near_routers(files.member.address.port(), &targets)? {
+    Ok(match ask_near_routers(files.config.bind.unwrap_or(files.member.address), &targets)? {
         Some(router) => Grade::Good.seen(format!("{router} answered a probe")),
         None => Grade::Warning
             .seen(format!("none of the first {PROBED_HOPS} hops answered a probe"))
@@ -119,11 +119,14 @@ pub fn icmp(files: &NodeFiles, running: Option<&Status>) -> io::Result<Finding> 
     })
 }
 
-fn ask_near_routers(port: u16, targets: &[SocketAddrV4]) -> io::Result<Option<Ipv4Addr>> {
+fn ask_near_routers(bound: SocketAddrV4, targets: &[SocketAddrV4]) -> io::Result<Option<Ipv4Addr>> {
     let mut socket = ProbeSocket::open()?;
     let mut tags = Vec::new();
     for &target in targets {
-        let from = SocketAddrV4::new(ProbeSocket::source_for(*target.ip())?, port);
+        let mut from = bound;
+        if bound.ip().is_unspecified() {
+            from.set_ip(ProbeSocket::source_for(*target.ip())?);
+        }
         for ttl in 1..=PROBED_HOPS {
             let tag = std::iter::repeat_with(|| Tag(rand::random())).find(|tag| tag.survives_the_wire());
             let tag = tag.expect("the draws never end");
