@@ -80,9 +80,10 @@ pub fn write_venue(path: &Path, roster: &Roster) -> Result<(), FileError> {
     file::replace(path, &marked_whole(&venue_text(roster)))
 }
 
-/// Sixteen hex digits by which members can tell that they hold the same roster.
+/// Sixteen hex digits by which members can tell that they hold the same roster. Retired ids do not count.
 pub fn fingerprint(roster: &Roster) -> String {
-    hex::encode(&blake3::hash(venue_text(roster).as_bytes()).as_bytes()[..8])
+    let text = venue_text(&roster.clone().with_retired_ids(Vec::new()));
+    hex::encode(&blake3::hash(text.as_bytes()).as_bytes()[..8])
 }
 
 pub(crate) fn venue_text(roster: &Roster) -> String {
@@ -95,7 +96,7 @@ pub(crate) fn venue_text(roster: &Roster) -> String {
         version: unplaced(VERSION),
         name: unplaced(roster.name().to_owned()),
         seed: unplaced(hex::encode(roster.seed())),
-        retired_ids: Vec::new(),
+        retired_ids: roster.retired_ids().to_vec(),
         rules: WrittenRules {
             max_delay_ms: Some(unplaced(rules.max_delay.as_millis() as u32)),
             max_last_link_us: Some(unplaced(rules.max_last_link.as_micros() as u32)),
@@ -146,7 +147,7 @@ pub(crate) struct WrittenMember {
     id: Spanned<u16>,
     name: Spanned<String>,
     keys: Spanned<Vec<Spanned<String>>>,
-    /// They still vouch for the batches that they signed before a rotation, and for nothing else.
+    /// By these, orders from before a rotation can still be verified.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     former_keys: Vec<Spanned<String>>,
     address: Spanned<String>,
@@ -202,7 +203,7 @@ impl WrittenVenue {
         }
         let roster =
             Roster::new(name, seed, rules, members, prefixes).map_err(|error| self.blame(source, error))?;
-        Ok(roster.with_former_keys(former_keys))
+        Ok(roster.with_former_keys(former_keys).with_retired_ids(self.retired_ids))
     }
 
     fn check_members(&self, source: Source) -> Result<Vec<Member>, FileError> {

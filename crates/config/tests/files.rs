@@ -216,6 +216,7 @@ fn edits_keep_comments_and_never_use_an_id_again() {
     let (text, roster) = (fs::read_to_string(&path).unwrap(), read_venue(&path).unwrap());
     assert!(text.contains("# The founder.") && text.contains("] # since the start"), "{text}");
     assert_eq!(roster.ids(), [NodeId(1), NodeId(3)]);
+    assert_eq!(roster.retired_ids(), [leaving]);
     assert_eq!(edit().find("1").unwrap().keys, [key(1), key(4)]);
     assert!(roster.former_keys(NodeId(1)).eq([&key(6)]));
     assert_ne!(roster.seed(), &[0xab; 32]);

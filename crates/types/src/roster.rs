@@ -118,6 +118,7 @@ pub struct Roster {
     /// By id, the place in `prefixes` of the longest one that holds the member.
     notes: Vec<Option<u32>>,
     former_keys: Vec<(NodeId, PublicKey)>,
+    retired_ids: Vec<NodeId>,
 }
 
 impl Roster {
@@ -161,11 +162,32 @@ impl Roster {
             holding.find_map(|prefix| places.get(&prefix).copied())
         };
         let notes = by_id.iter().map(|member| member.as_ref().and_then(note_on)).collect();
-        Ok(Self { name, seed, rules, by_id, ids, prefixes, notes, former_keys: Vec::new() })
+        Ok(Self {
+            name,
+            seed,
+            rules,
+            by_id,
+            ids,
+            prefixes,
+            notes,
+            former_keys: Vec::new(),
+            retired_ids: Vec::new(),
+        })
     }
 
-    /// Keys that members have rotated away from. They vouch only for the part of a chain that comes
-    /// before the first batch under a present key, so that a node that was away can still fetch it.
+    /// The ids of members that have left. Their orders are still fetched by nodes that lack them.
+    #[must_use]
+    pub fn with_retired_ids(mut self, retired_ids: Vec<NodeId>) -> Self {
+        let limit = retired_ids.iter().map(|id| id.index() + 1).fold(self.by_id.len(), usize::max);
+        self.by_id.resize(limit, None);
+        Self { retired_ids, ..self }
+    }
+
+    pub fn retired_ids(&self) -> &[NodeId] {
+        &self.retired_ids
+    }
+
+    /// Keys that members have rotated away from, so that their old orders can still be verified.
     #[must_use]
     pub fn with_former_keys(self, former_keys: Vec<(NodeId, PublicKey)>) -> Self {
         Self { former_keys, ..self }
@@ -215,7 +237,7 @@ impl Roster {
         &self.ids
     }
 
-    /// One more than the highest id: the length of a table indexed by id.
+    /// One more than the highest id, retired ones included: the length of a table indexed by id.
     pub fn id_limit(&self) -> usize {
         self.by_id.len()
     }
