@@ -230,7 +230,8 @@ impl Seat {
             _ => {}
         }
         let crowds = matches!(trick, CrowdAsHost | CrowdAsRouter);
-        let is_cramped = network.subnet_of(host).prefix.prefix_len() > ROOMY_PREFIX_LEN;
+        let subnet = network.subnet_of(host);
+        let is_cramped = subnet.prefix.prefix_len() > ROOMY_PREFIX_LEN || subnet.has_neighbours;
         let is_contested =
             trick.claims_unused() && (!claimed.insert(network.host(host).subnet) || is_cramped);
         let is_wide = matches!(trick, ForwardedBroadcast | TtlFirstHiddenGateway);

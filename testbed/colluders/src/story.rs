@@ -42,6 +42,7 @@ fn is_unused(network: &Network, host: HostId, address: Ipv4Addr) -> bool {
     subnet.prefix.contains(&address)
         && network.host_at(address).is_none()
         && !reserved.contains(&address)
+        && !network.is_neighbour(network.host(host).subnet, address)
         && subnet.landmark != Some(address)
 }
 

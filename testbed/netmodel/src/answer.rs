@@ -5,7 +5,7 @@ use std::net::Ipv4Addr;
 use rustc_hash::FxHashMap;
 
 use crate::forward::{Reason, Trip, Visit, edge_ns};
-use crate::luck::Use;
+use crate::luck::{Luck, Use};
 use crate::network::{Network, Target};
 use crate::packet::{self, IcmpError, Quote};
 use crate::topology::{Behaviour, HostId};
@@ -16,6 +16,8 @@ const PER_PROBER: Limit = Limit { per_s: 1, burst: 6 };
 const IN_ALL: Limit = Limit { per_s: 1000, burst: 50 };
 /// Linux asks three times, a second apart, before it calls a neighbour unreachable.
 const ARP_TIMEOUT_NS: u64 = 3 * SECOND_NS;
+/// For a host to answer.
+const KERNEL_NS: u64 = 10_000;
 /// More than can have a part-empty bucket at once under [`IN_ALL`], so forgetting full ones makes room.
 const MAX_PROBERS: usize = 16_384;
 
@@ -79,9 +81,6 @@ impl RouterState {
 
     /// Spends the budgets for one reply, if they all allow it. Linux does not limit echo replies.
     fn spend(&mut self, behaviour: Behaviour, echo: bool, prober: Ipv4Addr, now_ns: u64) -> Option<()> {
-        if behaviour.drained && (!echo || behaviour.limit_per_s.is_some()) {
-            return None;
-        }
         let own_limit = match behaviour.limit_per_s {
             Some(per_s) => self.own_limit.after_taking(Limit { per_s, burst: per_s }, now_ns)?,
             None => self.own_limit,
@@ -110,6 +109,42 @@ impl Network {
         now_ns: u64,
         state: &mut RouterState,
     ) -> Option<Reply> {
+        let (probe, _) = packet::flow(packet)?;
+        let luck = visit.luck.with(Use::Reply as u64);
+        let (mut reply, making_ns) = match visit.reason {
+            Reason::Neighbour { is_routed } => self.neighbours_reply(packet, probe.to, is_routed)?,
+            _ => self.routers_reply(visit, packet, now_ns, state)?,
+        };
+
+        let Target::Host(to) = self.target(probe.from) else { return None };
+        let receiver = self.host(to);
+        let (start, tunnel_ns) = visit.tunnel_end.unwrap_or((visit.router, 0));
+        let (flow, ttl) = packet::flow(&reply)?;
+        let path = self.path(start, receiver.router, self.branch(flow));
+        packet::set_ttl(&mut reply, ttl - (path.len() - 1) as u8);
+        let way_ns = tunnel_ns + path.last()?.at_ns + edge_ns(receiver);
+        let trip = self.weathered(making_ns + way_ns, receiver.loss, luck)?;
+        Some(Reply { host: receiver.owner, packet: reply, trip })
+    }
+
+    /// As it leaves the router, and how long after the probe came there. The router only forwards, so
+    /// neither its slowness nor its budgets matter.
+    fn neighbours_reply(&self, packet: &[u8], probed: Ipv4Addr, is_routed: bool) -> Option<(Vec<u8>, u64)> {
+        let mut reply = packet::host_reply(packet)?;
+        let (_, ttl) = packet::flow(&reply)?;
+        packet::set_ttl(&mut reply, ttl - u8::from(is_routed));
+        let seat = Luck(self.seed).with(probed.to_bits().into());
+        Some((reply, 2 * seat.between_ns(Use::Lag, self.profile.access_ns) + KERNEL_NS))
+    }
+
+    /// With the time that it takes to make.
+    fn routers_reply(
+        &self,
+        visit: &Visit,
+        packet: &[u8],
+        now_ns: u64,
+        state: &mut RouterState,
+    ) -> Option<(Vec<u8>, u64)> {
         if visit.counted {
             state.count(now_ns);
         }
@@ -119,25 +154,20 @@ impl Network {
         if (echo && behaviour.ignores_ping) || (!echo && behaviour.silent) {
             return None;
         }
-        let mut reply = self.make_reply(visit, packet, probe.to, echo)?;
+        let is_flooded = behaviour.drained && (!echo || behaviour.limit_per_s.is_some());
+        if is_flooded && (behaviour.muted || !visit.luck.strikes(Use::Leak, self.profile.flood_leak)) {
+            return None;
+        }
+        let reply = self.make_reply(visit, packet, probe.to, echo)?;
         state.spend(behaviour, echo, probe.from, now_ns)?;
 
-        let Target::Host(to) = self.target(probe.from) else { return None };
-        let receiver = self.host(to);
-        let (start, tunnel_ns) = visit.tunnel_end.unwrap_or((visit.router, 0));
-        let (flow, ttl) = packet::flow(&reply)?;
-        let path = self.path(start, receiver.router, self.branch(flow));
-        packet::set_ttl(&mut reply, ttl - (path.len() - 1) as u8);
-
-        let luck = visit.luck.with(Use::Reply as u64);
-        let mut making_ns = luck.with(self.jitter_seed).between_ns(Use::IcmpTime, self.profile.icmp_ns);
-        making_ns += u64::from(behaviour.slow_ns);
+        let luck = visit.luck.with(Use::Reply as u64).with(self.jitter_seed);
+        let mut making_ns =
+            luck.between_ns(Use::IcmpTime, self.profile.icmp_ns) + u64::from(behaviour.slow_ns);
         if visit.reason == Reason::Error(IcmpError::HostUnreachable) {
             making_ns += ARP_TIMEOUT_NS;
         }
-        let way_ns = tunnel_ns + path.last()?.at_ns + edge_ns(receiver);
-        let trip = self.weathered(making_ns + way_ns, receiver.loss, luck)?;
-        Some(Reply { host: receiver.owner, packet: reply, trip })
+        Some((reply, making_ns))
     }
 
     fn make_reply(&self, visit: &Visit, packet: &[u8], probed: Ipv4Addr, echo: bool) -> Option<Vec<u8>> {
@@ -157,7 +187,7 @@ impl Network {
         packet::set_ttl(&mut arrived, visit.ttl);
         match visit.reason {
             Reason::Error(kind) => packet::error(kind, visit.address, &arrived, quote),
-            Reason::Own => packet::port_unreachable(own_address, &arrived, quote),
+            _ => packet::port_unreachable(own_address, &arrived, quote),
         }
     }
 }

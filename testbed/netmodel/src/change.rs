@@ -11,7 +11,7 @@ use crate::topology::{Behaviour, CityId, HostId, Queue, RouterId};
 pub struct Detour {
     /// Each way.
     pub extra_ns: u32,
-    /// It passes one more router, so a trace shows it. Only trunks, metro routers and last hops can.
+    /// It passes one more router, so a trace shows it. Only trunks, and border, metro and last routers can.
     pub extra_hop: bool,
 }
 

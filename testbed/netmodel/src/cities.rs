@@ -1,5 +1,8 @@
 //! The built-in world: hosting and trading centres, and the cables between them.
 
+use crate::map::Map;
+use crate::topology::CityId;
+
 /// Name, latitude, longitude and weight in the draw of hosts. The first is the home metro, which
 /// takes a fixed share of the nodes instead.
 pub(crate) const CITIES: &[(&str, f64, f64, u32)] = &[
@@ -70,6 +73,48 @@ pub(crate) const CITIES: &[(&str, f64, f64, u32)] = &[
 
 /// Settled before any other, so that even a small venue spans the world.
 pub(crate) const OUTPOSTS: &[&str] = &["Sydney", "New York", "Tokyo", "Johannesburg", "London", "Sao Paulo"];
+
+/// A part of the world, as providers divide it.
+#[derive(PartialEq)]
+pub(crate) struct Region {
+    /// Its first and last city in [`CITIES`].
+    cities: [&'static str; 2],
+    /// Where every provider that serves it is, inside it or not.
+    hubs: &'static [&'static str],
+    /// How many serve it alone.
+    pub providers: usize,
+    /// The share of global providers that serve it.
+    pub global_share: f64,
+}
+
+const fn region(
+    cities: [&'static str; 2],
+    hubs: &'static [&'static str],
+    providers: usize,
+    global_share: f64,
+) -> Region {
+    Region { cities, hubs, providers, global_share }
+}
+
+pub(crate) const REGIONS: &[Region] = &[
+    region(["Frankfurt", "Istanbul"], &["Frankfurt", "London", "Amsterdam"], 3, 1.0),
+    region(["New York", "Mexico City"], &["New York", "Chicago", "San Jose", "Miami"], 3, 1.0),
+    region(["Bogota", "Sao Paulo"], &["Sao Paulo", "Miami"], 2, 0.5),
+    region(["Tokyo", "Mumbai"], &["Tokyo", "Singapore", "Hong Kong", "Los Angeles", "Marseille"], 2, 1.0),
+    region(["Dubai", "Cape Town"], &["Johannesburg", "London", "Marseille"], 2, 0.5),
+    region(["Perth", "Auckland"], &["Sydney", "Los Angeles", "Singapore"], 2, 0.5),
+];
+
+impl Region {
+    pub fn holds(&self, map: &Map, city: CityId) -> bool {
+        let [first, last] = self.cities.map(|name| map.find(name));
+        (first..=last).contains(&Some(city))
+    }
+
+    pub fn hubs(&self, map: &Map) -> impl Iterator<Item = CityId> {
+        self.hubs.iter().filter_map(|name| map.find(name))
+    }
+}
 
 type Cables = &'static [(&'static str, &'static [&'static str])];
 

@@ -8,9 +8,10 @@ impl Network {
     pub fn add_twin(&mut self, like: RouterId) -> RouterId {
         let model = self.router(like).clone();
         let Some(parent) = model.parent else { return like };
-        let twin = self.add_router(model.role, parent, model.uplink_ns);
+        let twin = self.add_router_at(model.role, (model.city, model.terminal), parent, model.uplink_ns);
         let router = &mut self.routers[twin.index()];
         (router.hidden, router.behaviour) = (model.hidden, model.behaviour);
+        router.has_neighbours = model.has_neighbours;
         twin
     }
 

@@ -6,8 +6,8 @@ use crate::luck::{Luck, Use, mix};
 use crate::network::{Network, Target};
 use crate::packet::{self, IcmpError};
 use crate::profile::Weather;
-use crate::route::{Flow, Path};
-use crate::topology::{Broadcast, Fixture, Host, HostId, RouterId};
+use crate::route::{Flow, Path, Step};
+use crate::topology::{Broadcast, Host, HostId, Role, RouterId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Trip {
@@ -56,6 +56,10 @@ pub(crate) enum Reason {
     /// The packet is for an address that the router takes as its own.
     Own,
     Error(IcmpError),
+    /// A host behind the router answers, past it or in the sender's own subnet.
+    Neighbour {
+        is_routed: bool,
+    },
 }
 
 impl Network {
@@ -83,7 +87,14 @@ impl Network {
             trip.map_or(Fate::Dropped, |trip| Fate::Host { host: receiver.owner, trip, ttl })
         };
         let Some(last) = path.len().checked_sub(1) else {
-            return if let Target::Host(to) = target { deliver(to) } else { Fate::Dropped };
+            let switch = Path::from_iter([Step { router: sender.router, at_ns: 0, tunnelled: false }]);
+            return match target {
+                Target::Host(to) => deliver(to),
+                Target::Neighbour(_) => {
+                    self.visit(from, &switch, 0, ttl, Reason::Neighbour { is_routed: false }, luck)
+                }
+                _ => Fate::Dropped,
+            };
         };
         let visit = |index: usize, reason| self.visit(from, &path, index, ttl, reason, luck);
         let expire = |index| visit(index, Reason::Error(IcmpError::TimeExceeded));
@@ -99,7 +110,8 @@ impl Network {
         match target {
             Target::Router(_) => visit(last, Reason::Own),
             Target::Unrouted => visit(last, Reason::Error(IcmpError::NetUnreachable)),
-            Target::Host(_) | Target::Unused(_) if expired => expire(last),
+            Target::Host(_) | Target::Neighbour(_) | Target::Unused(_) if expired => expire(last),
+            Target::Neighbour(_) => visit(last, Reason::Neighbour { is_routed: true }),
             Target::Host(to) => deliver(to),
             Target::Unused(_) => visit(last, Reason::Error(IcmpError::HostUnreachable)),
             Target::Broadcast(subnet) => {
@@ -120,18 +132,23 @@ impl Network {
     pub(crate) fn path_from(&self, sender: &Host, target: Target, flow: Flow) -> Path {
         let subnet = match target {
             Target::Host(host) => self.host(host).subnet,
-            Target::Broadcast(subnet) | Target::Unused(subnet) => subnet,
+            Target::Broadcast(subnet) | Target::Neighbour(subnet) | Target::Unused(subnet) => subnet,
             Target::Router(router) => return self.path(sender.router, router, self.branch(flow)),
             // Default routes lead as far as the first router that holds a full table.
             Target::Unrouted => {
-                let core = Fixture::Core.of(self.router(sender.router).city);
-                return self.path(sender.router, core, self.branch(flow));
+                return self.path(sender.router, self.edge_above(sender.router), self.branch(flow));
             }
         };
         if subnet == sender.subnet {
             return Path::new();
         }
         self.path(sender.router, self.subnet(subnet).router, self.branch(flow))
+    }
+
+    /// The border router of its site, or else its city's core router.
+    fn edge_above(&self, router: RouterId) -> RouterId {
+        let is_edge = |&id: &RouterId| matches!(self.router(id).role, Role::Border | Role::Core);
+        self.ancestry(router).find(is_edge).expect("a last hop is behind a core router")
     }
 
     pub(crate) fn incoming_address(&self, sender: &Host, path: &Path, index: usize) -> Ipv4Addr {
@@ -147,8 +164,8 @@ impl Network {
             return None;
         }
         let subnet = Some(self.subnet(self.subnet_at(address)?)).filter(|subnet| subnet.filtered)?;
-        let core = Fixture::Core.of(self.router(subnet.router).city);
-        path.iter().position(|step| step.router == core)
+        let edge = self.edge_above(subnet.router);
+        path.iter().position(|step| step.router == edge)
     }
 
     fn visit(&self, from: HostId, path: &Path, index: usize, ttl: u8, reason: Reason, luck: Luck) -> Fate {

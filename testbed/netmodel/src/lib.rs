@@ -20,6 +20,7 @@ mod profile;
 mod route;
 mod seats;
 mod topology;
+mod transit;
 mod truth;
 mod wire;
 
@@ -30,7 +31,7 @@ pub use generate::{MAX_SUBNET_HOSTS, SubnetPlan};
 pub use luck::mix;
 pub use map::{City, Map};
 pub use network::Network;
-pub use profile::{Profile, Weather};
+pub use profile::{Profile, Sites, Weather};
 pub use route::Hop;
 pub use topology::{
     Behaviour, Broadcast, CityId, DEFAULT_PORT, Host, HostId, Role, Router, RouterId, Subnet, SubnetId,

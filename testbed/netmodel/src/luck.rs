@@ -19,6 +19,8 @@ pub(crate) enum Use {
     Lag,
     IcmpTime,
     Reply,
+    Neighbour,
+    Leak,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

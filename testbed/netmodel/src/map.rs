@@ -8,6 +8,7 @@ use petgraph::graph::{NodeIndex, UnGraph};
 use crate::cities::{CABLES, CITIES, OUTPOSTS};
 use crate::topology::CityId;
 
+pub(crate) const HOME_SHARE: f64 = 0.25;
 const EARTH_RADIUS_KM: f64 = 6371.0;
 const FIBRE_NS_PER_KM: f64 = 4_900.0;
 /// Optics and switching at the two ends of a cable.
@@ -37,6 +38,8 @@ pub struct Map {
     name: String,
     cities: Vec<City>,
     ways: Vec<Way>,
+    /// With their delays in ns. A matrix has none.
+    cables: Vec<(CityId, CityId, f64)>,
 }
 
 impl Map {
@@ -56,7 +59,7 @@ impl Map {
             .collect();
         let weight = |name: &str| built_in_index(name).map_or(1, |index| CITIES[index].3.max(1));
         let cities = names.into_iter().map(|name| City { weight: weight(&name), name }).collect();
-        Self { name, cities, ways }
+        Self { name, cities, ways, cables: Vec::new() }
     }
 
     fn from_cables() -> Self {
@@ -74,7 +77,9 @@ impl Map {
         }
         let ways = pairs(CITIES.len()).map(|(from, to)| quickest_way(&graph, from, to)).collect();
         let cities = CITIES.iter().map(|&(name, _, _, weight)| City { name: name.into(), weight }).collect();
-        Self { name: "built-in".into(), cities, ways }
+        let city = |node: NodeIndex| CityId(node.index() as u16);
+        let cables = graph.raw_edges().iter().map(|it| (city(it.source()), city(it.target()), it.weight));
+        Self { name: "built-in".into(), cities, ways, cables: cables.collect() }
     }
 
     pub fn name(&self) -> &str {
@@ -110,6 +115,24 @@ impl Map {
     /// The metro that holds a quarter of the nodes.
     pub fn home(&self) -> CityId {
         self.find(CITIES[0].0).unwrap_or(CityId(0))
+    }
+
+    /// About what share of a venue's nodes the city holds.
+    pub fn share(&self, city: CityId) -> f64 {
+        let all: u32 = self.cities.iter().map(|city| city.weight).sum();
+        let elsewhere = f64::from(self.cities[city.index()].weight) / f64::from(all);
+        if city == self.home() { HOME_SHARE } else { (1.0 - HOME_SHARE) * elsewhere }
+    }
+
+    pub(crate) fn cables(&self) -> &[(CityId, CityId, f64)] {
+        &self.cables
+    }
+
+    /// The other end of its cable, for a city that has only one.
+    pub fn reached_through(&self, city: CityId) -> Option<CityId> {
+        let both_ways = self.cables.iter().flat_map(|&(a, b, _)| [(a, b), (b, a)]);
+        let mut ends = both_ways.filter(|&(from, _)| from == city).map(|(_, to)| to);
+        ends.next().filter(|_| ends.next().is_none())
     }
 
     pub(crate) fn outposts(&self) -> impl Iterator<Item = CityId> {

@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+use crate::luck::{Luck, Use};
 use crate::map::Map;
 use crate::profile::{Profile, Weather};
 use crate::topology::*;
+use crate::transit::Transit;
 
 /// Subnets are allotted in blocks of this prefix length.
 pub(crate) const BLOCK_LEN: u8 = 22;
@@ -28,7 +30,9 @@ pub struct Network {
     pub(crate) subnets: Vec<Subnet>,
     pub(crate) routers: Vec<Router>,
     pub(crate) reach: Vec<Reach>,
+    /// By pair of cities. Where providers route, they and not the trunk set the delay.
     pub(crate) trunks: Vec<Trunk>,
+    pub(crate) transit: Option<Arc<Transit>>,
     pub(crate) blocks: FxHashMap<u32, Vec<SubnetId>>,
     /// How many blocks have been given out.
     pub(crate) allotted: u32,
@@ -42,6 +46,8 @@ pub(crate) enum Target {
     Host(HostId),
     Router(RouterId),
     Broadcast(SubnetId),
+    /// A host that is no member, and does nothing but answer as Linux does.
+    Neighbour(SubnetId),
     Unused(SubnetId),
     Unrouted,
 }
@@ -135,9 +141,21 @@ impl Network {
 
     /// The address of the interface by which packets from `neighbour` come in.
     pub(crate) fn interface(&self, router: RouterId, neighbour: RouterId) -> Ipv4Addr {
-        let range = if self.router(router).behaviour.private { PRIVATE_ROUTERS } else { PUBLIC_ROUTERS };
-        let [high, low] = (router.0 as u16).to_be_bytes();
-        Ipv4Addr::new(range, high, low, 1 + (neighbour.0 % 251) as u8)
+        let is_private = self.router(router).behaviour.private;
+        let range = if is_private { PRIVATE_ROUTERS } else { PUBLIC_ROUTERS };
+        // Sites count from their own border routers, so two sites use the same private addresses.
+        let is_border = |id: &RouterId| self.router(*id).role == Role::Border;
+        let first = is_private.then(|| self.ancestry(router).find(is_border)).flatten().unwrap_or_default();
+        let [high, low] = ((router.0 - first.0) as u16).to_be_bytes();
+        Ipv4Addr::new(range, high, low, 1 + (neighbour.0.abs_diff(first.0) % 251) as u8)
+    }
+
+    /// Whether a host that is no member has this address, unless a member or a router does.
+    pub fn is_neighbour(&self, subnet: SubnetId, address: Ipv4Addr) -> bool {
+        let subnet = self.subnet(subnet);
+        subnet.has_neighbours
+            && address != subnet.prefix.network()
+            && Luck(self.seed).with(address.to_bits().into()).strikes(Use::Neighbour, self.profile.neighbours)
     }
 
     pub(crate) fn target(&self, address: Ipv4Addr) -> Target {
@@ -158,6 +176,7 @@ impl Network {
             Some(host) => Target::Host(host),
             None if address == subnet.gateway => Target::Router(subnet.router),
             None if address == subnet.prefix.broadcast() => Target::Broadcast(id),
+            None if self.is_neighbour(id, address) => Target::Neighbour(id),
             None => subnet.claimed_by.map_or(Target::Unused(id), Target::Host),
         }
     }
@@ -168,8 +187,9 @@ impl Network {
     }
 
     pub(crate) fn measure_reach(&self, id: RouterId) -> Reach {
-        let mut reach = Reach { city: self.router(id).city, ..Reach::default() };
-        for router in self.ancestry(id).map(|id| self.router(id)) {
+        let &Router { city, terminal, tier: (first, _), .. } = self.router(id);
+        let mut reach = Reach { city, terminal, ..Reach::default() };
+        for router in self.ancestry(first).map(|id| self.router(id)) {
             // A detour's own router carries its delay, so that the delay shows at the new hop.
             let detour_ns = if router.detour.extra_hop { 0 } else { router.detour.extra_ns };
             reach.delay_ns += router.uplink_ns + detour_ns;

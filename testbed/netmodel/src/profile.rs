@@ -2,6 +2,8 @@
 
 use serde::Serialize;
 
+use crate::map::HOME_SHARE;
+
 /// What befalls a packet on its way, end to end.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Weather {
@@ -18,6 +20,21 @@ impl Weather {
     pub const LAG_NS: u32 = 10_000_000;
 }
 
+/// The shapes of the sites between which providers route. Shares leave clouds out.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Sites {
+    /// The shares of subnets whose site is one, two and three routers deep.
+    pub shallow: [f64; 3],
+    /// How deep the other sites are.
+    pub deep: (u8, u8),
+    /// How many routers stand side by side in each inner tier of a deep site.
+    pub widths: (u8, u8),
+    /// The share of sites that number their links privately, each from the same range.
+    pub private: f64,
+    /// The share of border routers that have both a subnet and routers behind them.
+    pub tenants: f64,
+}
+
 /// Shares are from 0 to 1, and ranges inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 pub struct Profile {
@@ -31,6 +48,12 @@ pub struct Profile {
     pub subnets_per_node: f64,
     pub last_hops_per_node: f64,
     pub prefix_lens: (u8, u8),
+    /// With these, providers route between sites. Without, trunks join cities of one shape.
+    pub sites: Option<Sites>,
+    /// The share of the addresses around members that are hosts which answer ping.
+    pub neighbours: f64,
+    /// The share of honest probes that a flooded router still answers.
+    pub flood_leak: f64,
 
     // Shares of paths.
     /// One way is more than a tenth away from half the round trip.
@@ -51,6 +74,7 @@ pub struct Profile {
     pub rate_limited: f64,
     pub limit_per_s: u32,
     pub private: f64,
+    pub no_neighbours: f64,
 
     // Shares of subnets.
     pub split: f64,
@@ -71,10 +95,13 @@ impl Profile {
         host_mbit_s: 25_000,
         access_ns: (125_000, 175_000),
         icmp_ns: (20_000, 200_000),
-        home_share: 0.25,
+        home_share: HOME_SHARE,
         subnets_per_node: 0.45,
         last_hops_per_node: 0.25,
         prefix_lens: (24, 24),
+        sites: None,
+        neighbours: 0.0,
+        flood_leak: 0.01,
         asymmetric: 0.0,
         ecmp: 0.0,
         mpls: 0.0,
@@ -87,6 +114,7 @@ impl Profile {
         rate_limited: 0.0,
         limit_per_s: 10,
         private: 0.0,
+        no_neighbours: 0.0,
         split: 0.0,
         no_blind: 0.0,
         ttl_first: 0.0,
@@ -118,6 +146,22 @@ impl Profile {
         ..Self::CLEAN
     };
 
+    /// Its asymmetry is not drawn: it arises from the providers' routes.
+    pub const ROUTED: Self = Self {
+        name: "routed",
+        sites: Some(Sites {
+            shallow: [0.25, 0.3, 0.22],
+            deep: (4, 7),
+            widths: (2, 8),
+            private: 0.3,
+            tenants: 0.1,
+        }),
+        neighbours: 0.5,
+        no_neighbours: 0.1,
+        asymmetric: 0.0,
+        ..Self::INTERNET
+    };
+
     /// Each value by name, as a report prints it. What this profile does not have is left out.
     pub fn parameters(&self) -> Vec<(String, String)> {
         let micros = |(least, most): (u32, u32)| format!("{}-{} us", least / 1000, most / 1000);
@@ -137,6 +181,7 @@ impl Profile {
                 },
             ),
         ];
+        let of_sites = |share: fn(Sites) -> f64| self.sites.map_or(0.0, share);
         let shares = [
             ("packets lost", self.weather.loss),
             ("last hops over 1 ms from the hop before", self.remote),
@@ -155,6 +200,14 @@ impl Profile {
             ("subnets behind a filter on .255", self.filtered),
             ("subnets with the gateway at the top", self.gateway_last),
             ("nodes in clouds with hidden routers", self.cloud),
+            ("subnets one router deep in their site", of_sites(|it| it.shallow[0])),
+            ("subnets two routers deep", of_sites(|it| it.shallow[1])),
+            ("subnets three routers deep", of_sites(|it| it.shallow[2])),
+            ("sites with private links", of_sites(|it| it.private)),
+            ("border routers with tenants", of_sites(|it| it.tenants)),
+            ("addresses with a neighbour", self.neighbours),
+            ("last hops with no neighbours", self.no_neighbours),
+            ("probes that get through a flood", self.flood_leak),
         ];
         let shares = shares
             .into_iter()

@@ -26,9 +26,27 @@ impl Network {
             |router: &Router| router.role == Role::Metro && router.city == city && !router.hidden;
         let metro = match self.routers.iter().position(open_metro) {
             Some(index) => RouterId(index as u32),
-            None => self.add_router(Role::Metro, Fixture::Core.of(city), NEW_UPLINK_NS),
+            None => self.add_router(Role::Metro, self.way_in(city), NEW_UPLINK_NS),
         };
         self.add_router(Role::LastHop, metro, uplink_ns)
+    }
+
+    /// A host for someone who rents a machine in `city`, with a /24 and a stock router of its own.
+    pub fn add_seat(&mut self, city: CityId) -> HostId {
+        let router = self.add_router(Role::LastHop, self.way_in(city), NEW_UPLINK_NS);
+        let (subnet, (least_ns, most_ns)) = (self.add_subnet(router), self.profile.access_ns);
+        let access_ns = least_ns + mix(self.seed, router.0.into()) as u32 % (most_ns - least_ns + 1);
+        self.add_host(subnet, access_ns).expect("a new subnet has room")
+    }
+
+    /// The city's core router, or the border router of its site with the most upstreams.
+    fn way_in(&self, city: CityId) -> RouterId {
+        let Some(transit) = &self.transit else { return Fixture::Core.of(AreaId(city.0)) };
+        let borders =
+            self.routers.iter().zip(0..).filter(|(it, _)| it.role == Role::Border && it.city == city);
+        let upstreams = |router: &Router| transit.site_at(router.terminal).map(|site| site.upstreams.len());
+        let best = borders.min_by_key(|(router, _)| std::cmp::Reverse(upstreams(router)));
+        RouterId(best.expect("every city has sites").1)
     }
 
     /// An empty /24 behind `router`.
@@ -36,9 +54,11 @@ impl Network {
         self.add_subnet_of(router, 24)
     }
 
-    /// An empty subnet of /19 to /30. The rest of its /22 is other subnets behind the same router.
+    /// An empty subnet of /19 to /30, with no neighbours. The rest of its /22 is other subnets behind the same router.
     pub fn add_subnet_of(&mut self, router: RouterId, prefix_len: u8) -> SubnetId {
-        self.add_block(router, prefix_len.clamp(WIDEST_LEN, 30), |_| router)
+        let subnet = self.add_block(router, prefix_len.clamp(WIDEST_LEN, 30), |_| router);
+        self.subnets[subnet.index()].has_neighbours = false;
+        subnet
     }
 
     /// An empty /24 in two halves, each behind its router. The lower comes first.
@@ -129,18 +149,38 @@ impl Network {
     }
 
     pub(crate) fn add_router(&mut self, role: Role, parent: RouterId, uplink_ns: u32) -> RouterId {
-        let city = self.router(parent).city;
-        let has_spare = matches!(role, Role::Metro | Role::LastHop);
-        let spare = has_spare.then(|| self.push_router(Role::Detour, city, Some(parent), 0));
-        let id = self.push_router(role, city, Some(parent), uplink_ns);
+        let place = (self.router(parent).city, self.router(parent).terminal);
+        self.add_router_at(role, place, parent, uplink_ns)
+    }
+
+    pub(crate) fn add_router_at(
+        &mut self,
+        role: Role,
+        place: (CityId, Terminal),
+        parent: RouterId,
+        uplink_ns: u32,
+    ) -> RouterId {
+        let has_spare = matches!(role, Role::Border | Role::Metro | Role::LastHop);
+        let spare = has_spare.then(|| self.push_router(Role::Detour, place, Some(parent), 0));
+        let id = self.push_router(role, place, Some(parent), uplink_ns);
         self.routers[id.index()].spare = spare;
         id
+    }
+
+    /// Puts more routers beside the newest one, until they are `width` in all.
+    pub(crate) fn widen(&mut self, first: RouterId, width: u8) {
+        assert_eq!(first.index() + 1, self.routers.len(), "the ids of a tier follow one another");
+        self.routers[first.index()].tier.1 = width;
+        for _ in 1..width {
+            self.routers.push(Router { role: Role::Spine, spare: None, ..self.router(first).clone() });
+            self.reach.push(self.reach[first.index()]);
+        }
     }
 
     pub(crate) fn push_router(
         &mut self,
         role: Role,
-        city: CityId,
+        (city, terminal): (CityId, Terminal),
         parent: Option<RouterId>,
         uplink_ns: u32,
     ) -> RouterId {
@@ -156,6 +196,9 @@ impl Network {
             detour: Detour::default(),
             spare: None,
             queue: Queue::default(),
+            terminal,
+            tier: (id, 1),
+            has_neighbours: false,
         });
         self.reach.push(self.measure_reach(id));
         id
@@ -193,6 +236,7 @@ impl Network {
             landmark: None,
             split: false,
             filtered: false,
+            has_neighbours: self.router(router).has_neighbours,
             routed_to: None,
             claimed_by: None,
         });

@@ -1,7 +1,8 @@
 //! The parts of a network.
 //!
-//! Each city is a tree: backbone router, core router, metro routers, last hops, subnets, hosts.
-//! Trunks join the backbone routers.
+//! An area is a tree under a backbone router and a core router. In a plain network each city is an area,
+//! with metro routers, last hops, subnets and hosts, and trunks join the backbone routers. In a routed one
+//! each provider's point of presence is an area, and a site's tree hangs from those of its upstreams.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -34,6 +35,11 @@ id! {
 id!(RouterId(u32));
 id!(SubnetId(u32));
 id!(CityId(u16));
+id!(AreaId(u16));
+id! {
+    /// What routes between areas lead to: an area, or a site.
+    Terminal(u16)
+}
 
 impl From<NodeId> for HostId {
     fn from(node: NodeId) -> Self {
@@ -73,8 +79,10 @@ pub struct Subnet {
     pub landmark: Option<Ipv4Addr>,
     /// The rest of its /24 is in another city.
     pub split: bool,
-    /// Its city's core router drops what is sent to .255.
+    /// Its core or border router drops what is sent to .255.
     pub filtered: bool,
+    /// Hosts that are not members hold a share of its addresses.
+    pub has_neighbours: bool,
     /// Every address in it, the gateway's and the broadcast too, is routed to this host.
     pub routed_to: Option<HostId>,
     /// This host answers ARP for every unused address.
@@ -88,6 +96,10 @@ pub enum Role {
     /// On one of two ECMP branches between a city's backbone and core routers.
     Branch,
     Core,
+    /// Where a site meets its providers. It is the last hop too, for any subnet that hangs from it.
+    Border,
+    Spine,
+    /// The hop before last hops.
     Metro,
     LastHop,
     /// Not a router, but a provider's machine that answers as one does.
@@ -119,8 +131,10 @@ pub struct Behaviour {
     pub slow_ns: u32,
     /// A limit on all its replies, echoes too, on top of Linux's.
     pub limit_per_s: Option<u32>,
-    /// A flood has used up its budget for rate-limited replies.
+    /// A flood takes its budget for rate-limited replies, but for the network's leak.
     pub drained: bool,
+    /// The flood is so hard that nothing leaks.
+    pub muted: bool,
     /// Its interfaces have addresses that nobody can reach.
     pub private: bool,
     /// Its errors quote only 28 bytes.
@@ -134,7 +148,7 @@ pub struct Behaviour {
 pub struct Router {
     pub role: Role,
     pub city: CityId,
-    /// The next router towards the backbone.
+    /// The next router towards the backbone: the first of its tier, or that of the preferred upstream.
     pub parent: Option<RouterId>,
     pub behaviour: Behaviour,
     /// Inside a cloud, where no router answers.
@@ -145,6 +159,12 @@ pub struct Router {
     /// The router that a detour with an extra hop puts into its uplink.
     pub(crate) spare: Option<RouterId>,
     pub(crate) queue: Queue,
+    pub(crate) terminal: Terminal,
+    /// The first of the routers that stand side by side with it, and how many they are. They share the
+    /// first one's uplink, with its queue and detour.
+    pub(crate) tier: (RouterId, u8),
+    /// New subnets behind it have neighbours.
+    pub(crate) has_neighbours: bool,
 }
 
 /// A steady queue in an uplink, towards the backbone and from it.
@@ -154,12 +174,13 @@ pub(crate) struct Queue {
     pub down_ns: u32,
 }
 
-/// Sums over the links from a router to its city's backbone router, kept so that a packet need not walk them.
+/// Sums over the links from a router to its backbone router, kept so that a packet need not walk them.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Reach {
     pub delay_ns: u32,
     pub queue: Queue,
     pub city: CityId,
+    pub terminal: Terminal,
     pub depth: u8,
     /// The core router, or one below it.
     pub behind_core: bool,
@@ -177,7 +198,7 @@ pub(crate) struct Trunk {
     pub detour: Detour,
 }
 
-/// The routers that every city has, by their place in its block of ids.
+/// The routers that every area has, by their place in its block of ids.
 #[derive(Clone, Copy)]
 pub(crate) enum Fixture {
     Backbone,
@@ -191,7 +212,7 @@ pub(crate) enum Fixture {
 impl Fixture {
     const COUNT: u32 = 6;
 
-    pub fn of(self, city: CityId) -> RouterId {
-        RouterId(u32::from(city.0) * Self::COUNT + self as u32)
+    pub fn of(self, area: AreaId) -> RouterId {
+        RouterId(u32::from(area.0) * Self::COUNT + self as u32)
     }
 }

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 
-use crate::network::Network;
+use crate::network::{Network, Target};
 use crate::route::Flow;
-use crate::topology::{Broadcast, HostId, Role};
+use crate::topology::{Broadcast, CityId, HostId, Role, RouterId};
 
 /// Straight fibre between two buildings of one city.
 const ACROSS_TOWN_NS: u64 = 25_000;
@@ -74,6 +74,47 @@ impl Network {
         (out_ns + back_ns) / 2
     }
 
+    /// What an oracle could credit that knew which hop comes before `to`'s last router, and nothing that
+    /// the venue file vouches for: half the round trip to that hop, but no more than [`Self::last_router_ns`].
+    pub fn oracle_ns(&self, from: HostId, to: HostId) -> u64 {
+        let (sender, receiver) = (self.host(from), self.host(to));
+        let path = self.path_from(sender, Target::Host(to), Flow::udp(sender.socket(), receiver.socket()));
+        let Some(before) = path.iter().rev().nth(1) else { return 0 };
+        let out_ns = before.at_ns - self.span(sender.router, before.router).queued_ns.min(before.at_ns);
+        let round_trip_ns = out_ns + self.span(before.router, sender.router).links_ns;
+        (u64::from(sender.access_ns) + round_trip_ns / 2).min(self.last_router_ns(from, to))
+    }
+
+    /// How many routers of its site a packet for the host passes. `None` where there are no sites.
+    pub fn site_depth(&self, host: HostId) -> Option<usize> {
+        let mut upwards = self.ancestry(self.host(host).router);
+        upwards.position(|id| self.router(id).role == Role::Border).map(|above| above + 1)
+    }
+
+    /// The round trip between two cities: the map's, or else the median over their sites' border routers.
+    pub fn between_cities_ns(&self, a: CityId, b: CityId) -> u64 {
+        let borders = |city| {
+            let routers = self.routers.iter().zip(0..);
+            routers
+                .filter(move |(it, _)| it.role == Role::Border && it.city == city)
+                .map(|(_, id)| RouterId(id))
+        };
+        let ends: Vec<_> = borders(b).collect();
+        let pairs = borders(a).flat_map(|a| ends.iter().map(move |&b| (a, b)));
+        let mut all: Vec<_> =
+            pairs.map(|(a, b)| self.span(a, b).links_ns + self.span(b, a).links_ns).collect();
+        all.sort_unstable();
+        all.get(all.len() / 2).copied().unwrap_or(2 * u64::from(self.map.one_way_ns(a, b)))
+    }
+
+    /// The longest way that providers take between two hosts' sites. Zero where there are none.
+    pub fn longest_crossing_ns(&self) -> u32 {
+        let Some(transit) = &self.transit else { return 0 };
+        let sites: BTreeSet<_> = self.hosts.iter().map(|host| self.router(host.router).terminal).collect();
+        let pairs = sites.iter().flat_map(|&a| sites.iter().map(move |&b| (a, b)));
+        pairs.map(|(a, b)| transit.crossing(a, b).delay_ns).max().unwrap_or(0)
+    }
+
     /// The steady queues on the way.
     pub fn queued_ns(&self, from: HostId, to: HostId) -> u64 {
         self.span(self.host(from).router, self.host(to).router).queued_ns
@@ -131,7 +172,7 @@ impl Network {
     pub fn parameters(&self) -> Vec<(String, String)> {
         let subnets: BTreeSet<_> = self.hosts.iter().map(|host| host.subnet).collect();
         let cities: BTreeSet<_> = self.host_ids().map(|host| self.city_of(host)).collect();
-        let last_hops = self.routers.iter().filter(|router| router.role == Role::LastHop).count();
+        let last_hops = self.hosts.iter().map(|host| host.router).collect::<BTreeSet<_>>().len();
         let size = format!("{} in {} cities, behind {last_hops} last hops", subnets.len(), cities.len());
         let mut parameters = vec![("map".into(), self.map.name().into()), ("subnets".into(), size)];
         parameters.extend(self.profile.parameters());

@@ -97,13 +97,19 @@ fn internet_has_its_fixed_shares() {
 
 #[test]
 fn the_quick_and_the_general_way_agree_through_every_change() {
-    let mut network = generate(Profile::INTERNET, 300, 5);
+    agree_through_every_change(Profile::INTERNET);
+    agree_through_every_change(Profile::ROUTED);
+}
+
+fn agree_through_every_change(profile: Profile) {
+    let mut network = generate(profile, 300, 5);
     network.apply(&Change::Weather(Weather { loss: 0.05, reorder: 0.1, duplicate: 0.1, jitter_ns: 20_000 }));
     network.apply(&Change::Partition { side: (0..30).map(HostId).collect(), one_way: true });
     for (index, (a, b)) in pairs(&network.clone(), 60).enumerate() {
         let detour = Detour { extra_ns: 1_000_000, extra_hop: index % 2 == 0 };
         let router = network.host(a).router;
-        let metro = network.router(network.host(b).router).parent.unwrap();
+        let last = network.host(b).router;
+        let metro = network.router(last).parent.filter(|_| network.site_depth(b) != Some(1)).unwrap_or(last);
         for place in [
             Place::Trunk(network.city_of(a), network.city_of(b)),
             Place::Uplink(router),
@@ -152,8 +158,9 @@ fn partitions_cut_the_ways_that_they_name() {
 
 #[test]
 fn every_size_gives_each_host_its_own_address() {
-    for nodes in (1..40).chain([10_000, 20_000]) {
-        let mut network = generate(Profile::INTERNET, nodes, nodes as u64);
+    let plain = (1..40).chain([10_000, 20_000]).map(|nodes| (Profile::INTERNET, nodes));
+    for (profile, nodes) in plain.chain([1, 2, 7, 20_000].map(|nodes| (Profile::ROUTED, nodes))) {
+        let mut network = generate(profile, nodes, nodes as u64);
         assert_eq!(network.add_joiner(), HostId(nodes as u32));
         for host in network.host_ids() {
             let address = network.host(host).address;

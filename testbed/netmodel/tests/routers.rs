@@ -234,6 +234,19 @@ fn forged_sources_get_the_replies_and_spend_the_budget() {
 }
 
 #[test]
+fn a_flooded_router_answers_one_probe_in_a_hundred_and_every_ping() {
+    let mut prober = Prober::new(Profile::CLEAN);
+    let (depth, address, gateway) = (prober.hops().len(), prober.address(), prober.subnet().gateway);
+    let mut answered = |muted| {
+        prober.set_last_hop(Behaviour { drained: true, muted, ..Behaviour::default() });
+        assert_eq!(prober.ping(gateway), Seen::Echo(gateway));
+        (0..20_000).filter(|_| prober.udp(address, depth) != Seen::Nothing).count()
+    };
+    assert!((160..240).contains(&answered(false)));
+    assert_eq!(answered(true), 0);
+}
+
+#[test]
 fn awkward_last_hops_behave_as_named() {
     let mut prober = Prober::new(Profile::CLEAN);
     let (depth, address, gateway) = (prober.hops().len(), prober.address(), prober.subnet().gateway);
@@ -242,7 +255,8 @@ fn awkward_last_hops_behave_as_named() {
     let prompt_ns = prober.round_trip_ns();
     assert_eq!(prober.reply().len(), 28 + 228);
 
-    for behaviour in [Behaviour { silent: true, ..stock }, Behaviour { drained: true, ..stock }] {
+    for behaviour in [Behaviour { silent: true, ..stock }, Behaviour { drained: true, muted: true, ..stock }]
+    {
         prober.set_last_hop(behaviour);
         assert_eq!((prober.udp(address, depth), prober.ping(gateway)), (Seen::Nothing, Seen::Echo(gateway)));
     }

@@ -69,6 +69,9 @@ pub struct RunOptions {
     /// The least one-way delay between hosts on different machines
     #[arg(long, value_name = "MS", default_value_t = 2.0)]
     pub district_gap: f64,
+    /// The share of honest probes that a flooded router still answers
+    #[arg(long, value_name = "FRACTION", default_value_t = Profile::CLEAN.flood_leak)]
+    pub flood_leak: f64,
 }
 
 /// What the command line gives with no options.
@@ -80,8 +83,12 @@ impl Default for RunOptions {
 }
 
 impl RunOptions {
+    pub(crate) fn network_profile(&self) -> Profile {
+        Profile { flood_leak: self.flood_leak, ..self.profile.profile() }
+    }
+
     pub(crate) fn check(&self) -> anyhow::Result<()> {
-        let Self { nodes, rate, seconds, colluders, .. } = *self;
+        let Self { nodes, rate, seconds, colluders, flood_leak, .. } = *self;
         ensure!((2..=MAX_NODES).contains(&nodes), "--nodes is {nodes}; it must be from 2 to {MAX_NODES}");
         ensure!(rate >= 0.0 && rate.is_finite(), "--rate is {rate}; it must be zero or more");
         ensure!(
@@ -95,6 +102,11 @@ impl RunOptions {
         ensure!(self.districts > 0, "--districts is 0; it must be 1 or more");
         let gap = self.district_gap;
         ensure!((0.0..=10.0).contains(&gap), "--district-gap is {gap}; it must be from 0 to 10 ms");
+        ensure!((0.0..=1.0).contains(&flood_leak), "--flood-leak is {flood_leak}; it must be from 0 to 1");
+        ensure!(
+            self.profile != ProfileName::Routed || self.rtt_matrix.is_none(),
+            "--profile routed lays providers along the built-in map's cables, and --rtt-matrix has none"
+        );
         if let Some(ms) = self.max_last_link {
             ensure!((0.0..=100.0).contains(&ms), "--max-last-link is {ms}; it must be from 0 to 100 ms");
         }
@@ -110,6 +122,8 @@ pub enum ProfileName {
     Clean,
     /// Asymmetry, ECMP, MPLS, awkward routers and subnets, and clouds
     Internet,
+    /// As internet, with providers that route by policy, sites of many shapes, and neighbours
+    Routed,
 }
 
 impl ProfileName {
@@ -117,6 +131,7 @@ impl ProfileName {
         match self {
             Self::Clean => Profile::CLEAN,
             Self::Internet => Profile::INTERNET,
+            Self::Routed => Profile::ROUTED,
         }
     }
 }

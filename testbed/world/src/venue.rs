@@ -77,8 +77,9 @@ impl Venue {
             venue.orders = traffic::draw(options.flow, options.rate, &stretches, senders, rng)?;
         }
         traffic::finish(&mut venue.orders, &venue.events, venue.founders, venue.colludes.len());
-        // A matrix may hold cities that are farther apart than the default rules would credit.
-        let farthest = Duration::from_nanos(venue.longest_trunk_ns().into()) + INSIDE_CITIES;
+        // A matrix or a provider's detour may put hosts farther apart than the default rules would credit.
+        let longest_ns = venue.longest_trunk_ns().max(venue.network.longest_crossing_ns());
+        let farthest = Duration::from_nanos(longest_ns.into()) + INSIDE_CITIES;
         venue.rules.max_delay = venue.rules.max_delay.max(farthest);
         venue.rules.pinned_only = options.pin_subnets;
         if let Some(ms) = options.max_last_link {
@@ -98,7 +99,7 @@ impl Venue {
             colludes[node.index()] = true;
         }
         Self {
-            network: Network::generate(map, options.profile.profile(), nodes, seed),
+            network: Network::generate(map, options.network_profile(), nodes, seed),
             founders: nodes,
             colludes,
             names: (0..nodes).map(default_name).collect(),
@@ -122,7 +123,7 @@ impl Venue {
             shares[order.publisher.index()] += 1.0 / orders.len() as f64;
         }
         Self {
-            network: Network::from_plans(map, options.profile.profile(), subnets, options.seed),
+            network: Network::from_plans(map, options.network_profile(), subnets, options.seed),
             founders: names.len(),
             colludes,
             names,

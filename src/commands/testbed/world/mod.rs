@@ -10,9 +10,10 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use evencast_measure::Report;
-use evencast_netmodel::Map;
-use evencast_world::{RttMatrix, RunOptions, Venue, built_in_scenarios};
+use evencast_netmodel::{Map, Network};
+use evencast_world::{ProfileName, RttMatrix, RunOptions, Venue, built_in_scenarios};
 
+const CHECKED_NODES: usize = 4000;
 const EXAMPLES: &str = "\
 Examples:
   evencast world show --nodes 4000 --profile internet    what a run with these options would be
@@ -44,8 +45,16 @@ pub enum World {
     },
     /// List the built-in scenarios, or print one
     Scenarios { name: Option<String> },
-    /// Compare the built-in map with a CSV of measured round trips
-    CheckMap { matrix: PathBuf },
+    /// Compare a profile's round trips between cities with a CSV of measured ones
+    CheckMap {
+        matrix: PathBuf,
+        /// Which network to compare
+        #[arg(long, value_enum, default_value_t)]
+        profile: ProfileName,
+        /// Draws the network
+        #[arg(long, default_value_t = 1)]
+        seed: u64,
+    },
     /// Make DIR/report.html again from DIR/report.json, and DIR/attacks.json if it is there
     Report { dir: PathBuf },
     /// Print an SVG that shows one order of each of two runs, side by side
@@ -59,7 +68,10 @@ impl Command {
             World::Show { options, all } => show::describe(&Venue::build(&options)?, all)?,
             World::Cities { rtt_matrix } => cities(rtt_matrix.as_deref())?,
             World::Scenarios { name } => scenarios(name.as_deref())?,
-            World::CheckMap { matrix } => check_map::describe(&RttMatrix::read(&matrix)?)?,
+            World::CheckMap { matrix, profile, seed } => {
+                let network = Network::generate(Map::built_in(), profile.profile(), CHECKED_NODES, seed);
+                check_map::describe(&RttMatrix::read(&matrix)?, &network)?
+            }
             World::Report { dir } => {
                 format!("{}\n", evencast_report::write_html(&dir, &read_report(&dir)?)?.display())
             }

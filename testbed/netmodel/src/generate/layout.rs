@@ -29,18 +29,18 @@ impl SubnetPlan {
 }
 
 /// A last hop and what is behind it.
-pub(super) struct Site {
+pub(super) struct LastHopPlan {
     pub city: CityId,
     pub subnets: Vec<SubnetPlan>,
 }
 
-impl Site {
+impl LastHopPlan {
     pub fn hosts(&self) -> usize {
         self.subnets.iter().map(|subnet| subnet.hosts.len()).sum()
     }
 }
 
-pub(super) fn draw(map: &Map, profile: &Profile, nodes: usize, rng: &mut impl Rng) -> Vec<Site> {
+pub(super) fn draw(map: &Map, profile: &Profile, nodes: usize, rng: &mut impl Rng) -> Vec<LastHopPlan> {
     let scaled = |count: usize, factor: f64| (count as f64 * factor).round() as usize;
     let last_hops = scaled(nodes, profile.last_hops_per_node).max(FEWEST_LAST_HOPS.min(nodes));
     let subnets = scaled(nodes, profile.subnets_per_node).max(last_hops);
@@ -56,45 +56,45 @@ pub(super) fn draw(map: &Map, profile: &Profile, nodes: usize, rng: &mut impl Rn
     let drawn = std::iter::repeat_with(|| *elsewhere.choose_weighted(rng, weight).unwrap_or(&home));
     let cities: Vec<_> = map.outposts().chain(drawn).take(last_hops - at_home(last_hops)).collect();
 
-    let mut sites = settle(&vec![home; at_home(last_hops)], at_home(subnets), home_hosts, rng);
-    sites.extend(settle(&cities, subnets - at_home(subnets), other_hosts, rng));
-    sites
+    let mut hops = settle(&vec![home; at_home(last_hops)], at_home(subnets), home_hosts, rng);
+    hops.extend(settle(&cities, subnets - at_home(subnets), other_hosts, rng));
+    hops
 }
 
 /// One last hop in each of `cities`. Every one gets a subnet, and every subnet a host.
-fn settle(cities: &[CityId], subnets: usize, hosts: &[HostId], rng: &mut impl Rng) -> Vec<Site> {
-    let mut sites: Vec<_> = cities.iter().map(|&city| Site { city, subnets: Vec::new() }).collect();
+fn settle(cities: &[CityId], subnets: usize, hosts: &[HostId], rng: &mut impl Rng) -> Vec<LastHopPlan> {
+    let mut hops: Vec<_> = cities.iter().map(|&city| LastHopPlan { city, subnets: Vec::new() }).collect();
     let mut seats: Vec<(usize, usize)> = Vec::new();
     for (index, &host) in hosts.iter().enumerate() {
-        let (site, subnet) = if index < subnets {
-            let site = if index < sites.len() { index } else { rng.random_range(0..sites.len()) };
-            sites[site].subnets.push(SubnetPlan { city: cities[site], hosts: Vec::new() });
-            (site, sites[site].subnets.len() - 1)
+        let (hop, subnet) = if index < subnets {
+            let hop = if index < hops.len() { index } else { rng.random_range(0..hops.len()) };
+            hops[hop].subnets.push(SubnetPlan { city: cities[hop], hosts: Vec::new() });
+            (hop, hops[hop].subnets.len() - 1)
         } else {
             // Joining a random host, not a random subnet, makes a few subnets large, as in real rosters.
             *seats.choose(rng).expect("there are subnets wherever there are hosts")
         };
-        sites[site].subnets[subnet].hosts.push((host, None));
-        seats.push((site, subnet));
+        hops[hop].subnets[subnet].hosts.push((host, None));
+        seats.push((hop, subnet));
     }
-    sites
+    hops
 }
 
 /// Puts each city's subnets behind last hops, in the profile's ratio.
-pub(super) fn group(plans: Vec<SubnetPlan>, profile: &Profile) -> Vec<Site> {
+pub(super) fn group(plans: Vec<SubnetPlan>, profile: &Profile) -> Vec<LastHopPlan> {
     let mut by_city: BTreeMap<CityId, Vec<SubnetPlan>> = BTreeMap::new();
     for plan in plans {
         by_city.entry(plan.city).or_default().push(plan);
     }
-    let mut sites = Vec::new();
+    let mut hops = Vec::new();
     for (city, plans) in by_city {
         let count =
             (plans.len() as f64 * profile.last_hops_per_node / profile.subnets_per_node).ceil() as usize;
-        let first = sites.len();
-        sites.extend((0..count).map(|_| Site { city, subnets: Vec::new() }));
+        let first = hops.len();
+        hops.extend((0..count).map(|_| LastHopPlan { city, subnets: Vec::new() }));
         for (index, plan) in plans.into_iter().enumerate() {
-            sites[first + index % count].subnets.push(plan);
+            hops[first + index % count].subnets.push(plan);
         }
     }
-    sites
+    hops
 }

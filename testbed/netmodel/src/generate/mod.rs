@@ -1,6 +1,7 @@
 //! Building a network from a map, a profile and a seed.
 
 mod layout;
+mod sites;
 mod trunks;
 
 use std::collections::BTreeMap;
@@ -15,7 +16,8 @@ use crate::map::Map;
 use crate::network::{BLOCK_LEN, Network, block_of};
 use crate::profile::Profile;
 use crate::topology::*;
-use layout::Site;
+use crate::transit::Transit;
+use layout::LastHopPlan;
 pub use layout::{MAX_SUBNET_HOSTS, SubnetPlan};
 
 const LAST_HOPS_PER_METRO: usize = 12;
@@ -29,8 +31,8 @@ const CLOUD_UPLINK_NS: (u32, u32) = (300_000, 2_000_000);
 impl Network {
     pub fn generate(map: Arc<Map>, profile: Profile, nodes: usize, seed: u64) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let sites = layout::draw(&map, &profile, nodes, &mut rng);
-        Builder::new(map, profile, seed, rng).build(&sites)
+        let hops = layout::draw(&map, &profile, nodes, &mut rng);
+        Builder::new(map, profile, seed, rng).build(hops)
     }
 
     /// A network with the hosts where `plans` puts them. The profile supplies the rest.
@@ -38,8 +40,8 @@ impl Network {
     /// # Panics
     /// Unless the plans hold each host from zero up once, and at most [`MAX_SUBNET_HOSTS`] in a subnet.
     pub fn from_plans(map: Arc<Map>, profile: Profile, plans: Vec<SubnetPlan>, seed: u64) -> Self {
-        let sites = layout::group(plans, &profile);
-        Builder::new(map, profile, seed, ChaCha8Rng::seed_from_u64(seed)).build(&sites)
+        let hops = layout::group(plans, &profile);
+        Builder::new(map, profile, seed, ChaCha8Rng::seed_from_u64(seed)).build(hops)
     }
 
     /// Adds a host as the profile would seat one: in a member's subnet, or in a new one beside it.
@@ -49,7 +51,7 @@ impl Network {
         let neighbour = self.hosts.choose(&mut rng).expect("a network has hosts").clone();
         let shares = self.router(neighbour.router).hidden || !rng.random_bool(self.profile.subnets_per_node);
         shares.then(|| self.add_host(neighbour.subnet, access_ns)).flatten().unwrap_or_else(|| {
-            let subnet = self.add_subnet(neighbour.router);
+            let subnet = self.add_block(neighbour.router, 24, |_| neighbour.router);
             self.add_host(subnet, access_ns).expect("a new subnet has room")
         })
     }
@@ -62,9 +64,11 @@ struct Builder {
 }
 
 impl Builder {
-    fn new(map: Arc<Map>, profile: Profile, seed: u64, rng: ChaCha8Rng) -> Self {
+    fn new(map: Arc<Map>, profile: Profile, seed: u64, mut rng: ChaCha8Rng) -> Self {
+        let transit = profile.sites.map(|_| Arc::new(Transit::draw(&map, &mut rng)));
+        let areas: Vec<_> = transit.as_ref().map_or(map.city_ids().collect(), |it| it.pop_cities().collect());
         let mut network = Network {
-            map: map.clone(),
+            map,
             profile,
             seed,
             jitter_seed: seed,
@@ -75,14 +79,15 @@ impl Builder {
             routers: Vec::new(),
             reach: Vec::new(),
             trunks: Vec::new(),
+            transit,
             blocks: Default::default(),
             allotted: 0,
             host_addresses: Default::default(),
             landmarks: Default::default(),
         };
         // In the order of `Fixture`.
-        for city in map.city_ids() {
-            let backbone = network.push_router(Role::Backbone, city, None, 0);
+        for (city, area) in areas.into_iter().zip(0..) {
+            let backbone = network.push_router(Role::Backbone, (city, Terminal(area)), None, 0);
             network.add_router(Role::Core, backbone, CORE_UPLINK_NS);
             network.add_router(Role::Detour, backbone, 0);
             network.add_router(Role::Branch, backbone, 0);
@@ -92,31 +97,38 @@ impl Builder {
         Self { network, profile, rng }
     }
 
-    fn build(mut self, sites: &[Site]) -> Network {
-        let last_hops = self.add_last_hops(sites);
-        self.set_behaviour(sites, &last_hops);
-        self.add_subnets(sites, &last_hops);
+    fn build(mut self, plans: Vec<LastHopPlan>) -> Network {
+        let (last_hops, plans) = match (self.network.transit.clone(), self.profile.sites) {
+            (Some(transit), Some(shares)) => self.add_sites(&transit, shares, plans),
+            _ => (self.add_last_hops(&plans), plans),
+        };
+        self.set_behaviour(&plans, &last_hops);
+        self.add_subnets(&plans, &last_hops);
         self.network.trunks = trunks::draw(&self.network, &mut self.rng);
         self.network
     }
 
-    fn add_last_hops(&mut self, sites: &[Site]) -> Vec<RouterId> {
-        let hosts: Vec<_> = sites.iter().map(Site::hosts).collect();
-        let cloud = pick(&hosts, self.profile.cloud, &mut self.rng);
+    fn pick_clouds(&mut self, plans: &[LastHopPlan]) -> Vec<bool> {
+        let hosts: Vec<_> = plans.iter().map(LastHopPlan::hosts).collect();
+        pick(&hosts, self.profile.cloud, &mut self.rng)
+    }
+
+    fn add_last_hops(&mut self, hops: &[LastHopPlan]) -> Vec<RouterId> {
+        let cloud = self.pick_clouds(hops);
         let open: Vec<_> = cloud.iter().map(|&cloud| usize::from(!cloud)).collect();
         let remote = pick(&open, self.profile.remote, &mut self.rng);
 
         let mut metros: BTreeMap<(CityId, bool), (RouterId, usize)> = BTreeMap::new();
         let mut last_hops = Vec::new();
-        for (index, site) in sites.iter().enumerate() {
-            let (metro, taken) = metros.entry((site.city, cloud[index])).or_default();
+        for (index, hop) in hops.iter().enumerate() {
+            let (metro, taken) = metros.entry((hop.city, cloud[index])).or_default();
             if *taken % LAST_HOPS_PER_METRO == 0 {
                 let range = if cloud[index] { CLOUD_UPLINK_NS } else { METRO_UPLINK_NS };
-                *metro = self.add_router(Role::Metro, Fixture::Core.of(site.city), range, cloud[index]);
+                *metro =
+                    self.add_router(Role::Metro, Fixture::Core.of(AreaId(hop.city.0)), range, cloud[index]);
             }
             *taken += 1;
-            let range = if remote[index] { REMOTE_UPLINK_NS } else { NEAR_UPLINK_NS };
-            last_hops.push(self.add_router(Role::LastHop, *metro, range, cloud[index]));
+            last_hops.push(self.add_router(Role::LastHop, *metro, last_link_ns(remote[index]), cloud[index]));
         }
         last_hops
     }
@@ -129,14 +141,14 @@ impl Builder {
     }
 
     /// The traits are drawn independently, so one router may have several.
-    fn set_behaviour(&mut self, sites: &[Site], last_hops: &[RouterId]) {
+    fn set_behaviour(&mut self, hops: &[LastHopPlan], last_hops: &[RouterId]) {
         let Self { network, profile, rng } = self;
         let short_quote = pick(&vec![1; network.routers.len()], profile.short_quote, rng);
         for (router, short_quote) in network.routers.iter_mut().zip(short_quote) {
             router.behaviour.short_quote = short_quote;
         }
         let open: Vec<_> = last_hops.iter().map(|&id| usize::from(!network.router(id).hidden)).collect();
-        let subnets: Vec<_> = sites.iter().zip(&open).map(|(site, open)| site.subnets.len() * open).collect();
+        let subnets: Vec<_> = hops.iter().zip(&open).map(|(hop, open)| hop.subnets.len() * open).collect();
         let mut give = |weights: &[usize], share, set: &dyn Fn(&mut Behaviour, &mut ChaCha8Rng)| {
             for (id, _) in last_hops.iter().zip(pick(weights, share, rng)).filter(|&(_, picked)| picked) {
                 set(&mut network.routers[id.index()].behaviour, rng);
@@ -149,11 +161,17 @@ impl Builder {
         give(&open, profile.private, &|it, _| it.private = true);
         give(&subnets, profile.no_blind, &|it, _| it.broadcast = Broadcast::Forward);
         give(&subnets, profile.ttl_first, &|it, _| it.ttl_first = true);
+        if profile.neighbours > 0.0 {
+            let lonely = pick(&vec![1; last_hops.len()], profile.no_neighbours, rng);
+            for (id, lonely) in last_hops.iter().zip(lonely) {
+                network.routers[id.index()].has_neighbours = !lonely;
+            }
+        }
     }
 
-    fn add_subnets(&mut self, sites: &[Site], last_hops: &[RouterId]) {
-        let plans: Vec<(&SubnetPlan, RouterId)> = (sites.iter().zip(last_hops))
-            .flat_map(|(site, &router)| site.subnets.iter().map(move |plan| (plan, router)))
+    fn add_subnets(&mut self, hops: &[LastHopPlan], last_hops: &[RouterId]) {
+        let plans: Vec<(&SubnetPlan, RouterId)> = (hops.iter().zip(last_hops))
+            .flat_map(|(hop, &router)| hop.subnets.iter().map(move |plan| (plan, router)))
             .collect();
         let open: Vec<_> =
             plans.iter().map(|&(_, id)| usize::from(!self.network.router(id).hidden)).collect();
@@ -217,7 +235,11 @@ impl Builder {
             let fitting: Vec<_> = last_hops.iter().filter(|&&other| fits(network.router(other))).collect();
             fitting.choose(rng).map_or(id, |&&other| other)
         };
-        let sibling = if whole { id } else { another(&|other| other.parent == router.parent) };
+        let sibling = if whole {
+            id
+        } else {
+            another(&|other| (other.terminal, other.parent) == (router.terminal, router.parent))
+        };
         let afar = if split { another(&|other| other.city != router.city) } else { id };
         let subnet = network.add_block(id, prefix_len, |len| if len > 24 { afar } else { sibling });
         network.subnets[subnet.index()].split = afar != id;
@@ -237,6 +259,10 @@ impl Builder {
         network.landmarks.insert(address, landmark);
         network.subnets[subnet.index()].landmark = Some(address);
     }
+}
+
+fn last_link_ns(is_remote: bool) -> (u32, u32) {
+    if is_remote { REMOTE_UPLINK_NS } else { NEAR_UPLINK_NS }
 }
 
 fn within((least, most): (u32, u32), rng: &mut impl Rng) -> u32 {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::bail;
-use evencast_netmodel::Map;
+use evencast_netmodel::{Map, Network};
 
 use super::{read_text, rows};
 
@@ -93,13 +93,14 @@ impl RttMatrix {
         Ok(matrix)
     }
 
-    /// Every measured pair whose cities `map` has too.
-    pub fn against(&self, map: &Map) -> Vec<Comparison<'_>> {
+    /// Every measured pair whose cities the network's map has too.
+    pub fn against(&self, network: &Network) -> Vec<Comparison<'_>> {
+        let map = network.map();
         let in_map: Vec<_> = self.cities.iter().map(|city| map.find(city)).collect();
         let compare = |(a, b): (usize, usize)| {
             Some(Comparison {
                 cities: [&self.cities[a], &self.cities[b]],
-                model_ms: 2.0 * f64::from(map.one_way_ns(in_map[a]?, in_map[b]?)) / 1e6,
+                model_ms: network.between_cities_ns(in_map[a]?, in_map[b]?) as f64 / 1e6,
                 measured_ms: self.measured_ms(a, b)?,
             })
         };

@@ -390,11 +390,11 @@ impl RouterTraits {
             ignores_ping: self.ignores_ping.unwrap_or(before.ignores_ping),
             slow_ns: self.slow_ms.map_or(before.slow_ns, |slow| slow.nanos()),
             limit_per_s: self.limit_per_s.or(before.limit_per_s).filter(|&limit| limit > 0),
-            drained: before.drained,
             private: self.private.unwrap_or(before.private),
             short_quote: self.short_quote.unwrap_or(before.short_quote),
             ttl_first: self.ttl_first.unwrap_or(before.ttl_first),
             broadcast: self.broadcast.unwrap_or(before.broadcast),
+            ..before
         }
     }
 }
