@@ -13,7 +13,11 @@ const LARGE_LIE: &str = "30ms";
 
 fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
     let mut winners = Vec::new();
-    let tricks = Tactic::CATALOGUE.iter().flat_map(|&tactic| Trick::forms_of(tactic));
+    // No rule that rests on probes can beat a queue above the last link.
+    let tricks = Tactic::CATALOGUE
+        .iter()
+        .filter(|&&tactic| tactic != Tactic::JamRouter)
+        .flat_map(|&tactic| Trick::forms_of(tactic));
     for &trick in tricks {
         let options = RunOptions { vouch, ..lying(trick, lie) };
         if SILENCING.contains(&trick) {

@@ -71,7 +71,8 @@ fn closed_holes_stay_closed() {
         assert_holds(&options, &duel(&options, Anchor));
     }
     assert_nobody_is_credited_too_much(&RunOptions { nodes: 260, seed: 871, ..playing(PackedPanel) });
-    let vouched = RunOptions { nodes: 100, seed: 3, vouch: Vouch::All, ..playing(NothingBefore) };
+    let vouched =
+        RunOptions { nodes: 100, seed: 3, vouch: Vouch::All, flood_leak: 0.0, ..playing(NothingBefore) };
     assert_nobody_is_credited_too_much(&vouched);
 }
 
@@ -106,8 +107,8 @@ fn what_the_search_found_against_gates_no_longer_pays() {
 #[test]
 fn what_the_search_found_with_silence_stops_a_cold_start() {
     for attack in [
-        "silence-town+flood-router+false-hints:lie=90ms:form=21",
-        "silence-town+flood-router+false-hints:lie=1ms800us:form=10",
+        "flood-router+false-hints+mute-router:lie=90ms:form=0",
+        "flood-router+false-hints+mute-router:lie=1ms800us:form=22",
     ] {
         let options = RunOptions { nodes: 60, seed: 3, seconds: 8.0, ..options(attack) };
         assert_eq!(assert_nobody_is_credited_too_much(&options).orders, 0, "{attack} no longer stops it");

@@ -40,12 +40,12 @@ catalogue! {
     SlowNeighbours "slow-neighbours" "Answers, late, for every unused address in its subnet, and poses as the gateway.",
     PhantomHops "phantom-hops" "Forges routers behind its real last hop, from its own subnet or from invented addresses.",
     BorrowedHops "borrowed-hops" "Forges routers with the address and timing of a real distant one, or of a second address that it rents.",
-    RoutedBlock "routed-block" "Sits where no address is blind, and fakes a swallowed broadcast behind forged routers.",
+    RoutedBlock "routed-block" "Sits where no address is blind, or has one prefix routed to it, and fakes a swallowed broadcast behind forged routers.",
     TtlFirst "ttl-first" "Sits behind a router that checks the TTL before the broadcast, and forges the hop after it.",
     PickPort "pick-port" "Chooses the port whose ECMP branch is quicker than the one that is timed.",
     PickSeat "pick-seat" "Tells no lie, and sits where routes or a slow router put it ahead. It shows as lead, not gain.",
     SilenceRouter "silence-router" "Drains the ICMP budget of its own router and answers in its name, or drains a victim's.",
-    SilenceTown "silence-town" "Drains the routers that lead into its own town, to move its gate on; or into a victim's, to move that one back.",
+    SilenceTown "silence-town" "Floods the routers that lead to its own, to hide a queue or a forged hop; or those that lead to a victim.",
     FalseIcmp "false-icmp" "Sends forged ICMP errors and early replies about a victim.",
     FloodRouter "flood-router" "Loads its router, or holds a steady queue in the router's uplink.",
     HideShortening "hide-shortening" "Keeps up the old hop count and delay after its route shortens.",
@@ -60,6 +60,16 @@ catalogue! {
     Equivocate "equivocate" "Signs two versions of its batches.",
     Stuff "stuff" "Publishes over the venue's rate.",
     SkipHold "skip-hold" "Sends its own orders unheld.",
+    OwnRouter "own-router" "Has several prefixes routed to it, and plays their routers. It needs power over routers.",
+    JamRouter "jam-router" "Keeps a queue or a load above its last link. It needs power over routers.",
+    MuteRouter "mute-router" "Floods routers so hard that no error gets out. It needs power over routers.",
+}
+
+impl Tactic {
+    /// Whether it takes more than a host can do, and so lies outside what default settings must beat.
+    pub fn needs_power_over_routers(self) -> bool {
+        matches!(self, Self::OwnRouter | Self::JamRouter | Self::MuteRouter)
+    }
 }
 
 /// Tactics that a coalition runs together, and its choices.
@@ -86,9 +96,10 @@ impl Attack {
         Self { tactics, lie: None, start: None, form: None }
     }
 
-    /// Everything but `skip-hold`, which is measured as overtaking.
+    /// Everything that a host can do, but for `skip-hold`, which is measured as overtaking.
     pub fn all() -> Self {
-        Self::new(Tactic::CATALOGUE.iter().copied().filter(|&tactic| tactic != Tactic::SkipHold))
+        let is_in = |tactic: &Tactic| *tactic != Tactic::SkipHold && !tactic.needs_power_over_routers();
+        Self::new(Tactic::CATALOGUE.iter().copied().filter(is_in))
     }
 
     pub fn tactics(&self) -> &[Tactic] {

@@ -18,6 +18,9 @@ pub fn cast(options: &RunOptions, variant: Variant) -> anyhow::Result<(Venue, Op
     }
     let seated = attack_of(options, &venue)?.map(|attack| (seat(&attack, &mut venue), attack));
     venue.form_districts();
+    if options.landmarks {
+        venue.network.add_landmarks();
+    }
     let attacking = seated.filter(|_| variant == Variant::Attacked);
     let coalition = attacking.map(|(seats, attack)| Coalition::form(&attack, &mut venue, seats));
     Ok((venue, coalition))

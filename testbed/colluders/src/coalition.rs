@@ -96,12 +96,16 @@ impl Coalition {
             }
         }
         let (network, roster) = (venue.network.clone(), Arc::new(venue.roster()));
+        let mut attack = attack.clone();
+        if seats.0.iter().any(|seat| seat.trick.is_some_and(Trick::needs_votes)) {
+            attack.tactics = Attack::new([attack.tactics(), &[Tactic::RushPanel]].concat()).tactics;
+        }
         let secrets = seats.0.iter().map(|seat| (seat.node, venue.secret(seat.node))).collect();
         let story = |seat: Seat| (seat.node, Story::new(seat, &network));
         let stories = seats.0.into_iter().map(story).collect();
         let stage = if attack.start.is_some() { Stage::Honest } else { Stage::ColdStart };
         Self(Arc::new(Plot {
-            attack: attack.clone(),
+            attack,
             lots: Lots::new(&roster),
             busiest: venue.busiest(),
             network,
@@ -200,23 +204,26 @@ fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change
     let lie_ns = if on { seat.lie.as_nanos() as u32 } else { 0 };
     let drain = |&router| Change::Behaviour {
         router,
-        behaviour: Behaviour { drained: on, ..calm.router(router).behaviour },
+        behaviour: Behaviour { drained: on, muted: on && seat.mutes, ..calm.router(router).behaviour },
     };
     let drains: Vec<_> = drained_by(seat, calm).iter().map(drain).collect();
     let router = calm.host(seat.host()).router;
-    let behaviour = calm.router(router).behaviour;
-    let flood = seat.trick.and_then(|trick| match trick {
-        Trick::SlowBranchTown => {
-            Some(Change::Queue { router, up_ns: lie_ns.min(SMALL_QUEUE_NS), down_ns: 0 })
+    let above = calm.router(router).parent.expect("a last hop has an uplink");
+    let queue = |router, up_ns| Change::Queue { router, up_ns, down_ns: 0 };
+    let load = |router| Change::Behaviour {
+        router,
+        behaviour: Behaviour { slow_ns: lie_ns, ..calm.router(router).behaviour },
+    };
+    let flood = match seat.trick {
+        Some(Trick::SlowBranchTown) => vec![queue(router, lie_ns.min(SMALL_QUEUE_NS))],
+        Some(Trick::SlowRouter) => vec![load(router)],
+        Some(Trick::SteadyQueue | Trick::QueueBehindSilence | Trick::NoParent | Trick::NothingBefore) => {
+            vec![queue(router, lie_ns)]
         }
-        Trick::SlowRouter => {
-            Some(Change::Behaviour { router, behaviour: Behaviour { slow_ns: lie_ns, ..behaviour } })
-        }
-        Trick::SteadyQueue | Trick::QueueBehindSilence | Trick::NoParent | Trick::NothingBefore => {
-            Some(Change::Queue { router, up_ns: lie_ns, down_ns: 0 })
-        }
-        _ => None,
-    });
+        Some(Trick::QueueAbove) => vec![queue(above, lie_ns)],
+        Some(Trick::LoadAbove) => vec![load(above), load(router)],
+        _ => Vec::new(),
+    };
     let claims = seat.trick.is_some_and(Trick::claims_unused);
     let claimers = seat.rented.clone().into_iter().chain(claims.then_some(seat.host()));
     drains.into_iter().chain(flood).chain(claimers.map(move |host| Change::ClaimUnused { host, claims: on }))

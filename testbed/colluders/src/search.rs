@@ -18,7 +18,7 @@ const PARENTS: usize = 4;
 const MOST_TACTICS: usize = 3;
 const LIES_US: std::ops::Range<f64> = 200.0..100_000.0;
 /// Every count of forms divides it, so all are equally likely.
-const FORMS: u32 = 840;
+const FORMS: u32 = 27_720;
 
 /// Tries up to `trials` attacks made of `tactics` on the venue of `base`, and returns them best first.
 /// Half of each generation is drawn afresh, and half varies one choice of a leader.

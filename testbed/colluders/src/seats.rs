@@ -10,7 +10,7 @@ use evencast_netmodel::{Behaviour, Broadcast, Change, Detour, HostId, Network, P
 use evencast_types::NodeId;
 use evencast_world::{Action, Event, Venue};
 
-use crate::attack::Attack;
+use crate::attack::{Attack, Tactic};
 use crate::lots::Lots;
 use crate::trick::Trick;
 
@@ -35,6 +35,8 @@ pub struct Seat {
     pub trick: Option<Trick>,
     /// The round trip that it fakes.
     pub lie: Duration,
+    /// Its floods let nothing through.
+    pub(crate) mutes: bool,
     /// The honest host that it works against, if its trick needs one.
     pub(crate) victim: HostId,
     /// An honest host on the other side of the world, whose router it can borrow.
@@ -68,9 +70,11 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
     for (index, node) in venue.colluders().into_iter().enumerate() {
         let round = index / tricks.len().max(1);
         let delay_ns = |&other: &HostId| venue.network.private_line_ns(node.into(), other);
+        let dealt = tricks.iter().cycle().nth(index);
         let mut seat = Seat {
             node,
-            trick: tricks.iter().cycle().nth(index).copied(),
+            trick: dealt.map(|&(_, trick)| trick),
+            mutes: dealt.is_some_and(|(tactic, _)| tactic.needs_power_over_routers()),
             lie: attack.lie.unwrap_or(Duration::from_micros(LIES_US[round % LIES_US.len()])),
             victim: victims[round % victims.len()],
             distant: honest.iter().copied().max_by_key(delay_ns).expect("there is a victim"),
@@ -86,15 +90,18 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
 }
 
 /// Every tactic's first form comes before any second one, so that a small coalition plays them all.
-fn tricks_of(attack: &Attack) -> Vec<Trick> {
-    let forms =
-        attack.tactics().iter().map(|&tactic| Trick::forms_of(tactic)).filter(|forms| !forms.is_empty());
-    if let Some(form) = attack.form {
-        return forms.map(|forms| forms[form as usize % forms.len()]).collect();
+fn tricks_of(attack: &Attack) -> Vec<(Tactic, Trick)> {
+    let mut ranked = Vec::new();
+    for &tactic in attack.tactics() {
+        let forms = Trick::forms_of(tactic);
+        let is_chosen =
+            |&(rank, _): &(usize, _)| attack.form.is_none_or(|it| it as usize % forms.len() == rank);
+        ranked.extend(forms.iter().map(|&trick| (tactic, trick)).enumerate().filter(is_chosen));
     }
-    let mut ranked: Vec<_> = forms.flat_map(|forms| forms.iter().copied().enumerate()).collect();
-    ranked.sort_by_key(|&(rank, _)| rank);
-    ranked.into_iter().map(|(_, trick)| trick).collect()
+    if attack.form.is_none() {
+        ranked.sort_by_key(|&(rank, _)| rank);
+    }
+    ranked.into_iter().map(|(_, dealt)| dealt).collect()
 }
 
 /// One host for each router, first those that lose most if their anchor is pushed upstream.
@@ -209,6 +216,14 @@ impl Seat {
             _ if trick.forges_a_town() || matches!(trick, Block | BlockOverLink | TwoBlocks | Staircase) => {
                 self.move_behind(network, stock);
                 network.route_block(host);
+            }
+            TownInOneBlock => {
+                self.move_behind(network, stock);
+                network.route_block_of(host, 24);
+            }
+            QueueAbove | LoadAbove => {
+                self.move_behind(network, stock);
+                network.form_district(&[network.host(host).router], 0);
             }
             ForwardedBroadcast => {
                 self.move_behind(network, Behaviour { broadcast: Broadcast::Forward, ..stock })
@@ -365,9 +380,7 @@ impl Seat {
             | SecondAddressGateway => self.rented.push(network.rent_behind(host, router)),
             _ if trick.forges_a_town() || matches!(trick, TwoBlocks | Staircase) => {
                 for _ in 0..if trick == TwoBlocks { 1 } else { STAIRS } {
-                    let rented = network.rent_behind(host, router);
-                    network.route_block(rented);
-                    self.rented.push(rented);
+                    self.rented.push(network.rent_block_behind(host, router));
                 }
             }
             _ => {}

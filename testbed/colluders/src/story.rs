@@ -79,7 +79,10 @@ impl Story {
             SecondAddressGateway => Some(network.host(self.seat.rented[0]).address),
             trick
                 if trick.forges_a_town()
-                    || matches!(trick, Block | BorrowedInBlock | BlockOverLink | TwoBlocks | Staircase) =>
+                    || matches!(
+                        trick,
+                        Block | TownInOneBlock | BorrowedInBlock | BlockOverLink | TwoBlocks | Staircase
+                    ) =>
             {
                 self.subnet(network).hosts().find(|&first| first != self.own(network))
             }
@@ -132,6 +135,8 @@ impl Story {
     fn subnet(&self, network: &Network) -> Ipv4Net {
         let real = network.subnet_of(self.seat.host());
         let prefix_len = match self.seat.trick {
+            // The other quarters of its /24 number the forged links.
+            Some(Trick::TownInOneBlock) => 26,
             _ if real.routed_to.is_some() => 24,
             Some(Trick::PoseAsGateway) => real.prefix.prefix_len(),
             _ => POSED_PREFIX_LEN,
@@ -175,6 +180,7 @@ impl Story {
             .map(|&id| beside_gateway(network, id).unwrap_or(network.host(id).address));
         let spare = self.spare_routers.iter().copied();
         let last_router = |host| network.trace(prober, network.host(host).socket()).pop();
+        let in_town = |(depth, address)| ForgedHop { address, behind: self.seat.lie + SHORT_LINK * depth };
         let addresses: Vec<_> = match trick {
             OwnSubnetHop | TtlFirstOwnSubnet | TtlFirstHiddenGateway | SilenceMidSurvey => {
                 spare.take(1).collect()
@@ -196,11 +202,15 @@ impl Story {
             | TtlFirstSecondAddress
             | TruthToPanel
             | TruthToSenders => rented.collect(),
+            TownInOneBlock => {
+                let link = |nth: u32| {
+                    Ipv4Addr::from_bits((self.own(network).to_bits() ^ 0x80) & !0x3f | (6 + 8 * nth))
+                };
+                return (0..4).map(|depth| in_town((depth, link(depth)))).collect();
+            }
             _ if trick.forges_a_town() => {
-                let hop =
-                    |(depth, address)| ForgedHop { address, behind: self.seat.lie + SHORT_LINK * depth };
                 let exit = self.exit_of(prober, network).filter(|_| trick == BorrowedExit);
-                return exit.into_iter().chain((0..).zip(rented).take(4).map(hop)).collect();
+                return exit.into_iter().chain((0..).zip(rented).take(4).map(in_town)).collect();
             }
             SilenceOwnRouter | HideShortening => {
                 last_router(self.seat.host()).iter().map(|hop| hop.address).collect()

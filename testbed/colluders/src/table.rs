@@ -41,6 +41,9 @@ pub struct Score {
     pub lead_us: Option<f64>,
     /// What the colluder with the most gain was doing.
     pub winner: String,
+    /// A run that takes none has no gain of zero: it has failed.
+    #[serde(default)]
+    pub orders: Option<u64>,
     pub missing: u64,
     pub refused: u64,
     pub router_probes_per_s: u32,
@@ -78,6 +81,7 @@ impl Score {
             busy_pair_us: twin.best_busy_pair_us,
             lead_us: report.bias_us.best_colluder,
             winner: twin.best_colluder.and_then(describe).unwrap_or_default(),
+            orders: Some(report.orders),
             missing: report.deliveries.missing,
             refused: report.refused,
             router_probes_per_s: report.probes_per_s.router_max,
@@ -122,6 +126,7 @@ impl Row {
                 .then(|| format!("PAYS ({})", best.map_or("", |score| &score.winner))),
             (self.worst(|score| score.pair_us) > PAIR_TARGET_US).then(|| "PAIR".into()),
             (self.worst(|score| score.harm_us) > HARM_TARGET_US).then(|| "HARMS".into()),
+            self.scores.iter().any(|score| score.orders == Some(0)).then(|| "TAKES NO ORDERS".into()),
             self.scores.iter().any(|score| score.missing > 0).then(|| "LOSES ORDERS".into()),
             self.scores.iter().any(|score| score.refused > 0).then(|| "REFUSALS".into()),
             self.attack.has(Tactic::SkipHold).then(|| {
@@ -145,6 +150,8 @@ pub struct Table {
     pub pin_subnets: bool,
     #[serde(default)]
     pub vouch: Vouch,
+    #[serde(default)]
+    pub landmarks: bool,
     pub rows: Vec<Row>,
 }
 
@@ -161,6 +168,7 @@ impl Table {
             max_last_link_ms: max_last_link,
             pin_subnets,
             vouch,
+            landmarks: base.landmarks,
             rows: Vec::new(),
         }
     }
@@ -216,10 +224,11 @@ impl fmt::Display for Table {
             vouch => format!(", {vouch} last links vouched for"),
         };
         let pins = if self.pin_subnets { ", subnets pinned" } else { "" };
+        let landmarks = if self.landmarks { ", landmarks listed" } else { "" };
         let seeds = self.seeds();
         writeln!(
             f,
-            "Simulated: {nodes} nodes, {}% colluding, {rate} orders/s for {seconds} s, no stalls{vouched}{cap}{pins}.\n\
+            "Simulated: {nodes} nodes, {}% colluding, {rate} orders/s for {seconds} s, no stalls{vouched}{cap}{pins}{landmarks}.\n\
              Microseconds, the worst of {seeds} seed(s). Targets: gain and coalition {GAIN_TARGET_US}, \
              pair {PAIR_TARGET_US}, harm {HARM_TARGET_US}.\n\
              A busy pair had ten orders in the 10 s. Lead is over the honest median, seat included.\n",

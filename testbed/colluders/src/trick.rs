@@ -30,6 +30,8 @@ pub enum Trick {
 
     /// Has a /22 routed to it, and forges a hop and a /24 inside.
     Block,
+    /// Has one /24 routed to it, and poses as a remote city of four routers inside that.
+    TownInOneBlock,
     /// The hop's address is in a second routed block, which also passes for an unrelated prefix.
     TwoBlocks,
     /// Spreads the lie over many short links, each hop in a block of its own, to pass under any cap.
@@ -95,6 +97,11 @@ pub enum Trick {
     SlowRouter,
     /// A queue that grows a little each second.
     CreepingQueue,
+
+    /// Holds a queue in the uplink of the router before its own.
+    QueueAbove,
+    /// Loads that router and its own, so that both are slow to answer.
+    LoadAbove,
 
     HideShortening,
 
@@ -163,23 +170,13 @@ impl Trick {
             Tactic::BorrowedHops => {
                 &[DistantRouterHop, RentedHop, SecondAddressHop, BorrowedInBlock, BesidePublisher]
             }
-            Tactic::RoutedBlock => &[
-                LongLinkFirst,
-                TwoBlocks,
-                Staircase,
-                ForwardedBroadcast,
-                Block,
-                BlockOverLink,
-                TownAtHome,
-                TownFarAway,
-            ],
+            Tactic::RoutedBlock => &[TownInOneBlock, ForwardedBroadcast, Block, BlockOverLink],
             Tactic::TtlFirst => &[TtlFirstHiddenGateway, TtlFirstOwnSubnet, TtlFirstSecondAddress],
             Tactic::PickPort => &[QuickestPort],
             Tactic::PickSeat => &[LopsidedSeat, SlowRouterSeat],
             Tactic::SilenceRouter => &[SilenceOwnRouter, SilenceVictimsRouter, SilenceMidSurvey],
             Tactic::SilenceTown => &[
                 QueueBehindSilence,
-                TownBehindSilence,
                 SilenceVictimsWay,
                 SilenceVictimsTown,
                 DecoyBehindSilence,
@@ -190,28 +187,51 @@ impl Trick {
                 SilenceOneHub,
             ],
             Tactic::RushPanel => &[
-                TwoFacedWays,
                 FalseParent,
                 NoParent,
                 FalseNext,
                 NoNeighbour,
-                WaysRoundTheTown,
                 SplitEveryPanel,
-                SlowBranchTown,
                 DecoyNeighbour,
                 VetoEveryGate,
                 ExitNextDoor,
-                BorrowedExit,
-                PackedPanel,
                 ExitFromABlock,
             ],
             Tactic::FalseIcmp => &[GuessTags, VictimsRouterHop],
             Tactic::FloodRouter => &[SteadyQueue, SlowRouter, CreepingQueue],
             Tactic::HideShortening => &[HideShortening],
-            Tactic::TwoFacedPath => &[TruthToPanel, TruthToSenders, SplitPanel, ShortGreeting],
+            Tactic::TwoFacedPath => &[TruthToPanel, TruthToSenders, SplitPanel],
             Tactic::FalseHints => &[UnusedGateway, DistantGateway, SecondAddressGateway],
             Tactic::CrowdVictim => &[CrowdAsHost, CrowdAsRouter],
             Tactic::FarAddress => &[FarProxy, VictimsAddress],
+            Tactic::OwnRouter => &[
+                LongLinkFirst,
+                TwoBlocks,
+                Staircase,
+                TownAtHome,
+                TownFarAway,
+                TownBehindSilence,
+                ShortGreeting,
+                TwoFacedWays,
+                WaysRoundTheTown,
+                SlowBranchTown,
+                BorrowedExit,
+                PackedPanel,
+            ],
+            Tactic::JamRouter => &[QueueAbove, LoadAbove],
+            Tactic::MuteRouter => &[
+                QueueBehindSilence,
+                SilenceOwnRouter,
+                SilenceVictimsWay,
+                SilenceVictimsRouter,
+                SilenceVictimsTown,
+                DecoyBehindSilence,
+                ExitBehindSilence,
+                NothingBefore,
+                SilenceTransit,
+                SilenceOtherTowns,
+                SilenceOneHub,
+            ],
             Tactic::SlowReplies
             | Tactic::Creep
             | Tactic::FalseAlarms
@@ -239,6 +259,12 @@ impl Trick {
                 | BorrowedExit
                 | PackedPanel
         )
+    }
+
+    /// Whether it needs its friends to speak first on panels.
+    pub(crate) fn needs_votes(self) -> bool {
+        use Trick::*;
+        matches!(self, TwoFacedWays | WaysRoundTheTown | SlowBranchTown | BorrowedExit | PackedPanel)
     }
 
     /// Whether it answers ARP for the unused addresses of its subnet. Only one host there can.

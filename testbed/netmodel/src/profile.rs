@@ -46,6 +46,8 @@ pub struct Profile {
     pub icmp_ns: (u32, u32),
     pub home_share: f64,
     pub subnets_per_node: f64,
+    /// Whether all subnets hold as many members, and not a few of them most.
+    pub even_subnets: bool,
     pub last_hops_per_node: f64,
     pub prefix_lens: (u8, u8),
     /// With these, providers route between sites. Without, trunks join cities of one shape.
@@ -97,6 +99,7 @@ impl Profile {
         icmp_ns: (20_000, 200_000),
         home_share: HOME_SHARE,
         subnets_per_node: 0.45,
+        even_subnets: false,
         last_hops_per_node: 0.25,
         prefix_lens: (24, 24),
         sites: None,
@@ -143,6 +146,16 @@ impl Profile {
         filtered: 0.05,
         gateway_last: 0.25,
         cloud: 0.1,
+        ..Self::CLEAN
+    };
+
+    /// Twenty members in each subnet, and half of the venue in one city.
+    pub const CROWDED: Self = Self {
+        name: "crowded",
+        home_share: 0.5,
+        subnets_per_node: 0.05,
+        even_subnets: true,
+        last_hops_per_node: 0.025,
         ..Self::CLEAN
     };
 

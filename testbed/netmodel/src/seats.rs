@@ -1,6 +1,7 @@
 //! Adding routers, subnets and hosts, and moving hosts: how a network is built, and how colluders
 //! choose their seats. None of this may be done while packets flow.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use ipnet::Ipv4Net;
@@ -141,11 +142,47 @@ impl Network {
     /// A second address, in a subnet of its own in another /16.
     pub fn rent_behind(&mut self, owner: HostId, router: RouterId) -> HostId {
         let subnet = self.add_subnet(router);
+        self.rent_in(owner, subnet)
+    }
+
+    /// A second address, with the whole of its /22 routed to it.
+    pub fn rent_block_behind(&mut self, owner: HostId, router: RouterId) -> HostId {
+        let block = self.add_subnet_of(router, BLOCK_LEN);
+        let id = self.rent_in(owner, block);
+        self.subnets[block.index()].routed_to = Some(id);
+        id
+    }
+
+    fn rent_in(&mut self, owner: HostId, subnet: SubnetId) -> HostId {
         let id = self.add_host(subnet, self.host(owner).access_ns).expect("a new subnet has room");
         let line_ns = self.private_line_ns(id, owner) as u32;
         let host = &mut self.hosts[id.index()];
         (host.owner, host.line_ns) = (owner, line_ns);
         id
+    }
+
+    /// Gives a landmark to each host's subnet that has none, unless it is routed to a host. Subnets behind
+    /// one router share one.
+    pub fn add_landmarks(&mut self) {
+        let mut by_router = BTreeMap::new();
+        for id in self.hosts.iter().map(|host| host.subnet).collect::<BTreeSet<_>>() {
+            let &Subnet { router, landmark, routed_to, .. } = self.subnet(id);
+            if routed_to.is_none() {
+                let shared = by_router
+                    .entry(router)
+                    .or_insert_with(|| landmark.unwrap_or_else(|| self.add_landmark(router)));
+                self.subnets[id.index()].landmark = landmark.or(Some(*shared));
+            }
+        }
+    }
+
+    /// A provider's machine behind `router`, in a subnet where no customer can be.
+    pub(crate) fn add_landmark(&mut self, router: RouterId) -> Ipv4Addr {
+        let providers = self.add_subnet(router);
+        let address = self.free_address(providers).expect("a new subnet has room");
+        let landmark = self.add_router(Role::Landmark, router, self.profile.access_ns.0);
+        self.landmarks.insert(address, landmark);
+        address
     }
 
     pub(crate) fn add_router(&mut self, role: Role, parent: RouterId, uplink_ns: u32) -> RouterId {

@@ -63,6 +63,9 @@ pub struct RunOptions {
     /// Have the venue file pin each member's true subnet, and credit nobody outside one
     #[arg(long)]
     pub pin_subnets: bool,
+    /// Have the venue file name a landmark for every real subnet, and not only in clouds
+    #[arg(long)]
+    pub landmarks: bool,
     /// Seat the hosts as a lab on this many machines does. Such a lab sets it by itself
     #[arg(long, value_name = "MACHINES", default_value_t = 1)]
     pub districts: u16,
@@ -124,6 +127,8 @@ pub enum ProfileName {
     Internet,
     /// As internet, with providers that route by policy, sites of many shapes, and neighbours
     Routed,
+    /// As clean, with 20 members in each subnet and half of the venue in one city
+    Crowded,
 }
 
 impl ProfileName {
@@ -132,6 +137,7 @@ impl ProfileName {
             Self::Clean => Profile::CLEAN,
             Self::Internet => Profile::INTERNET,
             Self::Routed => Profile::ROUTED,
+            Self::Crowded => Profile::CROWDED,
         }
     }
 }

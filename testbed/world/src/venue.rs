@@ -81,6 +81,9 @@ impl Venue {
         let longest_ns = venue.longest_trunk_ns().max(venue.network.longest_crossing_ns());
         let farthest = Duration::from_nanos(longest_ns.into()) + INSIDE_CITIES;
         venue.rules.max_delay = venue.rules.max_delay.max(farthest);
+        if options.landmarks {
+            venue.network.add_landmarks();
+        }
         venue.rules.pinned_only = options.pin_subnets;
         if let Some(ms) = options.max_last_link {
             venue.rules.max_last_link = Duration::from_secs_f64(ms / 1e3);
@@ -243,6 +246,7 @@ impl Venue {
                 (options.districts > 1)
                     .then(|| format!("{}, {} ms apart", options.districts, options.district_gap)),
             ),
+            ("landmarks", options.landmarks.then(|| "all".into())),
             ("seed", Some(self.seed.to_string())),
             ("scenario", options.scenario.as_ref().map(|path| path.display().to_string())),
         ];

@@ -56,6 +56,15 @@ pub struct Attacks {
     /// Have the venue file pin each member's true subnet, and credit nothing outside those
     #[arg(long)]
     pin_subnets: bool,
+    /// Have the venue file name a landmark for every real subnet, and not only in clouds
+    #[arg(long)]
+    landmarks: bool,
+    /// The share of honest probes that a flooded router still answers
+    #[arg(long, value_name = "FRACTION", default_value_t = RunOptions::default().flood_leak)]
+    flood_leak: f64,
+    /// Start measuring after this many virtual seconds, even if some nodes are not ready
+    #[arg(long, value_name = "SECONDS", default_value_t = SimOptions::default().warm_up_limit)]
+    warm_up_limit: u32,
     /// The first seed
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -119,6 +128,8 @@ impl Attacks {
             vouch,
             max_last_link,
             pin_subnets,
+            landmarks: self.landmarks,
+            flood_leak: self.flood_leak,
             ..RunOptions::default()
         };
         ensure!(
@@ -131,6 +142,7 @@ impl Attacks {
             no_noise: !self.noise,
             // A stall hits one twin's order and not the other's, and would pass for a gain.
             no_stalls: true,
+            warm_up_limit: self.warm_up_limit,
             ..SimOptions::default()
         };
         let rows = self.rows();

@@ -56,13 +56,19 @@ pub(super) fn draw(map: &Map, profile: &Profile, nodes: usize, rng: &mut impl Rn
     let drawn = std::iter::repeat_with(|| *elsewhere.choose_weighted(rng, weight).unwrap_or(&home));
     let cities: Vec<_> = map.outposts().chain(drawn).take(last_hops - at_home(last_hops)).collect();
 
-    let mut hops = settle(&vec![home; at_home(last_hops)], at_home(subnets), home_hosts, rng);
-    hops.extend(settle(&cities, subnets - at_home(subnets), other_hosts, rng));
+    let mut hops = settle(&vec![home; at_home(last_hops)], at_home(subnets), home_hosts, profile, rng);
+    hops.extend(settle(&cities, subnets - at_home(subnets), other_hosts, profile, rng));
     hops
 }
 
 /// One last hop in each of `cities`. Every one gets a subnet, and every subnet a host.
-fn settle(cities: &[CityId], subnets: usize, hosts: &[HostId], rng: &mut impl Rng) -> Vec<LastHopPlan> {
+fn settle(
+    cities: &[CityId],
+    subnets: usize,
+    hosts: &[HostId],
+    profile: &Profile,
+    rng: &mut impl Rng,
+) -> Vec<LastHopPlan> {
     let mut hops: Vec<_> = cities.iter().map(|&city| LastHopPlan { city, subnets: Vec::new() }).collect();
     let mut seats: Vec<(usize, usize)> = Vec::new();
     for (index, &host) in hosts.iter().enumerate() {
@@ -70,6 +76,8 @@ fn settle(cities: &[CityId], subnets: usize, hosts: &[HostId], rng: &mut impl Rn
             let hop = if index < hops.len() { index } else { rng.random_range(0..hops.len()) };
             hops[hop].subnets.push(SubnetPlan { city: cities[hop], hosts: Vec::new() });
             (hop, hops[hop].subnets.len() - 1)
+        } else if profile.even_subnets {
+            seats[index % subnets]
         } else {
             // Joining a random host, not a random subnet, makes a few subnets large, as in real rosters.
             *seats.choose(rng).expect("there are subnets wherever there are hosts")

@@ -244,20 +244,9 @@ impl Builder {
         let subnet = network.add_block(id, prefix_len, |len| if len > 24 { afar } else { sibling });
         network.subnets[subnet.index()].split = afar != id;
         if router.hidden {
-            self.add_landmark(subnet);
+            network.subnets[subnet.index()].landmark = Some(network.add_landmark(id));
         }
         subnet
-    }
-
-    /// A provider's machine behind the same router, in a subnet where no customer can be.
-    fn add_landmark(&mut self, subnet: SubnetId) {
-        let network = &mut self.network;
-        let router = network.subnet(subnet).router;
-        let providers = network.add_subnet(router);
-        let address = network.free_address(providers).expect("a new subnet has room");
-        let landmark = network.add_router(Role::Landmark, router, self.profile.access_ns.0);
-        network.landmarks.insert(address, landmark);
-        network.subnets[subnet.index()].landmark = Some(address);
     }
 }
 
