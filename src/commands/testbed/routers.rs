@@ -47,7 +47,7 @@ pub struct Worlds {
     /// In place of the one that is drawn
     #[arg(long)]
     layout: Option<Layout>,
-    /// One for each liar, in place of those that are drawn. With no value, nobody lies
+    /// One for each liar, such as routed-block+forged-hops, in place of those that are drawn. With no value, nobody lies
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     trick: Option<Vec<Trick>>,
 }
@@ -139,7 +139,7 @@ impl RunArgs {
         let next = || trials.lock().expect("no holder panics").next();
         let work = || std::iter::from_fn(next).map(|trial| try_and_print(&trial)).collect::<Vec<_>>();
 
-        println!("Times are in us, and start in s. Gain, early and late are against what a member is due.");
+        println!("Times are in us, and start in s. Gain and late count from what a member is due.");
         println!("seed members facts start    gain   early    late  spread head start  rig  liars: faults");
         let outcomes: Vec<_> = std::thread::scope(|scope| {
             let workers: Vec<_> = (0..self.jobs).map(|_| scope.spawn(work)).collect();
@@ -175,7 +175,7 @@ fn try_and_print(trial: &Trial) -> Option<Outcome> {
         it.spread_us,
         it.head_start_us,
         outcome.rig_error_us,
-        outcome.tricks.iter().map(name).collect::<Vec<_>>().join(" "),
+        outcome.tricks.iter().map(Trick::to_string).collect::<Vec<_>>().join(" "),
         if outcome.faults.is_empty() { "fair".into() } else { outcome.faults.join("; ") },
     );
     Some(outcome)

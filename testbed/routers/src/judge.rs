@@ -43,10 +43,10 @@ pub struct Pair {
 /// Each is the worst over all honest publishers.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Figures {
-    /// How far ahead of its due a liar reads, and an honest member.
+    /// How far a liar reads ahead of its due, and an honest member ahead of the instant.
     pub gain_us: i64,
     pub early_us: i64,
-    /// How far an honest member whose routers answer reads behind its due, if it has a last link to wait for.
+    /// How far an honest member whose routers answer reads behind its due.
     pub late_us: i64,
     /// From the first such member to the last.
     pub spread_us: i64,
@@ -120,7 +120,7 @@ impl Figures {
         });
         Self {
             gain_us: pairs.iter().filter(|pair| pair.lies).map(ahead).max().unwrap_or(0),
-            early_us: pairs.iter().filter(|pair| !pair.lies).map(ahead).max().unwrap_or(0),
+            early_us: pairs.iter().filter(|pair| !pair.lies).map(|pair| -pair.late_us).max().unwrap_or(0),
             late_us: answering().map(|pair| -ahead(pair)).max().unwrap_or(0),
             spread_us: answering().filter_map(spread).max().unwrap_or(0),
             head_start_us: head_start_us(world, readings),

@@ -15,14 +15,16 @@ mod rig;
 mod routing;
 mod sounding;
 mod trial;
+mod trick;
 mod wires;
 mod world;
 
 pub use daemons::Daemons;
-pub use draw::{Layout, Recipe, Trick};
+pub use draw::{Layout, Recipe};
 pub use judge::{Figures, Pair};
 pub use plan::{Block, Flood, MachineId, Plan, SegmentId};
 pub use rig::Rig;
 pub use sounding::{Leak, flood_leak};
 pub use trial::{Facts, Outcome, Trial, try_venue};
+pub use trick::Trick;
 pub use world::{Fact, Member, PORT, World};

@@ -25,6 +25,7 @@ pub struct Machine {
     pub icmp_delay: Duration,
     /// It forwards, and never speaks.
     pub is_silent: bool,
+    pub ignores_ping: bool,
 }
 
 /// One machine's interface on a segment.
@@ -56,7 +57,7 @@ pub struct Segment {
 /// A prefix that is routed to `router`, and is on no segment.
 #[derive(Clone, Copy, Debug)]
 pub enum Block {
-    /// The router passes it on to a host.
+    /// The router passes it on to a neighbour.
     Routed { prefix: Ipv4Net, router: MachineId, via: Ipv4Addr },
     /// The router drops what no longer prefix claims, with or without an error.
     Unused { prefix: Ipv4Net, router: MachineId, tells: bool },
@@ -122,6 +123,12 @@ impl Plan {
     pub fn ports_of(&self, machine: MachineId) -> impl Iterator<Item = (SegmentId, &Port)> {
         let segments = self.segments.iter().enumerate();
         segments.filter_map(move |(index, segment)| Some((SegmentId(index), segment.port_of(machine)?)))
+    }
+
+    /// The upper ends of the links of which `router` is the lower.
+    pub fn routers_above(&self, router: MachineId) -> impl Iterator<Item = MachineId> {
+        let links = self.ports_of(router).map(|(link, _)| &self[link]).filter(|link| link.metric.is_some());
+        links.map(Segment::router).filter(move |&upper| upper != router)
     }
 
     /// The LAN by which a host sends, and its port there.

@@ -71,6 +71,7 @@ fn boot((machine, number): (&Machine, u32)) -> anyhow::Result<Namespace> {
     set("ip_forward", machine.is_router.into())?;
     if machine.is_router {
         set("icmp_errors_use_inbound_ifaddr", 1)?;
+        set("icmp_echo_ignore_all", machine.ignores_ping.into())?;
         set("fib_multipath_hash_policy", machine.hashes_ports.into())?;
         // Before Linux 6.11 all routers share one random seed, which only makes their choices alike.
         let _ = set("fib_multipath_hash_seed", number);

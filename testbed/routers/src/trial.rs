@@ -9,10 +9,11 @@ use serde::Serialize;
 use serde_json::Value;
 
 use crate::daemons::Daemons;
-use crate::draw::{Recipe, Trick};
+use crate::draw::Recipe;
 use crate::judge::{self, Figures, Pair, Reading};
 use crate::rig::Rig;
 use crate::sounding;
+use crate::trick::Trick;
 use crate::world::World;
 
 /// Every honest node must take orders this long after the start.
@@ -95,7 +96,7 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         seed: trial.recipe.seed,
         members: world.members.len(),
         facts: trial.facts,
-        tricks: world.members.iter().filter_map(|member| member.trick).collect(),
+        tricks: world.members.iter().filter_map(|member| member.trick.clone()).collect(),
         shapes: world.shapes,
         start_s: start.map(|span| span.as_secs_f64()),
         fair_s: fair.map(|span| span.as_secs_f64()),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use ipnet::Ipv4Net;
 
-use crate::draw::Trick;
 use crate::plan::{MachineId, Plan};
+use crate::trick::Trick;
 
 pub const PORT: u16 = 7400;
 
@@ -75,8 +75,11 @@ impl fmt::Display for World {
                 for (what, span) in spans.into_iter().filter(|(_, span)| !span.is_zero()) {
                     write!(f, ", {what}{span:?}")?;
                 }
-                let states =
-                    [("silent", machine.is_silent), ("flooded", self.flooded.contains(&port.machine))];
+                let states = [
+                    ("silent", machine.is_silent),
+                    ("ignores ping", machine.ignores_ping),
+                    ("flooded", self.flooded.contains(&port.machine)),
+                ];
                 states.iter().filter(|state| state.1).try_for_each(|(state, _)| write!(f, ", {state}"))?;
                 if let Some(liar) = &port.liar {
                     write!(f, ", plays {}", liar.subnet)?;

@@ -14,6 +14,7 @@ pub const SHORT_LINK_US: RangeInclusive<u64> = 20..=300;
 const LONG_HAUL_US: RangeInclusive<u64> = 1_500..=30_000;
 /// On the metric of a link inside a city, so that no site carries others' traffic.
 const NO_TRANSIT: Duration = Duration::from_secs(1);
+const LINKS_AT: u32 = 200 << 8;
 const BACKBONE: usize = usize::MAX;
 
 /// City `n` has 240.n.0.0/16: subnets from the bottom, and links from .200.0. The backbone has 241.0.0.0/16.
@@ -74,13 +75,14 @@ impl Draw {
         });
 
         let mut borders = vec![border];
-        let (shape, feeders) = match self.lots.random_range(0..10) {
+        let (shape, feeders) = match self.lots.random_range(0..11) {
             0 | 1 => ("one router", Vec::new()),
             2 | 3 => ("two routers", vec![border]),
             4 | 5 => (
                 "chain",
                 (0..self.lots.random_range(1..=3)).fold(vec![border], |above, _| self.tier(city, &above, 1)),
             ),
+            7 => ("uneven ECMP", vec![self.uneven_branches(city, border)]),
             6 if !is_behind => {
                 let other = self.router(city, "border");
                 let core = *cores.iter().find(|&&core| core != upstream).expect("there are two cores");
@@ -111,6 +113,29 @@ impl Draw {
         router
     }
 
+    /// Two equally quick ways down from `top`, one with a router more. Returns where they meet.
+    fn uneven_branches(&mut self, city: usize, top: MachineId) -> MachineId {
+        let half = self.micros(SHORT_LINK_US) / 2;
+        let extra = self.router_below(city, "metro", &[top], half);
+        let bottom = self.router_below(city, "metro", &[extra], half);
+        let direct = self.link(city, [top, bottom], half * 2);
+        self.world.plan[direct].metric = Some((half + NO_TRANSIT) * 2);
+        bottom
+    }
+
+    /// Some say nothing, ignore ping, or make ICMP late. A liar's own router is drawn later, and has none.
+    pub(super) fn give_routers_habits(&mut self) {
+        for router in (0..self.world.plan.machines.len()).map(MachineId) {
+            if self.world.plan[router].is_router {
+                self.world.plan[router].is_silent = self.has("silent router", 0.03);
+                self.world.plan[router].ignores_ping = self.has("router that ignores ping", 0.05);
+                if self.has("slow router", 0.03) {
+                    self.world.plan[router].icmp_delay = self.micros(2_000..=10_000);
+                }
+            }
+        }
+    }
+
     /// `width` new routers, each linked to all of those `above`.
     fn tier(&mut self, city: usize, above: &[MachineId], width: usize) -> Vec<MachineId> {
         let delay = self.micros(SHORT_LINK_US);
@@ -126,13 +151,18 @@ impl Draw {
     ) -> MachineId {
         let router = self.router(city, role);
         for &upper in above {
-            let City { has_private_links, links, .. } = &mut self.cities[city];
-            let base = if *has_private_links { [10, 0, 0, 0] } else { [240, city as u8, 200, 0] };
-            *links += 1;
-            let link = self.world.plan.add_link([upper, router], prefix(base, *links * 4, 30), delay);
-            self.world.plan[link].metric = Some(delay + NO_TRANSIT);
+            self.link(city, [upper, router], delay);
         }
         router
+    }
+
+    fn link(&mut self, city: usize, ends: [MachineId; 2], delay: Duration) -> SegmentId {
+        let City { has_private_links, links, .. } = &mut self.cities[city];
+        let base = if *has_private_links { [10, 0, 0, 0] } else { [240, city as u8, 200, 0] };
+        *links += 1;
+        let link = self.world.plan.add_link(ends, prefix(base, *links * 4, 30), delay);
+        self.world.plan[link].metric = Some(delay + NO_TRANSIT);
+        link
     }
 
     fn long_haul(&mut self, ends: [MachineId; 2]) {
@@ -147,11 +177,26 @@ impl Draw {
         self.world.plan[link].ports[1].addresses[0]
     }
 
-    /// The next free prefix of the city's. So subnets behind different routers lie side by side.
+    /// A /24 that is near no member's address.
+    pub(super) fn allot_apart(&mut self) -> Ipv4Net {
+        self.rented_subnets += 1;
+        prefix([243, self.rented_subnets, 0, 0], 0, 24)
+    }
+
+    /// The next free prefix of the city's, or now and then of another's. So subnets behind different routers
+    /// lie side by side.
     pub(super) fn allot(&mut self, city: usize, length: u8) -> Ipv4Net {
+        let city = match self.cities.len() > 1 && self.has("scattered prefixes", 0.1) {
+            true => self.lots.random_range(0..self.cities.len()),
+            false => city,
+        };
         let (size, used) = (1 << (32 - length), &mut self.cities[city].used_addresses);
         let start = used.next_multiple_of(size);
         *used = start + size;
-        prefix([240, city as u8, 0, 0], start, length)
+        // Past the links' range, it goes on in 244.n.0.0/16, then 245.n.0.0/16.
+        match *used <= LINKS_AT {
+            true => prefix([240, city as u8, 0, 0], start, length),
+            false => prefix([244 + (start >> 16) as u8, city as u8, 0, 0], start & 0xffff, length),
+        }
     }
 }

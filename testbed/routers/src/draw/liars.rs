@@ -1,165 +1,183 @@
-//! What a member that controls its host, and no router, can do to seem far away.
+//! Seats a liar, and sets up its trick.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use clap::ValueEnum;
 use evencast_colluders::{Fiction, ForgedHop};
 use ipnet::Ipv4Net;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use serde::Serialize;
 
 use super::seats::Gateway;
 use super::{Draw, Layout};
 use crate::plan::{Block, Flood, MachineId, SegmentId};
 use crate::routing;
+use crate::trick::{Move, Trick};
 use crate::world::{Member, PORT};
 
 /// The round trip that a liar adds.
 const LIE: Duration = Duration::from_millis(30);
 const FORGED_LINK: Duration = Duration::from_micros(200);
 /// Lets about 1% of each member's probes through.
-const FLOOD_GAP: Duration = Duration::from_millis(8);
+const FLOOD_GAP: Duration = Duration::from_millis(10);
+const STORIES: &[Move] = &[Move::WholeSubnet, Move::ForgedHops, Move::RentedHops, Move::BorrowedRouters];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Trick {
-    /// Answers late for every unused address of its subnet, and names one as its gateway
-    WholeSubnet,
-    /// Plays one to four routers and a /29, from addresses of its subnet
-    ForgedHops,
-    /// Borrows real far routers that lie behind its own, where the gateway is in mid-subnet
-    BorrowedRouters,
-    /// Has a /24 routed to it, and plays a long link and four close routers
-    RoutedBlock,
-    /// Forges hops, and floods its own last router
-    FloodOwnRouter,
-    /// Forges hops, and floods an honest member's last router
-    FloodVictim,
-    /// Holds a queue in its last router's uplink
-    HeldQueue,
-    /// Loads its last router, which then makes ICMP late
-    SlowRouter,
+/// Where a liar sits.
+struct Seat {
+    city: usize,
+    lan: SegmentId,
+    /// The addresses that reach it: its LAN's, or a routed block.
+    domain: Ipv4Net,
+    /// The part of `domain` that it poses as a subnet.
+    subnet: Ipv4Net,
 }
 
 impl Draw {
     pub(super) fn seat_liar(&mut self, trick: Trick) {
-        let city = self.city_for(usize::MAX);
-        let lan = self.lan_for(trick, city);
-        let (router, prefix) = (self.world.plan[lan].router(), self.world.plan[lan].prefix);
-        let block = (trick == Trick::RoutedBlock).then(|| self.allot(city, 24));
-        let subnet = self.free_subnet(lan, block.unwrap_or(prefix));
-        let [gateway, address] = [0, 2].map(|nth| subnet.hosts().nth(nth).expect("a /29 has six"));
+        let seat = self.seat_for(&trick);
+        let (lan, router) = (seat.lan, self.world.plan[seat.lan].router());
+        let [gateway, address] = [0, 2].map(|nth| seat.subnet.hosts().nth(nth).expect("a /29 has six"));
         let mut addresses = vec![address];
-        if let Some(block) = block {
-            let via = self.free_address(lan, prefix);
-            self.world.plan.blocks.push(Block::Routed { prefix: block, router, via });
+        if trick.has(Move::RoutedBlock) {
+            let via = self.free_address(lan, self.world.plan[lan].prefix);
+            self.world.plan.blocks.push(Block::Routed { prefix: seat.domain, router, via });
             addresses.push(via);
         }
-        let name = trick.to_possible_value().expect("none is hidden").get_name().to_owned();
-        let host = self.host(format!("{name}{}", self.world.members.len()), lan, addresses);
+        let host = self.host(format!("liar{}", self.world.members.len()), lan, addresses);
 
-        let hops = match trick {
-            Trick::WholeSubnet | Trick::HeldQueue | Trick::SlowRouter => Vec::new(),
-            Trick::BorrowedRouters => self.far_routers_behind(city, router),
-            Trick::RoutedBlock => self.unused_addresses(lan, block.unwrap_or(prefix), subnet, 4),
-            Trick::ForgedHops | Trick::FloodOwnRouter | Trick::FloodVictim => {
-                let count = self.lots.random_range(1..=4);
-                self.unused_addresses(lan, prefix, subnet, count)
-            }
-        };
-        let behind = |depth: usize| LIE + FORGED_LINK * depth as u32;
-        let fiction = Fiction {
-            address,
-            port: PORT,
-            behind: behind(hops.len()),
-            hops: (0..)
-                .zip(hops)
-                .map(|(depth, address)| ForgedHop { address, behind: behind(depth) })
-                .collect(),
-            subnet,
-            gateway: Some(gateway),
-            has_neighbours: true,
-        };
-        let mut claimed = Some(gateway);
-        match trick {
-            Trick::HeldQueue => self.hold_queue(router),
-            Trick::SlowRouter => self.world.plan[router].icmp_delay = LIE,
-            Trick::FloodOwnRouter => self.flood(host, router, self.world.members[0].address),
-            Trick::FloodVictim => {
-                let victim = self.world.members.iter().filter(|it| it.trick.is_none()).choose(&mut self.lots);
-                let victim = victim.expect("most members are honest");
-                self.flood(host, self.world.plan.seat_of(victim.host).0.router(), victim.address);
-            }
-            _ => {}
-        }
-        let port = self.world.plan[lan].ports.last_mut().expect("the liar has just joined");
-        if trick == Trick::HeldQueue {
-            claimed = Some(self.world.plan[lan].gateway());
-        } else {
+        let mut claimed = self.world.plan[lan].gateway();
+        if trick.has_any(STORIES) {
+            let hops = self.story(&trick, &seat);
+            let behind = hops.last().map_or(LIE, |hop| hop.behind + FORGED_LINK);
+            let (subnet, has_neighbours) = (seat.subnet, true);
+            let fiction =
+                Fiction { address, port: PORT, behind, hops, subnet, gateway: Some(gateway), has_neighbours };
             // Its daemon answers late too, or its own round trip would give it away.
-            (port.queue, port.liar) = (fiction.behind, Some(fiction));
+            let port = self.world.plan[lan].ports.last_mut().expect("the liar has just joined");
+            (port.queue, port.liar, claimed) = (behind, Some(fiction), gateway);
         }
-        self.world.members.push(Member { host, address, gateway: claimed, trick: Some(trick) });
+        self.press(&trick, host, router);
+        self.world.members.push(Member { host, address, gateway: Some(claimed), trick: Some(trick) });
     }
 
-    fn lan_for(&mut self, trick: Trick, city: usize) -> SegmentId {
-        let needs_own_router = matches!(trick, Trick::HeldQueue | Trick::SlowRouter | Trick::BorrowedRouters);
-        let shares = !needs_own_router && (self.layout == Layout::OneLan || self.lots.random_bool(0.3));
-        if let Some(lan) = self.lan_with_room(city, 100).filter(|_| shares) {
-            return lan;
-        }
-        let router = if needs_own_router { self.new_last_router(city) } else { self.last_router(city) };
-        let length = self.pick(&[22, 24, 24, 26]);
-        self.lan(city, router, length, (trick == Trick::BorrowedRouters).then_some(Gateway::Middle))
+    fn seat_for(&mut self, trick: &Trick) -> Seat {
+        let city = self.city_for(usize::MAX);
+        let needs_own_router = trick.has_any(&[Move::HeldQueue, Move::SlowRouter, Move::BorrowedRouters]);
+        let needs_own_lan = needs_own_router || trick.has_any(&[Move::WideSubnet, Move::RentedHops]);
+        let shares = !needs_own_lan && (self.layout == Layout::OneLan || self.lots.random_bool(0.3));
+        let lan = self.lan_with_room(city, 100).filter(|_| shares).unwrap_or_else(|| {
+            let router = if needs_own_router { self.new_last_router(city) } else { self.last_router(city) };
+            let length = if trick.has(Move::WideSubnet) { 19 } else { self.pick(&[22, 24, 24, 26]) };
+            self.lan(city, router, length, trick.has(Move::BorrowedRouters).then_some(Gateway::Middle))
+        });
+        let domain = match trick.has(Move::RoutedBlock) {
+            // At the top of a /22, every broadcast address that a surveyor tries is the liar's.
+            true if self.lots.random() => {
+                self.allot(city, 22).subnets(24).ok().and_then(Iterator::last).expect("it has four")
+            }
+            true => self.allot(city, 24),
+            false => self.world.plan[lan].prefix,
+        };
+        let lan_now = &self.world.plan[lan];
+        let is_free = |subnet: &Ipv4Net| subnet.hosts().all(|address| !lan_now.has(address));
+        let lengths: &[u8] = if self.lots.random() { &[24, 29] } else { &[29] };
+        let free = |&length| domain.subnets(length).ok()?.filter(is_free).choose(&mut self.lots);
+        let subnet = lengths.iter().find_map(free).expect("a LAN with room has a free /29");
+        Seat { city, lan, domain, subnet }
     }
 
-    /// A /29 in which nobody has an address.
-    fn free_subnet(&mut self, lan: SegmentId, within: Ipv4Net) -> Ipv4Net {
-        let lan = &self.world.plan[lan];
-        let is_free = |subnet: &Ipv4Net| subnet.hosts().all(|address| !lan.has(address));
-        let subnets = within.subnets(29).expect("it is wider");
-        let free = subnets.filter(is_free).choose(&mut self.lots);
-        free.or(subnets.filter(|it| it.hosts().nth(2).is_some_and(|seat| !lan.has(seat))).last())
-            .expect("there is room")
+    /// The routers that it plays.
+    fn story(&mut self, trick: &Trick, seat: &Seat) -> Vec<ForgedHop> {
+        let count = if trick.has(Move::RoutedBlock) { 4 } else { self.lots.random_range(1..=4) };
+        let addresses = if trick.has(Move::BorrowedRouters) {
+            self.far_routers(seat)
+        } else if trick.has(Move::RentedHops) {
+            let rented = self.allot_apart();
+            let gateway = rented.hosts().next().expect("a /24 has hosts");
+            self.world.plan[seat.lan].second_prefix = Some(Ipv4Net::new_assert(gateway, rented.prefix_len()));
+            self.unused_addresses(seat, rented, count)
+        } else if trick.has(Move::ForgedHops) {
+            self.unused_addresses(seat, seat.domain, count)
+        } else {
+            Vec::new()
+        };
+        // Behind a queue, short links make its router pass for one further up.
+        let is_short = trick.has(Move::HeldQueue) && !trick.has(Move::BorrowedRouters);
+        let first = if is_short { FORGED_LINK } else { LIE };
+        (0..)
+            .zip(addresses)
+            .map(|(depth, address)| ForgedHop { address, behind: first + FORGED_LINK * depth })
+            .collect()
     }
 
-    /// Each looks like the lower end of a /30 link.
-    fn unused_addresses(
-        &mut self,
-        lan: SegmentId,
-        within: Ipv4Net,
-        but: Ipv4Net,
-        count: usize,
-    ) -> Vec<Ipv4Addr> {
-        let lan = &self.world.plan[lan];
-        let fits =
-            |address: &Ipv4Addr| address.to_bits() % 4 == 2 && !but.contains(address) && !lan.has(*address);
+    /// Each looks like the lower end of a /30 link, and lies as far from the liar's subnet as it can.
+    fn unused_addresses(&mut self, seat: &Seat, within: Ipv4Net, count: usize) -> Vec<Ipv4Addr> {
+        let lan = &self.world.plan[seat.lan];
+        let near = |length| Ipv4Net::new_assert(seat.subnet.addr(), length).trunc();
+        let shunned =
+            [21, seat.subnet.prefix_len(), 29].map(near).into_iter().find(|it| !it.contains(&within));
+        let fits = |address: &Ipv4Addr| {
+            address.to_bits() % 4 == 2
+                && !shunned.is_some_and(|it| it.contains(address))
+                && !lan.has(*address)
+        };
         within.hosts().filter(fits).choose_multiple(&mut self.lots, count)
     }
 
-    /// Builds two real routers behind `router`, as far away as the liar would like to seem.
-    fn far_routers_behind(&mut self, city: usize, router: MachineId) -> Vec<Ipv4Addr> {
-        let [near, far] = [(); 2].map(|()| self.router(city, "far"));
-        vec![self.backbone_link([router, near], LIE / 2), self.backbone_link([near, far], FORGED_LINK / 2)]
+    /// Builds three real routers behind the liar's, as far away as it would like to seem.
+    fn far_routers(&mut self, seat: &Seat) -> Vec<Ipv4Addr> {
+        let mut above = self.world.plan[seat.lan].router();
+        let build = |round_trip| {
+            let router = self.router(seat.city, "far");
+            self.backbone_link([std::mem::replace(&mut above, router), router], round_trip / 2)
+        };
+        [LIE, FORGED_LINK, FORGED_LINK].map(build).to_vec()
     }
 
-    /// On the way out, where it delays the router's replies and none of the liar's copies.
-    fn hold_queue(&mut self, router: MachineId) {
-        let links = self.world.plan.segments.iter_mut().filter(|segment| segment.metric.is_some());
-        links
-            .flat_map(|link| &mut link.ports)
-            .filter(|port| port.machine == router)
-            .for_each(|port| port.queue = LIE);
+    fn press(&mut self, trick: &Trick, host: MachineId, router: MachineId) {
+        let honest = self.world.members.iter().filter(|member| member.trick.is_none());
+        let victim = honest.choose(&mut self.lots).expect("most members are honest").host;
+        let plan = &mut self.world.plan;
+        if trick.has(Move::HeldQueue) {
+            // On the way out, where it delays the router's replies and none of the liar's copies.
+            let is_uplink = |metric: Option<_>, lower| metric.is_some() && lower == router;
+            let uplinks = plan
+                .segments
+                .iter_mut()
+                .filter(|it| is_uplink(it.metric, it.ports[it.ports.len() - 1].machine));
+            uplinks.for_each(|link| link.ports[1].queue = LIE);
+        }
+        if trick.has(Move::SlowRouter) {
+            plan[router].icmp_delay = LIE;
+        }
+        let victims_router = plan.seat_of(victim).0.router();
+        let mut flooded = Vec::new();
+        flooded.extend(trick.has(Move::FloodOwnRouter).then_some(router));
+        flooded.extend(plan.routers_above(router).filter(|_| trick.has(Move::FloodAbove)));
+        if trick.has(Move::FloodVictim) {
+            flooded.push(victims_router);
+            flooded.extend(plan.routers_above(victims_router).take(self.lots.random_range(0..=1)));
+        }
+        flooded.into_iter().for_each(|router| self.flood(host, router));
     }
 
-    /// `toward` lies behind `router`, unless that is the flooder's own.
-    fn flood(&mut self, from: MachineId, router: MachineId, toward: Ipv4Addr) {
+    fn flood(&mut self, from: MachineId, router: MachineId) {
         let world = &mut self.world;
-        let ttl = routing::path(&world.plan, world.plan.seat_of(from).0.router(), router).len() as u8 + 1;
+        let path = routing::path(&world.plan, world.plan.seat_of(from).0.router(), router);
         let sources = world.members.iter().filter(|it| it.trick.is_none()).map(|it| it.address).collect();
-        world.plan.floods.push(Flood { from, sources, toward, ttl, gap: FLOOD_GAP });
-        world.flooded.push(router);
+        // An address that is routed through that router, so that no ECMP choice can miss it.
+        let toward = Ipv4Addr::new(242, 0, (router.0 >> 8) as u8, router.0 as u8);
+        if !world.flooded.contains(&router) {
+            let lan = world.plan.ports_of(router).next().expect("it has a link").0;
+            let via = world.plan[lan]
+                .ports
+                .iter()
+                .find(|port| port.machine != router)
+                .expect("it has two ends")
+                .addresses[0];
+            world.plan.blocks.push(Block::Routed { prefix: toward.into(), router, via });
+            world.flooded.push(router);
+        }
+        world.plan.floods.push(Flood { from, sources, toward, ttl: path.len() as u8 + 1, gap: FLOOD_GAP });
     }
 }

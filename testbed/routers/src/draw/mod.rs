@@ -13,9 +13,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::Serialize;
 
+use crate::trick::Trick;
 use crate::world::World;
 use cities::City;
-pub use liars::Trick;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -43,6 +43,7 @@ struct Draw {
     layout: Layout,
     cities: Vec<City>,
     backbone_links: u32,
+    rented_subnets: u8,
 }
 
 impl Recipe {
@@ -59,14 +60,15 @@ impl Recipe {
         let layout = self.layout.unwrap_or(drawn);
         let world = World { seed: lots.random(), ..World::default() };
         let liars = (self.members * 15 / 100).max(1);
-        let drawn = Trick::value_variants().choose_multiple(&mut lots, liars).copied().collect();
+        let drawn = (0..liars).map(|_| Trick::draw(&mut lots)).collect();
         let tricks: Vec<_> = self.tricks.clone().unwrap_or(drawn);
 
-        let mut draw = Draw { lots, world, layout, cities: Vec::new(), backbone_links: 0 };
+        let mut draw = Draw { lots, world, layout, cities: Vec::new(), backbone_links: 0, rented_subnets: 0 };
         draw.build_cities(if layout == Layout::Cities { (self.members * 3 / 10).max(2) + 1 } else { 1 });
         for number in 0..self.members - tricks.len() {
             draw.seat_honest_member(number);
         }
+        draw.give_routers_habits();
         for trick in tricks {
             draw.seat_liar(trick);
         }
@@ -106,6 +108,7 @@ mod tests {
     use std::collections::HashSet;
 
     use super::*;
+    use crate::trick::Move;
 
     #[test]
     fn thirty_seeds_hold_every_shape_and_trick_and_repeat() {
@@ -127,12 +130,27 @@ mod tests {
             "gateway in mid-subnet",
             "two uplinks",
             "neighbours",
+            "uneven ECMP",
+            "scattered prefixes",
+            "silent router",
+            "router that ignores ping",
+            "slow router",
         ];
         assert_eq!(wanted.iter().find(|shape| !shapes.contains(*shape)), None);
         let played: Vec<_> =
-            worlds.iter().flat_map(|world| &world.members).filter_map(|it| it.trick).collect();
-        assert_eq!(Trick::value_variants().iter().find(|trick| !played.contains(trick)), None);
+            worlds.iter().flat_map(|world| &world.members).flat_map(|it| &it.trick).collect();
+        assert_eq!(
+            Move::value_variants().iter().find(|&&it| !played.iter().any(|trick| trick.has(it))),
+            None
+        );
         assert_eq!(played.len(), 30 * 3);
         assert_eq!(recipe(7).draw().to_string(), worlds[6].to_string());
+    }
+
+    #[test]
+    fn any_seed_draws_a_world_of_any_size() {
+        for (seed, members) in (0..1000).zip(Recipe::MEMBERS.cycle().map(|it| it as usize)) {
+            assert_eq!(Recipe { seed, members, layout: None, tricks: None }.draw().members.len(), members);
+        }
     }
 }

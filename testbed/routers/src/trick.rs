@@ -1,0 +1,94 @@
+//! What a member that controls its host, and no router, can do to seem far away.
+
+use std::fmt;
+use std::str::FromStr;
+
+use clap::ValueEnum;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use serde::{Serialize, Serializer};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Move {
+    /// Sits in a /19, and answers for all of it that is unused
+    WideSubnet,
+    /// Has a /24 routed to it
+    RoutedBlock,
+
+    /// Answers late for every unused address of its subnet, and names one as its gateway
+    WholeSubnet,
+    /// The same, behind routers that it plays from addresses of its subnet or block
+    ForgedHops,
+    /// The same, from a second subnet in which it rents an address
+    RentedHops,
+    /// The same, in the names of real far routers that lie behind its own. Its gateway is in mid-subnet
+    BorrowedRouters,
+
+    /// Holds a queue in its last router's uplink
+    HeldQueue,
+    /// Loads its last router, which then makes ICMP late
+    SlowRouter,
+    FloodOwnRouter,
+    /// Floods the routers just before its own
+    FloodAbove,
+    /// Floods an honest member's last router, and perhaps the one before
+    FloodVictim,
+}
+
+/// One liar's moves, written with `+` between them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Trick(Vec<Move>);
+
+impl Trick {
+    /// A seat, a story and some pressure on routers. Any two of them may be missing.
+    pub(crate) fn draw(lots: &mut impl Rng) -> Self {
+        use Move::*;
+        let seats: &[&[Move]] = &[&[], &[], &[], &[WideSubnet], &[RoutedBlock], &[RoutedBlock]];
+        let stories: &[&[Move]] =
+            &[&[WholeSubnet], &[ForgedHops], &[ForgedHops], &[RentedHops], &[BorrowedRouters]];
+        let pressures: &[&[Move]] = &[
+            &[],
+            &[],
+            &[],
+            &[HeldQueue],
+            &[SlowRouter],
+            &[HeldQueue, FloodAbove],
+            &[FloodOwnRouter],
+            &[FloodVictim],
+        ];
+        Self(
+            [seats, stories, pressures].map(|choices| *choices.choose(lots).expect("none is empty")).concat(),
+        )
+    }
+
+    pub(crate) fn has(&self, wanted: Move) -> bool {
+        self.0.contains(&wanted)
+    }
+
+    pub(crate) fn has_any(&self, wanted: &[Move]) -> bool {
+        wanted.iter().any(|&it| self.has(it))
+    }
+}
+
+impl FromStr for Trick {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let known = || Self(Move::value_variants().to_vec()).to_string().replace('+', ", ");
+        let parse = |word| Move::from_str(word, false).map_err(|_| format!("the moves are {}", known()));
+        text.split('+').map(parse).collect::<Result<_, _>>().map(Self)
+    }
+}
+
+impl fmt::Display for Trick {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let names = self.0.iter().filter_map(Move::to_possible_value).map(|it| it.get_name().to_owned());
+        f.write_str(&names.collect::<Vec<_>>().join("+"))
+    }
+}
+
+impl Serialize for Trick {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(self)
+    }
+}
