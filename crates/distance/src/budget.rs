@@ -130,6 +130,11 @@ impl Budget {
         Duration::from_secs_f64((1.0 / at_router).max(routers as f64 / in_all)).max(SHORTEST_SWEEP)
     }
 
+    pub fn newcomers_part(&self) -> f64 {
+        let members = self.members as f64;
+        NEWCOMER_POOL / (members - self.fair_peers as f64 / 0.8).max(members / 100.0).max(2.0)
+    }
+
     /// The time over which a probe that is brought forward must be spread. It follows the latest orders,
     /// since those are what alarms are about.
     pub fn urgent_spread(&self) -> Duration {

@@ -99,8 +99,8 @@ pub trait Estimator: Send {
     }
 
     /// At an owner of posts: gives up this share of its probe budget, and returns how many probes a second
-    /// that is at any one router.
-    fn lend(&mut self, _share: f64) -> f64 {
+    /// that is at any one router. A fleet that `is_new` has a newcomer's part besides.
+    fn lend(&mut self, _share: f64, _is_new: bool) -> f64 {
         0.0
     }
 

@@ -4,6 +4,7 @@ mod prober;
 mod trace;
 
 use std::fmt;
+use std::net::SocketAddrV4;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -61,6 +62,20 @@ impl EstimatorKind {
             Self::LastHop => Box::new(Prober::new(Method::LastHop, me, roster, seed, now)),
             Self::DirectPing => Box::new(Prober::new(Method::DirectPing, me, roster, seed, now)),
             Self::None => Box::new(FixedDelays::Zero),
+        }
+    }
+
+    /// For a post at `source`. The baselines have no posts' part, so with them a post credits nothing.
+    pub fn build_for_post(
+        self,
+        source: SocketAddrV4,
+        roster: Arc<Roster>,
+        seed: [u8; 32],
+        now: Instant,
+    ) -> Box<dyn Estimator> {
+        match self {
+            Self::Anchor | Self::AnchorWithout(_) => Box::new(Anchors::for_post(source, roster, seed, now)),
+            Self::LastHop | Self::DirectPing | Self::None => Box::new(FixedDelays::Zero),
         }
     }
 }

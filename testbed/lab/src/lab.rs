@@ -281,6 +281,7 @@ impl Lab {
             Action::Resume(node) => self.members[node.index()].process().map_or(Ok(()), sys::resume)?,
             Action::DiskFull { node, full } => self.cue(node, |cue| cue.disk_full = full),
             Action::ClockStep { node, by_ns } => self.cue(node, |cue| cue.wall_step_ns += by_ns),
+            Action::Post { .. } => anyhow::bail!("the lab runs no posts"),
         }
         Ok(())
     }

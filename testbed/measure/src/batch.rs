@@ -28,6 +28,8 @@ pub(crate) struct Scene {
     absences: Vec<Vec<Range<Instant>>>,
     farthest: Vec<OnceLock<Duration>>,
     nearest_honest: Vec<OnceLock<Duration>>,
+    /// For each owner of posts and each peer: the nearest of the owner's hosts.
+    servers: FxHashMap<NodeId, OnceLock<Vec<NodeId>>>,
 }
 
 /// A batch, ready for [`crate::Meter::record`].
@@ -114,6 +116,7 @@ impl Scene {
             absences: vec![Vec::new(); count],
             farthest: vec![OnceLock::new(); count],
             nearest_honest: vec![OnceLock::new(); count],
+            servers: plan.fleets.keys().map(|&owner| (owner, OnceLock::new())).collect(),
             plan,
         }
     }
@@ -121,6 +124,7 @@ impl Scene {
     pub fn forget_distances(&mut self) {
         self.farthest.fill(OnceLock::new());
         self.nearest_honest.fill(OnceLock::new());
+        self.servers.values_mut().for_each(|servers| *servers = OnceLock::new());
     }
 
     pub fn leave(&mut self, node: NodeId, at: Instant) {
@@ -206,8 +210,17 @@ impl Scene {
         *self.nearest_honest[from.index()].get_or_init(find)
     }
 
+    /// The host from which an ideal fleet sends.
+    fn server(&self, publisher: NodeId, to: NodeId, truth: &dyn Truth) -> NodeId {
+        let Some(servers) = self.servers.get(&publisher) else { return publisher };
+        let hosts = || self.plan.fleets[&publisher].iter().copied().chain([publisher]);
+        let nearest = |to| hosts().min_by_key(|&host| truth.round_trip(host, node(to))).unwrap_or(publisher);
+        servers.get_or_init(|| (0..self.plan.peers.len()).map(nearest).collect())[to.index()]
+    }
+
     /// When the ideal sender's copy would be read at `to`, counted from its instant.
     fn ideal_read(&self, from: NodeId, to: NodeId, key: u64, truth: &dyn Truth) -> i64 {
+        let from = self.server(from, to, truth);
         let repaired = || truth.one_way(from, to) + self.nearest_honest(to, truth);
         let delay = truth.copy(from, to, hash((key, to))).unwrap_or_else(repaired);
         nanos(delay) - nanos(truth.round_trip(from, to)) / 2

@@ -1,5 +1,6 @@
 //! What a driver tells the meter. Every instant is on the test network's own clock.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -36,6 +37,8 @@ pub struct Plan {
     pub expected_orders: u64,
     /// Whether to keep what a comparison with a twin run needs: 16 bytes for each pair of nodes.
     pub keep_leads: bool,
+    /// Each owner's posts, by the ids under which [`Truth`] knows their hosts.
+    pub fleets: BTreeMap<NodeId, Vec<NodeId>>,
 }
 
 /// What only the model knows.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use evencast_types::NodeId;
 
 use crate::batch::node;
-use crate::input::Peer;
+use crate::input::Plan;
 use crate::quantiles::rounded_micros;
 use crate::report::{Gain, Report, Twin};
 
@@ -58,6 +58,7 @@ impl Rise {
 #[derive(Clone, Debug, Default)]
 pub struct Leads {
     colluders: Vec<usize>,
+    owners: Vec<NodeId>,
     /// For each publisher: a mean for each host, and last the coalition's earliest reader's.
     by_publisher: BTreeMap<NodeId, Vec<Mean>>,
     /// For each publisher and second: a mean for each colluder.
@@ -70,10 +71,23 @@ fn highest<T>(values: impl Iterator<Item = (Option<f64>, T)>) -> (f64, Option<T>
 }
 
 impl Leads {
-    pub(crate) fn new(peers: &[Peer]) -> Self {
+    pub(crate) fn new(Plan { peers, fleets, .. }: &Plan) -> Self {
         Self {
             colluders: (0..peers.len()).filter(|&index| peers[index].colluder).collect(),
+            owners: fleets.keys().copied().collect(),
             ..Self::default()
+        }
+    }
+
+    /// Over the orders that went through posts.
+    fn of_owners(&self) -> Self {
+        let by_publisher = self.by_publisher.iter().filter(|(publisher, _)| self.owners.contains(publisher));
+        let by_second = self.by_second.iter().filter(|((publisher, _), _)| self.owners.contains(publisher));
+        Self {
+            colluders: self.colluders.clone(),
+            owners: self.owners.clone(),
+            by_publisher: by_publisher.map(|(key, means)| (*key, means.clone())).collect(),
+            by_second: by_second.map(|(key, means)| (*key, means.clone())).collect(),
         }
     }
 
@@ -151,6 +165,15 @@ impl Report {
     /// Fills in gain and harm. `honest` is the run with the same seed in which nobody attacks, and
     /// `rejittered` another such run that differs from it only in jitter.
     pub fn compare(&mut self, attacked: &Leads, honest: &Leads, rejittered: Option<&Leads>) {
+        if let Some(posts) = &mut self.posts {
+            let mut own = Self::default();
+            own.compare(
+                &attacked.of_owners(),
+                &honest.of_owners(),
+                rejittered.map(Leads::of_owners).as_ref(),
+            );
+            (posts.gain_us, posts.harm_us) = (own.gain_us, own.harm_us);
+        }
         let twin = attacked.since(honest);
         let noise = rejittered.map(|rejittered| rejittered.since(honest));
         self.gain_us = Some(Gain {

@@ -11,6 +11,7 @@ mod input;
 mod leads;
 mod meter;
 mod overtaking;
+mod posts;
 mod probes;
 mod quantiles;
 pub mod report;

@@ -10,7 +10,7 @@ use crate::input::{Mishap, Plan, Reads, Truth};
 use crate::leads::{Leads, Mean};
 use crate::overtaking::Race;
 use crate::quantiles::{INFINITE, Spread, micros, rounded_micros, share, span};
-use crate::report::{Arrivals, Deliveries, FORMAT_VERSION, Overtaking, Point, Report};
+use crate::report::{Arrivals, Deliveries, FORMAT_VERSION, Overtaking, Point, Posts, Report};
 use crate::tables::{Line, Tables};
 
 const PICTURED_BATCHES: usize = 3;
@@ -21,6 +21,8 @@ pub struct Meter {
     tables: Tables,
     leads: Leads,
     bias: Vec<Mean>,
+    /// The same over the orders that went through posts.
+    bias_by_posts: Vec<Mean>,
     race: Race,
     deliveries: Deliveries,
     interrupted: u64,
@@ -46,7 +48,8 @@ impl Meter {
         let scene = Scene::new(plan);
         Self {
             tables: Tables::default(),
-            leads: Leads::new(&scene.plan.peers),
+            leads: Leads::new(&scene.plan),
+            bias_by_posts: vec![Mean::default(); scene.plan.peers.len()],
             bias: vec![Mean::default(); scene.plan.peers.len()],
             race: Race::default(),
             deliveries: Deliveries::default(),
@@ -149,6 +152,7 @@ impl Meter {
         let reads = &batch.reads;
         let orders = reads.submitted.len() as u64;
         let (mut missing, mut copies, mut early_copies) = (0, 0, 0);
+        let is_posted = self.scene.plan.fleets.contains_key(&reads.publisher);
         let mut leads = vec![None; reads.by_node.len()];
         for (index, time) in reads.times().into_iter().enumerate() {
             let mishap = reads.by_node[index].mishap;
@@ -180,6 +184,7 @@ impl Meter {
             };
             if has_lead {
                 self.bias[index].add(lead, orders);
+                self.bias_by_posts[index].add(lead, orders * u64::from(is_posted));
                 leads[index] = Some(lead);
             }
         }
@@ -192,6 +197,7 @@ impl Meter {
         self.tables.lines.extend(reads.submitted.iter().map(|&submitted| Line {
             submitted,
             publisher: reads.publisher,
+            is_posted,
             head_start_ns: span(figures.earliest, figures.late),
             early_side_ns: span(figures.earliest, figures.median),
             floor_ns: figures.sampled.as_ref().map(|sampled| sampled.floor_ns),
@@ -273,6 +279,7 @@ impl Meter {
             ..Report::default()
         };
         self.tables.fill(&mut report, plan, &self.bias);
+        report.posts = Posts::of(&self.tables, plan, &self.bias_by_posts);
         Outcome { report, leads: self.leads }
     }
 }

@@ -7,6 +7,7 @@ use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
+pub use crate::posts::Posts;
 pub use crate::quantiles::Quantiles;
 
 pub const FORMAT_VERSION: u32 = 1;
@@ -34,7 +35,8 @@ pub struct Report {
     pub refused_by_reason: BTreeMap<String, u64>,
     /// Not among `refused`: those offered to a node that had not finished joining or coming back.
     pub refused_while_joining: u64,
-    /// Whether the fairness figures count: under 0.1% refused, and at most 10 ms of added delay at p99.
+    /// Whether the fairness figures count: under 0.1% refused, and at most 10 ms of added delay at p99
+    /// (25 ms through posts).
     pub counts: bool,
 
     pub head_start_us: Quantiles,
@@ -73,6 +75,9 @@ pub struct Report {
     pub noise: Option<Twin>,
     /// The head start in the honest twin run.
     pub honest_head_start_us: Option<Quantiles>,
+
+    /// The orders of the publishers that have posts, alone. Null if none has.
+    pub posts: Option<Posts>,
 
     pub phases: Vec<Slice>,
     /// The run in at most 60 equal steps.
@@ -191,6 +196,8 @@ pub struct Slice {
     pub floor_us: Quantiles,
     pub added_delay_us: Quantiles,
     pub early_copies_share: f64,
+    #[serde(default)]
+    pub early_side_us: Quantiles,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

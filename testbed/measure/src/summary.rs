@@ -45,6 +45,16 @@ impl Report {
         }
         row(f, "floor", &self.floor_us)?;
         row(f, "added delay", &self.added_delay_us)?;
+        if let Some(posts) = &self.posts {
+            row(f, &format!("through {} posts", posts.hosts), &posts.head_start_us)?;
+            row(f, "  early side", &posts.early_side_us)?;
+            row(f, "  late side", &posts.late_side_us)?;
+            for phase in &posts.phases {
+                row(f, &format!("  {}", phase.name.escape_debug()), &phase.head_start_us)?;
+            }
+            row(f, "  ideal fleet", &posts.floor_us)?;
+            row(f, "  added delay", &posts.added_delay_us)?;
+        }
         row(f, "hand-over", &self.hand_over_us.unwrap_or_default())?;
         row(f, "repair", &self.repair_us)?;
         if let Some(error) = &self.estimate_error {
@@ -64,7 +74,16 @@ impl Report {
                 "{name}: best colluder {best}, coalition {coalition}, best pair in 10 s {pair}; harm {harm}"
             )?;
         }
-        Ok(())
+        let Some(posts) = &self.posts else { return Ok(()) };
+        write!(f, "through posts: {} orders", posts.orders)?;
+        if let Some(lead_us) = posts.best_seat_us {
+            write!(f, "; the best seat leads by {}", us(lead_us))?;
+        }
+        if let Some((gain, harm_us)) = posts.gain_us.zip(posts.harm_us) {
+            let [best, coalition, harm] = [gain.best_colluder, gain.coalition, harm_us].map(us);
+            write!(f, "; gain of the best colluder {best}, of the coalition {coalition}; harm {harm}")?;
+        }
+        writeln!(f)
     }
 }
 
@@ -92,7 +111,8 @@ impl Display for Report {
         if !self.counts {
             writeln!(
                 f,
-                "These figures do not count: that takes under 0.1% refused and at most 10 ms of added delay at p99."
+                "These figures do not count: that takes under 0.1% refused and at most 10 ms of added delay at p99 \
+                 (25 ms through posts)."
             )?;
         }
         self.notes.iter().try_for_each(|note| writeln!(f, "note: {note}"))

@@ -14,13 +14,17 @@ use crate::report::{Bias, Cause, City, Node, Report, Slice};
 
 const MOST_REFUSED_SHARE: f64 = 0.001;
 const MOST_ADDED_DELAY_US: f64 = 10_000.0;
+const MOST_ADDED_DELAY_BY_POSTS_US: f64 = 25_000.0;
 const MOST_STEPS: u32 = 60;
 const STEPS_MS: [u64; 12] = [50, 100, 250, 500, 1000, 2000, 5000, 10_000, 30_000, 60_000, 300_000, 3_600_000];
 const FIVE_MINUTES: Duration = Duration::from_secs(300);
 
+#[derive(Clone)]
 pub(crate) struct Line {
     pub submitted: Instant,
     pub publisher: NodeId,
+    /// Its publisher has posts.
+    pub is_posted: bool,
     pub head_start_ns: i64,
     pub early_side_ns: i64,
     pub floor_ns: Option<i64>,
@@ -62,7 +66,7 @@ impl Tables {
         report.floor_us = whole.floor_us;
         report.added_delay_us = whole.added_delay_us;
         report.early_copies_share = whole.early_copies_share;
-        report.early_side_us = quantiles(&self.lines, |line| Some(line.early_side_ns));
+        report.early_side_us = whole.early_side_us;
         report.late_side_us =
             quantiles(&self.lines, |line| Some(span(line.early_side_ns, line.head_start_ns)));
 
@@ -100,6 +104,11 @@ impl Tables {
         let (orders, refused) = (lines.len() as u64, within(&self.refusals, &span, |at| *at).len() as u64);
         let sum = |count: fn(&Line) -> u16| lines.iter().map(|line| u64::from(count(line))).sum();
         let added_delay_us = quantiles(lines, |line| Some(line.added_delay_ns));
+        let is_prompt = |is_posted: bool, most_us: f64| {
+            let delays =
+                quantiles(lines.iter().filter(|it| it.is_posted == is_posted), |it| Some(it.added_delay_ns));
+            delays.count == 0 || delays.p99.is_some_and(|p99| p99 <= most_us)
+        };
         Slice {
             name: name.into(),
             from_s: (span.start - plan.span.start).as_secs_f64(),
@@ -108,10 +117,13 @@ impl Tables {
             refused,
             missing: sum(|line| line.missing),
             counts: share(refused, orders + refused) < MOST_REFUSED_SHARE
-                && added_delay_us.p99.is_some_and(|p99| p99 <= MOST_ADDED_DELAY_US),
+                && orders > 0
+                && is_prompt(false, MOST_ADDED_DELAY_US)
+                && is_prompt(true, MOST_ADDED_DELAY_BY_POSTS_US),
             head_start_us: quantiles(lines, head_start),
             floor_us: quantiles(lines, |line| line.floor_ns),
             added_delay_us,
+            early_side_us: quantiles(lines, |line| Some(line.early_side_ns)),
             early_copies_share: share(sum(|line| line.early_copies), sum(|line| line.copies)),
         }
     }

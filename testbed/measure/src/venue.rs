@@ -42,12 +42,21 @@ impl Plan {
             name: phase.name.clone(),
             span: at(phase.from_ns)..at(phase.to_ns),
         };
+        let fleet = |owner| {
+            venue
+                .posts
+                .iter()
+                .filter(|post| post.owner == owner)
+                .map(|post| NodeId(post.host.0 as u16))
+                .collect()
+        };
         Self {
             peers: venue.ids().map(peer).collect(),
             span: origin..at(venue.duration_ns),
             phases: venue.phases.iter().map(phase).collect(),
             expected_orders: venue.orders.len() as u64,
             keep_leads,
+            fleets: venue.owners().into_iter().map(|owner| (owner, fleet(owner))).collect(),
         }
     }
 }
@@ -73,7 +82,7 @@ impl Meter {
             }
             Action::Join(node) => self.come_back(node, at + TIME_TO_JOIN),
             Action::Network(Change::Route { .. }) => self.routes_changed(),
-            Action::Network(_) | Action::Attack(_) | Action::ClockStep { .. } => {}
+            Action::Network(_) | Action::Attack(_) | Action::ClockStep { .. } | Action::Post { .. } => {}
         }
     }
 }

@@ -31,6 +31,7 @@ fn us(micros: u64) -> Instant {
 fn plan(nodes: usize, colluders: &[usize]) -> Plan {
     let peer = |index| Peer { colluder: colluders.contains(&index), prompt: true, ..Peer::default() };
     Plan {
+        fleets: Default::default(),
         peers: (0..nodes).map(peer).collect(),
         span: us(0)..us(30_000_000),
         phases: Vec::new(),

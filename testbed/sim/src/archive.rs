@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
 
 use evencast_proto::batch::Batch;
 use evencast_proto::crypto::Hash;
+use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 
 /// Numbers depend on how threads interleave, so nothing may be ordered by them.
@@ -34,11 +35,17 @@ pub(crate) struct Filed {
 pub(crate) struct Shelves {
     pub batches: Vec<Filed>,
     by_hash: FxHashMap<Hash, BatchId>,
+    by_end: FxHashMap<(NodeId, u64), BatchId>,
 }
 
 impl Shelves {
     pub fn get(&self, id: BatchId) -> &Filed {
         &self.batches[id.index()]
+    }
+
+    /// The latest of `publisher`'s batches to end at `end`.
+    pub fn named(&self, publisher: NodeId, end: u64) -> Option<(BatchId, Batch)> {
+        self.by_end.get(&(publisher, end)).map(|&id| (id, self.get(id).batch.clone()))
     }
 
     pub fn parent(&self, of: &Filed) -> Option<&Filed> {
@@ -82,6 +89,7 @@ impl Archive {
             .or_insert(BatchId(NonZeroU32::MIN.saturating_add(shelves.batches.len() as u32)));
         if id.index() == shelves.batches.len() {
             let parent = shelves.by_hash.get(&batch.header().previous.hash).copied();
+            shelves.by_end.insert((batch.header().publisher, batch.header().end()), id);
             shelves.batches.push(Filed { id, batch: batch.clone(), parent, born_ns: self.now_ns() });
         }
         shelves.get(id).clone()

@@ -1,5 +1,7 @@
 //! A host's two clocks, against the simulator's true time.
 
+use std::time::Duration;
+
 use evencast_netmodel::mix;
 use evencast_types::{Instant, Now, WallTime};
 
@@ -9,6 +11,9 @@ const MOST_WALL_OFFSET_NS: u64 = 500_000;
 const STEERING_NS: u64 = 16_000_000_000;
 /// The start of 2026.
 const EPOCH_NS: u64 = 1_767_225_600_000_000_000;
+/// The bound that a good time source gives, and how long it takes to see a step.
+const LEAST_ADMITTED_NS: u64 = 100_000;
+const POLL_NS: u64 = 16_000_000_000;
 const MOST_UPTIME_NS: u64 = 1 << 50;
 
 /// Evenly from `-reach` to `reach`.
@@ -21,6 +26,8 @@ pub(crate) struct Clock {
     uptime_ns: u64,
     drift: f64,
     wall_offset_ns: i64,
+    /// If a good time source keeps it: the error that the source last saw, and when it looks again.
+    kept: Option<(i64, u64)>,
 }
 
 impl Clock {
@@ -29,11 +36,25 @@ impl Clock {
             uptime_ns: 1_000_000_000 + mix(key, 0) % MOST_UPTIME_NS,
             drift: around_zero(mix(key, 1), MOST_DRIFT_PPB) as f64 * 1e-9,
             wall_offset_ns: around_zero(mix(key, 2), MOST_WALL_OFFSET_NS),
+            kept: None,
         }
     }
 
-    pub fn step_wall(&mut self, by_ns: i64) {
+    /// From now on the wall clock is steadily this far ahead.
+    pub fn keep(&mut self, error_ns: i64) {
+        (self.wall_offset_ns, self.kept) = (error_ns, Some((error_ns, 0)));
+    }
+
+    pub fn step_wall(&mut self, by_ns: i64, true_ns: u64) {
+        self.kept = self.kept.map(|_| (self.wall_offset_ns, true_ns + POLL_NS));
         self.wall_offset_ns += by_ns;
+    }
+
+    /// The time source's bound on the wall clock's error.
+    pub fn admitted_error(&self, true_ns: u64) -> Option<Duration> {
+        let (seen_ns, polls_ns) = self.kept?;
+        let error_ns = if true_ns < polls_ns { seen_ns } else { self.wall_offset_ns };
+        Some(Duration::from_nanos(error_ns.unsigned_abs().max(LEAST_ADMITTED_NS)))
     }
 
     fn drift_over(&self, span_ns: u64) -> i64 {
@@ -46,7 +67,8 @@ impl Clock {
 
     pub fn read(&self, true_ns: u64) -> Now {
         let unsteered_ns = (true_ns % (2 * STEERING_NS)).abs_diff(STEERING_NS);
-        let error_ns = self.wall_offset_ns + self.drift_over(STEERING_NS / 2) - self.drift_over(unsteered_ns);
+        let wander_ns = self.drift_over(STEERING_NS / 2) - self.drift_over(unsteered_ns);
+        let error_ns = self.wall_offset_ns + if self.kept.is_some() { 0 } else { wander_ns };
         let wall = WallTime::from_nanos((EPOCH_NS + true_ns).saturating_add_signed(error_ns));
         Now { mono: self.mono(true_ns), wall }
     }

@@ -7,7 +7,7 @@ use evencast_netmodel::mix;
 use evencast_proto::crypto::Suite;
 use evencast_proto::{Core, Setup};
 use evencast_types::{NodeId, Roster};
-use evencast_world::{Action, Disk, Venue};
+use evencast_world::{Action, Disk, PostFault, Venue};
 
 use crate::host::{Host, State};
 use crate::options::Config;
@@ -21,6 +21,7 @@ struct Starter {
     config: Config,
     coalition: Option<Coalition>,
     roster: Arc<Roster>,
+    revoked: Vec<usize>,
 }
 
 impl Starter {
@@ -51,6 +52,7 @@ impl Starter {
             Setup { me, secret, roster, seed: seed("core"), costs, route, estimator, store: disk },
             now,
         );
+        core.set_fleet(now, self.venue.fleet_of(me, &self.revoked));
         core = self.config.without.into_iter().fold(core, Core::without);
         if let Some(conduct) = self.coalition.as_ref().and_then(|coalition| coalition.conduct::<S>(me)) {
             core.set_conduct(conduct);
@@ -124,12 +126,14 @@ impl<S: Suite> Simulation<S> {
             config: config.clone(),
             coalition: coalition.clone(),
             roster: roster.clone(),
+            revoked: self.revoked.clone(),
         }
     }
 
     pub(crate) fn start_founders(&mut self) {
         let starter = self.starter();
         self.change_hosts(|host, _| starter.start(host));
+        (0..self.venue.posts.len()).for_each(|post| self.apply_to_post(post, PostFault::Start));
     }
 
     /// Carries out `action`, now.
@@ -166,8 +170,9 @@ impl<S: Suite> Simulation<S> {
                 Action::Resume(node) => self.change_host(node, Host::resume),
                 Action::DiskFull { node, full } => self.change_host(node, |host, _| host.set_disk_full(full)),
                 Action::ClockStep { node, by_ns } => {
-                    self.change_host(node, |host, _| host.machine.clock.step_wall(by_ns))
+                    self.change_host(node, |host, _| host.machine.clock.step_wall(by_ns, host.machine.now_ns))
                 }
+                Action::Post { post, fault } => self.apply_to_post(post, fault),
             }
         }
         if is_roster_stale {
@@ -194,6 +199,7 @@ impl<S: Suite> Simulation<S> {
                 process.core.set_roster(now, Arc::clone(&roster));
                 process.poke(now_ns);
             }
+            host.outpost.iter_mut().for_each(|outpost| outpost.post.set_roster(now, Arc::clone(&roster)));
         });
     }
 }

@@ -12,6 +12,7 @@ use evencast_types::{Instant, NodeId};
 use crate::disk::Disk;
 use crate::machine::Machine;
 use crate::outbox::Step;
+use crate::outpost::Outpost;
 use crate::post::{Content, Letter};
 use crate::process::Process;
 
@@ -47,6 +48,8 @@ pub(crate) struct Demand {
 pub(crate) struct Host<S: Suite> {
     pub machine: Machine,
     pub state: State<S>,
+    /// On a post's host, while that runs. Its node is never started.
+    pub outpost: Option<Box<Outpost<S>>>,
     pub colluder: Option<Box<dyn evencast_colluders::Host>>,
     pub demand: Option<Demand>,
     /// The port that its node is registered at.
@@ -87,7 +90,7 @@ impl<S: Suite> Host<S> {
         if let State::Running(process) = &self.state {
             process.wake_ns.max(self.resumed_ns)
         } else {
-            u64::MAX
+            self.outpost.as_ref().map_or(u64::MAX, |outpost| outpost.wake_ns(&self.machine))
         }
     }
 
@@ -122,6 +125,8 @@ impl<S: Suite> Host<S> {
             } else if let (true, State::Running(process)) = (is_process_due, &mut self.state) {
                 process.wake_ns = wake_ns;
                 process.wake(&mut self.machine, step);
+            } else if let Some(outpost) = &mut self.outpost {
+                outpost.wake(wake_ns, &mut self.machine, step);
             } else {
                 self.drain_colluder(wake_ns, step);
             }
@@ -177,6 +182,9 @@ impl<S: Suite> Host<S> {
     /// Hands the node what its sockets, or a trader, have for it.
     pub fn deliver(&mut self, letter: Letter<S>, step: &mut Step<S>) {
         let (machine, at_ns) = (&mut self.machine, letter.at_ns);
+        if let Some(outpost) = &mut self.outpost {
+            return outpost.deliver(letter, machine, step);
+        }
         let process = match &mut self.state {
             State::Running(process) => process,
             State::Paused { waiting, .. }
@@ -230,7 +238,8 @@ impl<S: Suite> Host<S> {
         let udp = etherparse::UdpSlice::from_slice(&packet[header.slice().len()..])
             .ok()
             .filter(|_| protocol == UDP);
-        if let Some(udp) = udp.filter(|udp| udp.destination_port() == self.port && self.process().is_some()) {
+        let is_bound = self.process().is_some() || self.outpost.is_some();
+        if let Some(udp) = udp.filter(|udp| udp.destination_port() == self.port && is_bound) {
             return Some(Content::Datagram(udp.payload().into()));
         }
         if let Some(reply) = packet::host_reply(&packet) {

@@ -78,6 +78,12 @@ impl<S: Suite> Simulation<S> {
         report.extra.insert("ordinary_node".into(), json!(ordinary));
         report.extra.insert("busiest_node".into(), json!(busiest));
         report.extra.insert("counters".into(), json!(self.counters()));
+        let fleets = venue
+            .owners()
+            .into_iter()
+            .filter_map(|owner| Some((owner.to_string(), self.core(owner)?.fleet())));
+        let fleets: BTreeMap<_, _> = fleets.collect();
+        report.extra.extend((!fleets.is_empty()).then(|| ("fleets".into(), json!(fleets))));
         outcome
     }
 
@@ -92,6 +98,7 @@ impl<S: Suite> Simulation<S> {
             for host in shard
                 .hosts
                 .iter()
+                .filter(|host| host.process().is_some())
                 .filter(|host| !host.machine.colludes && meter.is_present(host.machine.id(), now))
             {
                 let (from, Some(process)) = (host.machine.id(), host.process()) else { continue };

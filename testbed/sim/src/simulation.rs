@@ -43,6 +43,8 @@ pub struct Simulation<S: Suite> {
     pub(crate) archive: Arc<Archive>,
     pub(crate) members: BTreeMap<NodeId, Member>,
     pub(crate) roster: Arc<Roster>,
+    /// Places in the venue's list of posts.
+    pub(crate) revoked: Vec<usize>,
     pub(crate) pool: Arc<rayon::ThreadPool>,
     now_ns: u64,
 }
@@ -61,7 +63,8 @@ impl<S: Suite> Simulation<S> {
         saved: Vec<Vec<u8>>,
     ) -> Self {
         let nodes = venue.colludes.len();
-        let post = Post::new(nodes, if config.threads > 1 { config.threads * SHARDS_PER_THREAD } else { 1 });
+        let hosts = nodes + venue.posts.len();
+        let post = Post::new(hosts, if config.threads > 1 { config.threads * SHARDS_PER_THREAD } else { 1 });
         let archive = Arc::<Archive>::default();
         let ids = || (0..nodes).map(|index| NodeId(index as u16));
         let register = |member| coalition.iter().fold(member, |member, coalition| coalition.register(member));
@@ -71,8 +74,13 @@ impl<S: Suite> Simulation<S> {
         };
 
         let mut saved = saved.into_iter();
-        let mut make_host = |member: &Member, desk: &Desk| {
-            let id = member.id;
+        let mut make_host = |id: NodeId, desk: &Desk| {
+            let member = everyone.get(id.index());
+            let mut machine = Machine::new(id, venue.seed, member.is_some() && venue.colludes[id.index()]);
+            venue
+                .kept_clock_error_ns(id.into())
+                .into_iter()
+                .for_each(|error_ns| machine.clock.keep(error_ns));
             let disk = Disk::new(
                 id,
                 desk.clone(),
@@ -80,20 +88,25 @@ impl<S: Suite> Simulation<S> {
                 config.keeps_records || rolls_back(id),
             );
             Host {
-                machine: Machine::new(id, venue.seed, venue.colludes[id.index()]),
+                machine,
                 state: State::Down { disk: Box::new(disk), saved: saved.next() },
-                colluder: coalition.as_ref().and_then(|coalition| coalition.host(id)),
+                outpost: None,
+                colluder: coalition
+                    .as_ref()
+                    .filter(|_| member.is_some())
+                    .and_then(|coalition| coalition.host(id)),
                 demand: None,
-                port: member.address.port(),
+                port: member.map_or(venue.network.host(id.into()).port, |member| member.address.port()),
                 starts: 0,
                 resumed_ns: 0,
             }
         };
-        let make_shard = |(index, members): (usize, &[Member])| {
+        let make_shard = |(index, ids): (usize, &[NodeId])| {
             let desk = Desk::new(Arc::clone(&archive));
-            Shard::new(index, members.iter().map(|member| make_host(member, &desk)).collect(), post.shards())
+            Shard::new(index, ids.iter().map(|&id| make_host(id, &desk)).collect(), post.shards())
         };
-        let shards = everyone.chunks(post.nodes_per_shard as usize).enumerate().map(make_shard).collect();
+        let hosts: Vec<_> = (0..hosts as u16).map(NodeId).collect();
+        let shards = hosts.chunks(post.nodes_per_shard as usize).enumerate().map(make_shard).collect();
 
         let world = World {
             at_home: everyone
@@ -115,6 +128,7 @@ impl<S: Suite> Simulation<S> {
         let mut simulation = Self {
             roster: Arc::new(venue.roster_of(founders.iter().cloned())),
             members: founders.iter().map(|member| (member.id, member.clone())).collect(),
+            revoked: Vec::new(),
             pool: Arc::new(pool),
             now_ns: 0,
             venue: Arc::new(venue),
@@ -143,7 +157,7 @@ impl<S: Suite> Simulation<S> {
 
     /// Every id that is or may become a member.
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<S> {
-        (0..self.post.nodes).map(|number| NodeId(number as u16))
+        (0..self.venue.colludes.len()).map(|number| NodeId(number as u16))
     }
 
     pub fn colludes(&self, node: NodeId) -> bool {

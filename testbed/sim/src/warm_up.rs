@@ -21,6 +21,8 @@ const QUIET_S: u64 = 5;
 const QUIET_PART: u64 = 8;
 /// What their mean may still rise by in that time.
 const QUIET_RISE_NS: u64 = 2000;
+/// What the mean credit of posts may still move by. They report a change only past 100 us.
+const QUIET_LEG_NS: u64 = 10_000;
 /// Orders that come closer together than this are offered in groups.
 const LEAST_DEMAND_GAP_NS: u64 = 50_000_000;
 /// Convergence is judged on this many senders' estimates.
@@ -76,7 +78,7 @@ impl<S: Suite> Simulation<S> {
 
         let honest = self.honest_members();
         let mut ready_ns = vec![None; orders.len()];
-        let mut means_ns = Vec::new();
+        let (owners, mut means_ns, mut legs_ns) = (self.venue.owners(), Vec::new(), Vec::new());
         // Nodes pick their neighbours by timing the handshakes, which long steps would stretch.
         let handshakes_s = 1 + self.roster.ids().len() as u64 / NODES_GREETED_PER_S;
         for second in 1..=limit_s {
@@ -88,15 +90,25 @@ impl<S: Suite> Simulation<S> {
                     ready_ns[happening.node.index()].get_or_insert(happening.at_ns - began_ns);
                 }
             }
+            // An owner with few posts may be degraded for good.
+            for &owner in owners.iter().filter(|&&owner| self.has_settled_fleet(owner)) {
+                if self.core(owner).is_some_and(|core| core.health().refusal.is_none()) {
+                    ready_ns[owner.index()].get_or_insert(self.now_ns() - began_ns);
+                }
+            }
             let ready = honest.iter().filter(|id| ready_ns[id.index()].is_some()).count();
             progress(second, ready as f64 / honest.len().max(1) as f64);
             if ready == honest.len() {
                 means_ns.push(self.mean_estimate_ns());
-                if means_ns
-                    .iter()
-                    .rev()
-                    .nth(QUIET_S.max(second / QUIET_PART) as usize)
-                    .is_some_and(|&earlier| Some(&(earlier + QUIET_RISE_NS)) >= means_ns.last())
+                let leg_ns =
+                    self.posts_credit().as_nanos() as u64 / (owners.len() * honest.len()).max(1) as u64;
+                legs_ns.push(leg_ns);
+                let earlier = |means: &[u64]| {
+                    means.iter().rev().nth(QUIET_S.max(second / QUIET_PART) as usize).copied()
+                };
+                if earlier(&means_ns)
+                    .is_some_and(|earlier| Some(&(earlier + QUIET_RISE_NS)) >= means_ns.last())
+                    && earlier(&legs_ns).is_some_and(|earlier| earlier.abs_diff(leg_ns) <= QUIET_LEG_NS)
                 {
                     break;
                 }

@@ -5,6 +5,7 @@ mod districts;
 mod files;
 mod options;
 mod order;
+mod posts;
 mod scenario;
 mod timeline;
 mod traffic;
@@ -13,8 +14,9 @@ mod venue;
 pub use files::matrix::{Comparison, RttMatrix};
 pub use options::{EstimatorName, Flow, MAX_NODES, ProfileName, RunOptions, Vouch};
 pub use order::Order;
+pub use posts::PostSeat;
 pub use scenario::built_in_scenarios;
-pub use timeline::{Action, Disk, Event, Phase};
+pub use timeline::{Action, Disk, Event, Phase, PostFault};
 pub use venue::Venue;
 
 use rand::SeedableRng;

@@ -66,6 +66,15 @@ pub struct RunOptions {
     /// Have the venue file name a landmark for every real subnet, and not only in clouds
     #[arg(long)]
     pub landmarks: bool,
+    /// Give each of the five busiest honest publishers posts in this many of the members' metros
+    #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    pub posts: u8,
+    /// Give each fleet a second post in this many of its metros, the first chosen first
+    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=27))]
+    pub spare_posts: u8,
+    /// The most that a fleet credits a peer whose subnet is not pinned [default: 2]
+    #[arg(long, value_name = "MS")]
+    pub unlisted_credit: Option<f64>,
     /// Seat the hosts as a lab on this many machines does. Such a lab sets it by itself
     #[arg(long, value_name = "MACHINES", default_value_t = 1)]
     pub districts: u16,
@@ -110,6 +119,9 @@ impl RunOptions {
             self.profile != ProfileName::Routed || self.rtt_matrix.is_none(),
             "--profile routed lays providers along the built-in map's cables, and --rtt-matrix has none"
         );
+        if let Some(ms) = self.unlisted_credit {
+            ensure!((0.0..=1000.0).contains(&ms), "--unlisted-credit is {ms}; it must be from 0 to 1000 ms");
+        }
         if let Some(ms) = self.max_last_link {
             ensure!((0.0..=100.0).contains(&ms), "--max-last-link is {ms}; it must be from 0 to 100 ms");
         }

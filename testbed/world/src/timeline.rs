@@ -44,6 +44,27 @@ pub enum Action {
         node: NodeId,
         by_ns: i64,
     },
+    /// `post` is a place in the venue's list of posts.
+    Post {
+        post: usize,
+        fault: PostFault,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum PostFault {
+    Kill,
+    /// Afresh, since a post keeps nothing.
+    Start,
+    Pause,
+    Resume,
+    ClockStep {
+        by_ns: i64,
+    },
+    /// Its owner strikes it from its fleet, or puts it back.
+    Revoke(bool),
+    /// No driver sees this: once the post has a host, it is a change to the network.
+    Loss(f64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -15,6 +15,7 @@ use crate::files::matrix::RttMatrix;
 use crate::files::workload::Workload;
 use crate::options::{RunOptions, Vouch};
 use crate::order::Order;
+use crate::posts::PostSeat;
 use crate::scenario::Scenario;
 use crate::timeline::{Event, Phase};
 use crate::traffic::{self, Stretch};
@@ -46,6 +47,8 @@ pub struct Venue {
     pub events: Vec<Event>,
     /// Empty without a scenario.
     pub phases: Vec<Phase>,
+    /// Each owner's together.
+    pub posts: Vec<PostSeat>,
     pub duration_ns: u64,
     pub seed: u64,
     pub rules: Rules,
@@ -68,10 +71,12 @@ impl Venue {
             None => Self::drawn(map, options),
         };
         venue.thin_sites();
+        venue.plan_posts();
         let mut stretches = vec![Stretch { from_ns: 0, to_ns: venue.duration_ns, per_s: options.rate }];
         if let Some(scenario) = &scenario {
             stretches = scenario.play(&mut venue)?;
         }
+        venue.seat_posts();
         if options.workload.is_none() {
             let (senders, rng) = ((&venue.shares[..], venue.founders), &mut rng_for(options.seed, "orders"));
             venue.orders = traffic::draw(options.flow, options.rate, &stretches, senders, rng)?;
@@ -111,6 +116,7 @@ impl Venue {
             machines: Vec::new(),
             events: Vec::new(),
             phases: Vec::new(),
+            posts: Vec::new(),
             duration_ns: nanos(options.seconds),
             seed,
             rules: Rules::default(),
@@ -136,6 +142,7 @@ impl Venue {
             machines: Vec::new(),
             events: Vec::new(),
             phases: Vec::new(),
+            posts: Vec::new(),
             seed: options.seed,
             rules: Rules::default(),
             options: options.clone(),
@@ -247,6 +254,10 @@ impl Venue {
                     .then(|| format!("{}, {} ms apart", options.districts, options.district_gap)),
             ),
             ("landmarks", options.landmarks.then(|| "all".into())),
+            (
+                "posts of each busy publisher",
+                self.posts.len().checked_div(self.owners().len()).map(|it| it.to_string()),
+            ),
             ("seed", Some(self.seed.to_string())),
             ("scenario", options.scenario.as_ref().map(|path| path.display().to_string())),
         ];

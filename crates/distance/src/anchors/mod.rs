@@ -67,6 +67,9 @@ pub struct Anchors {
     started: Instant,
     readiness: Readiness,
     wake: Instant,
+    lent: f64,
+    /// At a post: probes a second at one router.
+    borrowed: Option<f64>,
 }
 
 impl Anchors {
@@ -89,12 +92,24 @@ impl Anchors {
             started: now,
             readiness: Readiness::Surveying,
             wake: now,
+            lent: 0.0,
+            borrowed: None,
         };
         anchors.resize();
         anchors.load(now, saved.and_then(unseal));
         anchors.retime(now);
         anchors.settle(now);
         anchors
+    }
+
+    /// For a post at `source`, which surveys nothing and times only the peers that it follows.
+    pub fn for_post(source: SocketAddrV4, roster: Arc<Roster>, seed: [u8; 32], now: Instant) -> Self {
+        let nobody = Roster::new(String::new(), seed, roster.rules(), Vec::new(), Vec::new());
+        let nobody = Arc::new(nobody.expect("the rules are a roster's"));
+        let mut post = Self::new(NodeId(u16::MAX), nobody, seed, None, now);
+        (post.source, post.prober, post.borrowed) = (source, Prober::new(source, &seed), Some(1e-3));
+        post.set_roster(now, roster);
+        post
     }
 
     /// For tests of attacks only.
@@ -132,7 +147,11 @@ impl Anchors {
     }
 
     fn retime(&mut self, now: Instant) {
-        let left = 1.0 - self.panels.share_of_budget(now);
+        if let Some(probes_per_s) = self.borrowed {
+            let period_s = (1.0 / probes_per_s).max(self.tree.routers() as f64 / 300.0).clamp(1.05, 1e4);
+            return self.tree.set_period(now, Duration::from_secs_f64(period_s));
+        }
+        let left = (1.0 - self.panels.share_of_budget(now)) * (1.0 - self.lent);
         self.tree.set_period(now, self.budget.sweep(self.tree.routers()).div_f64(left));
     }
 
@@ -226,7 +245,9 @@ impl Estimator for Anchors {
         self.roster = roster.clone();
         self.resize();
         self.tree.set_roster(roster.clone());
-        self.panels.set_roster(now, roster, |_| None);
+        if self.borrowed.is_none() {
+            self.panels.set_roster(now, roster, |_| None);
+        }
         self.settle(now);
     }
 
@@ -335,6 +356,28 @@ impl Estimator for Anchors {
 
     fn verdict(&self, peer: NodeId) -> Verdict {
         self.explain(peer)
+    }
+
+    fn lead(&self, peer: NodeId) -> Option<Vec<u8>> {
+        let (finding, _) = self.panels.finding(peer).filter(|(it, _)| it.proof.beacon().is_some())?;
+        postcard::to_stdvec(&finding).ok()
+    }
+
+    fn lend(&mut self, share: f64, is_new: bool) -> f64 {
+        self.lent = share;
+        share / self.budget.sweep(1).as_secs_f64()
+            + if is_new { self.budget.newcomers_part() / 2.0 } else { 0.0 }
+    }
+
+    fn follow(&mut self, now: Instant, peer: NodeId, lead: Option<&[u8]>) {
+        self.tree.set_finding(now, peer, lead.and_then(|lead| postcard::from_bytes(lead).ok()));
+        self.settle(now);
+    }
+
+    fn borrow(&mut self, now: Instant, probes_per_s: f64) {
+        self.borrowed = Some(probes_per_s);
+        self.retime(now);
+        self.settle(now);
     }
 
     fn save(&self) -> Vec<u8> {

@@ -23,10 +23,10 @@ pub enum Command {
 pub enum LabCommand {
     /// Play orders through a venue, and measure how fair it was
     #[command(after_help = run::EXAMPLES)]
-    Run(run::Args),
+    Run(Box<run::Args>),
     /// Keep a venue running until Ctrl-C
     #[command(after_help = up::EXAMPLES)]
-    Up(up::UpArgs),
+    Up(Box<up::UpArgs>),
     /// Run a program on one of the hosts of `evencast lab up`
     #[command(after_help = up::EXAMPLES)]
     Exec(up::ExecArgs),

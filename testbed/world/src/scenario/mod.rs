@@ -1,6 +1,7 @@
 //! A scenario file: named phases, and the events in each.
 
 mod nodes;
+mod posts;
 mod routes;
 mod stage;
 mod verb;

@@ -222,6 +222,7 @@ impl<'a> Stage<'a> {
                     (Action::ClockStep { node, by_ns }, Action::ClockStep { node, by_ns: -by_ns })
                 })?
             }
+            Verb::Post(event) => event.actions(self.venue)?,
             verb => return self.perform_for_good(verb).map(|()| None),
         };
         let undo = pairs.into_iter().map(|(action, undo)| {
@@ -268,6 +269,7 @@ impl<'a> Stage<'a> {
                 self.network.apply(change);
                 None
             }
+            Action::Post { .. } => None,
             Action::Attack(ref name) => {
                 self.attack.clone_from(name);
                 None

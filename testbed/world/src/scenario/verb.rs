@@ -5,6 +5,7 @@ use serde::Deserialize;
 use toml::Value;
 
 use super::nodes::Nodes;
+use super::posts::PostEvent;
 
 /// A number from zero to `MOST`.
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -128,6 +129,7 @@ pub(super) enum Verb {
         nodes: Nodes,
         by_s: f64,
     },
+    Post(PostEvent),
 }
 
 #[derive(Clone, Debug, Deserialize)]

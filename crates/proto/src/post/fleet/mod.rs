@@ -97,6 +97,8 @@ pub(crate) struct Fleet<S: Suite> {
     lap: usize,
     /// How many peers are late, by [`seat::Lateness`].
     late: [usize; 3],
+    /// More than a few peers have yet to be tried by every post.
+    is_searching: bool,
     probes_per_s: f64,
     hauled: u64,
     tick_at: Instant,
@@ -118,6 +120,7 @@ impl<S: Suite> Fleet<S> {
             stirred: BTreeSet::new(),
             lap: 0,
             late: [0; 3],
+            is_searching: false,
             probes_per_s: 0.0,
             hauled: 0,
             tick_at: now.mono,
@@ -258,7 +261,8 @@ impl<S: Suite> Fleet<S> {
         if is_beat {
             self.beat_at = now.mono + BEAT - TICK / 2;
             let share = if self.posts.is_empty() { 0.0 } else { LENT_SHARE };
-            self.probes_per_s = estimator.lend(share) / TIMERS.min(self.posts.len().max(1)) as f64;
+            self.probes_per_s =
+                estimator.lend(share, self.is_searching) / TIMERS.min(self.posts.len().max(1)) as f64;
         }
         for post in &mut self.posts {
             let standing = post.judge(now, clock, context.roster.rules().max_delay);

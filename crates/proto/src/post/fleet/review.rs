@@ -15,6 +15,8 @@ use crate::post::Standing;
 use crate::post::message::{Duty, Serve, micros};
 
 const LAP: Duration = Duration::from_secs(1);
+/// One peer in this many is a few, as when members join.
+const FEW_PARTS: usize = 50;
 const REVIEWS_PER_TURN: usize = 48;
 /// A scout gives way after this many probes' time, and this long.
 const PATIENCE: (f64, Duration) = (4.0, Duration::from_secs(5));
@@ -28,6 +30,8 @@ impl<S: Suite> Fleet<S> {
         if self.lap != 0 {
             return;
         }
+        let searching = self.seats.iter().filter(|seat| seat.search.is_under_way()).count();
+        self.is_searching = searching * FEW_PARTS > self.seats.len();
         let mut has_joined = false;
         for post in self.posts.iter_mut().filter(|post| post.is_joining && post.standing == Standing::Fit) {
             let prospect = post.prospect();

@@ -93,6 +93,10 @@ impl Search {
         self.keepers.iter().copied().chain(self.scouts.iter().map(|(post, _)| *post))
     }
 
+    pub fn is_under_way(&self) -> bool {
+        self.scouts.iter().any(|(post, _)| self.sighting(*post).tries == 1)
+    }
+
     /// Whether `post` has yet to try the peer, though it may be nearer than `served_us`.
     pub fn awaits(&self, post: &Prospect, own_us: u32, served_us: u32) -> bool {
         let sighting = self.sighting(post.number);

@@ -1,0 +1,146 @@
+//! Puts a node's or a post's datagrams on the network.
+
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+
+use evencast_netmodel::{HostId, mix};
+use evencast_proto::batch::Batch;
+use evencast_proto::crypto::Suite;
+use evencast_proto::wire::{Frame, MAX_DATAGRAM_BYTES};
+use evencast_proto::{Burst, BurstId, Departure};
+use evencast_types::Instant;
+
+use crate::archive::BatchId;
+use crate::machine::Machine;
+use crate::outbox::Step;
+use crate::post::Content;
+use crate::sender::{HEADER_BYTES, Sender, Sending, Shared};
+
+impl Machine {
+    pub fn send_probe<S: Suite>(&mut self, packet: Vec<u8>, step: &mut Step<S>) {
+        let now_ns = self.core_ns();
+        self.work(step.world.costs.wire.copy_ns);
+        self.probes.count(Instant::from_nanos(now_ns));
+        self.count_sent(packet.len());
+        let key = step.key(now_ns, &packet);
+        step.send_packet(&mut self.origin, now_ns, packet, key, !self.colludes);
+    }
+}
+
+impl<S: Suite> Sender<S> {
+    pub fn departure_ns(&self, machine: &Machine) -> u64 {
+        self.next_due().map_or(u64::MAX, |due| machine.clock.when(due))
+    }
+
+    pub fn send_now(
+        &mut self,
+        machine: &mut Machine,
+        peer: Option<HostId>,
+        to: SocketAddrV4,
+        datagram: &[u8],
+        step: &mut Step<S>,
+    ) {
+        machine.count_sent(datagram.len() + HEADER_BYTES);
+        machine.work(step.world.costs.wire.copy_ns);
+        if let Some(queued_ns) = self.send_untimed(step.world, machine.now_ns, datagram.len()) {
+            let left_ns = machine.core_ns() + queued_ns;
+            // The sealed bytes are left out of the key, so that the cipher does not change the run.
+            let key = mix(step.key(left_ns, &[]), datagram.len() as u64);
+            step.send_datagram(&mut machine.origin, left_ns, peer, to, datagram, key);
+        }
+    }
+
+    /// `signed` is the burst's batch.
+    pub fn take(&mut self, mut burst: Burst<S>, signed: Option<(BatchId, Batch)>, machine: &Machine) {
+        let first_order = signed.as_ref().and_then(|(_, batch)| Some(batch.orders().next()?.id.0 as u64));
+        let sending = Sending {
+            departures: std::mem::take(&mut burst.departures).into(),
+            batch: signed.map(|(id, _)| id),
+            key: first_order.unwrap_or(if burst.id == BurstId::HAUL {
+                machine.core_ns()
+            } else {
+                burst.id.0
+            }),
+            given_ns: machine.core_ns(),
+            last_left_ns: 0,
+            burst: Arc::new(Shared(burst)),
+        };
+        self.queue(sending.departures.front().map_or(Instant::ZERO, |first| first.at), sending);
+    }
+
+    /// Sends the wave that is due, or returns the burst whose last datagram has left.
+    pub fn send_wave(&mut self, wake_ns: u64, machine: &mut Machine, step: &mut Step<S>) -> Option<BurstId> {
+        let mut sending = self.take_due()?;
+        let Some(wave) = sending.departures.front().map(|first| first.at) else {
+            return Some(sending.burst.0.id);
+        };
+        // After a pause the wave is overdue. Otherwise it is on time, whatever the core has done since.
+        let due_ns = wake_ns.max(sending.given_ns);
+        let copies = sending.departures.iter().take_while(|next| next.at == wave).count();
+        self.call_crew(step.world, due_ns, copies);
+        let mut lost = Vec::new();
+        step.outbox.wave.begin();
+        while let Some(departure) = sending.departures.pop_front_if(|next| next.at == wave) {
+            let bytes = sending.burst.0.datagram_bytes(&departure);
+            machine.count_sent(bytes + HEADER_BYTES);
+            let Some(left_ns) = self.send_timed(step.world, due_ns, bytes) else { continue };
+            sending.last_left_ns = sending.last_left_ns.max(left_ns);
+            let is_repeat = step.outbox.wave.is_repeat(&departure);
+            match (send_copy(&sending, &departure, is_repeat, left_ns, machine, step), is_repeat) {
+                (Sent::Lost, false) => lost.push(departure),
+                (Sent::OnItsWay, true) => lost.retain(|first| *first != departure),
+                _ => {}
+            }
+        }
+        if let (Some(batch), true) = (sending.batch, step.world.notes_reads) {
+            lost.retain(|departure| is_own_copy(&sending.burst.0, departure));
+            step.outbox.notes.losses.extend(lost.iter().map(|departure| (batch, departure.peer)));
+        }
+        let next =
+            sending.departures.front().map_or(machine.clock.mono(sending.last_left_ns), |next| next.at);
+        self.queue(next, sending);
+        None
+    }
+}
+
+enum Sent {
+    OnItsWay,
+    Lost,
+}
+
+fn send_copy<S: Suite>(
+    sending: &Sending<S>,
+    departure: &Departure,
+    is_repeat: bool,
+    left_ns: u64,
+    machine: &mut Machine,
+    step: &mut Step<S>,
+) -> Sent {
+    let (world, burst, peer) = (step.world, &sending.burst.0, departure.peer);
+    // A key's place among the payloads depends on the relay groups, so it must not name the packet.
+    let from_last = (burst.payloads.len() - usize::from(departure.payload)) as u64;
+    let key = mix(sending.key, from_last * 2 + u64::from(is_repeat));
+    if burst.id == BurstId::HAUL || !world.at_home[peer.index()] {
+        let mut datagram = [0; MAX_DATAGRAM_BYTES];
+        let (to, length) = burst.seal(departure, &mut datagram);
+        step.send_datagram(
+            &mut machine.origin,
+            left_ns,
+            world.network.host_at(*to.ip()),
+            to,
+            &datagram[..length],
+            key,
+        );
+        return Sent::OnItsWay;
+    }
+    let copy = || Content::Copy { burst: Arc::clone(&sending.burst), payload: departure.payload };
+    let Some(trip) = world.network.carry(machine.id().into(), peer.into(), key) else { return Sent::Lost };
+    step.travel(&mut machine.origin, peer.into(), left_ns, trip, copy);
+    Sent::OnItsWay
+}
+
+/// Whether its receiver cannot read the batch without it. A shard for relaying has spares.
+fn is_own_copy<S: Suite>(burst: &Burst<S>, departure: &Departure) -> bool {
+    let frames = &burst.payloads[usize::from(departure.payload)].frames;
+    departure.timed || matches!(Frame::decode(&mut &frames[..]), Some(Frame::Shard { .. }))
+}
