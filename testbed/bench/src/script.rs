@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::body::{Shape, body_name, seal_shards};
-use evencast_proto::wire::{BodyKey, Frame, Head, Lane, MAX_GROUP, Piece, Shard};
+use evencast_proto::wire::{BodyKey, DIGEST_HEADS, Frame, Head, Lane, MAX_GROUP, Piece, Shard};
 use evencast_proto::{BATCH_EVERY, Production, SecretKey};
 use evencast_types::{Instant, NodeId, Now};
 use evencast_world::Order;
@@ -26,7 +26,6 @@ const SHARDS_EARLIEST: Duration = Duration::from_micros(2_800);
 const SHARDS_LATEST: Duration = Duration::from_micros(2_000);
 const DIGEST_EVERY: Duration = Duration::from_millis(8);
 const DIGEST_LAG: Duration = Duration::from_millis(2);
-const DIGEST_HEADS: usize = 128;
 
 /// Before the load, every peer sends this many batches with no orders. The subject is then like a
 /// node that has been up for a while, which has a table for each key.
