@@ -22,6 +22,9 @@ pub struct Parts {
     pub estimator: Box<dyn FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send>,
     #[cfg(feature = "testbed")]
     pub conduct: Option<Box<dyn evencast_proto::Conduct<evencast_proto::Production>>>,
+    /// Lets a tap with the node's key open its sessions.
+    #[cfg(feature = "testbed")]
+    pub is_tapped: bool,
     pub route: RoutePolicy,
     /// In place of what the node expects of this host, its number of sending threads included.
     pub costs: Option<WireCosts>,
@@ -45,6 +48,8 @@ impl Parts {
             estimator: Box::new(make),
             #[cfg(feature = "testbed")]
             conduct: None,
+            #[cfg(feature = "testbed")]
+            is_tapped: false,
             route,
             costs,
             spin,

@@ -102,7 +102,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     let setup = Setup { me, secret, roster: Arc::clone(&roster), seed, costs, route, estimator, store: log };
     let core = Core::new(setup, now);
     #[cfg(feature = "testbed")]
-    let core = core.with_conduct(parts.conduct);
+    let core = core.with_conduct(parts.conduct).tapped(parts.is_tapped);
 
     let endpoints: Vec<_> = link.endpoints().iter().map(ToString::to_string).collect();
     tracing::info!(

@@ -10,13 +10,12 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::admission::pace::Pace;
+use crate::admission::cost::Cost;
+use crate::admission::{Admission, Payer};
 use crate::session::seal::first_word;
 use crate::status::Counters;
 use crate::wire::Frame;
 
-/// How much of a peer's allowance of work it may spend at once.
-const SERVICE_BURST: Duration = Duration::from_millis(200);
 const UNKNOWN_RTT: Duration = Duration::from_millis(400);
 const STAMP_TIME_BITS: u32 = 32;
 const STAMP_LIFE: Duration = Duration::from_secs(5);
@@ -38,9 +37,6 @@ pub(crate) struct Peer {
     pub guest: Guest,
     /// Timed to the peer itself, so a liar can stretch it. It picks neighbours and timeouts, never a hold.
     rtt_us: Option<std::num::NonZeroU32>,
-    service: Pace,
-    /// Bad signatures and useless keys. Apart from `service`, so that a peer's fetches never cost it its timed copies.
-    waste: Pace,
 }
 
 impl Peer {
@@ -54,6 +50,7 @@ pub(crate) struct Context {
     pub roster: Arc<Roster>,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
+    pub admission: Admission,
     /// By id. It never shrinks, so an id that was once valid stays in range.
     pub peers: Vec<Peer>,
     /// Changes whenever a peer's `up` does, or who serves it.
@@ -76,6 +73,7 @@ impl Context {
             secret: rng.random(),
             rng,
             counters: Counters::default(),
+            admission: Admission::default(),
             peers_revision: 0,
             most_credit_us: Vec::new(),
             leavers: Vec::new(),
@@ -151,23 +149,25 @@ impl Context {
         (0..16).find_map(|_| self.roster.ids().choose(&mut self.rng).copied().filter(|&id| self.is_up(id)))
     }
 
-    /// Whether `peer` has allowance left to make this node work for it.
-    pub fn may_serve(&self, now: Instant, peer: NodeId) -> bool {
-        self.peers[peer.index()].service.allows(now, SERVICE_BURST)
+    /// `peer` has shown that it receives at its address, and holds a new session's key.
+    pub fn handle_session(&mut self, peer: NodeId) {
+        self.peers_revision += u64::from(!std::mem::replace(&mut self.peers[peer.index()].up, true));
+        self.counters.sessions += 1;
     }
 
-    /// Each peer's allowance is one second of `cost` a second.
-    pub fn charge(&mut self, now: Instant, peer: NodeId, cost: Duration) {
-        self.peers[peer.index()].service.charge(now, cost);
+    pub fn payer(&self, id: NodeId) -> Payer {
+        Payer { id, is_neighbour: false, members: self.roster.ids().len() }
     }
 
-    /// Whether a batch or key from `peer` is worth checking, after those that came to nothing.
-    pub fn may_check(&self, now: Instant, peer: NodeId) -> bool {
-        self.peers[peer.index()].waste.allows(now, SERVICE_BURST)
-    }
-
-    pub fn charge_waste(&mut self, now: Instant, peer: NodeId, cost: Duration) {
-        self.peers[peer.index()].waste.charge(now, cost);
+    /// Charges `peer` for work that it asks for, or says that it has asked too much.
+    pub fn admit(&mut self, now: Instant, peer: NodeId, cost: Cost) -> bool {
+        let payer = self.payer(peer);
+        let is_allowed = self.admission.allows(now, payer, cost.account);
+        if is_allowed {
+            self.admission.charge(now, payer, cost);
+        }
+        self.counters.dropped_over_rate += u64::from(!is_allowed);
+        is_allowed
     }
 
     /// A number that every member draws alike for these two, from the roster's seed.

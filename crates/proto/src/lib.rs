@@ -34,7 +34,7 @@ pub use publish::calendar::WireCosts;
 pub use publish::order_ids::ID_MEMORY;
 pub use publish::planner::RoutePolicy;
 pub use publish::publisher::BATCH_EVERY;
-pub use session::seal;
+pub use session::{keys, seal};
 pub use status::{Counters, Health, PeerInfo};
 pub use store::{Mark, Record, Store};
 pub use stream::{LATE_AFTER, fork};

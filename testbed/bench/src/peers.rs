@@ -7,8 +7,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
-use evencast_proto::seal::{self, PairSecret, key_hint};
-use evencast_proto::wire::{Datagram, ENVELOPE_BYTES, Envelope, Frame, Hello, Lane, Recovered};
+use evencast_proto::crypto::Parties;
+use evencast_proto::keys::{HelloKey, prologue};
+use evencast_proto::seal;
+use evencast_proto::wire::hello::{Hello, KeyHint, Step};
+use evencast_proto::wire::{Datagram, ENVELOPE_BYTES, Envelope, Frame, Lane, Recovered};
 use evencast_proto::{MAX_DATAGRAM_BYTES, Production, Suite};
 use evencast_sys::host::{LinkSocket, NextHop, clock, packet_header};
 use evencast_types::{Instant, NodeId};
@@ -17,8 +20,6 @@ use rustc_hash::FxHashMap;
 use crate::cast::Cast;
 use crate::subject::Booking;
 
-/// A peer that never restarts needs only one token.
-const TOKEN: u64 = 1;
 /// A witness gathers its acknowledgements for this long.
 const WITNESS_SYNC: Duration = Duration::from_millis(25);
 const WITNESSES: usize = 128;
@@ -149,31 +150,22 @@ impl<'a> Responder<'a> {
         }
     }
 
-    fn greet(&mut self, now: Instant, peer: NodeId, hello: &Hello) {
+    fn greet(&mut self, now: Instant, peer: NodeId, offer: &Hello) {
         let cast = self.peers.cast;
-        if hello.settled {
-            self.answer(now, peer, &Frame::Status { locality: cast.locality[peer.index()] });
-            // The subject is a witness for as many publishers as it has witnesses.
-            if peer.index().is_multiple_of((cast.nearest.len() / WITNESSES).max(4)) {
-                self.answer(now, peer, &Frame::Solicit { end: 0 });
-            }
+        if offer.step != Step::Offer {
             return;
         }
-        let (key, theirs) = (cast.venue.secret(peer), cast.venue.secret(cast.subject).public());
-        let secret =
-            PairSecret::agree::<Production>(&key, &theirs, cast.roster.name()).expect("the key is real");
-        let cipher = || secret.cipher::<Production>([(peer, TOKEN), (hello.from, hello.token)]);
-        self.peers.sessions[peer.index()].cipher.get_or_init(cipher);
-        let reply = Hello {
-            from: peer,
-            key_hint: key_hint(&key.public()),
-            settled: false,
-            token: TOKEN,
-            token_echo: hello.token,
-            stamp: 0,
-            stamp_echo: hello.stamp,
-        };
-        self.due.push(Reverse((now + cast.round_trip(peer), peer, Answer::Hello(secret.tag_hello(&reply)))));
+        let (mine, theirs) = (&cast.venue.secret(peer), &cast.venue.secret(cast.subject).public());
+        let prologue = &prologue(cast.roster.name(), cast.subject, peer);
+        // One ephemeral key gives an offer that comes twice the same answer.
+        let (key, noise) = Production::respond(Parties { mine, theirs, prologue }, [1; 32], &offer.noise)
+            .expect("the subject is honest");
+        self.peers.sessions[peer.index()].cipher.get_or_init(|| Production::cipher(&key));
+        let key = KeyHint::of(&mine.public());
+        let answer = Hello { from: peer, key, step: Step::Answer, stamp_echo: offer.stamp, noise, ..*offer };
+        let tagger =
+            HelloKey::agree::<Production>(mine, theirs, cast.roster.name()).expect("the key is real");
+        self.due.push(Reverse((now + cast.round_trip(peer), peer, Answer::Hello(tagger.datagram(&answer)))));
     }
 
     /// The capture cuts datagrams short, so no tag can be checked. The cipher is a stream, and sealing
@@ -190,6 +182,15 @@ impl<'a> Responder<'a> {
 
     fn handle_frame(&mut self, now: Instant, peer: NodeId, frame: Frame<'_>) {
         match frame {
+            Frame::Greeted { stamp, .. } => {
+                let cast = self.peers.cast;
+                self.answer(now, peer, &Frame::Greeted { stamp_echo: stamp, stamp: 0 });
+                self.answer(now, peer, &Frame::Status { locality: cast.locality[peer.index()] });
+                // The subject is a witness for as many publishers as it has witnesses.
+                if peer.index().is_multiple_of((cast.nearest.len() / WITNESSES).max(4)) {
+                    self.answer(now, peer, &Frame::Solicit { end: 0 });
+                }
+            }
             Frame::Solicit { end } => self.acknowledge(now, peer, end),
             Frame::Recover { proposal } => {
                 self.next_ack[peer.index()] = Some(now);

@@ -62,6 +62,6 @@ pub fn run_host(directory: &Path, node: NodeId, colludes: bool) -> anyhow::Resul
             None => estimator,
         }
     });
-    let parts = Parts { estimator, conduct, wall_step_ns: Some(wall_step_ns), ..production };
+    let parts = Parts { estimator, conduct, is_tapped: true, wall_step_ns: Some(wall_step_ns), ..production };
     evencast_node::run(&NodeConfig::read(&files.config(node))?, parts)
 }

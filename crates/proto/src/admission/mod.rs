@@ -1,3 +1,227 @@
-//! Bounds on the work that peers can cause.
+//! Bounds on the work that peers can make this node do.
+//!
+//! Every frame has a [`cost`], in time on the core thread, and an [`Account`] that pays it. Each account has
+//! a budget: a share for every member, and a pool for all together. A peer that keeps within its share
+//! is served whatever the others do, so colluders can take the pool and their own shares, and nothing else.
+//!
+//! Two kinds of work have bounds of their own. Well-signed batches keep to the venue's rate for each publisher,
+//! in [`pace`]. Answers to fetches are never refused, and take turns in a [`fair_queue`].
 
+pub(crate) mod cost;
+pub(crate) mod fair_queue;
 pub(crate) mod pace;
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+use rustc_hash::FxHashMap;
+
+use cost::Cost;
+use pace::Pace;
+
+/// Accounts are apart so that what one member can make another do never costs that one anything else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Account {
+    Handshake,
+    /// Checks of the peer's own timed batches that came to nothing.
+    Timed,
+    /// Checks of what it passes on from others.
+    Hearsay,
+    /// Passing its shards on, and asking for those that are missing. Its well-signed batches earn credit here.
+    Relaying,
+    Requests,
+}
+
+/// Rates are microseconds of work in each second.
+struct Budget {
+    /// Split evenly among the members.
+    shares: u64,
+    /// More, for each of the few peers that this node repairs with.
+    neighbour: u64,
+    pool: u64,
+    /// How far a peer may run ahead of its share.
+    burst: Duration,
+}
+
+impl Account {
+    const COUNT: usize = 5;
+
+    const fn budget(self) -> Budget {
+        let (shares, neighbour, pool, burst_us) = match self {
+            Self::Handshake => (60_000, 0, 4_000, 600),
+            Self::Timed | Self::Hearsay => (20_000, 0, 4_000, 500),
+            Self::Relaying => (40_000, 0, 10_000, 1_000),
+            Self::Requests => (100_000, 2_000, 20_000, 300),
+        };
+        Budget { shares, neighbour, pool, burst: Duration::from_micros(burst_us) }
+    }
+}
+
+/// A pool holds what it gains in this time.
+const POOL_BURST: Duration = Duration::from_millis(250);
+/// All peers' bursts together come at no more than their shares' rate, and this far ahead of it.
+const BURSTS_TOGETHER: Duration = Duration::from_millis(100);
+/// A peer that is no further than this ahead of its share is not bursting.
+const STEADY: Duration = Duration::from_millis(100);
+const MOST_CREDIT: Duration = Duration::from_millis(10);
+
+/// The peer that is to pay.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Payer {
+    pub id: NodeId,
+    pub is_neighbour: bool,
+    /// How many members there are to share with.
+    pub members: usize,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Balance {
+    share: Pace,
+    credit: Duration,
+}
+
+/// What a piece of work is paid from.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Credit,
+    Share,
+    Burst,
+    Pool,
+}
+
+#[derive(Default)]
+struct Ledger {
+    /// Only of peers that have spent or earned lately.
+    balances: FxHashMap<NodeId, Balance>,
+    bursts: Pace,
+    pool: Pace,
+}
+
+#[derive(Default)]
+pub(crate) struct Admission {
+    ledgers: [Ledger; Account::COUNT],
+}
+
+impl Admission {
+    /// Whether `payer` may cause more work. One piece may overdraw, so its size need not be known yet.
+    pub fn allows(&self, now: Instant, payer: Payer, account: Account) -> bool {
+        self.ledgers[account as usize].source(now, payer, &account.budget()).is_some()
+    }
+
+    pub fn charge(&mut self, now: Instant, payer: Payer, Cost { account, work }: Cost) {
+        let (ledger, budget) = (&mut self.ledgers[account as usize], account.budget());
+        let source = ledger.source(now, payer, &budget).unwrap_or(Source::Share);
+        if source == Source::Pool {
+            return ledger.pool.charge(now, time_to_gain(work, budget.pool, 1));
+        }
+        if source == Source::Burst {
+            ledger.bursts.charge(now, time_to_gain(work, budget.shares, 1));
+        }
+        let balance = ledger.balance(now, payer.id);
+        let owed = work.saturating_sub(balance.credit);
+        balance.credit = balance.credit.saturating_sub(work);
+        balance.share.charge(now, budget.time_to_gain(owed, payer));
+    }
+
+    pub fn earn(&mut self, now: Instant, peer: NodeId, Cost { account, work }: Cost) {
+        let balance = self.ledgers[account as usize].balance(now, peer);
+        balance.credit = MOST_CREDIT.min(balance.credit + work);
+    }
+
+    pub fn has_spent(&self, peer: NodeId, account: Account) -> bool {
+        self.ledgers[account as usize].balances.contains_key(&peer)
+    }
+}
+
+impl Ledger {
+    fn source(&self, now: Instant, payer: Payer, budget: &Budget) -> Option<Source> {
+        let Some(balance) = self.balances.get(&payer.id) else { return Some(Source::Share) };
+        if !balance.credit.is_zero() {
+            Some(Source::Credit)
+        } else if balance.share.allows(now, STEADY) {
+            Some(Source::Share)
+        } else if self.pool.allows(now, POOL_BURST) {
+            Some(Source::Pool)
+        } else {
+            let may_burst = balance.share.allows(now, budget.time_to_gain(budget.burst, payer));
+            (may_burst && self.bursts.allows(now, BURSTS_TOGETHER)).then_some(Source::Burst)
+        }
+    }
+
+    fn balance(&mut self, now: Instant, peer: NodeId) -> &mut Balance {
+        if self.balances.len() == self.balances.capacity() && !self.balances.contains_key(&peer) {
+            self.balances.retain(|_, it| !it.credit.is_zero() || !it.share.allows(now, Duration::ZERO));
+            self.balances.reserve(self.balances.len());
+        }
+        self.balances.entry(peer).or_default()
+    }
+}
+
+impl Budget {
+    fn time_to_gain(&self, work: Duration, payer: Payer) -> Duration {
+        let members = payer.members.max(1) as u64;
+        time_to_gain(work, self.shares + u64::from(payer.is_neighbour) * self.neighbour * members, members)
+    }
+}
+
+/// How long one of `parts` equal parts of `rate` takes to allow `work`.
+fn time_to_gain(work: Duration, rate: u64, parts: u64) -> Duration {
+    Duration::from_nanos((work.as_nanos() as u64).saturating_mul(parts * 1_000_000) / rate)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MEMBERS: u16 = 4000;
+    const COLLUDERS: u16 = 600;
+    const COST: Cost = Cost { account: Account::Requests, work: Duration::from_micros(20) };
+
+    fn admit(admission: &mut Admission, ms: u64, id: u16, cost: Cost) -> bool {
+        let payer = Payer { id: NodeId(id), is_neighbour: false, members: MEMBERS.into() };
+        let now = Instant::from_nanos(ms * 1_000_000);
+        let is_admitted = admission.allows(now, payer, cost.account);
+        if is_admitted {
+            admission.charge(now, payer, cost);
+        }
+        is_admitted
+    }
+
+    /// The work that colluders get by asking until they are refused.
+    fn flood(admission: &mut Admission, ms: u64, cost: Cost) -> Duration {
+        let take =
+            |id| std::iter::from_fn(|| admit(admission, ms, id, cost).then_some(cost.work)).sum::<Duration>();
+        (0..COLLUDERS).map(take).sum()
+    }
+
+    #[test]
+    fn colluders_get_their_shares_and_the_pool_and_a_peer_within_its_share_is_never_refused() {
+        let (mut admission, mut taken) = (Admission::default(), Duration::ZERO);
+        for ms in (0..100_000).step_by(50) {
+            taken += flood(&mut admission, ms, COST);
+            if ms % 1000 == 0 {
+                assert!((COLLUDERS..MEMBERS).all(|id| admit(&mut admission, ms, id, COST)));
+            }
+        }
+        let Budget { shares, pool, .. } = COST.account.budget();
+        let due = Duration::from_micros(100 * (shares * 15 / 100 + pool));
+        assert!(due.mul_f64(0.95) < taken && taken < due.mul_f64(1.06), "{taken:?}");
+    }
+
+    #[test]
+    fn a_volley_of_saved_shares_is_cut_short() {
+        assert!(flood(&mut Admission::default(), 0, COST) < Duration::from_millis(30));
+    }
+
+    #[test]
+    fn a_publisher_spends_what_it_has_earned_whatever_others_have_taken() {
+        let mut admission = Admission::default();
+        let cost = Cost { account: Account::Relaying, work: Duration::from_micros(400) };
+        flood(&mut admission, 0, cost);
+        for _ in 0..100 {
+            admission.earn(Instant::ZERO, NodeId(COLLUDERS), cost);
+            assert!(admit(&mut admission, 0, COLLUDERS, cost));
+        }
+        assert_eq!([(); 2].map(|()| admit(&mut admission, 0, COLLUDERS, cost)), [true, false]);
+    }
+}

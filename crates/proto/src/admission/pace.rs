@@ -15,6 +15,11 @@ impl Pace {
         self.0 <= now + burst
     }
 
+    /// When it will next allow anything.
+    pub fn allows_at(self, burst: Duration) -> Instant {
+        self.0 - burst
+    }
+
     pub fn charge(&mut self, now: Instant, cost: Duration) {
         self.0 = self.0.max(now) + cost;
     }

@@ -3,6 +3,7 @@
 use evencast_types::{Instant, NodeId, Now, PublicKey, Roster};
 
 use super::Core;
+use crate::admission::Account;
 use crate::crypto::{Hash, Signature, Suite};
 use crate::store::Store;
 use crate::wire::batch::{Batch, Receipt};
@@ -64,10 +65,12 @@ impl<S: Suite, L: Store> Core<S, L> {
             return None;
         };
         let from = envelope.from;
-        if !self.context.may_check(now, from) || !self.streams.is_within_rate(now, from) {
+        if !self.allows(now, from, Account::Timed) || !self.streams.is_within_rate(now, from) {
             return None;
         }
-        Unchecked::of(&Batch::decode(piece.bytes.to_vec().into())?.receipt(), &self.context.roster)
+        let batch = Batch::decode(piece.bytes.to_vec().into())?;
+        let is_new = batch.header().publisher == from && !self.streams.has(from, batch.header().end());
+        is_new.then(|| Unchecked::of(&batch.receipt(), &self.context.roster))?
     }
 
     /// As [`Self::handle_datagram`], but the signature that is `proven` is not checked again.

@@ -18,6 +18,14 @@ impl<S: Suite, L: Store> Core<S, L> {
         self
     }
 
+    /// Lets a [`crate::Tap`] with this node's key open its sessions, which then have no forward secrecy.
+    pub fn tapped(mut self, is_tapped: bool) -> Self {
+        if is_tapped {
+            self.sessions.allow_tap();
+        }
+        self
+    }
+
     /// Only for tests: no setup, option or file names a defence.
     pub fn without(mut self, defence: Defence) -> Self {
         self.streams.defences.removed = Some(defence);

@@ -4,6 +4,7 @@ mod ahead;
 #[cfg(feature = "testbed")]
 mod conducted;
 mod echo;
+mod meter;
 mod posts;
 mod receive;
 mod relayed;
@@ -140,7 +141,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let mut core = Self {
             estimator,
             public: secret.public(),
-            sessions: Sessions::new(secret.clone()),
+            sessions: Sessions::new(now, secret.clone(), &seed),
             fleet: Fleet::new(now, secret.clone(), blake3::derive_key("evencast fleet", &seed)),
             leases: Leases::new(),
             publisher: Publisher::new(

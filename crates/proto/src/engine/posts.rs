@@ -41,26 +41,24 @@ impl<S: Suite, L: Store> Core<S, L> {
         };
         let (owner, is_up) = (envelope.from, self.context.is_up(envelope.from));
         let counters = &mut self.context.counters;
-        let mut frames = match self.leases.open(arrived.mono, post, envelope, datagram) {
+        let frames = match self.leases.open(arrived.mono, post, envelope, datagram) {
             Ok(frames) if is_up => frames,
             Ok(_) | Err(Unopened::NoLease) => return counters.dropped_no_session += 1,
             Err(Unopened::Repeated) => return counters.copies_repeated += 1,
             Err(Unopened::Forged) => return counters.dropped_forged += 1,
         };
-        #[cfg(feature = "testbed")]
-        self.run_conduct(|conduct, out| conduct.handle_frames(arrived, owner, frames, out));
-        while let Some(frame) = Frame::decode(&mut frames) {
-            // A post speaks for its owner in nothing but the owner's signed batches.
-            match frame {
+        // A post speaks for its owner in nothing but the owner's signed batches.
+        self.handle_frames(arrived, owner, frames, |frame| {
+            matches!(
+                frame,
                 Frame::Copy { .. }
-                | Frame::Key { .. }
-                | Frame::Shard { .. }
-                | Frame::Relay { .. }
-                | Frame::Spare { .. }
-                | Frame::Knock {} => self.handle_frame(arrived, owner, frame),
-                _ => self.context.counters.dropped_unasked += 1,
-            }
-        }
+                    | Frame::Key { .. }
+                    | Frame::Shard { .. }
+                    | Frame::Relay { .. }
+                    | Frame::Spare { .. }
+                    | Frame::Knock {}
+            )
+        });
     }
 
     pub(super) fn send_lease_receipt(&mut self, owner: NodeId) {

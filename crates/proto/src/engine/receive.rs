@@ -5,28 +5,23 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
+use crate::admission::{Account, cost};
 use crate::context::Guest;
 use crate::crypto::Suite;
 use crate::post::PostNumber;
 use crate::repair::Grounds;
 use crate::repair::anti_entropy::{answer_ping, print};
+use crate::session::HELLO_STAMP;
 use crate::store::Store;
 use crate::stream::embargo::{EMBARGO, NAMED_AFTER};
 use crate::stream::fork::Fork;
 use crate::stream::{Change, Checked};
 use crate::wire::batch::{Batch, Receipt};
-use crate::wire::{BodyKey, Datagram, Frame, Head, Hello, Ping, PrintedHead, Shard};
+use crate::wire::{BodyKey, Datagram, Frame, Head, Ping, PrintedHead, Shard};
 
 /// A hole may be only two datagrams that swapped places.
 const REORDER_WAIT: Duration = Duration::from_micros(300);
 const FORK_FAN_OUT: usize = 4;
-// What each of these takes from a peer's allowance of one second a second.
-const BAD_SIGNATURE_COST: Duration = Duration::from_millis(20);
-const IDLE_KEY_COST: Duration = Duration::from_micros(200);
-const PROOF_COST: Duration = Duration::from_millis(5);
-const PING_COST: Duration = Duration::from_millis(1);
-const REQUEST_COST: Duration = Duration::from_micros(200);
-const FORWARD_COST: Duration = Duration::from_micros(10);
 
 impl<S: Suite, L: Store> Core<S, L> {
     /// Opens `datagram` in place. `arrived` is the kernel's timestamp.
@@ -36,39 +31,34 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         let envelope = match Datagram::decode(datagram) {
             Some(Datagram::Sealed(envelope)) => envelope,
-            Some(Datagram::Hello(hello)) => return self.handle_hello(arrived.mono, &hello, datagram),
+            Some(Datagram::Hello(hello)) => {
+                if self.sessions.handle_hello(arrived.mono, &mut self.context, &hello, datagram) {
+                    self.handle_session(arrived.mono, hello.from);
+                }
+                return;
+            }
             Some(Datagram::OtherVersion) => return self.context.counters.dropped_other_version += 1,
             None => return self.context.counters.dropped_malformed += 1,
         };
-        let Some(mut frames) = self.sessions.open(&mut self.context, envelope, datagram) else { return };
-        #[cfg(feature = "testbed")]
-        self.run_conduct(|conduct, out| conduct.handle_frames(arrived, envelope.from, frames, out));
-        while !frames.is_empty() {
-            match Frame::decode(&mut frames) {
-                Some(frame) => self.handle_frame(arrived, envelope.from, frame),
-                None => return self.context.counters.dropped_malformed += 1,
-            }
+        let Some(opened) = self.sessions.open(&mut self.context, envelope, datagram) else { return };
+        if opened.is_new_session {
+            self.handle_session(arrived.mono, envelope.from);
         }
+        self.handle_frames(arrived, envelope.from, opened.frames, |_| true);
     }
 
-    fn handle_hello(&mut self, now: Instant, hello: &Hello, datagram: &[u8]) {
-        let (peer, context) = (hello.from, &mut self.context);
-        let greeting = self.sessions.handle_hello(now, context, hello, datagram);
-        if greeting.wants_proof || (greeting.new_session && self.locality.is_announced()) {
-            self.locality.tell(context, [peer]);
+    fn handle_session(&mut self, now: Instant, peer: NodeId) {
+        if self.locality.is_announced() {
+            self.locality.tell(&mut self.context, [peer]);
         }
-        if greeting.new_session {
-            if self.witnesses.contains(peer) {
-                context.send(peer, &Frame::Solicit { end: 0 });
-            }
-            self.estimator.handle_peer_up(now, peer);
-            self.renew_bypass(peer);
-            self.leases.forget(peer);
-            self.fleet.handle_new_session(now, peer);
+        if self.witnesses.contains(peer) {
+            self.context.send(peer, &Frame::Solicit { end: 0 });
         }
-        if greeting.new_session || greeting.wants_proof {
-            self.handle_round_trip(now, peer);
-        }
+        self.estimator.handle_peer_up(now, peer);
+        self.renew_bypass(peer);
+        self.leases.forget(peer);
+        self.fleet.handle_new_session(now, peer);
+        self.handle_round_trip(now, peer);
     }
 
     fn handle_round_trip(&mut self, now: Instant, peer: NodeId) {
@@ -78,9 +68,6 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn handle_frame(&mut self, arrived: Now, from: NodeId, frame: Frame<'_>) {
         let now = arrived.mono;
-        if !self.afford(now, from, &frame) {
-            return self.context.counters.dropped_over_rate += 1;
-        }
         match frame {
             Frame::Copy { piece } if piece.publisher == from => {
                 let batch = self.assembly.handle_piece(now, from, &piece);
@@ -90,7 +77,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 let batch = self.assembly.handle_piece(now, from, &piece);
                 self.take_in(arrived, batch, from, false);
             }
-            Frame::Key { key } if self.context.may_check(now, from) => self.handle_key(arrived, from, &key),
+            Frame::Key { key } if self.allows(now, from, Account::Timed) => {
+                self.handle_key(arrived, from, &key)
+            }
             Frame::Shard { shard } => self.handle_shard(arrived, &shard),
             Frame::Relay { group, shard } if shard.publisher == from => {
                 self.spares.handle_relay(&mut self.context, group, shard);
@@ -127,14 +116,23 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.neighbours.name_due(now, &mut self.streams);
                 answer_ping(now, &mut self.context, &self.streams, from, ping, self.locality.name());
             }
+            Frame::Greeted { stamp_echo, stamp }
+                if self.context.handle_stamp(now, from, HELLO_STAMP, stamp_echo) =>
+            {
+                if stamp != 0 {
+                    self.context.send(from, &Frame::Greeted { stamp_echo: stamp, stamp: 0 });
+                }
+                self.handle_round_trip(now, from);
+            }
             Frame::Pong { ping, locality, heads }
-                if self.context.handle_stamp(now, from, ping.page, ping.stamp) =>
+                if ping.page != HELLO_STAMP
+                    && self.context.handle_stamp(now, from, ping.page, ping.stamp) =>
             {
                 self.context.set_locality(from, locality);
                 self.handle_pong(now, from, ping, &heads);
             }
             Frame::Receipt { receipt } => self.handle_receipt(now, from, *receipt),
-            Frame::Fork { fork } => self.handle_fork(now, *fork),
+            Frame::Fork { fork } => self.handle_fork(now, from, *fork),
             Frame::Solicit { end } => {
                 self.context.peers[from.index()].witnessed = true;
                 self.attester.owe(now, from);
@@ -165,33 +163,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
     }
 
-    /// Charges `from` for a frame that makes this node work, or says that it has asked too much.
-    fn afford(&mut self, now: Instant, from: NodeId, frame: &Frame<'_>) -> bool {
-        let cost = match frame {
-            Frame::Relay { group, .. } => FORWARD_COST * group.len() as u32,
-            Frame::Ping { .. }
-            | Frame::Pong { .. }
-            | Frame::Echo { .. }
-            | Frame::Follow {}
-            | Frame::Delegate { .. }
-            | Frame::Knock {}
-            | Frame::Leased { .. }
-            | Frame::Unserved {}
-            | Frame::Bypass {}
-            | Frame::Need { .. }
-            | Frame::Status { .. }
-            | Frame::Guest { .. } => PING_COST,
-            Frame::Fork { .. } => PROOF_COST,
-            Frame::Receipt { .. } | Frame::Solicit { .. } | Frame::Recover { .. } => REQUEST_COST,
-            // Its answer is charged by size.
-            Frame::Fetch { .. } => Duration::ZERO,
-            _ => return true,
-        };
-        let may_serve = self.context.may_serve(now, from);
-        self.context.charge(now, from, if may_serve { cost } else { Duration::ZERO });
-        may_serve
-    }
-
     fn expects_repair(&self, publisher: NodeId, from: NodeId) -> bool {
         #[cfg(feature = "testbed")]
         if self.conduct.as_ref().is_some_and(|it| it.takes_unasked()) {
@@ -207,11 +178,17 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     fn handle_key(&mut self, arrived: Now, publisher: NodeId, key: &BodyKey) {
         let batch = self.assemble_key(arrived.mono, publisher, key);
+        if batch.is_none() || self.streams.has(publisher, key.end) {
+            self.charge(arrived.mono, publisher, cost::of_idle_key(key.batch_bytes.into()));
+        }
         if batch.is_some() {
             return self.take_in(arrived, batch, publisher, true);
         }
         self.context.counters.keys_without_body += 1;
-        self.context.charge_waste(arrived.mono, publisher, IDLE_KEY_COST);
+        if !self.allows(arrived.mono, publisher, cost::CHASE.account) {
+            return;
+        }
+        self.charge(arrived.mono, publisher, cost::CHASE);
         self.handle_claim(
             arrived.mono + NAMED_AFTER,
             publisher,
@@ -264,17 +241,19 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.context.roster.member(publisher).is_none() {
             return;
         }
-        self.server.handle_later_batch(&self.streams, from, &theirs.header);
-        let mine = self.streams.batch_after(publisher, theirs.header.previous.end);
-        if let Some(fork) = mine.and_then(|mine| Fork::between(mine.receipt(), theirs)) {
-            self.context.charge(now, from, PROOF_COST);
-            self.handle_fork(now, fork);
+        let read_bytes = self.server.handle_later_batch(&self.streams, from, &theirs.header);
+        self.charge(now, from, cost::of_reading(read_bytes));
+        let Some(mine) = self.streams.batch_after(publisher, theirs.header.previous.end) else { return };
+        self.charge(now, from, cost::of_reading(mine.bytes().len()));
+        if let Some(fork) = Fork::between(mine.receipt(), theirs) {
+            self.handle_fork(now, from, fork);
         }
     }
 
-    fn handle_fork(&mut self, now: Instant, fork: Fork) {
+    fn handle_fork(&mut self, now: Instant, from: NodeId, fork: Fork) {
         if self.streams.is_news(&fork)
             && self.streams.store.has_room()
+            && self.context.admit(now, from, cost::PROOF)
             && fork.is_signed::<S>(&self.context.roster)
         {
             self.streams.record_fork(&mut self.context, fork, None);
@@ -290,18 +269,16 @@ impl<S: Suite, L: Store> Core<S, L> {
         if !self.follows(publisher) {
             return self.context.counters.dropped_unasked += 1;
         }
-        if timed {
-            self.estimator.handle_arrival(
-                arrived.mono,
-                publisher,
-                header.count,
-                arrived.wall.nanos_after(header.instant),
-            );
-        }
-        let may_check = self.context.may_check(arrived.mono, from);
+        let (batch_bytes, late_ns) = (batch.bytes().len(), arrived.wall.nanos_after(header.instant));
+        let fine = cost::of_bad_signature(timed, batch_bytes);
+        let may_check = self.allows(arrived.mono, from, fine.account);
         let counters = &mut self.context.counters;
         if self.streams.has(publisher, header.end()) {
             counters.batches_repeated += 1;
+            // Its orders have been counted, or came by repair. Only its lateness is news.
+            if timed {
+                self.estimator.handle_arrival(arrived.mono, publisher, 0, late_ns);
+            }
         } else if !may_check || !self.streams.is_within_rate(arrived.mono, publisher) {
             counters.dropped_over_rate += 1;
         } else if !self.streams.store.has_room() {
@@ -317,14 +294,20 @@ impl<S: Suite, L: Store> Core<S, L> {
                     .is_some_and(|it| receipt.is_signed_by::<S>(roster.name(), it.keys.iter()));
             if !is_signed && (timed || !receipt.is_signed_by_former_key::<S>(roster)) {
                 self.context.counters.dropped_bad_signature += 1;
-                self.context.charge_waste(arrived.mono, from, BAD_SIGNATURE_COST);
+                self.charge(arrived.mono, from, fine);
             } else if is_signed || self.streams.takes_former_key::<S>(roster, &header) {
+                if timed {
+                    self.estimator.handle_arrival(arrived.mono, publisher, header.count, late_ns);
+                }
+                self.credit_publisher(arrived.mono, publisher, batch_bytes);
                 self.streams.accept::<S>(
                     arrived,
                     &mut self.context,
                     Checked { hash: receipt.hash(), batch, timed },
                 );
                 self.follow_changes(arrived.mono);
+            } else {
+                self.charge(arrived.mono, from, fine);
             }
         }
     }

@@ -3,6 +3,7 @@
 use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
+use crate::admission::Account;
 use crate::crypto::Suite;
 use crate::relay::supply::{Body, ask_for_spares};
 use crate::store::Store;
@@ -34,7 +35,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.context.counters.bypasses_asked += 1;
                 self.context.send(publisher, &Frame::Bypass {});
             }
-            if requests.spares {
+            if requests.spares && self.allows(now, publisher, Account::Relaying) {
                 self.context.counters.spares_asked += 1;
                 ask_for_spares(&mut self.context, publisher, self.spares.group(publisher));
             }

@@ -1,26 +1,31 @@
 //! An observer with one node's key. From the datagrams that reach that node's host it works out
-//! when each batch became readable there, without asking the node.
+//! when each batch became readable there, without asking the node. The node must be
+//! [`crate::Core::tapped`].
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use evencast_types::{Instant, NodeId, Roster};
 use rustc_hash::FxHashMap;
 
-use crate::crypto::{SecretKey, Suite};
-use crate::session::seal::{self, PairSecret, key_hint};
+use crate::crypto::{Parties, SecretKey, Suite};
+use crate::post::PostNumber;
+use crate::post::lease::Leases;
+use crate::session::keys::{Ephemerals, prologue};
+use crate::session::seal;
 use crate::stream::assembly::Assembly;
 use crate::wire::batch::Batch;
-use crate::wire::{Datagram, Frame, Hello, MAX_DATAGRAM_BYTES};
+use crate::wire::hello::{Hello, KeyHint, Step};
+use crate::wire::{Datagram, Envelope, Frame, MAX_DATAGRAM_BYTES};
 
-/// A hello that echoes a token may or may not have opened a session, so the last few are tried.
+/// An offer or an answer may or may not have opened a session, so the last few are tried.
 const HELLOS_KEPT: usize = 16;
 
 struct Candidate<S: Suite> {
-    key_hint: [u8; 4],
-    mine: u64,
-    theirs: u64,
-    cipher: Option<S::Cipher>,
+    hello: Hello,
+    /// It is worked out when it is first needed.
+    cipher: OnceCell<Option<S::Cipher>>,
 }
 
 #[derive(Default)]
@@ -35,6 +40,7 @@ pub struct Tap<S: Suite> {
     secret: SecretKey,
     roster: Arc<Roster>,
     candidates: FxHashMap<NodeId, Vec<Candidate<S>>>,
+    leases: Leases<S>,
     assembly: Assembly<S>,
     chains: FxHashMap<NodeId, Chain>,
 }
@@ -46,6 +52,7 @@ impl<S: Suite> Tap<S> {
             secret,
             roster,
             candidates: FxHashMap::default(),
+            leases: Leases::new(),
             assembly: Assembly::new(),
             chains: FxHashMap::default(),
         }
@@ -58,35 +65,22 @@ impl<S: Suite> Tap<S> {
     /// Give it every UDP payload that reaches the host, from its first handshake on. It calls
     /// `on_read` once for each batch that this datagram makes readable in its publisher's sequence.
     pub fn handle(&mut self, now: Instant, datagram: &[u8], mut on_read: impl FnMut(&Batch)) {
-        let envelope = match Datagram::decode(datagram) {
+        let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let Some(buffer) = buffer.get_mut(..datagram.len()) else { return };
+        buffer.copy_from_slice(datagram);
+        let post = PostNumber::unmark(buffer);
+        let envelope = match Datagram::decode(buffer) {
             Some(Datagram::Sealed(envelope)) => envelope,
-            Some(Datagram::Hello(hello)) if hello.token_echo != 0 => return self.handle_hello(&hello),
+            Some(Datagram::Hello(hello)) if post.is_none() && hello.step != Step::Retry => {
+                return self.handle_hello(hello);
+            }
             _ => return,
         };
-        let (from, mut buffer) = (envelope.from, [0; MAX_DATAGRAM_BYTES]);
-        let (Some(member), Some(candidates)) = (self.roster.member(from), self.candidates.get_mut(&from))
-        else {
-            return;
+        let frames = match post {
+            Some(post) => self.leases.open(now, post, envelope, buffer).ok(),
+            None => self.open(envelope, datagram, buffer),
         };
-        let buffer = &mut buffer[..datagram.len()];
-        let opened = candidates.iter_mut().position(|candidate| {
-            if candidate.cipher.is_none() {
-                let key = member.keys.iter().find(|key| key_hint(key) == candidate.key_hint);
-                let secret =
-                    key.and_then(|key| PairSecret::agree::<S>(&self.secret, key, self.roster.name()));
-                candidate.cipher =
-                    secret.map(|it| it.cipher::<S>([(self.me, candidate.mine), (from, candidate.theirs)]));
-            }
-            buffer.copy_from_slice(datagram);
-            candidate
-                .cipher
-                .as_ref()
-                .is_some_and(|cipher| seal::open::<S>(cipher, envelope, buffer).is_some())
-        });
-        let Some(place) = opened else { return };
-        candidates.swap(0, place);
-
-        let mut frames = seal::opened_frames(buffer);
+        let (from, mut frames) = (envelope.from, frames.unwrap_or_default());
         while let Some(frame) = Frame::decode(&mut frames) {
             let batch = match frame {
                 Frame::Copy { piece } | Frame::Repair { piece } => {
@@ -96,6 +90,10 @@ impl<S: Suite> Tap<S> {
                     self.assembly.handle_shard(now, &shard)
                 }
                 Frame::Key { key } => self.assembly.handle_key(now, from, &key).map(|it| it.batch),
+                Frame::Delegate { serial, posts } => {
+                    self.leases.handle_delegate(now, from, serial, &posts);
+                    None
+                }
                 _ => None,
             };
             if let Some(batch) = batch {
@@ -104,20 +102,38 @@ impl<S: Suite> Tap<S> {
         }
     }
 
-    fn handle_hello(&mut self, hello: &Hello) {
+    fn handle_hello(&mut self, hello: Hello) {
         let candidates = self.candidates.entry(hello.from).or_insert_with(|| Vec::with_capacity(1));
-        if candidates.iter().all(|known| (known.mine, known.theirs) != (hello.token_echo, hello.token)) {
+        if candidates.iter().all(|known| known.hello.noise != hello.noise) {
             candidates.truncate(HELLOS_KEPT - 1);
-            candidates.insert(
-                0,
-                Candidate {
-                    key_hint: hello.key_hint,
-                    mine: hello.token_echo,
-                    theirs: hello.token,
-                    cipher: None,
-                },
-            );
+            candidates.insert(0, Candidate { hello, cipher: OnceCell::new() });
+            self.leases.forget(hello.from);
         }
+    }
+
+    fn open<'a>(&mut self, envelope: Envelope, datagram: &[u8], buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        let place = self.candidates.get(&envelope.from)?.iter().position(|Candidate { hello, cipher }| {
+            buffer.copy_from_slice(datagram);
+            let cipher = cipher.get_or_init(|| self.cipher(hello)).as_ref();
+            cipher.is_some_and(|cipher| seal::open::<S>(cipher, envelope, buffer).is_some())
+        })?;
+        self.candidates.get_mut(&envelope.from)?.swap(0, place);
+        Some(seal::opened_frames(buffer))
+    }
+
+    /// Plays the node's side of the handshake again.
+    fn cipher(&self, hello: &Hello) -> Option<S::Cipher> {
+        let theirs = self.roster.member(hello.from)?.keys.iter().find(|key| KeyHint::of(key) == hello.key)?;
+        let (mine, venue) = (&self.secret, self.roster.name());
+        let fresh = |step| Ephemerals::tapped(mine).draw(hello.name, step);
+        let key = if hello.step == Step::Offer {
+            let prologue = &prologue(venue, hello.from, self.me);
+            S::respond(Parties { mine, theirs, prologue }, fresh(Step::Answer), &hello.noise)?.0
+        } else {
+            let prologue = &prologue(venue, self.me, hello.from);
+            S::finish(S::initiate(Parties { mine, theirs, prologue }, fresh(Step::Offer))?.0, &hello.noise)?
+        };
+        Some(S::cipher(&key))
     }
 }
 

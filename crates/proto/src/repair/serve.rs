@@ -1,14 +1,16 @@
-//! Answers other nodes' fetches from the log. A long answer goes a slice at a time, so that it
-//! floods neither this node's thread nor the asker's socket. A fetch for a batch that is named but not
-//! yet released waits here until it is.
+//! Answers other nodes' fetches from the log. Answers go a slice at a time, within one total for all peers,
+//! and whoever has had least goes first. A fetch for a batch that is named but not yet released waits here
+//! until it is.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 
 use super::{MAX_WINDOW_BYTES, SLICE_BYTES};
+use crate::admission::cost;
+use crate::admission::fair_queue::FairQueue;
 use crate::admission::pace::Pace;
 use crate::context::Context;
 use crate::crypto::Suite;
@@ -18,49 +20,47 @@ use crate::stream::embargo::embargo_for;
 use crate::wire::batch::{Header, Receipt};
 use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece};
 
-const FETCH_COST: Duration = Duration::from_micros(50);
-/// A peer's allowance holds 1 Gbit/s of answers, which leaves it some to ask with.
-const PEER_NS_PER_BYTE: u64 = 8;
-/// 800 Mbit/s of first slices. Past it each fetch still gets one batch, so repair outlasts any catching up.
-const FIRST_SLICE_NS_PER_BYTE: u64 = 10;
-const FIRST_SLICE_BURST: Duration = Duration::from_millis(20);
-/// With a slice each time, about 500 Mbit/s for all long answers together.
-const SLICE_EVERY: Duration = Duration::from_millis(1);
-const MAX_ANSWERS: usize = 128;
-const MAX_ANSWERS_EACH: usize = 16;
-const MAX_EARLY: usize = 2048;
+/// Answers take one part in this many of the core thread, which is about 400 Mbit/s.
+const THREAD_PARTS: u32 = 5;
+/// How far ahead of that pace the queue may run. An answer that would lead the queue may go twice as far.
+const BURST: Duration = Duration::from_millis(2);
+/// Little enough that a timed copy is not kept waiting.
+const TURN_BYTES: u32 = SLICE_BYTES / 8;
 const MAX_EARLY_EACH: usize = 128;
 
 struct Answer {
-    to: NodeId,
     until: u64,
     left_bytes: u32,
     fetched: Fetched,
+    has_begun: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Server {
-    first_slices: Pace,
-    /// They take turns.
-    answers: VecDeque<Answer>,
-    next_slice: Instant,
-    /// Fetches that wait, each with when its first batch is released, the soonest first.
-    early: VecDeque<(Instant, NodeId, Fetch)>,
+    pace: Pace,
+    answers: FairQueue<Answer>,
+    /// Fetches that wait, by asker, publisher and start, each with when its first batch is released.
+    early: BTreeMap<(NodeId, NodeId, u64), Instant>,
+    early_by_time: BTreeMap<(Instant, NodeId, NodeId, u64), Fetch>,
     /// The last peer to show that its copies up to this head are overdue. Its fetches come in the same breath.
     overdue: Option<(NodeId, Head)>,
 }
 
 impl Server {
     /// Only a later batch tells the hash of one that is not released, and timed copies come in order. So a
-    /// peer that knows `later` has lost what it lacks before it, and need not wait.
-    pub fn handle_later_batch<L: Store>(&mut self, streams: &Streams<L>, from: NodeId, later: &Header) {
+    /// peer that knows `later` has lost what it lacks before it, and need not wait. Returns the bytes read.
+    pub fn handle_later_batch<L: Store>(
+        &mut self,
+        streams: &Streams<L>,
+        from: NodeId,
+        later: &Header,
+    ) -> usize {
         let (publisher, end) = (later.publisher, later.previous.end);
-        if streams
-            .batch_after(publisher, end.saturating_sub(1))
-            .is_some_and(|it| it.receipt().place() == later.previous)
-        {
+        let Some(before) = streams.batch_after(publisher, end.saturating_sub(1)) else { return 0 };
+        if before.receipt().place() == later.previous {
             self.overdue = Some((from, Head { publisher, end }));
         }
+        before.bytes().len()
     }
 
     /// The end of what `to` may be given.
@@ -86,26 +86,25 @@ impl Server {
         fetch: Fetch,
     ) {
         let (Fetch { publisher, after, limit_bytes, .. }, embargo) = (fetch, embargo_for(context.rtt(to)));
-        context.charge(now, to, FETCH_COST);
-        self.early.retain(|&(_, peer, it)| (peer, it.publisher, it.after) != (to, publisher, after));
+        if let Some(at) = self.early.remove(&(to, publisher, after)) {
+            self.early_by_time.remove(&(at, to, publisher, after));
+        }
+        let released = self.released(now, context, streams, to, publisher);
         if limit_bytes > 0
-            && after >= self.released(now, context, streams, to, publisher)
+            && after >= released
             && let Some(named_at) = streams
                 .embargo
                 .embargoed(now, publisher, embargo)
                 .filter(|it| it.end > after)
                 .map(|it| it.at)
                 .min()
-            && self.early.len() < MAX_EARLY
-            && self.early.iter().filter(|(_, peer, _)| *peer == to).count() < MAX_EARLY_EACH
+            && self.early.range((to, NodeId(0), 0)..=(to, NodeId(u16::MAX), u64::MAX)).count()
+                < MAX_EARLY_EACH
         {
-            let embargo_ends = named_at + embargo;
-            self.early.insert(
-                self.early.partition_point(|(at, ..)| *at <= embargo_ends),
-                (embargo_ends, to, fetch),
-            );
+            self.early.insert((to, publisher, after), named_at + embargo);
+            self.early_by_time.insert((named_at + embargo, to, publisher, after), fetch);
         } else {
-            self.answer::<S, L>(now, context, streams, to, fetch);
+            self.answer::<S, L>(now, context, streams, to, fetch, released);
         }
     }
 
@@ -116,36 +115,24 @@ impl Server {
         streams: &Streams<L>,
         to: NodeId,
         Fetch { publisher, after, until, limit_bytes }: Fetch,
+        head: u64,
     ) {
-        let head = self.released(now, context, streams, to, publisher);
-        // A batch whose key has been revoked is as good as gone: nobody could check it.
-        let roster = &context.roster;
-        let can_be_checked =
-            |it: Receipt| it.is_signed::<S>(roster) || it.is_signed_by_former_key::<S>(roster);
-        let floor = match streams.batch_after(publisher, after).filter(|next| next.header().end() <= head) {
-            Some(next) if limit_bytes == 0 && !can_be_checked(next.receipt()) => head,
-            Some(next) => next.header().previous.end.max(after),
-            None => after,
-        };
         context.counters.fetches_served += 1;
-
         // A fetch that covers an earlier one's ground replaces it.
-        self.answers.retain(|it| !(it.to == to && it.fetched.publisher == publisher && it.until == until));
-        let slice_bytes = if self.first_slices.allows(now, FIRST_SLICE_BURST) { SLICE_BYTES } else { 1 };
-        let has_room = self.answers.len() < MAX_ANSWERS
-            && self.answers.iter().filter(|it| it.to == to).count() < MAX_ANSWERS_EACH;
-        let left_bytes = limit_bytes.min(if has_room { MAX_WINDOW_BYTES } else { slice_bytes });
+        self.answers.retain(to, |it| !(it.fetched.publisher == publisher && it.until == until));
+        let fetched = Fetched { publisher, after, sent: after, head, floor: after };
         let answer =
-            Answer { to, until, left_bytes, fetched: Fetched { publisher, after, sent: after, head, floor } };
-        let bytes = self.send_slice(now, context, streams, answer, slice_bytes);
-        if slice_bytes > 1 {
-            self.first_slices.charge(now, Duration::from_nanos(u64::from(bytes) * FIRST_SLICE_NS_PER_BYTE));
+            Answer { until, left_bytes: limit_bytes.min(MAX_WINDOW_BYTES), fetched, has_begun: false };
+        if self.answers.would_lead(to) && self.pace.allows(now, 2 * BURST) {
+            self.send_slice::<S, L>(now, context, streams, to, answer);
+        } else {
+            self.answers.push(to, answer);
         }
     }
 
     pub fn timeout(&self) -> Instant {
-        let next_slice = if self.answers.is_empty() { Instant::NEVER } else { self.next_slice };
-        self.early.front().map_or(next_slice, |it| it.0.min(next_slice))
+        let next_slice = if self.answers.is_empty() { Instant::NEVER } else { self.pace.allows_at(BURST) };
+        self.early_by_time.first_key_value().map_or(next_slice, |((at, ..), _)| next_slice.min(*at))
     }
 
     pub fn handle_timeout<S: Suite, L: Store>(
@@ -154,29 +141,31 @@ impl Server {
         context: &mut Context,
         streams: &Streams<L>,
     ) {
-        while let Some((_, to, fetch)) = self.early.pop_front_if(|it| it.0 <= now) {
-            self.answer::<S, L>(now, context, streams, to, fetch);
+        while let Some(entry) = self.early_by_time.first_entry().filter(|entry| entry.key().0 <= now) {
+            let ((_, to, publisher, after), fetch) = entry.remove_entry();
+            self.early.remove(&(to, publisher, after));
+            self.answer::<S, L>(now, context, streams, to, fetch, 0);
         }
-        if self.next_slice <= now
-            && let Some(answer) = self.answers.pop_front()
+        while self.pace.allows(now, BURST)
+            && let Some((to, answer)) = self.answers.pop()
         {
-            let bytes = self.send_slice(now, context, streams, answer, SLICE_BYTES);
-            self.next_slice = now + SLICE_EVERY * bytes.max(SLICE_BYTES / 16) / SLICE_BYTES;
+            self.send_slice::<S, L>(now, context, streams, to, answer);
         }
     }
 
-    /// Sends about `slice_bytes` more of `answer`, and ends or queues it. Returns the bytes sent.
-    fn send_slice<L: Store>(
+    /// Sends a turn's worth more of `answer`, and ends or queues it.
+    fn send_slice<S: Suite, L: Store>(
         &mut self,
         now: Instant,
         context: &mut Context,
         streams: &Streams<L>,
+        to: NodeId,
         mut answer: Answer,
-        slice_bytes: u32,
-    ) -> u32 {
-        let Answer { to, until, left_bytes, ref mut fetched } = answer;
-        fetched.head = self.released(now, context, streams, to, fetched.publisher);
+    ) {
+        let Answer { until, left_bytes, ref mut fetched, has_begun } = answer;
+        fetched.head = fetched.head.max(self.released(now, context, streams, to, fetched.publisher));
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
+        let (mut work, waiting) = (Duration::ZERO, context.outbox.len());
         let mut pack = |frame: Frame<'_>| {
             let start = datagram.len();
             frame.encode(&mut datagram);
@@ -185,10 +174,21 @@ impl Server {
                 context.outbox.push_back((to, std::mem::replace(&mut datagram, next).into()));
             }
         };
+        // A batch whose key has been revoked is as good as gone: nobody could check it.
+        let roster = &context.roster;
+        let can_be_checked =
+            |it: Receipt| it.is_signed::<S>(roster) || it.is_signed_by_former_key::<S>(roster);
         streams.store.read(fetched.publisher, fetched.sent, &mut |batch| {
             let header = batch.header();
+            work += cost::of_reading(batch.bytes().len()).work;
+            if !has_begun && bytes == 0 && header.end() <= fetched.head {
+                let is_poll = left_bytes == 0;
+                work += cost::CHECK * u32::from(is_poll);
+                let is_gone = is_poll && !can_be_checked(batch.receipt());
+                fetched.floor = if is_gone { fetched.head } else { header.previous.end.max(fetched.after) };
+            }
             has_more = header.end() <= fetched.head && header.previous.end < until && bytes < left_bytes;
-            if !has_more || bytes >= slice_bytes {
+            if !has_more || bytes >= TURN_BYTES {
                 return ControlFlow::Break(());
             }
             Piece::cut(&batch).for_each(|piece| pack(Frame::Repair { piece }));
@@ -196,13 +196,13 @@ impl Server {
             ControlFlow::Continue(())
         });
         if has_more {
-            answer.left_bytes -= bytes;
-            self.answers.push_back(answer);
+            self.answers.push(to, Answer { left_bytes: left_bytes - bytes, has_begun: true, ..answer });
         } else {
             pack(Frame::Fetched { fetched: *fetched });
         }
         context.outbox.push_back((to, datagram.into()));
-        context.charge(now, to, Duration::from_nanos(u64::from(bytes) * PEER_NS_PER_BYTE));
-        bytes
+        work += cost::SEND * (context.outbox.len() - waiting) as u32;
+        self.answers.charge(to, work);
+        self.pace.charge(now, work * THREAD_PARTS);
     }
 }

@@ -1,8 +1,7 @@
-//! The handshake with each peer, and the sealed channel that it opens.
-//!
-//! Each side sends a fresh token to the other's roster address, and has a session once that token
-//! comes back. So no data goes to an address until its owner has shown that it receives there.
+//! The sealed channel with each peer, and the handshake that opens it.
 
+mod handshake;
+pub mod keys;
 pub mod seal;
 
 use std::cmp::Reverse;
@@ -11,92 +10,111 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, PublicKey, Roster};
+use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 use rand::seq::SliceRandom;
+use smallvec::SmallVec;
 
 use crate::context::{Context, Peer};
 use crate::crypto::{SecretKey, Suite};
 use crate::publish::burst::{Link, Links};
-use crate::session::seal::{PairSecret, ReplayWindow, key_hint};
-use crate::wire::{Envelope, Hello, Lane, MAX_DATAGRAM_BYTES, MAX_FRAMES_BYTES};
+use crate::session::handshake::Opening;
+use crate::session::keys::{Ephemerals, HelloKey};
+use crate::session::seal::ReplayWindow;
+use crate::wire::hello::KeyHint;
+use crate::wire::{Envelope, Lane, MAX_DATAGRAM_BYTES, MAX_FRAMES_BYTES};
 
-const HELLOS_PER_TURN: usize = 32;
-const TURN: Duration = Duration::from_millis(4);
-const FIRST_RETRY: Duration = Duration::from_millis(400);
-/// A settled hello that goes unanswered this often may rest on a token that the peer has dropped.
-/// Giving up sooner would replace the sessions of a peer that is only slow.
-const SETTLE_ATTEMPTS: u8 = 8;
-const HELLO_STAMP: u16 = u16::MAX;
-const HELLO_COST: Duration = Duration::from_millis(10);
+pub(crate) use handshake::HELLO_STAMP;
 
 struct Session<S: Suite> {
     cipher: S::Cipher,
     windows: [ReplayWindow; 3],
     sent: u64,
-    mine: u64,
-    theirs: u64,
+    /// The peer's key, and the handshake's name.
+    key: KeyHint,
+    name: u64,
     /// The peer is known to have this session too.
-    mutual: bool,
+    is_settled: bool,
 }
 
 struct Pair<S: Suite> {
     session: Option<Session<S>>,
-    /// For the peer's key with this hint.
-    secret: Option<([u8; 4], PairSecret)>,
-    /// Moves on with each session, so that a recorded handshake cannot open another.
+    opening: Option<Box<Opening<S>>>,
+    hello_keys: SmallVec<[HelloKey; 1]>,
+    /// The latest time in any of the peer's hellos.
+    newest: WallTime,
+    /// How many sessions there have been.
     generation: u32,
     attempts: u8,
-    queued: bool,
+    is_queued: bool,
 }
 
-/// What a hello asks of the rest of the core.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Greeting {
-    pub new_session: bool,
-    /// The peer waits for something sealed, to know that this side has the session.
-    pub wants_proof: bool,
+impl<S: Suite> Pair<S> {
+    fn blank() -> Self {
+        let (session, opening, hello_keys, newest, generation, attempts, is_queued) = Default::default();
+        Self { session, opening, hello_keys, newest, generation, attempts, is_queued }
+    }
+}
+
+pub(crate) struct Opened<'a> {
+    pub frames: &'a [u8],
+    /// This datagram is the first of its session.
+    pub is_new_session: bool,
 }
 
 pub(crate) struct Sessions<S: Suite> {
     secret: SecretKey,
-    hint: [u8; 4],
+    hint: KeyHint,
+    ephemerals: Ephemerals,
+    /// Hellos take their time from the clocks as they were here, so a step changes nothing.
+    started: Now,
+    last_time: WallTime,
     pairs: Vec<Pair<S>>,
+    /// Peers to greet, and peers whose offers wait.
     due: BinaryHeap<Reverse<(Instant, NodeId)>>,
+    offers: VecDeque<NodeId>,
     next_turn: Instant,
     links: Option<Links<S>>,
     pub hellos: VecDeque<(SocketAddrV4, Vec<u8>)>,
 }
 
 impl<S: Suite> Sessions<S> {
-    pub fn new(secret: SecretKey) -> Self {
+    pub fn new(now: Now, secret: SecretKey, seed: &[u8; 32]) -> Self {
         Self {
-            hint: key_hint(&secret.public()),
+            hint: KeyHint::of(&secret.public()),
             secret,
+            ephemerals: Ephemerals::from_seed(seed),
+            started: now,
+            last_time: WallTime::ZERO,
             pairs: Vec::new(),
             due: BinaryHeap::new(),
+            offers: VecDeque::new(),
             next_turn: Instant::ZERO,
             links: None,
             hellos: VecDeque::new(),
         }
     }
 
+    #[cfg(feature = "testbed")]
+    pub fn allow_tap(&mut self) {
+        self.ephemerals = Ephemerals::tapped(&self.secret);
+    }
+
     /// Forgets the peers that left, moved or lost the key in use since `old`, and greets the new ones.
     pub fn follow_roster(&mut self, now: Instant, context: &mut Context, old: Option<&Roster>) {
-        let blank = || Pair { session: None, secret: None, generation: 0, attempts: 0, queued: false };
         self.pairs.reserve_exact(context.peers.len() - self.pairs.len());
-        self.pairs.resize_with(context.peers.len(), blank);
+        self.pairs.resize_with(context.peers.len(), Pair::blank);
         for before in old.into_iter().flat_map(Roster::members) {
             let pair = &mut self.pairs[before.id.index()];
-            let holds = context.roster.member(before.id).is_some_and(|member| {
-                member.address == before.address
-                    && pair.secret.is_none_or(|(hint, _)| member.keys.iter().any(|key| key_hint(key) == hint))
-            });
-            if !holds {
-                *pair = Pair { generation: pair.generation + 1, queued: pair.queued, ..blank() };
+            let member = context.roster.member(before.id).filter(|member| member.address == before.address);
+            let is_listed =
+                |hint| member.is_some_and(|it| it.keys.iter().any(|key| KeyHint::of(key) == hint));
+            if pair.session.as_ref().map_or(member != Some(before), |session| !is_listed(session.key)) {
+                *pair = Pair { generation: pair.generation + 1, is_queued: pair.is_queued, ..Pair::blank() };
                 context.peers[before.id.index()] = Peer::default();
                 context.peers_revision += 1;
                 self.links = None;
             }
+            pair.hello_keys.retain(|key| is_listed(key.theirs));
         }
         let is_stranger = |id: &NodeId| *id != context.me && self.pairs[id.index()].session.is_none();
         let mut strangers: Vec<_> = context.roster.ids().iter().copied().filter(is_stranger).collect();
@@ -106,163 +124,14 @@ impl<S: Suite> Sessions<S> {
         }
     }
 
-    fn queue(&mut self, at: Instant, id: NodeId) {
-        if !std::mem::replace(&mut self.pairs[id.index()].queued, true) {
-            self.due.push(Reverse((at, id)));
-        }
-    }
-
-    pub fn timeout(&self) -> Instant {
-        self.due.peek().map_or(Instant::NEVER, |Reverse((at, _))| self.next_turn.max(*at))
-    }
-
-    pub fn handle_timeout(&mut self, now: Instant, context: &mut Context) {
-        if now < self.timeout() {
-            return;
-        }
-        self.next_turn = now + TURN;
-        let limit = self.hellos.len() + HELLOS_PER_TURN;
-        while self.hellos.len() < limit
-            && let Some(&Reverse((at, id))) = self.due.peek()
-            && at <= now
-        {
-            self.due.pop();
-            self.pairs[id.index()].queued = false;
-            self.greet(now, context, id);
-        }
-        if self.due.is_empty() {
-            self.due.shrink_to_fit();
-        }
-    }
-
-    fn greet(&mut self, now: Instant, context: &mut Context, id: NodeId) {
-        let pair = &mut self.pairs[id.index()];
-        let Some(member) = context.roster.member(id) else { return };
-        if pair.session.as_ref().is_some_and(|session| session.mutual) {
-            return;
-        }
-        pair.attempts = pair.attempts.checked_add(1).unwrap_or(u8::MAX - 1);
-        let attempts = pair.attempts;
-        let tokens =
-            pair.session.as_ref().filter(|_| attempts <= SETTLE_ATTEMPTS).map(|it| (it.mine, it.theirs));
-        let secret = match (&pair.session, pair.secret) {
-            (Some(_), Some((_, secret))) => Some(secret),
-            // Only the peer knows which of its keys it holds, so try each in turn.
-            _ => self.secret_for(context, id, &member.keys[usize::from(attempts) % member.keys.len()]),
-        };
-        if let Some(secret) = secret {
-            let (token, echo) = tokens.unwrap_or((self.fresh_token(context, id), 0));
-            self.send(now, context, id, secret, tokens.is_some(), [token, echo, 0]);
-        }
-        // A large venue that starts all at once is slow to answer, and a peer long gone is asked rarely.
-        let patience = FIRST_RETRY + Duration::from_micros(500) * context.peer_count() as u32;
-        self.queue(now + patience * if attempts < 32 { attempts.min(3).into() } else { 10 }, id);
-    }
-
-    fn secret_for(&mut self, context: &Context, id: NodeId, key: &PublicKey) -> Option<PairSecret> {
-        let pair = &mut self.pairs[id.index()];
-        if let Some((_, secret)) = pair.secret.filter(|(hint, _)| *hint == key_hint(key)) {
-            return Some(secret);
-        }
-        let secret = PairSecret::agree::<S>(&self.secret, key, context.roster.name())?;
-        if pair.session.is_none() {
-            pair.secret = Some((key_hint(key), secret));
-        }
-        Some(secret)
-    }
-
-    fn fresh_token(&self, context: &Context, id: NodeId) -> u64 {
-        context.secret_word([u64::MAX, id.0.into(), self.pairs[id.index()].generation.into()]) | 1
-    }
-
-    fn send(
-        &mut self,
-        now: Instant,
-        context: &Context,
-        to: NodeId,
-        secret: PairSecret,
-        settled: bool,
-        words: [u64; 3],
-    ) {
-        let Some(member) = context.roster.member(to) else { return };
-        let [token, token_echo, stamp_echo] = words;
-        let stamp = context.stamp(now, to, HELLO_STAMP);
-        let hello =
-            Hello { from: context.me, key_hint: self.hint, settled, token, token_echo, stamp, stamp_echo };
-        self.hellos.push_back((member.address, secret.tag_hello(&hello)));
-    }
-
-    pub fn handle_hello(
-        &mut self,
-        now: Instant,
-        context: &mut Context,
-        hello: &Hello,
-        datagram: &[u8],
-    ) -> Greeting {
-        let id = hello.from;
-        let keys =
-            context.roster.member(id).filter(|_| id != context.me).map_or(&[][..], |member| &member.keys);
-        let key = keys.iter().find(|key| key_hint(key) == hello.key_hint);
-        let secret = key.and_then(|key| self.secret_for(context, id, key));
-        let Some(secret) = secret.filter(|secret| secret.is_authentic(datagram)) else {
-            context.counters.dropped_forged += 1;
-            return Greeting::default();
-        };
-        if !context.may_serve(now, id) {
-            context.counters.dropped_over_rate += 1;
-            return Greeting::default();
-        }
-        context.charge(now, id, HELLO_COST);
-        context.handle_stamp(now, id, HELLO_STAMP, hello.stamp_echo);
-
-        let fresh = self.fresh_token(context, id);
-        let new_session = hello.token_echo == fresh;
-        if new_session {
-            self.open_session(now, context, hello, secret);
-        }
-        match self.pairs[id.index()].session.as_mut().filter(|session| session.theirs == hello.token) {
-            Some(session) if hello.settled => {
-                let wants_proof = hello.token_echo == session.mine;
-                session.mutual |= wants_proof;
-                return Greeting { new_session, wants_proof };
-            }
-            Some(&mut Session { mine, theirs, .. }) => {
-                self.send(now, context, id, secret, true, [mine, theirs, hello.stamp]);
-            }
-            None if hello.token_echo == 0 => {
-                self.send(now, context, id, secret, false, [fresh, hello.token, hello.stamp])
-            }
-            None => context.counters.dropped_replayed += 1,
-        }
-        Greeting { new_session, wants_proof: false }
-    }
-
-    fn open_session(&mut self, now: Instant, context: &mut Context, hello: &Hello, secret: PairSecret) {
-        let (id, mine, theirs) = (hello.from, hello.token_echo, hello.token);
-        let cipher = secret.cipher::<S>([(context.me, mine), (id, theirs)]);
-        let pair = &mut self.pairs[id.index()];
-        pair.session =
-            Some(Session { cipher, windows: Default::default(), sent: 0, mine, theirs, mutual: false });
-        pair.secret = Some((hello.key_hint, secret));
-        pair.generation += 1;
-        pair.attempts = 0;
-        if !hello.settled {
-            self.queue(now + FIRST_RETRY, id);
-        }
-        self.links = None;
-        context.peers[id.index()].up = true;
-        context.peers_revision += 1;
-        context.counters.sessions += 1;
-    }
-
     pub fn open<'a>(
         &mut self,
         context: &mut Context,
         envelope: Envelope,
         datagram: &'a mut [u8],
-    ) -> Option<&'a [u8]> {
+    ) -> Option<Opened<'a>> {
         let counters = &mut context.counters;
-        let Some(session) = self.pairs.get_mut(envelope.from.index()).and_then(|pair| pair.session.as_mut())
+        let Some(Pair { session: Some(session), opening, .. }) = self.pairs.get_mut(envelope.from.index())
         else {
             counters.dropped_no_session += 1;
             return None;
@@ -282,13 +151,17 @@ impl<S: Suite> Sessions<S> {
             return None;
         };
         window.insert(envelope.counter);
-        session.mutual = true;
-        Some(frames)
+        let is_new_session = !std::mem::replace(&mut session.is_settled, true);
+        if is_new_session {
+            opening.take_if(|opening| matches!(**opening, Opening::Answered(_)));
+            context.handle_session(envelope.from);
+        }
+        Some(Opened { frames, is_new_session })
     }
 
     pub fn read_ahead(&self, peer: NodeId) {
         let session = self.pairs[peer.index()].session.as_ref();
-        std::hint::black_box(session.map(|session| (session.windows, session.sent, session.mutual)));
+        std::hint::black_box(session.map(|session| (session.windows, session.sent, session.is_settled)));
     }
 
     /// As `open`, but the datagram does not count as seen.

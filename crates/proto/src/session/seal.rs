@@ -1,52 +1,10 @@
-//! The keys that two nodes share, and sealing with them.
+//! Sealing a datagram under a session's key, and opening it once.
 
-use evencast_types::{NodeId, PublicKey};
-
-use crate::crypto::{SecretKey, Suite, TAG_BYTES, Tag};
-use crate::wire::{ENVELOPE_BYTES, Envelope, Hello, MAX_DATAGRAM_BYTES};
-
-/// What two members' long-term keys give them in common, within one venue.
-#[derive(Clone, Copy)]
-pub struct PairSecret([u8; 32]);
-
-impl PairSecret {
-    pub fn agree<S: Suite>(mine: &SecretKey, theirs: &PublicKey, venue: &str) -> Option<Self> {
-        Some(Self(blake3::keyed_hash(&S::agree(mine, theirs)?, venue.as_bytes()).into()))
-    }
-
-    /// `hello` begins with the wire version, which keeps it apart from the input of `cipher`.
-    fn tag(&self, hello: &[u8]) -> Tag {
-        *blake3::keyed_hash(&self.0, hello).as_bytes().first_chunk().expect("a hash is 32 bytes")
-    }
-
-    pub fn tag_hello(&self, hello: &Hello) -> Vec<u8> {
-        let mut bytes = hello.encode();
-        bytes.extend(self.tag(&bytes));
-        bytes
-    }
-
-    pub fn is_authentic(&self, datagram: &[u8]) -> bool {
-        datagram.split_last_chunk::<TAG_BYTES>().is_some_and(|(hello, tag)| {
-            aws_lc_rs::constant_time::verify_slices_are_equal(&self.tag(hello), tag).is_ok()
-        })
-    }
-
-    /// Each side draws its token afresh, so a restart on any disk never repeats a key, nor so a nonce.
-    pub fn cipher<S: Suite>(&self, mut sides: [(NodeId, u64); 2]) -> S::Cipher {
-        sides.sort_unstable();
-        let mut input = [0; 17];
-        input[1..9].copy_from_slice(&sides[0].1.to_le_bytes());
-        input[9..].copy_from_slice(&sides[1].1.to_le_bytes());
-        S::cipher(blake3::keyed_hash(&self.0, &input).as_bytes().first_chunk().expect("a hash is 32 bytes"))
-    }
-}
+use crate::crypto::{Suite, TAG_BYTES};
+use crate::wire::{ENVELOPE_BYTES, Envelope, MAX_DATAGRAM_BYTES};
 
 pub(crate) fn first_word(hash: &blake3::Hash) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes"))
-}
-
-pub fn key_hint(key: &PublicKey) -> [u8; 4] {
-    *key.0.first_chunk().expect("a key is 32 bytes")
 }
 
 pub(crate) const fn sealed_bytes(frames_bytes: usize) -> usize {

@@ -2,6 +2,7 @@
 
 pub mod batch;
 pub mod body;
+pub mod hello;
 
 use bytes::{Buf, BufMut, Bytes};
 use evencast_types::NodeId;
@@ -9,6 +10,7 @@ use evencast_types::NodeId;
 use crate::crypto::TAG_BYTES;
 use crate::stream::fork::Fork;
 use crate::wire::batch::{MAX_BATCH_BYTES, Receipt, take};
+use crate::wire::hello::{HELLO_KIND, Hello};
 
 pub const WIRE_VERSION: u8 = 2;
 /// With its IP and UDP headers it fills an MTU of 1,280. It is fixed, so that no ICMP message can change it.
@@ -24,7 +26,6 @@ pub const PAGE_HEADS: usize = 80;
 /// The most chain heads in a digest.
 pub const DIGEST_HEADS: usize = 120;
 
-const HELLO_KIND: u8 = 0;
 /// In place of a frame's tag: the rest of the datagram is filler.
 const PADDING: u8 = 0;
 
@@ -56,36 +57,6 @@ impl Envelope {
     }
 }
 
-/// One step of the handshake.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Hello {
-    pub from: NodeId,
-    /// The first bytes of the key that the sender holds, of the two that it may have in the roster.
-    pub key_hint: [u8; 4],
-    /// The sender already has a session on these two tokens.
-    pub settled: bool,
-    pub token: u64,
-    /// The receiver's token, or zero.
-    pub token_echo: u64,
-    pub stamp: u64,
-    pub stamp_echo: u64,
-}
-
-impl Hello {
-    /// Everything but the tag that follows it.
-    pub fn encode(&self) -> Vec<u8> {
-        let mut out = Vec::with_capacity(64);
-        out.put_slice(&[WIRE_VERSION, HELLO_KIND]);
-        out.put_u16_le(self.from.0);
-        out.put_slice(&self.key_hint);
-        out.put_u8(self.settled.into());
-        for word in [self.token, self.token_echo, self.stamp, self.stamp_echo] {
-            out.put_u64_le(word);
-        }
-        out
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Datagram {
     Hello(Hello),
@@ -105,18 +76,7 @@ impl Datagram {
         }
         let (kind, from) = (u8::get(bytes)?, NodeId::get(bytes)?);
         let lane = match kind {
-            HELLO_KIND => {
-                let hello = Hello {
-                    from,
-                    key_hint: take(bytes)?,
-                    settled: Field::get(bytes)?,
-                    token: Field::get(bytes)?,
-                    token_echo: Field::get(bytes)?,
-                    stamp: Field::get(bytes)?,
-                    stamp_echo: Field::get(bytes)?,
-                };
-                return bytes.is_empty().then_some(Self::Hello(hello));
-            }
+            HELLO_KIND => return Hello::decode(from, bytes).map(Self::Hello),
             1 => Lane::Control,
             2 => Lane::Timed,
             3 => Lane::Body,
@@ -415,6 +375,8 @@ frames! {
     42 Knock {}
     /// The receiver's batches come only by repair, though it has named posts.
     43 Unserved {}
+    /// Ends a handshake, and times the round trip each way. A `stamp` of zero asks for no reply.
+    59 Greeted { stamp_echo: u64, stamp: u64 }
     60 Echo { echo: Echo }
 }
 

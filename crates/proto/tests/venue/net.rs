@@ -63,6 +63,8 @@ pub struct Net {
     pub nodes: Vec<Node>,
     pub roster: Arc<Roster>,
     pub route: RoutePolicy,
+    /// Without it no reads are seen, and sessions are as in production.
+    pub is_tapped: bool,
     pub loss: f64,
     /// The share of datagrams that also come a second time, up to 10 ms later.
     pub duplication: f64,
@@ -95,6 +97,7 @@ impl Net {
             nodes: (0..nodes).map(node).collect(),
             roster,
             route: RoutePolicy::Auto,
+            is_tapped: true,
             loss: 0.0,
             duplication: 0.0,
             passes: Box::new(|_, _| true),
@@ -153,7 +156,7 @@ impl Net {
             store: MemoryStore::holding(&self.nodes[node].disk),
         };
         self.nodes[node].restored = self.nodes[node].disk.len();
-        self.nodes[node].core = Some(Core::new(setup, self.clock(node)));
+        self.nodes[node].core = Some(Core::new(setup, self.clock(node)).tapped(self.is_tapped));
     }
 
     /// Cuts the power: what was not synced is lost.

@@ -1,0 +1,85 @@
+//! What each frame costs this node, as time on the core thread of an ordinary server.
+
+use std::time::Duration;
+
+use super::Account;
+use crate::wire::{Frame, PIECE_BYTES};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Cost {
+    pub account: Account,
+    pub work: Duration,
+}
+
+impl Account {
+    const fn pays(self, nanos: usize) -> Cost {
+        Cost { account: self, work: Duration::from_nanos(nanos as u64) }
+    }
+}
+
+/// Each datagram brings this much work free: about what it took to read and open, which no refusal can save.
+/// So the parts of an honest batch are never refused.
+pub(crate) const FREE: Duration = Duration::from_micros(5);
+/// Each datagram that a frame makes this node send is added to its cost.
+pub(crate) const SEND: Duration = Duration::from_micros(3);
+const DECODING_NS_PER_BYTE: usize = 20;
+/// A signature, by a key that has no table.
+pub(crate) const CHECK: Duration = Duration::from_micros(60);
+/// With what a new session sets off.
+pub(crate) const HANDSHAKE: Cost = Account::Handshake.pays(300_000);
+
+/// What is known before the frame is handled. There is no wildcard here, so a frame without a cost does not compile.
+pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
+    use Account::{Hearsay, Relaying, Requests};
+    match frame {
+        Frame::Copy { .. } | Frame::Repair { .. } | Frame::Shard { .. } => Requests.pays(450),
+        Frame::Key { .. } => Relaying.pays(2_000),
+        Frame::Relay { .. } | Frame::Spare { .. } => Relaying.pays(6_000),
+        Frame::Ack { .. }
+        | Frame::Echo { .. }
+        | Frame::Fetch { .. }
+        | Frame::Greeted { .. }
+        | Frame::Guest { .. }
+        | Frame::Knock {}
+        | Frame::Leased { .. }
+        | Frame::Need { .. }
+        | Frame::Status { .. }
+        | Frame::Unserved {} => Requests.pays(2_000),
+        Frame::Delegate { posts, .. } => Requests.pays(1_000 + posts.len() * 1_000),
+        Frame::Fetched { .. } => Requests.pays(500),
+        Frame::Digest { heads } => Requests.pays(1_000 + heads.len() * 30),
+        Frame::Bypass {} | Frame::Follow {} | Frame::Receipt { .. } => Requests.pays(6_000),
+        Frame::Ping { .. } => Requests.pays(8_000),
+        Frame::Pong { heads, .. } => Requests.pays(4_000 + heads.len() * 200),
+        Frame::Note { note } => Requests.pays(10_000 + note.len() * 20),
+        Frame::Solicit { .. } | Frame::Recover { .. } | Frame::Recovered { .. } => Requests.pays(20_000),
+        Frame::Fork { .. } => Hearsay.pays(6_000),
+    }
+}
+
+/// Finding a batch in the log, and reading and hashing it.
+pub(crate) fn of_reading(batch_bytes: usize) -> Cost {
+    Account::Requests.pays(1_000 + batch_bytes)
+}
+
+/// Checking a proof's two signatures.
+pub(crate) const PROOF: Cost = Account::Hearsay.pays(150_000);
+
+/// A false signature is tried against every key of its publisher, the slow way.
+pub(crate) fn of_bad_signature(timed: bool, batch_bytes: usize) -> Cost {
+    if timed { Account::Timed } else { Account::Hearsay }.pays(200_000 + batch_bytes * DECODING_NS_PER_BYTE)
+}
+
+/// A key that gives no new batch may still have a body decoded, now or when its shards come.
+pub(crate) fn of_idle_key(batch_bytes: usize) -> Cost {
+    Account::Timed.pays(batch_bytes * DECODING_NS_PER_BYTE)
+}
+
+/// The fetches that follow a key with no body.
+pub(crate) const CHASE: Cost = Account::Relaying.pays(50_000);
+
+/// What a well-signed batch earns its publisher: about twice what it can have cost this node.
+pub(crate) fn earned_by(batch_bytes: usize) -> [Cost; 2] {
+    let shards = 4 * batch_bytes.div_ceil(PIECE_BYTES) + 24;
+    [Account::Relaying.pays(shards * SEND.as_nanos() as usize), of_idle_key(2 * batch_bytes)]
+}
