@@ -11,11 +11,17 @@ fn no_seed_breaks_a_promise() {
         assert!(verdict.is_clean(), "seed {seed}\n{verdict}");
         tally.add(&verdict.tally);
     }
-    let Tally { confirmed, refused, retries, resumptions, lost_disks, abandoned, forks, .. } = tally;
+    let Tally { confirmed, refused, retries, resumptions, lost_disks, abandoned, .. } = tally;
     assert!(
-        [confirmed, refused, retries, resumptions, lost_disks, abandoned, forks].iter().all(|&it| it > 0),
+        [confirmed, refused, retries, resumptions, lost_disks, abandoned].iter().all(|&it| it > 0),
         "{tally}"
     );
+    // Drawn faults make a fork only by luck, and a revival always does.
+    for (seed, verdict) in
+        virtual_time::judge_seeds(1..3, &Setup { has_revival: true, ..Setup::default() }, || ()).unwrap()
+    {
+        assert!(verdict.is_clean() && verdict.tally.forks > 0, "seed {seed}\n{}{verdict}", verdict.tally);
+    }
 }
 
 #[test]
