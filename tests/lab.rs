@@ -66,7 +66,11 @@ impl Up {
     }
 
     fn exec(&self, node: &ListedNode, program: &str) -> Command {
-        let mut command = evencast(&format!("lab exec {} -- {program}", node.id));
+        self.command(&format!("lab exec {} -- {program}", node.id))
+    }
+
+    fn command(&self, arguments: &str) -> Command {
+        let mut command = evencast(arguments);
         command.env("EVENCAST_LAB", &self.directory);
         command
     }
@@ -92,10 +96,12 @@ impl Drop for Up {
     }
 }
 
-fn processes_naming(path: &Path) -> usize {
-    let command_line = |entry: std::fs::DirEntry| std::fs::read_to_string(entry.path().join("cmdline")).ok();
-    let lines = std::fs::read_dir("/proc").unwrap().flatten().filter_map(command_line);
-    lines.filter(|line| line.contains(path.to_str().unwrap())).count()
+/// The status of each.
+fn processes_naming(path: &Path) -> impl Iterator<Item = String> {
+    std::fs::read_dir("/proc").unwrap().flatten().filter_map(|entry| {
+        let read = |name| std::fs::read_to_string(entry.path().join(name)).ok();
+        read("cmdline")?.contains(path.to_str().unwrap()).then(|| read("status"))?
+    })
 }
 
 #[test]
@@ -150,10 +156,118 @@ fn a_person_can_publish_subscribe_and_ping_and_a_crash_leaves_nothing() {
     assert!(refusal_of(evencast("lab up --dir").arg(&up.directory)).contains("already running"));
     assert!(refusal_of(evencast("lab exec 99 --dir").arg(&up.directory).arg("true")).contains("no node"));
 
-    assert!(processes_naming(&up.directory) > 5);
+    assert!(processes_naming(&up.directory).count() > 5);
     up.process.kill().unwrap();
-    eventually("the lab's processes end", || processes_naming(&up.directory) == 0);
+    eventually("the lab's processes end", || processes_naming(&up.directory).count() == 0);
     assert!(!up.directory.exists());
+}
+
+#[test]
+fn a_person_can_kill_restart_pause_and_cut_off_nodes() {
+    let up = Up::start("--nodes 7 --colluders 0 --estimator none");
+    let [first, .., last] = &up.listing.nodes[..] else { panic!("seven nodes were asked for") };
+    let lab = |arguments: &str| stdout_of(&mut up.command(&format!("lab {arguments}")));
+    let succeeds = |node, program: &str| up.exec(node, program).output().unwrap().status.success();
+
+    assert_eq!(lab("kill node6"), "killed: 6\n");
+    assert!(!succeeds(last, "evencast status"));
+    assert!(refusal_of(&mut up.command("lab pause 6")).contains("is down"));
+    stdout_of(&mut up.exec(first, "evencast publish while-it-was-down"));
+    lab("restart 6 --wipe");
+    eventually("it answers again", || succeeds(last, "evencast status"));
+    let read = stdout_of(&mut up.exec(last, "evencast subscribe --from beginning --count 1"));
+    assert!(read.contains("while-it-was-down"), "{read}");
+
+    let stopped = || processes_naming(&up.directory).filter(|status| status.contains("(stopped)")).count();
+    lab("pause 1 2");
+    eventually("two nodes are frozen", || stopped() == 2);
+    lab("resume 1 2");
+    eventually("none is frozen", || stopped() == 0);
+
+    let ping = |seconds| succeeds(first, &format!("ping -c 1 -w {seconds} {}", last.address.ip()));
+    lab("partition 6");
+    eventually("it is cut off", || !ping(1));
+    lab("heal");
+    assert!(ping(60));
+    assert!(refusal_of(&mut up.command("lab kill Atlantis")).contains("no node"));
+}
+
+/// The hubs of one lab, side by side on this machine.
+struct Hubs {
+    command: String,
+    scratch: TempDir,
+}
+
+impl Hubs {
+    fn new(count: usize, arguments: &str) -> Self {
+        let ports: Vec<_> = (0..count).map(|_| std::net::TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+        let list: Vec<_> = ports.iter().map(|port| port.local_addr().unwrap().to_string()).collect();
+        let command = format!("lab run --settle 0.5 {arguments} --machines {} --out out", list.join(","));
+        Self { command, scratch: tempfile::tempdir().unwrap() }
+    }
+
+    fn start(&self, place: usize, more: &str) -> Child {
+        let mut command = evencast(&format!("{} --place {place} {more}", self.command));
+        command
+            .current_dir(self.scratch.path())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .unwrap()
+    }
+
+    fn report(&self, hubs: impl IntoIterator<Item = Child>) -> Value {
+        for hub in hubs {
+            let Output { status, stdout, stderr } = hub.wait_with_output().unwrap();
+            assert!(status.success(), "{}", String::from_utf8_lossy(&[stdout, stderr].concat()));
+        }
+        serde_json::from_slice(&std::fs::read(self.scratch.path().join("out/report.json")).unwrap()).unwrap()
+    }
+}
+
+fn kill_once_orders_flow(mut hub: Child) {
+    let mut lines = BufReader::new(hub.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().contains("orders are flowing")));
+    hub.kill().unwrap();
+    hub.wait().unwrap();
+}
+
+#[test]
+fn three_hubs_make_one_report_of_an_attack_and_its_twins() {
+    let hubs =
+        Hubs::new(3, "--nodes 9 --rate 40 --seconds 1 --attack slow-replies --estimator last-hop --check 3");
+    let report = hubs.report([0, 1, 2].map(|place| hubs.start(place, "")));
+    assert_all_delivered(&report);
+    assert_eq!(report["deliveries"]["expected"], 7 * report["orders"].as_u64().unwrap());
+    assert_eq!(report["extra"]["lab"]["copies_timed_at_subscriber"], 0);
+    assert_eq!(report["estimate_error"]["all"]["unknown_share"], 0.0);
+    assert!(report["gain_us"]["noise"].is_number());
+    let machines = report["extra"]["machines"].as_array().unwrap();
+    assert_eq!(machines.iter().map(|machine| machine["nodes"].as_u64().unwrap()).sum::<u64>(), 9);
+    assert!(report["extra"]["lab"]["crossing_us"]["count"].as_u64().unwrap() > 0);
+}
+
+#[test]
+fn a_run_goes_on_when_one_machine_is_lost_and_another_comes_back() {
+    let hubs = Hubs::new(8, "--nodes 16 --rate 60 --seconds 10 --colluders 0 --estimator none --check 4");
+    let mut running: Vec<_> = (0..8).map(|place| hubs.start(place, "")).collect();
+    running.drain(6..).for_each(kill_once_orders_flow);
+    running.push(hubs.start(6, ""));
+    let report = hubs.report(running);
+    assert_all_delivered(&report);
+    let outages = report["extra"]["lab"]["outages"].as_array().unwrap();
+    let came_back = |place| outages.iter().find(|it| it["machine"] == place).unwrap()["until_s"].is_number();
+    assert_eq!((outages.len(), came_back(6), came_back(7)), (2, true, false));
+    assert_eq!(report["extra"]["others"]["missing"], 0);
+}
+
+#[test]
+fn machines_that_were_given_different_runs_say_so() {
+    let hubs = Hubs::new(2, "--nodes 4");
+    for hub in [hubs.start(0, "--seed 1"), hubs.start(1, "--seed 2")] {
+        let Output { status, stderr, .. } = hub.wait_with_output().unwrap();
+        assert!(!status.success() && String::from_utf8(stderr).unwrap().contains("other options"));
+    }
 }
 
 #[test]

@@ -1,234 +1,271 @@
-//! The lab's own figures in a report: how late it was, and what the nodes cost.
+//! The lab's own figures in a report: how late it was, and what the nodes and machines cost.
 
+use std::ffi::OsString;
 use std::time::Duration;
 
 use evencast_measure::report::{EstimateError, ProbeRates};
-use evencast_measure::{EstimateErrors, Micros, Report, Spread};
-use evencast_node::status::{PeerStatus, Status};
-use evencast_types::NodeId;
-use evencast_world::Action;
-use hdrhistogram::Histogram;
-use serde::de::DeserializeOwned;
+use evencast_measure::{EstimateErrors, Micros, Plan, Report, Spread};
+use evencast_world::{Action, Venue};
+use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use crate::hub::Record;
-use crate::lab::Lab;
-use crate::traders::{Book, Outcome as Told};
+use crate::cores::Load;
+use crate::hub::Traffic;
+use crate::machines::{ClockError, Outage};
+use crate::nodes::{Asked, Costs, add_up};
+use crate::reckon::{Both, Reckoning};
+use crate::spans::Spans;
+use crate::traders::Step;
 
-/// In a large venue, estimates are taken from about this many nodes.
-const MOST_ASKED: usize = 200;
 /// A hub that is later than this at p99 has a visible share in the head start.
-const NOTABLE_LATENESS_NS: u64 = 250_000;
+const NOTABLE_LATENESS_US: f64 = 250.0;
 
-/// What each node's processes have used.
-pub(crate) struct Costs {
-    cpu: Vec<Duration>,
-    resident_bytes: Vec<u64>,
-}
-
-impl Costs {
-    pub fn so_far(lab: &Lab) -> Self {
-        Self {
-            cpu: lab.venue().ids().map(|node| lab.cpu_time(node)).collect(),
-            resident_bytes: lab.venue().ids().filter_map(|node| lab.resident_bytes(node)).collect(),
-        }
-    }
-
-    pub fn since(mut self, before: &Self) -> Self {
-        self.cpu.iter_mut().zip(&before.cpu).for_each(|(cpu, before)| *cpu = cpu.saturating_sub(*before));
-        self
-    }
-}
-
-/// What only the nodes know.
-pub(crate) struct Asked {
-    estimate_error: EstimateError,
-    /// Their own counters, summed. No measure rests on these.
-    totals: Value,
-}
-
-pub(crate) fn ask(lab: &Lab, actions: &[(u64, Action)]) -> Asked {
-    let (venue, mut errors, mut totals) = (lab.venue(), EstimateErrors::default(), Value::Null);
-    let mut network = venue.network.clone();
-    for (_, action) in actions {
-        if let Action::Network(change) = action {
-            network.apply(change);
-        }
-    }
-    let peers = evencast_measure::Plan::of(venue, Default::default(), false).peers;
-    for node in honest(lab, MOST_ASKED) {
-        for peer in get::<Vec<PeerStatus>>(lab, node, "/peers").unwrap_or_default() {
-            let estimate = peer.verdict.one_way_us.map(Duration::from_micros);
-            errors.add_in(&network, node, peer.id, &peers[peer.id.index()], estimate);
-        }
-    }
-    for status in honest(lab, usize::MAX).filter_map(|node| get::<Status>(lab, node, "/status")) {
-        add_up(&mut totals, json!(status.totals));
-    }
-    Asked { estimate_error: errors.report(), totals }
-}
-
-/// Over all the estimates of about `senders` nodes. It rises as their surveys get on.
-pub(crate) fn mean_estimate_us(lab: &Lab, senders: usize) -> f64 {
-    let asked = honest(lab, senders).filter_map(|node| get::<Vec<PeerStatus>>(lab, node, "/peers"));
-    let estimates_us: Vec<_> = asked.flatten().map(|peer| peer.verdict.one_way_us.unwrap_or(0)).collect();
-    estimates_us.iter().sum::<u64>() as f64 / estimates_us.len().max(1) as f64
-}
-
-/// At most `most` of the honest nodes that are running.
-fn honest(lab: &Lab, most: usize) -> impl Iterator<Item = NodeId> {
-    let venue = lab.venue();
-    let all = venue.ids().filter(|&node| lab.is_running(node) && !venue.colludes[node.index()]);
-    all.step_by(venue.colludes.len().div_ceil(most))
-}
-
-pub(crate) fn get<T: DeserializeOwned>(lab: &Lab, node: NodeId, path: &str) -> Option<T> {
-    serde_json::from_str(&evencast_client::http::get(&lab.target(node), path).ok()?.body).ok()
-}
-
-fn add_up(sum: &mut Value, part: Value) {
-    match (sum, part) {
-        (Value::Object(sum), Value::Object(part)) => {
-            part.into_iter().for_each(|(name, part)| add_up(sum.entry(name).or_insert(Value::Null), part));
-        }
-        (Value::Array(sum), Value::Array(part)) => {
-            sum.iter_mut().zip(part).for_each(|(sum, part)| add_up(sum, part))
-        }
-        (sum, part) => {
-            *sum = sum.as_u64().zip(part.as_u64()).map_or(part, |(a, b)| a.saturating_add(b).into())
-        }
-    }
-}
-
-pub(crate) struct Accounts<'a> {
-    pub lab: &'a Lab,
-    pub book: &'a Book,
-    pub record: &'a Record,
+/// One machine's figures.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Account {
+    pub place: u16,
+    pub cores: usize,
+    pub cores_kept_by_hub: usize,
+    pub crowded: bool,
+    pub load: Load,
+    pub clock: ClockError,
+    pub traffic: Traffic,
     pub costs: Costs,
-    pub asked: Option<Asked>,
-    /// The same run, with each datagram counted from when it was due.
-    pub punctual: Report,
-    pub ready: Duration,
-    pub start: Duration,
+    pub asked: Asked,
+    pub honest_nodes: usize,
+    pub probes_per_s: (u32, f64, u32),
+    pub handed: u64,
+    pub duplicate: u64,
+    pub wrong: u64,
+    pub hand_over: Spans,
     /// Copies that a subscriber was handed but that no tap saw.
     pub untapped: u64,
 }
 
+pub(crate) struct Accounts<'a> {
+    pub machines: &'a [Account],
+    pub seen: &'a Reckoning<'a>,
+    pub peer: Option<&'a [OsString]>,
+    pub ready: Duration,
+    /// Honest nodes that were not ready when the first order went.
+    pub unready: usize,
+}
+
 impl Accounts<'_> {
-    pub fn enter_in(self, report: &mut Report) {
-        let (record, cores) = (self.record, &self.lab.cores);
-        let (venue, router) = (self.lab.venue(), &record.router);
+    pub fn report(&self) -> evencast_measure::Outcome {
+        let reckoned = self.seen.reckon();
+        let Both { real: mut outcome, punctual } = reckoned.all;
+        let report = &mut outcome.report;
         report.driver = "lab".into();
-        report.describe(venue);
-        let honest = venue.ids().filter(|node| !venue.colludes[node.index()]);
-        let by_node = honest.map(|node| &router.probes_by_node[node.index()]);
-        report.probes_per_s = ProbeRates::of(by_node, &router.probes_by_router, record.lived_s);
-        let hub = json!({
-            "cores": cores.count,
-            "cores_kept_by_hub": if cores.spin { cores.hub.len() } else { 0 },
-            "ready_after_s": self.ready.as_secs_f64(),
-            "measured_from_s": self.start.as_secs_f64(),
-            "packets_per_s": (record.router.lag_ns.len() as f64 / report.seconds).round(),
-            "mbit_per_s": (record.router.measured_bytes as f64 * 8e-6 / report.seconds).round(),
-            "lateness_us": quantiles(&record.lateness_ns),
-            "intake_lag_us": quantiles(&record.router.lag_ns),
-            "frames_dropped": record.dropped,
-            "datagrams_not_tapped": record.unobserved,
-            "copies_timed_at_subscriber": self.untapped,
-            "head_start_less_lateness_us": self.punctual.head_start_us,
-        });
-        let extra = [("lab", hub), ("cost", self.cost(report.seconds)), ("traders", self.traders())];
-        report.extra.extend(extra.map(|(name, value)| (name.to_owned(), value)));
-        report.notes.extend(self.notes());
-        if let Some(asked) = self.asked {
-            report.estimate_error = Some(asked.estimate_error);
-            report.extra.insert("nodes_own_totals".into(), asked.totals);
+        report.describe(self.seen.venue);
+        report.deliveries.duplicate += self.sum(|machine| machine.duplicate);
+        report.deliveries.wrong += self.sum(|machine| machine.wrong);
+        report.hand_over_us = Some(self.merged(|it| &it.hand_over).quantiles()).filter(|it| it.count > 0);
+        report.probes_per_s = self.probe_rates();
+
+        let mut extra = vec![
+            ("lab", self.hubs(report.seconds, &punctual)),
+            ("cost", self.cost(report.seconds)),
+            ("traders", self.traders(&reckoned.last_subscriber)),
+        ];
+        extra.extend(reckoned.others.map(|Both { real, punctual }| {
+            let others = json!({
+                "orders": real.orders,
+                "refused": real.refused,
+                "missing": real.deliveries.missing,
+                "head_start_us": real.head_start_us,
+                "head_start_less_lateness_us": punctual.head_start_us,
+                "added_delay_us": real.added_delay_us,
+            });
+            ("others", others)
+        }));
+        if self.seen.venue.machines.iter().any(|&machine| machine > 0) {
+            extra.push(("machines", self.machines.iter().map(|it| of_machine(it, report.seconds)).collect()));
         }
+        if self.peer.is_none() {
+            let mut totals = Value::Null;
+            for machine in self.machines {
+                add_up(&mut totals, serde_json::from_str(&machine.asked.totals).unwrap_or_default());
+            }
+            extra.push(("nodes_own_totals", totals));
+            report.estimate_error = Some(self.estimate_error());
+        }
+        report.extra.extend(extra.into_iter().map(|(name, value)| (name.to_owned(), value)));
+        report.notes.extend(self.notes(&punctual));
+        outcome
     }
 
-    fn cost(&self, seconds: f64) -> Value {
-        let cpu_s = self.costs.cpu.iter().sum::<Duration>().as_secs_f64();
-        let handed: u64 =
-            self.book.desks.iter().map(|desk| desk.handed.load(std::sync::atomic::Ordering::Relaxed)).sum();
-        let mib = |bytes: u64| (bytes as f64 / f64::from(1 << 20)).round();
-        json!({
-            "cores_used_by_nodes": cpu_s / seconds,
-            "cores_used_by_busiest_node": self.costs.cpu.iter().max().map(|cpu| cpu.as_secs_f64() / seconds),
-            "orders_per_core_s": (handed as f64 / cpu_s).round(),
-            "resident_mib_in_all": mib(self.costs.resident_bytes.iter().sum()),
-            "resident_mib_of_largest_node": self.costs.resident_bytes.iter().copied().max().map(mib),
+    fn sum(&self, of: impl Fn(&Account) -> u64) -> u64 {
+        self.machines.iter().map(of).sum()
+    }
+
+    fn merged(&self, of: impl Fn(&Account) -> &Spans) -> Spans {
+        Spans::merged(self.machines.iter().map(of))
+    }
+
+    fn probe_rates(&self) -> ProbeRates {
+        let honest = self.sum(|machine| machine.honest_nodes as u64).max(1) as f64;
+        self.machines.iter().fold(ProbeRates::default(), |all, machine| {
+            let (node_max, node_mean, router_max) = machine.probes_per_s;
+            ProbeRates {
+                node_max: all.node_max.max(node_max),
+                node_mean: all.node_mean + node_mean * machine.honest_nodes as f64 / honest,
+                router_max: all.router_max.max(router_max),
+            }
         })
     }
 
-    fn traders(&self) -> Value {
+    fn estimate_error(&self) -> EstimateError {
+        let venue: &Venue = self.seen.venue;
+        let (mut network, mut errors) = (venue.network.clone(), EstimateErrors::default());
+        for (_, action) in self.seen.actions {
+            if let Action::Network(change) = action {
+                network.apply(change);
+            }
+        }
+        let peers = Plan::of(venue, Default::default(), false).peers;
+        for &(from, to, estimate_us) in self.machines.iter().flat_map(|machine| &machine.asked.estimates) {
+            errors.add_in(&network, from, to, &peers[to.index()], estimate_us.map(Duration::from_micros));
+        }
+        errors.report()
+    }
+
+    fn hubs(&self, seconds: f64, punctual: &Report) -> Value {
+        let lag = self.merged(|machine| &machine.traffic.lag);
+        let clocks = || self.machines.iter().map(|machine| machine.clock);
+        let phases: Map<_, _> =
+            punctual.phases.iter().map(|phase| (phase.name.clone(), json!(phase.head_start_us))).collect();
+        let outage = |outage: &Outage| {
+            let from_start_s = |ns: u64| (ns as f64 - self.seen.start_ns as f64) / 1e9;
+            json!({ "machine": outage.machine, "from_s": from_start_s(outage.from_ns), "until_s": outage.until_ns.map(from_start_s) })
+        };
+        json!({
+            "machines": self.machines.len(),
+            "outages": self.seen.outages.iter().map(outage).collect::<Vec<_>>(),
+            "cores": self.sum(|machine| machine.cores as u64),
+            "cores_kept_by_hub": self.sum(|machine| machine.cores_kept_by_hub as u64),
+            "ready_after_s": self.ready.as_secs_f64(),
+            "unready": self.unready,
+            "measured_from_s": self.seen.start_ns as f64 / 1e9,
+            "packets_per_s": (lag.count() as f64 / seconds).round(),
+            "mbit_per_s": mbit_per_s(self.sum(|machine| machine.traffic.bytes), seconds),
+            "lateness_us": self.merged(|machine| &machine.traffic.lateness).quantiles(),
+            "intake_lag_us": lag.quantiles(),
+            "crossing_us": self.merged(|machine| &machine.traffic.bundles.crossing).quantiles(),
+            "clock_error_us": clocks().map(|clock| clock.bound_ns / 1000).max(),
+            "clock_slew_ppm": clocks().map(|clock| clock.ppm().round() as u64).max(),
+            "frames_dropped": self.sum(|machine| machine.traffic.dropped),
+            "bundles_lost": self.sum(|machine| machine.traffic.bundles.lost),
+            "datagrams_not_tapped": self.sum(|machine| machine.traffic.unobserved),
+            "copies_timed_at_subscriber": self.sum(|machine| machine.untapped),
+            "head_start_less_lateness_us": punctual.head_start_us,
+            "added_delay_less_lateness_us": punctual.added_delay_us,
+            "phases_less_lateness_us": phases,
+        })
+    }
+
+    fn cost(&self, seconds: f64) -> Value {
+        let cpu = || self.machines.iter().flat_map(|machine| &machine.costs.cpu);
+        let resident = || self.machines.iter().flat_map(|machine| &machine.costs.resident_bytes).copied();
+        let (cpu_s, mib) =
+            (cpu().sum::<Duration>().as_secs_f64(), |bytes: u64| (bytes as f64 / 1_048_576.0).round());
+        json!({
+            "cores_used_by_nodes": cpu_s / seconds,
+            "cores_used_by_busiest_node": cpu().max().map(|cpu| cpu.as_secs_f64() / seconds),
+            "orders_per_core_s": (self.sum(|machine| machine.handed) as f64 / cpu_s).round(),
+            "resident_mib_in_all": mib(resident().sum()),
+            "resident_mib_of_largest_node": resident().max().map(mib),
+        })
+    }
+
+    fn traders(&self, last_subscriber: &Spread) -> Value {
         let (mut counts, mut confirmation) = (Map::new(), Spread::default());
         let mut add = |name: &str| add_up(counts.entry(name).or_insert(Value::Null), 1.into());
-        for slip in &self.book.slips {
-            add(match (slip.outcome.get(), slip.submitted_ns.get()) {
-                (Some(&Told::Confirmed { at_ns }), Some(&submitted_ns)) => {
-                    confirmation.add((at_ns - submitted_ns) as i64, 1);
+        for fate in self.seen.fates {
+            add(match (fate.outcome, fate.submitted_ns) {
+                (Some((at_ns, Step::Confirmed(_))), Some(submitted_ns)) => {
+                    confirmation.add(at_ns as i64 - submitted_ns as i64, 1);
                     "confirmed"
                 }
-                (Some(Told::Refused(_)), _) => "refused",
-                (Some(Told::NotSent), _) => "not_sent",
+                (Some((_, Step::Refused(_))), _) => "refused",
+                (Some((_, Step::NotSent)), _) | (_, None) => "not_sent",
                 _ => "unknown",
             });
         }
         counts.insert("confirmation_us".into(), json!(confirmation.quantiles()));
-        counts.insert("last_subscriber_us".into(), json!(self.last_subscriber().quantiles()));
+        counts.insert("last_subscriber_us".into(), json!(last_subscriber.quantiles()));
         counts.into()
     }
 
-    /// From each order's submission until the last honest subscriber to get it had it.
-    fn last_subscriber(&self) -> Spread {
-        let (venue, mut spread) = (self.lab.venue(), Spread::default());
-        for (order, slip) in venue.orders.iter().zip(&self.book.slips) {
-            let honest = venue.ids().filter(|node| !venue.colludes[node.index()]);
-            let last_ns = honest.filter_map(|node| self.book.handed.get(node, order)).max();
-            if let Some((last_ns, &submitted_ns)) = last_ns.zip(slip.submitted_ns.get()) {
-                spread.add(last_ns.saturating_sub(submitted_ns) as i64, 1);
-            }
-        }
-        spread
-    }
-
-    fn notes(&self) -> Vec<String> {
-        let (record, mut notes) = (self.record, Vec::new());
-        if let Some(peer) = &self.lab.peer {
-            let command = peer.join(" ".as_ref());
+    fn notes(&self, punctual: &Report) -> Vec<String> {
+        let mut notes = Vec::new();
+        if let Some(peer) = self.peer {
             notes.push(format!(
                 "The nodes ran `{}`, not Evencast. Read times are when each node's subscriber had the order.",
-                command.display()
+                peer.join(" ".as_ref()).display()
             ));
         }
-        if self.lab.cores.crowded {
+        if self.machines.iter().any(|machine| machine.crowded) {
             notes.push(
                 "Other programs were using the lab's cores, so its timing is rougher than usual.".into(),
             );
         }
-        let lateness_ns = record.lateness_ns.value_at_quantile(0.99);
-        if lateness_ns > NOTABLE_LATENESS_NS {
+        if self.unready > 0 {
+            notes.push(format!("{} honest nodes were not ready when the first order went.", self.unready));
+        }
+        notes.extend(self.seen.outages.iter().map(|Outage { machine, from_ns, until_ns, why }| {
+            let back = until_ns.map_or("did not come back".into(), |ns| format!("came back {:.1} s later", (ns - from_ns) as f64 / 1e9));
+            format!("Machine {machine} was lost, and {back}. Its nodes count as down, and its reads are left out. The cause: {why}")
+        }));
+        let lateness_us = self.merged(|machine| &machine.traffic.lateness).quantiles().p99;
+        if lateness_us.is_some_and(|us| us > NOTABLE_LATENESS_US) {
             notes.push(format!(
                 "The lab itself handed packets over {} late at p99, and the read times include that. Without it \
                  the head start is {} at p99.",
-                Micros(Some(lateness_ns as f64 / 1e3)),
-                Micros(self.punctual.head_start_us.p99),
+                Micros(lateness_us),
+                Micros(punctual.head_start_us.p99),
             ));
         }
-        if record.dropped > 0 {
-            notes.push(format!("The lab could not keep up, and lost {} packets of its own.", record.dropped));
+        let (dropped, lost) = (self.sum(|it| it.traffic.dropped), self.sum(|it| it.traffic.bundles.lost));
+        if dropped > 0 {
+            notes.push(format!("The lab could not keep up, and lost {dropped} packets of its own."));
         }
-        if self.untapped > 0 {
+        if lost > 0 {
+            notes.push(format!("{lost} bundles of packets were lost between the machines."));
+        }
+        let untapped = self.sum(|machine| machine.untapped);
+        if untapped > 0 {
             notes.push(format!(
-                "{} copies were not seen on the wire, and count from when a subscriber had them.",
-                self.untapped
+                "{untapped} copies were not seen on the wire, and count from when a subscriber had them."
             ));
         }
         notes
     }
 }
 
-fn quantiles(nanos: &Histogram<u64>) -> Value {
-    let at = |quantile| (nanos.value_at_quantile(quantile) as f64 / 100.0).round() / 10.0;
-    json!({ "p50": at(0.5), "p99": at(0.99), "p999": at(0.999), "max": at(1.0) })
+fn of_machine(machine: &Account, seconds: f64) -> Value {
+    let (traffic, hundredths) = (&machine.traffic, |figure: f64| (figure * 100.0).round() / 100.0);
+    json!({
+        "place": machine.place,
+        "nodes": machine.costs.cpu.len(),
+        "cores": machine.cores,
+        "cores_used_by_nodes": hundredths(machine.costs.cpu.iter().sum::<Duration>().as_secs_f64() / seconds),
+        "busy_share": hundredths(machine.load.busy),
+        "stolen_share": hundredths(machine.load.stolen),
+        "packets_sent_per_s": (traffic.lag.count() as f64 / seconds).round(),
+        "packets_received_per_s": (traffic.lateness.count() as f64 / seconds).round(),
+        "mbit_per_s_out": mbit_per_s(traffic.bundles.bytes_out, seconds),
+        "mbit_per_s_in": mbit_per_s(traffic.bundles.bytes_in, seconds),
+        "lateness_p99_us": traffic.lateness.quantiles().p99,
+        "intake_lag_p99_us": traffic.lag.quantiles().p99,
+        "crossing_p99_us": traffic.bundles.crossing.quantiles().p99,
+        "hand_over_p99_us": machine.hand_over.quantiles().p99,
+        "clock_error_us": machine.clock.bound_ns / 1000,
+        "frames_dropped": traffic.dropped,
+        "bundles_lost": traffic.bundles.lost,
+    })
+}
+
+fn mbit_per_s(bytes: u64, seconds: f64) -> f64 {
+    (bytes as f64 * 8e-6 / seconds).round()
 }

@@ -1,18 +1,25 @@
 //! The lab's own clock, on which every measure is taken.
 
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use evencast_netns::monotonic_ns;
 
-/// Counts nanoseconds from the start of one lab.
+/// Counts nanoseconds from the start of one lab, alike on all its machines. On any but the first it may
+/// step back by a few microseconds.
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
     origin_ns: u64,
+    offset_ns: &'static AtomicI64,
 }
 
 impl Clock {
-    pub(crate) fn start() -> Self {
-        Self { origin_ns: monotonic_ns() }
+    pub(crate) fn new(origin_ns: u64, offset_ns: &'static AtomicI64) -> Self {
+        Self { origin_ns, offset_ns }
+    }
+
+    pub(crate) fn origin_ns(self) -> u64 {
+        self.origin_ns
     }
 
     pub fn now_ns(self) -> u64 {
@@ -21,7 +28,7 @@ impl Clock {
 
     /// What this clock reads when the machine's monotonic clock reads `ns`.
     pub fn at_monotonic(self, ns: u64) -> u64 {
-        ns.saturating_sub(self.origin_ns)
+        ns.saturating_add_signed(self.offset_ns.load(Ordering::Relaxed)).saturating_sub(self.origin_ns)
     }
 
     pub fn until(self, at_ns: u64) -> Duration {

@@ -5,6 +5,7 @@ use std::panic::resume_unwind;
 use std::time::Duration;
 
 use evencast_netns::{Priority, allowed_cores, pin_thread, set_priority};
+use serde::{Deserialize, Serialize};
 
 /// With fewer cores than this, the hub cannot afford to keep any to itself.
 const FEWEST_TO_RESERVE: usize = 8;
@@ -35,8 +36,14 @@ pub(crate) struct Cores {
 }
 
 impl Cores {
-    pub fn share(pace: Pace) -> io::Result<Self> {
+    /// For the hub that is `turn` of `hubs` on this computer.
+    pub fn share(mut pace: Pace, (turn, hubs): (usize, usize), couriers: Option<usize>) -> io::Result<Self> {
         let mut all = allowed_cores()?;
+        match all.len() / hubs {
+            each if each >= FEWEST_TO_RESERVE => all = all[turn * each..][..each].to_vec(),
+            _ if hubs > 1 => pace = Pace::Relaxed,
+            _ => {}
+        }
         let crowded = pace == Pace::Exact && share_taken(&all) > MOST_TAKEN;
         let (pace, count) = (if crowded { Pace::Relaxed } else { pace }, all.len());
         if pace == Pace::Exact && count > FEWEST_TO_RESERVE {
@@ -44,13 +51,13 @@ impl Cores {
                 interrupted_core(&std::fs::read_to_string("/proc/interrupts").unwrap_or_default());
             all.retain(|&core| Some(core) != interrupted);
         }
-        Ok(Self { crowded, ..Self::of(all, count, pace) })
+        Ok(Self { crowded, ..Self::of(all, count, pace, couriers) })
     }
 
-    fn of(all: Vec<usize>, count: usize, pace: Pace) -> Self {
+    fn of(all: Vec<usize>, count: usize, pace: Pace, couriers: Option<usize>) -> Self {
         // Handing over a frame takes about 4 us, most of it to wake the receiver, and all copies of a
         // batch fall due together. So the couriers' number sets the least head start that can be seen.
-        let couriers = (count / 4).clamp(1, 6);
+        let couriers = couriers.unwrap_or((count / 4).min(6)).min(count / 2).max(1);
         if pace == Pace::Relaxed || all.len() < FEWEST_TO_RESERVE {
             return Self { nodes: all.clone(), hub: all, couriers, spin: false, crowded: false, count };
         }
@@ -94,23 +101,47 @@ fn interrupted_core(proc_interrupts: &str) -> Option<usize> {
 
 /// How much of `cores` is in use just now, from 0 to 1.
 fn share_taken(cores: &[usize]) -> f64 {
-    let ticks = || {
-        let stat = std::fs::read_to_string("/proc/stat").unwrap_or_default();
-        let (mut idle, mut all) = (0.0, 0.0);
+    let before = Ticks::now(cores);
+    std::thread::sleep(LOOK);
+    Ticks::now(cores).since(before).busy
+}
+
+/// Shares of some cores' time.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Load {
+    pub busy: f64,
+    /// Part of `busy`: a virtual machine was waiting for its host.
+    pub stolen: f64,
+}
+
+/// The kernel's running count of how some cores spend their time.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Ticks {
+    idle: f64,
+    stolen: f64,
+    all: f64,
+}
+
+impl Ticks {
+    pub fn now(cores: &[usize]) -> Self {
+        let (stat, mut ticks) = (std::fs::read_to_string("/proc/stat").unwrap_or_default(), Self::default());
         for (core, columns) in stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' ')) {
             if core.parse().is_ok_and(|core| cores.contains(&core)) {
                 let columns: Vec<f64> = columns.split(' ').filter_map(|ticks| ticks.parse().ok()).collect();
                 // The fourth and fifth columns are idle, and idle while a disk is awaited.
-                idle += columns.iter().skip(3).take(2).sum::<f64>();
-                all += columns.iter().sum::<f64>();
+                ticks.idle += columns.iter().skip(3).take(2).sum::<f64>();
+                ticks.stolen += columns.get(7).unwrap_or(&0.0);
+                ticks.all += columns.iter().sum::<f64>();
             }
         }
-        (all - idle, all)
-    };
-    let before = ticks();
-    std::thread::sleep(LOOK);
-    let after = ticks();
-    (after.0 - before.0) / (after.1 - before.1).max(1.0)
+        ticks
+    }
+
+    pub fn since(self, before: Self) -> Load {
+        let all = self.all - before.all;
+        let share = |ticks: f64| ticks / all.max(1.0);
+        Load { busy: share(all - (self.idle - before.idle)), stolen: share(self.stolen - before.stolen) }
+    }
 }
 
 #[cfg(test)]
@@ -130,7 +161,7 @@ mod tests {
     #[test]
     fn a_spinning_hub_never_shares_a_core_with_the_nodes() {
         for count in 1..=96 {
-            let cores = Cores::of((0..count).collect(), count, Pace::Exact);
+            let cores = Cores::of((0..count).collect(), count, Pace::Exact, None);
             assert_eq!(cores.spin, count >= FEWEST_TO_RESERVE);
             if cores.spin {
                 assert!(cores.nodes.len() > cores.hub.len());

@@ -1,5 +1,6 @@
 //! How other programs find a lab that `evencast lab up` keeps running.
 
+use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::net::SocketAddrV4;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -8,6 +9,7 @@ use std::process::Command;
 
 use anyhow::{Context, bail, ensure};
 use evencast_client::Endpoint;
+use evencast_netmodel::Map;
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -48,15 +50,23 @@ fn user_id() -> anyhow::Result<u32> {
 }
 
 /// Makes the directory of a new lab. All that is in it goes when the lab ends, so it must be new.
-pub(crate) fn claim(directory: &Path) -> anyhow::Result<File> {
+/// With `reuse` it may be that of a lab that lost power, and the result says whether it was.
+pub(crate) fn claim(directory: &Path, reuse: bool) -> anyhow::Result<(File, bool)> {
     let shown = directory.display();
     if directory.join(LOCK).exists() {
         ensure!(!is_running(directory)?, "a lab is already running in {shown}; choose another --dir");
         // Only a power cut leaves one behind.
+        if reuse {
+            return Ok((lock(directory)?, true));
+        }
         fs::remove_dir_all(directory).with_context(|| format!("removing the dead lab in {shown}"))?;
     }
     let made = DirBuilder::new().mode(0o700).create(directory);
     made.with_context(|| format!("making {shown}, which must be new because the lab removes it at the end"))?;
+    Ok((lock(directory)?, false))
+}
+
+fn lock(directory: &Path) -> anyhow::Result<File> {
     let lock = File::create(directory.join(LOCK))?;
     lock.lock()?;
     Ok(lock)
@@ -100,6 +110,19 @@ impl Listing {
         found.with_context(|| {
             format!("the lab has no node {name:?}; its nodes are 0 to {}", self.nodes.len() - 1)
         })
+    }
+
+    /// Each name is a node's, or a city's for all its nodes.
+    pub fn nodes(&self, names: &[String]) -> anyhow::Result<Vec<NodeId>> {
+        let mut nodes = BTreeSet::new();
+        for name in names {
+            let mut in_city = self.nodes.iter().filter(|node| Map::same_name(&node.city, name)).peekable();
+            match (self.node(name), in_city.peek()) {
+                (Err(_), Some(_)) => nodes.extend(in_city.map(|node| node.id)),
+                (node, _) => _ = nodes.insert(node?.id),
+            }
+        }
+        Ok(nodes.into_iter().collect())
     }
 
     /// Moves this process, which must have one thread, onto `node`'s host, and gives `command` the

@@ -65,6 +65,8 @@ impl Files {
     pub fn write_node(&self, node: NodeId, secret: &SecretKey, nodes: usize) -> anyhow::Result<()> {
         let (key_file, disk) = (self.of(node, "node.key"), self.disk(node));
         fs::create_dir_all(&disk).with_context(|| format!("making {}", disk.display()))?;
+        // A power cut may have left these, whole or not.
+        let _ = (fs::remove_file(&key_file), fs::remove_file(self.config(node)));
         write_key(&key_file, secret)?;
         let mut config = NodeConfig::new(key_file, self.venue(), disk);
         config.api.listen.push(self.endpoint(node));

@@ -1,28 +1,31 @@
 //! A running lab: its hub, its hosts and their processes, and all that can be done to them.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use evencast_client::Target;
 use evencast_netns::{self as sys, HostLink, Namespace, Netlink, Spawner};
-use evencast_node::status::Status;
 use evencast_types::NodeId;
 use evencast_world::{Action, Disk, Venue};
 
-use crate::accounts;
 use crate::clock::Clock;
 use crate::cores::{Cores, Pace};
 use crate::directory::{self, ListedNode, Listing};
 use crate::files::Files;
 use crate::host::Cue;
+use crate::hosted::Hosted;
 use crate::hub::{Attachment, CaptureFeed, Hub, Record};
+use crate::machines::{Machines, Underway};
 use crate::member::Member;
-use crate::run::Progress;
+use crate::reckon::subject;
+use crate::run::{Patience, Progress, Recording};
 use crate::script::{Cast, Script};
 use crate::times::Times;
 use crate::traders::Traders;
@@ -30,10 +33,8 @@ use crate::traders::Traders;
 /// Each host takes a namespace, a pipe to its process and up to two clients' sockets.
 const DESCRIPTORS_PER_NODE: u64 = 4;
 const SPARE_DESCRIPTORS: u64 = 256;
-/// Counting each direction, so the first wave is 1,000 nodes.
-const PAIRS_PER_WAVE: usize = 1_000_000;
-const WATCHED_PER_WAVE: usize = 8;
-const LONGEST_WAVE: Duration = Duration::from_secs(60);
+/// Hosts' wall clocks are kept this close to the common clock.
+const WALL_SKEW_NS: u64 = 20_000;
 
 /// Proof that this process has left the machine's network. See [`enter`].
 #[derive(Clone, Copy, Debug)]
@@ -58,11 +59,28 @@ pub struct Setup {
     pub peer: Option<Vec<OsString>>,
     /// With none, the lab makes one of its own. Either way it is removed at the end.
     pub directory: Option<PathBuf>,
+    /// The script's options must seat the hosts in as many districts.
+    pub machines: Arc<Machines>,
+    /// Threads that hand packets to hosts. With none, the number follows the cores.
+    pub couriers: Option<usize>,
+    pub recording: Option<Recording>,
+    /// Which of its twin runs this is.
+    pub run: u8,
 }
 
 impl Setup {
     pub fn new(script: Script) -> Self {
-        Self { script, pace: Pace::Exact, peer: None, directory: None }
+        let machines = Arc::new(Machines::alone());
+        Self {
+            script,
+            pace: Pace::Exact,
+            peer: None,
+            directory: None,
+            machines,
+            couriers: None,
+            recording: None,
+            run: 0,
+        }
     }
 }
 
@@ -72,7 +90,17 @@ pub struct Lab {
     clock: Clock,
     pub(crate) peer: Option<Vec<OsString>>,
     files: Files,
-    members: Vec<Member>,
+    pub(crate) machines: Arc<Machines>,
+    pub(crate) hosted: Hosted,
+    pub(crate) run: u8,
+    pub(crate) returned_to: Option<Underway>,
+    /// It came back, and found its nodes' disks.
+    pub(crate) kept_disks: bool,
+    /// Those of this machine.
+    members: BTreeMap<NodeId, Member>,
+    /// By id: who is in the venue file.
+    listed: Vec<bool>,
+    wall_skew_ns: i64,
     spawner: Spawner,
     pub(crate) cores: Cores,
     hub: Option<Hub>,
@@ -93,42 +121,59 @@ impl Lab {
     }
 
     pub(crate) fn build(_: Entered, setup: Setup) -> anyhow::Result<Self> {
-        let cast = setup.script.cast()?;
-        let (nodes, allowed) = (cast.venue.ids().count(), sys::descriptor_limit()?);
+        let (mut cast, machines) = (setup.script.cast()?, setup.machines);
+        if machines.count() == 1 {
+            cast.venue.machines.fill(0);
+        }
+        let hosted = Hosted::new(&cast.venue.machines, machines.place());
+        let returned_to = machines.returned_to().filter(|underway| underway.run == setup.run);
+        let (nodes, allowed) = (hosted.len(), sys::descriptor_limit()?);
         let needed = nodes as u64 * DESCRIPTORS_PER_NODE + SPARE_DESCRIPTORS;
         ensure!(
             needed <= allowed,
             "{nodes} nodes need {needed} open files, and `ulimit -Hn` allows {allowed}"
         );
 
-        let cores = Cores::share(setup.pace)?;
+        let cores = Cores::share(setup.pace, machines.turn_on_computer(), setup.couriers)?;
         let files = Files::new(std::path::absolute(setup.directory.unwrap_or_else(fresh_directory))?);
-        let lock = directory::claim(files.root())?;
+        let (lock, kept_disks) = directory::claim(files.root(), returned_to.is_some())?;
         let spawner = cores.on_nodes(|| Spawner::start(files.root())).context("starting the lab's keeper")?;
         std::fs::write(files.script(), serde_json::to_vec(&setup.script)?)?;
 
         let hub_namespace = Namespace::create().context("making the hub's namespace")?;
         let netlink = Netlink::open(&hub_namespace)?;
-        let cue = Cue { attacking: None, wall_step_ns: 0, disk_full: false };
-        let (mut members, mut attachments) = (Vec::new(), Vec::new());
-        for node in cast.venue.ids() {
+        let wall_skew_ns = machines.wall_skew_ns();
+        let cue = Cue { attacking: None, wall_step_ns: wall_skew_ns, disk_full: false };
+        let (mut members, mut attachments) = (BTreeMap::new(), Vec::new());
+        for node in hosted.nodes() {
             let (network, venue) = (&cast.venue.network, &cast.venue);
             let (address, subnet) = (network.host(node.into()).address, network.subnet_of(node.into()));
             let host = HostLink { address, prefix_len: subnet.prefix.prefix_len(), gateway: subnet.gateway };
             let attached = sys::attach_host(&netlink, &format!("host{node}"), host);
             let (namespace, link) = attached.with_context(|| format!("making the host of node {node}"))?;
             let colluder = cast.coalition.as_ref().and_then(|coalition| coalition.host(node));
-            attachments.push(Attachment { link, colludes: venue.colludes[node.index()], colluder });
-            members.push(Member::new(namespace, cue));
+            attachments.push(Attachment { link, colluder });
+            members.insert(node, Member::new(namespace, cue));
             files.write_node(node, &venue.secret(node), nodes)?;
         }
 
-        let clock = Clock::start();
-        let (hub, feeds) = Hub::start(&hub_namespace, cast.venue.network.clone(), attachments, clock, &cores)
-            .context("starting the hub")?;
+        let clock = machines.clock(match returned_to {
+            Some(underway) => underway.origin_ns,
+            None => machines.agree((), |_| sys::monotonic_ns())?,
+        });
+        let (hub, feeds) =
+            Hub::start(&hub_namespace, (&cast.venue, &hosted), attachments, (&machines, clock), &cores)
+                .context("starting the hub")?;
         Ok(Self {
+            listed: cast.venue.ids().map(|node| node.index() < cast.venue.founders).collect(),
             cast,
             clock,
+            machines,
+            hosted,
+            run: setup.run,
+            returned_to,
+            kept_disks,
+            wall_skew_ns,
             peer: setup.peer,
             files,
             members,
@@ -145,36 +190,10 @@ impl Lab {
         std::mem::take(&mut self.feeds)
     }
 
-    /// A large venue grows in waves, through its roster. Started all at once, its nodes would greet each
-    /// other faster than one machine can carry, and then spend it on asking again.
     pub(crate) fn start_founders(&mut self) -> anyhow::Result<()> {
-        let (founders, mut started) = (self.venue().founders, 0);
-        while started < founders {
-            let most =
-                if self.peer.is_some() { founders } else { (started * started + PAIRS_PER_WAVE).isqrt() };
-            let wave: Vec<_> = self.venue().ids().take(most.min(founders)).skip(started).collect();
-            started += wave.len();
-            wave.iter().for_each(|node| self.members[node.index()].listed = true);
-            self.write_venue()?;
-            wave.iter().try_for_each(|&node| self.spawn(node))?;
-            if started < founders {
-                self.await_greetings(&wave)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn await_greetings(&mut self, wave: &[NodeId]) -> anyhow::Result<()> {
-        let give_up = Instant::now() + LONGEST_WAVE;
-        let has_met_most = |status: Status| status.peers_up * 100 >= status.members * 97;
-        for &node in wave.iter().rev().step_by(wave.len().div_ceil(WATCHED_PER_WAVE)) {
-            while Instant::now() < give_up && !accounts::get(self, node, "/status").is_some_and(has_met_most)
-            {
-                std::thread::sleep(Duration::from_millis(250));
-                self.check()?;
-            }
-        }
-        Ok(())
+        self.write_venue()?;
+        let founders = self.venue().founders;
+        self.hosted.nodes().filter(|node| node.index() < founders).try_for_each(|node| self.spawn(node))
     }
 
     pub fn cast(&self) -> &Cast {
@@ -209,22 +228,29 @@ impl Lab {
         self.files.log_tail(node)
     }
 
+    pub(crate) fn is_listed(&self, node: NodeId) -> bool {
+        self.listed.get(node.index()) == Some(&true)
+    }
+
+    /// On this machine.
     pub fn is_running(&self, node: NodeId) -> bool {
-        self.members[node.index()].process().is_some()
+        self.members.get(&node).is_some_and(|member| member.process().is_some())
     }
 
     /// Over all of a node's processes so far, with their time in the kernel.
     pub fn cpu_time(&self, node: NodeId) -> Duration {
-        self.members[node.index()].cpu_time()
+        self.members[&node].cpu_time()
     }
 
     pub fn resident_bytes(&self, node: NodeId) -> Option<u64> {
-        self.members[node.index()].resident_bytes()
+        self.members[&node].resident_bytes()
     }
 
     /// Fails if any node has ended without being told to, and says what it last wrote.
     pub fn check(&mut self) -> anyhow::Result<()> {
-        for (node, member) in self.cast.venue.ids().zip(&mut self.members) {
+        self.machines.check()?;
+        self.keep_wall_clocks();
+        for (&node, member) in &mut self.members {
             if let Some(status) = member.take_exit() {
                 bail!(
                     "node {node} stopped by itself ({status}). It last wrote:\n{}",
@@ -235,12 +261,28 @@ impl Lab {
         Ok(())
     }
 
+    /// Hosts on different machines agree on the time of day, as well-kept clocks would.
+    fn keep_wall_clocks(&mut self) {
+        let drift_ns = self.machines.wall_skew_ns() - self.wall_skew_ns;
+        if drift_ns.unsigned_abs() > WALL_SKEW_NS {
+            self.wall_skew_ns += drift_ns;
+            self.hosted.nodes().for_each(|node| self.cue(node, |cue| cue.wall_step_ns += drift_ns));
+        }
+    }
+
     /// Waits until every honest founder takes orders and says that it is fair, and every other answers.
     pub fn await_ready(&mut self, limit: Duration, progress: &dyn Fn(Progress)) -> anyhow::Result<()> {
+        let patience = Patience { settle: Duration::ZERO, start_limit: limit, start_anyway: false };
+        let traders = self.attend_idly()?;
+        crate::warm_up::await_ready(self, &traders.book, patience, progress).map(drop)
+    }
+
+    fn attend_idly(&self) -> std::io::Result<Traders> {
         let (orders, colludes) = (Vec::new().into(), self.venue().colludes.clone());
-        let traders = Traders::start(self.clock, orders, colludes, Times::new(0, 0, Default::default()), 1)?;
-        self.cast.venue.ids().for_each(|node| traders.attend(node, self.target(node), false));
-        crate::run::await_ready(self, &traders.book, limit, progress)
+        let traders =
+            Traders::start(self.clock, orders, colludes, Times::new(&self.hosted, 0, Default::default()), 1)?;
+        self.hosted.nodes().for_each(|node| traders.attend(node, self.target(node), false, None));
+        Ok(traders)
     }
 
     /// Copies a node's disk as it is now. A later restart with [`Disk::RolledBack`] starts from the copy.
@@ -248,15 +290,19 @@ impl Lab {
         self.files.back_up_disk(node).with_context(|| format!("copying the disk of node {node}"))
     }
 
-    /// Does it now. A kill is a kill -9, and a restart begins with one if the node is running.
+    /// Does it now. A kill is a kill -9, and a restart begins with one if the node is running. Each
+    /// machine does its own part.
     pub fn apply(&mut self, action: &Action) -> anyhow::Result<()> {
+        let is_elsewhere = subject(action).is_some_and(|node| !self.hosted.has(node));
         match *action {
+            Action::Join(node) if is_elsewhere => self.list(node, true)?,
+            Action::Leave(node) if is_elsewhere => self.list(node, false)?,
+            _ if is_elsewhere => {}
             Action::Network(ref change) => self.hub().change(change.clone()),
             Action::Attack(ref attack) => {
                 self.cast.coalition.iter().for_each(|coalition| coalition.set_active(attack.is_some()));
-                self.cast
-                    .venue
-                    .ids()
+                self.hosted
+                    .nodes()
                     .for_each(|node| self.cue(node, |cue| cue.attacking = Some(attack.is_some())));
             }
             Action::Join(node) => {
@@ -264,12 +310,12 @@ impl Lab {
                 self.spawn(node)?;
             }
             Action::Leave(node) => {
-                self.members[node.index()].kill();
+                self.member(node).kill();
                 self.list(node, false)?;
             }
-            Action::Kill(node) => self.members[node.index()].kill(),
+            Action::Kill(node) => self.member(node).kill(),
             Action::Restart { node, disk } => {
-                self.members[node.index()].kill();
+                self.member(node).kill();
                 match disk {
                     Disk::Kept => {}
                     Disk::Wiped => self.files.wipe_disk(node)?,
@@ -277,8 +323,8 @@ impl Lab {
                 }
                 self.spawn(node)?;
             }
-            Action::Pause(node) => self.members[node.index()].process().map_or(Ok(()), sys::pause)?,
-            Action::Resume(node) => self.members[node.index()].process().map_or(Ok(()), sys::resume)?,
+            Action::Pause(node) => self.members[&node].process().map_or(Ok(()), sys::pause)?,
+            Action::Resume(node) => self.members[&node].process().map_or(Ok(()), sys::resume)?,
             Action::DiskFull { node, full } => self.cue(node, |cue| cue.disk_full = full),
             Action::ClockStep { node, by_ns } => self.cue(node, |cue| cue.wall_step_ns += by_ns),
             Action::Post { .. } => anyhow::bail!("the lab runs no posts"),
@@ -299,7 +345,7 @@ impl Lab {
                 colluder: self.venue().colludes[node.index()],
                 api: self.files.endpoint(node),
                 config: self.files.config(node),
-                namespace: self.members[node.index()].namespace.descriptor(),
+                namespace: self.members[&node].namespace.descriptor(),
             }
         };
         let listing = Listing::new(self.cast.venue.ids().map(listed).collect());
@@ -311,7 +357,7 @@ impl Lab {
     /// millisecond. In production that delays no sender, since each node has a machine to itself. So the
     /// thread that does it is made to give way, in each daemon that has started since the last call.
     pub(crate) fn favour_senders(&mut self) {
-        let daemons = self.members.iter_mut().filter(|_| self.peer.is_none());
+        let daemons = self.members.values_mut().filter(|_| self.peer.is_none());
         daemons.filter_map(Member::take_core_thread).for_each(|thread| self.cores.hold_back(thread));
     }
 
@@ -325,24 +371,28 @@ impl Lab {
     }
 
     fn kill_all(&mut self) {
-        self.members.iter_mut().for_each(Member::signal_kill);
-        self.members.iter_mut().for_each(Member::kill);
+        self.members.values_mut().for_each(Member::signal_kill);
+        self.members.values_mut().for_each(Member::kill);
+    }
+
+    fn member(&mut self, node: NodeId) -> &mut Member {
+        self.members.get_mut(&node).expect("the node is on this machine")
     }
 
     fn cue(&mut self, node: NodeId, change: impl FnOnce(&mut Cue)) {
-        let member = &mut self.members[node.index()];
+        let member = self.member(node);
         change(&mut member.cue);
         member.tell();
     }
 
     /// The nodes notice that the venue file has changed, as they do in production.
     fn list(&mut self, node: NodeId, listed: bool) -> anyhow::Result<()> {
-        self.members[node.index()].listed = listed;
+        self.listed[node.index()] = listed;
         self.write_venue()
     }
 
     fn write_venue(&self) -> anyhow::Result<()> {
-        let listed = self.cast.venue.ids().filter(|node| self.members[node.index()].listed);
+        let listed = self.cast.venue.ids().filter(|node| self.listed[node.index()]);
         self.files.write_venue(&self.cast.roster(listed))
     }
 
@@ -357,9 +407,10 @@ impl Lab {
         };
         let log = File::options().create(true).append(true).open(self.files.log(node))?;
         command.stdout(Stdio::null()).stderr(log).env_remove("NOTIFY_SOCKET");
-        let (program, member) = (command.get_program().to_owned(), &mut self.members[node.index()]);
-        let process = self.spawner.spawn(&member.namespace, command);
-        member.adopt(process.with_context(|| format!("starting {} as node {node}", program.display()))?);
+        let program = command.get_program().to_owned();
+        let process = self.spawner.spawn(&self.members[&node].namespace, command);
+        self.member(node)
+            .adopt(process.with_context(|| format!("starting {} as node {node}", program.display()))?);
         Ok(())
     }
 

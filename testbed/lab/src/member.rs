@@ -11,7 +11,6 @@ use crate::host::Cue;
 
 pub(crate) struct Member {
     pub namespace: Namespace,
-    pub listed: bool,
     pub cue: Cue,
     process: Option<Child>,
     is_held_back: bool,
@@ -21,7 +20,7 @@ pub(crate) struct Member {
 
 impl Member {
     pub fn new(namespace: Namespace, cue: Cue) -> Self {
-        Self { namespace, listed: false, cue, process: None, is_held_back: false, cpu_before: Duration::ZERO }
+        Self { namespace, cue, process: None, is_held_back: false, cpu_before: Duration::ZERO }
     }
 
     pub fn adopt(&mut self, process: Child) {

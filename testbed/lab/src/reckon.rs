@@ -1,173 +1,264 @@
-//! Turns what the taps, the hub and the traders saw into the measures.
+//! Turns all machines' sheets, and what the traders were told, into the measures.
 
-use std::collections::VecDeque;
-use std::sync::atomic::Ordering;
-use std::time::Duration;
-
-use evencast_measure::{Meter, Mishap, Outcome, Plan, Read, Reads};
-use evencast_netmodel::Network;
+use evencast_measure::{Assessed, Meter, Mishap, Outcome, Plan, Read, Reads, Report, Spread};
+use evencast_netmodel::{Change, Network};
 use evencast_types::{Instant, NodeId};
 use evencast_world::{Action, Order, Venue};
-use rustc_hash::FxHashSet;
+use rayon::prelude::*;
 
-use crate::hub::Loss;
-use crate::taps::Detour;
-use crate::times::{TICK_NS, Times};
-use crate::traders::{Book, Outcome as Told};
+use crate::machines::Outage;
+use crate::sheet::{LOSS_SHADOW_NS, Reading, Sheet};
+use crate::traders::{Slip, Step};
 
-/// A lost batch holds up those behind it until it has been repaired, which takes less than this.
-const LOSS_SHADOW_NS: u64 = 1_000_000_000;
+/// Batches are assessed this many at a time.
+const CHUNK: usize = 512;
+/// A machine may still have been sending the orders of this last stretch before it was lost.
+const SENDING_NS: u64 = 500_000_000;
 
-/// All that was seen of one run.
-pub(crate) struct Evidence<'a> {
-    pub venue: &'a Venue,
-    pub start_ns: u64,
-    pub book: &'a Book,
-    /// What the timeline did, and when.
-    pub actions: &'a [(u64, Action)],
-    /// Sorted.
-    pub losses: &'a [Loss],
-    pub detours: &'a FxHashSet<Detour>,
+/// What became of one order, as its trader was told.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Fate {
+    pub submitted_ns: Option<u64>,
+    pub outcome: Option<(u64, Step)>,
 }
 
-impl Evidence<'_> {
-    /// A copy counts only if the host's subscriber was handed the order. Its time is the one in `reads`,
-    /// or the subscriber's own where there is none.
-    pub fn reckon(&self, reads: &Times, keep_leads: bool) -> Outcome {
-        let mut meter = Meter::for_venue(
-            Plan::of(self.venue, Instant::from_nanos(self.start_ns), keep_leads),
-            self.venue,
-        );
-        self.actions.iter().for_each(|(at_ns, action)| meter.apply(action, Instant::from_nanos(*at_ns)));
-        let mut network = self.venue.network.clone();
-        let mut actions = self.actions.iter().peekable();
-        let mut waiting = vec![VecDeque::new(); self.venue.colludes.len()];
-        let taken: Vec<_> =
-            self.venue.orders.iter().filter(|order| self.was_taken(order, &mut meter)).collect();
-        taken.iter().for_each(|&order| waiting[order.publisher.index()].push_back(order));
+pub(crate) fn fates(orders: usize, slips: &[Slip]) -> Vec<Fate> {
+    let mut fates = vec![Fate::default(); orders];
+    for &Slip { order, at_ns, step } in slips {
+        match step {
+            Step::Submitted => fates[order as usize].submitted_ns = Some(at_ns),
+            Step::Accepted(_) => {}
+            _ => fates[order as usize].outcome = Some((at_ns, step)),
+        }
+    }
+    fates
+}
 
-        for order in taken {
-            let queue = &mut waiting[order.publisher.index()];
-            if queue.pop_front_if(|first| first.index == order.index).is_none() {
-                continue;
+/// The node that an action is done to.
+pub(crate) fn subject(action: &Action) -> Option<NodeId> {
+    match *action {
+        Action::Network(_) | Action::Attack(_) | Action::Post { .. } => None,
+        Action::Join(node)
+        | Action::Leave(node)
+        | Action::Kill(node)
+        | Action::Restart { node, .. }
+        | Action::Pause(node)
+        | Action::Resume(node)
+        | Action::DiskFull { node, .. }
+        | Action::ClockStep { node, .. } => Some(node),
+    }
+}
+
+/// All that was seen of one run.
+pub(crate) struct Reckoning<'a> {
+    pub venue: &'a Venue,
+    pub start_ns: u64,
+    /// A machine that was lost has none, so its nodes count as down for the whole run.
+    pub sheets: &'a [Sheet],
+    pub fates: &'a [Fate],
+    /// What the timeline did, and when.
+    pub actions: &'a [(u64, Action)],
+    /// On the lab's clock.
+    pub outages: &'a [Outage],
+}
+
+/// One way of counting, and the same with each datagram counted from when it was due.
+pub(crate) struct Both<T> {
+    pub real: T,
+    pub punctual: Report,
+}
+
+pub(crate) struct Reckoned {
+    pub all: Both<Outcome>,
+    /// Without the nodes that were ever cut off or lost, as publishers or as readers.
+    pub others: Option<Both<Report>>,
+    /// From each batch's submission until the last honest subscriber to get it had it.
+    pub last_subscriber: Spread,
+}
+
+struct View {
+    meter: Meter,
+    is_punctual: bool,
+    /// Publishers, by id.
+    left_out: Vec<bool>,
+}
+
+/// Orders of one publisher that every host read together.
+struct Batch<'a> {
+    orders: Vec<&'a Order>,
+    /// Where its row starts in each sheet.
+    rows: Vec<u32>,
+}
+
+/// The part of the work on a batch that any thread can do.
+#[derive(Default)]
+struct Judged {
+    /// For each view.
+    assessed: Vec<Option<Assessed>>,
+    interrupted: u64,
+    wrong: u64,
+    last_subscriber: Option<(i64, u64)>,
+}
+
+impl Reckoning<'_> {
+    pub fn reckon(&self) -> Reckoned {
+        let (mut views, mut network) = (self.views(), self.venue.network.clone());
+        for (order, fate) in self.venue.orders.iter().zip(self.fates) {
+            if let Some((_, Step::Refused(why))) = fate.outcome {
+                let submitted = Instant::from_nanos(self.submitted_ns(order));
+                views.iter_mut().for_each(|view| view.meter.refuse(order.publisher, submitted, why));
             }
-            let submitted_ns = self.submitted_ns(order);
-            while let Some((_, action)) = actions.next_if(|(at_ns, _)| *at_ns <= submitted_ns) {
+        }
+
+        let (batches, mut actions) = (self.batches(), self.actions.iter().peekable());
+        let (mut rest, mut interrupted, mut last_subscriber) = (&batches[..], 0, Spread::default());
+        while let Some(first) = rest.first() {
+            let time = |batch: &Batch| self.submitted_ns(batch.orders[0]);
+            while let Some((_, action)) = actions.next_if(|(at_ns, _)| *at_ns <= time(first)) {
                 if let Action::Network(change) = action {
                     network.apply(change);
-                    meter.routes_changed();
+                    views.iter_mut().for_each(|view| view.meter.routes_changed());
                 }
             }
-            let times: Vec<_> = self.times(order, reads).collect();
-            let mut batch = vec![order];
-            batch.extend(std::iter::from_fn(|| {
-                queue.pop_front_if(|next| self.is_read_at(next, &times, reads))
-            }));
-            batch.iter().for_each(|order| self.time_hand_overs(order, reads, &mut meter));
-            let read = |(node, at_ns): (NodeId, Option<u64>)| Read {
-                at: at_ns.map(Instant::from_nanos),
-                mishap: at_ns.and_then(|at_ns| self.mishap(order, node, at_ns, &network)),
-            };
-            let batch = Reads {
-                publisher: order.publisher,
-                submitted: batch.iter().map(|order| Instant::from_nanos(self.submitted_ns(order))).collect(),
-                by_node: self.venue.ids().zip(times).map(read).collect(),
-            };
-            meter.add(batch, &network);
+            let until_ns = actions.peek().map_or(u64::MAX, |(at_ns, _)| *at_ns);
+            let chunk;
+            (chunk, rest) =
+                rest.split_at(rest.iter().take(CHUNK).take_while(|it| time(it) < until_ns).count());
+            let judged: Vec<_> = chunk.par_iter().map(|batch| self.judge(batch, &views, &network)).collect();
+            let mut by_view: Vec<_> = views.iter().map(|_| Vec::new()).collect();
+            for judged in judged {
+                interrupted += judged.interrupted;
+                views[0].meter.wrong(judged.wrong);
+                judged.last_subscriber.into_iter().for_each(|(ns, orders)| last_subscriber.add(ns, orders));
+                by_view.iter_mut().zip(judged.assessed).for_each(|(all, assessed)| all.extend(assessed));
+            }
+            let record =
+                |(view, all): (&mut View, Vec<_>)| all.into_iter().for_each(|it| view.meter.record(it));
+            views.par_iter_mut().zip(by_view).for_each(record);
         }
 
-        for node in self.venue.ids().filter(|node| !self.venue.colludes[node.index()]) {
-            let desk = &self.book.desks[node.index()];
-            meter.duplicate(desk.duplicate.load(Ordering::Relaxed));
-            meter.wrong(desk.wrong.load(Ordering::Relaxed));
-        }
-        meter.finish()
+        let mut outcomes =
+            views.into_par_iter().map(|view| view.meter.finish()).collect::<Vec<_>>().into_iter();
+        let mut both = || Some(Both { real: outcomes.next()?, punctual: outcomes.next()?.report });
+        let mut all = both().expect("there are two views of all");
+        all.real.report.interrupted += interrupted;
+        let others = both().map(|Both { real, punctual }| Both { real: real.report, punctual });
+        Reckoned { all, others, last_subscriber }
     }
 
-    /// How many copies reached a subscriber without a time in `reads`.
-    pub fn untapped(&self, reads: &Times) -> u64 {
-        let is_untapped = |node: NodeId, order: &Order| {
-            node != order.publisher
-                && !self.venue.colludes[order.publisher.index()]
-                && self.book.handed.get(node, order).is_some()
-                && reads.get(node, order).is_none()
+    fn views(&self) -> Vec<View> {
+        let nobody = vec![false; self.venue.colludes.len()];
+        let mut lost = vec![true; nobody.len()];
+        self.sheets.iter().flat_map(|sheet| &sheet.nodes).for_each(|node| lost[node.index()] = false);
+        let mut troubled = lost.clone();
+        for (_, action) in self.actions {
+            if let Action::Network(Change::Partition { side, .. }) = action {
+                side.iter().for_each(|host| troubled[self.venue.network.host(*host).owner.index()] = true);
+            }
+        }
+        let view = |absent: &[bool], left_out: &[bool], is_punctual, keep_leads| {
+            let plan = Plan::of(self.venue, Instant::from_nanos(self.start_ns), keep_leads);
+            let mut meter = Meter::for_venue(plan, self.venue);
+            self.venue.ids().filter(|it| absent[it.index()]).for_each(|it| meter.leave(it, Instant::ZERO));
+            for (at_ns, action) in self.actions {
+                if subject(action).is_none_or(|node| !absent[node.index()]) {
+                    meter.apply(action, Instant::from_nanos(*at_ns));
+                }
+            }
+            View { meter, is_punctual, left_out: left_out.to_vec() }
         };
-        self.venue
-            .ids()
-            .map(|node| self.venue.orders.iter().filter(|order| is_untapped(node, order)).count() as u64)
-            .sum()
+        let mut views = vec![view(&lost, &nobody, false, true), view(&lost, &nobody, true, false)];
+        if troubled.contains(&true) {
+            views.extend([false, true].map(|is_punctual| view(&troubled, &troubled, is_punctual, false)));
+        }
+        views
+    }
+
+    fn batches(&self) -> Vec<Batch<'_>> {
+        let (mut batches, mut ends) = (Vec::<Batch>::new(), vec![0; self.sheets.len()]);
+        let mut latest: Vec<Option<usize>> = vec![None; self.venue.colludes.len()];
+        for order in &self.venue.orders {
+            let lengths = self.sheets.iter().map(|sheet| sheet.lengths[order.index as usize]);
+            let latest = &mut latest[order.publisher.index()];
+            if let Some(index) = latest.filter(|_| lengths.clone().all(|length| length == 0)) {
+                batches[index].orders.push(order);
+                continue;
+            }
+            let mut rows = latest.map_or_else(|| ends.clone(), |index| batches[index].rows.clone());
+            for ((row, end), length) in rows.iter_mut().zip(&mut ends).zip(lengths).filter(|it| it.1 > 0) {
+                (*row, *end) = (*end, *end + length);
+            }
+            *latest = Some(batches.len());
+            batches.push(Batch { orders: vec![order], rows });
+        }
+        batches
+    }
+
+    fn judge(&self, batch: &Batch, views: &[View], network: &Network) -> Judged {
+        let (publisher, mut judged) = (batch.orders[0].publisher, Judged::default());
+        let mut readings = vec![Reading::Never; self.venue.colludes.len()];
+        let read = |(sheet, &row): (&Sheet, &u32)| sheet.read(row as usize, &mut readings);
+        let last_handed_ns = self.sheets.iter().zip(&batch.rows).filter_map(read).max();
+        let readers = readings.iter().filter(|reading| **reading != Reading::Never).count() as u64;
+
+        let (is_honest, mut submitted) = (!self.venue.colludes[publisher.index()], Vec::new());
+        for &order in &batch.orders {
+            match self.fates[order.index as usize].outcome {
+                // An order that its trader was told would never be published, and that was.
+                Some((_, Step::Refused(_) | Step::NotSent)) => judged.wrong += u64::from(is_honest) * readers,
+                _ if self.was_machine_lost(order) => {
+                    judged.interrupted += u64::from(is_honest && readers > 0)
+                }
+                // Nothing was promised for it, if its node went down before it could answer.
+                Some((_, Step::Unknown)) | None if readers == 0 && self.went_down_after(order) => {}
+                _ => submitted.push(Instant::from_nanos(self.submitted_ns(order))),
+            }
+        }
+        let Some(first) = submitted.first() else { return judged };
+        judged.last_subscriber =
+            last_handed_ns.map(|ns| (ns as i64 - first.as_nanos() as i64, submitted.len() as u64));
+
+        let mishap = |(node, reading): (NodeId, &Reading)| match *reading {
+            Reading::Read { was_lost: true, .. } => Some(Mishap::Lost),
+            Reading::Read { .. } => {
+                (network.queued_ns(publisher.into(), node.into()) > 0).then_some(Mishap::Queued)
+            }
+            Reading::Never | Reading::AtHome => None,
+        };
+        let mishaps: Vec<_> = self.venue.ids().zip(&readings).map(mishap).collect();
+        let assess = |view: &View| {
+            let read = |(reading, &mishap): (&Reading, _)| match *reading {
+                Reading::Read { punctual_ns, at_ns, .. } => Read {
+                    at: Some(Instant::from_nanos(if view.is_punctual { punctual_ns } else { at_ns })),
+                    mishap,
+                },
+                Reading::Never | Reading::AtHome => Read::default(),
+            };
+            let by_node = readings.iter().zip(&mishaps).map(read).collect();
+            view.meter.assess(Reads { publisher, submitted: submitted.clone(), by_node }, network)
+        };
+        judged.assessed =
+            views.iter().map(|view| (!view.left_out[publisher.index()]).then(|| assess(view))).collect();
+        judged
     }
 
     fn submitted_ns(&self, order: &Order) -> u64 {
-        self.book.slips[order.index as usize].submitted_ns.get().copied().unwrap_or(0)
+        self.fates[order.index as usize].submitted_ns.unwrap_or(self.start_ns + order.at_ns)
     }
 
-    /// An order that its trader was told would never be published, and that was, is a wrong delivery.
-    fn was_taken(&self, order: &Order, meter: &mut Meter) -> bool {
-        let submitted_ns = self.submitted_ns(order);
-        let readers =
-            || self.venue.ids().filter(|&node| self.book.handed.get(node, order).is_some()).count() as u64;
+    fn was_machine_lost(&self, order: &Order) -> bool {
+        let (at_ns, machine) = (self.submitted_ns(order), self.venue.machines[order.publisher.index()]);
+        let mut outages = self.outages.iter().filter(|outage| outage.machine == machine);
+        outages
+            .any(|outage| outage.from_ns <= at_ns + SENDING_NS && outage.until_ns.is_none_or(|ns| at_ns < ns))
+    }
+
+    fn went_down_after(&self, order: &Order) -> bool {
+        let machine = self.venue.machines[order.publisher.index()];
         let went_down = |(at_ns, action): &(u64, Action)| {
-            *at_ns >= submitted_ns.saturating_sub(LOSS_SHADOW_NS)
+            *at_ns + LOSS_SHADOW_NS >= self.submitted_ns(order)
                 && matches!(*action, Action::Kill(node) | Action::Leave(node) if node == order.publisher)
         };
-        match self.book.slips[order.index as usize].outcome.get() {
-            Some(Told::Confirmed { .. }) => return true,
-            // Nothing was promised for it, if its node went down before it could answer.
-            Some(Told::Unknown) | None => return readers() > 0 || !self.actions.iter().any(went_down),
-            Some(&Told::Refused(why)) => {
-                meter.refuse(order.publisher, Instant::from_nanos(submitted_ns), why)
-            }
-            Some(Told::NotSent) => {}
-        }
-        if !self.venue.colludes[order.publisher.index()] {
-            meter.wrong(readers());
-        }
-        false
-    }
-
-    fn times(&self, order: &Order, reads: &Times) -> impl Iterator<Item = Option<u64>> {
-        self.venue.ids().map(move |node| {
-            let (read_ns, handed_ns) = (reads.get(node, order), self.book.handed.get(node, order));
-            match self.venue.colludes[node.index()] {
-                // A colluder need not tell its subscriber what it has read.
-                true => read_ns.or(handed_ns),
-                false => handed_ns.map(|handed_ns| read_ns.unwrap_or(handed_ns)),
-            }
-        })
-    }
-
-    /// Whether `order` is of the batch that was read at `times`. Its publisher's own time means nothing.
-    fn is_read_at(&self, order: &Order, times: &[Option<u64>], reads: &Times) -> bool {
-        let is_same = |(node, (own, other)): (NodeId, (Option<u64>, &Option<u64>))| {
-            node == order.publisher
-                || own.zip(*other).is_some_and(|(own, other)| own.abs_diff(other) <= TICK_NS)
-        };
-        self.venue.ids().zip(self.times(order, reads).zip(times)).all(is_same)
-    }
-
-    fn time_hand_overs(&self, order: &Order, reads: &Times, meter: &mut Meter) {
-        let submitted = Instant::from_nanos(self.submitted_ns(order));
-        for node in self.venue.ids() {
-            if let Some((read_ns, handed_ns)) = reads.get(node, order).zip(self.book.handed.get(node, order))
-                && meter.awaits(node, submitted)
-            {
-                meter.hand_over(Duration::from_nanos(handed_ns.saturating_sub(read_ns)));
-            }
-        }
-    }
-
-    /// The hub cannot see into the datagrams that it loses. So a copy counts as lost if it came by way of
-    /// another peer, shortly after the hub had lost a datagram from its publisher to its host.
-    fn mishap(&self, order: &Order, to: NodeId, read_ns: u64, network: &Network) -> Option<Mishap> {
-        let from = order.publisher;
-        let lost_before = |sent_ns| self.losses.partition_point(|loss| *loss < Loss { from, to, sent_ns });
-        let shadow_ns = self.submitted_ns(order).saturating_sub(LOSS_SHADOW_NS);
-        if self.detours.contains(&Detour { node: to, order: order.index })
-            && lost_before(read_ns) > lost_before(shadow_ns)
-        {
-            return Some(Mishap::Lost);
-        }
-        (network.queued_ns(from.into(), to.into()) > 0).then_some(Mishap::Queued)
+        self.actions.iter().any(went_down) || self.outages.iter().any(|outage| outage.machine == machine)
     }
 }

@@ -1,35 +1,38 @@
-//! One measured run: start the venue, wait until it is ready, play the orders and the scenario, and reckon.
+//! One measured run: start the venue, wait until it is ready, play the orders and the scenario, and hand
+//! all that was seen to the first machine.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use evencast_measure::{Outcome, Report, Variant, twin_runs};
 use evencast_sys::host::clock::tighten_timer_slack;
 use evencast_types::NodeId;
 use evencast_world::{Action, Order};
 
-use crate::accounts::{self, Accounts, Costs};
+use crate::cores::Ticks;
+use crate::findings::{ClientRecord, Ending, Findings};
 use crate::lab::{Entered, Lab, Setup};
-use crate::reckon::Evidence;
+use crate::machines::Underway;
+use crate::nodes::Costs;
 use crate::script::Script;
 use crate::taps::{Readings, Taps};
 use crate::timeline::Timeline;
 use crate::times::Times;
-use crate::traders::{Book, Outcome as Told, Traders};
+use crate::traders::{Book, Scribe, Traders};
+use crate::warm_up::{await_convergence, await_ready};
 
-/// Each takes 12 bytes until the run is over.
+/// On one machine. Each takes 12 bytes until the run is over.
 const MOST_COPIES: usize = 500_000_000;
-const TICK: Duration = Duration::from_millis(100);
+pub(crate) const TICK: Duration = Duration::from_millis(100);
 /// The run ends once every order has been delivered, or nothing more has been for this long.
 const QUIET: Duration = Duration::from_secs(5);
-/// From deciding when the first order is due until then.
-const LEAD_NS: u64 = 10_000_000;
-/// Convergence is judged as in the simulator: by the mean of some senders' estimates.
-const WATCHED_SENDERS: usize = 16;
-const QUIET_RISE_US: f64 = 2.0;
-const WATCH_EVERY: Duration = Duration::from_millis(500);
+/// The same, for a machine whose nodes have only just been started again.
+const QUIET_AFTER_RETURN: Duration = Duration::from_secs(30);
+/// From deciding when the first order is due until then, on one machine and on several.
+const LEAD_NS: [u64; 2] = [10_000_000, 500_000_000];
 const CORES_PER_TRADER_THREAD: usize = 6;
 
 /// How far a run has got.
@@ -52,26 +55,48 @@ pub enum Progress {
 pub struct Patience {
     /// The first order goes once every node is ready and their estimates have not risen for this long.
     pub settle: Duration,
-    /// The run fails if the venue is not ready by then.
+    /// The run fails if the venue is not ready by then, unless it is to start anyway.
     pub start_limit: Duration,
+    pub start_anyway: bool,
 }
 
-/// The run that the script names. If there is an attack, also its honest twin, and a third for the noise.
+/// Whose subscribers write down all that they are shown.
+#[derive(Clone, Copy)]
+pub struct Recording {
+    pub scribe: Scribe,
+    /// This many honest nodes, spread over the machines, and one on each machine that comes back.
+    pub subscribers: usize,
+}
+
+/// The run that the script names. With `twins` and an attack, also its honest twin, and a third for the
+/// noise. Only the first machine gets anything.
 pub fn run_with_twins(
     entered: Entered,
     setup: &Setup,
-    patience: Patience,
+    (patience, twins): (Patience, bool),
     progress: &(dyn Fn(Progress) + Sync),
-) -> anyhow::Result<Report> {
-    let run = |variant| {
-        progress(Progress::Starting(variant));
-        let script = Script { variant, ..setup.script.clone() };
-        Run::start(entered, Setup { script, ..setup.clone() })?.finish(patience, progress)
+) -> anyhow::Result<Option<(Report, ClientRecord)>> {
+    let (mut next, mut clients) = (0, None);
+    let mut run = |variant| {
+        let number = next;
+        next += 1;
+        let mut findings = None;
+        if setup.machines.returned_to().is_none_or(|underway| underway.run <= number) {
+            progress(Progress::Starting(variant));
+            let script = Script { variant, ..setup.script.clone() };
+            let run = Run::start(entered, Setup { script, run: number, ..setup.clone() });
+            let finished = run.and_then(|run| run.finish(patience, progress));
+            findings = finished.inspect_err(|why| setup.machines.give_up(why))?;
+        }
+        let nothing = Outcome { report: Report::default(), leads: Default::default() };
+        let Some(findings) = findings else { return anyhow::Ok(nothing) };
+        if variant == Variant::Attacked {
+            clients = Some(findings.clients);
+        }
+        Ok(findings.outcome)
     };
-    match setup.script.cast()?.coalition {
-        Some(_) => twin_runs(true, run),
-        None => Ok(run(Variant::Honest)?.report),
-    }
+    let report = if twins { twin_runs(true, run)? } else { run(Variant::Attacked)?.report };
+    Ok(clients.map(|clients| (report, clients)))
 }
 
 /// A venue that has started, with its traders and taps, and has yet to be sent an order.
@@ -86,125 +111,95 @@ pub struct Run {
 
 impl Run {
     pub fn start(entered: Entered, setup: Setup) -> anyhow::Result<Self> {
+        let recording = setup.recording;
         let mut lab = Lab::build(entered, setup)?;
         let (clock, orders) = (lab.clock(), Arc::<[Order]>::from(&lab.venue().orders[..]));
-        let nodes = lab.venue().colludes.len();
+        let nodes = lab.hosted.len();
         ensure!(
             nodes * orders.len() <= MOST_COPIES,
-            "{} orders to {nodes} nodes are more than the {MOST_COPIES} copies that one lab run can follow",
+            "{} orders to {nodes} nodes are more than the {MOST_COPIES} copies that one machine can follow",
             orders.len()
         );
 
-        let start_ns = Arc::new(AtomicU64::new(0));
-        let times = || Times::new(nodes, orders.len(), start_ns.clone());
-        let readings = Readings { read: times(), read_if_punctual: times() };
+        let start_ns = Arc::new(AtomicU64::new(lab.returned_to.map_or(0, |underway| underway.start_ns)));
         // Another program's datagrams cannot be opened, so its read times are its subscribers'.
-        let feeds = Some(lab.take_feeds()).filter(|_| lab.peer.is_none()).unwrap_or_default();
-        let (cast, cores) = (lab.cast(), &lab.cores);
+        let is_tapped = lab.peer.is_none() && lab.returned_to.is_none();
+        let feeds = Some(lab.take_feeds()).filter(|_| is_tapped).unwrap_or_default();
+        let (cast, cores, hosted) = (lab.cast(), &lab.cores, &lab.hosted);
+        let times = || Times::new(hosted, orders.len(), start_ns.clone());
+        let readings = Readings { read: times(), read_if_punctual: times() };
         let (taps, traders) = cores.on_nodes(|| {
             let threads = cores.nodes.len().div_ceil(CORES_PER_TRADER_THREAD);
             let traders =
                 Traders::start(clock, orders.clone(), cast.venue.colludes.clone(), times(), threads)?;
-            Ok((Taps::start(cast, cores, feeds, &orders, &readings)?, traders))
+            Ok((Taps::start(cast, hosted, cores, feeds, &orders, &readings)?, traders))
         })?;
 
         lab.start_founders()?;
-        let mut publishes = vec![false; nodes];
-        orders.iter().for_each(|order| publishes[order.publisher.index()] = true);
-        lab.venue().ids().for_each(|node| traders.attend(node, lab.target(node), publishes[node.index()]));
+        let publishers: BTreeSet<_> = orders.iter().map(|order| order.publisher).collect();
+        let recorded = recording.map(|recording| recorded(&lab, recording.subscribers)).unwrap_or_default();
+        for node in lab.hosted.nodes() {
+            let scribe = recording.filter(|_| recorded.contains(&node)).map(|recording| recording.scribe);
+            traders.attend(node, lab.target(node), publishers.contains(&node), scribe);
+        }
         Ok(Self { lab, traders, taps, readings, start_ns })
     }
 
-    pub fn finish(self, patience: Patience, progress: &(dyn Fn(Progress) + Sync)) -> anyhow::Result<Outcome> {
+    /// `None` on all but the first machine.
+    pub fn finish(
+        self,
+        patience: Patience,
+        progress: &(dyn Fn(Progress) + Sync),
+    ) -> anyhow::Result<Option<Findings>> {
         let cores = self.lab.cores.clone();
-        cores.on_nodes(|| Ok(self.play(patience, progress)))?
-    }
-
-    fn play(self, patience: Patience, progress: &dyn Fn(Progress)) -> anyhow::Result<Outcome> {
-        let Self { mut lab, traders, taps, readings, start_ns } = self;
-        await_ready(&mut lab, &traders.book, patience.start_limit, progress)?;
-        let ready = Duration::from_nanos(lab.clock().now_ns());
-        lab.favour_senders();
-        await_convergence(&mut lab, patience)?;
-
-        let costs_before = Costs::so_far(&lab);
-        let start = lab.clock().now_ns() + LEAD_NS;
-        start_ns.store(start, Ordering::Relaxed);
-        lab.hub().measure(start..start + lab.venue().duration_ns);
-        let actions = trade(&mut lab, &traders, start, progress)?;
-        await_deliveries(&mut lab, &traders.book)?;
-        let costs = Costs::so_far(&lab).since(&costs_before);
-
+        let ending = cores.on_nodes(|| Ok(self.play(patience, progress)))??;
         progress(Progress::Measuring);
-        let asked = lab.peer.is_none().then(|| accounts::ask(&lab, &actions));
-        let book = traders.stop();
-        let record = lab.stop();
-        let detours = taps.finish().into_iter().collect();
-        let (venue, losses) = (lab.venue(), &record.router.losses);
-        let evidence =
-            Evidence { venue, start_ns: start, book: &book, actions: &actions, losses, detours: &detours };
-        let (mut outcome, punctual) = std::thread::scope(|scope| {
-            let punctual = scope.spawn(|| evidence.reckon(&readings.read_if_punctual, false).report);
-            (evidence.reckon(&readings.read, true), punctual.join().expect("reckoning does not panic"))
-        });
-        let untapped = if lab.peer.is_none() { evidence.untapped(&readings.read) } else { 0 };
-        let accounts = Accounts {
-            lab: &lab,
-            book: &book,
-            record: &record,
-            costs,
-            asked,
-            punctual,
-            ready,
-            start: Duration::from_nanos(start),
-            untapped,
-        };
-        accounts.enter_in(&mut outcome.report);
-        Ok(outcome)
+        ending.findings()
+    }
+
+    fn play(self, patience: Patience, progress: &dyn Fn(Progress)) -> anyhow::Result<Ending> {
+        let Self { mut lab, traders, taps, readings, start_ns } = self;
+        let (mut ready, mut unready) = (Duration::ZERO, 0);
+        if lab.returned_to.is_none() {
+            unready = await_ready(&mut lab, &traders.book, patience, progress)?;
+            ready = Duration::from_nanos(lab.clock().now_ns());
+            lab.favour_senders();
+            await_convergence(&mut lab, patience)?;
+            let lead_ns = LEAD_NS[usize::from(lab.machines.count() > 1)];
+            start_ns.store(lab.machines.agree((), |_| lab.clock().now_ns() + lead_ns)?, Ordering::Relaxed);
+        }
+        let start_ns = start_ns.load(Ordering::Relaxed);
+        lab.hub().measure(start_ns..start_ns + lab.venue().duration_ns);
+        lab.machines.take_clock_error();
+        let (costs_before, ticks_before) = (Costs::so_far(&lab), Ticks::now(&lab.cores.nodes));
+
+        lab.machines.set_underway(Some(Underway {
+            run: lab.run,
+            origin_ns: lab.clock().origin_ns(),
+            start_ns,
+        }));
+        let actions = trade(&mut lab, &traders, start_ns, progress)?;
+        lab.machines.set_underway(None);
+        let (load, clock) =
+            (Ticks::now(&lab.cores.nodes).since(ticks_before), lab.machines.take_clock_error());
+        await_deliveries(&mut lab, &traders.book)?;
+        let (costs, book) = (Costs::so_far(&lab).since(&costs_before), traders.stop());
+        Ok(Ending { lab, book, taps, readings, start_ns, actions, costs, load, clock, ready, unready })
     }
 }
 
-pub(crate) fn await_ready(
-    lab: &mut Lab,
-    book: &Book,
-    limit: Duration,
-    progress: &dyn Fn(Progress),
-) -> anyhow::Result<()> {
-    let founders = || lab.venue().ids().take(lab.venue().founders);
-    let honest: Vec<NodeId> = founders().filter(|node| !lab.venue().colludes[node.index()]).collect();
-    let founders = lab.venue().founders;
-    loop {
-        lab.check()?;
-        let unready: Vec<_> = honest.iter().filter(|node| !book.desks[node.index()].is_ready()).collect();
-        progress(Progress::Joining { ready: honest.len() - unready.len(), of: honest.len() });
-        if unready.is_empty() && book.desks[..founders].iter().all(|desk| desk.health().is_some()) {
-            return Ok(());
-        }
-        if Duration::from_nanos(lab.clock().now_ns()) > limit {
-            let node = unready.first().map_or(NodeId(0), |node| **node);
-            bail!(
-                "{} nodes were not ready within {limit:?}. Node {node} says {:?}, and last wrote:\n{}",
-                unready.len(),
-                book.desks[node.index()].health(),
-                lab.log_tail(node)
-            );
-        }
-        std::thread::sleep(TICK);
+fn recorded(lab: &Lab, subscribers: usize) -> Vec<NodeId> {
+    let venue = lab.venue();
+    let leaves = |node| venue.events.iter().any(|event| event.action == Action::Leave(node));
+    let stays =
+        |&node: &NodeId| node.index() < venue.founders && !venue.colludes[node.index()] && !leaves(node);
+    if lab.returned_to.is_some() {
+        return lab.hosted.nodes().filter(stays).take(1).collect();
     }
-}
-
-fn await_convergence(lab: &mut Lab, patience: Patience) -> anyhow::Result<()> {
-    let (mut plateau_us, mut quiet) = (f64::MIN, Duration::ZERO);
-    while quiet < patience.settle && Duration::from_nanos(lab.clock().now_ns()) < patience.start_limit {
-        let mean_us = if lab.peer.is_none() { accounts::mean_estimate_us(lab, WATCHED_SENDERS) } else { 0.0 };
-        if mean_us > plateau_us + QUIET_RISE_US {
-            (plateau_us, quiet) = (mean_us, Duration::ZERO);
-        }
-        std::thread::sleep(WATCH_EVERY);
-        quiet += WATCH_EVERY;
-        lab.check()?;
-    }
-    Ok(())
+    let mut all: Vec<_> = venue.ids().filter(stays).collect();
+    all.sort_by_key(|node| venue.machines[node.index()]);
+    let count = subscribers.min(all.len());
+    (0..count).map(|turn| all[turn * all.len() / count]).collect()
 }
 
 /// Submits each order at its time, whatever became of those before, and plays the scenario beside that.
@@ -215,22 +210,32 @@ fn trade(
     progress: &dyn Fn(Progress),
 ) -> anyhow::Result<Vec<(u64, Action)>> {
     let (clock, duration) = (lab.clock(), Duration::from_nanos(lab.venue().duration_ns));
-    let mut timeline = Timeline::new(&lab.venue().events, start_ns);
+    let (mut timeline, hosted) = (Timeline::new(&lab.venue().events, start_ns), lab.hosted.clone());
     let (mut actions, failed) = (Vec::new(), AtomicBool::new(false));
+    let missed_ns = if lab.returned_to.is_some() { clock.now_ns().saturating_sub(start_ns) } else { 0 };
     let submit_all = || {
         tighten_timer_slack();
-        for order in traders.book.orders.iter().take_while(|_| !failed.load(Ordering::Relaxed)) {
+        let own = traders.book.orders.iter().filter(|it| hosted.has(it.publisher) && it.at_ns >= missed_ns);
+        for order in own {
+            while clock.until(start_ns + order.at_ns) > TICK && !failed.load(Ordering::Relaxed) {
+                std::thread::sleep(TICK);
+            }
+            if failed.load(Ordering::Relaxed) {
+                return;
+            }
             clock.sleep_until(start_ns + order.at_ns);
             traders.submit(order);
         }
     };
     std::thread::scope(|scope| {
         scope.spawn(submit_all);
-        let mut done = Duration::ZERO;
+        let mut done = Duration::from_nanos(missed_ns).min(duration.saturating_sub(TICK));
         while done < duration {
             done = duration.min(done + TICK);
             timeline
                 .play(lab, start_ns + done.as_nanos() as u64, |at_ns, action| actions.push((at_ns, action)))
+                .and_then(|()| lab.check())
+                .and_then(|()| lab.machines.post(&traders.book.take_slips()))
                 .inspect_err(|_| failed.store(true, Ordering::Relaxed))?;
             lab.favour_senders();
             progress(Progress::Trading { done, of: duration });
@@ -240,19 +245,31 @@ fn trade(
 }
 
 fn await_deliveries(lab: &mut Lab, book: &Book) -> anyhow::Result<()> {
-    let (mut before, mut quiet) = ((0, 0), Duration::ZERO);
-    while quiet < QUIET {
+    let (mut before, mut quiet_since_ns) = ((0, 0), 0);
+    loop {
         std::thread::sleep(TICK);
         lab.check()?;
-        let told = || book.slips.iter().filter_map(|slip| slip.outcome.get());
-        let confirmed = told().filter(|told| matches!(told, Told::Confirmed { .. })).count() as u64;
         let handed = |node: NodeId| book.desks[node.index()].handed.load(Ordering::Relaxed);
-        let now = (told().count(), lab.venue().ids().map(handed).sum());
-        let mut running = lab.venue().ids().filter(|&node| lab.is_running(node));
-        if now == before && now.0 == book.slips.len() && running.all(|node| handed(node) >= confirmed) {
-            break;
+        let least =
+            lab.hosted.nodes().filter(|&node| lab.is_running(node)).map(handed).min().unwrap_or(u64::MAX);
+        let (open, confirmed) = (book.open.load(Ordering::Relaxed), book.confirmed.load(Ordering::Relaxed));
+        let part = (open, lab.hosted.nodes().map(handed).sum::<u64>(), confirmed, least);
+        let is_over = lab.machines.agree(part, |parts| {
+            let sum = |of: fn(&(u64, u64, u64, u64)) -> u64| parts.iter().map(of).sum::<u64>();
+            let (now, now_ns) = ((sum(|part| part.0), sum(|part| part.1)), lab.clock().now_ns());
+            if std::mem::replace(&mut before, now) != now || quiet_since_ns == 0 {
+                quiet_since_ns = now_ns;
+                return false;
+            }
+            let (quiet, outages) = (Duration::from_nanos(now_ns - quiet_since_ns), lab.machines.outages());
+            let has_all = now.0 == 0 && parts.iter().all(|part| part.3 >= sum(|part| part.2));
+            // What a lost machine's traders were told is not in these sums.
+            let longest =
+                if outages.iter().any(|it| it.until_ns.is_some()) { QUIET_AFTER_RETURN } else { QUIET };
+            quiet >= longest || (has_all && (outages.is_empty() || quiet >= QUIET))
+        })?;
+        if is_over {
+            return lab.machines.post(&book.take_slips());
         }
-        (before, quiet) = (now, if now == before { quiet + TICK } else { Duration::ZERO });
     }
-    Ok(())
 }

@@ -31,6 +31,17 @@ impl Script {
 }
 
 impl Cast {
+    /// Differs between machines that would not play the same run, such as for files of the same name.
+    pub fn fingerprint(&self) -> u64 {
+        let (venue, busiest) = (&self.venue, self.venue.busiest());
+        let hosts = venue.ids().map(|node| venue.network.one_way_ns(busiest.into(), node.into()));
+        let orders = venue.orders.iter().map(|order| order.at_ns ^ u64::from(order.publisher.0));
+        hosts
+            .chain(orders)
+            .chain(venue.events.iter().map(|event| event.at_ns))
+            .fold(0, evencast_netmodel::mix)
+    }
+
     pub fn member(&self, node: NodeId) -> Member {
         let member = self.venue.member(node);
         match &self.coalition {

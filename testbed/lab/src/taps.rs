@@ -14,6 +14,7 @@ use evencast_types::{Instant, NodeId, Roster};
 use evencast_world::Order;
 
 use crate::cores::Cores;
+use crate::hosted::Hosted;
 use crate::hub::{Arrival, CaptureFeed};
 use crate::script::Cast;
 use crate::times::Times;
@@ -43,6 +44,7 @@ pub(crate) struct Taps {
 impl Taps {
     pub fn start(
         cast: &Cast,
+        hosted: &Hosted,
         cores: &Cores,
         feeds: Vec<CaptureFeed>,
         orders: &Arc<[Order]>,
@@ -52,7 +54,8 @@ impl Taps {
         let start = |(index, feed)| {
             let tap = |node| Tap::new(node, cast.venue.secret(node), roster.clone());
             let watcher = Watcher {
-                taps: cast.venue.ids().skip(index).step_by(stride).map(tap).collect(),
+                taps: hosted.nodes().skip(index).step_by(stride).map(tap).collect(),
+                hosted: hosted.clone(),
                 stride,
                 roster: roster.clone(),
                 orders: orders.clone(),
@@ -77,6 +80,7 @@ impl Taps {
 /// The taps of one courier's hosts.
 struct Watcher {
     taps: Vec<Tap<Production>>,
+    hosted: Hosted,
     stride: usize,
     roster: Arc<Roster>,
     orders: Arc<[Order]>,
@@ -95,7 +99,7 @@ impl Watcher {
     }
 
     fn open(&mut self, arrival: Arrival, datagram: &[u8]) {
-        let Self { taps, stride, roster, orders, readings, detours } = self;
+        let Self { taps, hosted, stride, roster, orders, readings, detours } = self;
         let node = arrival.host;
         // Opening the start's pings would cost a key agreement for every pair of nodes.
         if !readings.read.had_begun(arrival.handed_ns)
@@ -103,7 +107,7 @@ impl Watcher {
         {
             return;
         }
-        taps[node.index() / *stride].handle(
+        taps[hosted.rank(node) / *stride].handle(
             Instant::from_nanos(arrival.handed_ns),
             datagram,
             |batch: &Batch| {

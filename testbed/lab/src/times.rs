@@ -1,4 +1,4 @@
-//! A time for every order at every node.
+//! A time for every order at every node of this machine.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
@@ -6,12 +6,15 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use evencast_types::NodeId;
 use evencast_world::Order;
 
+use crate::hosted::Hosted;
+
 /// A cell counts these from when its order was due, which gives it a range of over nine minutes.
 pub(crate) const TICK_NS: u64 = 128;
 
 /// Any thread may fill in any cell, once. Clones share the cells.
 #[derive(Clone)]
 pub(crate) struct Times {
+    hosted: Hosted,
     orders: usize,
     /// When the first order was due.
     start_ns: Arc<AtomicU64>,
@@ -20,19 +23,21 @@ pub(crate) struct Times {
 }
 
 impl Times {
-    pub fn new(nodes: usize, orders: usize, start_ns: Arc<AtomicU64>) -> Self {
-        Self { orders, start_ns, cells: (0..nodes * orders).map(|_| AtomicU32::new(0)).collect() }
+    pub fn new(hosted: &Hosted, orders: usize, start_ns: Arc<AtomicU64>) -> Self {
+        let cells = (0..hosted.len() * orders).map(|_| AtomicU32::new(0)).collect();
+        Self { hosted: hosted.clone(), orders, start_ns, cells }
     }
 
     /// False if the cell was filled already.
     pub fn set(&self, node: NodeId, order: &Order, at_ns: u64) -> bool {
-        let ticks = (at_ns.saturating_sub(self.due_ns(order)) / TICK_NS).clamp(1, u32::MAX.into()) as u32;
+        let ticks = (at_ns / TICK_NS).saturating_sub(self.due_ticks(order)).clamp(1, u32::MAX.into()) as u32;
         self.cell(node, order).compare_exchange(0, ticks, Ordering::Relaxed, Ordering::Relaxed).is_ok()
     }
 
+    /// A whole number of ticks, so orders that were read together have equal times.
     pub fn get(&self, node: NodeId, order: &Order) -> Option<u64> {
         let ticks = self.cell(node, order).load(Ordering::Relaxed);
-        (ticks > 0).then(|| self.due_ns(order) + u64::from(ticks) * TICK_NS)
+        (ticks > 0).then(|| (self.due_ticks(order) + u64::from(ticks)) * TICK_NS)
     }
 
     /// Whether the first order was due by `at_ns`.
@@ -40,11 +45,11 @@ impl Times {
         (1..=at_ns).contains(&self.start_ns.load(Ordering::Relaxed))
     }
 
-    fn due_ns(&self, order: &Order) -> u64 {
-        self.start_ns.load(Ordering::Relaxed) + order.at_ns
+    fn due_ticks(&self, order: &Order) -> u64 {
+        (self.start_ns.load(Ordering::Relaxed) + order.at_ns) / TICK_NS
     }
 
     fn cell(&self, node: NodeId, order: &Order) -> &AtomicU32 {
-        &self.cells[node.index() * self.orders + order.index as usize]
+        &self.cells[self.hosted.rank(node) * self.orders + order.index as usize]
     }
 }

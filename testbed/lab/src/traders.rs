@@ -1,14 +1,16 @@
 //! The lab's traders: a real subscriber on every node, and a real publisher on each that has orders.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use evencast_client::{
-    Event, Fairness, Health, Order as Handed, PublishError, Publisher, Start, Submission, Subscriber, Target,
+    Event, Fairness, Health, Order as Handed, Positions, PublishError, Publisher, Start, Submission,
+    Subscriber, Target,
 };
 use evencast_types::{NodeId, Refusal};
 use evencast_world::Order;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
 use crate::clock::Clock;
@@ -16,23 +18,35 @@ use crate::times::Times;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
-/// What became of a submitted order, as its trader was told.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Outcome {
-    Confirmed {
-        at_ns: u64,
-    },
+/// What a trader did with an order, or was told of it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Step {
+    Submitted,
+    /// With its number.
+    Accepted(u64),
+    Confirmed(u64),
     Refused(Refusal),
     /// Its node was down.
     NotSent,
     Unknown,
 }
 
-#[derive(Default)]
-pub(crate) struct Slip {
-    pub submitted_ns: OnceLock<u64>,
-    pub outcome: OnceLock<Outcome>,
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Slip {
+    /// Its index.
+    pub order: u64,
+    pub at_ns: u64,
+    pub step: Step,
 }
+
+/// What a subscriber's library showed it.
+pub enum Shown<'a> {
+    Subscribed(Positions),
+    Event(&'a Event),
+}
+
+/// Appends to a node's record what its subscriber was shown, at a time on the lab's clock.
+pub type Scribe = fn(NodeId, u64, Shown, &mut Vec<u8>);
 
 /// What one node's subscriber has been told.
 #[derive(Default)]
@@ -42,34 +56,51 @@ pub(crate) struct Desk {
     pub handed: AtomicU64,
     pub duplicate: AtomicU64,
     pub wrong: AtomicU64,
+    /// What a scribe wrote, if the desk has one.
+    pub record: Mutex<Vec<u8>>,
 }
 
 impl Desk {
     pub fn health(&self) -> Option<Health> {
-        *self.health.lock().expect("no holder panics")
+        *locked(&self.health)
     }
 
     pub fn is_ready(&self) -> bool {
         self.health().is_some_and(|health| health.refusal.is_none() && health.fairness == Fairness::Fair)
     }
-
-    fn set_health(&self, health: Option<Health>) {
-        *self.health.lock().expect("no holder panics") = health;
-    }
 }
 
-/// All that the traders have seen.
+/// All that this machine's traders have seen.
 pub(crate) struct Book {
     clock: Clock,
     pub orders: Arc<[Order]>,
     colludes: Vec<bool>,
-    pub slips: Vec<Slip>,
+    slips: Mutex<Vec<Slip>>,
+    /// Orders that have no outcome yet.
+    pub open: AtomicU64,
+    pub confirmed: AtomicU64,
+    /// By node. Those of other machines' nodes stay empty.
     pub desks: Vec<Desk>,
     /// When each node's subscriber had each order.
     pub handed: Times,
 }
 
 impl Book {
+    /// Those written since the last call.
+    pub fn take_slips(&self) -> Vec<Slip> {
+        std::mem::take(&mut locked(&self.slips))
+    }
+
+    fn note(&self, order: u64, step: Step) {
+        locked(&self.slips).push(Slip { order, at_ns: self.clock.now_ns(), step });
+        self.confirmed.fetch_add(matches!(step, Step::Confirmed(_)).into(), Ordering::Relaxed);
+        match step {
+            Step::Submitted => _ = self.open.fetch_add(1, Ordering::Relaxed),
+            Step::Accepted(_) => {}
+            _ => _ = self.open.fetch_sub(1, Ordering::Relaxed),
+        }
+    }
+
     fn take(&self, node: NodeId, order: &Handed) {
         let (now_ns, desk) = (self.clock.now_ns(), &self.desks[node.index()]);
         let sent = usize::try_from(order.id.0).ok().and_then(|index| self.orders.get(index));
@@ -97,29 +128,39 @@ impl Traders {
         handed: Times,
         threads: usize,
     ) -> std::io::Result<Self> {
-        let slips = orders.iter().map(|_| Slip::default()).collect();
         let desks = colludes.iter().map(|_| Desk::default()).collect();
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         let runtime = runtime.worker_threads(threads).thread_name("lab-traders").enable_all().build()?;
-        Ok(Self { runtime, book: Arc::new(Book { clock, orders, colludes, slips, desks, handed }) })
+        let (slips, open, confirmed) = Default::default();
+        Ok(Self {
+            runtime,
+            book: Arc::new(Book { clock, orders, colludes, slips, open, confirmed, desks, handed }),
+        })
     }
 
     /// Connects to the node as soon as it is up. The clients themselves carry on across its restarts.
-    pub fn attend(&self, node: NodeId, target: Target, publishes: bool) {
+    pub fn attend(&self, node: NodeId, target: Target, publishes: bool, scribe: Option<Scribe>) {
         let book = self.book.clone();
         self.runtime.spawn(async move {
             let desk = &book.desks[node.index()];
             if publishes {
                 let _ = desk.publisher.set(patiently(|| Publisher::connect(target.clone())).await);
             }
+            let write = |shown: Shown| {
+                if let Some(scribe) = scribe {
+                    scribe(node, book.clock.now_ns(), shown, &mut locked(&desk.record));
+                }
+            };
             let mut subscriber = patiently(|| Subscriber::connect(target.clone(), Start::Beginning)).await;
+            write(Shown::Subscribed(subscriber.positions()));
             while let Ok(event) = subscriber.next().await {
-                match event {
-                    Event::Order(order) => book.take(node, &order),
-                    Event::Health(health) => desk.set_health(Some(health)),
-                    Event::Disconnected { .. } => desk.set_health(None),
+                match &event {
+                    Event::Order(order) => book.take(node, order),
+                    Event::Health(health) => *locked(&desk.health) = Some(*health),
+                    Event::Disconnected { .. } => *locked(&desk.health) = None,
                     _ => {}
                 }
+                write(Shown::Event(&event));
             }
         });
     }
@@ -127,29 +168,35 @@ impl Traders {
     /// Returns once the order is with the client library, whatever the node makes of it. A trader that
     /// knows its node to be down does not try.
     pub fn submit(&self, order: &Order) {
-        let (book, index) = (self.book.clone(), order.index as usize);
+        let (book, index) = (self.book.clone(), order.index);
         let submission = Submission::new(order.payload()).with_id(order.id());
-        let _ = book.slips[index].submitted_ns.set(book.clock.now_ns());
+        book.note(index, Step::Submitted);
         let desk = &book.desks[order.publisher.index()];
         let Some(publisher) = desk.publisher.get().filter(|_| desk.health().is_some()) else {
-            let _ = book.slips[index].outcome.set(Outcome::NotSent);
-            return;
+            return book.note(index, Step::NotSent);
         };
-        let pending = self.runtime.block_on(publisher.submit(submission));
+        let mut pending = self.runtime.block_on(publisher.submit(submission));
         self.runtime.spawn(async move {
+            if let Ok(accepted) = pending.accepted().await {
+                book.note(index, Step::Accepted(accepted.sequence));
+            }
             let outcome = match pending.confirmed().await {
-                Ok(_) => Outcome::Confirmed { at_ns: book.clock.now_ns() },
-                Err(PublishError::Refused(refusal)) => Outcome::Refused(refusal),
-                Err(PublishError::NotSent) => Outcome::NotSent,
-                Err(PublishError::Unknown { .. }) => Outcome::Unknown,
+                Ok(confirmed) => Step::Confirmed(confirmed.sequence),
+                Err(PublishError::Refused(refusal)) => Step::Refused(refusal),
+                Err(PublishError::NotSent) => Step::NotSent,
+                Err(PublishError::Unknown { .. }) => Step::Unknown,
             };
-            let _ = book.slips[index].outcome.set(outcome);
+            book.note(index, outcome);
         });
     }
 
     pub fn stop(self) -> Arc<Book> {
         self.book
     }
+}
+
+pub(crate) fn locked<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder panics")
 }
 
 async fn patiently<T, E, F: Future<Output = Result<T, E>>>(connect: impl Fn() -> F) -> T {

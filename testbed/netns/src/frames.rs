@@ -1,7 +1,7 @@
 //! Ethernet frames in and out of a namespace, below its IP stack.
 
 use std::io;
-use std::os::fd::{AsFd, AsRawFd};
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::ptr::NonNull;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
@@ -145,8 +145,15 @@ impl FrameRing {
 
     /// Sleeps until there is a frame, for `limit` at most. Whoever sends that frame pays for the waking.
     pub fn wait(&self, limit: Duration) {
+        self.wait_with(None, limit);
+    }
+
+    /// As [`Self::wait`], but `other` can end it too, by having something to read.
+    pub fn wait_with(&self, other: Option<BorrowedFd>, limit: Duration) {
+        let own = self.socket.as_fd();
+        let mut watched = [own, other.unwrap_or(own)].map(|it| PollFd::new(it, PollFlags::POLLIN));
         // An interrupted wait is only a short one.
-        let _ = ppoll(&mut [PollFd::new(self.socket.as_fd(), PollFlags::POLLIN)], Some(limit.into()), None);
+        let _ = ppoll(&mut watched, Some(limit.into()), None);
     }
 
     /// How many frames found the ring full since the last call.

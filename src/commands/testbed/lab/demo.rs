@@ -20,7 +20,8 @@ const ESTIMATORS: [(EstimatorName, &str); 4] = [
     (EstimatorName::Anchor, "Evencast"),
 ];
 const SECONDS: f64 = 3.0;
-const PATIENCE: Patience = Patience { settle: Duration::from_secs(2), start_limit: Duration::from_secs(300) };
+const PATIENCE: Patience =
+    Patience { settle: Duration::from_secs(2), start_limit: Duration::from_secs(300), start_anyway: false };
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -75,7 +76,12 @@ impl Args {
         for (estimator, _) in ESTIMATORS {
             line.label(&estimator.to_string());
             let report = match runs.pop() {
-                Some(run) => run.finish(PATIENCE, &|progress| line.show(progress))?.report,
+                Some(run) => {
+                    run.finish(PATIENCE, &|progress| line.show(progress))?
+                        .expect("this is the only machine")
+                        .outcome
+                        .report
+                }
                 None => simulate(&with(estimator), &line)?,
             };
             page = evencast_report::write(&self.out.join(estimator.to_string()), &report)?;

@@ -1,6 +1,7 @@
 //! `evencast lab` and `evencast demo`.
 
 mod demo;
+mod faults;
 mod progress;
 mod run;
 mod up;
@@ -30,6 +31,8 @@ pub enum LabCommand {
     /// Run a program on one of the hosts of `evencast lab up`
     #[command(after_help = up::EXAMPLES)]
     Exec(up::ExecArgs),
+    #[command(flatten)]
+    Fault(faults::Command),
     /// What the lab runs on each of its hosts
     #[command(hide = true)]
     Host {
@@ -47,6 +50,7 @@ impl Command {
             Self::Lab(LabCommand::Run(args)) => args.run(),
             Self::Lab(LabCommand::Up(args)) => args.run(),
             Self::Lab(LabCommand::Exec(args)) => args.run(),
+            Self::Lab(LabCommand::Fault(command)) => command.run(),
             Self::Lab(LabCommand::Host { directory, node, colludes }) => {
                 evencast_lab::run_host(&directory, NodeId(node), colludes).map(|()| ExitCode::SUCCESS)
             }

@@ -1,13 +1,18 @@
 //! `evencast lab run`.
 
 use std::ffi::OsString;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use evencast_lab::{Patience, Progress, Script, Setup};
+use evencast_checker::campaign::lab_run;
+use evencast_lab::{Machines, Patience, Progress, Recording, Script, Setup};
 use evencast_measure::{Micros, Report};
 use evencast_world::RunOptions;
+use serde_json::Value;
 
 use super::progress::Line;
 
@@ -15,7 +20,8 @@ pub const EXAMPLES: &str = "\
 Examples:
   evencast lab run --nodes 100 --rate 1000 --out run
   evencast lab run --attack slow-replies --estimator direct-ping
-  evencast lab run --nodes 30 --rate 200 --scenario faults
+  evencast lab run --nodes 30 --rate 200 --scenario faults --check 10
+  evencast lab run --nodes 120 --machines a:7000,b:7000,c:7000 --place 1      (on machine b)
   evencast lab run --colluders 0 -- bench/gossipsub/target/release/evencast-gossipsub-peer --flood";
 
 #[derive(clap::Args)]
@@ -28,6 +34,27 @@ pub struct Args {
     /// Give up if the nodes are not ready after this many seconds
     #[arg(long, value_name = "SECONDS", default_value = "1800", value_parser = seconds)]
     start_limit: Duration,
+    /// At the start limit, send the orders all the same
+    #[arg(long)]
+    start_anyway: bool,
+    /// Make only the attacking run, and so measure no gain
+    #[arg(long)]
+    no_twins: bool,
+    /// Record all that traders and this many subscribers see, and hold it against the promises
+    #[arg(long, value_name = "SUBSCRIBERS", value_parser = clap::value_parser!(u16).range(1..))]
+    check: Option<u16>,
+    /// Span these machines. Run the same command on each. The first writes the report
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',', value_parser = machine, requires = "place", conflicts_with = "districts")]
+    machines: Vec<SocketAddr>,
+    /// This machine's place in that list, from 0
+    #[arg(long, requires = "machines")]
+    place: Option<u16>,
+    /// A new directory for the nodes' disks, removed at the end. A machine that lost power finds them there
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// Threads that hand packets to the hosts [default: a quarter of the cores, at most 6]
+    #[arg(long, value_name = "THREADS")]
+    couriers: Option<usize>,
     /// Another program to run on every host in place of the daemon. It is given `--config FILE`, and
     /// must serve the client protocol
     #[arg(last = true, value_name = "PEER")]
@@ -40,47 +67,118 @@ fn seconds(text: &str) -> anyhow::Result<Duration> {
     Ok(Duration::from_secs_f64(seconds))
 }
 
+fn machine(text: &str) -> anyhow::Result<SocketAddr> {
+    text.trim().to_socket_addrs()?.find(SocketAddr::is_ipv4).context("it has no IPv4 address")
+}
+
 impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Self { options, settle, start_limit, peer } = self;
-        let out = options.out.clone();
-        let setup =
-            Setup { peer: Some(peer).filter(|peer| !peer.is_empty()), ..Setup::new(Script::single(options)) };
+        let Self {
+            mut options,
+            settle,
+            start_limit,
+            start_anyway,
+            no_twins,
+            check,
+            machines,
+            place,
+            dir,
+            couriers,
+            peer,
+        } = self;
+        let out = std::mem::take(&mut options.out);
+        if place.is_some() {
+            options.districts = machines.len().try_into()?;
+        }
+        let mut setup = Setup {
+            peer: Some(peer).filter(|peer| !peer.is_empty()),
+            directory: dir,
+            couriers,
+            recording: check.map(|count| Recording { scribe: lab_run::scribe, subscribers: count.into() }),
+            ..Setup::new(Script::single(options))
+        };
         // Bad options and a bad place for the report are both better found before the run than after it.
-        let has_twins = setup.script.cast()?.coalition.is_some();
-        std::fs::create_dir_all(&out).with_context(|| format!("making {}", out.display()))?;
+        let cast = setup.script.cast()?;
+        let has_twins = cast.coalition.is_some() && !no_twins;
+        let plan = format!(
+            "{} {:?}",
+            serde_json::to_string(&setup.script.options)?,
+            (has_twins, check, cast.fingerprint())
+        );
+        drop(cast);
+        if place.is_none_or(|place| place == 0) {
+            std::fs::create_dir_all(&out).with_context(|| format!("making {}", out.display()))?;
+        }
+        let meeting = place.map(|place| Machines::meet(machines, place, plan)).transpose()?;
         let entered = evencast_lab::enter()
             .map_err(|why| anyhow!("{why}. `evencast sim run` takes the same options, and needs none"))?;
+        if let Some(meeting) = meeting {
+            setup.machines = Arc::new(meeting.hold()?);
+        }
 
-        let line = Line::new();
-        let report =
-            evencast_lab::run_with_twins(entered, &setup, Patience { settle, start_limit }, &|progress| {
-                if let Progress::Starting(variant) = progress {
-                    line.label(if has_twins { variant.name() } else { "lab" });
-                }
-                line.show(progress);
-            })?;
+        let (line, patience) = (Line::new(), Patience { settle, start_limit, start_anyway });
+        let found = evencast_lab::run_with_twins(entered, &setup, (patience, has_twins), &|progress| {
+            if let Progress::Starting(variant) = progress {
+                line.label(if has_twins { variant.name() } else { "lab" });
+            }
+            line.show(progress);
+        })?;
         drop(line);
+        let Some((mut report, clients)) = found else {
+            println!("This machine's part is done. The first machine writes the report.");
+            return Ok(ExitCode::SUCCESS);
+        };
+        let verdict =
+            check.map(|_| lab_run::record(&clients).map(|it| evencast_checker::judge(&it))).transpose()?;
+        if let Some(verdict) = &verdict {
+            report.extra.insert("promises".into(), serde_json::to_value(verdict)?);
+        }
         let page = evencast_report::write(&out, &report)?;
         print!("{report}");
         print_lab_figures(&report);
+        if let Some(verdict) = &verdict {
+            print!("{}{verdict}", verdict.tally);
+            ensure!(verdict.tally.deliveries > 0, "no order was delivered, so the record shows nothing");
+            println!(
+                "{}",
+                if verdict.is_clean() { "Every promise was kept." } else { "A promise was broken." }
+            );
+        }
         println!("report: {}", page.display());
-        Ok(ExitCode::SUCCESS)
+        Ok(if verdict.is_none_or(|verdict| verdict.is_clean()) {
+            ExitCode::SUCCESS
+        } else {
+            ExitCode::FAILURE
+        })
     }
 }
 
 fn print_lab_figures(report: &Report) {
     let (lab, cost) = (&report.extra["lab"], &report.extra["cost"]);
-    let late = |quantile: &str| Micros(lab["lateness_us"][quantile].as_f64());
-    let number = |value: &serde_json::Value| value.as_f64().unwrap_or(0.0);
+    let number = |value: &Value| value.as_f64().unwrap_or(0.0);
+    let spread = |of: &Value| {
+        format!("{} at p50 and {} at p99", Micros(of["p50"].as_f64()), Micros(of["p99"].as_f64()))
+    };
     println!(
-        "the lab: {} cores, {:.0} packets/s, handed over {} late at p50 and {} at p99; ready after {:.1} s",
+        "the lab: {} cores, {:.0} packets/s, late by {}; ready after {:.1} s",
         lab["cores"],
         number(&lab["packets_per_s"]),
-        late("p50"),
-        late("p99"),
+        spread(&lab["lateness_us"]),
         number(&lab["ready_after_s"]),
     );
+    println!("head start less the lab's lateness: {}", spread(&lab["head_start_less_lateness_us"]));
+    if let Some(others) = report.extra.get("others") {
+        let (real, less) = (spread(&others["head_start_us"]), spread(&others["head_start_less_lateness_us"]));
+        println!("head start among nodes that were never cut off or lost: {real}; less lateness, {less}");
+    }
+    if report.extra.contains_key("machines") {
+        println!(
+            "the machines: {}, crossed in {}; their clocks agreed within {}",
+            lab["machines"],
+            spread(&lab["crossing_us"]),
+            Micros(lab["clock_error_us"].as_f64()),
+        );
+    }
     println!(
         "the nodes: {:.2} cores and {:.0} MiB in all; {:.0} orders handed over for each second of CPU",
         number(&cost["cores_used_by_nodes"]),

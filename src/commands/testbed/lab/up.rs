@@ -7,7 +7,7 @@ use std::process::{Command, ExitCode};
 use std::time::Duration;
 
 use anyhow::Context;
-use evencast_lab::{Lab, Listing, Pace, Script, Setup, Timeline};
+use evencast_lab::{Control, Lab, Listing, Pace, Script, Setup, Timeline};
 use evencast_world::{EstimatorName, ProfileName, RunOptions};
 
 use super::progress::Line;
@@ -18,20 +18,22 @@ Examples:
   evencast lab exec 3 -- evencast subscribe
   evencast lab exec 0 -- evencast publish 'buy 10 at 99'
   evencast lab exec 0 -- traceroute ADDRESS      (`lab up` lists the addresses)
-  evencast lab exec 0 -- evencast probe ADDRESS";
+  evencast lab exec 0 -- evencast probe ADDRESS
+  evencast lab kill 3; evencast lab restart 3
+  evencast lab partition 4 5; evencast lab heal";
 
 const MOST_LISTED: usize = 40;
-const CHECK_EVERY_NS: u64 = 500_000_000;
+const CHECK_EVERY_NS: u64 = 50_000_000;
 
 #[derive(clap::Args)]
-struct Place {
+pub struct Place {
     /// The lab's directory, which it makes and removes [default: evencast-lab-UID in the temporary directory]
     #[arg(long, value_name = "DIR", env = "EVENCAST_LAB")]
     dir: Option<PathBuf>,
 }
 
 impl Place {
-    fn directory(self) -> anyhow::Result<PathBuf> {
+    pub fn directory(self) -> anyhow::Result<PathBuf> {
         self.dir.map_or_else(evencast_lab::default_directory, Ok)
     }
 }
@@ -105,6 +107,7 @@ impl UpArgs {
             ..Setup::new(Script::single(options))
         };
         let mut lab = Lab::start(evencast_lab::enter()?, setup)?;
+        let control = Control::open(&lab)?;
         print_nodes(&lab.publish_listing()?, &lab);
 
         let line = Line::new();
@@ -118,6 +121,10 @@ impl UpArgs {
         let mut timeline = Timeline::new(&lab.venue().events, clock.now_ns());
         loop {
             timeline.play(&mut lab, clock.now_ns() + CHECK_EVERY_NS, |_, _| {})?;
+            control.serve(&mut lab);
+            if let Err(ending) = lab.check() {
+                eprintln!("{ending}\nIt stays down until `evencast lab restart`.");
+            }
         }
     }
 }

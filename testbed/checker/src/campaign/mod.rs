@@ -2,6 +2,7 @@
 
 pub mod clients;
 pub mod lab;
+pub mod lab_run;
 mod memory;
 pub mod plan;
 pub mod virtual_time;

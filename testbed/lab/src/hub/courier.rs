@@ -7,12 +7,12 @@ use std::thread::Thread;
 
 use evencast_netns::{ETHERNET_HEADER_BYTES, FrameSender, GATEWAY_MAC, HOST_MAC, LinkIndex};
 use evencast_types::NodeId;
-use hdrhistogram::Histogram;
 use rtrb::{Consumer, Producer, RingBuffer};
 
 use super::agenda::Agenda;
 use super::capture::{Arrival, Capture, Datagram};
 use super::{LONGEST_SLEEP_NS, Shared};
+use crate::spans::Spans;
 
 const QUEUE_FRAMES: usize = 1 << 15;
 /// An observer may fall this many captures behind, which is 256 MiB.
@@ -80,8 +80,9 @@ impl CaptureFeed {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Tally {
-    pub lateness_ns: Histogram<u64>,
+    pub lateness: Spans,
     pub dropped: u64,
     pub unobserved: u64,
 }
@@ -130,7 +131,7 @@ impl Courier {
             capture: Capture::new(),
             captures,
             spare_captures,
-            tally: Tally { lateness_ns: super::lateness_histogram(), dropped: 0, unobserved: 0 },
+            tally: Tally::default(),
         };
         (courier, counter, CaptureFeed { full: captures_out, spare: spare_captures_in })
     }
@@ -167,11 +168,11 @@ impl Courier {
 
     /// One frame to a call, so that each has a time of its own. The call is a twentieth of the cost.
     fn hand_over(&mut self, due_ns: u64, Parcel { host, frame }: Parcel) {
-        let refused = self.sender.send([(self.links[host.index()], &frame[..])]);
-        let handed_ns = self.shared.clock.now_ns();
+        let refused = self.sender.send([(self.links[self.shared.hosted.rank(host)], &frame[..])]);
+        let handed_ns = self.shared.clock.now_ns().max(due_ns);
         self.tally.dropped += refused as u64;
         if self.shared.is_measuring(due_ns) {
-            self.tally.lateness_ns.saturating_record(handed_ns - due_ns);
+            self.tally.lateness.add(handed_ns - due_ns);
         }
         if refused == 0
             && !self.captures.is_abandoned()

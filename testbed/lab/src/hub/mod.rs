@@ -2,12 +2,14 @@
 //!
 //! ```text
 //! hosts -> packet ring -> router -> couriers -> hosts
-//!                                      `-> captures -> taps
+//!                           ^ v        `-> captures -> taps
+//!                        exchange <-> other machines' hubs
 //! ```
 
 mod agenda;
 mod capture;
 mod courier;
+mod exchange;
 mod router;
 
 use std::io;
@@ -18,10 +20,12 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::JoinHandle;
 
 use evencast_colluders::Host as Colluder;
-use evencast_netmodel::{Change, Network};
+use evencast_measure::ProbeCounter;
+use evencast_netmodel::Change;
 use evencast_netns::{Fanout, FrameRing, FrameSender, LinkIndex, Namespace, pin_thread};
 use evencast_sys::host::clock::tighten_timer_slack;
-use hdrhistogram::Histogram;
+use evencast_world::Venue;
+use serde::{Deserialize, Serialize};
 
 pub(crate) use capture::Arrival;
 pub(crate) use courier::CaptureFeed;
@@ -29,17 +33,22 @@ pub(crate) use router::Loss;
 
 use crate::clock::Clock;
 use crate::cores::Cores;
+use crate::hosted::Hosted;
+use crate::machines::Machines;
+use crate::spans::Spans;
 use courier::Courier;
-use router::{Port, Router};
+use exchange::{Bundles, Exchange};
+use router::Router;
 
 const LONGEST_SLEEP_NS: u64 = 10_000_000;
 const QUEUE_CHANGES: usize = 1024;
-/// Enough for all that a host sends while the router is stalled for a few milliseconds.
-const RING_SLOTS_PER_HOST: usize = 256;
+/// Enough for all that the hosts send while the router is stalled for a few milliseconds.
+const RING_SLOTS_PER_MEMBER: usize = 256;
 const RING_SLOTS: Range<usize> = 4096..1 << 17;
 
 struct Shared {
     clock: Clock,
+    hosted: Hosted,
     spin: bool,
     stopping: AtomicBool,
     measuring_ns: [AtomicU64; 2],
@@ -52,47 +61,57 @@ impl Shared {
     }
 }
 
-fn lateness_histogram() -> Histogram<u64> {
-    Histogram::new_with_max(60_000_000_000, 2).expect("the bounds are valid")
-}
-
 /// One member's link to the hub.
 pub(crate) struct Attachment {
     pub link: LinkIndex,
-    pub colludes: bool,
     pub colluder: Option<Box<dyn Colluder>>,
 }
 
-/// What the hub saw.
-pub(crate) struct Record {
-    pub router: router::Tally,
-    pub lived_s: f64,
+/// How the hub did while the run was measured.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Traffic {
+    /// That its hosts sent.
+    pub bytes: u64,
+    /// From the kernel's timestamp of a frame until the router read it.
+    pub lag: Spans,
     /// From when a frame was due until its host had it.
-    pub lateness_ns: Histogram<u64>,
+    pub lateness: Spans,
     /// Frames that the lab lost by being too slow, and not because the model said so.
     pub dropped: u64,
     /// Datagrams that were delivered, but that the taps were too far behind to be shown.
     pub unobserved: u64,
+    pub bundles: Bundles,
+}
+
+/// What the hub saw.
+#[derive(Default)]
+pub(crate) struct Record {
+    pub traffic: Traffic,
+    pub lived_s: f64,
+    /// Of datagrams for this machine's hosts, sorted.
+    pub losses: Vec<Loss>,
+    pub probes_by_node: Vec<ProbeCounter>,
+    pub probes_by_router: Vec<ProbeCounter>,
 }
 
 pub(crate) struct Hub {
     shared: Arc<Shared>,
     changes: SyncSender<Change>,
-    router: Option<JoinHandle<router::Tally>>,
+    router: Option<JoinHandle<Record>>,
     couriers: Vec<JoinHandle<courier::Tally>>,
 }
 
 impl Hub {
-    /// Member `i` is `members[i]`, and its arrivals come out of feed `i % feeds.len()`.
+    /// The hosted member of rank `i` is `members[i]`, and its arrivals come out of feed `i % feeds.len()`.
     pub fn start(
         namespace: &Namespace,
-        network: Network,
+        (venue, hosted): (&Venue, &Hosted),
         members: Vec<Attachment>,
-        clock: Clock,
+        (machines, clock): (&Machines, Clock),
         cores: &Cores,
     ) -> io::Result<(Self, Vec<CaptureFeed>)> {
-        let shared =
-            Shared { clock, spin: cores.spin, stopping: false.into(), measuring_ns: Default::default() };
+        let (hosted, spin) = (hosted.clone(), cores.spin);
+        let shared = Shared { clock, hosted, spin, stopping: false.into(), measuring_ns: Default::default() };
         let shared = Arc::new(shared);
         let (changes, changes_out) = sync_channel(QUEUE_CHANGES);
         let mut hub = Self { shared: shared.clone(), changes, router: None, couriers: Vec::new() };
@@ -109,14 +128,11 @@ impl Hub {
             feeds.push(feed);
         }
 
-        let slots = (members.len() * RING_SLOTS_PER_HOST).clamp(RING_SLOTS.start, RING_SLOTS.end);
+        let slots = (venue.colludes.len() * RING_SLOTS_PER_MEMBER).clamp(RING_SLOTS.start, RING_SLOTS.end);
         let ring = namespace.run(|| FrameRing::group(1, slots, Fanout::Link))??.remove(0);
-        let port = |member: Attachment| Port {
-            colludes: member.colludes,
-            colluder: member.colluder,
-            ..Port::default()
-        };
-        let router = Router::new(shared, network, members.into_iter().map(port).collect(), counters);
+        let exchange = Exchange::open(machines, clock.origin_ns())?;
+        let colluders = members.into_iter().map(|member| member.colluder);
+        let router = Router::new(shared, venue, colluders, counters, exchange);
         let route = move || router.run(ring, &links, &changes_out);
         hub.router = Some(start_thread("lab-router", cores.of_hub_thread(cores.couriers), route)?);
         Ok((hub, feeds))
@@ -136,20 +152,14 @@ impl Hub {
 
     pub fn stop(mut self) -> Record {
         self.shared.stopping.store(true, Ordering::Relaxed);
-        let mut router = crate::join(self.router.take().expect("only `stop` takes the router"));
-        router.losses.sort_unstable();
-        let lived_s = self.shared.clock.now_ns() as f64 / 1e9;
-        let mut record = Record {
-            lateness_ns: lateness_histogram(),
-            dropped: router.dropped,
-            unobserved: 0,
-            lived_s,
-            router,
-        };
-        for tally in self.couriers.drain(..).map(crate::join) {
-            record.lateness_ns += tally.lateness_ns;
-            record.dropped += tally.dropped;
-            record.unobserved += tally.unobserved;
+        let mut record = crate::join(self.router.take().expect("only `stop` takes the router"));
+        record.losses.sort_unstable();
+        record.lived_s = self.shared.clock.now_ns() as f64 / 1e9;
+        let tallies: Vec<_> = self.couriers.drain(..).map(crate::join).collect();
+        record.traffic.lateness = Spans::merged(tallies.iter().map(|tally| &tally.lateness));
+        for tally in tallies {
+            record.traffic.dropped += tally.dropped;
+            record.traffic.unobserved += tally.unobserved;
         }
         record
     }

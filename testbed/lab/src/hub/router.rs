@@ -3,6 +3,7 @@
 //! Delays count from the kernel's timestamp of the frame, so this thread's own lag does not move a
 //! delivery unless it outlasts the whole trip.
 
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc::Receiver;
@@ -13,23 +14,29 @@ use evencast_measure::ProbeCounter;
 use evencast_netmodel::{Change, Fate, HostId, Network, RouterState, Trip, Visit, Wire, packet};
 use evencast_netns::{ETHERNET_HEADER_BYTES, FrameRing, LinkIndex, wall_minus_monotonic_ns};
 use evencast_types::{Instant, NodeId};
-use hdrhistogram::Histogram;
+use evencast_world::Venue;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::agenda::Agenda;
 use super::capture::Datagram;
 use super::courier::Counter;
-use super::{LONGEST_SLEEP_NS, Shared};
+use super::exchange::{Errand, Exchange};
+use super::{LONGEST_SLEEP_NS, Record, Shared};
 
 const FRAMES_PER_TURN: usize = 32;
 const CLOCK_CHECK_NS: u64 = 100_000_000;
 const MOST_LOSSES: usize = 1 << 22;
+const LARGEST_BUNDLE_BYTES: usize = 1 << 16;
+/// One machine keeps each router's budget for replies. A probe that gets there sooner than this cannot
+/// wait for that machine, so its sender's answers it from a copy of the budget.
+const FAR_ROUTER_NS: u64 = 5_000_000;
 const ICMP: u8 = 1;
 const UDP: u8 = 17;
 const ECHO_REQUEST: u8 = 8;
 
 enum Event {
-    AtRouter { visit: Visit, honest: bool, packet: Vec<u8> },
+    AtRouter { visit: Visit, counts: bool, answers: bool, packet: Vec<u8> },
     AtColluder { node: NodeId, packet: Vec<u8> },
     Whisper { node: NodeId, packet: Vec<u8> },
     Alarm(NodeId),
@@ -37,31 +44,22 @@ enum Event {
 
 /// What the model knows of one member's attachment.
 #[derive(Default)]
-pub(super) struct Port {
-    pub colludes: bool,
-    /// Set while it attacks below the protocol.
-    pub colluder: Option<Box<dyn Colluder>>,
-    pub alarm_ns: Option<u64>,
-    pub uplink: Wire,
-    pub packets_sent: u64,
+struct Port {
+    machine: u16,
+    colludes: bool,
+    /// Set while it attacks below the protocol, if it is on this machine.
+    colluder: Option<Box<dyn Colluder>>,
+    alarm_ns: Option<u64>,
+    uplink: Wire,
+    packets_sent: u64,
 }
 
 /// One of the venue's datagrams that the model lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Loss {
     pub from: NodeId,
     pub to: NodeId,
     pub sent_ns: u64,
-}
-
-pub(crate) struct Tally {
-    /// From the kernel's timestamp until this thread read the frame.
-    pub lag_ns: Histogram<u64>,
-    pub dropped: u64,
-    pub measured_bytes: u64,
-    pub losses: Vec<Loss>,
-    pub probes_by_node: Vec<ProbeCounter>,
-    pub probes_by_router: Vec<ProbeCounter>,
 }
 
 pub(super) struct Router {
@@ -71,40 +69,55 @@ pub(super) struct Router {
     routers: Vec<RouterState>,
     couriers: Vec<Counter>,
     agenda: Agenda<Event>,
-    tally: Tally,
+    exchange: Option<Exchange>,
+    /// When this turn of the loop began.
+    now_ns: u64,
+    record: Record,
 }
 
 impl Router {
-    pub fn new(shared: Arc<Shared>, network: Network, ports: Vec<Port>, couriers: Vec<Counter>) -> Self {
-        let tally = Tally {
-            lag_ns: super::lateness_histogram(),
-            dropped: 0,
-            measured_bytes: 0,
-            losses: Vec::new(),
-            probes_by_node: vec![ProbeCounter::default(); ports.len()],
-            probes_by_router: Vec::new(),
-        };
+    /// `colluders` has an entry for each hosted member.
+    pub fn new(
+        shared: Arc<Shared>,
+        venue: &Venue,
+        colluders: impl Iterator<Item = Option<Box<dyn Colluder>>>,
+        couriers: Vec<Counter>,
+        exchange: Option<Exchange>,
+    ) -> Self {
+        let port = |(&machine, &colludes)| Port { machine, colludes, ..Port::default() };
+        let mut ports: Vec<_> = venue.machines.iter().zip(&venue.colludes).map(port).collect();
+        shared
+            .hosted
+            .nodes()
+            .zip(colluders)
+            .for_each(|(node, colluder)| ports[node.index()].colluder = colluder);
+        let record =
+            Record { probes_by_node: vec![ProbeCounter::default(); ports.len()], ..Record::default() };
+        let (network, routers, agenda) = (venue.network.clone(), Vec::new(), Agenda::new());
         let mut router =
-            Self { shared, network, ports, routers: Vec::new(), couriers, agenda: Agenda::new(), tally };
+            Self { shared, network, ports, routers, couriers, agenda, exchange, now_ns: 0, record };
         router.fit_to_network();
         router
     }
 
-    pub fn run(mut self, mut ring: FrameRing, links: &[LinkIndex], changes: &Receiver<Change>) -> Tally {
+    pub fn run(mut self, mut ring: FrameRing, links: &[LinkIndex], changes: &Receiver<Change>) -> Record {
         let clock = self.shared.clock;
-        let senders: FxHashMap<LinkIndex, NodeId> = links.iter().copied().zip((0..).map(NodeId)).collect();
+        let senders: FxHashMap<LinkIndex, NodeId> =
+            links.iter().copied().zip(self.shared.hosted.nodes()).collect();
         let (mut wall_offset_ns, mut checked_ns) = (wall_minus_monotonic_ns(), clock.now_ns());
-        for node in (0..self.ports.len() as u16).map(NodeId) {
+        let mut bundle = vec![0; LARGEST_BUNDLE_BYTES];
+        for node in self.shared.hosted.nodes() {
             self.drain_colluder(node, checked_ns);
         }
         while !self.shared.stopping.load(Ordering::Relaxed) {
             let now_ns = clock.now_ns();
+            self.now_ns = now_ns;
             let mut frames = 0;
             while frames < FRAMES_PER_TURN
                 && let Some(()) = ring.next(|frame| {
                     let sent_ns = clock.at_monotonic(frame.wall_ns.wrapping_sub(wall_offset_ns));
                     if let Some(&from) = senders.get(&frame.link) {
-                        self.take_in(from, sent_ns, now_ns, &frame.bytes[ETHERNET_HEADER_BYTES..]);
+                        self.take_in(from, sent_ns, &frame.bytes[ETHERNET_HEADER_BYTES..]);
                     }
                 })
             {
@@ -113,6 +126,7 @@ impl Router {
             while let Some((at_ns, event)) = self.agenda.take_due(now_ns) {
                 self.handle(at_ns, event);
             }
+            let had_bundle = self.trade_bundles(&mut bundle);
             for change in changes.try_iter() {
                 self.network.apply(&change);
                 self.fit_to_network();
@@ -120,28 +134,82 @@ impl Router {
             if now_ns > checked_ns + CLOCK_CHECK_NS {
                 (wall_offset_ns, checked_ns) = (wall_minus_monotonic_ns(), now_ns);
             }
-            if frames == 0 && !self.shared.spin {
-                ring.wait(clock.until(self.agenda.next_ns()).min(Duration::from_nanos(LONGEST_SLEEP_NS)));
+            if frames == 0 && !had_bundle && !self.shared.spin {
+                let next_ns = self
+                    .exchange
+                    .as_ref()
+                    .map_or(u64::MAX, Exchange::next_send_ns)
+                    .min(self.agenda.next_ns());
+                let limit = clock.until(next_ns).min(Duration::from_nanos(LONGEST_SLEEP_NS));
+                ring.wait_with(self.exchange.as_ref().map(AsFd::as_fd), limit);
             }
         }
-        self.tally.dropped += ring.take_dropped().unwrap_or(0);
-        self.tally
+        self.record.traffic.dropped += ring.take_dropped().unwrap_or(0);
+        self.record.traffic.bundles = self.exchange.map(|exchange| exchange.tally).unwrap_or_default();
+        self.record
+    }
+
+    /// False if no bundle has come.
+    fn trade_bundles(&mut self, buffer: &mut [u8]) -> bool {
+        let Some(exchange) = &mut self.exchange else { return false };
+        exchange.is_measuring = self.shared.is_measuring(self.now_ns);
+        exchange.send_due(self.now_ns);
+        let Some(errands) = exchange.receive(self.now_ns, buffer) else { return false };
+        errands.for_each(|(errand, packet)| self.run_errand(errand, packet, |_| {}));
+        true
+    }
+
+    /// Has the hub of `machine`, which may be this one, run the errand by `due_ns`.
+    fn dispatch(
+        &mut self,
+        machine: u16,
+        due_ns: u64,
+        errand: Errand,
+        packet: &[u8],
+        edit: impl FnOnce(&mut [u8]),
+    ) {
+        match self.exchange.as_mut().filter(|exchange| exchange.place() != machine) {
+            Some(exchange) => exchange.post(machine, (self.now_ns, due_ns), errand, packet, edit),
+            None => self.run_errand(errand, packet, edit),
+        }
+    }
+
+    fn run_errand(&mut self, errand: Errand, packet: &[u8], edit: impl FnOnce(&mut [u8])) {
+        match errand {
+            Errand::Deliver { host, due_ns } => self.deliver(HostId(host), due_ns, packet, edit),
+            Errand::Visit { from, key, left_ns, answers } => {
+                if from.index() < self.ports.len()
+                    && let Fate::Router(visit) = self.network.send(from.into(), packet, key)
+                {
+                    let counts = !self.ports[from.index()].colludes;
+                    self.schedule(
+                        left_ns + visit.delay_ns,
+                        Event::AtRouter { visit, counts, answers, packet: packet.into() },
+                    );
+                }
+            }
+            Errand::Whisper { node, due_ns } if self.shared.hosted.has(node) => {
+                self.schedule(due_ns, Event::Whisper { node, packet: packet.into() });
+            }
+            Errand::Lost(loss) if self.record.losses.len() < MOST_LOSSES => self.record.losses.push(loss),
+            Errand::Whisper { .. } | Errand::Lost(_) => {}
+        }
     }
 
     /// A detour adds routers.
     fn fit_to_network(&mut self) {
         let count = self.network.routers().len();
         self.routers.resize_with(count, RouterState::default);
-        self.tally.probes_by_router.resize_with(count, ProbeCounter::default);
+        self.record.probes_by_router.resize_with(count, ProbeCounter::default);
     }
 
-    fn take_in(&mut self, from: NodeId, sent_ns: u64, now_ns: u64, packet: &[u8]) {
+    fn take_in(&mut self, from: NodeId, sent_ns: u64, packet: &[u8]) {
         if self.shared.is_measuring(sent_ns) {
-            self.tally.lag_ns.saturating_record(now_ns.saturating_sub(sent_ns));
-            self.tally.measured_bytes += packet.len() as u64;
+            self.record.traffic.lag.add(self.now_ns.saturating_sub(sent_ns));
+            self.record.traffic.bytes += packet.len() as u64;
         }
         if is_probe(packet) {
-            self.tally.probes_by_node[from.index()].count(Instant::from_nanos(sent_ns));
+            self.record.probes_by_node[from.index()].count(Instant::from_nanos(sent_ns));
         }
         self.route(from, sent_ns, packet);
     }
@@ -151,29 +219,45 @@ impl Router {
         port.packets_sent += 1;
         // Each sender has its own luck, so an attacker's traffic does not shift an honest node's.
         let key = port.packets_sent << 16 | u64::from(from.0);
-        let honest = !port.colludes;
         let Some(left_ns) = port.uplink.pass(sent_ns, packet.len(), self.network.profile().host_mbit_s)
         else {
             return self.note_loss(from, sent_ns, packet);
         };
         match self.network.send(from.into(), packet, key) {
             Fate::Host { host, trip, ttl } => self.carry(host, left_ns, trip, packet, Some(ttl)),
-            Fate::Router(visit) => {
-                self.schedule(
-                    left_ns + visit.delay_ns,
-                    Event::AtRouter { visit, honest, packet: packet.into() },
-                );
-            }
+            Fate::Router(visit) => self.visit(from, key, left_ns, visit, packet),
             Fate::Dropped => self.note_loss(from, sent_ns, packet),
+        }
+    }
+
+    fn visit(&mut self, from: NodeId, key: u64, left_ns: u64, visit: Visit, packet: &[u8]) {
+        let (port, at_ns) = (&self.ports[from.index()], left_ns + visit.delay_ns);
+        let keeper = (visit.router.index() % self.exchange.as_ref().map_or(1, Exchange::machines)) as u16;
+        // A router does not go down with the machine that keeps its budget.
+        let is_kept_elsewhere =
+            keeper != port.machine && self.exchange.as_ref().is_some_and(|it| it.hears(keeper, self.now_ns));
+        let (counts, answers_there) = (!port.colludes && !is_kept_elsewhere, visit.delay_ns >= FAR_ROUTER_NS);
+        if is_kept_elsewhere {
+            let errand = Errand::Visit { from, key, left_ns, answers: answers_there };
+            self.dispatch(keeper, if answers_there { at_ns } else { u64::MAX }, errand, packet, |_| {});
+        }
+        if !is_kept_elsewhere || !answers_there {
+            self.schedule(at_ns, Event::AtRouter { visit, counts, answers: true, packet: packet.into() });
         }
     }
 
     fn note_loss(&mut self, from: NodeId, sent_ns: u64, packet: &[u8]) {
         if let Some(datagram) = Datagram::parse(packet)
             && let Some(host) = self.network.host_at(*datagram.to.ip())
-            && self.tally.losses.len() < MOST_LOSSES
         {
-            self.tally.losses.push(Loss { from, to: self.member_at(host), sent_ns });
+            let to = self.member_at(host);
+            self.dispatch(
+                self.ports[to.index()].machine,
+                u64::MAX,
+                Errand::Lost(Loss { from, to, sent_ns }),
+                &[],
+                |_| {},
+            );
         }
     }
 
@@ -182,41 +266,51 @@ impl Router {
     }
 
     fn carry(&mut self, host: HostId, left_ns: u64, trip: Trip, packet: &[u8], ttl: Option<u8>) {
-        let node = self.member_at(host);
+        let machine = self.ports[self.member_at(host).index()].machine;
         let age = |packet: &mut [u8]| ttl.into_iter().for_each(|ttl| packet::set_ttl(packet, ttl));
+        for due_ns in [Some(trip.delay_ns), trip.duplicate_ns].into_iter().flatten().map(|ns| left_ns + ns) {
+            self.dispatch(machine, due_ns, Errand::Deliver { host: host.0, due_ns }, packet, age);
+        }
+    }
+
+    fn deliver(&mut self, host: HostId, due_ns: u64, packet: &[u8], edit: impl FnOnce(&mut [u8])) {
+        if host.index() >= self.network.hosts().len() || !self.shared.hosted.has(self.member_at(host)) {
+            return;
+        }
+        let node = self.member_at(host);
         // The venue's own datagrams take the same way to colluders as to anyone, or this thread's lag
         // would count against colluders alone.
         let intercepted = self.ports[node.index()].colluder.is_some()
             && Datagram::parse(packet).is_none_or(|datagram| datagram.to != self.network.host(host).socket());
-        for due_ns in [Some(trip.delay_ns), trip.duplicate_ns].into_iter().flatten().map(|ns| left_ns + ns) {
-            if intercepted {
-                let mut packet = packet.to_vec();
-                age(&mut packet);
-                self.schedule(due_ns, Event::AtColluder { node, packet });
-            } else {
-                self.post(node, due_ns, packet, age);
-            }
+        if intercepted {
+            let mut packet = packet.to_vec();
+            edit(&mut packet);
+            self.schedule(due_ns, Event::AtColluder { node, packet });
+        } else {
+            self.post(node, due_ns, packet, edit);
         }
     }
 
     fn post(&mut self, node: NodeId, due_ns: u64, packet: &[u8], edit: impl FnOnce(&mut [u8])) {
-        let courier = node.index() % self.couriers.len();
-        self.tally.dropped += u64::from(!self.couriers[courier].post(node, due_ns, packet, edit));
+        let courier = self.shared.hosted.rank(node) % self.couriers.len();
+        self.record.traffic.dropped += u64::from(!self.couriers[courier].post(node, due_ns, packet, edit));
     }
 
     fn schedule(&mut self, at_ns: u64, event: Event) {
-        self.tally.dropped += u64::from(!self.agenda.insert(at_ns, event));
+        self.record.traffic.dropped += u64::from(!self.agenda.insert(at_ns, event));
     }
 
     fn handle(&mut self, at_ns: u64, event: Event) {
         let at = Instant::from_nanos(at_ns);
         match event {
-            Event::AtRouter { visit, honest, packet } => {
+            Event::AtRouter { visit, counts, answers, packet } => {
                 let router = visit.router.index();
-                if honest {
-                    self.tally.probes_by_router[router].count(at);
+                if counts {
+                    self.record.probes_by_router[router].count(at);
                 }
-                if let Some(reply) = self.network.answer(&visit, &packet, at_ns, &mut self.routers[router]) {
+                if let Some(reply) = self.network.answer(&visit, &packet, at_ns, &mut self.routers[router])
+                    && answers
+                {
                     self.carry(reply.host, at_ns, reply.trip, &reply.packet, None);
                 }
             }
@@ -258,8 +352,14 @@ impl Router {
             match output {
                 HostOutput::Packet(packet) => self.route(node, at_ns, &packet),
                 HostOutput::Whisper { to, packet } => {
-                    let line_ns = self.network.private_line_ns(node.into(), to.into());
-                    self.schedule(at_ns + line_ns, Event::Whisper { node: to, packet });
+                    let due_ns = at_ns + self.network.private_line_ns(node.into(), to.into());
+                    self.dispatch(
+                        self.ports[to.index()].machine,
+                        due_ns,
+                        Errand::Whisper { node: to, due_ns },
+                        &packet,
+                        |_| {},
+                    );
                 }
             }
         }

@@ -1,0 +1,86 @@
+//! What only the nodes know, and what their processes cost.
+
+use std::time::Duration;
+
+use evencast_node::status::{PeerStatus, Status};
+use evencast_types::NodeId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use crate::lab::Lab;
+
+/// In a large venue, estimates are taken from about this many nodes.
+const MOST_ASKED: usize = 200;
+
+/// What each of this machine's nodes has used.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Costs {
+    pub cpu: Vec<Duration>,
+    pub resident_bytes: Vec<u64>,
+}
+
+impl Costs {
+    pub fn so_far(lab: &Lab) -> Self {
+        Self {
+            cpu: lab.hosted.nodes().map(|node| lab.cpu_time(node)).collect(),
+            resident_bytes: lab.hosted.nodes().filter_map(|node| lab.resident_bytes(node)).collect(),
+        }
+    }
+
+    pub fn since(mut self, before: &Self) -> Self {
+        self.cpu.iter_mut().zip(&before.cpu).for_each(|(cpu, before)| *cpu = cpu.saturating_sub(*before));
+        self
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Asked {
+    /// From one node to another, in microseconds.
+    pub estimates: Vec<(NodeId, NodeId, Option<u64>)>,
+    /// Their own counters, summed, as JSON. No measure rests on these.
+    pub totals: String,
+}
+
+pub(crate) fn ask(lab: &Lab) -> Asked {
+    let mut totals = Value::Null;
+    for status in honest(lab, usize::MAX).filter_map(|node| get::<Status>(lab, node, "/status")) {
+        add_up(&mut totals, json!(status.totals));
+    }
+    Asked { estimates: estimates(lab, MOST_ASKED), totals: totals.to_string() }
+}
+
+/// This machine's part of the estimates of about `senders` nodes.
+pub(crate) fn estimates(lab: &Lab, senders: usize) -> Vec<(NodeId, NodeId, Option<u64>)> {
+    let of = |node| {
+        let peers = get::<Vec<PeerStatus>>(lab, node, "/peers").unwrap_or_default();
+        peers.into_iter().map(move |peer| (node, peer.id, peer.verdict.one_way_us))
+    };
+    honest(lab, senders).flat_map(of).collect()
+}
+
+/// Those that run here, among at most `most` of the venue's honest nodes.
+fn honest(lab: &Lab, most: usize) -> impl Iterator<Item = NodeId> {
+    let venue = lab.venue();
+    let all = venue.ids().filter(|&node| !venue.colludes[node.index()]);
+    all.step_by(venue.colludes.len().div_ceil(most)).filter(|&node| lab.is_running(node))
+}
+
+fn get<T: DeserializeOwned>(lab: &Lab, node: NodeId, path: &str) -> Option<T> {
+    serde_json::from_str(&evencast_client::http::get(&lab.target(node), path).ok()?.body).ok()
+}
+
+pub(crate) fn add_up(sum: &mut Value, part: Value) {
+    match (sum, part) {
+        (_, Value::Null) => {}
+        (Value::Object(sum), Value::Object(part)) => {
+            part.into_iter().for_each(|(name, part)| add_up(sum.entry(name).or_insert(Value::Null), part));
+        }
+        (Value::Array(sum), Value::Array(part)) => {
+            sum.iter_mut().zip(part).for_each(|(sum, part)| add_up(sum, part))
+        }
+        (sum, part) => {
+            *sum = sum.as_u64().zip(part.as_u64()).map_or(part, |(a, b)| a.saturating_add(b).into())
+        }
+    }
+}

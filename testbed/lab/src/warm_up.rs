@@ -1,0 +1,97 @@
+//! Waiting until a venue can be measured. Every machine makes the same calls.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+
+use crate::lab::Lab;
+use crate::nodes;
+use crate::run::{Patience, Progress, TICK};
+use crate::traders::Book;
+
+/// Convergence is judged as in the simulator: by the mean of some senders' estimates.
+const WATCHED_SENDERS: usize = 16;
+const QUIET_RISE_US: f64 = 2.0;
+const WATCH_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Roll {
+    honest: usize,
+    /// Honest founders that do not take orders or are not fair.
+    unready: usize,
+    /// Founders that do not answer.
+    silent: usize,
+    /// What one of those says, once time is up.
+    complaint: Option<String>,
+}
+
+/// Returns how many honest founders were not ready at the limit, if it is to start anyway.
+pub(crate) fn await_ready(
+    lab: &mut Lab,
+    book: &Book,
+    patience: Patience,
+    progress: &dyn Fn(Progress),
+) -> anyhow::Result<usize> {
+    loop {
+        lab.check()?;
+        let roll = lab.machines.agree(call_roll(lab, book, patience.start_limit), |rolls| {
+            rolls.into_iter().fold(Roll::default(), |all, one| Roll {
+                honest: all.honest + one.honest,
+                unready: all.unready + one.unready,
+                silent: all.silent + one.silent,
+                complaint: all.complaint.or(one.complaint),
+            })
+        })?;
+        progress(Progress::Joining { ready: roll.honest - roll.unready, of: roll.honest });
+        if let Some(complaint) = roll.complaint {
+            let Patience { start_limit, start_anyway, .. } = patience;
+            ensure!(
+                start_anyway,
+                "{} nodes were not ready within {start_limit:?}. {complaint}",
+                roll.unready
+            );
+            return Ok(roll.unready);
+        }
+        if roll.unready + roll.silent == 0 {
+            return Ok(0);
+        }
+        std::thread::sleep(TICK);
+    }
+}
+
+fn call_roll(lab: &Lab, book: &Book, limit: Duration) -> Roll {
+    let founders = lab.hosted.nodes().filter(|node| node.index() < lab.venue().founders);
+    let honest = founders.clone().filter(|node| !lab.venue().colludes[node.index()]);
+    let unready: Vec<_> = honest.clone().filter(|node| !book.desks[node.index()].is_ready()).collect();
+    let silent: Vec<_> = founders.filter(|node| book.desks[node.index()].health().is_none()).collect();
+    let late =
+        unready.first().or(silent.first()).filter(|_| Duration::from_nanos(lab.clock().now_ns()) > limit);
+    let complaint = late.map(|&node| {
+        let health = book.desks[node.index()].health();
+        format!("Node {node} says {health:?}, and last wrote:\n{}", lab.log_tail(node))
+    });
+    Roll { honest: honest.count(), unready: unready.len(), silent: silent.len(), complaint }
+}
+
+pub(crate) fn await_convergence(lab: &mut Lab, patience: Patience) -> anyhow::Result<()> {
+    let (mut plateau_us, mut quiet_since_ns) = (f64::MIN, 0);
+    loop {
+        let estimates = if lab.peer.is_none() { nodes::estimates(lab, WATCHED_SENDERS) } else { Vec::new() };
+        let sum_us: u64 = estimates.iter().filter_map(|(_, _, estimate_us)| *estimate_us).sum();
+        let is_over = lab.machines.agree((sum_us, estimates.len() as u64), |parts| {
+            let (sum_us, count) = parts.into_iter().fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1));
+            let (mean_us, now_ns) = (sum_us as f64 / count.max(1) as f64, lab.clock().now_ns());
+            if mean_us > plateau_us + QUIET_RISE_US {
+                (plateau_us, quiet_since_ns) = (mean_us, now_ns);
+            }
+            Duration::from_nanos(now_ns - quiet_since_ns) >= patience.settle
+                || Duration::from_nanos(now_ns) >= patience.start_limit
+        })?;
+        if is_over {
+            return Ok(());
+        }
+        std::thread::sleep(WATCH_EVERY);
+        lab.check()?;
+    }
+}
