@@ -10,7 +10,7 @@ use crate::shared::Shared;
 
 /// A batch that is part of its chain.
 pub struct Link {
-    pub position: u64,
+    pub entry: Entry,
     pub batch: Batch,
 }
 
@@ -54,7 +54,7 @@ impl Shared {
                 Some(wanted_end) if wanted_end <= previous_end => {}
                 Some(wanted_end) if wanted_end != end => break,
                 _ => {
-                    stretch.push(Link { position: entry.position, batch: batch.clone() });
+                    stretch.push(Link { entry: entry.clone(), batch: batch.clone() });
                     wanted_end = Some(previous_end);
                 }
             }

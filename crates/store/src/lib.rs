@@ -9,6 +9,7 @@
 mod chain;
 mod checkpoint;
 mod directory;
+mod disk;
 mod entry;
 mod index;
 mod log;

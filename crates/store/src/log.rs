@@ -14,12 +14,13 @@ use evencast_proto::store::{Mark, Record, Store};
 use evencast_types::NodeId;
 
 use crate::directory::{Directory, OpenError};
+use crate::disk::{Disk, RealDisk};
 use crate::entry::Entry;
 use crate::reader::Reader;
 use crate::recover::recover;
 use crate::retention::Retention;
 use crate::shared::Shared;
-use crate::writer::{Disk, LAZY_COMMIT_BYTES, MAX_PENDING_BYTES, RealDisk, Writer};
+use crate::writer::{LAZY_COMMIT_BYTES, MAX_PENDING_BYTES, Writer};
 
 #[derive(Clone, Debug)]
 pub struct Options {

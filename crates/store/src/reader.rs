@@ -11,6 +11,7 @@ use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::chain::Link;
 use crate::entry::Entry;
 use crate::segment::{self, RUN_BYTES};
 use crate::shared::Shared;
@@ -97,7 +98,10 @@ impl Reader {
         let start = self.shared.state.lock().start().min(tail.born);
         let firsts = ends.into_iter().filter_map(|(publisher, end)| {
             let next = Some(cursor(publisher)).filter(|&next| next < end)?;
-            Some((publisher, self.shared.stretch(publisher, next).first()?.position.min(tail.born)))
+            let Link { entry, batch } = self.shared.stretch(publisher, next).into_iter().next()?;
+            // No link leads back over a gap, and the log may hold batches from before it.
+            let follows_gap = next < batch.header().previous.end;
+            Some((publisher, entry.position.min(if follows_gap { start } else { tail.born })))
         });
         tail.firsts = firsts.collect();
         // A first batch before `start` is the last of a quiet publisher, and is kept in memory.

@@ -5,9 +5,9 @@ use std::os::unix::fs::FileExt;
 
 use crate::checkpoint::Checkpoint;
 use crate::directory::Directory;
+use crate::disk::{Disk, MAX_COMMIT_BYTES};
 use crate::entry::MAX_FRAME_BYTES;
 use crate::segment::Segment;
-use crate::writer::{Disk, MAX_COMMIT_BYTES};
 
 pub struct Recovered {
     /// The index at the log's end.

@@ -1,8 +1,6 @@
 //! The thread that moves records to disk. Whatever gathers during one commit goes in the next.
 
-use std::fs::File;
 use std::io;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -11,6 +9,7 @@ use std::time::{Duration, Instant};
 use evencast_proto::store::Mark;
 
 use crate::directory::Directory;
+use crate::disk::{Disk, MAX_COMMIT_BYTES};
 use crate::entry::Entry;
 use crate::retention::Retention;
 use crate::segment::Segment;
@@ -20,27 +19,11 @@ use crate::shared::{RECORDS_PER_HOLD, Shared};
 /// The size is also what a commit that somebody does wait for may have to carry along.
 pub const LAZY_COMMIT_BYTES: u64 = 256 * 1024;
 const LAZY_COMMIT_INTERVAL: Duration = Duration::from_secs(2);
-pub const MAX_COMMIT_BYTES: u64 = 4 << 20;
 /// With more than this waiting for the disk, the log has no room.
 pub const MAX_PENDING_BYTES: u64 = 32 << 20;
 /// Durable records stay in memory for repairs and subscribers: about half a second at peak load.
 const RECENT_BYTES: u64 = 4 << 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
-
-/// Lets tests stand in a disk that fails or loses power.
-pub trait Disk: Send + 'static {
-    /// Succeeds only once the bytes are durable.
-    fn commit(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()>;
-}
-
-pub struct RealDisk;
-
-impl Disk for RealDisk {
-    fn commit(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        file.write_all_at(bytes, offset)?;
-        file.sync_data()
-    }
-}
 
 pub struct Writer<D> {
     shared: Arc<Shared>,

@@ -9,7 +9,7 @@ use evencast_proto::store::Mark;
 
 use super::script::{Script, Step};
 use super::*;
-use crate::writer::{Disk, RealDisk};
+use crate::disk::{Disk, RealDisk};
 
 #[derive(Clone, Default)]
 struct Switches {

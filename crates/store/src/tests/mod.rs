@@ -16,7 +16,7 @@ use evencast_proto::batch::Batch;
 use evencast_proto::store::{Record, Store};
 use evencast_types::NodeId;
 
-use crate::writer::RealDisk;
+use crate::disk::RealDisk;
 use crate::{Log, Options, Tail};
 
 const ME: NodeId = NodeId(0);

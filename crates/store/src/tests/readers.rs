@@ -43,7 +43,11 @@ proptest! {
         prop_assert_eq!(new, shown(&script.records[before.records.len()..]));
         for publisher in (0..PUBLISHERS).map(NodeId) {
             let unseen = &before.chain(publisher)[seen(publisher)..];
-            prop_assert_eq!(batches_of(&old, publisher).first().cloned(), unseen.first().cloned());
+            if unseen.first().is_some_and(|first| cursor(publisher) < first.header().previous.end) {
+                prop_assert_eq!(batches_of(&old, publisher), batches_of(&before.records, publisher));
+            } else {
+                prop_assert_eq!(batches_of(&old, publisher).first().cloned(), unseen.first().cloned());
+            }
             prop_assert_eq!(Script::of(&old).chain(publisher).to_vec(), unseen);
         }
     }
@@ -94,4 +98,15 @@ fn a_tail_that_falls_off_retention_is_told() {
     flush(&log);
     wait_until(|| !tail.is_in_memory() && log.reader().stats().retained_bytes < 2 << 20);
     assert_eq!(tail.read(&mut Vec::new()), Err(Lapsed));
+}
+
+#[test]
+fn a_replay_shows_what_the_log_holds_from_before_a_gap() {
+    let (whole, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let mut script = Script::default();
+    script.extend(&mut open(whole.path(), AMPLE_BYTES), 1, 100, 9);
+    script.records.drain(3..6);
+    let mut log = open(dir.path(), AMPLE_BYTES);
+    script.records.iter().for_each(|record| log.append(record.clone()));
+    assert_eq!(drain(&mut log.reader().replay(|_| 0)), script.records);
 }

@@ -1,0 +1,22 @@
+//! The one call by which bytes become durable.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+
+pub const MAX_COMMIT_BYTES: u64 = 4 << 20;
+
+/// Lets tests stand in a disk that fails or loses power.
+pub trait Disk: Send + 'static {
+    /// Succeeds only once the bytes are durable.
+    fn commit(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()>;
+}
+
+pub struct RealDisk;
+
+impl Disk for RealDisk {
+    fn commit(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        file.write_all_at(bytes, offset)?;
+        file.sync_data()
+    }
+}
