@@ -1,10 +1,11 @@
 //! What can be done to a venue between steps: starts, kills, joins, and changes to the network.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use evencast_colluders::Coalition;
 use evencast_netmodel::mix;
-use evencast_proto::crypto::Suite;
+use evencast_proto::crypto::{SecretKey, Suite};
 use evencast_proto::{Core, Setup};
 use evencast_types::{NodeId, Roster};
 use evencast_world::{Action, Disk, PostFault, Venue};
@@ -22,6 +23,7 @@ struct Starter {
     coalition: Option<Coalition>,
     roster: Arc<Roster>,
     revoked: Vec<usize>,
+    secrets: BTreeMap<NodeId, SecretKey>,
 }
 
 impl Starter {
@@ -47,7 +49,8 @@ impl Starter {
         if let Some(coalition) = &self.coalition {
             estimator = coalition.estimator(me, estimator);
         }
-        let (secret, costs, route) = (self.venue.secret(me), self.config.costs.wire, self.config.route);
+        let secret = self.secrets.get(&me).cloned().unwrap_or_else(|| self.venue.secret(me));
+        let (costs, route) = (self.config.costs.wire, self.config.route);
         let mut core = Core::new(
             Setup { me, secret, roster, seed: seed("core"), costs, route, estimator, store: disk },
             now,
@@ -127,6 +130,7 @@ impl<S: Suite> Simulation<S> {
             coalition: coalition.clone(),
             roster: roster.clone(),
             revoked: self.revoked.clone(),
+            secrets: self.secrets.clone(),
         }
     }
 
@@ -176,7 +180,7 @@ impl<S: Suite> Simulation<S> {
             }
         }
         if is_roster_stale {
-            self.publish_roster();
+            self.set_roster(self.venue.roster_of(self.members.values().cloned()));
         }
         joiners.into_iter().for_each(|node| self.restart(node, Disk::Kept));
     }
@@ -190,8 +194,14 @@ impl<S: Suite> Simulation<S> {
         });
     }
 
-    fn publish_roster(&mut self) {
-        let roster = Arc::new(self.venue.roster_of(self.members.values().cloned()));
+    /// The node holds this key from its next start.
+    pub fn set_secret(&mut self, node: NodeId, secret: SecretKey) {
+        self.secrets.insert(node, secret);
+    }
+
+    /// Every node gets it at once.
+    pub fn set_roster(&mut self, roster: Roster) {
+        let roster = Arc::new(roster);
         self.roster = Arc::clone(&roster);
         self.change_hosts(|host, _| {
             let (now_ns, now) = (host.machine.now_ns, host.machine.core_now());

@@ -7,7 +7,7 @@ use evencast_colluders::Coalition;
 use evencast_measure::report::ProbeRates;
 use evencast_netmodel::Network;
 use evencast_proto::Core;
-use evencast_proto::crypto::Suite;
+use evencast_proto::crypto::{SecretKey, Suite};
 use evencast_types::{Member, NodeId, Now, OrderId, Refusal, Roster};
 use evencast_world::{Action, Venue};
 use rayon::prelude::*;
@@ -43,6 +43,8 @@ pub struct Simulation<S: Suite> {
     pub(crate) archive: Arc<Archive>,
     pub(crate) members: BTreeMap<NodeId, Member>,
     pub(crate) roster: Arc<Roster>,
+    /// For members that no longer hold their first key.
+    pub(crate) secrets: BTreeMap<NodeId, SecretKey>,
     /// Places in the venue's list of posts.
     pub(crate) revoked: Vec<usize>,
     pub(crate) pool: Arc<rayon::ThreadPool>,
@@ -129,6 +131,7 @@ impl<S: Suite> Simulation<S> {
             roster: Arc::new(venue.roster_of(founders.iter().cloned())),
             members: founders.iter().map(|member| (member.id, member.clone())).collect(),
             revoked: Vec::new(),
+            secrets: BTreeMap::new(),
             pool: Arc::new(pool),
             now_ns: 0,
             venue: Arc::new(venue),
