@@ -1,0 +1,168 @@
+//! The changes that an amendment can make. Digests cover their JSON, so no name or order of fields here may change.
+
+use std::fmt;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
+
+use evencast_types::{PrefixNote, Rules};
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+
+use crate::rotation::Rotation;
+use crate::signature::Key;
+
+const MAX_SIGNERS: usize = 64;
+
+/// Who may amend a roster.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Signers {
+    pub threshold: u8,
+    pub keys: Vec<Key>,
+}
+
+impl Signers {
+    pub fn check(&self) -> Result<(), String> {
+        let (threshold, count) = (usize::from(self.threshold), self.keys.len());
+        if !(1..=MAX_SIGNERS).contains(&count) {
+            return Err(format!("a venue has 1 to {MAX_SIGNERS} signers"));
+        }
+        if !(count / 2 + 1..=count).contains(&threshold) {
+            return Err(format!(
+                "the threshold for {count} signers is {} to {count}, so that two halves cannot sign two rosters",
+                count / 2 + 1
+            ));
+        }
+        for (place, &key) in self.keys.iter().enumerate() {
+            if self.keys[..place].contains(&key) {
+                return Err(format!("the signer {key} is listed twice"));
+            }
+            if !evencast_proto::crypto::is_usable(&key.into()) {
+                return Err(format!("{key} is not an Ed25519 public key; is a digit wrong?"));
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Change {
+    Admit {
+        id: u16,
+        name: String,
+        key: Key,
+        address: SocketAddrV4,
+        gateway: Option<Ipv4Addr>,
+    },
+    Remove {
+        id: u16,
+    },
+    Move {
+        id: u16,
+        address: SocketAddrV4,
+        gateway: Option<Ipv4Addr>,
+    },
+    /// The signers' doing. Nothing links the new key to the old, and subscribers are told so.
+    ReplaceKey {
+        id: u16,
+        key: Key,
+    },
+    /// The member's doing, which the amendment only makes final.
+    Rotate {
+        rotation: Rotation,
+    },
+    SetPrefix {
+        prefix: Ipv4Net,
+        pinned: bool,
+        last_link_us: Option<u32>,
+        landmarks: Vec<Ipv4Addr>,
+    },
+    DropPrefix {
+        prefix: Ipv4Net,
+    },
+    SetRules {
+        max_delay_ms: u32,
+        max_last_link_us: u32,
+        pinned_only: bool,
+        max_orders_per_s: u32,
+        max_bytes_per_s: u32,
+    },
+    Reseed {
+        #[serde(with = "hex")]
+        seed: [u8; 32],
+    },
+    SetSigners {
+        signers: Signers,
+    },
+}
+
+impl From<&PrefixNote> for Change {
+    fn from(note: &PrefixNote) -> Self {
+        let PrefixNote { prefix, pinned, last_link, ref landmarks } = *note;
+        let last_link_us = last_link.map(|link| link.as_micros() as u32);
+        Self::SetPrefix { prefix, pinned, last_link_us, landmarks: landmarks.clone() }
+    }
+}
+
+impl From<Rules> for Change {
+    fn from(rules: Rules) -> Self {
+        let Rules { max_delay, max_last_link, pinned_only, max_orders_per_s, max_bytes_per_s } = rules;
+        let (max_delay_ms, max_last_link_us) =
+            (max_delay.as_millis() as u32, max_last_link.as_micros() as u32);
+        Self::SetRules { max_delay_ms, max_last_link_us, pinned_only, max_orders_per_s, max_bytes_per_s }
+    }
+}
+
+pub(crate) fn micros(us: u32) -> Duration {
+    Duration::from_micros(us.into())
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let behind =
+            |gateway: &Option<Ipv4Addr>| gateway.map(|it| format!(", behind {it}")).unwrap_or_default();
+        match self {
+            Self::Admit { id, name, key, address, gateway } => {
+                write!(f, "admits {name:?} as node {id} at {address}{}, with the key {key}", behind(gateway))
+            }
+            Self::Remove { id } => write!(f, "removes node {id}"),
+            Self::Move { id, address, gateway } => {
+                write!(f, "moves node {id} to {address}{}", behind(gateway))
+            }
+            Self::ReplaceKey { id, key } => {
+                write!(f, "replaces node {id}'s key with {key}, without its signature")
+            }
+            Self::Rotate { rotation } if rotation.finishes() => {
+                write!(f, "records that node {} has dropped its old key {}", rotation.member, rotation.from)
+            }
+            Self::Rotate { rotation } => {
+                write!(f, "records that node {} has taken the second key {}", rotation.member, rotation.to)
+            }
+            Self::SetPrefix { prefix, pinned, last_link_us, landmarks } => {
+                write!(f, "lists {prefix}{}", if *pinned { " as one subnet" } else { "" })?;
+                last_link_us.iter().try_for_each(|us| write!(f, ", with a last link of {us} us"))?;
+                landmarks.iter().try_for_each(|landmark| write!(f, ", with the landmark {landmark}"))
+            }
+            Self::DropPrefix { prefix } => write!(f, "no longer lists {prefix}"),
+            Self::SetRules {
+                max_delay_ms,
+                max_last_link_us,
+                pinned_only,
+                max_orders_per_s,
+                max_bytes_per_s,
+            } => write!(
+                f,
+                "sets max_delay_ms = {max_delay_ms}, max_last_link_us = {max_last_link_us}, pinned_only = {pinned_only}, \
+                 max_orders_per_s = {max_orders_per_s} and max_bytes_per_s = {max_bytes_per_s}"
+            ),
+            Self::Reseed { seed } => {
+                write!(f, "draws new panels and witnesses, by the seed {}", hex::encode(seed))
+            }
+            Self::SetSigners { signers } => {
+                write!(f, "makes the signers any {} of", signers.threshold)?;
+                signers.keys.iter().try_for_each(|key| write!(f, " {key}"))
+            }
+        }
+    }
+}
