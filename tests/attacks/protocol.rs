@@ -147,3 +147,21 @@ fn an_unheld_order_overtakes_earlier_ones() {
     let (held, unheld) = (overtaken(Variant::Honest), overtaken(Variant::Attacked));
     assert!(unheld > held + 0.2, "{held} of peers when held, and {unheld} when not");
 }
+
+#[test]
+fn colluders_who_are_two_thirds_of_a_city_make_nobody_late() {
+    for form in [0, 1] {
+        let options = RunOptions {
+            nodes: 300,
+            rate: 600.0,
+            seconds: 2.0,
+            ..options(&format!("crowd-city:form={form}"))
+        };
+        let report = twins(&options, |config| {
+            pinging(config);
+            config.route = RoutePolicy::Relayed;
+        });
+        assert!(counter(&report, "spares_asked") > 0, "nobody went short");
+        assert_harmless(&report);
+    }
+}

@@ -57,6 +57,7 @@ catalogue! {
     FarAddress "far-address" "Registers a distant proxy, or somebody else's address.",
     EarlyRepair "early-repair" "Asks publishers, relays and neighbours for orders that are not yet due.",
     Withhold "withhold" "Refuses to relay, repair or acknowledge.",
+    CrowdCity "crowd-city" "Colluders are most of the farthest cities, and withhold there: from all or a few, always or in fits.",
     Equivocate "equivocate" "Signs two versions of its batches.",
     Stuff "stuff" "Publishes over the venue's rate.",
     SkipHold "skip-hold" "Sends its own orders unheld.",

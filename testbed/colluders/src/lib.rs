@@ -7,6 +7,7 @@ mod attack;
 mod cast;
 mod coalition;
 mod conduct;
+mod crowd;
 mod fiction;
 mod forgery;
 mod hints;

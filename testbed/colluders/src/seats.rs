@@ -64,6 +64,7 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
     if victims.is_empty() {
         return Seats::default();
     }
+    crate::crowd::move_in(attack, venue);
     let tricks = tricks_of(attack);
     let mut claimed = BTreeSet::new();
     let mut seats = Vec::new();

@@ -237,6 +237,7 @@ impl Trick {
             | Tactic::FalseAlarms
             | Tactic::EarlyRepair
             | Tactic::Withhold
+            | Tactic::CrowdCity
             | Tactic::Equivocate
             | Tactic::Stuff
             | Tactic::SkipHold => &[],

@@ -81,8 +81,10 @@ impl Forger {
             Header { previous, first: previous.end, instant: now.wall, publisher: self.node, count: 0 };
         let batch = draft.sign::<S>(header, &self.secret, self.roster.name());
         self.tip = batch.receipt().place();
+        // It serves no repairs, so one lost piece would end the stuffing.
         out.extend(
             Piece::cut(&batch)
+                .flat_map(|piece| [piece; 2])
                 .map(|piece| Output::Frames { to: victim, frames: Frame::Copy { piece }.to_bytes() }),
         );
     }

@@ -2,6 +2,7 @@
 
 mod forger;
 mod snoop;
+mod starve;
 mod withhold;
 
 use std::collections::BTreeMap;
@@ -14,19 +15,30 @@ use evencast_types::{Instant, NodeId, Now};
 
 use self::forger::Forger;
 use self::snoop::Snoop;
+use self::withhold::Manner;
 use crate::attack::Tactic;
 use crate::coalition::Plot;
+use crate::crowd::{Famine, crowds};
 
-const TACTICS: [Tactic; 5] =
-    [Tactic::EarlyRepair, Tactic::Withhold, Tactic::Equivocate, Tactic::Stuff, Tactic::SkipHold];
+const TACTICS: [Tactic; 6] = [
+    Tactic::EarlyRepair,
+    Tactic::Withhold,
+    Tactic::CrowdCity,
+    Tactic::Equivocate,
+    Tactic::Stuff,
+    Tactic::SkipHold,
+];
 
-const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) struct Cheat {
     plot: Arc<Plot>,
     node: NodeId,
     snoop: Snoop,
     forger: Forger,
+    manner: Manner,
+    famine: Option<Famine>,
+    /// When it last said that each publisher's relays fail it.
     complained: BTreeMap<NodeId, Instant>,
 }
 
@@ -36,7 +48,25 @@ impl Cheat {
         let secret = plot.secrets.get(&node)?.clone();
         let (snoop, forger) = (Snoop::default(), Forger::new(node, secret, plot.roster.clone()));
         let cheats = TACTICS.iter().any(|&tactic| plot.attack.has(tactic));
-        cheats.then(|| Self { plot: plot.clone(), node, snoop, forger, complained: BTreeMap::new() })
+        let famine = crowds(&plot.attack, node)
+            .then(|| Famine::in_city(&plot.attack, plot.network.city_of(node.into())));
+        let manner = Manner::of(node, famine.is_some());
+        cheats.then(|| Self {
+            plot: plot.clone(),
+            node,
+            snoop,
+            forger,
+            manner,
+            famine,
+            complained: BTreeMap::new(),
+        })
+    }
+
+    fn withholds(&self, now: Instant, from: NodeId) -> bool {
+        match self.famine {
+            Some(famine) => self.plot.plays(Tactic::CrowdCity) && starve::starves(famine, now, from),
+            None => self.plot.plays(Tactic::Withhold),
+        }
     }
 
     /// One stuffer already puts the venue's whole allowance on every node, and more would only be more
@@ -66,10 +96,12 @@ impl<S: Suite> Conduct<S> for Cheat {
             Output::Frames { frames, .. }
                 if self.forger.has_stuffed()
                     && frames_in(&frames).any(|it| shows_batch_of(self.node, &it)) => {}
-            Output::Frames { to, frames } if self.plot.plays(Tactic::Withhold) => {
-                let frames = withhold::spoil(&frames, self.node);
+            Output::Frames { to, frames } if self.withholds(now.mono, to) => {
+                let frames = withhold::spoil(&frames, self.node, self.manner);
                 out.extend((!frames.is_empty()).then_some(Output::Frames { to, frames }));
             }
+            Output::Frames { frames, .. }
+                if self.famine.is_some() && frames == Frame::Bypass {}.to_bytes() => {}
             Output::Burst(mut burst) if self.forger.has_stuffed() => {
                 burst.departures.clear();
                 out.push(Output::Burst(burst));
@@ -89,13 +121,21 @@ impl<S: Suite> Conduct<S> for Cheat {
     }
 
     fn handle_frames(&mut self, now: Now, from: NodeId, frames: &[u8], out: &mut Vec<Output<S>>) {
-        // A peer that says that its relays fail it gets whole bodies from the publisher's own link.
-        if self.plot.plays(Tactic::Withhold)
-            && frames_in(frames).any(|frame| matches!(frame, Frame::Key { .. }))
-            && self.complained.get(&from).is_none_or(|&at| now.mono - at > COMPLAIN_EVERY)
+        // Saying that it is short costs the publisher whole bodies, or its group their spares.
+        for frame in frames_in(frames)
+            .filter(|_| self.plot.plays(Tactic::Withhold) || self.plot.plays(Tactic::CrowdCity))
         {
-            self.complained.insert(from, now.mono);
-            out.push(Output::Frames { to: from, frames: Frame::Bypass {}.to_bytes() });
+            let (asked, complaint) = match frame {
+                Frame::Key { .. } if self.manner.bypasses => (vec![from], Frame::Bypass {}),
+                Frame::Relay { group, .. } if !self.manner.bypasses => {
+                    (group, Frame::Need { publisher: from })
+                }
+                _ => continue,
+            };
+            if self.complained.get(&from).is_none_or(|&at| now.mono - at > COMPLAIN_EVERY) {
+                self.complained.insert(from, now.mono);
+                out.extend(asked.into_iter().map(|to| Output::Frames { to, frames: complaint.to_bytes() }));
+            }
         }
         if self.plot.plays(Tactic::EarlyRepair) || self.stuffs() {
             frames_in(frames).for_each(|frame| self.snoop.handle_frame(now.mono, from, &frame));

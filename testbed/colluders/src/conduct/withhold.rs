@@ -6,11 +6,32 @@ use evencast_types::NodeId;
 
 use super::frames_in;
 
-/// What is left of `frames`. It still advertises what it holds, so that peers go on asking it. Half of the
-/// colluders then send nothing, and half send the right lengths with a wrong byte. Half of each
-/// kind leave their relay group.
-pub(super) fn spoil(frames: &[u8], node: NodeId) -> Bytes {
-    let (corrupts, is_loner) = (node.0 % 2 == 1, node.0 % 4 >= 2);
+/// How one colluder withholds.
+#[derive(Clone, Copy)]
+pub(super) struct Manner {
+    /// It sends the right lengths with a wrong byte, in place of nothing.
+    corrupts: bool,
+    /// It names a locality of its own, and so gets whole bodies from the publisher's link.
+    is_loner: bool,
+    /// It gets the same by saying that its relays fail it.
+    pub bypasses: bool,
+}
+
+impl Manner {
+    /// Half stay in their groups, and a quarter leave in each way. One that crowds a city stays.
+    pub fn of(node: NodeId, crowds: bool) -> Self {
+        let leaves = !crowds && node.0 % 4 >= 2;
+        Self {
+            corrupts: node.0 % 2 == 1,
+            is_loner: leaves && node.0 % 8 < 4,
+            bypasses: leaves && node.0 % 8 >= 4,
+        }
+    }
+}
+
+/// What is left of `frames`. It still advertises what it holds, so that peers go on asking it.
+pub(super) fn spoil(frames: &[u8], node: NodeId, manner: Manner) -> Bytes {
+    let Manner { corrupts, is_loner, .. } = manner;
     let mut left = Vec::new();
     for frame in frames_in(frames) {
         match frame {
@@ -21,7 +42,8 @@ pub(super) fn spoil(frames: &[u8], node: NodeId) -> Bytes {
             }
             Frame::Fetched { .. } if corrupts => frame.encode(&mut left),
             Frame::Shard { .. } | Frame::Repair { .. } | Frame::Fetched { .. } | Frame::Ack { .. } => {}
-            // A peer that is alone in its locality has no relays, so it too gets whole bodies from the publisher.
+            // Its own core would take it out of its group.
+            Frame::Bypass {} => {}
             Frame::Status { .. } if is_loner => Frame::Status { locality: node }.encode(&mut left),
             Frame::Pong { ping, heads, .. } if is_loner => {
                 Frame::Pong { ping, locality: node, heads }.encode(&mut left)
