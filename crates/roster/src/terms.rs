@@ -28,7 +28,7 @@ pub struct Terms {
 }
 
 impl Terms {
-    pub fn new(roster: &Roster, signers: Signers, retired: impl IntoIterator<Item = NodeId>) -> Self {
+    pub fn new(roster: &Roster, signers: Signers) -> Self {
         let seat = |member: &Member| Seat {
             member: member.clone(),
             former_keys: roster.former_keys(member.id).copied().collect(),
@@ -40,16 +40,12 @@ impl Terms {
             signers,
             seats: roster.members().map(|member| (member.id, seat(member))).collect(),
             prefixes: roster.prefixes().iter().map(|note| (note.prefix, note.clone())).collect(),
-            retired: retired.into_iter().collect(),
+            retired: roster.retired_ids().iter().copied().collect(),
         }
     }
 
     pub fn signers(&self) -> &Signers {
         &self.signers
-    }
-
-    pub fn retired(&self) -> impl Iterator<Item = NodeId> {
-        self.retired.iter().copied()
     }
 
     pub fn roster(&self) -> Roster {
@@ -67,7 +63,9 @@ impl Terms {
             members,
             self.prefixes.values().cloned().collect(),
         )
-        .map(|roster| roster.with_former_keys(former.collect()))
+        .map(|roster| {
+            roster.with_former_keys(former.collect()).with_retired_ids(self.retired.iter().copied().collect())
+        })
         .map_err(|error| error.to_string())
     }
 
@@ -87,7 +85,7 @@ impl Terms {
         let seats: Vec<_> = self.seats.values().map(seat).collect();
         let facts = [self.rules.into(), Change::Reseed { seed: self.seed }];
         let facts: Vec<_> = facts.into_iter().chain(self.prefixes.values().map(Change::from)).collect();
-        let retired: Vec<_> = self.retired().map(|id| id.0).collect();
+        let retired: Vec<_> = self.retired.iter().map(|id| id.0).collect();
         Digest::of("evencast founding roster 1", &(&self.name, &self.signers, seats, facts, retired))
     }
 

@@ -10,6 +10,8 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::venue::*;
 
+type Note = (NodeId, Vec<u8>);
+
 /// How long after node 0 is given `newer` every node that speaks has it.
 fn spread(older: &Chain, newer: &Chain, nodes: u16, seed: u64) -> Duration {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -27,7 +29,7 @@ fn spread(older: &Chain, newer: &Chain, nodes: u16, seed: u64) -> Duration {
         it.chain().digest() == newer.digest() && it.chain().rotations().count() == history.rotation.len()
     };
     let mut lacking = all.iter().flat_map(|node| &node.0).filter(|it| !has_it(it)).count();
-    let mut events: BTreeMap<_, (usize, Option<(NodeId, Vec<u8>)>)> =
+    let mut events: BTreeMap<_, (usize, Option<Note>)> =
         (0..all.len()).map(|node| ((start, node), (node, None))).collect();
     let mut count = all.len();
     loop {

@@ -28,7 +28,7 @@ pub fn founded(members: u16) -> Chain {
     };
     let members = (0..members).map(member).collect();
     let roster = Roster::new("venue".into(), [1; 32], Rules::default(), members, Vec::new()).unwrap();
-    Chain::found(Terms::new(&roster, signers(SIGNERS), []))
+    Chain::found(Terms::new(&roster, signers(SIGNERS)))
 }
 
 pub fn admit(id: u16) -> Change {
