@@ -14,6 +14,17 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} refuses every order; `evencast status` says why"
+      - alert: EvencastPostOut
+        expr: evencast_post_fit == 0 or evencast_posts_stale == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "A post of {{ $labels.instance }} cannot serve; `evencast posts` says why"
+      - alert: EvencastPostExpiring
+        expr: evencast_post_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: { severity: page }
+        annotations:
+          summary: "The delegation of {{ $labels.post }} ends within a week; run `evencast posts renew`"
       - alert: EvencastCutOff
         expr: evencast_cut_off == 1
         for: 15s

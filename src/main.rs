@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
-use commands::{node, operate, probe, trade};
+use commands::{node, operate, post, probe, trade};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -28,6 +28,8 @@ enum Cli {
     #[command(flatten)]
     Node(node::Command),
     #[command(flatten)]
+    Post(post::Command),
+    #[command(flatten)]
     Trade(trade::Command),
     #[command(flatten)]
     Operate(operate::Command),
@@ -41,6 +43,7 @@ enum Cli {
 fn main() -> ExitCode {
     let outcome = match Cli::parse() {
         Cli::Node(command) => command.run(),
+        Cli::Post(command) => command.run(),
         Cli::Trade(command) => command.run(),
         Cli::Operate(command) => command.run(),
         Cli::Probe(command) => command.run(),

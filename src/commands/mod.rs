@@ -2,6 +2,7 @@
 
 pub mod node;
 pub mod operate;
+pub mod post;
 pub mod probe;
 #[cfg(feature = "testbed")]
 pub mod testbed;

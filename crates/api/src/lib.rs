@@ -11,6 +11,7 @@ mod feed;
 mod http;
 mod link;
 mod mail;
+mod pages;
 mod room;
 mod server;
 mod settings;
@@ -27,6 +28,7 @@ pub use counters::Counters;
 pub use feed::Feed;
 pub use link::{Link, client_health};
 pub use mail::Query;
+pub use pages::serve_pages;
 pub use settings::{Settings, StartError};
 
 /// Binds every endpoint and starts the server's thread. It calls `wake_core` when submissions or

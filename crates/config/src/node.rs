@@ -17,6 +17,8 @@ pub struct NodeConfig {
     pub key_file: PathBuf,
     pub venue_file: PathBuf,
     pub data_dir: PathBuf,
+    /// With none, posts.toml beside the key.
+    pub posts_file: Option<PathBuf>,
     /// With none, the node binds its address in the roster.
     pub bind: Option<SocketAddrV4>,
     pub api: ApiConfig,
@@ -111,11 +113,16 @@ impl NodeConfig {
             key_file: key_file.into(),
             venue_file: venue_file.into(),
             data_dir: data_dir.into(),
+            posts_file: None,
             bind: None,
             api: ApiConfig::default(),
             log: LogConfig::default(),
             sender: SenderConfig::default(),
         }
+    }
+
+    pub fn posts_file(&self) -> PathBuf {
+        self.posts_file.clone().unwrap_or_else(|| self.key_file.with_file_name("posts.toml"))
     }
 
     pub fn log_dir(&self) -> PathBuf {
@@ -150,6 +157,7 @@ struct Written {
     key_file: PathBuf,
     venue_file: PathBuf,
     data_dir: PathBuf,
+    posts_file: Option<PathBuf>,
     bind: Option<SocketAddrV4>,
     #[serde(default)]
     api: WrittenApi,
@@ -174,19 +182,30 @@ struct WrittenLog {
 
 #[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
-struct WrittenSender {
+pub(crate) struct WrittenSender {
     threads: Option<Spanned<u32>>,
     link_mbit_s: Option<Spanned<u32>>,
     #[serde(default)]
     path: SendPath,
 }
 
+impl WrittenSender {
+    pub(crate) fn check(&self, source: Source) -> Result<SenderConfig, FileError> {
+        let threads = source.within(&self.threads, "threads", 1..=64)?;
+        let link_mbit_s = source.within(&self.link_mbit_s, "link_mbit_s", 1..=1_000_000)?;
+        Ok(SenderConfig {
+            threads,
+            link_mbit_s: link_mbit_s.unwrap_or(SenderConfig::default().link_mbit_s),
+            path: self.path,
+        })
+    }
+}
+
 impl Written {
     fn check(self, source: Source) -> Result<NodeConfig, FileError> {
         source.check_version(&self.version)?;
         let retention_mib = source.within(&self.log.retention_mib, "retention_mib", 1..=32 * 1024)?;
-        let threads = source.within(&self.sender.threads, "threads", 1..=64)?;
-        let link_mbit_s = source.within(&self.sender.link_mbit_s, "link_mbit_s", 1..=1_000_000)?;
+        let sender = self.sender.check(source)?;
 
         let api = self.api;
         let exposed = api.listen.iter().flatten().find(|endpoint| !endpoint.get_ref().is_local());
@@ -202,17 +221,14 @@ impl Written {
         };
         let default = NodeConfig::new(beside(self.key_file), beside(self.venue_file), beside(self.data_dir));
         Ok(NodeConfig {
+            posts_file: self.posts_file.map(beside),
             bind: self.bind,
             api: ApiConfig {
                 listen: api.listen.map_or(default.api.listen, |all| all.into_iter().map(place).collect()),
                 credential_file: api.credential_file.map(beside),
             },
             log: LogConfig { retention_mib: retention_mib.unwrap_or(default.log.retention_mib) },
-            sender: SenderConfig {
-                threads,
-                link_mbit_s: link_mbit_s.unwrap_or(default.sender.link_mbit_s),
-                path: self.sender.path,
-            },
+            sender,
             ..default
         })
     }

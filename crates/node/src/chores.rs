@@ -10,6 +10,7 @@ use evencast_types::Member;
 
 use crate::estimates::EstimatesFile;
 use crate::links::Links;
+use crate::post::fleet_watch::FleetWatch;
 use crate::shared::Shared;
 use crate::venue_watch::VenueWatch;
 
@@ -19,11 +20,17 @@ pub struct Chores {
     pub shared: Arc<Shared>,
     pub signals: Signals,
     pub venue: VenueWatch,
+    /// Present if copies may go straight on the link.
+    pub links: Option<Links>,
+    /// None at a post.
+    pub node: Option<NodeChores>,
+}
+
+pub struct NodeChores {
     pub estimates: EstimatesFile,
     /// This node's entry in the roster with which it started.
     pub member: Member,
-    /// Present if copies may go straight on the link.
-    pub links: Option<Links>,
+    pub fleet: FleetWatch,
 }
 
 impl Chores {
@@ -50,6 +57,7 @@ impl Chores {
                     self.reload();
                 }
                 self.save_estimates();
+                self.node.iter_mut().for_each(|node| node.fleet.look(&self.shared));
                 self.links.iter_mut().for_each(Links::close_stuck_queues);
                 next_round = clock::mono() + ROUND;
             }
@@ -58,8 +66,8 @@ impl Chores {
     }
 
     pub fn save_estimates(&self) {
-        if let Some(state) = self.shared.estimates.swap(None) {
-            self.estimates.save(&state);
+        if let Some((node, state)) = self.node.as_ref().zip(self.shared.estimates.swap(None)) {
+            node.estimates.save(&state);
         }
     }
 
@@ -81,8 +89,8 @@ impl Chores {
     fn adopt_roster(&mut self) {
         let roster = self.venue.roster();
         tracing::info!("reloaded the roster, which has {} members", roster.ids().len());
-        if let Some(listed) =
-            roster.member(self.member.id).filter(|listed| listed.address != self.member.address)
+        if let Some(NodeChores { member, .. }) = &self.node
+            && let Some(listed) = roster.member(member.id).filter(|listed| listed.address != member.address)
         {
             tracing::warn!("the roster has moved this node to {}: restart it there", listed.address);
         }

@@ -12,18 +12,19 @@ use evencast_api::{Link, client_health};
 use evencast_distance::{Probe, Readiness};
 use evencast_proto::{Burst, BurstId, Core, Health, MAX_DATAGRAM_BYTES, Mark, Output, Production};
 use evencast_store::Log;
-use evencast_sys::host::{Alarm, Inbox, ProbeSocket, clock};
+use evencast_sys::host::{Alarm, Inbox, clock};
 use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use crate::checkers::Checkers;
 use crate::outbox::{Outbox, Untimed};
 use crate::overload::Overload;
+use crate::post::time_source::TimeSource;
 use crate::presence::Presence;
+use crate::probing::Probing;
 use crate::reporter::{Reporter, View};
 use crate::sender::Sender;
 use crate::shared::Shared;
 use crate::status::SocketCounters;
-use crate::translation::Translation;
 
 const DATAGRAMS_PER_TURN: usize = 64;
 /// Each hand-over costs a write to every subscriber, but the first of these waits for the last one's check.
@@ -40,8 +41,8 @@ pub struct Pieces {
     pub checkers: Checkers,
     pub sender: Sender<Burst<Production>>,
     pub sent: Receiver<BurstId>,
-    pub probes: ProbeSocket,
-    pub translation: Option<Translation>,
+    pub probing: Probing,
+    pub time_source: TimeSource,
     pub shared: Arc<Shared>,
 }
 
@@ -63,7 +64,7 @@ pub struct Driver {
     next_save: Instant,
 }
 
-fn stepped(now: Now, step_ns: &Option<Arc<AtomicI64>>) -> Now {
+pub fn stepped(now: Now, step_ns: &Option<Arc<AtomicI64>>) -> Now {
     let step_ns = step_ns.as_ref().map_or(0, |step_ns| step_ns.load(Ordering::Relaxed));
     Now { wall: WallTime::from_nanos(now.wall.as_nanos().saturating_add_signed(step_ns)), ..now }
 }
@@ -101,7 +102,7 @@ impl Driver {
         let (mut alarm, mut has_more) = (Alarm::new()?, true);
         loop {
             alarm.set(self.pieces.core.poll_timeout().min(stop_by))?;
-            let sources = [shared.wire.socket.as_fd(), self.pieces.probes.as_fd()];
+            let sources = [shared.wire.socket.as_fd(), self.pieces.probing.as_fd()];
             let [has_datagrams, has_icmp] = shared.waker.wait(sources, (!has_more).then_some(&alarm))?;
             let is_stopping = shared.is_stopping.load(Ordering::Acquire);
 
@@ -164,34 +165,23 @@ impl Driver {
     }
 
     fn receive_icmp(&mut self) {
-        let estimator = self.pieces.core.estimator_mut();
-        let translation = self.pieces.translation;
-        let handle = |arrived, packet: &[u8]| {
-            estimator.handle_icmp(arrived, packet);
-            if let Some(public) = translation.and_then(|translation| translation.make_public(packet)) {
-                estimator.handle_icmp(arrived, &public);
-            }
-        };
-        match self.pieces.probes.receive(handle) {
-            Ok(count) => self.counters.icmp_received += count as u64,
-            Err(_) => self.counters.receive_errors += 1,
-        }
+        let Pieces { core, probing, .. } = &mut self.pieces;
+        probing
+            .receive(&mut self.counters, |arrived, packet| core.estimator_mut().handle_icmp(arrived, packet));
     }
 
     /// What the log's writer, the senders and the chores have to say.
     fn take_news(&mut self, now: Now) {
-        let Pieces { core, shared, sent, .. } = &mut self.pieces;
+        let Pieces { core, shared, sent, time_source, .. } = &mut self.pieces;
         let durable = Mark(shared.durable.load(Ordering::Acquire));
         if durable > self.durable {
             self.durable = durable;
             core.handle_durable(now, durable);
         }
         sent.try_iter().for_each(|id| core.handle_burst_sent(now, id));
-        if shared.roster.load().is_some()
-            && let Some(new) = shared.roster.swap(None)
-        {
-            core.set_roster(now, new);
-        }
+        shared.take_roster().into_iter().for_each(|roster| core.set_roster(now, roster));
+        shared.take_fleet().into_iter().for_each(|plan| core.set_fleet(now, Arc::unwrap_or_clone(plan)));
+        time_source.poll(now, |error| core.set_clock_error(error));
     }
 
     fn take_submissions(&mut self, now: Now) -> bool {
@@ -254,15 +244,10 @@ impl Driver {
     }
 
     fn send_untimed(&mut self) {
-        let Pieces { core, probes, translation, shared, .. } = &mut self.pieces;
+        let Pieces { core, probing, shared, .. } = &mut self.pieces;
         self.outbox.send_some(core, &shared.wire.socket, &mut self.counters);
-        for Probe { id, mut packet } in self.waiting_probes.drain(..) {
-            translation.iter().for_each(|translation| translation.make_local(&mut packet));
-            // To the estimator, a probe that could not be sent is one that was lost.
-            let sent = probes.send(&packet);
-            self.counters.probes_sent += u64::from(sent.is_ok());
-            self.counters.probes_refused_by_kernel += u64::from(sent.is_err());
-            core.estimator_mut().handle_probe_sent(id, sent.unwrap_or_else(|_| clock::mono()));
+        for probe in self.waiting_probes.drain(..) {
+            core.estimator_mut().handle_probe_sent(probe.id, probing.send(probe, &mut self.counters));
         }
     }
 
@@ -300,7 +285,8 @@ fn log_change(before: Option<Health>, health: Health) {
         Health { refusal: Some(reason), .. } => (false, format!("refusing orders: {reason}")),
         Health { fairness: Readiness::Degraded, .. } => (
             true,
-            "taking orders, but some peers are served late: routes are being timed, or this host is slow"
+            "taking orders, but some peers are served late: routes are being timed, a post is out, or this \
+             host is slow"
                 .into(),
         ),
         Health { confirming: false, .. } => {

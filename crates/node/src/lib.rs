@@ -2,7 +2,7 @@
 //!
 //! | Thread | Its job |
 //! |---|---|
-//! | main | signals, the venue file, saved estimates, the kernel's routes |
+//! | main | signals, the venue and posts files, saved estimates, the kernel's routes |
 //! | `evencast-core` | every datagram in, every decision, and the hand-over to subscribers |
 //! | `evencast-send0`.. | timed copies |
 //! | `evencast-check` | signatures, while there is a backlog of them |
@@ -17,10 +17,13 @@ mod estimates;
 mod links;
 mod logging;
 mod metrics;
+mod network;
 mod outbox;
 mod overload;
 mod parts;
+pub mod post;
 mod presence;
+mod probing;
 mod reporter;
 mod sender;
 mod shared;
@@ -48,9 +51,17 @@ pub use tuning::SPIN;
 pub fn run(config: &NodeConfig, parts: Parts) -> anyhow::Result<()> {
     abort_on_panic();
     let (driver, mut chores) = start::assemble(config, parts)?;
+    supervise(&mut chores, || driver.run())
+}
+
+/// Runs `drive` on the core thread and the chores on this one, until either ends.
+fn supervise(
+    chores: &mut chores::Chores,
+    drive: impl FnOnce() -> anyhow::Result<()> + Send,
+) -> anyhow::Result<()> {
     let shared = Arc::clone(&chores.shared);
     let drive = || {
-        let outcome = driver.run();
+        let outcome = drive();
         shared.is_stopping.store(true, Ordering::Release);
         outcome
     };

@@ -57,41 +57,42 @@ pub fn render(status: &Status) -> String {
     page.counter("log_failed_commits", totals.log.failed_commits);
     page.counter("log_damaged_reads", totals.log.damaged_reads);
     page.lateness(&totals.lateness);
+    page.fleet(&status.fleet, status.posts_error.is_some());
     page.0
 }
 
 #[derive(Default)]
-struct Page(String);
+pub struct Page(pub String);
 
 impl Page {
-    fn describe(&mut self, name: &str, kind: &str, help: &str) {
+    pub fn describe(&mut self, name: &str, kind: &str, help: &str) {
         let _ = writeln!(self.0, "# HELP evencast_{name} {help}.\n# TYPE evencast_{name} {kind}");
     }
 
-    fn sample(&mut self, name: &str, value: impl Display) {
+    pub fn sample(&mut self, name: &str, value: impl Display) {
         let _ = writeln!(self.0, "evencast_{name} {value}");
     }
 
-    fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
+    pub fn gauge(&mut self, name: &str, help: &str, value: impl Display) {
         self.describe(name, "gauge", help);
         self.sample(name, value);
     }
 
-    fn counter(&mut self, name: &str, value: impl Display) {
+    pub fn counter(&mut self, name: &str, value: impl Display) {
         let total = format!("{name}_total");
-        self.describe(&total, "counter", &format!("Since the node started: {}", name.replace('_', " ")));
+        self.describe(&total, "counter", &format!("Since the start: {}", name.replace('_', " ")));
         self.sample(&total, value);
     }
 
     /// One counter for each field.
-    fn counters(&mut self, prefix: &str, fields: &impl Serialize) {
+    pub fn counters(&mut self, prefix: &str, fields: &impl Serialize) {
         let fields = serde_json::to_value(fields).expect("counters are plain numbers");
         for (name, value) in fields.as_object().into_iter().flatten() {
             self.counter(&format!("{prefix}{name}"), value);
         }
     }
 
-    fn lateness(&mut self, lateness: &Lateness) {
+    pub fn lateness(&mut self, lateness: &Lateness) {
         const NAME: &str = "sender_lateness_seconds";
         self.describe(NAME, "histogram", "How long after its booked time each timed copy had left");
         let bounds =

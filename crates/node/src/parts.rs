@@ -32,6 +32,8 @@ pub struct Parts {
     pub spin: Option<Duration>,
     /// Added to every reading of the wall clock.
     pub wall_step_ns: Option<Arc<AtomicI64>>,
+    /// In place of the time daemon's bound on the wall clock's error.
+    pub clock_error: Option<Duration>,
 }
 
 impl Parts {
@@ -43,7 +45,7 @@ impl Parts {
 
     /// As in production, but for the estimator.
     pub fn with_estimator(make: impl FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send + 'static) -> Self {
-        let (route, costs, spin, wall_step_ns) = Default::default();
+        let (route, costs, spin, wall_step_ns, clock_error) = Default::default();
         Self {
             estimator: Box::new(make),
             #[cfg(feature = "testbed")]
@@ -54,6 +56,7 @@ impl Parts {
             costs,
             spin,
             wall_step_ns,
+            clock_error,
         }
     }
 }

@@ -16,7 +16,7 @@ use crate::status::{PeerStatus, Recent, SocketCounters, Status, Totals};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// Beyond the venue's longest delay, this covers an order's wait for its batch, the disk and the calendar.
-const HOLD_MARGIN: Duration = Duration::from_millis(100);
+pub const HOLD_MARGIN: Duration = Duration::from_millis(100);
 const RECENT: Duration = Duration::from_secs(10);
 
 pub struct View<'a> {
@@ -44,17 +44,17 @@ impl View<'_> {
 
 /// Samples wait here until every order that they could have counted has had its instant.
 #[derive(Default)]
-struct Embargo<T> {
+pub struct Embargo<T> {
     held: VecDeque<(Instant, T)>,
     released: T,
 }
 
 impl<T> Embargo<T> {
-    fn hold(&mut self, until: Instant, sample: T) {
+    pub fn hold(&mut self, until: Instant, sample: T) {
         self.held.push_back((until, sample));
     }
 
-    fn latest(&mut self, now: Instant) -> &T {
+    pub fn latest(&mut self, now: Instant) -> &T {
         while let Some((_, sample)) = self.held.pop_front_if(|(until, _)| *until <= now) {
             self.released = sample;
         }
@@ -134,6 +134,8 @@ impl Reporter {
             peers_estimated: estimates().count(),
             farthest_one_way_us: estimates().max().unwrap_or_default().as_micros() as u64,
             roster_error: view.shared.roster_error.load().as_deref().cloned(),
+            fleet: core.fleet(),
+            posts_error: view.shared.posts_error.load().as_deref().cloned(),
             costs: view.sender.costs(),
             connections: view.connections,
             subscribers: view.subscribers,
@@ -154,6 +156,10 @@ fn peers(view: &View<'_>) -> Vec<PeerStatus> {
                 address: member.address,
                 info,
                 narrow,
+                post: view
+                    .core
+                    .post_for(member.id)
+                    .map(|(name, credit)| (name.to_owned(), credit.as_micros() as u64)),
                 verdict: view.core.estimator().verdict(member.id),
             })
         })

@@ -3,6 +3,7 @@
 use std::net::SocketAddrV4;
 
 use evencast_distance::Verdict;
+use evencast_proto::post::FleetStatus;
 use evencast_proto::{Health, PeerInfo, WireCosts};
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -30,6 +31,9 @@ pub struct Status {
     pub farthest_one_way_us: u64,
     /// Why the venue file as it stands is not in use.
     pub roster_error: Option<String>,
+    pub fleet: FleetStatus,
+    /// Why the posts file as it stands is not in use.
+    pub posts_error: Option<String>,
     pub costs: WireCosts,
     pub connections: usize,
     pub subscribers: usize,
@@ -109,6 +113,8 @@ pub struct PeerStatus {
     pub info: PeerInfo,
     /// It answers only small datagrams.
     pub narrow: bool,
+    /// The post that sends it its copies, and what that credits in microseconds.
+    pub post: Option<(String, u64)>,
     #[serde(flatten)]
     pub verdict: Verdict,
 }

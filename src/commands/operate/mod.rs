@@ -1,10 +1,10 @@
 //! An operator's commands.
 
-mod doctor;
+pub mod doctor;
 mod peers;
-mod setup;
-mod status;
-mod text;
+pub mod setup;
+pub mod status;
+pub mod text;
 mod venue;
 
 use std::process::ExitCode;
@@ -64,7 +64,7 @@ impl Command {
 }
 
 /// The body of one of a node's pages.
-fn fetch(target: &Target, path: &str) -> anyhow::Result<String> {
+pub fn fetch(target: &Target, path: &str) -> anyhow::Result<String> {
     let endpoint = &target.endpoint;
     let response = evencast_client::http::get(target, path)
         .with_context(|| format!("no node answers at {endpoint} (--api names another)"))?;

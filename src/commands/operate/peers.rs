@@ -47,7 +47,7 @@ impl Args {
     }
 }
 
-fn row(PeerStatus { id, name, address, info, narrow, verdict }: &PeerStatus) -> [String; 7] {
+fn row(PeerStatus { id, name, address, info, narrow, post, verdict }: &PeerStatus) -> [String; 7] {
     let flags = [
         (info.up, "up"),
         (!info.up, "down"),
@@ -60,6 +60,12 @@ fn row(PeerStatus { id, name, address, info, narrow, verdict }: &PeerStatus) -> 
     let evidence = match &verdict.late_because {
         Some(cause) => format!("LATE: {cause} ({})", verdict.evidence),
         None => verdict.evidence.clone(),
+    };
+    let evidence = match post {
+        Some((name, credit_us)) => {
+            format!("the post {name:?} serves it, crediting {}; {evidence}", millis(*credit_us))
+        }
+        None => evidence,
     };
     [
         id.to_string(),

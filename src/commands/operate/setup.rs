@@ -133,6 +133,7 @@ impl NodeFiles {
                 "{venue_file} does not list {key_file}; `evencast venue add NAME ADDRESS:PORT {key}` adds it"
             )
         })?;
+        evencast_config::read_posts(&config.posts_file())?;
         let credential = config.api.credential()?;
         evencast_store::check_owner(&config.log_dir(), roster.name(), member.id)?;
         Ok(Self { config, roster, member, credential })

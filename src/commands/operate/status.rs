@@ -92,7 +92,7 @@ fn troubles(Status { health, name, .. }: &Status) -> Vec<String> {
         (health.fairness == Readiness::Surveying, "surveying"),
         (
             health.fairness == Readiness::Degraded,
-            "some peers are served late: routes are being timed, or the host is slow",
+            "some peers are served late: routes are being timed, a post is out, or the host is slow",
         ),
         (!health.caught_up, "catching up"),
         (health.cut_off, "cut off"),

@@ -1,5 +1,6 @@
 //! Whether this host's wall clock can be trusted to name the same instant as its fleet's.
 
+use std::fmt;
 use std::time::Duration;
 
 use evencast_types::{Instant, Now};
@@ -24,6 +25,16 @@ pub struct ClockState {
 impl ClockState {
     pub fn is_trusted(self) -> bool {
         !self.stepped && self.error_us.is_some_and(|us| u128::from(us) <= MOST_CLOCK_ERROR.as_micros())
+    }
+}
+
+impl fmt::Display for ClockState {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.error_us {
+            _ if self.stepped => f.write_str("stepped"),
+            Some(us) => write!(f, "within {us} us"),
+            None => f.write_str("not kept by a time daemon"),
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! What an owner says of its fleet, and a post of itself.
 
+use std::fmt;
 use std::net::SocketAddrV4;
 
 use evencast_types::NodeId;
@@ -24,6 +25,20 @@ pub enum Standing {
     ClocksDisagree,
     /// Batches would take so long to reach it that they would delay everyone.
     TooFar,
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Fit => "fit",
+            Self::Silent => "silent",
+            Self::Expired => "expired",
+            Self::ClockInDoubt => "its clock is in doubt",
+            Self::OwnerClockInDoubt => "this node's clock is in doubt",
+            Self::ClocksDisagree => "the clocks disagree",
+            Self::TooFar => "too far",
+        })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -54,17 +54,23 @@ pub struct ClockState {
     pub max_error: Duration,
 }
 
-pub fn clock_state() -> io::Result<ClockState> {
+/// The kernel's bound on the wall clock's error. None unless a time daemon disciplines it.
+pub fn clock_error() -> io::Result<Option<Duration>> {
     // SAFETY: a C structure of integers, for which zero is valid. Zero `modes` asks and sets nothing.
     let mut state: libc::timex = unsafe { std::mem::zeroed() };
     // SAFETY: the pointer is to that structure.
     if unsafe { libc::adjtimex(&mut state) } < 0 {
         return Err(io::Error::last_os_error());
     }
+    Ok((state.status & libc::STA_UNSYNC == 0).then(|| Duration::from_micros(state.maxerror.max(0) as u64)))
+}
+
+pub fn clock_state() -> io::Result<ClockState> {
+    let error = clock_error()?;
     let source = std::fs::read_to_string("/sys/devices/system/clocksource/clocksource0/current_clocksource");
     Ok(ClockState {
         source: source.ok().map(|name| name.trim().to_owned()),
-        synchronized: state.status & libc::STA_UNSYNC == 0,
-        max_error: Duration::from_micros(state.maxerror.max(0) as u64),
+        synchronized: error.is_some(),
+        max_error: error.unwrap_or_default(),
     })
 }

@@ -2,6 +2,9 @@
 
 mod host;
 mod network;
+mod posts;
+
+pub use posts::of_post;
 
 use std::process::ExitCode;
 
@@ -95,21 +98,26 @@ impl Args {
                 ("firewall, ICMP", network::icmp(files, running)),
                 ("distance", network::distance(files, running)),
             ]);
+            let fleet = posts::fleet(&files.config.posts_file(), running.map(|status| &status.fleet));
+            findings.extend(fleet.map(|finding| ("posts", Ok(finding))));
         }
-
-        let (mut rows, mut exit) = (Vec::new(), ExitCode::SUCCESS);
-        for (check, finding) in findings {
-            let Finding { grade, seen, fix } =
-                finding.unwrap_or_else(|error| Grade::Unknown.seen(format!("cannot be checked: {error}")));
-            rows.push([grade.label().to_owned(), check.to_owned(), seen]);
-            rows.extend(fix.map(|fix| [String::new(), String::new(), format!("-> {fix}")]));
-            if grade == Grade::Failure {
-                exit = ExitCode::FAILURE;
-            }
-        }
-        print(&table(rows))?;
-        Ok(exit)
+        conclude(findings)
     }
+}
+
+fn conclude(findings: Vec<(&str, std::io::Result<Finding>)>) -> anyhow::Result<ExitCode> {
+    let (mut rows, mut exit) = (Vec::new(), ExitCode::SUCCESS);
+    for (check, finding) in findings {
+        let Finding { grade, seen, fix } =
+            finding.unwrap_or_else(|error| Grade::Unknown.seen(format!("cannot be checked: {error}")));
+        rows.push([grade.label().to_owned(), check.to_owned(), seen]);
+        rows.extend(fix.map(|fix| [String::new(), String::new(), format!("-> {fix}")]));
+        if grade == Grade::Failure {
+            exit = ExitCode::FAILURE;
+        }
+    }
+    print(&table(rows))?;
+    Ok(exit)
 }
 
 /// The status of the node that these files describe, if it is running.

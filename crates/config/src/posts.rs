@@ -1,0 +1,154 @@
+//! The posts file, in which a node's operator delegates to its posts.
+
+use std::net::SocketAddrV4;
+use std::path::Path;
+use std::time::Duration;
+
+use evencast_proto::crypto::is_usable;
+use evencast_proto::post::{Delegation, Fallback, FleetPlan, MOST_POSTS};
+use evencast_types::{PublicKey, WallTime};
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+use serde::Deserialize;
+use toml::Spanned;
+use toml::value::Datetime;
+use toml_edit::{ArrayOfTables, DocumentMut, Table, value};
+
+use crate::file::{self, FileError, Source, VERSION};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    version: Spanned<u32>,
+    unlisted_credit_us: Option<Spanned<u32>>,
+    #[serde(default)]
+    fallback: Fallback,
+    #[serde(default)]
+    post: Vec<Spanned<WrittenPost>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct WrittenPost {
+    name: String,
+    address: SocketAddrV4,
+    key: String,
+    expires: Datetime,
+}
+
+impl WrittenPost {
+    fn check(&self, earlier: &[Delegation]) -> Result<Delegation, String> {
+        let Self { name, address, .. } = self;
+        let key: PublicKey = self
+            .key
+            .parse()
+            .ok()
+            .filter(is_usable)
+            .ok_or("key must be the 64 hex digits that the post printed")?;
+        let date = self.expires.to_string().parse::<Date>().ok().filter(|_| self.expires.time.is_none());
+        let expires = date.and_then(|date| {
+            u64::try_from(date.to_zoned(TimeZone::UTC).ok()?.timestamp().as_nanosecond()).ok()
+        });
+        let expires = expires.ok_or("expires must be a date from 1970 to 2500, such as 2027-04-01")?;
+        if name.is_empty() || name.contains(char::is_control) {
+            return Err("a post needs a name, on one line".into());
+        }
+        if address.port() == 0 || address.ip().is_unspecified() || address.ip().is_multicast() {
+            return Err(format!("nothing can be sent to {address}"));
+        }
+        if let Some(other) =
+            earlier.iter().find(|it| it.name == *name || it.key == key || it.address == *address)
+        {
+            return Err(format!("the post {:?} has the same name, key or address", other.name));
+        }
+        if earlier.len() == MOST_POSTS {
+            return Err(format!("a node can have at most {MOST_POSTS} posts"));
+        }
+        Ok(Delegation { name: name.clone(), key, address: *address, expires: WallTime::from_nanos(expires) })
+    }
+}
+
+fn parse(path: &Path, text: &str) -> Result<FleetPlan, FileError> {
+    let source = Source { path, text };
+    let written: Written = source.parse()?;
+    source.check_version(&written.version)?;
+    let mut plan = FleetPlan { fallback: written.fallback, ..FleetPlan::default() };
+    if let Some(us) = source.within(&written.unlisted_credit_us, "unlisted_credit_us", 0..=1_000_000)? {
+        plan.unlisted_credit = Duration::from_micros(us.into());
+    }
+    for post in &written.post {
+        plan.posts.push(post.get_ref().check(&plan.posts).map_err(|cause| source.error(post.span(), cause))?);
+    }
+    Ok(plan)
+}
+
+fn text_of(path: &Path) -> Result<String, FileError> {
+    match path.try_exists() {
+        Ok(false) => Ok(format!("version = {VERSION}\n")),
+        _ => file::read_text(path),
+    }
+}
+
+/// With no such file, a node has no posts.
+pub fn read_posts(path: &Path) -> Result<FleetPlan, FileError> {
+    parse(path, &text_of(path)?)
+}
+
+/// The day, in UTC, that holds `time`.
+pub fn day_of(time: WallTime) -> Date {
+    let stamp =
+        jiff::Timestamp::from_nanosecond(time.as_nanos().into()).expect("a u64 of nanoseconds is in range");
+    stamp.to_zoned(TimeZone::UTC).date()
+}
+
+fn expiry(time: WallTime) -> toml_edit::Item {
+    value(day_of(time).to_string().parse::<toml_edit::Datetime>().expect("a date is TOML's too"))
+}
+
+/// Adds a post, which is delegated to until the start of the day that holds its expiry.
+pub fn add_post(path: &Path, post: &Delegation) -> Result<(), FileError> {
+    edit(path, |posts| {
+        let mut table = Table::new();
+        table["name"] = value(&post.name);
+        table["address"] = value(post.address.to_string());
+        table["key"] = value(post.key.to_string());
+        table["expires"] = expiry(post.expires);
+        posts.push(table);
+        Ok(())
+    })
+}
+
+/// With no name, renews every post.
+pub fn renew_posts(path: &Path, name: Option<&str>, expires: WallTime) -> Result<(), FileError> {
+    edit(path, |posts| {
+        let only = name.map(|name| place_of(posts, name)).transpose()?;
+        for (_, post) in posts.iter_mut().enumerate().filter(|(place, _)| only.is_none_or(|it| it == *place))
+        {
+            post["expires"] = expiry(expires);
+        }
+        Ok(())
+    })
+}
+
+pub fn revoke_post(path: &Path, name: &str) -> Result<(), FileError> {
+    edit(path, |posts| place_of(posts, name).map(|place| _ = posts.remove(place)))
+}
+
+fn place_of(posts: &ArrayOfTables, name: &str) -> Result<usize, String> {
+    let is_named = |post: &Table| post.get("name").and_then(|it| it.as_str()) == Some(name);
+    posts.iter().position(is_named).ok_or_else(|| format!("no post is called {name:?}"))
+}
+
+/// Keeps the file's comments, and writes nothing that a node would refuse.
+fn edit(path: &Path, change: impl FnOnce(&mut ArrayOfTables) -> Result<(), String>) -> Result<(), FileError> {
+    let _lock = path.exists().then(|| file::lock_directory_of(path)).transpose()?;
+    let text = text_of(path)?;
+    parse(path, &text)?;
+    let mut document: DocumentMut = text.parse().map_err(|error| FileError::new(path, error))?;
+    let mut posts = std::mem::take(&mut document["post"]).into_array_of_tables().unwrap_or_default();
+    change(&mut posts).map_err(|cause| FileError::new(path, cause))?;
+    document["post"] = posts.into();
+    let text = document.to_string();
+    parse(path, &text).map_err(|error| FileError::new(path, format!("left unchanged: {}", error.cause)))?;
+    file::replace(path, &text)
+}

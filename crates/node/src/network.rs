@@ -1,0 +1,100 @@
+//! Opens the sockets of a node or a post, and decides how it sends.
+
+use std::io::ErrorKind;
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+
+use anyhow::anyhow;
+use evencast_config::{SendPath, SenderConfig};
+use evencast_sys::host::checks::WANTED_BUFFER_BYTES;
+use evencast_sys::host::{LinkSocket, ProbeSocket, Routes, UdpSocket};
+use evencast_types::Roster;
+
+use crate::links::Links;
+use crate::parts::Parts;
+use crate::probing::Probing;
+use crate::sender::{Plan, Queue, Wire};
+use crate::translation::Translation;
+use crate::tuning;
+
+pub struct Network {
+    pub wire: Arc<Wire>,
+    pub plan: Plan,
+    pub probing: Probing,
+    /// Present if copies may go straight on the link.
+    pub links: Option<Links>,
+}
+
+impl Network {
+    /// `public` is where others see this host, and `local` what it binds if that differs.
+    pub fn open(
+        public: SocketAddrV4,
+        local: Option<SocketAddrV4>,
+        sender: &SenderConfig,
+        roster: &Roster,
+        parts: &Parts,
+    ) -> anyhow::Result<Self> {
+        let (address, peers) = (local.unwrap_or(public), roster.ids().len() - 1);
+        // A node behind address translation leaves its packets to the kernel, which may be the translator.
+        let translation = find_translation(address, public, roster);
+        let probing = Probing::open(translation)?;
+        let may_use_link = sender.path == SendPath::Auto && tuning::link_pays(peers) && translation.is_none();
+        let routes = may_use_link.then(open_routes).flatten();
+        let plan = tuning::plan(sender, peers, routes.is_some());
+        let plan = parts.costs.map_or(plan, |costs| Plan { costs, learns: false, ..plan });
+        let plan = Plan { spin: parts.spin.unwrap_or(plan.spin), ..plan };
+        let queues =
+            (0..if plan.on_link { plan.costs.threads } else { 0 }).map(|_| Queue::default()).collect();
+
+        let socket = bind(address)?;
+        let twins = (0..plan.costs.threads)
+            .filter(|_| plan.costs.threads > 1)
+            .map_while(|_| socket.sending_twin().ok())
+            .collect();
+        let wire = Arc::new(Wire { socket, twins, links: Default::default(), queues });
+        let links = routes.map(|routes| Links::new(routes, Arc::clone(&wire), public));
+        Ok(Self { wire, plan, probing, links })
+    }
+}
+
+fn bind(address: SocketAddrV4) -> anyhow::Result<UdpSocket> {
+    let socket = UdpSocket::bind(address).map_err(|error| {
+        let advice = match error.kind() {
+            ErrorKind::AddrNotAvailable => {
+                " (if this host is behind address translation, set `bind` in its config)"
+            }
+            ErrorKind::AddrInUse => " (is the node running already?)",
+            _ => "",
+        };
+        anyhow!(error).context(format!("cannot bind {address}{advice}"))
+    })?;
+    let (receive_bytes, send_bytes) = socket.buffer_bytes()?;
+    if receive_bytes.min(send_bytes) < WANTED_BUFFER_BYTES {
+        tracing::warn!(
+            "the socket's buffers are too small for bursts: set net.core.rmem_max and net.core.wmem_max \
+             to {WANTED_BUFFER_BYTES} or more"
+        );
+    }
+    Ok(socket)
+}
+
+/// Present if the node's datagrams leave this host from another address than the roster's.
+fn find_translation(bound: SocketAddrV4, public: SocketAddrV4, roster: &Roster) -> Option<Translation> {
+    let mut local = bound;
+    if bound.ip().is_unspecified() {
+        let mut peers = roster.members().filter(|peer| peer.address != public);
+        let source = peers.find_map(|peer| ProbeSocket::source_for(*peer.address.ip()).ok());
+        let is_own = std::net::UdpSocket::bind((*public.ip(), 0)).is_ok();
+        local.set_ip(source.filter(|_| !is_own).unwrap_or(*public.ip()));
+    }
+    (local != public).then_some(Translation { public, local })
+}
+
+fn open_routes() -> Option<Routes> {
+    LinkSocket::open()
+        .and_then(|_| Routes::open())
+        .inspect_err(|error| {
+            tracing::warn!("copies go by UDP, which is slower, for want of a packet socket: {error}")
+        })
+        .ok()
+}

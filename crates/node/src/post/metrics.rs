@@ -1,0 +1,75 @@
+//! Metrics of posts, at the post and at its owner. Labels are addresses and ids, never a user's text.
+
+use evencast_proto::post::{ClockState, FleetStatus, PostStatus, ServiceStatus, Standing};
+
+use super::Status;
+use crate::metrics::Page;
+
+fn clock_error_s(clock: ClockState) -> String {
+    clock.error_us.map_or("+Inf".into(), |us| (f64::from(us) / 1e6).to_string())
+}
+
+impl Page {
+    /// One gauge, with a sample for each of `rows`.
+    fn table<T>(&mut self, name: &str, help: &str, rows: &[T], row: impl Fn(&T) -> (String, String)) {
+        self.describe(name, "gauge", help);
+        rows.iter().map(row).for_each(|(label, value)| self.sample(&format!("{name}{{{label}}}"), value));
+    }
+
+    pub(crate) fn fleet(&mut self, fleet: &FleetStatus, is_stale: bool) {
+        self.gauge("posts", "In the posts file", fleet.posts.len());
+        self.gauge("posts_stale", "1 while the posts file on disk cannot be used", u8::from(is_stale));
+        if fleet.posts.is_empty() {
+            return;
+        }
+        let late = [
+            ("fault", fleet.late_for_a_fault),
+            ("unlisted", fleet.late_as_unlisted),
+            ("unreached", fleet.late_as_unreached),
+        ];
+        self.table("posts_late_peers", "Peers that the fleet serves late", &late, |(cause, peers)| {
+            (format!("cause=\"{cause}\""), peers.to_string())
+        });
+        let mut each = |name, help, value: fn(&PostStatus) -> String| {
+            self.table(name, help, &fleet.posts, |post| (format!("post=\"{}\"", post.address), value(post)));
+        };
+        each("post_fit", "1 while the post may serve", |it| {
+            u8::from(it.standing == Standing::Fit).to_string()
+        });
+        each("post_peers", "Peers that the post serves", |it| it.peers.to_string());
+        each("post_clock_error_seconds", "Its time source's bound", |it| clock_error_s(it.clock));
+        each("post_expiry_timestamp_seconds", "When its delegation ends", |it| it.expires_s.to_string());
+    }
+}
+
+pub fn of_post(status: &Status) -> String {
+    let (mut page, totals) = (Page::default(), &status.totals);
+    page.gauge("uptime_seconds", "Since the post started", status.uptime_s);
+    page.gauge(
+        "clock_trusted",
+        "1 unless the post has stood down for its clock",
+        u8::from(status.clock.is_trusted()),
+    );
+    page.gauge("clock_error_seconds", "The time source's bound", clock_error_s(status.clock));
+    page.gauge(
+        "roster_stale",
+        "1 while the venue file on disk cannot be used",
+        u8::from(status.roster_error.is_some()),
+    );
+    let mut each = |name, help, value: fn(&ServiceStatus) -> usize| {
+        page.table(name, help, &totals.owners, |it| {
+            (format!("owner=\"{}\"", it.owner), value(it).to_string())
+        });
+    };
+    each("owner_linked", "1 while the owner is heard", |it| it.linked.into());
+    each("owner_peers_served", "Peers that get the owner's copies from here", |it| it.peers_served);
+    each("owner_peers_timed", "Peers whose anchors are timed from here", |it| it.peers_timed);
+    let by_owner: Vec<_> = totals.owners.iter().map(|it| serde_json::json!(it.counters)).collect();
+    for name in by_owner.iter().take(1).flat_map(|it| it.as_object()).flat_map(|it| it.keys()) {
+        page.counter(name, by_owner.iter().filter_map(|it| it[name].as_u64()).sum::<u64>());
+    }
+    page.counters("sender_", &totals.sender);
+    page.counters("socket_", &totals.sockets);
+    page.lateness(&totals.lateness);
+    page.0
+}

@@ -1,0 +1,142 @@
+//! The post's daemon, which is the node's sender and chores around another state machine, and what a node
+//! needs in order to have posts.
+
+mod driver;
+pub(crate) mod fleet_watch;
+pub(crate) mod metrics;
+pub(crate) mod time_source;
+
+use std::net::{SocketAddrV4, TcpListener};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use arc_swap::ArcSwapOption;
+use evencast_api::Query;
+use evencast_config::PostConfig;
+use evencast_distance::{Anchors, Estimator};
+use evencast_proto::post::{ClockState, Post, PostSetup, ServiceStatus};
+use evencast_sys::host::{Signals, clock};
+use evencast_types::{Instant, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use self::driver::Driver;
+use self::time_source::TimeSource;
+use crate::chores::Chores;
+use crate::driver::read_clocks;
+use crate::network::Network;
+use crate::parts::Parts;
+use crate::sender::Sender;
+use crate::shared::Shared;
+use crate::status::{Lateness, SenderCounters, SocketCounters};
+use crate::venue_watch::VenueWatch;
+
+/// A status older than this shows that the core thread is stuck.
+const STALE_AFTER: Duration = Duration::from_secs(2);
+
+/// What a post says about itself, as JSON at `/status`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub version: String,
+    pub venue: String,
+    pub address: SocketAddrV4,
+    pub key: String,
+    pub uptime_s: u64,
+    pub clock: ClockState,
+    /// Why the venue file as it stands is not in use.
+    pub roster_error: Option<String>,
+    #[serde(flatten)]
+    pub totals: Totals,
+}
+
+/// They are as of a moment ago, so that none of them shows a batch before its instant.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub owners: Vec<ServiceStatus>,
+    pub sender: SenderCounters,
+    pub lateness: Lateness,
+    pub sockets: SocketCounters,
+}
+
+/// The latest status, and when it was made.
+type Board = ArcSwapOption<(Instant, Status)>;
+
+/// Runs a post until SIGTERM or SIGINT, on the terms of [`crate::run`]. It uses no estimator of `parts`.
+pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
+    crate::abort_on_panic();
+    let signals = Signals::catch()?;
+    let secret = evencast_config::read_key(&config.key_file)?;
+    std::fs::create_dir_all(&config.data_dir)
+        .with_context(|| format!("cannot make {}", config.data_dir.display()))?;
+    let venue = VenueWatch::open(&config.venue_file, &config.data_dir)?;
+    let roster = Arc::clone(venue.roster());
+    let owners = config.owners_in(&roster)?;
+    let Network { wire, plan, probing, links } =
+        Network::open(config.address, config.bind, &config.sender, &roster, &parts)?;
+    venue.remember();
+    let shared = Arc::new(Shared::new(wire)?);
+    let sender =
+        Sender::new(plan, Arc::clone(&shared.wire), |_| {}).context("cannot start a sending thread")?;
+    let board = serve_status(config)?;
+
+    let now = read_clocks(&parts.wall_step_ns);
+    let estimator = || -> Box<dyn Estimator> {
+        Box::new(Anchors::for_post(config.address, Arc::clone(&roster), rand::random(), now.mono))
+    };
+    let status = blank_status(config, roster.name(), secret.public());
+    let names: Vec<_> = owners.iter().map(|owner| &owner.name).collect();
+    tracing::info!(
+        "a post of {names:?} in venue {:?} is on {}; its status is at {}",
+        roster.name(),
+        config.address,
+        config.listen
+    );
+    let setup = PostSetup {
+        secret,
+        owners: owners.iter().map(|owner| (owner.id, estimator())).collect(),
+        roster: Arc::clone(&roster),
+        seed: rand::random(),
+        costs: plan.costs,
+        route: parts.route,
+    };
+    let driver = Driver {
+        post: Post::new(setup, now),
+        longest_hold: roster.rules().max_delay,
+        wall_step_ns: parts.wall_step_ns,
+        time_source: TimeSource::new(parts.clock_error),
+        sender,
+        probing,
+        shared: Arc::clone(&shared),
+        status,
+        board,
+    };
+    crate::supervise(&mut Chores { shared, signals, venue, links, node: None }, || driver.run())
+}
+
+fn blank_status(config: &PostConfig, venue: &str, key: PublicKey) -> Status {
+    Status {
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        venue: venue.to_owned(),
+        address: config.address,
+        key: key.to_string(),
+        uptime_s: 0,
+        clock: ClockState::default(),
+        roster_error: None,
+        totals: Totals::default(),
+    }
+}
+
+fn serve_status(config: &PostConfig) -> anyhow::Result<Arc<Board>> {
+    let listener =
+        TcpListener::bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
+    let board = Arc::<Board>::default();
+    let shown = Arc::clone(&board);
+    evencast_api::serve_pages(listener, config.credential()?.as_deref(), move |query| {
+        let latest = shown.load_full().filter(|latest| clock::mono() < latest.0 + STALE_AFTER)?;
+        match query {
+            Query::Metrics => Some(metrics::of_post(&latest.1)),
+            Query::Status | Query::Peers => serde_json::to_string(&latest.1).ok(),
+        }
+    })?;
+    Ok(board)
+}

@@ -1,0 +1,165 @@
+//! `evencast posts`.
+
+use std::net::SocketAddrV4;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use evencast_config::{NodeConfig, add_post, day_of, renew_posts, revoke_post};
+use evencast_proto::post::{Delegation, FleetStatus, PostStatus, Standing};
+use evencast_sys::host::clock;
+use evencast_types::{PublicKey, WallTime};
+
+use crate::commands::operate::setup::ConfigArg;
+use crate::commands::operate::text::{counted, millis, plain, print, table};
+use crate::commands::operate::{fetch, status};
+use crate::commands::trade::NodeArgs;
+
+const HELP: &str = "\
+Examples:
+  evencast posts
+  evencast posts add tokyo 192.0.2.9:7400 KEY
+  evencast posts renew
+  evencast posts revoke tokyo
+
+A running node takes up a change within a second or two. With no subcommand, the exit status is 1 if a
+post cannot serve.";
+
+#[derive(clap::Args)]
+#[command(after_help = HELP, args_conflicts_with_subcommands = true)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    /// Print every field, as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Let a post read this node's orders early, and send them
+    Add {
+        name: String,
+        #[arg(value_name = "ADDRESS:PORT")]
+        address: SocketAddrV4,
+        /// As `evencast post init` printed it
+        key: PublicKey,
+        #[command(flatten)]
+        term: Term,
+    },
+    /// Put off the end of a post's delegation, or of every post's
+    Renew {
+        name: Option<String>,
+        #[command(flatten)]
+        term: Term,
+    },
+    /// Send a post no more orders, and have every peer refuse its copies
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        node: ConfigArg,
+    },
+}
+
+#[derive(clap::Args)]
+struct Term {
+    /// The delegation ends at the start of the day, in UTC, that lies this many ahead
+    #[arg(long, default_value_t = 90, value_parser = clap::value_parser!(u32).range(1..=3650))]
+    days: u32,
+    #[command(flatten)]
+    node: ConfigArg,
+}
+
+impl Term {
+    fn end(&self) -> WallTime {
+        clock::now().wall + Duration::from_hours(24) * self.days
+    }
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let file = |node: &ConfigArg| NodeConfig::read(&node.config).map(|config| config.posts_file());
+        let done = match self.action {
+            Some(Action::Add { name, address, key, term }) => {
+                add_post(&file(&term.node)?, &Delegation { name, key, address, expires: term.end() })?;
+                format!("added, until {}", day_of(term.end()))
+            }
+            Some(Action::Renew { name, term }) => {
+                renew_posts(&file(&term.node)?, name.as_deref(), term.end())?;
+                format!("renewed, until {}", day_of(term.end()))
+            }
+            Some(Action::Revoke { name, node }) => {
+                revoke_post(&file(&node)?, &name)?;
+                "revoked".into()
+            }
+            None => return self.show(),
+        };
+        print(&done)?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn show(&self) -> anyhow::Result<ExitCode> {
+        let status = status::parse(&fetch(&self.node.target()?, "/status")?)?;
+        let fleet = &status.fleet;
+        let error =
+            status.posts_error.iter().map(|error| format!("The node keeps its old posts: {}", plain(error)));
+        let lines: Vec<_> = error.chain(describe(fleet)).collect();
+        print(&if self.json { serde_json::to_string(fleet)? } else { lines.join("\n") })?;
+        let is_well =
+            status.posts_error.is_none() && fleet.posts.iter().all(|it| it.standing == Standing::Fit);
+        Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn describe(fleet: &FleetStatus) -> Vec<String> {
+    let mut lines = Vec::new();
+    if fleet.posts.is_empty() {
+        lines.push("This node has no posts, so it halves its round trips.".into());
+    } else {
+        let heading = ["NAME", "ADDRESS", "STATE", "CLOCK", "HAUL", "PEERS", "LONGEST LEG", "EXPIRES"]
+            .map(String::from);
+        lines.push(table([heading].into_iter().chain(fleet.posts.iter().map(row))));
+        lines.push(format!(
+            "\nThis node serves {} itself. Its clock: {}.",
+            counted(fleet.own_peers, "peer"),
+            fleet.clock
+        ));
+    }
+    let late = [
+        (
+            fleet.late_for_a_fault,
+            "a post that may be nearer is out, or still timing them; mend it or revoke it",
+        ),
+        (fleet.late_as_unlisted, "no post is near, and the venue file does not pin their subnets"),
+        (fleet.late_as_unreached, "they do not hear their post; a firewall may drop its address"),
+    ];
+    let late = late.into_iter().filter(|(peers, _)| *peers > 0);
+    lines.extend(late.map(|(peers, why)| format!("Late: {}, since {why}.", counted(peers, "peer"))));
+    if !fleet.gaps.is_empty() {
+        lines.push("\nThe next post would help most:".into());
+    }
+    lines.extend(fleet.gaps.iter().map(|gap| {
+        let (peers, leg) = (counted(gap.peers, "peer"), millis(gap.mean_leg_us.into()));
+        format!("  near {} (node {}), where the leg to {peers} is {leg}", plain(&gap.name), gap.near)
+    }));
+    lines
+}
+
+fn row(post: &PostStatus) -> [String; 8] {
+    let standing_in = (post.stands_in_for > 0).then(|| format!(" ({} as stand-in)", post.stands_in_for));
+    [
+        post.name.clone(),
+        post.address.to_string(),
+        if post.joining && post.standing == Standing::Fit {
+            "joining".into()
+        } else {
+            post.standing.to_string()
+        },
+        if post.haul_us.is_some() { post.clock.to_string() } else { "-".into() },
+        post.haul_us.map_or("-".into(), |us| millis(us.max(0) as u64)),
+        format!("{}{}", post.peers, standing_in.unwrap_or_default()),
+        millis(post.longest_leg_us.into()),
+        day_of(WallTime::ZERO + Duration::from_secs(post.expires_s)).to_string(),
+    ]
+}

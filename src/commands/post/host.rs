@@ -1,0 +1,101 @@
+//! `evencast post`.
+
+use std::net::SocketAddrV4;
+use std::path::{self, Path, PathBuf};
+use std::process::ExitCode;
+
+use anyhow::ensure;
+use evencast_config::{PostConfig, generate_key, read_key, write_key};
+
+use crate::commands::operate::doctor;
+use crate::commands::operate::text::print;
+
+const HELP: &str = "\
+Examples:
+  evencast post init 192.0.2.9:7400 --owner amsterdam
+  evencast post
+  evencast post doctor
+
+A post reads its owners' orders before anyone else does, so run it only on a host of your own. It sends
+nothing unless a time daemon keeps the clock to within 500 us.";
+
+#[derive(clap::Args)]
+#[command(after_help = HELP)]
+pub struct Args {
+    #[command(subcommand)]
+    action: Option<Action>,
+    /// The post's config
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "EVENCAST_POST_CONFIG",
+        default_value = "post.toml",
+        global = true
+    )]
+    config: PathBuf,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Write a post's config and key, and print the command that its owners must run
+    Init(Init),
+    /// Check that this host can be a fair post, and say how to fix what is wrong
+    Doctor,
+}
+
+#[derive(clap::Args)]
+struct Init {
+    /// Where its owners and their peers see it
+    #[arg(value_name = "ADDRESS:PORT")]
+    address: SocketAddrV4,
+    /// A member that it sends for, by name or id. It may be repeated
+    #[arg(long = "owner", value_name = "MEMBER", required = true)]
+    owners: Vec<String>,
+    /// [default: venue.toml, beside the config]
+    #[arg(long, value_name = "FILE")]
+    venue_file: Option<PathBuf>,
+    /// [default: post-data, beside the config]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// The local address, if the public one is translated to it
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    bind: Option<SocketAddrV4>,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        match self.action {
+            Some(Action::Init(init)) => init.run(&self.config)?,
+            Some(Action::Doctor) => return doctor::of_post(&self.config),
+            None => {
+                evencast_node::init_logging()?;
+                let config = PostConfig::read(&self.config)?;
+                if let Err(error) = evencast_node::post::run(&config, evencast_node::Parts::production()) {
+                    evencast_node::last_words(&format!("error: {error:#}\n"));
+                    return Ok(ExitCode::FAILURE);
+                }
+            }
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Init {
+    fn run(self, file: &Path) -> anyhow::Result<()> {
+        ensure!(!file.exists(), "{} exists already", file.display());
+        let mut config = PostConfig { bind: self.bind, ..PostConfig::new(self.address, self.owners) };
+        config.venue_file = self.venue_file.map_or(Ok(config.venue_file), path::absolute)?;
+        config.data_dir = self.data_dir.map_or(Ok(config.data_dir), path::absolute)?;
+        let key_file = file.with_file_name(&config.key_file);
+        if !key_file.exists() {
+            write_key(&key_file, &generate_key())?;
+        }
+        let key = read_key(&key_file)?.public();
+        config.write(file)?;
+        let (file, address) = (file.display(), self.address);
+        print(&format!(
+            "wrote {file}. On each owner's host, run:\n  evencast posts add NAME {address} {key}"
+        ))?;
+        Ok(())
+    }
+}
