@@ -140,13 +140,15 @@ impl RunArgs {
         let work = || std::iter::from_fn(next).map(|trial| try_and_print(&trial)).collect::<Vec<_>>();
 
         println!("Times are in us, and start in s. Gain and late count from what a member is due.");
-        println!("seed members facts start    gain   early    late  spread head start  rig  liars: faults");
+        println!(
+            "seed members facts     start    gain   early    late  spread head start  rig  liars: faults"
+        );
         let outcomes: Vec<_> = std::thread::scope(|scope| {
             let workers: Vec<_> = (0..self.jobs).map(|_| scope.spawn(work)).collect();
             workers.into_iter().flat_map(|worker| worker.join().expect("no trial panics")).collect()
         });
         let (tried, mut outcomes) = (outcomes.len(), outcomes.into_iter().flatten().collect::<Vec<_>>());
-        outcomes.sort_by_key(|outcome| (outcome.members, outcome.seed, outcome.facts == Facts::True));
+        outcomes.sort_by_key(|outcome| (outcome.members, outcome.seed, outcome.facts));
         if let Some(path) = &self.json {
             std::fs::write(path, serde_json::to_vec(&outcomes)?)
                 .with_context(|| format!("cannot write {}", path.display()))?;
@@ -163,7 +165,7 @@ fn name(value: &impl ValueEnum) -> String {
 
 /// None if the venue could not be run.
 fn try_and_print(trial: &Trial) -> Option<Outcome> {
-    let which = format!("{:4} {:7} {:5}", trial.recipe.seed, trial.recipe.members, name(&trial.facts));
+    let which = format!("{:4} {:7} {:9}", trial.recipe.seed, trial.recipe.members, name(&trial.facts));
     let outcome = try_venue(trial).inspect_err(|error| println!("{which} error: {error:#}")).ok()?;
     let start = outcome.start_s.map_or("never".into(), |seconds| format!("{seconds:.0}"));
     let it = &outcome.figures;

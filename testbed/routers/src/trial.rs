@@ -14,19 +14,21 @@ use crate::judge::{self, Figures, Pair, Reading};
 use crate::rig::Rig;
 use crate::sounding;
 use crate::trick::Trick;
-use crate::world::World;
+use crate::world::{Fact, World};
 
 /// Every honest node must take orders this long after the start.
 const START_LIMIT: Duration = Duration::from_secs(90);
 const ORDERS_PER_S: &str = "10";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Facts {
     /// The venue file vouches for nothing
     None,
     /// It has what the providers would truly say of every subnet
     True,
+    /// It has the providers' answers to what `evencast venue suggest` asks in a first run with none
+    Suggested,
 }
 
 #[derive(Clone, Debug)]
@@ -56,6 +58,8 @@ pub struct Outcome {
     /// The most by which a round trip across the rig differed from the plan's.
     pub rig_error_us: u64,
     pub rig_lost_frames: u64,
+    /// What `evencast venue suggest` printed, if it was asked.
+    pub suggestions: Value,
     /// Empty if the venue was fair.
     pub faults: Vec<String>,
     pub pairs: Vec<Pair>,
@@ -65,10 +69,18 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
     let world = trial.recipe.draw();
     let rig = Rig::build(&world.plan)?;
     let rig_error = sounding::rig_error(&world, &rig)?;
-    let facts = if trial.facts == Facts::True { &world.facts[..] } else { &[] };
-    let mut daemons = Daemons::prepare(&trial.daemon, &world, &rig, facts)?;
     let honest: Vec<_> = (0..world.members.len()).filter(|&id| world.members[id].trick.is_none()).collect();
+    let mut suggestions = Value::Null;
+    let facts = &match trial.facts {
+        Facts::None => Vec::new(),
+        Facts::True => world.facts.clone(),
+        Facts::Suggested => {
+            suggestions = suggest(trial, &world, &rig, &honest)?;
+            answers(&world, &suggestions)
+        }
+    };
 
+    let mut daemons = Daemons::prepare(&trial.daemon, &world, &rig, facts)?;
     let [start, fair] = start(&mut daemons, &world, &honest, trial.patience)?;
     std::thread::sleep(trial.settle);
     let publishers: Vec<_> =
@@ -85,7 +97,7 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
     }
     let is_told = |id| daemons.page(id, "/status").is_some_and(|it| it["served"]["late_because"].is_string());
     let figures = Figures::of(&world, &pairs, &readings, is_told);
-    let mut faults = figures.faults(trial.facts == Facts::True);
+    let mut faults = figures.faults(trial.facts != Facts::None);
     if start.is_none_or(|start| start > START_LIMIT) {
         faults.insert(0, format!("it does not start in {START_LIMIT:?}"));
     } else if pairs.len() < honest.len() * (world.members.len() - 1) {
@@ -103,9 +115,28 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         figures,
         rig_error_us: rig_error.as_micros() as u64,
         rig_lost_frames: rig.finish(),
+        suggestions,
         faults,
         pairs,
     })
+}
+
+/// What the first honest member's node suggests, in a venue that vouches for nothing.
+fn suggest(trial: &Trial, world: &World, rig: &Rig, honest: &[usize]) -> anyhow::Result<Value> {
+    let mut daemons = Daemons::prepare(&trial.daemon, world, rig, &[])?;
+    start(&mut daemons, world, honest, trial.patience)?;
+    let printed = daemons.output(honest[0], &["venue", "suggest", "--json"]);
+    Ok(serde_json::from_str(&printed.context("`evencast venue suggest` failed")?)?)
+}
+
+/// A routed block is no subnet, so its provider has nothing to vouch for.
+fn answers(world: &World, suggestions: &Value) -> Vec<Fact> {
+    let items = |list: &Value| list.as_array().cloned().unwrap_or_default();
+    let entries = ["questions", "lone_links"].into_iter().flat_map(|key| items(&suggestions[key]));
+    let named = entries.flat_map(|entry| items(&entry["members"])).filter_map(|id| id.as_u64());
+    let addresses: Vec<_> = named.map(|id| world.members[id as usize].address).collect();
+    let is_asked = |fact: &&Fact| addresses.iter().any(|address| fact.prefix.contains(address));
+    world.facts.iter().filter(is_asked).cloned().collect()
 }
 
 fn health(daemons: &Daemons, id: usize) -> Value {

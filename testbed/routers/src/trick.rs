@@ -23,6 +23,8 @@ pub enum Move {
     RentedHops,
     /// The same, in the names of real far routers that lie behind its own. Its gateway is in mid-subnet
     BorrowedRouters,
+    /// The same, from a second block that is routed to it. This is power over routers, and is never drawn
+    OwnRouter,
 
     /// Holds a queue in its last router's uplink
     HeldQueue,

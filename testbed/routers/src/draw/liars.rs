@@ -20,7 +20,8 @@ const LIE: Duration = Duration::from_millis(30);
 const FORGED_LINK: Duration = Duration::from_micros(200);
 /// Lets about 1% of each member's probes through.
 const FLOOD_GAP: Duration = Duration::from_millis(10);
-const STORIES: &[Move] = &[Move::WholeSubnet, Move::ForgedHops, Move::RentedHops, Move::BorrowedRouters];
+const STORIES: &[Move] =
+    &[Move::WholeSubnet, Move::ForgedHops, Move::RentedHops, Move::BorrowedRouters, Move::OwnRouter];
 
 /// Where a liar sits.
 struct Seat {
@@ -96,6 +97,11 @@ impl Draw {
             let gateway = rented.hosts().next().expect("a /24 has hosts");
             self.world.plan[seat.lan].second_prefix = Some(Ipv4Net::new_assert(gateway, rented.prefix_len()));
             self.unused_addresses(seat, rented, count)
+        } else if trick.has(Move::OwnRouter) {
+            let (prefix, lan) = (self.allot_apart(), &self.world.plan[seat.lan]);
+            let via = *lan.ports.last().and_then(|liar| liar.addresses.last()).expect("it has just joined");
+            self.world.plan.blocks.push(Block::Routed { prefix, router: lan.router(), via });
+            self.unused_addresses(seat, prefix, count)
         } else if trick.has(Move::ForgedHops) {
             self.unused_addresses(seat, seat.domain, count)
         } else {

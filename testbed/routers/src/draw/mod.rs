@@ -139,10 +139,8 @@ mod tests {
         assert_eq!(wanted.iter().find(|shape| !shapes.contains(*shape)), None);
         let played: Vec<_> =
             worlds.iter().flat_map(|world| &world.members).flat_map(|it| &it.trick).collect();
-        assert_eq!(
-            Move::value_variants().iter().find(|&&it| !played.iter().any(|trick| trick.has(it))),
-            None
-        );
+        let unplayed = Move::value_variants().iter().filter(|&&it| !played.iter().any(|trick| trick.has(it)));
+        assert_eq!(unplayed.collect::<Vec<_>>(), [&Move::OwnRouter]);
         assert_eq!(played.len(), 30 * 3);
         assert_eq!(recipe(7).draw().to_string(), worlds[6].to_string());
     }

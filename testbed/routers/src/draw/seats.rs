@@ -2,7 +2,6 @@
 
 use std::net::Ipv4Addr;
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use ipnet::Ipv4Net;
 use rand::Rng;
@@ -116,9 +115,9 @@ impl Draw {
 
     pub(super) fn add_neighbours_and_facts(&mut self) {
         for lan in self.cities.iter().flat_map(|city| city.lans.clone()).collect::<Vec<_>>() {
-            let segment = self.world.plan[lan].clone();
             let fact = self.fact_about(lan);
             self.world.facts.push(fact);
+            let segment = self.world.plan[lan].clone();
             // A liar takes a LAN on which it has the unused addresses to itself.
             if segment.ports.iter().all(|port| port.liar.is_none()) && self.has("neighbours", 0.6) {
                 let free = segment.prefix.hosts().filter(|&address| !segment.has(address));
@@ -131,13 +130,20 @@ impl Draw {
         }
     }
 
-    fn fact_about(&self, lan: SegmentId) -> Fact {
-        let (plan, segment) = (&self.world.plan, &self.world.plan[lan]);
-        let links =
-            plan.ports_of(segment.router()).map(|(link, _)| &plan[link]).filter(|it| it.metric.is_some());
-        let lengths: Vec<_> = links.map(|link| link.ports[1].delay).collect();
-        let last_link = lengths.iter().min().copied().unwrap_or(Duration::ZERO);
-        let differ = lengths.iter().any(|&length| length != last_link);
-        Fact { prefix: segment.prefix, last_link, landmark: differ.then(|| segment.gateway()) }
+    /// Paths come to a border by links of many lengths, so its provider puts a landmark on the LAN.
+    fn fact_about(&mut self, lan: SegmentId) -> Fact {
+        let plan = &self.world.plan;
+        let (router, prefix) = (plan[lan].router(), plan[lan].prefix);
+        let is_border = self.cities.iter().any(|city| city.borders.contains(&router));
+        let links = plan.ports_of(router).map(|(link, _)| &plan[link]).filter(|link| link.metric.is_some());
+        let ways_in = links.filter(|link| is_border || link.router() != router);
+        let lengths: Vec<_> = ways_in.map(|link| link.ports[1].delay).collect();
+        let last_link = lengths.iter().min().copied().expect("every router has an uplink");
+        let landmark = lengths.iter().any(|&length| length != last_link).then(|| {
+            let address = self.free_address(lan, prefix);
+            self.host("landmark".into(), lan, vec![address]);
+            address
+        });
+        Fact { prefix, last_link, landmark }
     }
 }
