@@ -10,7 +10,7 @@ use evencast_sys::host::{PACKET_HEADER_BYTES, clock};
 use evencast_types::{Instant, Now, WallTime};
 use rustc_hash::FxHashMap;
 
-use crate::peers::{FRAMING_BYTES, Peers, Responder};
+use crate::peers::{FRAMING_BYTES, Peers, Request, Responder};
 
 /// The rings are polled, since a sender would pay for waking a reader that blocked on them.
 const POLL: Duration = Duration::from_micros(200);
@@ -20,6 +20,7 @@ const FRAMES_PER_RING: usize = 256;
 pub struct Captured {
     /// By the low half of a timed datagram's counter, then by peer. Zero if it never came.
     pub timed: FxHashMap<u32, Vec<Instant>>,
+    pub served: FxHashMap<Request, Instant>,
     /// Frames that found a ring full. They are this process's failure, and count as missing.
     pub dropped: u64,
 }
@@ -75,6 +76,7 @@ pub fn watch(
             clock::sleep_until(clock::mono() + POLL);
         }
     }
+    captured.served = responder.served;
     captured.dropped = rings.iter().filter_map(|ring| ring.take_dropped().ok()).sum();
     captured
 }

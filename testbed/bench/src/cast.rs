@@ -7,12 +7,16 @@ use std::time::Duration;
 use evencast_netmodel::HostId;
 use evencast_types::{NodeId, Roster};
 use evencast_world::{RunOptions, Venue};
+use rand::SeedableRng;
+use rand::seq::IteratorRandom;
+use rand_chacha::ChaCha8Rng;
 
 use crate::{Options, Role};
 
 /// Under load, before anything is measured.
 pub const WARM_UP: Duration = Duration::from_secs(2);
 pub const LINK_MBIT_S: u32 = 25_000;
+const COLLUDING_PERCENT: usize = 15;
 
 pub struct Cast {
     pub venue: Venue,
@@ -26,6 +30,8 @@ pub struct Cast {
     pub crowd: Vec<NodeId>,
     /// The subject's peers, the nearest first.
     pub nearest: Vec<NodeId>,
+    /// In order of id. They neither publish nor relay. There are none without `--hostile`.
+    pub colluders: Vec<NodeId>,
     /// On the orders' clock.
     pub measured_ns: Range<u64>,
 }
@@ -33,7 +39,7 @@ pub struct Cast {
 impl Cast {
     pub fn draw(options: &Options, role: Role) -> anyhow::Result<Self> {
         let length = WARM_UP + Duration::from_secs(options.seconds.into());
-        let venue = Venue::build(&RunOptions {
+        let mut venue = Venue::build(&RunOptions {
             nodes: options.nodes.into(),
             rate: options.rate.into(),
             seconds: length.as_secs_f64(),
@@ -43,6 +49,9 @@ impl Cast {
             ..RunOptions::default()
         })?;
         let subject = if role == Role::Busiest { venue.busiest() } else { most_average(&venue) };
+
+        let colluders =
+            if options.hostile.is_empty() { Vec::new() } else { draw_colluders(&mut venue, subject) };
 
         let network = &venue.network;
         let city = |id: NodeId| network.city_of(HostId::from(id)).index();
@@ -64,7 +73,21 @@ impl Cast {
         nearest.sort_by_key(|id| one_way_ns[id.index()]);
 
         let measured_ns = WARM_UP.as_nanos() as u64..length.as_nanos() as u64;
-        Ok(Self { roster: venue.roster(), venue, subject, one_way_ns, locality, crowd, nearest, measured_ns })
+        Ok(Self {
+            roster: venue.roster(),
+            venue,
+            subject,
+            one_way_ns,
+            locality,
+            crowd,
+            nearest,
+            colluders,
+            measured_ns,
+        })
+    }
+
+    pub fn is_colluder(&self, id: NodeId) -> bool {
+        self.colluders.binary_search(&id).is_ok()
     }
 
     pub fn round_trip(&self, peer: NodeId) -> Duration {
@@ -77,4 +100,19 @@ fn most_average(venue: &Venue) -> NodeId {
     venue.orders.iter().for_each(|order| orders[order.publisher.index()] += 1);
     let mean = venue.orders.len().div_ceil(orders.len());
     venue.ids().min_by_key(|id| orders[id.index()].abs_diff(mean)).expect("a venue has members")
+}
+
+/// Their orders go to honest peers, so the load stays the same.
+fn draw_colluders(venue: &mut Venue, subject: NodeId) -> Vec<NodeId> {
+    let (rng, busiest) = (&mut ChaCha8Rng::seed_from_u64(venue.seed), venue.busiest());
+    let peers = venue.ids().filter(|&id| id != subject && id != busiest);
+    let mut colluders = peers.clone().choose_multiple(rng, venue.founders * COLLUDING_PERCENT / 100);
+    colluders.sort_unstable();
+    let honest = peers.filter(|id| colluders.binary_search(id).is_err());
+    let heirs = honest.choose_multiple(rng, colluders.len());
+    for order in &mut venue.orders {
+        order.publisher =
+            colluders.binary_search(&order.publisher).map_or(order.publisher, |place| heirs[place]);
+    }
+    colluders
 }

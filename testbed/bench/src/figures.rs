@@ -10,17 +10,20 @@ use evencast_node::status::Status;
 use evencast_types::Instant;
 use serde::Serialize;
 
-use crate::Role;
 use crate::capture::Captured;
 use crate::cast::Cast;
+use crate::feed::Played;
 use crate::subject::Booking;
 use crate::trader::{Received, Submitted};
 use crate::usage::Usage;
+use crate::{Hostility, Role};
 
 pub(crate) struct Record {
     /// At the start and the end of the measured time.
     pub usage: [Usage; 2],
-    pub readable: Vec<Instant>,
+    pub played: Played,
+    /// What the colluders did, and in how many datagrams a second.
+    pub hostile: Option<(Hostility, u64)>,
     pub received: Received,
     pub submitted: Vec<Submitted>,
     pub status: Status,
@@ -30,6 +33,8 @@ pub(crate) struct Record {
 #[derive(Debug, Serialize)]
 pub struct Figures {
     pub role: Role,
+    pub hostile: Option<Hostility>,
+    pub hostile_datagrams_per_s: u64,
     pub members: usize,
     /// The peers in the largest metro, all due at once.
     pub crowd: usize,
@@ -41,6 +46,8 @@ pub struct Figures {
     pub plain_loop_us: Quantiles,
     /// From the packet that makes an order readable until the subscriber has it.
     pub hand_over_us: Quantiles,
+    /// With `--hostile`: from an honest neighbour's fetch until the last piece of its answer is on the link.
+    pub repair_us: Quantiles,
     /// From submission to the median arrival, less the farthest peer's delay.
     pub added_delay_us: Quantiles,
     pub cores: f64,
@@ -186,7 +193,7 @@ impl Figures {
             cast.venue.orders.iter().filter(|order| order.publisher != cast.subject && is_measured(order));
         let hand_overs = from_peers
             .map(|order| order.index as usize)
-            .map(|index| span_ns(record.readable[index], record.received.at[index]));
+            .map(|index| span_ns(record.played.readable[index], record.received.at[index]));
         let farthest = cast.nearest.last().map_or(Duration::ZERO, |&id| cast.round_trip(id) / 2);
         let added_delays = record.submitted.iter().filter(|it| is_measured(&it.order)).filter_map(|it| {
             let burst = medians.range(it.outcome.as_ref().ok()? + 1..).next();
@@ -194,6 +201,9 @@ impl Figures {
         });
 
         let [before, after] = &record.usage;
+        let fetched = record.played.fetched.iter().filter(|(_, at)| (before.at..after.at).contains(at));
+        let repairs = fetched
+            .map(|(request, at)| span_ns(*at, *captured.served.get(request).unwrap_or(&Instant::NEVER)));
         let seconds = (after.at - before.at).as_secs_f64();
         let mbit_s = |bytes: u64| bytes as f64 * 8.0 / 1e6 / seconds;
         let thread_cores = |(name, used): (&String, &Duration)| {
@@ -202,6 +212,9 @@ impl Figures {
         };
         Self {
             role,
+            hostile: record.hostile.map(|(hostility, _)| hostility),
+            hostile_datagrams_per_s: record.hostile.map_or(0, |(_, rate)| rate),
+            repair_us: quantiles(repairs),
             members: cast.venue.founders,
             crowd: cast.crowd.len(),
             cores_allowed,
@@ -249,6 +262,7 @@ impl fmt::Display for Figures {
             ("one-thread sendmmsg loop", &self.plain_loop_us),
             ("head start from the sender", &bursts.head_start_us),
             ("hand-over", &self.hand_over_us),
+            ("answer to a fetch", &self.repair_us),
             ("added delay", &self.added_delay_us),
         ];
         for (name, Quantiles { count, p50, p90, p99, p999, max }) in rows {
@@ -275,6 +289,9 @@ impl fmt::Display for Figures {
             "  {:.0} Mbit/s in, {:.0} Mbit/s out in {:.0} packets/s",
             self.mbit_s_in, self.mbit_s_out, self.packets_per_s_out
         )?;
+        if let Some(hostility) = self.hostile {
+            writeln!(f, "  colluders: {hostility:?}, {} datagrams/s", self.hostile_datagrams_per_s)?;
+        }
         let Orders { from_peers, own, refused, unconfirmed, missing, wrong } = orders;
         writeln!(
             f,

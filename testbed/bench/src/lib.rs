@@ -8,6 +8,8 @@ mod capture;
 mod cast;
 mod feed;
 mod figures;
+mod greeting;
+mod hostile;
 mod peers;
 mod run;
 mod script;
@@ -21,6 +23,7 @@ use evencast_world::Flow;
 use serde::Serialize;
 
 pub use figures::Figures;
+pub use hostile::Hostility;
 pub use run::run;
 
 #[derive(clap::Args, Clone, Debug, Serialize)]
@@ -32,6 +35,9 @@ pub struct Options {
     /// Which nodes to run, one after another
     #[arg(long, value_enum, value_delimiter = ',', default_value = "ordinary,ordinary-even,busiest")]
     pub role: Vec<Role>,
+    /// Makes 15% of the members collude, and runs each node against each of these in turn
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub hostile: Vec<Hostility>,
     /// Members of the venue, a quarter of them in one metro
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u16).range(100..=20_000))]
     pub nodes: u16,

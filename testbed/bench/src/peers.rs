@@ -4,20 +4,19 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Mutex, OnceLock};
+use std::sync::{Mutex, RwLock};
 use std::time::Duration;
 
-use evencast_proto::crypto::Parties;
-use evencast_proto::keys::{HelloKey, prologue};
 use evencast_proto::seal;
 use evencast_proto::wire::hello::{Hello, KeyHint, Step};
 use evencast_proto::wire::{Datagram, ENVELOPE_BYTES, Envelope, Frame, Lane, Recovered};
-use evencast_proto::{MAX_DATAGRAM_BYTES, Production, Suite};
+use evencast_proto::{MAX_DATAGRAM_BYTES, Production, SecretKey, Suite};
 use evencast_sys::host::{LinkSocket, NextHop, clock, packet_header};
 use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::cast::Cast;
+use crate::greeting::Greeter;
 use crate::subject::Booking;
 
 /// A witness gathers its acknowledgements for this long.
@@ -28,9 +27,19 @@ pub const FRAMING_BYTES: u64 = 38;
 
 struct Session {
     address: SocketAddrV4,
-    cipher: OnceLock<<Production as Suite>::Cipher>,
+    greeter: Greeter,
+    cipher: RwLock<Option<<Production as Suite>::Cipher>>,
     counters: [AtomicU64; 3],
 }
+
+impl Session {
+    fn cipher(&self) -> Option<<Production as Suite>::Cipher> {
+        self.cipher.read().expect("no holder panics").clone()
+    }
+}
+
+/// A peer's fetch of one batch: the peer, the publisher and the batch's end.
+pub type Request = (NodeId, NodeId, u64);
 
 pub struct Peers<'a> {
     cast: &'a Cast,
@@ -48,10 +57,15 @@ pub struct Peers<'a> {
 impl<'a> Peers<'a> {
     pub fn new(cast: &'a Cast, to_subject: NextHop) -> std::io::Result<Self> {
         let members = || cast.roster.members();
-        let session = |address| Session { address, cipher: OnceLock::new(), counters: Default::default() };
+        let session = |id, address| Session {
+            address,
+            greeter: Greeter::new(cast, id),
+            cipher: RwLock::default(),
+            counters: Default::default(),
+        };
         Ok(Self {
             cast,
-            sessions: members().map(|member| session(member.address)).collect(),
+            sessions: members().map(|member| session(member.id, member.address)).collect(),
             by_address: members().map(|member| (*member.address.ip(), member.id)).collect(),
             socket: LinkSocket::open()?,
             to_subject,
@@ -83,12 +97,22 @@ impl<'a> Peers<'a> {
         let counter = session.counters[lane as usize - 1].fetch_add(1, Ordering::Relaxed) + 1;
         let mut datagram = [0; MAX_DATAGRAM_BYTES];
         let length = seal::seal::<Production>(
-            session.cipher.get()?,
+            &session.cipher()?,
             Envelope { lane, from, counter },
             frames,
             &mut datagram,
         );
         Some(self.packet(from, &datagram[..length]))
+    }
+
+    pub fn secret(&self, id: NodeId) -> &SecretKey {
+        &self.sessions[id.index()].greeter.secret
+    }
+
+    /// The packet in which the colluder `from` offers a handshake, in its own name or another's.
+    pub fn offer(&self, from: NodeId, named: NodeId) -> Vec<u8> {
+        let key = KeyHint::of(&self.secret(named).public());
+        self.packet(from, &self.sessions[from.index()].greeter.offer(named, key))
     }
 
     /// The packet is in the subject's socket when this returns.
@@ -115,11 +139,18 @@ pub struct Responder<'a> {
     due: BinaryHeap<Reverse<(Instant, NodeId, Answer)>>,
     /// By id, for the subject's witnesses: when each may next acknowledge.
     next_ack: Vec<Option<Instant>>,
+    /// When the last piece left, for each batch that an honest peer fetched.
+    pub served: FxHashMap<Request, Instant>,
 }
 
 impl<'a> Responder<'a> {
     pub fn new(peers: &'a Peers<'a>) -> Self {
-        Self { peers, due: BinaryHeap::new(), next_ack: vec![None; peers.sessions.len()] }
+        Self {
+            peers,
+            due: BinaryHeap::new(),
+            next_ack: vec![None; peers.sessions.len()],
+            served: FxHashMap::default(),
+        }
     }
 
     pub fn send_due(&mut self) {
@@ -136,7 +167,7 @@ impl<'a> Responder<'a> {
 
     pub fn handle(&mut self, now: Instant, peer: NodeId, kind: Datagram, datagram: &[u8]) {
         match kind {
-            Datagram::Hello(hello) => self.greet(now, peer, &hello),
+            Datagram::Hello(hello) => _ = self.greet(now, peer, &hello),
             Datagram::Sealed(envelope) if envelope.lane == Lane::Control => {
                 self.open(now, peer, envelope, datagram);
             }
@@ -150,31 +181,28 @@ impl<'a> Responder<'a> {
         }
     }
 
-    fn greet(&mut self, now: Instant, peer: NodeId, offer: &Hello) {
-        let cast = self.peers.cast;
-        if offer.step != Step::Offer {
-            return;
-        }
-        let (mine, theirs) = (&cast.venue.secret(peer), &cast.venue.secret(cast.subject).public());
-        let prologue = &prologue(cast.roster.name(), cast.subject, peer);
-        // One ephemeral key gives an offer that comes twice the same answer.
-        let (key, noise) = Production::respond(Parties { mine, theirs, prologue }, [1; 32], &offer.noise)
-            .expect("the subject is honest");
-        self.peers.sessions[peer.index()].cipher.get_or_init(|| Production::cipher(&key));
-        let key = KeyHint::of(&mine.public());
-        let answer = Hello { from: peer, key, step: Step::Answer, stamp_echo: offer.stamp, noise, ..*offer };
-        let tagger =
-            HelloKey::agree::<Production>(mine, theirs, cast.roster.name()).expect("the key is real");
-        self.due.push(Reverse((now + cast.round_trip(peer), peer, Answer::Hello(tagger.datagram(&answer)))));
+    fn greet(&mut self, now: Instant, peer: NodeId, hello: &Hello) -> Option<()> {
+        let session = &self.peers.sessions[peer.index()];
+        let (key, reply) = match hello.step {
+            Step::Offer => session.greeter.answer(hello).map(|(key, answer)| (key, Answer::Hello(answer)))?,
+            Step::Answer => {
+                let greeted = Frame::Greeted { stamp_echo: hello.stamp, stamp: 0 };
+                (session.greeter.finish(hello)?, Answer::Frames(greeted.to_bytes()))
+            }
+            Step::Retry => return None,
+        };
+        *session.cipher.write().expect("no holder panics") = Some(Production::cipher(&key));
+        self.due.push(Reverse((now + self.peers.cast.round_trip(peer), peer, reply)));
+        Some(())
     }
 
     /// The capture cuts datagrams short, so no tag can be checked. The cipher is a stream, and sealing
     /// a second time gives back the first frame, which is all that a peer answers.
     fn open(&mut self, now: Instant, peer: NodeId, envelope: Envelope, datagram: &[u8]) {
-        let Some(cipher) = self.peers.sessions[peer.index()].cipher.get() else { return };
+        let Some(cipher) = self.peers.sessions[peer.index()].cipher() else { return };
         let (sealed, mut opened) = (&datagram[ENVELOPE_BYTES..], [0; MAX_DATAGRAM_BYTES]);
-        seal::seal::<Production>(cipher, envelope, sealed, &mut opened);
-        let mut frames = &opened[ENVELOPE_BYTES..][..sealed.len()];
+        seal::seal::<Production>(&cipher, envelope, sealed, &mut opened);
+        let mut frames = &opened[ENVELOPE_BYTES..];
         if let Some(frame) = Frame::decode(&mut frames) {
             self.handle_frame(now, peer, frame);
         }
@@ -190,6 +218,9 @@ impl<'a> Responder<'a> {
                 if peer.index().is_multiple_of((cast.nearest.len() / WITNESSES).max(4)) {
                     self.answer(now, peer, &Frame::Solicit { end: 0 });
                 }
+            }
+            Frame::Repair { piece } if !self.peers.cast.is_colluder(peer) => {
+                self.served.insert((peer, piece.publisher, piece.end), now);
             }
             Frame::Solicit { end } => self.acknowledge(now, peer, end),
             Frame::Recover { proposal } => {

@@ -22,7 +22,7 @@ use crate::peers::Peers;
 use crate::script::{self, Script};
 use crate::subject::{Booking, CONFIG_FILE, DISTANCES_FILE};
 use crate::usage::Usage;
-use crate::{Options, Role, feed, trader};
+use crate::{Hostility, Options, Role, feed, hostile, trader};
 
 const RING_SLOTS: usize = 16_384;
 /// Enough for every frame that a peer must answer.
@@ -42,20 +42,24 @@ struct Cores {
     subject: Vec<usize>,
     feed: Vec<usize>,
     subscriber: Vec<usize>,
+    colluders: Vec<usize>,
     rest: Vec<usize>,
 }
 
 impl Cores {
-    fn share_out(all: &[usize]) -> Self {
+    fn share_out(all: &[usize], has_colluders: bool) -> Self {
         if all.len() < 6 {
-            return Self { subject: all.into(), feed: all.into(), subscriber: all.into(), rest: all.into() };
+            let [subject, feed, subscriber, colluders, rest] = [(); _].map(|()| all.to_vec());
+            return Self { subject, feed, subscriber, colluders, rest };
         }
-        let (subject, others) = all.split_at((all.len() - 3).min(MOST_SUBJECT_CORES));
+        let pinned = 2 + usize::from(has_colluders);
+        let (subject, others) = all.split_at((all.len() - pinned - 1).min(MOST_SUBJECT_CORES));
         Self {
             subject: subject.into(),
             feed: others[..1].into(),
             subscriber: others[1..2].into(),
-            rest: others[2..].into(),
+            colluders: others[2..3].into(),
+            rest: others[pinned..].into(),
         }
     }
 }
@@ -72,17 +76,21 @@ pub fn run(
     std::fs::create_dir_all(&scratch).with_context(|| format!("cannot make {}", scratch.display()))?;
     evencast_netns::isolate()
         .context("cannot make a user namespace, which the benchmark needs for its private link")?;
-    let cores = Cores::share_out(&evencast_netns::allowed_cores()?);
+    let cores = Cores::share_out(&evencast_netns::allowed_cores()?, !options.hostile.is_empty());
     evencast_netns::pin_thread(0, &cores.subject)?;
     let spawner = Spawner::start(&scratch)?;
     evencast_netns::pin_thread(0, &cores.rest)?;
 
     let mut all = Vec::new();
-    for (&role, number) in options.role.iter().zip(0..) {
+    let hostilities =
+        options.hostile.iter().copied().map(Some).chain(options.hostile.is_empty().then_some(None));
+    let runs =
+        options.role.iter().flat_map(|&role| hostilities.clone().map(move |hostility| (role, hostility)));
+    for ((role, hostility), number) in runs.zip(0..) {
         let dir = scratch.join(format!("{number}"));
         let mut command = subject_command();
         command.arg(&dir).env("EVENCAST_LOG", "error").stdout(Stdio::piped());
-        let stage = Stage { options, role, cores: &cores, spawner: &spawner, dir: &dir };
+        let stage = Stage { options, role, hostility, cores: &cores, spawner: &spawner, dir: &dir };
         all.push(Namespace::create()?.run(|| stage.run(command))??);
         all.last().into_iter().for_each(&mut report);
         std::fs::remove_dir_all(dir)?;
@@ -95,6 +103,7 @@ pub fn run(
 struct Stage<'a> {
     options: &'a Options,
     role: Role,
+    hostility: Option<Hostility>,
     cores: &'a Cores,
     spawner: &'a Spawner,
     dir: &'a Path,
@@ -193,8 +202,11 @@ impl Stage<'_> {
             let start = start.wait().mono;
             let [from, to] =
                 [cast.measured_ns.start, cast.measured_ns.end].map(|ns| start + Duration::from_nanos(ns));
-            let readable = start_on(scope, &self.cores.feed, move || {
-                Ok(feed::play(&cues, peers, cast.venue.orders.len()))
+            let played = start_on(scope, &self.cores.feed, move || Ok(feed::play(&cues, cast, peers)));
+            let attack = self.hostility.map(|hostility| {
+                start_on(scope, &self.cores.colluders, move || {
+                    Ok((hostility, hostile::attack(hostility, cast, peers, start, to)))
+                })
             });
             let received = start_on(scope, &self.cores.subscriber, move || trader::subscribe(cast, to));
             let submitted = scope.spawn(move || trader::publish(cast, start));
@@ -204,7 +216,8 @@ impl Stage<'_> {
             });
             Ok(Record {
                 usage: [before?, after?],
-                readable: join(readable)?,
+                played: join(played)?,
+                hostile: attack.map(join).transpose()?,
                 received: join(received)?,
                 submitted: join(submitted)?,
                 status: trader::status()?,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::body::{Shape, body_name, seal_shards};
-use evencast_proto::wire::{BodyKey, DIGEST_HEADS, Frame, Head, Lane, MAX_GROUP, Piece, Shard};
+use evencast_proto::wire::{BodyKey, DIGEST_HEADS, Fetch, Frame, Head, Lane, MAX_GROUP, Piece, Shard};
 use evencast_proto::{BATCH_EVERY, Production, SecretKey};
 use evencast_types::{Instant, NodeId, Now};
 use evencast_world::Order;
@@ -26,6 +26,10 @@ const SHARDS_EARLIEST: Duration = Duration::from_micros(2_800);
 const SHARDS_LATEST: Duration = Duration::from_micros(2_000);
 const DIGEST_EVERY: Duration = Duration::from_millis(8);
 const DIGEST_LAG: Duration = Duration::from_millis(2);
+
+/// With colluders in the venue, honest feeders lose one copy in this many, and fetch it this long after the next.
+const LOST_ONE_IN: u32 = 100;
+const FETCH_LAG: Duration = Duration::from_millis(2);
 
 /// Before the load, every peer sends this many batches with no orders. The subject is then like a
 /// node that has been up for a while, which has a table for each key.
@@ -46,11 +50,15 @@ pub struct Cue {
     pub frames: Bytes,
     /// The indexes of the orders that it makes readable.
     pub completes: Vec<u64>,
+    /// The publisher and end of the batch that it fetches.
+    pub fetches: Option<(NodeId, u64)>,
 }
 
 struct Publisher {
     key: SecretKey,
     tip: Place,
+    /// The end of the batch before that.
+    before: u64,
     /// When its allowance of direct copies will be whole again.
     direct_full_at: Instant,
 }
@@ -95,6 +103,7 @@ impl<'a> Script<'a> {
         let publisher = |id| Publisher {
             key: cast.venue.secret(id),
             tip: Place::default(),
+            before: 0,
             direct_full_at: Instant::ZERO,
         };
         let (publishers, batches) = (cast.venue.ids().map(publisher).collect(), gather(cast));
@@ -124,7 +133,7 @@ impl<'a> Script<'a> {
 
     fn add(&mut self, at: Instant, from: Option<NodeId>, lane: Lane, frame: &Frame<'_>) -> &mut Cue {
         self.cues += 1;
-        let cue = Cue { at, from, lane, frames: frame.to_bytes(), completes: Vec::new() };
+        let cue = Cue { at, from, lane, frames: frame.to_bytes(), completes: Vec::new(), fetches: None };
         self.pending.entry((at, self.cues)).or_insert(cue)
     }
 
@@ -156,6 +165,7 @@ impl<'a> Script<'a> {
         };
         let batch = draft.sign::<Production>(header, &publisher.key, self.cast.roster.name());
         publisher.tip = batch.receipt().place();
+        let after = std::mem::replace(&mut publisher.before, previous.end);
         self.moved.insert(id, publisher.tip.end);
 
         let timed =
@@ -170,6 +180,17 @@ impl<'a> Script<'a> {
             };
         self.add(at, Some(id), Lane::Timed, &timed).completes =
             orders.iter().map(|order| order.index).collect();
+        if !self.cast.colluders.is_empty() && !orders.is_empty() && self.rng.random_ratio(1, LOST_ONE_IN) {
+            let fetch = Fetch { publisher: id, after, until: previous.end, limit_bytes: 8 << 10 };
+            let cue = self.add(
+                at + FETCH_LAG,
+                None,
+                Lane::Control,
+                &Frame::Receipt { receipt: Box::new(batch.receipt()) },
+            );
+            cue.frames = [&cue.frames[..], &Frame::Fetch { fetch }.to_bytes()].concat().into();
+            cue.fetches = Some((id, previous.end));
+        }
     }
 
     /// Each shard comes through a member of the subject's group, which is now and then the subject.
@@ -182,7 +203,8 @@ impl<'a> Script<'a> {
             self.cast.nearest.iter().copied().take(MAX_GROUP - 1).chain([self.cast.subject]).collect();
         group.retain(|&member| member != publisher);
         group.sort_unstable();
-        let relays: Vec<_> = group.choose_multiple(&mut self.rng, shape.total).copied().collect();
+        let honest: Vec<_> = group.iter().copied().filter(|&id| !self.cast.is_colluder(id)).collect();
+        let relays: Vec<_> = honest.choose_multiple(&mut self.rng, shape.total).copied().collect();
         for ((sealed, index), relay) in
             seal_shards::<Production>(batch.bytes(), shape, key).iter().zip(0..).zip(relays)
         {

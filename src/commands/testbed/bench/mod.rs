@@ -5,6 +5,7 @@ const BENCH_HELP: &str = "\
 Examples:
   evencast bench node --out results
   evencast bench node --role busiest --nodes 10000 --out results
+  evencast bench node --role ordinary --hostile idle,steady --out results
 
 It needs no root and sends nothing on the machine's network. Three cores play the peers and the
 trader, so give it 12 or more. It fails if an order or a copy is lost, wrong or early.";
