@@ -205,7 +205,7 @@ impl Drop for Link {
 
 /// The core's health as a client is told it.
 pub fn client_health(health: evencast_proto::Health) -> Health {
-    let evencast_proto::Health { refusal, fairness, caught_up, cut_off, confirming, disk_ok } = health;
+    let evencast_proto::Health { refusal, fairness, caught_up, cut_off, confirming, disk_ok, .. } = health;
     let fairness = match fairness {
         Readiness::Surveying => Fairness::Surveying,
         Readiness::Fair => Fairness::Fair,

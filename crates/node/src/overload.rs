@@ -76,6 +76,7 @@ mod tests {
         refusal: None,
         fairness: Readiness::Fair,
         caught_up: true,
+        roster_agreed: true,
         cut_off: false,
         confirming: true,
         disk_ok: true,

@@ -48,6 +48,8 @@ impl Peer {
 pub(crate) struct Context {
     pub me: NodeId,
     pub roster: Arc<Roster>,
+    /// The same at members that hold the same seed, members and keys.
+    pub roster_print: u32,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     pub admission: Admission,
@@ -57,7 +59,7 @@ pub(crate) struct Context {
     pub peers_revision: u64,
     /// By id: the most that this host credits, or none if another serves the peer. Empty without posts.
     most_credit_us: Vec<Option<u32>>,
-    /// Members that have just left the roster, and until when their last batches may be fetched.
+    /// Members that have just left the roster, and until when their keys hold for their last batches.
     pub leavers: Vec<(Member, Instant)>,
     pub outbox: VecDeque<(NodeId, Bytes)>,
     secret: [u8; 32],
@@ -70,6 +72,7 @@ impl Context {
             me,
             peers: vec![Peer::default(); roster.id_limit().max(me.index() + 1)],
             roster,
+            roster_print: 0,
             secret: rng.random(),
             rng,
             counters: Counters::default(),
@@ -103,8 +106,9 @@ impl Context {
         self.leavers.iter().map(|(member, _)| member).find(|member| member.id == id)
     }
 
-    pub fn is_publisher(&self, id: NodeId) -> bool {
-        self.roster.member(id).is_some() || self.leaver(id).is_some()
+    /// Whether `id` is a member, or may once have been.
+    pub fn has_chain(&self, id: NodeId) -> bool {
+        id.index() < self.peers.len()
     }
 
     pub fn is_up(&self, id: NodeId) -> bool {

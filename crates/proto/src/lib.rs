@@ -37,5 +37,5 @@ pub use publish::publisher::BATCH_EVERY;
 pub use session::{keys, seal};
 pub use status::{Counters, Health, PeerInfo};
 pub use store::{Mark, Record, Store};
-pub use stream::{LATE_AFTER, fork};
-pub use wire::{MAX_DATAGRAM_BYTES, batch, body};
+pub use stream::LATE_AFTER;
+pub use wire::{MAX_DATAGRAM_BYTES, batch, body, fork};

@@ -9,8 +9,10 @@ pub struct Health {
     /// Why every new order is refused, or none while the node takes orders.
     pub refusal: Option<Refusal>,
     pub fairness: Readiness,
-    /// It has fetched what the venue published while it was away.
+    /// As far as it can tell, it now has all that the venue had a second or two ago.
     pub caught_up: bool,
+    /// Under a third of the peers that it has lately heard from hold other members, keys or another seed.
+    pub roster_agreed: bool,
     pub cut_off: bool,
     /// Its witnesses keep up with its orders.
     pub confirming: bool,
@@ -47,6 +49,10 @@ pub struct Counters {
     pub copies_repeated: u64,
     pub gaps: u64,
     pub forks: u64,
+    /// Taken on their witnesses' word, since the key that signed them has left the roster.
+    pub batches_testified: u64,
+    /// Openings that would have withdrawn orders which their witnesses stand by.
+    pub openings_refused: u64,
     pub sessions: u64,
     pub fetches_sent: u64,
     pub fetches_served: u64,

@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use evencast_types::{Arrival, NodeId, WallTime};
 
-use crate::stream::fork::Fork;
 use crate::wire::batch::Batch;
+use crate::wire::fork::Fork;
 
 /// How many records have been appended since the node started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +24,14 @@ pub enum Record {
     Fork { fork: Box<Fork>, rewind_to: Option<u64> },
 }
 
+impl Record {
+    /// How the batch came, if this record hands over the one of `publisher` with this end.
+    pub fn arrival_of(&self, publisher: NodeId, end: u64) -> Option<Arrival> {
+        let Self::Batch { batch, arrival, .. } = self else { return None };
+        (batch.header().publisher == publisher && batch.header().end() == end).then_some(*arrival)
+    }
+}
+
 /// Appending is the hand-over: subscribers see a record at once, before it is on disk.
 pub trait Store: Send {
     /// Never blocks. The driver calls `handle_durable` once the record is on disk.
@@ -36,6 +44,9 @@ pub trait Store: Send {
     /// Visits in order the retained batches of `publisher`'s chain that end after `after`.
     /// The last batch of a chain is retained for ever, and any other for at least [`crate::ID_MEMORY`].
     fn read(&self, publisher: NodeId, after: u64, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>);
+
+    /// How the retained batch of `publisher`'s chain with this end came.
+    fn arrival(&self, publisher: NodeId, end: u64) -> Option<Arrival>;
 
     /// The last batch of `publisher`'s chain.
     fn last(&self, publisher: NodeId) -> Option<Batch>;

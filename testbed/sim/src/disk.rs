@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
 use evencast_proto::store::{Mark, Record, Store};
-use evencast_types::NodeId;
+use evencast_types::{Arrival, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::archive::{BatchId, Desk};
@@ -229,6 +229,12 @@ impl Store for Disk {
         });
     }
 
+    /// A disk that keeps no records takes every batch to have come on time.
+    fn arrival(&self, publisher: NodeId, end: u64) -> Option<Arrival> {
+        let Some(records) = &self.records else { return Some(Arrival::OnTime) };
+        records.iter().rev().find_map(|record| record.arrival_of(publisher, end))
+    }
+
     fn last(&self, publisher: NodeId) -> Option<Batch> {
         self.tip(publisher).map(|tip| self.desk.archive.shelves().get(tip).batch.clone())
     }
@@ -252,7 +258,7 @@ mod tests {
 
     use evencast_proto::batch::{Draft, Header, Place};
     use evencast_proto::crypto::SecretKey;
-    use evencast_types::{Arrival, OrderId, WallTime};
+    use evencast_types::{OrderId, WallTime};
 
     use super::*;
     use crate::StandIn;

@@ -23,8 +23,6 @@ pub(crate) const FREE: Duration = Duration::from_micros(5);
 /// Each datagram that a frame makes this node send is added to its cost.
 pub(crate) const SEND: Duration = Duration::from_micros(3);
 const DECODING_NS_PER_BYTE: usize = 20;
-/// A signature, by a key that has no table.
-pub(crate) const CHECK: Duration = Duration::from_micros(60);
 /// With what a new session sets off.
 pub(crate) const HANDSHAKE: Cost = Account::Handshake.pays(300_000);
 
@@ -53,6 +51,9 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Pong { heads, .. } => Requests.pays(4_000 + heads.len() * 200),
         Frame::Note { note } => Requests.pays(10_000 + note.len() * 20),
         Frame::Solicit { .. } | Frame::Recover { .. } | Frame::Recovered { .. } => Requests.pays(20_000),
+        Frame::Countersigned { .. } | Frame::Stance { .. } => Requests.pays(2_000),
+        Frame::Testimony { .. } => Requests.pays(10_000),
+        Frame::Contest { .. } | Frame::Inquire { .. } => Requests.pays(60_000),
         Frame::Fork { .. } => Hearsay.pays(6_000),
     }
 }

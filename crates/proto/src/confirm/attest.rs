@@ -1,20 +1,36 @@
-//! This node as a witness: it acknowledges what is on its disk, and tells a publisher that has
-//! just started how far its chain had come.
+//! This node as a witness: it acknowledges what is on its disk, tells a publisher that has just started
+//! how far its chain had come, and defends the orders that it has acknowledged.
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Arrival, Instant, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::confirm::witnesses::OPENING_JUMP;
 use crate::context::Context;
 use crate::store::{Mark, Store};
 use crate::stream::Streams;
+use crate::wire::batch::Header;
 use crate::wire::{Frame, Head, Recovered};
 
 /// The least time between syncs. It is small beside the trip back to the publisher, and it bounds this node's syncs to 40 a second.
 const SYNC_EVERY: Duration = Duration::from_millis(25);
+/// How many of the batches that an opening passes over are looked at.
+const MOST_DEFENDED: usize = 32;
+
+/// What a witness keeps for one publisher.
+#[derive(Default)]
+struct Watch {
+    promised: u64,
+    /// The publisher's running process is known to build on the chain as it is here. Until then the head may be a
+    /// stray from a lost disk, and to acknowledge that would bind this node to defend it.
+    is_current: bool,
+    /// A head that the running process has named, or zero.
+    solicited: u64,
+    acknowledged: u64,
+}
 
 #[derive(Default)]
 pub(crate) struct Attester {
@@ -24,11 +40,28 @@ pub(crate) struct Attester {
     /// Acknowledgements that wait for the disk to reach `mark`.
     syncing: VecDeque<Head>,
     mark: Mark,
-    promises: FxHashMap<NodeId, u64>,
+    watches: FxHashMap<NodeId, Watch>,
 }
 
 impl Attester {
-    pub fn owe(&mut self, now: Instant, publisher: NodeId) {
+    pub fn handle_advance(&mut self, now: Instant, publisher: NodeId, timed: bool) {
+        if timed {
+            self.watches.entry(publisher).or_default().is_current = true;
+        }
+        self.owe(now, publisher);
+    }
+
+    /// The publisher's chain has reached `end`, and `head` here.
+    pub fn handle_solicit(&mut self, now: Instant, publisher: NodeId, end: u64, head: u64) {
+        let watch = self.watches.entry(publisher).or_default();
+        // A witness that lags would never reach a mark that moved on.
+        if watch.solicited <= head {
+            watch.solicited = end;
+        }
+        self.owe(now, publisher);
+    }
+
+    fn owe(&mut self, now: Instant, publisher: NodeId) {
         if let Err(place) = self.owed.binary_search(&publisher) {
             self.owed.insert(place, publisher);
         }
@@ -45,8 +78,14 @@ impl Attester {
         if now < self.timeout() {
             return None;
         }
-        let heads = self.owed.drain(..).map(|publisher| Head { publisher, end: streams.head(publisher).end });
-        self.syncing.extend(heads.filter(|head| head.end > 0));
+        for publisher in self.owed.drain(..) {
+            let (watch, end) = (self.watches.entry(publisher).or_default(), streams.head(publisher).end);
+            watch.is_current = watch.is_current || streams.batch_ending(publisher, watch.solicited).is_some();
+            if watch.is_current && end > 0 {
+                watch.acknowledged = end;
+                self.syncing.push_back(Head { publisher, end });
+            }
+        }
         (self.due, self.synced, self.mark) = (None, now, streams.appended);
         (!self.syncing.is_empty()).then_some(self.mark)
     }
@@ -60,11 +99,37 @@ impl Attester {
     }
 
     pub fn handle_recover(&mut self, context: &mut Context, publisher: NodeId, proposal: u64, head: u64) {
-        let promised = self.promises.entry(publisher).or_default();
-        if proposal >= promised.saturating_add(OPENING_JUMP) {
-            *promised = proposal;
+        let watch = self.watches.entry(publisher).or_default();
+        if proposal >= watch.promised.saturating_add(OPENING_JUMP) {
+            watch.promised = proposal;
         }
-        context
-            .send(publisher, &Frame::Recovered { answer: Recovered { proposal, head, promised: *promised } });
+        (watch.is_current, watch.solicited) = (false, 0);
+        let answer = Recovered { proposal, head, promised: watch.promised };
+        context.send(publisher, &Frame::Recovered { answer });
+    }
+
+    /// Whether `opening` passes over an order, up to `limit`, that this node has acknowledged or had from the
+    /// publisher itself. The log remembers the second, so a restart does not end the defence.
+    pub fn objects_to<L: Store>(&self, streams: &Streams<L>, opening: &Header, limit: u64) -> bool {
+        let publisher = opening.publisher;
+        let acknowledged = self.watches.get(&publisher).map_or(0, |watch| watch.acknowledged);
+        let (mut passed, mut has_more) = (Vec::new(), false);
+        streams.store.read(publisher, opening.previous.end, &mut |batch| {
+            let is_passed = opening.passes_over(batch.header().end()) && batch.header().end() <= limit;
+            has_more = is_passed && passed.len() == MOST_DEFENDED;
+            if !is_passed || has_more {
+                return ControlFlow::Break(());
+            }
+            passed.push(*batch.header());
+            ControlFlow::Continue(())
+        });
+        let is_firm = |end| {
+            end <= acknowledged
+                || matches!(streams.store.arrival(publisher, end), Some(Arrival::OnTime | Arrival::Late))
+        };
+        // A firm batch holds all before it in place.
+        let from_first_order = passed.iter().skip_while(|header| header.count == 0 && !has_more);
+        let head = Some(streams.head(publisher).end).filter(|&end| has_more && opening.passes_over(end));
+        from_first_order.map(Header::end).chain(head).any(is_firm)
     }
 }

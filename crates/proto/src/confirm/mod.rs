@@ -1,4 +1,7 @@
-//! Witnesses' disks confirm a publisher's orders.
+//! Witnesses' disks confirm a publisher's orders, and their word settles what a signature cannot.
 
 pub(crate) mod attest;
+pub(crate) mod contest;
+pub(crate) mod jury;
+pub(crate) mod testimony;
 pub(crate) mod witnesses;

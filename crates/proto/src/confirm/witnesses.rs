@@ -5,6 +5,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now};
 use rand::Rng;
 
+use crate::confirm::jury::witnesses_of;
 use crate::context::{Context, quorum};
 use crate::wire::batch::SEQUENCE_LIMIT;
 use crate::wire::{Frame, Recovered};
@@ -39,7 +40,7 @@ pub(crate) struct Witnesses {
     /// In order of id.
     all: Vec<Witness>,
     recovery: Option<Recovery>,
-    /// Acknowledgements count from here on. A lower one may be of a tail that this run passed over.
+    /// Acknowledgements count from here on. A lower one may be of a tail that this epoch passed over.
     opening: u64,
     confirmed: u64,
     /// Since when a batch that has been sent has gone without any progress in confirmation.
@@ -61,12 +62,7 @@ impl Witnesses {
     }
 
     pub fn follow_roster(&mut self, context: &mut Context) {
-        let count = (context.peer_count() / 4).clamp(48, 128);
-        let mut ids =
-            context.roster.draw(&[b"witnesses", &context.me.0.to_le_bytes()[..]].concat(), count + 1);
-        ids.retain(|&id| id != context.me);
-        ids.truncate(count);
-        ids.sort_unstable();
+        let ids = witnesses_of(&context.roster, context.me);
         self.all.retain(|witness| ids.binary_search(&witness.id).is_ok());
         for (place, id) in ids.into_iter().enumerate() {
             if self.all.get(place).is_none_or(|witness| witness.id != id) {
@@ -135,7 +131,7 @@ impl Witnesses {
         self.get_mut(from).filter(|_| is_current).map(|witness| witness.answer = Some(answer)).is_some()
     }
 
-    /// Returns the first sequence number of this run, once a quorum has promised it and has nothing
+    /// Returns the first sequence number of this epoch, once a quorum has promised it and has nothing
     /// past `head`. That quorum meets every quorum that ever confirmed an order.
     pub fn finish_recovery(&mut self, now: Instant, head: u64, signed: u64) -> Option<u64> {
         let recovery =

@@ -1,6 +1,7 @@
 //! The core: one node's whole protocol, as a state machine. Inputs are `handle_*`, outputs `poll_*`.
 
 mod ahead;
+mod chains;
 #[cfg(feature = "testbed")]
 mod conducted;
 mod echo;
@@ -24,6 +25,7 @@ use rand::Rng;
 use rustc_hash::FxHashMap;
 
 use crate::confirm::attest::Attester;
+use crate::confirm::contest::Contests;
 use crate::confirm::witnesses::Witnesses;
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
@@ -52,7 +54,8 @@ use crate::wire::{Frame, MAX_DATAGRAM_BYTES};
 /// It still attests to no chain that it is behind on.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(45);
 
-/// Nodes take up a roster at different times, so a leaver's last batches reach some only by repair.
+/// Nodes take up a roster at different times, so a leaver's last batches reach some only by repair. After
+/// this long it takes their witnesses' word.
 const LEAVER_GRACE: Duration = Duration::from_secs(30);
 
 pub struct Setup<L> {
@@ -112,6 +115,7 @@ pub struct Core<S: Suite, L> {
     server: Server,
     anti_entropy: AntiEntropy,
     attester: Attester,
+    contests: Contests,
     witnesses: Witnesses,
     publisher: Publisher,
     fleet: Fleet<S>,
@@ -122,7 +126,8 @@ pub struct Core<S: Suite, L> {
     public: PublicKey,
     listed: bool,
     started: Instant,
-    caught_up: bool,
+    /// It has compared every chain with its peers, and fetched what it could. From then on it attests and publishes.
+    has_started: bool,
     wanted: Mark,
     durable: Mark,
     told: Told,
@@ -157,12 +162,13 @@ impl<S: Suite, L: Store> Core<S, L> {
             server: Server::default(),
             anti_entropy: AntiEntropy::new(now.mono, &mut context),
             attester: Attester::default(),
+            contests: Contests::default(),
             witnesses: Witnesses::new(now.mono),
             supplies: FxHashMap::default(),
             spares: Spares::default(),
             listed: false,
             started: now.mono,
-            caught_up: false,
+            has_started: false,
             wanted: Mark::default(),
             durable: Mark::default(),
             told: Told::default(),
@@ -201,6 +207,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.sessions.follow_roster(now, context, old);
         self.streams.follow_roster::<S>(context, old);
         self.witnesses.follow_roster(context);
+        self.anti_entropy.follow_roster(context);
     }
 
     /// Returns the order's sequence number. A retry with the same id returns the first one's.
@@ -242,9 +249,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.server.timeout(),
             self.anti_entropy.timeout(),
             self.witnesses.timeout(),
+            self.contests.timeout(),
             self.publisher.timeout(),
             self.fleet.timeout(),
-            if self.caught_up { self.attester.timeout() } else { Instant::NEVER },
+            if self.has_started { self.attester.timeout() } else { Instant::NEVER },
         ];
         timeouts.into_iter().fold(Instant::NEVER, Instant::min)
     }
@@ -265,15 +273,16 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.sessions.handle_timeout(now.mono, context);
         self.repair.handle_timeout::<S, L>(now, context, streams, neighbours);
         neighbours.handle_timeout(now.mono, context, streams);
-        self.server.handle_timeout::<S, L>(now.mono, context, streams);
+        self.server.handle_timeout(now.mono, context, streams);
         self.locality.handle_timeout(now.mono, context);
         self.anti_entropy.handle_timeout(now.mono, context, streams);
         let head = streams.head(context.me).end;
         self.witnesses.handle_timeout(now, context, head, head.max(self.publisher.unsent_end()));
         self.follow_changes(now.mono);
-        self.caught_up |= !self.anti_entropy.is_sweeping()
-            && (!self.repair.has_backlog() || now.mono > self.started + LONGEST_CATCH_UP);
-        if self.caught_up
+        self.advance_contests(now);
+        self.has_started |= !self.anti_entropy.is_sweeping()
+            && (!self.repair.holds_up_start() || now.mono > self.started + LONGEST_CATCH_UP);
+        if self.has_started
             && let Some(mark) = self.attester.handle_timeout(now.mono, &self.streams)
         {
             self.wanted = self.wanted.max(mark);
@@ -284,7 +293,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     fn try_to_open(&mut self, now: Now) {
         let may_open = !self.publisher.is_open()
-            && self.caught_up
+            && self.has_started
             && self.listed
             && self.streams.store.has_room()
             && self.estimator.readiness() != Readiness::Surveying;
@@ -376,7 +385,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             (!self.listed || self.streams.is_barred(self.context.me), Refusal::Barred),
             (!self.streams.store.has_room(), Refusal::Disk),
             (self.anti_entropy.cut_off, Refusal::CutOff),
-            (!self.caught_up, Refusal::CatchingUp),
+            (!self.has_started, Refusal::CatchingUp),
             (self.estimator.readiness() == Readiness::Surveying, Refusal::Surveying),
             (!self.publisher.is_open(), Refusal::CatchingUp),
         ];
@@ -390,7 +399,11 @@ impl<S: Suite, L: Store> Core<S, L> {
                 Readiness::Fair if self.fleet.is_degraded(&self.context) => Readiness::Degraded,
                 readiness => readiness,
             },
-            caught_up: self.caught_up,
+            caught_up: self.has_started
+                && !(self.repair.is_lagging()
+                    || self.anti_entropy.cut_off
+                    || self.anti_entropy.roster_differs),
+            roster_agreed: !self.anti_entropy.roster_differs,
             cut_off: self.anti_entropy.cut_off,
             confirming: self.witnesses.is_confirming(),
             disk_ok: self.streams.store.has_room(),

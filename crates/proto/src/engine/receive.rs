@@ -1,7 +1,5 @@
 //! From a datagram to the part of the core that it concerns.
 
-use std::time::Duration;
-
 use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
@@ -10,18 +8,14 @@ use crate::context::Guest;
 use crate::crypto::Suite;
 use crate::post::PostNumber;
 use crate::repair::Grounds;
-use crate::repair::anti_entropy::{answer_ping, print};
+use crate::repair::anti_entropy::answer_ping;
 use crate::session::HELLO_STAMP;
 use crate::store::Store;
-use crate::stream::embargo::{EMBARGO, NAMED_AFTER};
-use crate::stream::fork::Fork;
-use crate::stream::{Change, Checked};
+use crate::stream::Checked;
+use crate::stream::embargo::NAMED_AFTER;
 use crate::wire::batch::{Batch, Receipt};
-use crate::wire::{BodyKey, Datagram, Frame, Head, Ping, PrintedHead, Shard};
-
-/// A hole may be only two datagrams that swapped places.
-const REORDER_WAIT: Duration = Duration::from_micros(300);
-const FORK_FAN_OUT: usize = 4;
+use crate::wire::fork::Fork;
+use crate::wire::{BodyKey, Datagram, Frame, Head, Shard};
 
 impl<S: Suite, L: Store> Core<S, L> {
     /// Opens `datagram` in place. `arrived` is the kernel's timestamp.
@@ -107,9 +101,9 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Digest { heads } if self.neighbours.handle_digest(now, from, &heads) => {
                 heads.into_iter().for_each(|head| self.handle_claim(now, from, head, Grounds::Fresh));
             }
-            Frame::Fetch { fetch } if self.context.is_publisher(fetch.publisher) => {
+            Frame::Fetch { fetch } if self.context.has_chain(fetch.publisher) => {
                 self.neighbours.name_due(now, &mut self.streams);
-                self.server.handle_fetch::<S, L>(now, &mut self.context, &self.streams, from, fetch);
+                self.server.handle_fetch(now, &mut self.context, &self.streams, from, fetch);
             }
             Frame::Fetched { fetched } => self.repair.handle_fetched(now, from, fetched),
             Frame::Ping { ping } => {
@@ -129,26 +123,22 @@ impl<S: Suite, L: Store> Core<S, L> {
                     && self.context.handle_stamp(now, from, ping.page, ping.stamp) =>
             {
                 self.context.set_locality(from, locality);
-                self.handle_pong(now, from, ping, &heads);
+                self.handle_round_trip(now, from);
+                self.handle_heads(now, from, ping, &heads);
             }
             Frame::Receipt { receipt } => self.handle_receipt(now, from, *receipt),
-            Frame::Fork { fork } => self.handle_fork(now, from, *fork),
-            Frame::Solicit { end } => {
-                self.context.peers[from.index()].witnessed = true;
-                self.attester.owe(now, from);
-                self.handle_claim(now, from, Head { publisher: from, end }, Grounds::Hearsay);
-            }
+            Frame::Fork { fork } => self.handle_fork(now, from, &fork),
+            Frame::Solicit { end } => self.handle_solicit(now, from, end),
             Frame::Ack { end } => {
                 let head = self.streams.head(self.context.me).end;
                 self.witnesses.handle_ack(now, from, end, head, self.publisher.accepted());
             }
-            Frame::Recover { proposal } => {
-                self.context.peers[from.index()].witnessed = true;
-                let head = self.streams.head(from).end;
-                if self.caught_up && !self.repair.is_behind(from, head) {
-                    self.attester.handle_recover(&mut self.context, from, proposal, head);
-                }
-            }
+            Frame::Inquire { head } => self.handle_inquire(now, from, head),
+            Frame::Testimony { receipt } => self.handle_testimony(arrived, from, &receipt),
+            Frame::Countersigned { receipt } => self.repair.inquiries.handle_countersigned(from, *receipt),
+            Frame::Contest { opening } => self.handle_contest(now, from, &opening),
+            Frame::Stance { stance } => self.handle_stance(arrived, from, stance),
+            Frame::Recover { proposal } => self.handle_recover(from, proposal),
             Frame::Recovered { answer } if self.witnesses.handle_recovered(from, answer) => {
                 self.handle_claim(
                     now,
@@ -197,45 +187,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         );
     }
 
-    /// Whether this node follows `publisher`'s chain from what others send. Once it publishes, it leads its own.
-    fn follows(&self, publisher: NodeId) -> bool {
-        self.context.is_publisher(publisher)
-            && !self.streams.is_barred(publisher)
-            && !(publisher == self.context.me && self.publisher.is_open())
-    }
-
-    fn handle_claim(&mut self, due: Instant, from: NodeId, head: Head, grounds: Grounds) {
-        let Head { publisher, end } = head;
-        let is_ahead = publisher.index() < self.context.peers.len() && end > self.streams.head(publisher).end;
-        if is_ahead && self.follows(publisher) {
-            self.repair.claim(due, head, from, grounds);
-        }
-    }
-
-    fn handle_pong(&mut self, now: Instant, from: NodeId, ping: Ping, heads: &[PrintedHead]) {
-        self.handle_round_trip(now, from);
-        let grounds = if self.anti_entropy.is_sweeping() { Grounds::Start } else { Grounds::Hearsay };
-        self.anti_entropy.handle_pong(from, ping.page);
-        let mut has_sent_receipt = false;
-        for &PrintedHead { publisher, end, print: theirs } in heads {
-            if publisher.index() >= self.context.peers.len() {
-                continue;
-            }
-            self.handle_claim(now, from, Head { publisher, end }, grounds);
-            let head = self.streams.head(publisher);
-            let differs = head.end == end && theirs != 0 && theirs != print(&head.hash, ping.salt);
-            if differs
-                && !has_sent_receipt
-                && !self.streams.is_barred(publisher)
-                && self.streams.released(now, publisher, EMBARGO) == end
-                && let Some(receipt) = self.streams.head_receipt(publisher)
-            {
-                self.context.send(from, &Frame::Receipt { receipt: Box::new(receipt) });
-                has_sent_receipt = true;
-            }
-        }
-    }
-
     fn handle_receipt(&mut self, now: Instant, from: NodeId, theirs: Receipt) {
         let publisher = theirs.header.publisher;
         if self.context.roster.member(publisher).is_none() {
@@ -246,18 +197,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let Some(mine) = self.streams.batch_after(publisher, theirs.header.previous.end) else { return };
         self.charge(now, from, cost::of_reading(mine.bytes().len()));
         if let Some(fork) = Fork::between(mine.receipt(), theirs) {
-            self.handle_fork(now, from, fork);
-        }
-    }
-
-    fn handle_fork(&mut self, now: Instant, from: NodeId, fork: Fork) {
-        if self.streams.is_news(&fork)
-            && self.streams.store.has_room()
-            && self.context.admit(now, from, cost::PROOF)
-            && fork.is_signed::<S>(&self.context.roster)
-        {
-            self.streams.record_fork(&mut self.context, fork, None);
-            self.follow_changes(now);
+            self.handle_fork(now, from, &fork);
         }
     }
 
@@ -292,10 +232,10 @@ impl<S: Suite, L: Store> Core<S, L> {
                     .context
                     .leaver(publisher)
                     .is_some_and(|it| receipt.is_signed_by::<S>(roster.name(), it.keys.iter()));
-            if !is_signed && (timed || !receipt.is_signed_by_former_key::<S>(roster)) {
+            if !is_signed && (timed || !self.take_unproven(arrived.mono, from, &batch, &receipt)) {
                 self.context.counters.dropped_bad_signature += 1;
                 self.charge(arrived.mono, from, fine);
-            } else if is_signed || self.streams.takes_former_key::<S>(roster, &header) {
+            } else if is_signed {
                 if timed {
                     self.estimator.handle_arrival(arrived.mono, publisher, header.count, late_ns);
                 }
@@ -306,43 +246,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                     Checked { hash: receipt.hash(), batch, timed },
                 );
                 self.follow_changes(arrived.mono);
-            } else {
-                self.charge(arrived.mono, from, fine);
             }
         }
-    }
-
-    pub(super) fn follow_changes(&mut self, now: Instant) {
-        let Self { context, streams, .. } = self;
-        let mut changes = std::mem::take(&mut streams.changes);
-        for change in changes.drain(..) {
-            match change {
-                Change::Advanced { publisher, .. } if publisher == context.me => {
-                    if self.publisher.is_open() {
-                        self.witnesses.handle_released(now, streams.head(publisher).end);
-                    }
-                }
-                Change::Advanced { publisher, timed } => {
-                    if context.peers[publisher.index()].witnessed {
-                        self.attester.owe(now, publisher);
-                    }
-                    if self.leases.handle_advance(now, publisher, timed) {
-                        context.send(publisher, &Frame::Unserved {});
-                    }
-                    if timed {
-                        self.neighbours.handle_copy(now);
-                    }
-                }
-                Change::Stalled { publisher } => self.repair.handle_hole(now + REORDER_WAIT, publisher),
-                Change::Forked { publisher } => {
-                    let peers = context.sample(FORK_FAN_OUT).into_iter().chain(self.neighbours.followers());
-                    context.send_to_all(
-                        peers,
-                        &Frame::Fork { fork: Box::new(streams.forks()[&publisher].clone()) },
-                    );
-                }
-            }
-        }
-        streams.changes = changes;
     }
 }

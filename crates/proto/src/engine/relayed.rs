@@ -29,7 +29,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             None => Body::Short,
         };
         // A node that has just started has no sessions with its relays yet.
-        if self.caught_up {
+        if self.has_started {
             let requests = self.supplies.entry(publisher).or_default().handle_key(now, key.end, body);
             if requests.bypass {
                 self.context.counters.bypasses_asked += 1;

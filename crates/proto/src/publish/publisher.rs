@@ -102,6 +102,10 @@ impl Publisher {
         self.first.is_some()
     }
 
+    pub fn secret(&self) -> &SecretKey {
+        &self.secret
+    }
+
     pub fn accepted(&self) -> u64 {
         self.accepted
     }
@@ -116,7 +120,7 @@ impl Publisher {
         self.syncing.back().map(|syncing| syncing.mark)
     }
 
-    /// Starts this run at `first`, after the recovered chain and whatever the log held back from it.
+    /// Opens this epoch at `first`, after the recovered chain and whatever the log held back from it.
     pub fn open<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>, first: u64) {
         let (now, me) = (signing.now.mono, signing.context.me);
         let mut remember =
@@ -131,7 +135,9 @@ impl Publisher {
             if batch.header().previous == self.tip {
                 remember(&batch);
                 self.tip = batch.receipt().place();
-                held_back.push((batch, self.tip.hash));
+                // The key may have been replaced since, and peers take a timed copy under no other.
+                let signature = S::sign(&self.secret, &batch.receipt().digest(signing.context.roster.name()));
+                held_back.push((batch.with_signature(&signature), self.tip.hash));
             }
         }
         self.planner.audience.refresh(signing.context, signing.estimator);
@@ -147,7 +153,7 @@ impl Publisher {
             });
         }
         (self.first, self.opening) = (Some(first), first);
-        // An empty batch gives the witnesses something of this run to acknowledge, which confirms all before it.
+        // An empty batch gives the witnesses something of this epoch to acknowledge, which confirms all before it.
         if self.tip.end > 0 {
             self.close::<S, L>(signing);
         }

@@ -1,10 +1,11 @@
 //! Pings to random peers. Their answers list chain heads, a page at a time, and so catch whatever
 //! near neighbours missed. Their silence shows that this node is cut off.
 
+use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Roster};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use smallvec::SmallVec;
@@ -15,7 +16,7 @@ use crate::session::seal::first_word;
 use crate::store::Store;
 use crate::stream::Streams;
 use crate::stream::embargo::EMBARGO;
-use crate::stream::fork::ForkKind;
+use crate::wire::fork::{Fork, ForkKind};
 use crate::wire::{Frame, PAGE_HEADS, Ping, PrintedHead};
 
 // These three add up to well under a second: the longest that a cut-off node can take to notice.
@@ -28,6 +29,10 @@ const NO_PAGE: u16 = u16::MAX - 1;
 /// A starting node compares each page with a quorum of this many peers.
 const SWEEP_PEERS: usize = 12;
 const FORKS_PER_PONG: usize = 2;
+/// With 15% lying, a third of so many peers lie once in 10,000 times.
+const ROSTERS_COMPARED: usize = 64;
+/// A ping this late shows that the node was paused.
+const PAUSE: Duration = Duration::from_secs(1);
 
 struct RollCall {
     absent: Vec<NodeId>,
@@ -47,6 +52,10 @@ pub(crate) struct AntiEntropy {
     pub cut_off: bool,
     /// Who has answered for each page since the start. Empty once all have enough.
     sweep: Vec<SmallVec<[NodeId; 8]>>,
+    /// The last peers to answer, each with the print of its roster.
+    rosters: VecDeque<(NodeId, u32)>,
+    /// A third of those hold another roster.
+    pub roster_differs: bool,
 }
 
 impl AntiEntropy {
@@ -59,6 +68,8 @@ impl AntiEntropy {
             roll_call: None,
             cut_off: false,
             sweep: vec![SmallVec::new(); pages(context).into()],
+            rosters: VecDeque::new(),
+            roster_differs: false,
         }
     }
 
@@ -70,13 +81,22 @@ impl AntiEntropy {
         self.roll_call.as_ref().map_or(self.next_ping, |call| call.until.min(self.next_ping))
     }
 
-    pub fn handle_timeout<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
+    pub fn handle_timeout<L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &mut Streams<L>,
+    ) {
         if self.roll_call.take_if(|call| call.until <= now).is_some() {
             self.cut_off = true;
         }
         if now < self.next_ping {
             return;
         }
+        let is_away = self.cut_off || self.is_sweeping() || now > self.next_ping + PAUSE;
+        streams.present_since = streams.present_since.or(Some(now)).filter(|_| !is_away);
+        let others = self.rosters.iter().filter(|&&(_, print)| print != context.roster_print).count();
+        self.roster_differs = others > 0 && 3 * others >= context.peer_count().min(ROSTERS_COMPARED);
         self.next_ping = now + PING_EVERY;
         let waiting = self.unanswered.len();
         self.unanswered.retain(|&mut (.., sent)| now < sent + PING_PATIENCE);
@@ -110,8 +130,27 @@ impl AntiEntropy {
         }
     }
 
+    /// What peers said before tells nothing of the roster that this node has just taken up.
+    pub fn follow_roster(&mut self, context: &mut Context) {
+        let mut hasher = blake3::Hasher::new_keyed(context.roster.seed());
+        for member in context.roster.members() {
+            hasher.update(&member.id.0.to_le_bytes());
+            for key in &member.keys {
+                hasher.update(&key.0);
+            }
+        }
+        context.roster_print = first_word(&hasher.finalize()) as u32;
+        self.rosters.clear();
+        self.roster_differs = false;
+    }
+
     /// Call it for a pong whose stamp holds.
-    pub fn handle_pong(&mut self, peer: NodeId, page: u16) {
+    pub fn handle_pong(&mut self, peer: NodeId, Ping { page, roster, .. }: Ping) {
+        if page != NO_PAGE {
+            self.rosters.retain(|&(other, _)| other != peer);
+            self.rosters.truncate(ROSTERS_COMPARED - 1);
+            self.rosters.push_front((peer, roster));
+        }
         if let Some(place) = self.unanswered.iter().position(|it| (it.0, it.1) == (peer, page)) {
             self.unanswered.remove(place);
         }
@@ -136,26 +175,36 @@ fn pages(context: &Context) -> u16 {
     context.peers.len().div_ceil(PAGE_HEADS) as u16
 }
 
-fn page_ids(context: &Context, page: u16) -> Option<RangeInclusive<NodeId>> {
+pub(crate) fn page_ids(context: &Context, page: u16) -> Option<RangeInclusive<NodeId>> {
     let first = usize::from(page) * PAGE_HEADS;
     let end = (first + PAGE_HEADS).min(context.peers.len());
     (first < end).then(|| NodeId(first as u16)..=NodeId((end - 1) as u16))
 }
 
 fn ping<L: Store>(now: Instant, context: &mut Context, streams: &Streams<L>, peer: NodeId, page: u16) {
-    let forks = page_ids(context, page).map_or(0, |ids| fork_checksum(streams, ids));
-    let ping = Ping { stamp: context.stamp(now, peer, page), page, salt: context.rng.random(), forks };
+    let forks = page_ids(context, page).map_or(0, |ids| fork_checksum(&context.roster, streams, ids));
+    let ping =
+        Ping { stamp: context.stamp(now, peer, page), page, salt: context.rng.random(), forks, roster: 0 };
     context.send(peer, &Frame::Ping { ping });
 }
 
 /// A ping that asks for nothing but its answer.
 pub(crate) fn time(now: Instant, context: &mut Context, peer: NodeId) {
-    let ping = Ping { stamp: context.stamp(now, peer, NO_PAGE), page: NO_PAGE, salt: 0, forks: 0 };
+    let ping = Ping { stamp: context.stamp(now, peer, NO_PAGE), page: NO_PAGE, salt: 0, forks: 0, roster: 0 };
     context.send(peer, &Frame::Ping { ping });
 }
 
-fn fork_checksum<L: Store>(streams: &Streams<L>, ids: RangeInclusive<NodeId>) -> u64 {
-    streams.forks().range(ids).fold(0, |sum, (id, fork)| {
+/// Nobody can check a proof against a member that has left, so those are not passed on.
+fn live_forks<'a, L: Store>(
+    roster: &'a Roster,
+    streams: &'a Streams<L>,
+    ids: RangeInclusive<NodeId>,
+) -> impl Iterator<Item = (&'a NodeId, &'a Fork)> {
+    streams.forks().range(ids).filter(|(id, _)| roster.member(**id).is_some())
+}
+
+fn fork_checksum<L: Store>(roster: &Roster, streams: &Streams<L>, ids: RangeInclusive<NodeId>) -> u64 {
+    live_forks(roster, streams, ids).fold(0, |sum, (id, fork)| {
         let rank = match fork.kind() {
             ForkKind::Abandoned { resumed_at } => resumed_at,
             ForkKind::Equivocated => u64::MAX,
@@ -190,11 +239,12 @@ pub(crate) fn answer_ping<L: Store>(
                 print: if head.end == end { print(&head.hash, ping.salt) } else { 0 },
             });
         }
-        if ping.forks != fork_checksum(streams, ids.clone()) {
-            for (_, fork) in streams.forks().range(ids).choose_multiple(&mut context.rng, FORKS_PER_PONG) {
-                context.send(to, &Frame::Fork { fork: Box::new(fork.clone()) });
+        if ping.forks != fork_checksum(&context.roster, streams, ids.clone()) {
+            let forks = live_forks(&context.roster, streams, ids).map(|(_, fork)| Box::new(fork.clone()));
+            for fork in forks.choose_multiple(&mut context.rng, FORKS_PER_PONG) {
+                context.send(to, &Frame::Fork { fork });
             }
         }
     }
-    context.send(to, &Frame::Pong { ping, locality, heads });
+    context.send(to, &Frame::Pong { ping: Ping { roster: context.roster_print, ..ping }, locality, heads });
 }

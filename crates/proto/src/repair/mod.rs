@@ -1,8 +1,16 @@
 //! Fetches what this node lacks, from whoever is nearest and will give it.
+//!
+//! Each chain with something missing has a `want`. It is `live` repair while a copy has just been lost, and
+//! `catch_up` when much is missing. `retention` gives up what the venue no longer has.
 
 pub(crate) mod anti_entropy;
 pub(crate) mod neighbours;
 
+mod catch_up;
+mod claims;
+mod lag;
+mod live;
+mod retention;
 mod serve;
 mod want;
 
@@ -13,6 +21,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now};
 use rustc_hash::FxHashMap;
 
+use crate::confirm::testimony::Inquiries;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::repair::neighbours::Neighbours;
@@ -20,100 +29,123 @@ use crate::store::Store;
 use crate::stream::Streams;
 use crate::wire::{Fetched, Head};
 
+pub(crate) use claims::Grounds;
+use claims::Trust;
+use lag::Lag;
 pub(crate) use serve::Server;
-use want::Want;
+use want::{Room, Want};
 
-/// Enough for a chain to catch up from the far side of the world at several times the venue's usual rate.
-const MAX_WINDOW_BYTES: u32 = 4 << 20;
-/// The most that a source sends at once.
-const SLICE_BYTES: u32 = 64 << 10;
-/// What all sources together may send at once. It is well under a socket's buffer, so that catching
-/// up does not push out timed copies.
+/// What all sources together may send at once, and twice that for live repair. It is well under a socket's
+/// buffer, so that catching up does not push out timed copies.
 const IN_FLIGHT_BYTES: u32 = 1 << 20;
+const DRAIN_EVERY: Duration = Duration::from_micros(200);
 const QUEUE_RETRY: Duration = Duration::from_millis(20);
-/// A backlog that fails this often in a row stops holding up the start, though the node still will not attest to it.
-const STUCK_AFTER_FAILURES: u32 = 6;
-
-/// Why a claim was heard.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Grounds {
-    /// This node has just started, and asked.
-    Start,
-    /// A feeder has just had the batch, or its timed key has come here.
-    Fresh,
-    Hearsay,
-}
 
 #[derive(Default)]
 pub(crate) struct Repair {
+    pub inquiries: Inquiries,
     wants: FxHashMap<NodeId, Want>,
     /// May hold times that have since changed.
     timers: BinaryHeap<Reverse<(Instant, NodeId)>>,
     in_flight_bytes: u32,
-    backlog: usize,
+    holding_up_start: usize,
+    trust: Trust,
+    lag: Lag,
 }
 
 impl Repair {
-    pub fn has_backlog(&self) -> bool {
-        self.backlog > 0
+    pub fn holds_up_start(&self) -> bool {
+        self.holding_up_start > 0
+    }
+
+    /// Whether most peers have had, for a second or more, batches that this node lacks.
+    pub fn is_lagging(&self) -> bool {
+        !self.lag.behind.is_empty()
     }
 
     /// Whether peers reported more of `publisher`'s chain, as this node started, than it has now.
     pub fn is_behind(&self, publisher: NodeId, head: u64) -> bool {
-        self.wants.get(&publisher).is_some_and(|want| want.backlog_claims(head) > 0)
+        self.wants.get(&publisher).is_some_and(|want| want.claims.at_start(head) > 0)
+    }
+
+    /// Whether source after source has given nothing that could be taken.
+    pub fn is_dry(&self, publisher: NodeId) -> bool {
+        self.wants.get(&publisher).is_some_and(|want| want.catch_up.is_dry())
+    }
+
+    /// Counts a batch with no good signature against what the round has asked for.
+    pub fn has_room_for_unproven(&mut self, publisher: NodeId, bytes: usize) -> bool {
+        self.wants.get_mut(&publisher).is_some_and(|want| {
+            let left = want.unproven_bytes;
+            want.unproven_bytes = left.saturating_sub(bytes as u32);
+            left > 0
+        })
     }
 
     pub fn expects(&self, publisher: NodeId, from: NodeId) -> bool {
         self.wants.get(&publisher).is_some_and(|want| want.expects(from))
     }
 
-    /// A batch of `publisher` waits behind a hole.
-    pub fn handle_hole(&mut self, due: Instant, publisher: NodeId) {
-        if let Some(want) = self.wants.get_mut(&publisher)
-            && want.drop_blind_round()
-        {
-            want.due = due;
-            self.timers.push(Reverse((due, publisher)));
-        }
-        self.want(due, publisher);
-    }
-
-    /// Looks into `publisher`'s chain at `due`, unless that is under way already.
-    fn want(&mut self, due: Instant, publisher: NodeId) {
-        let want = self.wants.entry(publisher).or_insert_with(Want::idle);
-        if want.is_idle() && due < want.due {
-            want.due = due;
-            self.timers.push(Reverse((due, publisher)));
-        }
+    /// A batch waits behind a hole that begins at `head`.
+    pub fn handle_hole(&mut self, due: Instant, Head { publisher, end }: Head) {
+        self.wants.entry(publisher).or_insert_with(|| Want::new(due)).handle_hole(end);
+        self.wake_if_idle(due, publisher);
     }
 
     pub fn claim(&mut self, due: Instant, Head { publisher, end }: Head, peer: NodeId, grounds: Grounds) {
-        let want = self.wants.entry(publisher).or_insert_with(Want::idle);
-        want.claim(peer, end, grounds == Grounds::Fresh, grounds == Grounds::Start);
-        if grounds == Grounds::Start {
-            self.backlog += usize::from(!std::mem::replace(&mut want.backlog, true));
+        if grounds != Grounds::Start && !self.trust.believes(due, peer) {
+            return;
         }
-        self.want(due, publisher);
+        let want = self.wants.entry(publisher).or_insert_with(|| Want::new(due));
+        want.handle_claim(peer, end, grounds);
+        if grounds == Grounds::Start {
+            self.holding_up_start += usize::from(!std::mem::replace(&mut want.holds_up_start, true));
+        }
+        self.wake_if_idle(due, publisher);
+    }
+
+    fn wake_if_idle(&mut self, due: Instant, publisher: NodeId) {
+        if self.wants.get(&publisher).is_some_and(|want| want.is_idle() && due < want.due)
+            && !self.inquiries.is_open(publisher)
+        {
+            self.wake(due, publisher);
+        }
+    }
+
+    /// Looks into `publisher`'s chain again at `due`.
+    pub fn wake(&mut self, due: Instant, publisher: NodeId) {
+        if let Some(want) = self.wants.get_mut(&publisher) {
+            want.due = due;
+            self.timers.push(Reverse((due, publisher)));
+        }
     }
 
     pub fn forget(&mut self, publisher: NodeId) {
         if let Some(want) = self.wants.remove(&publisher) {
             self.in_flight_bytes -= want.in_flight_bytes;
-            self.backlog -= usize::from(want.backlog);
+            self.holding_up_start -= usize::from(want.holds_up_start);
+            self.inquiries.forget(publisher);
+            self.lag.behind.retain(|&other| other != publisher);
         }
+        assert!(!self.wants.is_empty() || (self.in_flight_bytes, self.holding_up_start) == (0, 0));
     }
 
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
-        if let Some(want) = self.wants.get_mut(&fetched.publisher)
-            && let Some(due) = want.handle_fetched(now, from, fetched)
+        let publisher = fetched.publisher;
+        self.lag.handle_fetched(from, fetched);
+        if let Some(due) = self.wants.get_mut(&publisher).and_then(|it| it.handle_fetched(now, from, fetched))
+            && !self.inquiries.is_open(publisher)
         {
-            want.due = due;
-            self.timers.push(Reverse((due, fetched.publisher)));
+            self.wake(due, publisher);
         }
     }
 
-    pub fn timeout(&self) -> Instant {
+    fn next_want(&self) -> Instant {
         self.timers.peek().map_or(Instant::NEVER, |Reverse((due, _))| *due)
+    }
+
+    pub fn timeout(&self) -> Instant {
+        self.next_want().min(self.lag.due)
     }
 
     pub fn handle_timeout<S: Suite, L: Store>(
@@ -123,41 +155,73 @@ impl Repair {
         streams: &mut Streams<L>,
         neighbours: &mut Neighbours,
     ) {
-        while self.timeout() <= now.mono
+        while self.next_want() <= now.mono
             && let Some(Reverse((due, publisher))) = self.timers.pop()
         {
             let Some(want) = self.wants.get_mut(&publisher).filter(|want| want.due == due) else { continue };
             self.in_flight_bytes -= std::mem::take(&mut want.in_flight_bytes);
-            if streams
-                .holes(publisher)
-                .next()
-                .is_some_and(|hole| want.is_past_retention(context, publisher, hole))
+            // A round that brought batches under a key that has gone is judged once the witnesses have spoken.
+            let inquiry = (!self.inquiries.close::<S, L>(now, context, streams, publisher))
+                .then(|| self.inquiries.open(now.mono, context, streams, publisher));
+            match inquiry
+                .flatten()
+                .or_else(|| self.advance::<S, L>(now, context, streams, neighbours, publisher))
             {
-                streams.skip_hole::<S>(now, context, publisher);
-                want.start_afresh();
+                Some(due) => self.wake(due, publisher),
+                None => {
+                    self.forget(publisher);
+                    streams.forget_waiting(publisher);
+                }
             }
-            let head = streams.head(publisher).end;
-            want.review(now.mono, context, head, neighbours);
-            if want.backlog_claims(head) == 0 || want.failures >= STUCK_AFTER_FAILURES {
-                self.backlog -= usize::from(std::mem::take(&mut want.backlog));
-            }
-            let is_gone = streams.is_barred(publisher) || !context.is_publisher(publisher);
-            if is_gone || !(want.has_claims() || streams.has_waiting(publisher)) {
-                self.forget(publisher);
-                streams.forget_waiting(publisher);
-                continue;
-            }
-
-            let room_bytes = IN_FLIGHT_BYTES * if want.is_urgent() { 2 } else { 1 };
-            let may_ask = streams.store.has_room()
-                && streams.is_within_rate(now.mono, publisher)
-                && self.in_flight_bytes + want.next_slice_bytes() <= room_bytes;
-            if !(may_ask && want.ask(now.mono, context, neighbours, streams, publisher, self.in_flight_bytes))
-            {
-                want.due = now.mono + QUEUE_RETRY;
-            }
-            self.in_flight_bytes += want.in_flight_bytes;
-            self.timers.push(Reverse((want.due, publisher)));
         }
+        if self.lag.due <= now.mono {
+            let wanted = self.wants.iter().map(|(&publisher, want)| (publisher, want.since));
+            self.lag.handle_timeout(now.mono, context, streams, wanted);
+        }
+    }
+
+    /// Ends a round and begins the next. Returns when that is due, or none if nothing more is wanted.
+    fn advance<S: Suite, L: Store>(
+        &mut self,
+        now: Now,
+        context: &mut Context,
+        streams: &mut Streams<L>,
+        neighbours: &mut Neighbours,
+        publisher: NodeId,
+    ) -> Option<Instant> {
+        let want = self.wants.get_mut(&publisher)?;
+        if let Some(next) = streams.first_waiting(publisher).map(|batch| batch.header().previous.end)
+            && let hole = (streams.head(publisher).end..next)
+            && !hole.is_empty()
+            && want.retention.is_gone(context, publisher, hole)
+        {
+            streams.skip_hole::<S>(now, context, publisher);
+            want.start_afresh();
+        }
+        if streams.drain::<S>(now, context, publisher) {
+            return Some(now.mono + DRAIN_EVERY);
+        }
+        let head = streams.head(publisher).end;
+        want.review(now.mono, context, head, neighbours, &mut self.trust);
+        if want.claims.at_start(head) == 0 || want.catch_up.is_stuck() {
+            self.holding_up_start -= usize::from(std::mem::take(&mut want.holds_up_start));
+        }
+        if streams.is_barred(publisher) || (want.claims.is_empty() && !streams.has_waiting(publisher)) {
+            return None;
+        }
+
+        // Others' claims can fill the room, so a live repair never waits for it.
+        let room_bytes = IN_FLIGHT_BYTES * if want.is_live() { 2 } else { 1 };
+        let room = if self.in_flight_bytes + want.catch_up.slice_bytes() <= room_bytes {
+            Some(Room::Window { others_bytes: self.in_flight_bytes })
+        } else {
+            want.is_live().then_some(Room::OneBatch)
+        };
+        let room = room.filter(|_| streams.store.has_room() && streams.is_within_rate(now.mono, publisher));
+        if !room.is_some_and(|room| want.ask(now.mono, context, neighbours, streams, publisher, room)) {
+            return Some(now.mono + QUEUE_RETRY);
+        }
+        self.in_flight_bytes += want.in_flight_bytes;
+        Some(want.due)
     }
 }

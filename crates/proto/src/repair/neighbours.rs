@@ -9,12 +9,12 @@ use crate::context::Context;
 use crate::relay::locality::METRO_RTT;
 use crate::store::Store;
 use crate::stream::Streams;
+use crate::stream::embargo::DIGEST_EVERY;
 use crate::wire::{DIGEST_HEADS, Frame, Head};
 
 const FEEDERS: usize = 2;
 const NEAR: usize = 16;
 const MAX_FOLLOWERS: usize = 16;
-pub(crate) const DIGEST_EVERY: Duration = Duration::from_millis(8);
 const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 const FOLLOW_LIFE: Duration = Duration::from_millis(3500);
 /// A feeder is replaced once it has been silent for this long about a batch that came here.

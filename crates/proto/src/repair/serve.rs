@@ -8,16 +8,15 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 
-use super::{MAX_WINDOW_BYTES, SLICE_BYTES};
 use crate::admission::cost;
 use crate::admission::fair_queue::FairQueue;
 use crate::admission::pace::Pace;
 use crate::context::Context;
-use crate::crypto::Suite;
+use crate::repair::catch_up::{MAX_WINDOW_BYTES, SLICE_BYTES};
 use crate::store::Store;
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
-use crate::wire::batch::{Header, Receipt};
+use crate::wire::batch::Header;
 use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece};
 
 /// Answers take one part in this many of the core thread, which is about 400 Mbit/s.
@@ -77,7 +76,7 @@ impl Server {
         streams.released(now, publisher, embargo_for(context.rtt(to))).max(overdue)
     }
 
-    pub fn handle_fetch<S: Suite, L: Store>(
+    pub fn handle_fetch<L: Store>(
         &mut self,
         now: Instant,
         context: &mut Context,
@@ -104,11 +103,11 @@ impl Server {
             self.early.insert((to, publisher, after), named_at + embargo);
             self.early_by_time.insert((named_at + embargo, to, publisher, after), fetch);
         } else {
-            self.answer::<S, L>(now, context, streams, to, fetch, released);
+            self.answer(now, context, streams, to, fetch, released);
         }
     }
 
-    fn answer<S: Suite, L: Store>(
+    fn answer<L: Store>(
         &mut self,
         now: Instant,
         context: &mut Context,
@@ -124,7 +123,7 @@ impl Server {
         let answer =
             Answer { until, left_bytes: limit_bytes.min(MAX_WINDOW_BYTES), fetched, has_begun: false };
         if self.answers.would_lead(to) && self.pace.allows(now, 2 * BURST) {
-            self.send_slice::<S, L>(now, context, streams, to, answer);
+            self.send_slice(now, context, streams, to, answer);
         } else {
             self.answers.push(to, answer);
         }
@@ -135,26 +134,21 @@ impl Server {
         self.early_by_time.first_key_value().map_or(next_slice, |((at, ..), _)| next_slice.min(*at))
     }
 
-    pub fn handle_timeout<S: Suite, L: Store>(
-        &mut self,
-        now: Instant,
-        context: &mut Context,
-        streams: &Streams<L>,
-    ) {
+    pub fn handle_timeout<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
         while let Some(entry) = self.early_by_time.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((_, to, publisher, after), fetch) = entry.remove_entry();
             self.early.remove(&(to, publisher, after));
-            self.answer::<S, L>(now, context, streams, to, fetch, 0);
+            self.answer(now, context, streams, to, fetch, 0);
         }
         while self.pace.allows(now, BURST)
             && let Some((to, answer)) = self.answers.pop()
         {
-            self.send_slice::<S, L>(now, context, streams, to, answer);
+            self.send_slice(now, context, streams, to, answer);
         }
     }
 
     /// Sends a turn's worth more of `answer`, and ends or queues it.
-    fn send_slice<S: Suite, L: Store>(
+    fn send_slice<L: Store>(
         &mut self,
         now: Instant,
         context: &mut Context,
@@ -174,18 +168,11 @@ impl Server {
                 context.outbox.push_back((to, std::mem::replace(&mut datagram, next).into()));
             }
         };
-        // A batch whose key has been revoked is as good as gone: nobody could check it.
-        let roster = &context.roster;
-        let can_be_checked =
-            |it: Receipt| it.is_signed::<S>(roster) || it.is_signed_by_former_key::<S>(roster);
         streams.store.read(fetched.publisher, fetched.sent, &mut |batch| {
             let header = batch.header();
             work += cost::of_reading(batch.bytes().len()).work;
             if !has_begun && bytes == 0 && header.end() <= fetched.head {
-                let is_poll = left_bytes == 0;
-                work += cost::CHECK * u32::from(is_poll);
-                let is_gone = is_poll && !can_be_checked(batch.receipt());
-                fetched.floor = if is_gone { fetched.head } else { header.previous.end.max(fetched.after) };
+                fetched.floor = header.previous.end.max(fetched.after);
             }
             has_more = header.end() <= fetched.head && header.previous.end < until && bytes < left_bytes;
             if !has_more || bytes >= TURN_BYTES {

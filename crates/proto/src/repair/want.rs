@@ -1,6 +1,5 @@
-//! What this node lacks of one publisher's chain, and whom it asks next.
+//! What this node lacks of one publisher's chain: rounds of fetches, and whom each goes to.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,49 +7,26 @@ use evencast_types::{Instant, NodeId};
 use rand::seq::IteratorRandom;
 use smallvec::SmallVec;
 
-use super::{MAX_WINDOW_BYTES, SLICE_BYTES};
 use crate::context::{Context, quorum};
+use crate::repair::catch_up::{CatchUp, plan_fetches};
+use crate::repair::claims::{Claims, Grounds, Trust};
+use crate::repair::live::Live;
 use crate::repair::neighbours::Neighbours;
+use crate::repair::retention::Retention;
 use crate::store::Store;
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
 use crate::wire::{Fetch, Fetched, Frame};
 
-const FIRST_WINDOW_BYTES: u32 = 8 << 10;
-const WINDOW_GROWTH: u32 = 8;
-/// The most holes that are asked for in one round.
-const MAX_HOLES: usize = 128;
-/// Only a guess, by which a window is shared among holes.
-const ORDER_BYTES: u64 = 256;
 /// A neighbour that lacked the batch may have it a moment later.
 const EMPTY_RETRY: Duration = Duration::from_millis(1);
 const ANSWER_TIME: Duration = Duration::from_millis(3);
 /// The pace of small batches, each with a signature to check.
 const TAKE_IN_NS_PER_BYTE: u64 = 100;
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
-/// A peer that claims a batch and fails this often to give it is no longer believed.
-const STRIKES: u8 = 3;
-/// After each of this many failures, a live repair also asks this many more neighbours at once.
-const HEDGED_FAILURES: u32 = 3;
-const HEDGES: usize = 3;
-const MAX_CLAIMS: usize = 12;
 /// What this many peers report as a node starts is not struck out, since their silence may be a
 /// partition. It takes a poll in which most peers lack it too.
 const FIRM_CLAIMS: usize = 3;
-/// How many peers, drawn at random, are asked about batches that will not come.
-const POLL_SIZE: usize = 12;
-const POLL_AFTER_FAILURES: u32 = 8;
-const POLL_LIFE: Duration = Duration::from_secs(1);
-
-/// A peer's word that a chain reaches `end`. It only prompts a fetch.
-#[derive(Clone, Copy)]
-struct Claim {
-    peer: NodeId,
-    end: u64,
-    /// What it claimed as this node started, or zero.
-    backlog_end: u64,
-    strikes: u8,
-}
 
 /// One round of fetches. The answer to its last ends it.
 struct Round {
@@ -62,218 +38,155 @@ struct Round {
     answer: Option<Fetched>,
 }
 
-/// Colluders must not be able to talk a node into a gap, so it takes most of a random draw.
-struct Poll {
-    after: u64,
-    unanswered: Vec<NodeId>,
-    /// Where retention begins at those who say that the hole is past it.
-    floors: Vec<u64>,
-    /// How many have nothing past `after` either.
-    lacking: usize,
-    /// The same at the publisher, if it no longer has the hole either.
-    publishers_floor: Option<u64>,
-    until: Instant,
+/// How much a round may bring.
+#[derive(Clone, Copy)]
+pub(super) enum Room {
+    /// Its answers will queue behind so many bytes.
+    Window {
+        others_bytes: u32,
+    },
+    OneBatch,
 }
 
+#[derive(Default)]
 pub(super) struct Want {
+    pub since: Instant,
     pub due: Instant,
-    pub failures: u32,
-    /// It was found as the node started, which has not caught up until it is met or stuck.
-    pub backlog: bool,
+    /// It was found as the node started, which is not over until it is met or stuck.
+    pub holds_up_start: bool,
     /// What the round under way may bring at once.
     pub in_flight_bytes: u32,
-    claims: SmallVec<[Claim; 2]>,
+    /// How much more of it may lack a good signature.
+    pub unproven_bytes: u32,
+    pub claims: Claims,
+    pub catch_up: CatchUp,
+    pub retention: Retention,
+    live: Live,
     round: Option<Round>,
     /// Whose pieces are taken: the last few peers asked, since an answer may outlast its timeout.
     sources: SmallVec<[NodeId; 8]>,
-    /// The source of the last round, if it helped and has more.
-    proven: Option<NodeId>,
-    /// A peer that claimed the batch and did not give it.
-    let_down_by: Option<NodeId>,
-    /// The last source no longer keeps what follows the head.
-    met_retention: bool,
-    window_bytes: u32,
-    poll: Option<Poll>,
+    /// Moves on with each round that brings nothing: to another source, after a longer pause.
+    turn: u32,
 }
 
 impl Want {
-    pub fn idle() -> Self {
-        Self {
-            due: Instant::NEVER,
-            failures: 0,
-            backlog: false,
-            in_flight_bytes: 0,
-            claims: SmallVec::new(),
-            round: None,
-            sources: SmallVec::new(),
-            proven: None,
-            let_down_by: None,
-            met_retention: false,
-            window_bytes: FIRST_WINDOW_BYTES,
-            poll: None,
-        }
+    pub fn new(now: Instant) -> Self {
+        Self { since: now, due: Instant::NEVER, ..Self::default() }
     }
 
     /// Neither waiting for an answer nor backing off.
     pub fn is_idle(&self) -> bool {
-        self.round.is_none() && self.failures == 0
-    }
-
-    /// Gives up a round that began with no later batch to show, since one that shows it need not wait.
-    pub fn drop_blind_round(&mut self) -> bool {
-        let is_urgent = self.is_urgent();
-        self.round.take_if(|it| is_urgent && it.last.until == u64::MAX && it.last.after == it.head).is_some()
+        self.round.is_none() && self.turn == 0
     }
 
     /// A lost copy, not a backlog.
-    pub fn is_urgent(&self) -> bool {
-        !self.backlog && self.failures <= HEDGED_FAILURES && self.window_bytes == FIRST_WINDOW_BYTES
-    }
-
-    pub fn next_slice_bytes(&self) -> u32 {
-        self.window_bytes.min(SLICE_BYTES)
+    pub fn is_live(&self) -> bool {
+        self.live.has_tries_left() && !self.holds_up_start && !self.catch_up.is_under_way()
     }
 
     pub fn expects(&self, peer: NodeId) -> bool {
         self.sources.contains(&peer)
     }
 
-    pub fn has_claims(&self) -> bool {
-        !self.claims.is_empty()
-    }
-
-    pub fn backlog_claims(&self, head: u64) -> usize {
-        self.claims.iter().filter(|claim| claim.backlog_end > head).count()
-    }
-
-    pub fn claim(&mut self, peer: NodeId, end: u64, is_fresh: bool, is_backlog: bool) {
-        let place = self.claims.iter().position(|claim| claim.peer == peer).unwrap_or_else(|| {
-            // A liar's claim must not leave a real loss waiting out its backoff.
-            if is_fresh && self.failures > 0 {
-                (self.round, self.failures) = (None, 0);
-            }
-            if self.claims.len() == MAX_CLAIMS {
-                self.claims.remove(self.claims.iter().position(|claim| claim.backlog_end == 0).unwrap_or(0));
-            }
-            self.claims.push(Claim { peer, end, backlog_end: 0, strikes: 0 });
-            self.claims.len() - 1
-        });
-        let claim = &mut self.claims[place];
-        claim.end = claim.end.max(end);
-        if is_backlog {
-            claim.backlog_end = end;
+    pub fn handle_claim(&mut self, peer: NodeId, end: u64, grounds: Grounds) {
+        if grounds == Grounds::Fresh && !self.claims.is_from(peer) {
+            self.hasten();
         }
+        self.claims.add(peer, end, grounds);
+    }
+
+    /// A signed batch waits behind a hole at `head`.
+    pub fn handle_hole(&mut self, head: u64) {
+        if self.live.note_hole(head) {
+            self.hasten();
+        }
+        // A round that began with no later batch to show may be waiting out an embargo, and now need not.
+        let is_live = self.is_live();
+        self.round.take_if(|it| is_live && it.last.until == u64::MAX && it.last.after == it.head);
+    }
+
+    /// A real loss must not wait out the rounds and pauses that a false claim has caused.
+    fn hasten(&mut self) {
+        if !self.live.is_first_try() && !self.holds_up_start && !self.catch_up.is_under_way() {
+            self.start_afresh();
+        }
+        self.live.begin();
+    }
+
+    /// What has failed so far says nothing of what follows.
+    pub fn start_afresh(&mut self) {
+        (self.round, self.turn, self.retention) = (None, 0, Retention::default());
+        self.catch_up.resume();
     }
 
     /// Returns when to go on, if this ends the round.
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) -> Option<Instant> {
-        if let Some(poll) = self.poll.as_mut().filter(|poll| poll.after == fetched.after)
-            && let Some(place) = poll.unanswered.iter().position(|&peer| peer == from)
-        {
-            poll.unanswered.swap_remove(place);
-            poll.floors.extend(fetched.is_trimmed().then_some(fetched.floor));
-            poll.lacking += usize::from(fetched.head <= fetched.after);
-        }
-        if let Some(poll) =
-            self.poll.as_mut().filter(|poll| poll.after == fetched.after && from == fetched.publisher)
-        {
-            poll.publishers_floor = fetched.is_trimmed().then_some(fetched.floor);
-        }
+        self.retention.handle_fetched(from, fetched);
         let is_useful = fetched.sent > fetched.after && !fetched.is_trimmed();
-        let is_hedge = is_useful && self.is_urgent() && self.expects(from);
+        let is_hedge = is_useful && self.is_live() && self.expects(from);
         let round = self
             .round
             .as_mut()
             .filter(|it| it.last.after == fetched.after && (it.peer == from || is_hedge))?;
         (round.peer, round.answer) = (from, Some(fetched));
-        Some(if is_useful { now } else { now + self.backoff().max(EMPTY_RETRY) })
-    }
-
-    /// Whether all of `hole` is gone from the venue. Its end matters as much as its start: what lies
-    /// between the peers' retention and a live copy can still be fetched.
-    pub fn is_past_retention(&self, context: &Context, publisher: NodeId, hole: Range<u64>) -> bool {
-        let votes = |poll: &Poll| {
-            let votes = poll.floors.iter().filter(|&&floor| floor >= hole.end).count();
-            // Peers that are stuck at the same hole count too, once the publisher cannot fill it either.
-            let is_hopeless =
-                poll.publishers_floor.map_or(publisher == context.me && votes > 0, |floor| floor >= hole.end);
-            votes + if is_hopeless { poll.lacking } else { 0 }
-        };
-        self.poll_says(context, hole.start, votes)
-    }
-
-    /// The hole has been given up, and what failed before it says nothing of what follows.
-    pub fn start_afresh(&mut self) {
-        (self.round, self.poll, self.failures, self.met_retention) = (None, None, 0, false);
-    }
-
-    fn poll_says(&self, context: &Context, head: u64, count: impl Fn(&Poll) -> usize) -> bool {
-        let needed = quorum(context.peer_count().min(POLL_SIZE));
-        self.poll.as_ref().is_some_and(|poll| count(poll) >= needed && poll.after == head)
+        // Even an answer that looks useful keeps to the pause, or batches that cannot be taken would be fetched without one.
+        Some(now + self.pause().max(if is_useful { Duration::ZERO } else { EMPTY_RETRY }))
     }
 
     /// Judges the last round, now that the chain has reached `head`.
-    pub fn review(&mut self, now: Instant, context: &Context, head: u64, neighbours: &mut Neighbours) {
-        self.claims.retain(|claim| claim.end > head);
-        if self.poll_says(context, head, |poll| poll.lacking) {
-            self.claims.iter_mut().for_each(|claim| claim.backlog_end = 0);
-        }
-        let Some(Round { peer, head: before, last, is_cut_short, answer }) = self.round.take() else {
-            return;
-        };
-        self.met_retention = answer.is_some_and(|answer| answer.is_trimmed());
-        // Timed copies move the head too, so a round helped only if its source also says that it sent something.
-        let is_long = self.window_bytes > FIRST_WINDOW_BYTES;
-        let has_helped = head > before && answer.map_or(is_long, |answer| answer.sent > answer.after);
-        self.proven = (has_helped && answer.is_some_and(|answer| answer.head > head)).then_some(peer);
-        if !has_helped {
-            return self.fail(now, context, head, neighbours, peer, answer.is_some());
-        }
-        self.failures = 0;
-        self.claims.iter_mut().filter(|claim| claim.peer == peer).for_each(|claim| claim.strikes = 0);
-        if let Some(other) = self.let_down_by.take().filter(|&other| other != peer && !is_long) {
-            neighbours.shun(now, other);
-        }
-        if let Some(answer) = answer {
-            if is_cut_short || answer.sent < answer.head.min(last.until) {
-                self.window_bytes = (self.window_bytes * WINDOW_GROWTH).min(MAX_WINDOW_BYTES);
-            }
-            if answer.head > head && self.claims.is_empty() {
-                self.claim(peer, answer.head, false, false);
-            }
-        }
-    }
-
-    fn fail(
+    pub fn review(
         &mut self,
         now: Instant,
         context: &Context,
         head: u64,
         neighbours: &mut Neighbours,
-        peer: NodeId,
-        answered: bool,
+        trust: &mut Trust,
     ) {
-        self.failures += 1;
-        if self.met_retention {
-            // Retention moves on while the poll is taken, so only a long run of batches stays ahead of it.
-            self.window_bytes = MAX_WINDOW_BYTES;
-        } else if !answered || self.failures > 1 {
-            // Once, a piece of the first hole may simply have been lost again, which says nothing of the window.
-            self.window_bytes = (self.window_bytes / WINDOW_GROWTH).max(FIRST_WINDOW_BYTES);
+        self.claims.prune(now, head, trust);
+        if self.retention.do_most_lack(head) {
+            self.claims.overrule_start();
         }
-        let is_firm = self.backlog_claims(head) >= FIRM_CLAIMS.min(quorum(context.peer_count()));
-        if let Some(place) = self.claims.iter().position(|claim| claim.peer == peer && !is_firm) {
-            self.claims[place].strikes += 1;
-            self.let_down_by.get_or_insert(peer);
-            if self.claims[place].strikes == STRIKES {
-                self.claims.remove(place);
-                neighbours.shun(now, peer);
+        let Some(Round { peer, head: before, last, is_cut_short, answer }) = self.round.take() else {
+            return;
+        };
+        // Timed copies move the head too, so a round helped only if its source also says that it sent something.
+        let is_long = self.catch_up.is_under_way();
+        let has_helped = head > before && answer.map_or(is_long, |answer| answer.sent > answer.after);
+        self.live.record(has_helped);
+        self.retention.record(has_helped, answer);
+        self.catch_up.source = (has_helped && answer.is_some_and(|it| it.head > head)).then_some(peer);
+        if !has_helped {
+            self.turn += 1;
+            self.catch_up.stall(answer.is_some(), self.retention.is_met);
+            let is_firm = self.claims.at_start(head) >= FIRM_CLAIMS.min(quorum(context.peer_count()));
+            if self.claims.is_from(peer) && !is_firm {
+                self.live.let_down_by.get_or_insert(peer);
+                if head == before && !self.retention.is_met {
+                    trust.strike(now, peer);
+                }
+                if self.claims.strike(peer) {
+                    neighbours.shun(now, peer);
+                }
+            }
+            return;
+        }
+        self.turn = 0;
+        self.catch_up.resume();
+        self.claims.forgive(peer);
+        if let Some(other) = self.live.let_down_by.take().filter(|&other| other != peer && !is_long) {
+            neighbours.shun(now, other);
+        }
+        if let Some(answer) = answer {
+            if is_cut_short || answer.sent < answer.head.min(last.until) {
+                self.catch_up.widen();
+            }
+            if answer.head > head && self.claims.is_empty() {
+                self.claims.add(peer, answer.head, Grounds::Hearsay);
             }
         }
     }
 
     /// Starts a round for the holes in `publisher`'s chain. False if there is nobody to ask.
-    /// Its answers will queue behind `others_bytes`.
     pub fn ask<L: Store>(
         &mut self,
         now: Instant,
@@ -281,59 +194,46 @@ impl Want {
         neighbours: &Neighbours,
         streams: &Streams<L>,
         publisher: NodeId,
-        others_bytes: u32,
+        room: Room,
     ) -> bool {
-        let proven = self.proven.take().filter(|&peer| context.is_up(peer));
-        let Some(peer) = proven.or_else(|| self.choose_source(context, neighbours, publisher)) else {
+        let source = self.catch_up.source.take().filter(|&peer| context.is_up(peer));
+        let Some(peer) = source.or_else(|| self.choose_source(context, neighbours, publisher)) else {
             return false;
         };
-        // Later holes are worth asking for only while a source is giving.
-        let is_flowing = !self.met_retention && self.failures <= HEDGED_FAILURES;
-        let (mut left_bytes, mut fetches) = (self.window_bytes, SmallVec::<[Fetch; 1]>::new());
-        let (most_holes, mut is_cut_short) = (if is_flowing { MAX_HOLES } else { 1 }, false);
-        for hole in streams.holes(publisher) {
-            let is_unclaimed = hole.end == u64::MAX && self.claims.iter().all(|it| it.end <= hole.start);
-            if is_unclaimed && !fetches.is_empty() {
-                break;
-            }
-            if left_bytes == 0 || fetches.len() == most_holes {
-                is_cut_short = true;
-                break;
-            }
-            fetches.push(Fetch { publisher, after: hole.start, until: hole.end, limit_bytes: left_bytes });
-            left_bytes -= (hole.end - hole.start).saturating_mul(ORDER_BYTES).min(left_bytes.into()) as u32;
-        }
+        let (window_bytes, others_bytes) = match room {
+            Room::Window { others_bytes } => (self.catch_up.window_bytes, others_bytes),
+            Room::OneBatch => (1, 0),
+        };
+        let is_first_only = self.retention.is_met || self.catch_up.is_dry();
+        let (fetches, is_cut_short) =
+            plan_fetches(publisher, streams.holes(publisher), &self.claims, window_bytes, is_first_only);
         let (first, last) = (fetches[0], fetches[fetches.len() - 1]);
-        let is_in_doubt = first.until != u64::MAX || self.backlog_claims(first.after) > 0;
-        if is_in_doubt && (self.met_retention || self.failures >= POLL_AFTER_FAILURES) {
-            self.open_poll(now, context, first);
+        if first.until != u64::MAX || self.claims.at_start(first.after) > 0 {
+            self.retention.doubt(now, context, first);
         }
         // The batch behind the first hole shows that the hole is a loss. Any other fetch may have to wait.
-        let mut opening = Vec::new();
-        if let Some(later) = streams.first_waiting(publisher).filter(|_| self.is_urgent()) {
-            Frame::Receipt { receipt: Box::new(later.receipt()) }.encode(&mut opening);
+        let (mut frames, is_live) = (Vec::new(), self.is_live());
+        if let Some(later) = streams.first_waiting(publisher).filter(|_| is_live) {
+            Frame::Receipt { receipt: Box::new(later.receipt()) }.encode(&mut frames);
         }
-        let may_wait = self.is_urgent() && (opening.is_empty() || fetches.len() > 1);
-        Frame::Fetch { fetch: first }.encode(&mut opening);
-        let others = match self.failures {
-            0 if may_wait => neighbours.feeders().filter(|&feeder| feeder != peer).collect(),
-            1.. if self.is_urgent() => self.hedges(context, neighbours, peer),
-            _ => Vec::new(),
-        };
-        let opening = Bytes::from(opening);
-        others.into_iter().chain([peer]).for_each(|peer| self.send(context, peer, &opening));
+        let may_wait = is_live && (frames.is_empty() || fetches.len() > 1);
+        Frame::Fetch { fetch: first }.encode(&mut frames);
+        let hedges = if is_live { self.live.hedges(context, neighbours, peer, may_wait) } else { Vec::new() };
+        let frames = Bytes::from(frames);
+        let asked_bytes = fetches.iter().map(|fetch| fetch.limit_bytes).sum::<u32>();
+        self.unproven_bytes = asked_bytes.min(2 * window_bytes) * (1 + hedges.len() as u32);
+        hedges.into_iter().chain([peer]).for_each(|peer| self.send(context, peer, &frames));
         fetches[1..].iter().for_each(|&fetch| self.send(context, peer, &Frame::Fetch { fetch }.to_bytes()));
 
         self.round = Some(Round { peer, head: first.after, last, is_cut_short, answer: None });
-        self.in_flight_bytes = self.next_slice_bytes();
-        let transfer =
-            Duration::from_nanos(u64::from(others_bytes + self.window_bytes) * TAKE_IN_NS_PER_BYTE);
+        self.in_flight_bytes = self.catch_up.slice_bytes().min(window_bytes);
+        let transfer = Duration::from_nanos(u64::from(others_bytes + window_bytes) * TAKE_IN_NS_PER_BYTE);
         let wait = if may_wait { embargo_for(context.rtt(peer)) } else { Duration::ZERO };
-        self.due = now + context.rtt(peer) * 5 / 4 + ANSWER_TIME + wait + transfer + self.backoff();
+        self.due = now + context.rtt(peer) * 5 / 4 + ANSWER_TIME + wait + transfer + self.pause();
         true
     }
 
-    /// Each failure moves on to the next kind of source, so that no set of peers can hold a want captive.
+    /// Each turn moves on to the next kind of source, so that no set of peers can hold a want captive.
     fn choose_source(
         &self,
         context: &mut Context,
@@ -342,19 +242,18 @@ impl Want {
     ) -> Option<NodeId> {
         let mut sources: SmallVec<[NodeId; 16]> = neighbours.feeders().collect();
         sources.extend(neighbours.near().take(6).choose(&mut context.rng));
-        sources.extend(self.claims.iter().map(|claim| claim.peer));
+        sources.extend(self.claims.peers());
         // A near peer that claims the batch comes first, and a far one after the neighbours.
         let reach =
             neighbours.feeders().map(|feeder| context.rtt(feeder)).max().unwrap_or_default() + ANSWER_TIME;
-        let is_claimer = |peer| self.claims.iter().any(|claim| claim.peer == peer);
-        sources.sort_by_key(|&peer| (context.rtt(peer) > reach, !is_claimer(peer)));
+        sources.sort_by_key(|&peer| (context.rtt(peer) > reach, !self.claims.is_from(peer)));
         sources.push(publisher);
         sources.extend(context.random_peer());
         let distinct =
             |&(place, peer): &(usize, &NodeId)| context.is_up(*peer) && !sources[..place].contains(peer);
         let choices: SmallVec<[NodeId; 16]> =
             sources.iter().enumerate().filter(distinct).map(|(_, peer)| *peer).collect();
-        choices.get((self.failures as usize).checked_rem(choices.len())?).copied()
+        choices.get((self.turn as usize).checked_rem(choices.len())?).copied()
     }
 
     fn send(&mut self, context: &mut Context, peer: NodeId, fetch: &Bytes) {
@@ -365,34 +264,7 @@ impl Want {
         self.sources.insert(0, peer);
     }
 
-    /// A few of the nearest peers, to be asked too, so that the wait for a far or silent one costs nothing.
-    fn hedges(&self, context: &mut Context, neighbours: &Neighbours, asked: NodeId) -> Vec<NodeId> {
-        let others = || neighbours.near().filter(|&peer| peer != asked && Some(peer) != self.let_down_by);
-        let mut peers: Vec<_> = others().take(1).collect();
-        peers.extend(others().skip(1).take(2 * HEDGES).choose_multiple(&mut context.rng, HEDGES - 1));
-        peers
-    }
-
-    fn open_poll(&mut self, now: Instant, context: &mut Context, fetch: Fetch) {
-        if self.poll.as_ref().is_none_or(|poll| poll.after != fetch.after || poll.until < now) {
-            let unanswered = context.sample(POLL_SIZE);
-            let publisher = Some(fetch.publisher).filter(|id| !unanswered.contains(id));
-            context.send_to_all(
-                unanswered.iter().copied().chain(publisher),
-                &Frame::Fetch { fetch: Fetch { limit_bytes: 0, ..fetch } },
-            );
-            self.poll = Some(Poll {
-                after: fetch.after,
-                unanswered,
-                floors: Vec::new(),
-                lacking: 0,
-                publishers_floor: None,
-                until: now + POLL_LIFE,
-            });
-        }
-    }
-
-    fn backoff(&self) -> Duration {
-        (Duration::from_millis(1) * self.failures.saturating_sub(2).min(100).pow(2)).min(LONGEST_RETRY)
+    fn pause(&self) -> Duration {
+        (Duration::from_millis(1) * self.turn.saturating_sub(2).min(100).pow(2)).min(LONGEST_RETRY)
     }
 }

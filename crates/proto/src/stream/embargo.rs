@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Now};
 
-use crate::repair::neighbours::DIGEST_EVERY;
 use crate::wire::batch::Header;
 
+pub(crate) const DIGEST_EVERY: Duration = Duration::from_millis(8);
 /// A batch is named in digests this long after both its arrival and its instant. So a peer that happens
 /// to read early tells its neighbours nothing.
 pub(crate) const NAMED_AFTER: Duration = Duration::from_millis(2);

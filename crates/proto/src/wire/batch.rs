@@ -27,7 +27,7 @@ pub struct Header {
     /// The batch before, or the default place for a publisher's first.
     pub previous: Place,
     /// The first order's sequence number. It is `previous.end`, except in the batch that opens a
-    /// publisher's run after a start: that one jumps past any number that the publisher may have used.
+    /// publisher's epoch after a start: that one jumps past any number that the publisher may have used.
     pub first: u64,
     pub count: u16,
     pub instant: WallTime,
@@ -41,6 +41,11 @@ impl Header {
 
     pub fn is_opening(&self) -> bool {
         self.first > self.previous.end
+    }
+
+    /// Whether this opening jumps over the batch that ends at `end`.
+    pub fn passes_over(&self, end: u64) -> bool {
+        self.previous.end < end && end < self.first
     }
 
     fn encode(&self, out: &mut impl BufMut) {
@@ -105,10 +110,6 @@ impl Receipt {
         )
     }
 
-    pub fn is_signed_by_former_key<S: Suite>(&self, roster: &Roster) -> bool {
-        self.is_signed_by::<S>(roster.name(), roster.former_keys(self.header.publisher))
-    }
-
     pub fn is_signed_by<'a, S: Suite>(
         &self,
         venue: &str,
@@ -169,6 +170,14 @@ impl Batch {
         let mut rest = &self.bytes[BATCH_OVERHEAD_BYTES..];
         (self.header.first..)
             .map_while(move |sequence| next_order(&mut rest).map(|(id, bytes)| Order { sequence, id, bytes }))
+    }
+
+    /// The same batch under another signature. Its hash, and so its place in the chain, stay.
+    #[must_use]
+    pub fn with_signature(&self, signature: &Signature) -> Self {
+        let mut bytes = self.bytes.to_vec();
+        bytes[HEADER_BYTES..BATCH_OVERHEAD_BYTES].copy_from_slice(signature);
+        Self { header: self.header, bytes: bytes.into() }
     }
 
     /// Hashes the orders.

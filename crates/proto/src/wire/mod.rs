@@ -2,14 +2,15 @@
 
 pub mod batch;
 pub mod body;
+pub mod fork;
 pub mod hello;
 
 use bytes::{Buf, BufMut, Bytes};
 use evencast_types::NodeId;
 
 use crate::crypto::TAG_BYTES;
-use crate::stream::fork::Fork;
 use crate::wire::batch::{MAX_BATCH_BYTES, Receipt, take};
+use crate::wire::fork::Fork;
 use crate::wire::hello::{HELLO_KIND, Hello};
 
 pub const WIRE_VERSION: u8 = 2;
@@ -271,6 +272,8 @@ record! {
         salt: u8,
         /// A checksum of the forks that the asker knows in that page.
         forks: u64,
+        /// In a pong, a print of the sender's roster.
+        roster: u32,
     }
 }
 
@@ -293,6 +296,11 @@ record! {
 record! {
     /// What the post with this number seals its copies with, for one peer.
     PostKey { post: u8, key: u128 }
+}
+
+record! {
+    /// A witness's word on the opening of `publisher` that ends at `end`.
+    Stance { publisher: NodeId, end: u64, objects: bool }
 }
 
 /// Declares the frames. Each is its tag, then its fields in order.
@@ -363,6 +371,14 @@ frames! {
     20 Note { note: &'a [u8] }
     /// The sender is an outlying site, which the relays of `host` can reach in this time. Zero ends that.
     21 Guest { host: NodeId, reach_us: u16 }
+    /// Asks a witness for the batch that ends at `head`, or for its last if it has not come so far.
+    22 Inquire { head: Head }
+    23 Testimony { receipt: Box<Receipt> }
+    /// The sender's own batch, signed again with the key that it now holds.
+    24 Countersigned { receipt: Box<Receipt> }
+    /// Asks a witness whether this opening would withdraw an order that it stands by.
+    25 Contest { opening: Box<Receipt> }
+    26 Stance { stance: Stance }
     /// As `Relay`, but to be passed on only to those of `group` that have sent a `Need`.
     30 Spare { group: Vec<NodeId>, shard: Shard<'a> }
     /// The sender is short of this publisher's shards, and asks for spares for the next few seconds.
@@ -408,7 +424,7 @@ mod tests {
 
     #[test]
     fn the_largest_frames_fit_and_signs_of_life_are_as_large() {
-        let (publisher, ping) = (NodeId(0), Ping { stamp: 0, page: 0, salt: 0, forks: 0 });
+        let (publisher, ping) = (NodeId(0), Ping { stamp: 0, page: 0, salt: 0, forks: 0, roster: 0 });
         let shard = Shard { publisher, body: 0, index: 0, sealed: &[0; PIECE_BYTES + TAG_BYTES] };
         let heads = vec![PrintedHead { publisher, end: 0, print: 0 }; PAGE_HEADS];
         for frame in [

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use evencast_proto::{Record, RoutePolicy};
-use evencast_types::{Arrival, Refusal, Roster, Rules};
+use evencast_types::{Arrival, Refusal, Rules};
 
 use crate::net::{Net, id, key, member, ms, roster};
 
@@ -132,23 +132,12 @@ fn a_key_rotates_through_the_roster() {
     orders.extend(net.publish(0, 2, 100, ms(300)));
     net.assert_everyone_has(0, &orders);
 
-    // A new disk gets it all while the old key is listed as a former one.
-    let former = vec![(id(0), key(0).public())];
-    net.set_roster(Roster::clone(&with_keys(&[100])).with_former_keys(former).into());
-    let wipe = |net: &mut Net| {
-        net.kill(1);
-        net.nodes[1].disk.clear();
-        net.start(1);
-        net.run(ms(1000));
-        net.publish(0, 1, 100, ms(3000))
-    };
-    orders.extend(wipe(&mut net));
+    // A new disk gets it all, though no roster names the old key any more.
+    net.kill(1);
+    net.nodes[1].disk.clear();
+    net.start(1);
+    orders.extend(net.publish(0, 1, 100, ms(3000)));
     net.assert_everyone_has(0, &orders);
-
-    // Once it is revoked, a new disk takes a gap instead of waiting for ever.
-    net.set_roster(with_keys(&[100]));
-    orders.extend(wipe(&mut net));
-    assert_eq!(net.handed_over(1, 0), orders[4..]);
     assert!(net.core(1).peer(id(0)).is_some_and(|peer| peer.up && !peer.barred));
 }
 

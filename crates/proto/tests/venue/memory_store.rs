@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
 use evencast_proto::{Record, Store};
-use evencast_types::NodeId;
+use evencast_types::{Arrival, NodeId};
 
 #[derive(Default)]
 pub struct MemoryStore {
@@ -50,6 +50,10 @@ impl Store for MemoryStore {
             .iter()
             .cloned()
             .try_for_each(visit);
+    }
+
+    fn arrival(&self, publisher: NodeId, end: u64) -> Option<Arrival> {
+        self.records.iter().rev().find_map(|record| record.arrival_of(publisher, end))
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

@@ -40,7 +40,7 @@ impl Fork {
 
     pub fn kind(&self) -> ForkKind {
         let (end, upper) = (self.lower.header.end(), self.upper.header);
-        if upper.previous.end < end && end < upper.first {
+        if upper.passes_over(end) {
             ForkKind::Abandoned { resumed_at: upper.first }
         } else {
             ForkKind::Equivocated

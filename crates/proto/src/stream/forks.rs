@@ -1,0 +1,70 @@
+//! The proof that is kept for each publisher: the gravest, then the latest.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, Roster};
+
+use super::{Change, Streams};
+use crate::context::Context;
+use crate::crypto::Suite;
+use crate::hooks::defence::Defence;
+use crate::store::{Record, Store};
+use crate::wire::fork::{Fork, ForkKind};
+
+/// A proof of abandonment costs its publisher two signatures, and the venue a flood. An honest one makes one for
+/// each lost disk. Anti-entropy brings the latest of any that are passed over.
+const ABANDONMENT_COST: Duration = Duration::from_secs(2);
+const ABANDONMENT_BURST: Duration = Duration::from_secs(6);
+
+impl<L: Store> Streams<L> {
+    pub fn forks(&self) -> &BTreeMap<NodeId, Fork> {
+        &self.forks
+    }
+
+    /// A proof lapses with the key that signed it. A member that leaves barred stays so.
+    pub(super) fn review_forks<S: Suite>(&mut self, roster: &Roster, old: Option<&Roster>) {
+        self.forks.retain(|&id, fork| {
+            let is_grave = fork.kind() == ForkKind::Equivocated;
+            let holds = roster.member(id).map_or(is_grave, |member| {
+                old.and_then(|old| old.member(id)) == Some(member) || fork.is_signed::<S>(roster)
+            });
+            if let Some(stream) = self.streams.get_mut(id.index()) {
+                stream.barred = holds && is_grave;
+            }
+            holds
+        });
+    }
+
+    fn outranks_known(&self, fork: &Fork) -> bool {
+        self.defences.has(Defence::ForkProof)
+            && self.forks.get(&fork.publisher()).is_none_or(|known| known.kind() < fork.kind())
+    }
+
+    /// Whether `fork` is worth checking, logging and passing on.
+    pub fn is_news(&self, now: Instant, fork: &Fork) -> bool {
+        let pace = self.abandonments.get(&fork.publisher());
+        self.outranks_known(fork)
+            && (fork.kind() == ForkKind::Equivocated
+                || pace.is_none_or(|it| it.allows(now, ABANDONMENT_BURST)))
+    }
+
+    /// Takes in a fork whose signatures hold.
+    pub fn record_fork(&mut self, now: Instant, context: &mut Context, fork: &Fork) {
+        let publisher = fork.publisher();
+        if self.is_news(now, fork) {
+            self.abandonments.entry(publisher).or_default().charge(now, ABANDONMENT_COST);
+            self.append(Record::Fork { fork: Box::new(fork.clone()), rewind_to: None });
+            context.counters.forks += 1;
+            self.changes.push(Change::Forked { publisher });
+        }
+        if self.outranks_known(fork) {
+            self.forks.insert(publisher, fork.clone());
+            if fork.kind() == ForkKind::Equivocated {
+                self.streams[publisher.index()].barred = true;
+                self.contested.remove(&publisher);
+                self.forget_waiting(publisher);
+            }
+        }
+    }
+}

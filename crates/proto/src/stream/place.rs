@@ -1,0 +1,195 @@
+//! Where a genuine batch goes: to the subscribers, behind a hole, or before the witnesses.
+
+use std::time::Duration;
+
+use evencast_types::{Arrival, NodeId, Now};
+
+use super::{Change, Checked, Stream, Streams};
+use crate::context::Context;
+use crate::crypto::Suite;
+use crate::store::{Record, Store};
+use crate::wire::batch::{Header, Receipt};
+use crate::wire::fork::{Fork, ForkKind};
+
+/// A timed copy that becomes readable this long after its instant is flagged late. The instant is signed
+/// before the sync and the calendar, which can move a whole burst by a few milliseconds.
+pub const LATE_AFTER: Duration = Duration::from_millis(5);
+/// A fetched batch whose instant is farther from now than this is history.
+const HISTORY_AFTER: Duration = Duration::from_secs(1);
+/// The most waiting batches that go in one step, so that a filled hole does not hold up other publishers.
+const MOST_DRAINED: usize = 128;
+
+impl<L: Store> Streams<L> {
+    pub fn accept<S: Suite>(&mut self, now: Now, context: &mut Context, checked: Checked) {
+        let publisher = checked.batch.header().publisher;
+        if self.has(publisher, checked.batch.header().end()) {
+            context.counters.batches_repeated += 1;
+            return;
+        }
+        self.charge(now, context, &checked);
+        self.place::<S>(now, context, checked);
+        self.drain::<S>(now, context, publisher);
+    }
+
+    pub(super) fn charge(&mut self, now: Now, context: &Context, checked: &Checked) {
+        let allowance = &mut self.streams[checked.batch.header().publisher.index()].allowance;
+        allowance.charge(now.mono, context.roster.rules(), &checked.batch, is_history(now, checked));
+    }
+
+    /// Gives up on the hole before the first waiting batch. Subscribers see it as a gap.
+    pub fn skip_hole<S: Suite>(&mut self, now: Now, context: &mut Context, publisher: NodeId) {
+        let Some(first) = self.first_waiting(publisher).map(|batch| *batch.header()) else { return };
+        assert!(first.previous.end > self.head(publisher).end, "there is no hole");
+        let checked = self.waiting.remove(publisher, first.end()).expect("it is waiting");
+        context.counters.gaps += 1;
+        self.hand_over(now, context, checked);
+        self.drain::<S>(now, context, publisher);
+    }
+
+    /// Places some of the waiting batches that no hole holds back. True if there may be more.
+    pub fn drain<S: Suite>(&mut self, now: Now, context: &mut Context, publisher: NodeId) -> bool {
+        let mut placed = 0;
+        while placed < MOST_DRAINED
+            && let Some(end) = self.waiting.due(publisher, self.head(publisher).end)
+        {
+            let checked = self.waiting.remove(publisher, end).expect("it is waiting");
+            self.place::<S>(now, context, checked);
+            placed += 1;
+        }
+        if self.waiting.has_any(publisher) {
+            self.changes.push(Change::Stalled { publisher });
+        }
+        placed == MOST_DRAINED
+    }
+
+    fn place<S: Suite>(&mut self, now: Now, context: &mut Context, checked: Checked) {
+        let header = *checked.batch.header();
+        let Stream { head, barred, .. } = self.streams[header.publisher.index()];
+        if barred || header.end() <= head.end || (header.is_opening() && self.waiting.supersedes(&header)) {
+            return;
+        }
+        if header.previous.end > head.end {
+            context.counters.dropped_no_room += self.waiting.insert(checked);
+        } else if header.previous != head {
+            self.handle_rival::<S>(now, context, checked);
+        } else if header.is_opening() && self.is_known_to_abandon(&header) {
+            self.contest(checked);
+        } else {
+            self.hand_over(now, context, checked);
+        }
+    }
+
+    /// Whether others hold orders that `opening` passes over, which this node has yet to get.
+    fn is_known_to_abandon(&self, opening: &Header) -> bool {
+        self.forks.get(&opening.publisher).is_some_and(|fork| fork.receipts()[1].header == *opening)
+    }
+
+    /// `checked` ends after the head, but follows something other than it.
+    fn handle_rival<S: Suite>(&mut self, now: Now, context: &mut Context, checked: Checked) {
+        let header = *checked.batch.header();
+        if self.contested.get(&header.publisher).is_some_and(|known| known.hash == checked.hash) {
+            return;
+        }
+        // If a key has left the roster there is no proof to pass on.
+        if let Some(fork) = self.fork_with(&checked).filter(|fork| fork.is_signed::<S>(&context.roster)) {
+            self.record_fork(now.mono, context, &fork);
+            if fork.kind() == ForkKind::Equivocated {
+                return;
+            }
+        }
+        if header.first > self.head(header.publisher).end {
+            self.contest(checked);
+        }
+    }
+
+    fn fork_with(&self, rival: &Checked) -> Option<Fork> {
+        Fork::between(self.head_receipt(rival.batch.header().publisher)?, rival.batch.receipt())
+    }
+
+    /// Of two openings, the later is its publisher's last word.
+    fn contest(&mut self, opening: Checked) {
+        let header = *opening.batch.header();
+        if self.contested.get(&header.publisher).is_none_or(|known| known.batch.header().end() < header.end())
+        {
+            self.contested.insert(header.publisher, opening);
+            self.changes.push(Change::Contested { publisher: header.publisher });
+        }
+    }
+
+    /// The opening that waits for the witnesses' consent, unless the chain has gone past it.
+    pub fn contested(&mut self, publisher: NodeId) -> Option<Receipt> {
+        let opening = self.contested.get(&publisher)?.batch.receipt();
+        if opening.header.first <= self.head(publisher).end {
+            self.contested.remove(&publisher);
+            return None;
+        }
+        Some(opening)
+    }
+
+    /// The witnesses consent to the opening that ends at `end`.
+    pub fn follow_contested<S: Suite>(
+        &mut self,
+        now: Now,
+        context: &mut Context,
+        publisher: NodeId,
+        end: u64,
+    ) {
+        let Some(Receipt { header, .. }) = self.contested(publisher).filter(|it| it.header.end() == end)
+        else {
+            return;
+        };
+        let opening = self.contested.remove(&publisher).expect("it is contested");
+        if self.waiting.supersedes(&header) {
+            return;
+        }
+        // After two lost disks in a row, an opening can build on batches that the one before passed over.
+        let branch = self.batch_after(publisher, header.previous.end).map(|batch| *batch.header());
+        if let Some(Header { previous, .. }) = branch.filter(|branch| branch.passes_over(header.previous.end))
+            && let Some(fork) = self.fork_with(&opening)
+        {
+            self.append(Record::Fork { fork: Box::new(fork), rewind_to: Some(previous.end) });
+            let stream = &mut self.streams[publisher.index()];
+            (stream.head, stream.named) = (previous, stream.named.min(previous.end));
+        }
+        if header.previous.end > self.head(publisher).end {
+            context.counters.dropped_no_room += self.waiting.insert(opening);
+        } else {
+            self.hand_over(now, context, opening);
+        }
+        self.drain::<S>(now, context, publisher);
+    }
+
+    pub fn hand_over(&mut self, now: Now, context: &mut Context, checked: Checked) {
+        let (header, arrival) = (*checked.batch.header(), self.arrival(now, &checked));
+        let (publisher, counters) = (header.publisher, &mut context.counters);
+        *match arrival {
+            Arrival::OnTime => &mut counters.orders_on_time,
+            Arrival::Late => &mut counters.orders_late,
+            Arrival::Repaired => &mut counters.orders_repaired,
+            Arrival::Replayed => &mut counters.orders_replayed,
+        } += u64::from(header.count);
+        let head = &mut self.streams[publisher.index()].head;
+        assert!(header.first >= head.end, "a sequence number is handed over once");
+        *head = checked.place();
+        self.embargo.add(now, &header);
+        self.changes.push(Change::Advanced { publisher, timed: checked.timed });
+        self.append(Record::Batch { batch: checked.batch, arrived: now.wall, arrival });
+    }
+
+    /// An old batch is replayed only if this node was away for it. Otherwise it was its publisher that was.
+    fn arrival(&self, now: Now, checked: &Checked) -> Arrival {
+        let age = now.wall - checked.batch.header().instant;
+        let was_away = || self.present_since.is_none_or(|since| now.mono - since < age);
+        match checked.timed {
+            true if age > LATE_AFTER => Arrival::Late,
+            true => Arrival::OnTime,
+            false if is_history(now, checked) && was_away() => Arrival::Replayed,
+            false => Arrival::Repaired,
+        }
+    }
+}
+
+fn is_history(now: Now, checked: &Checked) -> bool {
+    let instant = checked.batch.header().instant;
+    !checked.timed && (now.wall - instant).max(instant - now.wall) > HISTORY_AFTER
+}

@@ -1,0 +1,122 @@
+//! Batches that cannot be handed over yet, within a bound on their bytes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use evencast_types::NodeId;
+use rustc_hash::FxHashMap;
+
+use crate::crypto::Hash;
+use crate::wire::batch::{Batch, Header, Place};
+
+const BYTES_EACH: usize = 24 << 20;
+const BYTES: usize = 96 << 20;
+/// What even a full node keeps for each publisher, so that others' backlogs cannot shut one out.
+const BYTES_ASSURED: usize = 32 << 10;
+/// An honest publisher leaves one such opening for each lost disk.
+const MOST_RIVALS: usize = 16;
+
+/// A batch, with what is known of it.
+pub(crate) struct Checked {
+    pub batch: Batch,
+    pub hash: Hash,
+    /// It came as a timed copy, not by a fetch.
+    pub timed: bool,
+}
+
+impl Checked {
+    pub fn place(&self) -> Place {
+        Place { end: self.batch.header().end(), hash: self.hash }
+    }
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By end.
+    batches: BTreeMap<u64, Checked>,
+    /// What each opening builds on, and its end. One can pass over a hole that will never be filled.
+    openings: BTreeSet<(u64, u64)>,
+    bytes: usize,
+    may_be_timed: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Waiting {
+    queues: FxHashMap<NodeId, Queue>,
+    bytes: usize,
+}
+
+impl Waiting {
+    pub fn has_any(&self, publisher: NodeId) -> bool {
+        self.queues.contains_key(&publisher)
+    }
+
+    pub fn get(&self, publisher: NodeId, end: u64) -> Option<&Checked> {
+        self.queues.get(&publisher)?.batches.get(&end)
+    }
+
+    /// In order of end.
+    pub fn iter(&self, publisher: NodeId) -> impl Iterator<Item = &Checked> {
+        self.queues.get(&publisher).into_iter().flat_map(|queue| queue.batches.values())
+    }
+
+    /// The end of a batch that builds on `head` or on something before it.
+    pub fn due(&self, publisher: NodeId, head: u64) -> Option<u64> {
+        let queue = self.queues.get(&publisher)?;
+        let first = queue.batches.first_key_value().map(|(&end, it)| (it.batch.header().previous.end, end));
+        let mut candidates = first.into_iter().chain(queue.openings.first().copied());
+        candidates.find(|&(previous, _)| previous <= head).map(|(_, end)| end)
+    }
+
+    /// Whether a later opening builds on a batch that `opening` passes over.
+    pub fn supersedes(&self, opening: &Header) -> bool {
+        let passed = (opening.previous.end + 1, 0)..(opening.first, 0);
+        self.queues.get(&opening.publisher).is_some_and(|queue| {
+            queue.openings.range(passed).rev().take(MOST_RIVALS).any(|&(_, end)| end > opening.end())
+        })
+    }
+
+    /// Returns how many batches went for want of room. The latest go first: they can be fetched again.
+    pub fn insert(&mut self, checked: Checked) -> u64 {
+        let header = *checked.batch.header();
+        self.remove(header.publisher, header.end());
+        let queue = self.queues.entry(header.publisher).or_default();
+        let room = BYTES.saturating_sub(self.bytes - queue.bytes).clamp(BYTES_ASSURED, BYTES_EACH);
+        queue.openings.extend(header.is_opening().then_some((header.previous.end, header.end())));
+        queue.may_be_timed |= checked.timed;
+        queue.bytes += checked.batch.bytes().len();
+        self.bytes += checked.batch.bytes().len();
+        queue.batches.insert(header.end(), checked);
+        let mut dropped = 0;
+        while let Some(queue) = self.queues.get(&header.publisher).filter(|queue| queue.bytes > room)
+            && let Some((&latest, _)) = queue.batches.last_key_value()
+        {
+            self.remove(header.publisher, latest);
+            dropped += 1;
+        }
+        dropped
+    }
+
+    pub fn remove(&mut self, publisher: NodeId, end: u64) -> Option<Checked> {
+        let queue = self.queues.get_mut(&publisher)?;
+        let checked = queue.batches.remove(&end)?;
+        queue.openings.remove(&(checked.batch.header().previous.end, end));
+        queue.bytes -= checked.batch.bytes().len();
+        self.bytes -= checked.batch.bytes().len();
+        if queue.batches.is_empty() {
+            assert!(queue.bytes == 0 && queue.openings.is_empty());
+            self.queues.remove(&publisher);
+        }
+        Some(checked)
+    }
+
+    pub fn untime(&mut self, publisher: NodeId) {
+        if let Some(queue) = self.queues.get_mut(&publisher).filter(|queue| queue.may_be_timed) {
+            queue.batches.values_mut().for_each(|checked| checked.timed = false);
+            queue.may_be_timed = false;
+        }
+    }
+
+    pub fn forget(&mut self, publisher: NodeId) {
+        self.bytes -= self.queues.remove(&publisher).map_or(0, |queue| queue.bytes);
+    }
+}

@@ -1,0 +1,177 @@
+//! A publisher that makes its own openings and proofs, and a peer that makes up heads.
+
+use evencast_proto::batch::{Batch, Draft, Header, Place};
+use evencast_proto::fork::Fork;
+use evencast_proto::wire::{Frame, Head, Piece};
+use evencast_proto::{Conduct, Output, Production, Record};
+use evencast_types::Now;
+
+use crate::net::{Net, id, key, ms};
+
+fn opening(net: &Net, previous: Place, first: u64) -> Batch {
+    let header = Header { publisher: id(0), previous, first, count: 0, instant: net.clock(0).wall };
+    Draft::default().sign::<Production>(header, &key(0), "test")
+}
+
+fn send_copy(net: &mut Net, to: usize, batch: &Batch) {
+    Piece::cut(batch).for_each(|piece| net.send_frames(0, to, &Frame::Copy { piece }.to_bytes()));
+}
+
+fn count(net: &Net, node: usize, is_counted: impl Fn(&Record) -> bool) -> usize {
+    net.records(node).iter().filter(|record| is_counted(record)).count()
+}
+
+/// Node 0 passes over all that it has published. Every peer must refuse, and have the proof.
+fn assert_orders_stand(net: &mut Net, orders: &[(u64, u128)]) {
+    let last = orders.last().unwrap().0;
+    assert!(net.core(0).confirmed() > last);
+    let withdrawal = opening(net, Place::default(), last + 5);
+    (1..7).for_each(|node| send_copy(net, node, &withdrawal));
+    net.run(ms(5000));
+    for node in 1..7 {
+        assert_eq!(count(net, node, |it| it.arrival_of(id(0), last + 5).is_some()), 0, "node {node}");
+        assert_eq!(count(net, node, |it| matches!(it, Record::Fork { rewind_to: None, .. })), 1);
+        assert_eq!(net.core(node).counters().openings_refused, 1);
+    }
+    net.assert_everyone_has(0, orders);
+}
+
+#[test]
+fn a_confirmed_order_stands_and_its_publisher_can_only_build_on_it() {
+    let mut net = Net::new(7, 1).started();
+    let mut orders = net.publish(0, 3, 10, ms(500));
+    assert_orders_stand(&mut net, &orders);
+    orders.extend(net.publish(0, 1, 10, ms(500)));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
+fn it_stands_though_the_publisher_had_its_numbers_promised_before() {
+    let mut net = Net::new(7, 2).started();
+    (1..7).for_each(|node| net.send_frames(0, node, &Frame::Recover { proposal: 1 << 52 }.to_bytes()));
+    net.run(ms(500));
+    let orders = net.publish(0, 1, 10, ms(500));
+    assert_orders_stand(&mut net, &orders);
+}
+
+#[test]
+fn it_stands_though_every_witness_has_restarted() {
+    let mut net = Net::new(7, 3).started();
+    let orders = net.publish(0, 2, 10, ms(500));
+    for node in 1..7 {
+        net.kill(node);
+        net.start(node);
+    }
+    net.wait_until_open();
+    assert_orders_stand(&mut net, &orders);
+}
+
+#[test]
+fn it_stands_though_most_witnesses_had_it_second_hand() {
+    let mut net = Net::new(7, 4).started();
+    net.passes = Box::new(|from, to| from != 0 || to == 2);
+    let orders = net.publish(0, 1, 10, ms(200));
+    net.passes = Box::new(|_, _| true);
+    net.run(ms(1500));
+    assert_orders_stand(&mut net, &orders);
+}
+
+#[test]
+fn an_honest_opening_is_followed_though_the_stray_spread_after_the_promises() {
+    let mut net = Net::new(10, 5).started();
+    let before = net.publish(0, 1, 10, ms(500));
+    net.passes =
+        Box::new(|from, to| (from, to) == (0, 5) || ![from, to].iter().any(|it| [0, 5].contains(it)));
+    let stray = net.publish(0, 1, 10, ms(200));
+    net.passes = Box::new(|from, to| from != 5 && to != 5);
+    net.kill(0);
+    net.nodes[0].disk.clear();
+    net.start(0);
+    while net.core(0).health().refusal.is_some() {
+        net.run(ms(1) / 4);
+    }
+    net.passes = Box::new(|from, to| from != 0 && to != 0);
+    let after = net.publish(0, 1, 10, ms(4000));
+    for node in 1..10 {
+        assert_eq!(net.handed_over(node, 0), [before[0], stray[0]]);
+        net.kill(node);
+        net.start(node);
+    }
+    net.passes = Box::new(|_, _| true);
+    net.run(ms(8000));
+    assert!(net.core(0).confirmed() > after[0].0);
+    assert!((0..10).all(|node| net.handed_over(node, 0).last() == after.last()));
+}
+
+#[test]
+fn a_filled_hole_lets_held_openings_through_a_few_at_a_time() {
+    let mut net = Net::new(4, 6).started();
+    let first = opening(&net, Place::default(), 1);
+    let mut previous = first.receipt().place();
+    for _ in 0..3000 {
+        let next = opening(&net, previous, previous.end + 1);
+        previous = next.receipt().place();
+        send_copy(&mut net, 2, &next);
+        net.run(ms(1));
+    }
+    send_copy(&mut net, 2, &first);
+    while net.records(2).is_empty() {
+        net.run(ms(1) / 20);
+    }
+    assert!(net.records(2).len() < 200);
+    net.run(ms(20));
+    assert_eq!(net.records(2).len(), 3001);
+}
+
+#[test]
+fn proofs_of_abandonment_keep_to_a_rate_and_the_last_reaches_all() {
+    let mut net = Net::new(7, 7).started();
+    let passed = opening(&net, Place::default(), 1).receipt();
+    let proof =
+        |net: &Net, first| Fork::between(passed, opening(net, Place::default(), first).receipt()).unwrap();
+    for first in 10..210 {
+        let fork = Box::new(proof(&net, first));
+        net.send_frames(0, 1 + first as usize % 6, &Frame::Fork { fork }.to_bytes());
+        net.run(ms(20));
+    }
+    net.run(ms(6000));
+    let last = |node| net.records(node).last().cloned();
+    for node in 1..7 {
+        assert!(net.records(node).len() <= 9, "{}", net.records(node).len());
+        assert_eq!(last(node), last(1));
+    }
+}
+
+/// Answers no fetch.
+struct Hollow;
+
+impl Conduct<Production> for Hollow {
+    fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
+        let is_answer = |mut frames: &[u8]| {
+            matches!(Frame::decode(&mut frames), Some(Frame::Fetched { .. } | Frame::Repair { .. }))
+        };
+        if !matches!(&output, Output::Frames { frames, .. } if is_answer(frames)) {
+            out.push(output);
+        }
+    }
+}
+
+#[test]
+fn a_feeder_that_makes_up_every_head_slows_no_repair() {
+    const NODES: usize = 60;
+    let mut net = Net::new(NODES, 8).started();
+    let liar = (1..NODES).find(|&node| net.core(0).peer(id(node)).unwrap().feeder).unwrap();
+    net.core(liar).set_conduct(Box::new(Hollow));
+    net.passes = Box::new(|from, to| (from, to) != (1, 0));
+    let heads = (1..NODES).map(|node| Head { publisher: id(node), end: 1 << 52 }).collect();
+    let lie = Frame::Digest { heads }.to_bytes();
+    let mut orders = Vec::new();
+    for _ in 0..10 {
+        net.send_frames(liar, 0, &lie);
+        orders.extend(net.publish(1, 1, 10, ms(200)));
+    }
+    net.assert_everyone_has(1, &orders);
+    assert!(net.lags(0).iter().all(|&lag| lag < ms(13)), "{:?}", net.lags(0));
+    assert!(net.core(0).counters().fetches_sent < 400, "{}", net.core(0).counters().fetches_sent);
+    assert!(net.core(0).health().caught_up);
+}
