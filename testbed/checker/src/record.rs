@@ -166,6 +166,10 @@ pub enum Note {
     Returned(NodeId),
     /// Routes changed while the node was down. From here on they stay as they are, and the hosts' clocks agree.
     Rerouted(NodeId),
+    /// The node has stopped for good, and the roster has lost it.
+    Removed(NodeId),
+    /// The node's key is being rotated or revoked.
+    KeyChanged(NodeId),
     /// The faults ended long ago, so every later order must be confirmed.
     Settled,
     /// Logs are too short to hold the whole run, so gaps are to be expected.

@@ -50,6 +50,8 @@ pub struct Tally {
     pub deliveries: u64,
     pub resumptions: u64,
     pub lost_disks: u64,
+    /// Removals, rotations and revocations.
+    pub roster_changes: u64,
     /// Deliveries that were later withdrawn.
     pub abandoned: u64,
     pub forks: u64,
@@ -98,6 +100,7 @@ impl Tally {
         self.deliveries += other.deliveries;
         self.resumptions += other.resumptions;
         self.lost_disks += other.lost_disks;
+        self.roster_changes += other.roster_changes;
         self.abandoned += other.abandoned;
         self.forks += other.forks;
         self.gaps += other.gaps;
@@ -123,6 +126,9 @@ impl fmt::Display for Tally {
             f,
             "{lost_disks} lost disks, {abandoned} deliveries abandoned, {forks} fork events, {gaps} gaps"
         )?;
+        if self.roster_changes > 0 {
+            writeln!(f, "{} removals, rotations and revocations", self.roster_changes)?;
+        }
         if let Some(ms) = self.slowest_cut_off_ms {
             writeln!(f, "{} nodes cut off; the slowest told its traders after {ms} ms", self.isolations)?;
         }

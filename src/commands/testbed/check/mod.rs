@@ -49,6 +49,9 @@ pub enum Check {
         /// First have a publisher lose two disks, and build on orders that it had passed over
         #[arg(long, conflicts_with = "gaps")]
         revival: bool,
+        /// Have members join and leave, and rotate and revoke their keys
+        #[arg(long, conflicts_with = "revival")]
+        rosters: bool,
         /// Save the record and the faults of each seed that breaks a promise
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
@@ -57,6 +60,9 @@ pub enum Check {
     Lab {
         #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=600))]
         minutes: u16,
+        /// Have members join and leave, and rotate and revoke their keys
+        #[arg(long)]
+        rosters: bool,
         /// Orders a second, over the whole venue
         #[arg(long, default_value_t = 200, value_parser = rate())]
         rate: u32,
@@ -130,20 +136,23 @@ impl Command {
         let Self::Check(check) = self;
         let is_clean = match check {
             Check::Record { file } => report(&record::read(&file)?, None)?,
-            Check::Sim { seeds, seed, nodes, rate, attack, gaps, revival, out } => {
+            Check::Sim { seeds, seed, nodes, rate, attack, gaps, revival, rosters, out } => {
                 let setup = virtual_time::Setup {
                     nodes: nodes.map(usize::from),
                     rate_per_s: rate.map(f64::from),
                     attack,
                     has_gaps: gaps,
                     has_revival: revival,
+                    has_roster_changes: rosters,
                     ..Default::default()
                 };
                 simulate(seed.into(), seeds.into(), &setup, make(&out)?)?
             }
-            Check::Lab { minutes, rate, venue } => {
+            Check::Lab { minutes, rosters, rate, venue } => {
                 let length = Duration::from_secs(u64::from(minutes) * 60);
-                venue.play(rate, |entered, setup, progress| lab::storm(entered, setup, length, progress))?
+                venue.play(rate, |entered, setup, progress| {
+                    lab::storm(entered, setup, length, rosters, progress)
+                })?
             }
             Check::Absence { rate, venue } => venue.play(rate, lab::absence)?,
             Check::Reroute { rate, venue } => venue.play(rate, lab::reroute)?,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use evencast_config::NodeConfig;
+use evencast_config::{NodeConfig, read_venue, write_key, write_venue};
 use evencast_lab::{Entered, Lab, Pace, Script};
 use evencast_netmodel::{Change, CityId, Detour, Place};
 use evencast_types::NodeId;
@@ -11,7 +11,8 @@ use evencast_world::{Action, Disk, EstimatorName, RunOptions, Vouch};
 
 use super::Memory;
 use super::clients::{self, Clients};
-use super::plan::{self, Cue, Move, ROUND_MS};
+use super::plan::{self, Cue, Move, ROUND_MS, RosterChange};
+use super::rosters::{self, Registrar, Turnover};
 use crate::record::{Entry, Note};
 
 const READY_LIMIT: Duration = Duration::from_secs(300);
@@ -44,11 +45,17 @@ pub fn storm(
     entered: Entered,
     setup: Setup,
     length: Duration,
+    has_roster_changes: bool,
     progress: &dyn Fn(u64, u64),
 ) -> anyhow::Result<Outcome> {
     let (lab, nodes) = start(entered, setup, |_| Vec::new())?;
     let rounds = (length.as_millis() as u64).div_ceil(ROUND_MS).max(1);
-    let mut cues = plan::draw(lab.venue(), &nodes[nodes.len() - SPARED..], rounds);
+    let room = if has_roster_changes { plan::most_fragile(lab.venue()) - 1 } else { 0 };
+    let turnover = Turnover::draw(setup.seed, &nodes, room);
+    let mut cues = plan::draw(lab.venue(), &nodes[nodes.len() - SPARED..], turnover.nodes().count(), rounds);
+    if has_roster_changes {
+        rosters::weave(&mut cues, setup.seed, turnover, 0, rounds);
+    }
     if setup.retention_mib.is_some() {
         cues.insert(0, Cue { at_ms: 0, what: Move::Say(Note::ShortRetention) });
     }
@@ -147,7 +154,7 @@ fn play(
 ) -> anyhow::Result<Outcome> {
     let clients = Clients::start(clients)?;
     let (clock, mut cues) = (lab.clock(), cues.into_iter().peekable());
-    let origin_ns = clock.now_ns();
+    let (origin_ns, mut registrar) = (clock.now_ns(), None);
     let (mut outcome, mut supervisor) = (Outcome::default(), Supervisor::default());
     for second in 1..=length_ms / 1000 {
         while let Some(cue) = cues.next_if(|cue| cue.at_ms < second * 1000) {
@@ -156,6 +163,7 @@ fn play(
                 Move::Do(action) => supervisor.apply(&mut lab, &action)?,
                 Move::BackUp(node) => lab.back_up_disk(node)?,
                 Move::Say(note) => clients.note(note),
+                Move::Roster(node, change) => change_roster(&lab, &mut registrar, node, change)?,
             }
         }
         clock.sleep_until(origin_ns + second * 1_000_000_000);
@@ -166,6 +174,23 @@ fn play(
     }
     outcome.record = clients.finish()?;
     Ok(outcome)
+}
+
+/// Rewrites the venue file and the key file, as an operator would. The nodes notice in their own time.
+fn change_roster(
+    lab: &Lab,
+    registrar: &mut Option<Registrar>,
+    node: NodeId,
+    change: RosterChange,
+) -> anyhow::Result<()> {
+    let config = NodeConfig::read(&lab.publish_listing()?.nodes[node.index()].config)?;
+    let before = read_venue(&config.venue_file)?;
+    let (roster, secret) = registrar.get_or_insert_with(|| Registrar::new(before)).apply(node, change);
+    if let Some(secret) = secret {
+        std::fs::remove_file(&config.key_file)?;
+        write_key(&config.key_file, &secret)?;
+    }
+    Ok(write_venue(&config.venue_file, &roster)?)
 }
 
 /// Plays the part of a service manager.

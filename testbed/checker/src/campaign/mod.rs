@@ -5,6 +5,7 @@ pub mod lab;
 pub mod lab_run;
 mod memory;
 pub mod plan;
+mod rosters;
 pub mod virtual_time;
 mod workload;
 

@@ -12,8 +12,8 @@ use crate::record::Note;
 /// One node is cut off, then faults pile up, then all is put right.
 pub const ROUND_MS: u64 = 45_000;
 const FEWEST_DRAWN_WITNESSES: usize = 48;
-const STORM_FROM_MS: u64 = 5_000;
-const STORM_TO_MS: u64 = 25_000;
+pub(super) const STORM_FROM_MS: u64 = 5_000;
+pub(super) const STORM_TO_MS: u64 = 25_000;
 /// Every fault has ended by this time in its round.
 pub const CALM_FROM_MS: u64 = 33_000;
 
@@ -23,6 +23,20 @@ pub enum Move {
     /// A later roll-back returns to about here.
     BackUp(NodeId),
     Say(Note),
+    Roster(NodeId, RosterChange),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RosterChange {
+    /// It has yet to join.
+    Omit,
+    Join,
+    Remove,
+    /// It gets a second key, which it holds from its next start.
+    Rotate,
+    FinishRotation,
+    /// A new key takes the place of its keys, and it holds that from its next start.
+    Revoke,
 }
 
 #[derive(Clone, Debug)]
@@ -31,17 +45,22 @@ pub struct Cue {
     pub what: Move,
 }
 
+/// A confirmed order is promised to outlive its publisher's disk, while colluders and other lost
+/// disks make up under a third of its witnesses. This is the most lost disks that keep to that.
+pub fn most_fragile(venue: &Venue) -> usize {
+    let witnesses = (venue.ids().count() - 1).min(FEWEST_DRAWN_WITNESSES);
+    witnesses.div_ceil(3).saturating_sub(venue.colluders().len()).max(1)
+}
+
 /// The `spared` nodes suffer every fault but a kill, so that some processes and connections last.
-pub fn draw(venue: &Venue, spared: &[NodeId], rounds: u64) -> Vec<Cue> {
+/// `turnover` members join or leave meanwhile.
+pub fn draw(venue: &Venue, spared: &[NodeId], turnover: usize, rounds: u64) -> Vec<Cue> {
     let (seed, calm, nodes) = (venue.seed, venue.network.weather(), venue.ids().collect::<Vec<_>>());
-    let witnesses = (nodes.len() - 1).min(FEWEST_DRAWN_WITNESSES);
     let mut plan = Plan {
         rng: ChaCha8Rng::seed_from_u64(seed ^ 0x706c_616e),
         mortal: nodes.iter().copied().filter(|node| !spared.contains(node)).collect(),
         nodes,
-        // A confirmed order is promised to outlive its publisher's disk, while colluders and other lost
-        // disks make up under a third of its witnesses. This is the most that keeps to that.
-        most_fragile: witnesses.div_ceil(3).saturating_sub(venue.colluders().len()).max(1),
+        most_fragile: most_fragile(venue) - turnover,
         fragile: Vec::new(),
         start_ms: 0,
         cues: Vec::new(),

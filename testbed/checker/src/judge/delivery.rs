@@ -18,7 +18,9 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
             (None, Some((answer, _))) => (Promise::Accepted, answer),
             (None, None) => continue,
         };
-        let is_disk_kept = |since_us| !notes.has(Note::DiskLost(ticket.publisher), since_us..);
+        let is_disk_kept = |since_us| {
+            [Note::DiskLost, Note::Removed].iter().all(|loss| !notes.has(loss(ticket.publisher), since_us..))
+        };
         if promise == Promise::Confirmed || fate.accepted.is_some_and(|(_, tried_us)| is_disk_kept(tried_us))
         {
             for (number, why) in lacking(readers, ticket, answer.sequence) {
@@ -40,6 +42,14 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
                 match shown.abandoned_us {
                     // That case has been judged above.
                     None if orders.get(&shown.ticket).is_some_and(is_confirmed_so) => {}
+                    // Too few may hold an unconfirmed order of a member that has left, and a subscriber that
+                    // ended with its node cannot be told of an abandonment.
+                    None if reader.has_left || notes.has(Note::Removed(publisher), ..) => {}
+                    // A proof needs two signatures under keys that are in the roster.
+                    Some(_)
+                        if [Note::KeyChanged, Note::Removed]
+                            .iter()
+                            .any(|it| notes.has(it(publisher), ..)) => {}
                     None => check_agreement(readers, number, shown, verdict),
                     Some(_) if shown.node != publisher && reader.steady_since_us < shown.at_us => {
                         check_proof(readers, number, shown, verdict);
@@ -54,7 +64,7 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
 
 /// The subscribers that have the order neither under this number, nor under one that was abandoned.
 fn lacking(readers: &Readers, ticket: Ticket, sequence: u64) -> impl Iterator<Item = (u32, &'static str)> {
-    readers.by_number.iter().filter_map(move |(&number, reader)| {
+    readers.by_number.iter().filter(|(_, reader)| !reader.has_left).filter_map(move |(&number, reader)| {
         let stream = reader.streams.get(&ticket.publisher);
         match stream.and_then(|stream| stream.find(ticket.id)) {
             Some(shown) if shown.ticket != ticket => Some((number, "has other bytes for")),
@@ -84,7 +94,9 @@ fn check_agreement(readers: &Readers, number: u32, shown: &Shown, verdict: &mut 
 /// who stayed connected must hear of a fork.
 fn check_proof(readers: &Readers, number: u32, shown: &Shown, verdict: &mut Verdict) {
     let ticket = shown.ticket;
-    for (other, reader) in readers.by_number.iter().filter(|(_, other)| other.steady_since_us < shown.at_us) {
+    for (other, reader) in
+        readers.by_number.iter().filter(|(_, other)| other.steady_since_us < shown.at_us && !other.has_left)
+    {
         if reader.streams.get(&ticket.publisher).is_none_or(|stream| stream.forks == 0) {
             let detail = format_args!("subscriber {number} saw {ticket} abandoned, and {other} got no proof");
             verdict.blame(Promise::Proof, detail);

@@ -10,14 +10,19 @@ use crate::record::{Entry, Fact, Note};
 use crate::verdict::Verdict;
 
 /// The record must hold every order that the venue was given while it was made, and must end with
-/// every node up, and with time enough for each subscriber to have read everything.
+/// every member up, and with time enough for each subscriber to have read everything.
 pub fn judge(record: &[Entry]) -> Verdict {
     let mut verdict = Verdict::default();
     let notes = Notes::gather(record);
-    verdict.tally.lost_disks =
-        notes.0.iter().filter(|(_, note)| matches!(note, Note::DiskLost(_))).count() as u64;
+    for (_, note) in &notes.0 {
+        verdict.tally.lost_disks += u64::from(matches!(note, Note::DiskLost(_)));
+        verdict.tally.roster_changes += u64::from(matches!(note, Note::Removed(_) | Note::KeyChanged(_)));
+    }
     let orders = orders::gather(record, &notes, &mut verdict);
-    let readers = readers::follow(record, &notes, &orders, &mut verdict);
+    let mut readers = readers::follow(record, &notes, &orders, &mut verdict);
+    for reader in readers.by_number.values_mut() {
+        reader.has_left = reader.node.is_some_and(|node| notes.has(Note::Removed(node), ..));
+    }
     delivery::check(&notes, &orders, &readers, &mut verdict);
     timing::check(record, &notes, &orders, &readers, &mut verdict);
     distances::check(record, &notes, &orders, &mut verdict);

@@ -69,7 +69,7 @@ pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders 
                     format_args!("{ticket} was refused {when} as a reuse, but is none"),
                 );
             }
-            Step::Refused(Refusal::Barred) => {
+            Step::Refused(Refusal::Barred) if !notes.has(Note::KeyChanged(ticket.publisher), ..=at_us) => {
                 verdict.blame(
                     Promise::Innocence,
                     format_args!("{ticket} was refused {when}: the node is barred"),
@@ -90,7 +90,11 @@ pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders 
         verdict.tally.confirmed += u64::from(is_confirmed);
         verdict.tally.refused += u64::from(fate.is_denied);
         verdict.tally.unknown += u64::from(fate.was_unknown && !is_confirmed);
-        if fate.submitted_us >= settled_us && !is_confirmed && !fate.is_reuse {
+        if fate.submitted_us >= settled_us
+            && !is_confirmed
+            && !fate.is_reuse
+            && !notes.has(Note::Removed(ticket.publisher), ..)
+        {
             verdict.blame(
                 Promise::Recovery,
                 format_args!("{ticket} was not confirmed, long after the last fault"),

@@ -13,13 +13,14 @@ use evencast_baselines::EstimatorKind;
 use evencast_measure::Variant;
 use evencast_proto::ID_MEMORY;
 use evencast_sim::{Config, News, Simulation, StandIn};
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Roster};
 use evencast_world::{Action, RunOptions};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::plan::{self, CALM_FROM_MS, Cue, Move};
+use super::rosters::{self, Registrar, Turnover};
 use super::workload::Workload;
 use crate::record::{Entry, Fact, Note};
 use crate::{Verdict, judge};
@@ -53,6 +54,8 @@ pub struct Setup {
     pub has_gaps: bool,
     /// A publisher first loses two disks in a row, and builds on orders that its first restart passed over.
     pub has_revival: bool,
+    /// Members join, leave, and have their keys rotated and revoked.
+    pub has_roster_changes: bool,
     /// Subscribers save their positions and nothing else, which breaks promises. It tests the campaign.
     pub saves_bare_positions: bool,
 }
@@ -133,8 +136,11 @@ struct Run {
     workload: Workload,
     cues: VecDeque<Cue>,
     revival: Option<Revival>,
+    registrar: Registrar,
     traders: Vec<Trader>,
     subscribers: Vec<Subscriber>,
+    /// So many of those keep to one node.
+    homes: usize,
     /// They roam, but some keep to one node until a revival's second disk is lost.
     restarters: Vec<(Subscriber, Option<NodeId>)>,
     /// Apart from `rng`, so that the restarters change nothing else in a run.
@@ -156,7 +162,9 @@ impl Run {
         let (mut spared, nodes): (Vec<_>, Vec<_>) =
             venue.ids().partition(|node| venue.colludes[node.index()]);
         spared.extend(&nodes[nodes.len() - rng.random_range(0..=2)..]);
-        let mut cues = plan::draw(&venue, &spared, 1);
+        let room = if setup.has_roster_changes { plan::most_fragile(&venue) - 1 } else { 0 };
+        let turnover = Turnover::draw(seed, &nodes, room);
+        let mut cues = plan::draw(&venue, &spared, turnover.nodes().count(), 1);
         // A wiped node has to survey again, which with the production estimator would keep it from
         // publishing for most of so short a run.
         let mut config =
@@ -176,6 +184,10 @@ impl Run {
             homes.extend([Some(drawn.publisher), Some(drawn.follower)]);
             (revival, round_ms) = (Some(drawn), REVIVAL_MS);
         }
+        if setup.has_roster_changes {
+            anyhow::ensure!(!setup.has_revival, "a run has roster changes or a revival, not both");
+            rosters::weave(&mut cues, seed, turnover, round_ms, 1);
+        }
         let restarter =
             |(home, number): (Option<_>, _)| (Subscriber::new(number, home.unwrap_or(nodes[0])), home);
         let restarters = homes.into_iter().zip(FIRST_RESTARTER..).map(restarter).collect();
@@ -187,9 +199,11 @@ impl Run {
             traders: simulation.nodes().map(|node| Trader::new(node, &simulation)).collect(),
             subscribers: homes.zip(0..).map(|(&node, number)| Subscriber::new(number, node)).collect(),
             workload: Workload::new(seed, nodes.clone(), 0),
+            homes: nodes.len(),
             restarters,
             restarters_rng: ChaCha8Rng::seed_from_u64(!seed),
             revival,
+            registrar: Registrar::new(Roster::clone(simulation.roster())),
             log,
             simulation,
             rng,
@@ -229,6 +243,11 @@ impl Run {
                 }
                 self.simulation.apply(&action);
             }
+            Move::Roster(node, change) => {
+                let (roster, secret) = self.registrar.apply(node, change);
+                secret.into_iter().for_each(|secret| self.simulation.set_secret(node, secret));
+                self.simulation.set_roster(roster);
+            }
             Move::BackUp(_) => {}
             Move::Say(note) => self.log.add(Fact::Note(note)),
         }
@@ -258,7 +277,7 @@ impl Run {
                 let order = self.workload.draw();
                 self.traders[order.ticket.publisher.index()].submit(order, now_ms);
             }
-            for roamer in &mut self.subscribers[self.nodes.len()..] {
+            for roamer in &mut self.subscribers[self.homes..] {
                 if self.rng.random_ratio(1, 200) {
                     roamer.move_to(*self.nodes.choose(&mut self.rng).expect("a venue has nodes"));
                 }
@@ -266,6 +285,13 @@ impl Run {
         }
         if now_ms == self.round_ms + SETTLED_MS {
             self.log.add(Fact::Note(Note::Settled));
+            self.nodes.retain(|&node| self.simulation.roster().member(node).is_some());
+            let visitors = self
+                .subscribers
+                .iter_mut()
+                .skip(self.homes)
+                .chain(self.restarters.iter_mut().map(|it| &mut it.0));
+            visitors.filter(|it| !self.nodes.contains(&it.node)).for_each(|it| it.move_to(self.nodes[0]));
             for &node in &self.nodes {
                 self.traders[node.index()].submit(self.workload.draw_for(node), now_ms);
                 self.subscribers.push(Subscriber::new(self.subscribers.len() as u32, node));

@@ -18,7 +18,7 @@ struct Connection {
 
 pub(super) struct Subscriber {
     number: u32,
-    node: NodeId,
+    pub node: NodeId,
     has_moved: bool,
     cursor: Cursor,
     connection: Option<Connection>,

@@ -1,0 +1,131 @@
+//! Joins, removals, rotations and revocations, woven into a plan's faults.
+
+use std::collections::BTreeMap;
+
+use evencast_proto::SecretKey;
+use evencast_types::{Member, NodeId, PublicKey, Roster};
+use evencast_world::{Action, Disk};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::plan::{Cue, Move, ROUND_MS, RosterChange, STORM_FROM_MS, STORM_TO_MS};
+use crate::record::Note;
+
+/// Who joins and who leaves. Each changes the witnesses as a lost disk does, and counts as one.
+#[derive(Clone, Copy, Default)]
+pub struct Turnover {
+    pub joiner: Option<NodeId>,
+    pub leaver: Option<NodeId>,
+}
+
+impl Turnover {
+    /// The joiner has the highest id, as in a real venue. `room` is how many of the two the venue can bear.
+    pub fn draw(seed: u64, nodes: &[NodeId], room: usize) -> Self {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 0x7475_726e);
+        let has_joiner = room > 1 || (room == 1 && rng.random());
+        let (founders, joiner) = nodes.split_at(nodes.len() - usize::from(has_joiner));
+        let leaver = founders[1..].choose(rng).filter(|_| room > usize::from(has_joiner));
+        Self { joiner: joiner.first().copied(), leaver: leaver.copied() }
+    }
+
+    pub fn nodes(self) -> impl Iterator<Item = NodeId> {
+        self.joiner.into_iter().chain(self.leaver)
+    }
+}
+
+/// The joiner comes in the first round, which begins at `from_ms`, and the leaver goes in the last. One restart
+/// in four is under a new key.
+pub fn weave(cues: &mut Vec<Cue>, seed: u64, turnover: Turnover, from_ms: u64, rounds: u64) {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 0x6b65_7973);
+    let mut added = Vec::new();
+    let mut add =
+        |at_ms, moves: &[Move]| added.extend(moves.iter().map(|what| Cue { at_ms, what: what.clone() }));
+    let mut keep_down = |node, during: std::ops::RangeInclusive<u64>| {
+        cues.retain(|cue| match cue.what {
+            Move::Do(Action::Restart { node: it, .. }) | Move::Say(Note::Isolated(it)) => {
+                it != node || !during.contains(&cue.at_ms)
+            }
+            _ => true,
+        });
+    };
+    if let Some(node) = turnover.joiner {
+        let at_ms = from_ms + rng.random_range(STORM_FROM_MS..STORM_TO_MS);
+        keep_down(node, 0..=at_ms);
+        add(0, &[Move::Do(Action::Kill(node)), Move::Roster(node, RosterChange::Omit)]);
+        let start = Move::Do(Action::Restart { node, disk: Disk::Wiped });
+        add(at_ms, &[Move::Roster(node, RosterChange::Join), Move::Say(Note::DiskLost(node)), start]);
+    }
+    if let Some(node) = turnover.leaver {
+        let at_ms = from_ms + (rounds - 1) * ROUND_MS + rng.random_range(STORM_FROM_MS..STORM_TO_MS);
+        keep_down(node, at_ms..=u64::MAX);
+        let removal = Move::Roster(node, RosterChange::Remove);
+        add(at_ms, &[Move::Do(Action::Kill(node)), Move::Say(Note::Removed(node)), removal]);
+    }
+    let mut busy_until = BTreeMap::new();
+    for cue in cues.iter() {
+        let Move::Do(Action::Restart { node, .. }) = cue.what else { continue };
+        let at_ms = cue.at_ms.saturating_sub(rng.random_range(1..1_000));
+        let is_free = busy_until.get(&node).is_none_or(|&until_ms| until_ms < at_ms);
+        if !is_free || turnover.joiner == Some(node) || !rng.random_ratio(1, 4) {
+            continue;
+        }
+        let done_ms = cue.at_ms + rng.random_range(1..2_000);
+        busy_until.insert(node, done_ms);
+        add(at_ms, &[Move::Say(Note::KeyChanged(node))]);
+        if rng.random() {
+            add(at_ms, &[Move::Roster(node, RosterChange::Revoke)]);
+        } else {
+            add(at_ms, &[Move::Roster(node, RosterChange::Rotate)]);
+            add(done_ms, &[Move::Roster(node, RosterChange::FinishRotation)]);
+        }
+    }
+    cues.append(&mut added);
+    cues.sort_by_key(|cue| cue.at_ms);
+}
+
+/// Keeps the roster through a campaign.
+pub struct Registrar {
+    first: Roster,
+    members: BTreeMap<NodeId, Member>,
+    retired_ids: Vec<NodeId>,
+    former_keys: Vec<(NodeId, PublicKey)>,
+    keys: ChaCha8Rng,
+}
+
+impl Registrar {
+    pub fn new(first: Roster) -> Self {
+        Self {
+            members: first.members().map(|member| (member.id, member.clone())).collect(),
+            retired_ids: Vec::new(),
+            former_keys: Vec::new(),
+            keys: ChaCha8Rng::from_seed(*first.seed()),
+            first,
+        }
+    }
+
+    /// Returns the new roster, and the key that the node is to start with from now on, if that is new.
+    pub fn apply(&mut self, node: NodeId, change: RosterChange) -> (Roster, Option<SecretKey>) {
+        let is_new_key = matches!(change, RosterChange::Rotate | RosterChange::Revoke);
+        let secret = is_new_key.then(|| SecretKey::from_bytes(self.keys.random()));
+        if let Some(Member { keys, .. }) = self.members.get_mut(&node) {
+            match change {
+                RosterChange::Revoke => keys.clear(),
+                RosterChange::FinishRotation => self.former_keys.push((node, keys.remove(0))),
+                _ => {}
+            }
+            keys.extend(secret.as_ref().map(SecretKey::public));
+        }
+        match change {
+            RosterChange::Join => self.members.extend(self.first.member(node).map(|it| (node, it.clone()))),
+            RosterChange::Omit | RosterChange::Remove => drop(self.members.remove(&node)),
+            _ => {}
+        }
+        self.retired_ids.extend((change == RosterChange::Remove).then_some(node));
+        let (first, members) = (&self.first, self.members.values().cloned().collect());
+        let roster =
+            Roster::new(first.name().into(), *first.seed(), first.rules(), members, first.prefixes().into());
+        let roster = roster.expect("members are distinct").with_former_keys(self.former_keys.clone());
+        (roster.with_retired_ids(self.retired_ids.clone()), secret)
+    }
+}
