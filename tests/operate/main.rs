@@ -3,4 +3,6 @@
 mod changes;
 mod commands;
 mod hosts;
+mod keys;
+mod upgrade;
 mod venue;
