@@ -40,6 +40,14 @@ impl Files {
         self.of(node, "node.toml")
     }
 
+    pub fn post_config(&self, post: NodeId) -> PathBuf {
+        self.of(post, "post.toml")
+    }
+
+    pub fn posts(&self, owner: NodeId) -> PathBuf {
+        self.of(owner, "posts.toml")
+    }
+
     pub fn log(&self, node: NodeId) -> PathBuf {
         self.of(node, "stderr.log")
     }

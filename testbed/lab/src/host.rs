@@ -5,16 +5,21 @@ use std::io::BufRead;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::time::Duration;
 
 use anyhow::Context;
 use evencast_baselines::EstimatorKind;
-use evencast_config::NodeConfig;
+use evencast_config::{NodeConfig, PostConfig};
 use evencast_node::{EstimatorSetup, Parts};
+use evencast_sys::host::Signals;
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::files::Files;
 use crate::script::Script;
+
+/// What every host's time source says of it. The lab has none, but keeps the clocks itself.
+const CLOCK_ERROR: Duration = Duration::from_micros(400);
 
 /// What the lab tells a host's program, one to a line of its standard input.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -47,9 +52,17 @@ pub fn run_host(directory: &Path, node: NodeId, colludes: bool) -> anyhow::Resul
     };
     obey_next()?;
 
+    let kept =
+        Parts { wall_step_ns: Some(wall_step_ns), clock_error: Some(CLOCK_ERROR), ..Parts::production() };
+    if files.post_config(node).exists() {
+        // The thread must inherit that these are blocked, or it would take the daemon's signals.
+        let _signals = Signals::catch()?;
+        std::thread::spawn(move || while obey_next().is_ok() {});
+        return evencast_node::post::run(&PostConfig::read(&files.post_config(node))?, kept);
+    }
+
     let conduct = coalition.as_ref().and_then(|coalition| coalition.conduct(node));
-    let production = Parts::production();
-    let anchors = production.estimator;
+    let anchors = kept.estimator;
     let estimator = Box::new(move |setup: EstimatorSetup| {
         // By now the daemon has blocked the signals that it waits for, and this thread inherits that.
         std::thread::spawn(move || while obey_next().is_ok() {});
@@ -62,6 +75,6 @@ pub fn run_host(directory: &Path, node: NodeId, colludes: bool) -> anyhow::Resul
             None => estimator,
         }
     });
-    let parts = Parts { estimator, conduct, is_tapped: true, wall_step_ns: Some(wall_step_ns), ..production };
+    let parts = Parts { estimator, conduct, is_tapped: true, ..kept };
     evencast_node::run(&NodeConfig::read(&files.config(node))?, parts)
 }

@@ -89,7 +89,7 @@ pub struct Lab {
     cast: Cast,
     clock: Clock,
     pub(crate) peer: Option<Vec<OsString>>,
-    files: Files,
+    pub(crate) files: Files,
     pub(crate) machines: Arc<Machines>,
     pub(crate) hosted: Hosted,
     pub(crate) run: u8,
@@ -122,13 +122,14 @@ impl Lab {
 
     pub(crate) fn build(_: Entered, setup: Setup) -> anyhow::Result<Self> {
         let (mut cast, machines) = (setup.script.cast()?, setup.machines);
+        ensure!(setup.peer.is_none() || cast.venue.posts.is_empty(), "another program has no posts");
         if machines.count() == 1 {
             cast.venue.machines.fill(0);
         }
-        let hosted = Hosted::new(&cast.venue.machines, machines.place());
+        let hosted = Hosted::new(&cast.venue, machines.place());
         let returned_to = machines.returned_to().filter(|underway| underway.run == setup.run);
         let (nodes, allowed) = (hosted.len(), sys::descriptor_limit()?);
-        let needed = nodes as u64 * DESCRIPTORS_PER_NODE + SPARE_DESCRIPTORS;
+        let needed = hosted.hosts().count() as u64 * DESCRIPTORS_PER_NODE + SPARE_DESCRIPTORS;
         ensure!(
             needed <= allowed,
             "{nodes} nodes need {needed} open files, and `ulimit -Hn` allows {allowed}"
@@ -143,18 +144,28 @@ impl Lab {
         let hub_namespace = Namespace::create().context("making the hub's namespace")?;
         let netlink = Netlink::open(&hub_namespace)?;
         let wall_skew_ns = machines.wall_skew_ns();
-        let cue = Cue { attacking: None, wall_step_ns: wall_skew_ns, disk_full: false };
         let (mut members, mut attachments) = (BTreeMap::new(), Vec::new());
-        for node in hosted.nodes() {
+        for node in hosted.hosts() {
             let (network, venue) = (&cast.venue.network, &cast.venue);
             let (address, subnet) = (network.host(node.into()).address, network.subnet_of(node.into()));
             let host = HostLink { address, prefix_len: subnet.prefix.prefix_len(), gateway: subnet.gateway };
             let attached = sys::attach_host(&netlink, &format!("host{node}"), host);
             let (namespace, link) = attached.with_context(|| format!("making the host of node {node}"))?;
-            let colluder = cast.coalition.as_ref().and_then(|coalition| coalition.host(node));
+            let post = venue.post_at(node);
+            let colluder =
+                cast.coalition.as_ref().filter(|_| post.is_none()).and_then(|coalition| coalition.host(node));
             attachments.push(Attachment { link, colluder });
-            members.insert(node, Member::new(namespace, cue));
-            files.write_node(node, &venue.secret(node), nodes)?;
+            let wall_step_ns = wall_skew_ns + venue.kept_clock_error_ns(node.into()).unwrap_or(0);
+            members.insert(
+                node,
+                Member::new(namespace, Cue { attacking: None, wall_step_ns, disk_full: false }),
+            );
+            match post {
+                Some(post) => files.write_post(venue, post)?,
+                None => files
+                    .write_node(node, &venue.secret(node), nodes)
+                    .and_then(|()| files.write_fleet(venue, node))?,
+            }
         }
 
         let clock = machines.clock(match returned_to {
@@ -192,8 +203,11 @@ impl Lab {
 
     pub(crate) fn start_founders(&mut self) -> anyhow::Result<()> {
         self.write_venue()?;
-        let founders = self.venue().founders;
-        self.hosted.nodes().filter(|node| node.index() < founders).try_for_each(|node| self.spawn(node))
+        let joiners = self.venue().founders..self.venue().colludes.len();
+        self.hosted
+            .hosts()
+            .filter(|node| !joiners.contains(&node.index()))
+            .try_for_each(|node| self.spawn(node))
     }
 
     pub fn cast(&self) -> &Cast {
@@ -266,7 +280,7 @@ impl Lab {
         let drift_ns = self.machines.wall_skew_ns() - self.wall_skew_ns;
         if drift_ns.unsigned_abs() > WALL_SKEW_NS {
             self.wall_skew_ns += drift_ns;
-            self.hosted.nodes().for_each(|node| self.cue(node, |cue| cue.wall_step_ns += drift_ns));
+            self.hosted.hosts().for_each(|node| self.cue(node, |cue| cue.wall_step_ns += drift_ns));
         }
     }
 
@@ -327,7 +341,7 @@ impl Lab {
             Action::Resume(node) => self.members[&node].process().map_or(Ok(()), sys::resume)?,
             Action::DiskFull { node, full } => self.cue(node, |cue| cue.disk_full = full),
             Action::ClockStep { node, by_ns } => self.cue(node, |cue| cue.wall_step_ns += by_ns),
-            Action::Post { .. } => anyhow::bail!("the lab runs no posts"),
+            Action::Post { post, fault } => self.apply_to_post(post, fault)?,
         }
         Ok(())
     }
@@ -357,7 +371,7 @@ impl Lab {
     /// millisecond. In production that delays no sender, since each node has a machine to itself. So the
     /// thread that does it is made to give way, in each daemon that has started since the last call.
     pub(crate) fn favour_senders(&mut self) {
-        let daemons = self.members.values_mut().filter(|_| self.peer.is_none());
+        let daemons = self.members.values_mut().take(self.hosted.len()).filter(|_| self.peer.is_none());
         daemons.filter_map(Member::take_core_thread).for_each(|thread| self.cores.hold_back(thread));
     }
 
@@ -375,11 +389,11 @@ impl Lab {
         self.members.values_mut().for_each(Member::kill);
     }
 
-    fn member(&mut self, node: NodeId) -> &mut Member {
+    pub(crate) fn member(&mut self, node: NodeId) -> &mut Member {
         self.members.get_mut(&node).expect("the node is on this machine")
     }
 
-    fn cue(&mut self, node: NodeId, change: impl FnOnce(&mut Cue)) {
+    pub(crate) fn cue(&mut self, node: NodeId, change: impl FnOnce(&mut Cue)) {
         let member = self.member(node);
         change(&mut member.cue);
         member.tell();
@@ -396,7 +410,7 @@ impl Lab {
         self.files.write_venue(&self.cast.roster(listed))
     }
 
-    fn spawn(&mut self, node: NodeId) -> anyhow::Result<()> {
+    pub(crate) fn spawn(&mut self, node: NodeId) -> anyhow::Result<()> {
         let mut command = match self.peer.as_deref() {
             Some([program, arguments @ ..]) => {
                 let mut command = Command::new(program);
@@ -419,7 +433,7 @@ impl Lab {
         // This name still works if the file is replaced while the lab runs.
         let mut command = Command::new("/proc/self/exe");
         command.arg0("evencast").args(["lab", "host"]).arg(self.directory()).arg(node.to_string());
-        if self.cast.coalition.is_some() && self.venue().colludes[node.index()] {
+        if self.cast.coalition.is_some() && self.venue().colludes.get(node.index()) == Some(&true) {
             command.arg("--colludes");
         }
         command.stdin(Stdio::piped());

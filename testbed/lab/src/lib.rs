@@ -22,6 +22,7 @@ mod lab;
 mod machines;
 mod member;
 mod nodes;
+mod posts;
 mod reckon;
 mod run;
 mod script;

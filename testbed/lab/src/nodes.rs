@@ -59,6 +59,20 @@ pub(crate) fn estimates(lab: &Lab, senders: usize) -> Vec<(NodeId, NodeId, Optio
     honest(lab, senders).flat_map(of).collect()
 }
 
+/// Whether `node` has posts, takes orders, and has found each peer its post. With few it may be degraded
+/// all the same.
+pub(crate) fn has_settled_fleet(lab: &Lab, node: NodeId) -> Option<bool> {
+    let is_settled = |status: Status| status.health.refusal.is_none() && status.fleet.is_settled();
+    lab.venue().owners().contains(&node).then(|| get(lab, node, "/status").is_some_and(is_settled))
+}
+
+/// What the posts of this machine's owners credit, over all peers, in microseconds.
+pub(crate) fn posts_credit_us(lab: &Lab) -> u64 {
+    let owners = lab.venue().owners().into_iter().filter(|&owner| lab.is_running(owner));
+    let peers = owners.flat_map(|owner| get::<Vec<PeerStatus>>(lab, owner, "/peers").unwrap_or_default());
+    peers.filter_map(|peer| peer.post).map(|(_, credit_us)| credit_us).sum()
+}
+
 /// Those that run here, among at most `most` of the venue's honest nodes.
 fn honest(lab: &Lab, most: usize) -> impl Iterator<Item = NodeId> {
     let venue = lab.venue();

@@ -3,6 +3,7 @@
 //! The nodes are not asked. A tap holds a host's key and opens copies of its datagrams, well behind the
 //! hub, using the times that the hub wrote down.
 
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -10,8 +11,9 @@ use std::time::Duration;
 use evencast_proto::batch::Batch;
 use evencast_proto::wire::Datagram;
 use evencast_proto::{Production, Tap};
-use evencast_types::{Instant, NodeId, Roster};
+use evencast_types::{Instant, NodeId};
 use evencast_world::Order;
+use rustc_hash::FxHashMap;
 
 use crate::cores::Cores;
 use crate::hosted::Hosted;
@@ -51,13 +53,17 @@ impl Taps {
         readings: &Readings,
     ) -> std::io::Result<Self> {
         let (roster, stride) = (Arc::new(cast.roster(cast.venue.ids())), feeds.len());
+        let venue = &cast.venue;
+        let posts = venue.posts.iter().map(|post| (venue.network.host(post.host).socket(), post.owner));
+        let senders: FxHashMap<_, _> = roster.members().map(|it| (it.address, it.id)).chain(posts).collect();
         let start = |(index, feed)| {
             let tap = |node| Tap::new(node, cast.venue.secret(node), roster.clone());
             let watcher = Watcher {
                 taps: hosted.nodes().skip(index).step_by(stride).map(tap).collect(),
                 hosted: hosted.clone(),
                 stride,
-                roster: roster.clone(),
+                senders: senders.clone(),
+                owners: venue.owners(),
                 orders: orders.clone(),
                 readings: readings.clone(),
                 detours: Vec::new(),
@@ -82,7 +88,9 @@ struct Watcher {
     taps: Vec<Tap<Production>>,
     hosted: Hosted,
     stride: usize,
-    roster: Arc<Roster>,
+    /// The member that each address sends for.
+    senders: FxHashMap<SocketAddrV4, NodeId>,
+    owners: Vec<NodeId>,
     orders: Arc<[Order]>,
     readings: Readings,
     detours: Vec<Detour>,
@@ -99,28 +107,27 @@ impl Watcher {
     }
 
     fn open(&mut self, arrival: Arrival, datagram: &[u8]) {
-        let Self { taps, hosted, stride, roster, orders, readings, detours } = self;
-        let node = arrival.host;
-        // Opening the start's pings would cost a key agreement for every pair of nodes.
+        let Self { taps, hosted, stride, senders, owners, orders, readings, detours } = self;
+        let (node, sender) = (arrival.host, senders.get(&arrival.from));
+        let Some(tap) = taps.get_mut(hosted.rank(node) / *stride) else { return };
+        // Opening the start's pings would cost a key agreement for every pair of nodes. Owners give out
+        // their posts' keys then, though.
         if !readings.read.had_begun(arrival.handed_ns)
+            && sender.is_none_or(|sender| !owners.contains(sender))
             && !matches!(Datagram::decode(datagram), Some(Datagram::Hello(_)))
         {
             return;
         }
-        taps[hosted.rank(node) / *stride].handle(
-            Instant::from_nanos(arrival.handed_ns),
-            datagram,
-            |batch: &Batch| {
-                let publisher = batch.header().publisher;
-                let direct = roster.member(publisher).is_some_and(|member| member.address == arrival.from);
-                let known = batch.orders().filter_map(|order| orders.get(usize::try_from(order.id.0).ok()?));
-                for order in known.filter(|order| order.publisher == publisher) {
-                    readings.read_if_punctual.set(node, order, arrival.due_ns);
-                    if readings.read.set(node, order, arrival.handed_ns) && !direct {
-                        detours.push(Detour { node, order: order.index });
-                    }
+        tap.handle(Instant::from_nanos(arrival.handed_ns), datagram, |batch: &Batch| {
+            let publisher = batch.header().publisher;
+            let direct = sender == Some(&publisher);
+            let known = batch.orders().filter_map(|order| orders.get(usize::try_from(order.id.0).ok()?));
+            for order in known.filter(|order| order.publisher == publisher) {
+                readings.read_if_punctual.set(node, order, arrival.due_ns);
+                if readings.read.set(node, order, arrival.handed_ns) && !direct {
+                    detours.push(Detour { node, order: order.index });
                 }
-            },
-        );
+            }
+        });
     }
 }

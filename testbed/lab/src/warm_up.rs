@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use anyhow::ensure;
+use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::lab::Lab;
@@ -13,6 +14,7 @@ use crate::traders::Book;
 /// Convergence is judged as in the simulator: by the mean of some senders' estimates.
 const WATCHED_SENDERS: usize = 16;
 const QUIET_RISE_US: f64 = 2.0;
+const QUIET_LEG_US: u64 = 10;
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default, Serialize, Deserialize)]
@@ -63,7 +65,9 @@ pub(crate) fn await_ready(
 fn call_roll(lab: &Lab, book: &Book, limit: Duration) -> Roll {
     let founders = lab.hosted.nodes().filter(|node| node.index() < lab.venue().founders);
     let honest = founders.clone().filter(|node| !lab.venue().colludes[node.index()]);
-    let unready: Vec<_> = honest.clone().filter(|node| !book.desks[node.index()].is_ready()).collect();
+    let is_ready =
+        |node: NodeId| nodes::has_settled_fleet(lab, node).unwrap_or(book.desks[node.index()].is_ready());
+    let unready: Vec<_> = honest.clone().filter(|&node| !is_ready(node)).collect();
     let silent: Vec<_> = founders.filter(|node| book.desks[node.index()].health().is_none()).collect();
     let late =
         unready.first().or(silent.first()).filter(|_| Duration::from_nanos(lab.clock().now_ns()) > limit);
@@ -75,19 +79,26 @@ fn call_roll(lab: &Lab, book: &Book, limit: Duration) -> Roll {
 }
 
 pub(crate) fn await_convergence(lab: &mut Lab, patience: Patience) -> anyhow::Result<()> {
-    let (mut plateau_us, mut quiet_since_ns) = (f64::MIN, 0);
+    let (mut plateau_us, mut posts_plateau_us, mut quiet_since_ns) = (f64::MIN, 0, 0);
+    let posts_quiet_us = QUIET_LEG_US * (lab.venue().owners().len() * lab.venue().founders) as u64;
     loop {
         let estimates = if lab.peer.is_none() { nodes::estimates(lab, WATCHED_SENDERS) } else { Vec::new() };
         let sum_us: u64 = estimates.iter().filter_map(|(_, _, estimate_us)| *estimate_us).sum();
-        let is_over = lab.machines.agree((sum_us, estimates.len() as u64), |parts| {
-            let (sum_us, count) = parts.into_iter().fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1));
-            let (mean_us, now_ns) = (sum_us as f64 / count.max(1) as f64, lab.clock().now_ns());
-            if mean_us > plateau_us + QUIET_RISE_US {
-                (plateau_us, quiet_since_ns) = (mean_us, now_ns);
-            }
-            Duration::from_nanos(now_ns - quiet_since_ns) >= patience.settle
-                || Duration::from_nanos(now_ns) >= patience.start_limit
-        })?;
+        let is_over =
+            lab.machines.agree((sum_us, estimates.len() as u64, nodes::posts_credit_us(lab)), |parts| {
+                let posts_us: u64 = parts.iter().map(|part| part.2).sum();
+                let (sum_us, count) =
+                    parts.into_iter().fold((0, 0), |all, one| (all.0 + one.0, all.1 + one.1));
+                let (mean_us, now_ns) = (sum_us as f64 / count.max(1) as f64, lab.clock().now_ns());
+                if mean_us > plateau_us + QUIET_RISE_US {
+                    (plateau_us, quiet_since_ns) = (mean_us, now_ns);
+                }
+                if posts_us.abs_diff(posts_plateau_us) > posts_quiet_us {
+                    (posts_plateau_us, quiet_since_ns) = (posts_us, now_ns);
+                }
+                Duration::from_nanos(now_ns - quiet_since_ns) >= patience.settle
+                    || Duration::from_nanos(now_ns) >= patience.start_limit
+            })?;
         if is_over {
             return Ok(());
         }

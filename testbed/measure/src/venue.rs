@@ -42,14 +42,8 @@ impl Plan {
             name: phase.name.clone(),
             span: at(phase.from_ns)..at(phase.to_ns),
         };
-        let fleet = |owner| {
-            venue
-                .posts
-                .iter()
-                .filter(|post| post.owner == owner)
-                .map(|post| NodeId(post.host.0 as u16))
-                .collect()
-        };
+        let fleet =
+            |owner| venue.posts.iter().filter(|post| post.owner == owner).map(|post| post.id()).collect();
         Self {
             peers: venue.ids().map(peer).collect(),
             span: origin..at(venue.duration_ns),

@@ -92,7 +92,7 @@ impl<S: Suite> Simulation<S> {
     }
 
     fn post_host(&self, post: usize) -> NodeId {
-        NodeId(self.venue.posts[post].host.0 as u16)
+        self.venue.posts[post].id()
     }
 
     pub(crate) fn apply_to_post(&mut self, post: usize, fault: PostFault) {
@@ -151,16 +151,6 @@ impl<S: Suite> Simulation<S> {
                 resumed_ns: 0,
             }));
         });
-    }
-
-    /// Whether `node` has posts, all of which are fit and none of which may yet prove nearer to a peer.
-    pub(crate) fn has_settled_fleet(&self, node: NodeId) -> bool {
-        self.core(node).map(|core| core.fleet()).is_some_and(|fleet| {
-            let is_fit = |post: &evencast_proto::post::PostStatus| {
-                post.standing == evencast_proto::post::Standing::Fit
-            };
-            !fleet.posts.is_empty() && fleet.late_for_a_fault == 0 && fleet.posts.iter().all(is_fit)
-        })
     }
 
     /// What all posts credit their peers. It moves while they search and survey.

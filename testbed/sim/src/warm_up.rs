@@ -91,8 +91,11 @@ impl<S: Suite> Simulation<S> {
                 }
             }
             // An owner with few posts may be degraded for good.
-            for &owner in owners.iter().filter(|&&owner| self.has_settled_fleet(owner)) {
-                if self.core(owner).is_some_and(|core| core.health().refusal.is_none()) {
+            for &owner in &owners {
+                if self
+                    .core(owner)
+                    .is_some_and(|core| core.health().refusal.is_none() && core.fleet().is_settled())
+                {
                     ready_ns[owner.index()].get_or_insert(self.now_ns() - began_ns);
                 }
             }

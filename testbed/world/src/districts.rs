@@ -12,6 +12,8 @@ use crate::venue::Venue;
 
 /// What sending a copy costs a machine, against receiving one.
 const SENDING_WEIGHT: f64 = 0.1;
+/// A post only sends, and to few peers.
+const POST_WEIGHT: f64 = 0.3;
 /// No last hop has more than this part of one machine's hosts behind it, so that machines fill evenly.
 const SITES_PER_MACHINE: usize = 2;
 
@@ -24,10 +26,10 @@ struct Site {
 }
 
 impl Venue {
-    /// Gives each member its machine. Call it once the colluders have taken their seats.
+    /// Gives each member and each post its machine. Call it once the colluders have taken their seats.
     pub fn form_districts(&mut self) {
         let count = self.options.districts;
-        self.machines = vec![0; self.colludes.len()];
+        self.machines = vec![0; self.colludes.len() + self.posts.len()];
         if count == 1 {
             return;
         }
@@ -73,6 +75,12 @@ impl Venue {
             let site = sites.entry(router).or_insert(Site { router, city, members: Vec::new(), weight: 0.0 });
             site.members.push(node);
             site.weight += 1.0 + SENDING_WEIGHT * self.shares[node.index()] * self.founders as f64;
+        }
+        for post in &self.posts {
+            let (router, members) = (self.network.host(post.host).router, Vec::new());
+            let site = sites.entry(router).or_insert(Site { router, city: post.city, members, weight: 0.0 });
+            site.members.push(post.id());
+            site.weight += POST_WEIGHT;
         }
         sites.into_values().collect()
     }

@@ -26,7 +26,24 @@ pub struct PostSeat {
     pub host: HostId,
 }
 
+impl PostSeat {
+    /// What the test network calls it. No roster has this id.
+    pub fn id(&self) -> NodeId {
+        NodeId(self.host.0 as u16)
+    }
+}
+
 impl Venue {
+    /// The place in [`Self::posts`] of the post with this id.
+    pub fn post_at(&self, id: NodeId) -> Option<usize> {
+        id.index().checked_sub(self.colludes.len()).filter(|&post| post < self.posts.len())
+    }
+
+    /// The member that a host sends for: a post's owner, or else the host itself.
+    pub fn principal(&self, id: NodeId) -> NodeId {
+        self.post_at(id).map_or(id, |post| self.posts[post].owner)
+    }
+
     /// The members that have posts, in order of id.
     pub fn owners(&self) -> Vec<NodeId> {
         let mut owners: Vec<_> = self.posts.iter().map(|post| post.owner).collect();

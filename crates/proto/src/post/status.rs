@@ -86,6 +86,14 @@ pub struct FleetStatus {
     pub gaps: Vec<Gap>,
 }
 
+impl FleetStatus {
+    /// Every post is fit, and no peer is late for want of one that may be nearer.
+    pub fn is_settled(&self) -> bool {
+        self.late_for_a_fault == 0
+            && self.posts.iter().all(|post| post.standing == Standing::Fit && !post.joining)
+    }
+}
+
 /// Totals since the post started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PostCounters {

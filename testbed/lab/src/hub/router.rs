@@ -46,6 +46,8 @@ enum Event {
 #[derive(Default)]
 struct Port {
     machine: u16,
+    /// The member that it sends for.
+    principal: NodeId,
     colludes: bool,
     /// Set while it attacks below the protocol, if it is on this machine.
     colluder: Option<Box<dyn Colluder>>,
@@ -84,8 +86,11 @@ impl Router {
         couriers: Vec<Counter>,
         exchange: Option<Exchange>,
     ) -> Self {
-        let port = |(&machine, &colludes)| Port { machine, colludes, ..Port::default() };
-        let mut ports: Vec<_> = venue.machines.iter().zip(&venue.colludes).map(port).collect();
+        let port = |(&machine, id)| {
+            let principal = venue.principal(NodeId(id));
+            Port { machine, principal, colludes: venue.colludes[principal.index()], ..Port::default() }
+        };
+        let mut ports: Vec<_> = venue.machines.iter().zip(0..).map(port).collect();
         shared
             .hosted
             .nodes()
@@ -103,7 +108,7 @@ impl Router {
     pub fn run(mut self, mut ring: FrameRing, links: &[LinkIndex], changes: &Receiver<Change>) -> Record {
         let clock = self.shared.clock;
         let senders: FxHashMap<LinkIndex, NodeId> =
-            links.iter().copied().zip(self.shared.hosted.nodes()).collect();
+            links.iter().copied().zip(self.shared.hosted.hosts()).collect();
         let (mut wall_offset_ns, mut checked_ns) = (wall_minus_monotonic_ns(), clock.now_ns());
         let mut bundle = vec![0; LARGEST_BUNDLE_BYTES];
         for node in self.shared.hosted.nodes() {
@@ -254,7 +259,7 @@ impl Router {
             self.dispatch(
                 self.ports[to.index()].machine,
                 u64::MAX,
-                Errand::Lost(Loss { from, to, sent_ns }),
+                Errand::Lost(Loss { from: self.ports[from.index()].principal, to, sent_ns }),
                 &[],
                 |_| {},
             );
