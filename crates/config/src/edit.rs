@@ -4,13 +4,22 @@ use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 
+use evencast_roster::Signers;
 use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
 use ipnet::Ipv4Net;
 use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, Value};
 use unicode_normalization::UnicodeNormalization;
 
-use crate::file::{self, FileError};
-use crate::venue::{WrittenMember, WrittenPrefix, marked_whole, parse_venue, venue_text};
+use crate::file::{self, FileError, Source};
+use crate::venue::{marked_whole, parse_file, parse_venue};
+use crate::written::{WrittenMember, WrittenPrefix, venue_text};
+
+/// What a new member's provider says of where it sits.
+#[derive(Clone, Debug, Default)]
+pub struct Site {
+    pub subnet: Option<Ipv4Net>,
+    pub landmarks: Vec<Ipv4Addr>,
+}
 
 /// One change to a venue file. Nothing is written unless the result is a valid file.
 pub struct VenueEdit {
@@ -32,9 +41,20 @@ impl VenueEdit {
     }
 
     pub fn open(path: &Path) -> Result<Self, FileError> {
+        let (edit, has_signers) = Self::open_any(path)?;
+        let cause = "this venue names signers, so a change must be proposed: put `propose` after `venue`";
+        if has_signers { Err(FileError::new(path, cause)) } else { Ok(edit) }
+    }
+
+    /// For a file that [`write_draft`](crate::write_draft) wrote.
+    pub fn open_draft(path: &Path) -> Result<Self, FileError> {
+        Self::open_any(path).map(|(edit, _)| edit)
+    }
+
+    fn open_any(path: &Path) -> Result<(Self, bool), FileError> {
         let _lock = file::lock_directory_of(path)?;
         let text = file::read_text(path)?;
-        let roster = parse_venue(path, &text)?;
+        let venue = parse_file(Source { path, text: &text }, &[])?;
         let mut document: DocumentMut = text.parse().map_err(|error| FileError::new(path, error))?;
         // `member = [{ .. }]` means the same as `[[member]]`, and only the second is edited.
         for key in ["member", "prefix"] {
@@ -42,7 +62,7 @@ impl VenueEdit {
                 *tables = std::mem::take(tables).into_array_of_tables().unwrap_or_default().into();
             }
         }
-        Ok(Self { path: path.to_owned(), document, roster, _lock })
+        Ok((Self { path: path.to_owned(), document, roster: venue.roster, _lock }, venue.chain.is_some()))
     }
 
     /// The member with this name or, failing that, this id.
@@ -61,6 +81,7 @@ impl VenueEdit {
         key: PublicKey,
         address: SocketAddrV4,
         gateway: Option<Ipv4Addr>,
+        site: Site,
     ) -> Result<NodeId, FileError> {
         let retired = self.document.get("retired_ids").and_then(Item::as_array).into_iter().flatten();
         let used =
@@ -70,6 +91,13 @@ impl VenueEdit {
             .map_err(|_| FileError::new(&self.path, "the venue has used every id"))?;
         let member = Member { id, name: name.to_owned(), keys: vec![key], address, gateway };
         self.members().push(table_of(&WrittenMember::from(&member)));
+        if let Some(subnet) = site.subnet {
+            set(&mut self.prefix(subnet)["pinned"], true.into());
+        }
+        if !site.landmarks.is_empty() {
+            let table = self.prefix(site.subnet.unwrap_or((*address.ip()).into()));
+            set(&mut table["landmarks"], site.landmarks.iter().map(Ipv4Addr::to_string).collect());
+        }
         self.save().map(|()| id)
     }
 
@@ -100,13 +128,7 @@ impl VenueEdit {
 
     /// Pins `prefix` as one subnet, whose last link is at least this long. Its landmarks stay.
     pub fn vouch(mut self, prefix: Ipv4Net, last_link_us: u32) -> Result<(), FileError> {
-        let place = self.roster.prefixes().iter().position(|note| note.prefix == prefix);
-        let tables = self.tables("prefix");
-        if place.is_none() {
-            let note = PrefixNote { prefix, pinned: true, last_link: None, landmarks: Vec::new() };
-            tables.push(table_of(&WrittenPrefix::from(&note)));
-        }
-        let table = tables.get_mut(place.unwrap_or(tables.len() - 1)).expect("each note is a table");
+        let table = self.prefix(prefix);
         set(&mut table["pinned"], true.into());
         set(&mut table["last_link_us"], i64::from(last_link_us).into());
         self.save()
@@ -116,6 +138,31 @@ impl VenueEdit {
     pub fn reseed(mut self) -> Result<(), FileError> {
         set(&mut self.document["seed"], hex::encode(rand::random::<[u8; 32]>()).into());
         self.save()
+    }
+
+    /// With `pinned_only`, it sets that rule too.
+    pub fn set_signers(mut self, signers: &Signers, pinned_only: Option<bool>) -> Result<(), FileError> {
+        self.document["signers"] = table_of(signers).into();
+        if let Some(pinned_only) = pinned_only {
+            set(
+                &mut self.document.entry("rules").or_insert(Table::new().into())["pinned_only"],
+                pinned_only.into(),
+            );
+        }
+        self.save()
+    }
+
+    /// The table for `prefix`, which is added if there is none.
+    fn prefix(&mut self, prefix: Ipv4Net) -> &mut Table {
+        let is_it =
+            |table: &Table| table.get("prefix").and_then(|it| it.as_str()?.parse().ok()) == Some(prefix);
+        let tables = self.tables("prefix");
+        let place = tables.iter().position(is_it).unwrap_or(tables.len());
+        if place == tables.len() {
+            let note = PrefixNote { prefix, pinned: false, last_link: None, landmarks: Vec::new() };
+            tables.push(table_of(&WrittenPrefix::from(&note)));
+        }
+        tables.get_mut(place).expect("it was found or added")
     }
 
     fn members(&mut self) -> &mut ArrayOfTables {
@@ -155,6 +202,5 @@ fn save(path: &Path, text: &str) -> Result<(), FileError> {
     let text = &marked_whole(text);
     parse_venue(path, text)
         .map_err(|error| FileError::new(path, format!("left unchanged: {}", error.cause)))?;
-    file::replace(path, text)?;
-    File::open(path).and_then(|file| file.sync_all()).map_err(|error| FileError::new(path, error))
+    file::replace_durably(path, text)
 }

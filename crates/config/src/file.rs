@@ -140,6 +140,15 @@ pub(crate) fn write_secret(path: &Path, text: &str) -> Result<(), FileError> {
 
 /// Replaces the file in one step, so that a node which is reading it never sees half.
 pub(crate) fn replace(path: &Path, text: &str) -> Result<(), FileError> {
+    replace_with(path, text, |_| Ok(()))
+}
+
+/// As `replace`, and a loss of power leaves the old file or the new one, whole.
+pub(crate) fn replace_durably(path: &Path, text: &str) -> Result<(), FileError> {
+    replace_with(path, text, File::sync_all)
+}
+
+fn replace_with(path: &Path, text: &str, sync: fn(&File) -> io::Result<()>) -> Result<(), FileError> {
     let write = || -> io::Result<()> {
         let target = fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
         let mut file = NamedTempFile::new_in(directory_of(&target))?;
@@ -151,14 +160,15 @@ pub(crate) fn replace(path: &Path, text: &str) -> Result<(), FileError> {
             drop(fchown(&file, Some(old.uid()), Some(old.gid())));
         }
         file.write_all(text.as_bytes())?;
-        file.persist(target)?;
-        Ok(())
+        sync(file.as_file())?;
+        file.persist(&target)?;
+        sync(&File::open(directory_of(&target))?)
     };
     write().map_err(|error| FileError::new(path, error))
 }
 
 /// The lock is on the directory because `replace` gives the file a new inode.
-pub(crate) fn lock_directory_of(path: &Path) -> Result<File, FileError> {
+pub fn lock_directory_of(path: &Path) -> Result<File, FileError> {
     let lock = || {
         let directory = File::open(directory_of(&fs::canonicalize(path)?))?;
         directory.lock().map(|()| directory)

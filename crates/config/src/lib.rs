@@ -6,12 +6,17 @@ mod key;
 mod node;
 mod post;
 mod posts;
+mod signed;
 mod venue;
+mod written;
 
-pub use edit::VenueEdit;
-pub use file::FileError;
+pub use edit::{Site, VenueEdit};
+pub use file::{FileError, lock_directory_of};
 pub use key::{generate_key, read_key, write_key};
 pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_new_credential};
 pub use post::PostConfig;
 pub use posts::{add_post, day_of, read_posts, renew_posts, revoke_post};
-pub use venue::{fingerprint, parse_venue, read_venue, read_venue_after, write_venue};
+pub use signed::{
+    Proposal, check_terms, history_for, keep_chain, read_newest_venue, write_chain, write_draft,
+};
+pub use venue::{Venue, fingerprint, parse_venue, read_venue, read_venue_file, write_venue};

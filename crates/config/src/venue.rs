@@ -1,24 +1,13 @@
 //! The venue file, which every member holds a copy of.
 
-use std::collections::{BTreeSet, HashSet};
-use std::net::{Ipv4Addr, SocketAddrV4};
-use std::ops::RangeInclusive;
+use std::collections::HashSet;
 use std::path::Path;
-use std::time::Duration;
 
-use evencast_proto::crypto;
-use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, RosterError, Rules};
-use hex::FromHex;
-use ipnet::Ipv4Net;
-use serde::{Deserialize, Serialize};
-use toml::Spanned;
-use unicode_normalization::UnicodeNormalization;
+use evencast_roster::{Chain, History, Terms};
+use evencast_types::{NodeId, Roster};
 
-use crate::file::{self, FileError, Source, VERSION};
-
-const MAX_NAME_BYTES: usize = 64;
-/// A wider prefix is a provider's whole block, and a narrower one has no broadcast address.
-const SUBNET_LENGTHS: RangeInclusive<u8> = 16..=30;
+use crate::file::{self, FileError, Source};
+use crate::written::{WrittenVenue, venue_text};
 
 /// The first part of a venue file can be a valid roster of fewer members. So a file that these commands
 /// wrote announces its last line. Both are comments, and a file with neither is still read.
@@ -26,22 +15,37 @@ const OPENING: &str =
     "# Keep this line and the line \"# end of venue file\": they show that the file is whole.";
 const ENDING: &str = "# end of venue file";
 
-pub fn read_venue(path: &Path) -> Result<Roster, FileError> {
-    read_venue_after(path, &[])
+/// What a venue file holds.
+#[derive(Clone, Debug)]
+pub struct Venue {
+    /// The one in force.
+    pub roster: Roster,
+    /// Present if the venue names signers.
+    pub chain: Option<Chain>,
 }
 
-/// As `read_venue`, for a node whose last roster had the members `before`. A file that cannot show
+impl From<Chain> for Venue {
+    fn from(chain: Chain) -> Self {
+        Self { roster: chain.terms().roster(), chain: Some(chain) }
+    }
+}
+
+pub fn read_venue(path: &Path) -> Result<Roster, FileError> {
+    read_venue_file(path, &[]).map(|venue| venue.roster)
+}
+
+/// `before` are the members of the reader's last roster. A file that cannot show
 /// that it is whole may drop one of them only by naming it in `retired_ids`.
-pub fn read_venue_after(path: &Path, before: &[NodeId]) -> Result<Roster, FileError> {
-    parse_after(Source { path, text: &file::read_text(path)? }, before)
+pub fn read_venue_file(path: &Path, before: &[NodeId]) -> Result<Venue, FileError> {
+    parse_file(Source { path, text: &file::read_text(path)? }, before)
 }
 
 /// As `read_venue`, with the text already in hand. `path` only labels errors.
 pub fn parse_venue(path: &Path, text: &str) -> Result<Roster, FileError> {
-    parse_after(Source { path, text }, &[])
+    parse_file(Source { path, text }, &[]).map(|venue| venue.roster)
 }
 
-fn parse_after(source: Source, before: &[NodeId]) -> Result<Roster, FileError> {
+pub(crate) fn parse_file(source: Source, before: &[NodeId]) -> Result<Venue, FileError> {
     let has_line = |wanted| source.text.lines().any(|line| is_line(line, wanted));
     let is_whole = has_line(ENDING);
     if has_line(OPENING) && !is_whole {
@@ -50,9 +54,23 @@ fn parse_after(source: Source, before: &[NodeId]) -> Result<Roster, FileError> {
             format!("the file is cut short: it lacks the line {ENDING:?}"),
         ));
     }
-    let written = source.parse::<WrittenVenue>()?;
+    let mut written = source.parse::<WrittenVenue>()?;
+    let history = History {
+        amendment: std::mem::take(&mut written.amendment),
+        rotation: std::mem::take(&mut written.rotation),
+    };
+    let signers = written.signers.clone();
     let retired: HashSet<_> = written.retired_ids.iter().copied().collect();
     let roster = written.check(source)?;
+    if let Some(signers) = signers {
+        signers.get_ref().check().map_err(|cause| source.error(signers.span(), cause))?;
+        let mut chain = Chain::found(Terms::new(&roster, signers.into_inner()));
+        chain.merge(&history).map_err(|refusal| FileError::new(source.path, refusal))?;
+        return Ok(chain.into());
+    }
+    if history != History::default() {
+        return Err(FileError::new(source.path, "the file has amendments or rotations, but no [signers]"));
+    }
     match before.iter().find(|&&id| !is_whole && roster.member(id).is_none() && !retired.contains(&id)) {
         Some(id) => Err(FileError::new(
             source.path,
@@ -60,7 +78,7 @@ fn parse_after(source: Source, before: &[NodeId]) -> Result<Roster, FileError> {
                 "member {id} is gone, so the file may be cut short; if it has left, put it in retired_ids"
             ),
         )),
-        None => Ok(roster),
+        None => Ok(Venue { roster, chain: None }),
     }
 }
 
@@ -84,270 +102,4 @@ pub fn write_venue(path: &Path, roster: &Roster) -> Result<(), FileError> {
 pub fn fingerprint(roster: &Roster) -> String {
     let text = venue_text(&roster.clone().with_retired_ids(Vec::new()));
     hex::encode(&blake3::hash(text.as_bytes()).as_bytes()[..8])
-}
-
-pub(crate) fn venue_text(roster: &Roster) -> String {
-    let rules = roster.rules();
-    let written = |member: &Member| WrittenMember {
-        former_keys: roster.former_keys(member.id).map(|key| unplaced(key.to_string())).collect(),
-        ..member.into()
-    };
-    let venue = WrittenVenue {
-        version: unplaced(VERSION),
-        name: unplaced(roster.name().to_owned()),
-        seed: unplaced(hex::encode(roster.seed())),
-        retired_ids: roster.retired_ids().to_vec(),
-        rules: WrittenRules {
-            max_delay_ms: Some(unplaced(rules.max_delay.as_millis() as u32)),
-            max_last_link_us: Some(unplaced(rules.max_last_link.as_micros() as u32)),
-            pinned_only: Some(rules.pinned_only),
-            max_orders_per_s: Some(unplaced(rules.max_orders_per_s)),
-            max_bytes_per_s: Some(unplaced(rules.max_bytes_per_s)),
-        },
-        member: roster.members().map(written).collect(),
-        prefix: roster.prefixes().iter().map(WrittenPrefix::from).collect(),
-    };
-    toml::to_string(&venue).expect("every field is a TOML value")
-}
-
-fn unplaced<T>(value: T) -> Spanned<T> {
-    Spanned::new(0..0, value)
-}
-
-#[derive(Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
-struct WrittenVenue {
-    version: Spanned<u32>,
-    name: Spanned<String>,
-    seed: Spanned<String>,
-    /// An id names a stream of orders for ever, so a new member must not take an old one's.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    retired_ids: Vec<NodeId>,
-    #[serde(default)]
-    rules: WrittenRules,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    member: Vec<WrittenMember>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    prefix: Vec<WrittenPrefix>,
-}
-
-#[derive(Default, Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
-struct WrittenRules {
-    max_delay_ms: Option<Spanned<u32>>,
-    max_last_link_us: Option<Spanned<u32>>,
-    pinned_only: Option<bool>,
-    max_orders_per_s: Option<Spanned<u32>>,
-    max_bytes_per_s: Option<Spanned<u32>>,
-}
-
-#[derive(Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct WrittenMember {
-    id: Spanned<u16>,
-    name: Spanned<String>,
-    keys: Spanned<Vec<Spanned<String>>>,
-    /// By these, orders from before a rotation can still be verified.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    former_keys: Vec<Spanned<String>>,
-    address: Spanned<String>,
-    gateway: Option<Ipv4Addr>,
-}
-
-#[derive(Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct WrittenPrefix {
-    prefix: Spanned<Ipv4Net>,
-    #[serde(default)]
-    pinned: bool,
-    last_link_us: Option<Spanned<u32>>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    landmarks: Vec<Spanned<Ipv4Addr>>,
-}
-
-impl From<&Member> for WrittenMember {
-    fn from(member: &Member) -> Self {
-        Self {
-            id: unplaced(member.id.0),
-            name: unplaced(member.name.clone()),
-            keys: unplaced(member.keys.iter().map(|key| unplaced(key.to_string())).collect()),
-            former_keys: Vec::new(),
-            address: unplaced(member.address.to_string()),
-            gateway: member.gateway,
-        }
-    }
-}
-
-impl From<&PrefixNote> for WrittenPrefix {
-    fn from(note: &PrefixNote) -> Self {
-        let landmarks = note.landmarks.iter().copied().map(unplaced).collect();
-        let last_link_us = note.last_link.map(|link| unplaced(link.as_micros() as u32));
-        Self { prefix: unplaced(note.prefix), pinned: note.pinned, last_link_us, landmarks }
-    }
-}
-
-impl WrittenVenue {
-    fn check(self, source: Source) -> Result<Roster, FileError> {
-        source.check_version(&self.version)?;
-        let name = check_name(source, &self.name)?;
-        let seed = FromHex::from_hex(self.seed.get_ref())
-            .map_err(|_| source.error(self.seed.span(), "the seed must be 64 hex digits"))?;
-        let rules = self.rules.check(source)?;
-        let members = self.check_members(source)?;
-        let prefixes = self.check_prefixes(source, &members)?;
-        let mut former_keys = Vec::new();
-        for (written, member) in self.member.iter().zip(&members) {
-            for key in &written.former_keys {
-                former_keys.push((member.id, check_key(source, key)?));
-            }
-        }
-        let roster =
-            Roster::new(name, seed, rules, members, prefixes).map_err(|error| self.blame(source, error))?;
-        Ok(roster.with_former_keys(former_keys).with_retired_ids(self.retired_ids))
-    }
-
-    fn check_members(&self, source: Source) -> Result<Vec<Member>, FileError> {
-        let retired: HashSet<_> = self.retired_ids.iter().collect();
-        let mut names = HashSet::new();
-        let check = |written: &WrittenMember| {
-            let member = written.check(source)?;
-            if retired.contains(&member.id) {
-                let cause = format!("the id {} is in retired_ids; a new member needs a new id", member.id);
-                return Err(source.error(written.id.span(), cause));
-            }
-            if !names.insert(member.name.clone()) {
-                return Err(
-                    source.error(written.name.span(), format!("two members are named {:?}", member.name))
-                );
-            }
-            Ok(member)
-        };
-        self.member.iter().map(check).collect()
-    }
-
-    fn check_prefixes(&self, source: Source, members: &[Member]) -> Result<Vec<PrefixNote>, FileError> {
-        let hosts: HashSet<_> = members.iter().map(|member| member.address.ip()).collect();
-        let pins = self.prefix.iter().filter(|written| written.pinned);
-        let pins: BTreeSet<_> = pins.map(|written| written.prefix.get_ref().trunc()).collect();
-        let mut seen = HashSet::new();
-        let check = |written: &WrittenPrefix| {
-            let (prefix, span) = (*written.prefix.get_ref(), written.prefix.span());
-            if prefix != prefix.trunc() {
-                return Err(
-                    source.error(span, format!("{prefix} has host bits set; write {}", prefix.trunc()))
-                );
-            }
-            if !seen.insert(prefix) {
-                return Err(source.error(span, format!("{prefix} is listed twice")));
-            }
-            if let Some(landmark) =
-                written.landmarks.iter().find(|landmark| hosts.contains(landmark.get_ref()))
-            {
-                let cause =
-                    format!("{} is a member's own address, so it cannot be a landmark", landmark.get_ref());
-                return Err(source.error(landmark.span(), cause));
-            }
-            let landmarks = written.landmarks.iter().map(|landmark| *landmark.get_ref()).collect();
-            if let Some(link) = written.last_link_us.as_ref().filter(|_| !written.pinned) {
-                return Err(source.error(link.span(), "last_link_us counts only with pinned = true"));
-            }
-            let last_link_us = source.within(&written.last_link_us, "last_link_us", 0..=1_000_000)?;
-            if last_link_us.is_some()
-                && let Some(cause) = why_no_subnet(prefix, &pins, &hosts)
-            {
-                return Err(source.error(span, format!("{prefix} cannot be one subnet: {cause}")));
-            }
-            let last_link = last_link_us.map(|us| Duration::from_micros(us.into()));
-            Ok(PrefixNote { prefix, pinned: written.pinned, last_link, landmarks })
-        };
-        self.prefix.iter().map(check).collect()
-    }
-
-    /// Finds the line of a fault that only the whole roster shows.
-    fn blame(&self, source: Source, error: RosterError) -> FileError {
-        let last = |id: NodeId| self.member.iter().rfind(|member| *member.id.get_ref() == id.0);
-        let span = match error {
-            RosterError::RepeatedId(id) => last(id).map(|member| member.id.span()),
-            RosterError::RepeatedKey(_, id) | RosterError::KeyCount(id) => {
-                last(id).map(|member| member.keys.span())
-            }
-            RosterError::RepeatedAddress(_, id) => last(id).map(|member| member.address.span()),
-            RosterError::Rules => None,
-        };
-        span.map_or_else(|| FileError::new(source.path, &error), |span| source.error(span, &error))
-    }
-}
-
-impl WrittenRules {
-    fn check(&self, source: Source) -> Result<Rules, FileError> {
-        let delay_ms = source.within(&self.max_delay_ms, "max_delay_ms", 0..=1000)?;
-        let last_link_us = source.within(&self.max_last_link_us, "max_last_link_us", 0..=1_000_000)?;
-        let orders_per_s = source.within(&self.max_orders_per_s, "max_orders_per_s", 1..=u32::MAX)?;
-        let bytes_per_s = source.within(&self.max_bytes_per_s, "max_bytes_per_s", 1..=u32::MAX)?;
-        let default = Rules::default();
-        Ok(Rules {
-            max_delay: delay_ms.map_or(default.max_delay, |ms| Duration::from_millis(ms.into())),
-            max_last_link: last_link_us.map_or(default.max_last_link, |us| Duration::from_micros(us.into())),
-            pinned_only: self.pinned_only.unwrap_or(default.pinned_only),
-            max_orders_per_s: orders_per_s.unwrap_or(default.max_orders_per_s),
-            max_bytes_per_s: bytes_per_s.unwrap_or(default.max_bytes_per_s),
-        })
-    }
-}
-
-impl WrittenMember {
-    fn check(&self, source: Source) -> Result<Member, FileError> {
-        let address = self.address.get_ref().parse().ok().filter(is_reachable).ok_or_else(|| {
-            let cause = format!("{:?} is not one host's IPv4 address and port", self.address.get_ref());
-            source.error(self.address.span(), cause + ", such as \"192.0.2.7:7400\"")
-        })?;
-        Ok(Member {
-            id: NodeId(*self.id.get_ref()),
-            name: check_name(source, &self.name)?,
-            keys: self.keys.get_ref().iter().map(|key| check_key(source, key)).collect::<Result<_, _>>()?,
-            address,
-            gateway: self.gateway,
-        })
-    }
-}
-
-/// Its members are credited past their gate on the keeper's word alone, so a slip must not pass.
-fn why_no_subnet(prefix: Ipv4Net, pins: &BTreeSet<Ipv4Net>, hosts: &HashSet<&Ipv4Addr>) -> Option<String> {
-    if !SUBNET_LENGTHS.contains(&prefix.prefix_len()) {
-        return Some(format!("one is from /{} to /{}", SUBNET_LENGTHS.start(), SUBNET_LENGTHS.end()));
-    }
-    if hosts.contains(&prefix.broadcast()) {
-        return Some(format!("a member has {}, which would be its broadcast address", prefix.broadcast()));
-    }
-    let wider = std::iter::successors(prefix.supernet(), Ipv4Net::supernet).find(|it| pins.contains(it));
-    let narrower = pins.range(prefix..).nth(1).copied().filter(|it| prefix.contains(it));
-    wider.or(narrower).map(|other| format!("it overlaps {other}, which is pinned too; delete the wrong one"))
-}
-
-fn check_key(source: Source, key: &Spanned<String>) -> Result<PublicKey, FileError> {
-    match key.get_ref().parse() {
-        Ok(parsed) if crypto::is_usable(&parsed) => Ok(parsed),
-        Ok(_) => Err(source.error(key.span(), "this is not an Ed25519 public key; is a digit wrong?")),
-        Err(_) => Err(source.error(key.span(), "a public key is 64 hex digits")),
-    }
-}
-
-fn is_reachable(address: &SocketAddrV4) -> bool {
-    let ip = address.ip();
-    address.port() != 0 && !ip.is_unspecified() && !ip.is_multicast() && !ip.is_broadcast()
-}
-
-/// Names reach terminals and logs, so they hold no control characters. A space at either end
-/// would make two names, or two venues, that look the same, and so would accents saved another way.
-fn check_name(source: Source, name: &Spanned<String>) -> Result<String, FileError> {
-    let text: String = name.get_ref().nfc().collect();
-    if !(1..=MAX_NAME_BYTES).contains(&text.len())
-        || text.chars().any(char::is_control)
-        || text.trim() != text
-    {
-        let cause =
-            format!("a name is 1 to {MAX_NAME_BYTES} bytes, with no control characters or outer spaces");
-        return Err(source.error(name.span(), cause));
-    }
-    Ok(text)
 }

@@ -194,7 +194,9 @@ fn edits_made_at_once_all_count() {
     std::thread::scope(|scope| {
         for port in 1..=16 {
             let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, port);
-            scope.spawn(move || VenueEdit::open(path)?.add(&port.to_string(), key(port), address, None));
+            scope.spawn(move || {
+                VenueEdit::open(path)?.add(&port.to_string(), key(port), address, None, Default::default())
+            });
         }
     });
     assert_eq!(read_venue(path).unwrap().ids().len(), 16);
@@ -210,7 +212,7 @@ fn edits_keep_comments_and_never_use_an_id_again() {
 
     let leaving = edit().find("sin").unwrap().id;
     edit().remove(leaving).unwrap();
-    assert_eq!(edit().add("nyc", key(3), address, None).unwrap(), NodeId(3));
+    assert_eq!(edit().add("nyc", key(3), address, None, Default::default()).unwrap(), NodeId(3));
     edit().set_keys(NodeId(1), &[key(1), key(4)], Some(key(6))).unwrap();
     edit().reseed().unwrap();
     let (text, roster) = (fs::read_to_string(&path).unwrap(), read_venue(&path).unwrap());
@@ -221,7 +223,13 @@ fn edits_keep_comments_and_never_use_an_id_again() {
     assert!(roster.former_keys(NodeId(1)).eq([&key(6)]));
     assert_ne!(roster.seed(), &[0xab; 32]);
 
-    assert!(edit().add("twin", key(5), address, None).unwrap_err().cause.contains("same address"));
+    assert!(
+        edit()
+            .add("twin", key(5), address, None, Default::default())
+            .unwrap_err()
+            .cause
+            .contains("same address")
+    );
     assert!(VenueEdit::create(&path, "again").is_err());
     assert_eq!(fs::read_to_string(&path).unwrap(), text);
 }
@@ -301,7 +309,7 @@ fn a_file_written_by_hand_drops_a_member_only_by_retiring_it() {
     let (path, whole, before) = (dir.path().join("venue.toml"), venue(), [NodeId(1), NodeId(2)]);
     let first_part = &whole[..whole.rfind("[[member]]").unwrap()];
     fs::write(&path, first_part).unwrap();
-    assert!(read_venue_after(&path, &before).unwrap_err().cause.contains("member 2 is gone"));
+    assert!(read_venue_file(&path, &before).unwrap_err().cause.contains("member 2 is gone"));
     fs::write(&path, format!("retired_ids = [2]\n{first_part}")).unwrap();
-    assert_eq!(read_venue_after(&path, &before).unwrap().ids(), [NodeId(1)]);
+    assert_eq!(read_venue_file(&path, &before).unwrap().roster.ids(), [NodeId(1)]);
 }

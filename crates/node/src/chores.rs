@@ -37,13 +37,17 @@ impl Chores {
     /// Returns when a signal asks the node to stop, or the core thread has ended.
     pub fn run(&mut self) -> anyhow::Result<()> {
         let mut next_round = clock::mono() + ROUND;
+        self.follow_chain();
         self.look_up_routes();
         while !self.shared.is_stopping.load(Ordering::Acquire) {
             let deadline = self.links.as_ref().map_or(next_round, |links| links.timeout().min(next_round));
+            let deadline = self.venue.succession.as_ref().map_or(deadline, |it| it.timeout().min(deadline));
+            let (signals, notes) = (self.signals.as_fd(), self.shared.chores_waker.as_fd());
             let routes_changed = match self.links.as_ref().and_then(Links::changes) {
-                Some(routes) => wait_readable([self.signals.as_fd(), routes.as_fd()], deadline)?[1],
-                None => wait_readable([self.signals.as_fd()], deadline).map(|_| false)?,
+                Some(routes) => wait_readable([signals, notes, routes.as_fd()], deadline)?[2],
+                None => wait_readable([signals, notes], deadline).map(|_| false)?,
             };
+            self.pass_notes();
             match self.signals.take() {
                 Some(Request::Stop) => break,
                 Some(Request::Reload) => self.reload(),
@@ -56,6 +60,7 @@ impl Chores {
                 if self.venue.has_settled_change() {
                     self.reload();
                 }
+                self.follow_chain();
                 self.save_estimates();
                 self.node.iter_mut().for_each(|node| node.fleet.look(&self.shared));
                 self.links.iter_mut().for_each(Links::close_stuck_queues);
@@ -71,10 +76,37 @@ impl Chores {
         }
     }
 
+    fn pass_notes(&mut self) {
+        self.shared.chores_waker.clear();
+        let (notes, now) = (self.shared.roster_notes_in.take(), clock::mono());
+        let Some(succession) = &mut self.venue.succession else { return };
+        notes.iter().for_each(|(from, note)| succession.handle_note(now, *from, note));
+        if self.shared.roster_notes_out.post(|| succession.poll_note(now)) {
+            self.shared.waker.wake();
+        }
+    }
+
+    /// Once a round, however many changes members make.
+    fn follow_chain(&mut self) {
+        let has_news = self.venue.follow_chain();
+        let Some(succession) = &mut self.venue.succession else { return };
+        let unkept = succession.keep().err().map(|error| format!("{error:#}"));
+        let alarm = succession.alarm.as_ref().map(ToString::to_string).or(unkept);
+        self.shared.roster_alarm.store(alarm.map(Arc::new));
+        self.shared.roster_number.store(Some(Arc::new(succession.number())));
+        if has_news {
+            self.adopt_roster();
+        }
+    }
+
     fn reload(&mut self) {
         match self.venue.reload() {
-            Ok(true) => self.adopt_roster(),
-            Ok(false) => self.shared.roster_error.store(None),
+            Ok(is_new) => {
+                self.shared.roster_error.store(None);
+                if is_new {
+                    self.adopt_roster();
+                }
+            }
             Err(error) => {
                 let error = Some(Arc::new(format!("{error:#}")));
                 if let Some(cause) =
@@ -94,7 +126,6 @@ impl Chores {
         {
             tracing::warn!("the roster has moved this node to {}: restart it there", listed.address);
         }
-        self.shared.roster_error.store(None);
         self.shared.roster.store(Some(Arc::clone(roster)));
         self.shared.waker.wake();
         self.look_up_routes();

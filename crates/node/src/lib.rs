@@ -29,6 +29,7 @@ mod sender;
 mod shared;
 mod start;
 pub mod status;
+mod succession;
 mod translation;
 mod tuning;
 mod venue_watch;

@@ -30,6 +30,12 @@ pub fn render(status: &Status) -> String {
             "1 if peers say that they cannot prove its distance",
             status.served.late_because.is_some(),
         ),
+        ("roster_signed", "1 if the venue names signers", status.roster_number.is_some()),
+        (
+            "roster_alarm",
+            "1 after a fork among signed rosters, or while they cannot be kept",
+            status.roster_alarm.is_some(),
+        ),
         ("roster_stale", "1 while the venue file on disk cannot be used", status.roster_error.is_some()),
     ];
     for (name, help, is_set) in flags {

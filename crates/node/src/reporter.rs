@@ -133,6 +133,8 @@ impl Reporter {
             peers_narrow: peers().filter_map(|id| view.peer(id)).filter(|&(_, is_narrow)| is_narrow).count(),
             peers_estimated: estimates().count(),
             farthest_one_way_us: estimates().max().unwrap_or_default().as_micros() as u64,
+            roster_number: view.shared.roster_number.load().as_deref().copied(),
+            roster_alarm: view.shared.roster_alarm.load().as_deref().cloned(),
             roster_error: view.shared.roster_error.load().as_deref().cloned(),
             fleet: core.fleet(),
             posts_error: view.shared.posts_error.load().as_deref().cloned(),

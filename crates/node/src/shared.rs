@@ -1,11 +1,12 @@
 //! What the daemon's threads share.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use arc_swap::ArcSwapOption;
 use evencast_proto::post::FleetPlan;
-use evencast_types::Roster;
+use evencast_sys::host::WakeFd;
+use evencast_types::{NodeId, Roster};
 
 use crate::sender::Wire;
 use crate::waker::Waker;
@@ -20,6 +21,14 @@ pub struct Shared {
     pub roster: ArcSwapOption<Roster>,
     /// Why the venue file as it stands is not in use.
     pub roster_error: ArcSwapOption<String>,
+    /// Present if the venue names signers.
+    pub roster_number: ArcSwapOption<u32>,
+    /// Proof of a fork among signed rosters, or why they cannot be kept.
+    pub roster_alarm: ArcSwapOption<String>,
+    /// From peers, for the chores, which `chores_waker` wakes.
+    pub roster_notes_in: Notes,
+    pub roster_notes_out: Notes,
+    pub chores_waker: WakeFd,
     /// Estimates that are not yet on disk.
     pub estimates: ArcSwapOption<Vec<u8>>,
     /// Posts that the core has not yet taken.
@@ -38,6 +47,11 @@ impl Shared {
             durable,
             roster,
             roster_error,
+            roster_number: Default::default(),
+            roster_alarm: Default::default(),
+            roster_notes_in: Notes::default(),
+            roster_notes_out: Notes::default(),
+            chores_waker: WakeFd::new()?,
             estimates,
             fleet,
             posts_error,
@@ -56,4 +70,35 @@ impl Shared {
 /// It is nearly always empty, and a look costs less than a swap.
 fn take<T>(news: &ArcSwapOption<T>) -> Option<Arc<T>> {
     news.load().is_some().then(|| news.swap(None))?
+}
+
+/// Notes about signed rosters, between the core thread and the chores. Past its bound they are lost, as on a wire.
+#[derive(Default)]
+pub struct Notes {
+    has_any: AtomicBool,
+    waiting: Mutex<Vec<(NodeId, Vec<u8>)>>,
+}
+
+impl Notes {
+    const MOST: usize = 4096;
+
+    /// Says whether there were any.
+    pub fn post(&self, notes: impl FnMut() -> Option<(NodeId, Vec<u8>)>) -> bool {
+        let notes: Vec<_> = std::iter::from_fn(notes).collect();
+        if notes.is_empty() {
+            return false;
+        }
+        let mut waiting = self.waiting.lock().expect("a panic aborts");
+        waiting.extend(notes);
+        waiting.truncate(Self::MOST);
+        self.has_any.store(true, Ordering::Release);
+        true
+    }
+
+    pub fn take(&self) -> Vec<(NodeId, Vec<u8>)> {
+        if !(self.has_any.load(Ordering::Acquire) && self.has_any.swap(false, Ordering::AcqRel)) {
+            return Vec::new();
+        }
+        std::mem::take(&mut self.waiting.lock().expect("a panic aborts"))
+    }
 }

@@ -31,6 +31,12 @@ pub struct Status {
     pub farthest_one_way_us: u64,
     /// Why the venue file as it stands is not in use.
     pub roster_error: Option<String>,
+    /// The number of the signed roster in force. None if the venue names no signers, and one party can rewrite it.
+    #[serde(default)]
+    pub roster_number: Option<u32>,
+    /// Proof that signers or a member signed two things for one place, or why the rosters cannot be kept.
+    #[serde(default)]
+    pub roster_alarm: Option<String>,
     pub fleet: FleetStatus,
     /// Why the posts file as it stands is not in use.
     pub posts_error: Option<String>,

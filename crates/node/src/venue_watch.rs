@@ -1,12 +1,15 @@
-//! Noticing that the venue file has changed, and reading it again.
+//! The roster in force: from the venue file, which is read again when it changes, and with signers from peers too.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::ensure;
-use evencast_config::read_venue_after;
+use evencast_config::{Venue, read_newest_venue, read_venue_file};
+use evencast_sys::host::clock;
 use evencast_types::Roster;
+
+use crate::succession::Succession;
 
 /// Inode, length and time of last change: any way of saving a file alters one of them.
 type Stamp = Option<(u64, u64, i64, i64)>;
@@ -17,32 +20,51 @@ fn stamp(path: &Path) -> Stamp {
 
 pub struct VenueWatch {
     path: PathBuf,
-    /// The ids in the last roster used, by which a start knows a file that is cut short.
-    members_file: PathBuf,
+    data_dir: PathBuf,
     roster: Arc<Roster>,
+    /// Present if the venue names signers.
+    pub succession: Option<Succession>,
     read: Stamp,
     seen: Stamp,
 }
 
+/// The ids in the last roster used, by which a start knows a file that is cut short.
+const MEMBERS_FILE: &str = "members";
+
 impl VenueWatch {
     pub fn open(path: &Path, data_dir: &Path) -> anyhow::Result<Self> {
-        let read = stamp(path);
-        let members_file = data_dir.join("members");
-        let saved = std::fs::read(&members_file).unwrap_or_default();
+        let seen = stamp(path);
+        let saved = std::fs::read(data_dir.join(MEMBERS_FILE)).unwrap_or_default();
         let (name, before): (String, Vec<_>) = serde_json::from_slice(&saved).unwrap_or_default();
-        let mut roster = read_venue_after(path, &[])?;
-        if roster.name() == name && before.iter().any(|&id| roster.member(id).is_none()) {
-            roster = read_venue_after(path, &before)?;
+        let (mut venue, passed_over) = read_newest_venue(path, data_dir)?;
+        let has_fewer = before.iter().any(|&id| venue.roster.member(id).is_none());
+        if venue.chain.is_none() && venue.roster.name() == name && has_fewer {
+            venue = read_venue_file(path, &before)?;
         }
-        Ok(Self { path: path.to_owned(), members_file, roster: Arc::new(roster), read, seen: read })
+        Ok(Self {
+            path: path.to_owned(),
+            data_dir: data_dir.to_owned(),
+            roster: Arc::new(venue.roster),
+            succession: venue.chain.map(|chain| Succession::new(clock::mono(), chain, data_dir)),
+            // A file that was passed over is read again, which reports why.
+            read: seen.filter(|_| passed_over.is_none()),
+            seen,
+        })
     }
 
     /// Call it once the data directory is this node's own.
     pub fn remember(&self) {
         let text = serde_json::to_vec(&(self.roster.name(), self.roster.ids())).expect("it has no map");
-        if let Err(error) = crate::estimates::replace(&self.members_file, &text) {
-            tracing::warn!("cannot save {}: {error}", self.members_file.display());
+        let path = self.data_dir.join(MEMBERS_FILE);
+        if let Err(error) = crate::estimates::replace(&path, &text) {
+            tracing::warn!("cannot save {}: {error}", path.display());
         }
+    }
+
+    /// Says whether the signed rosters have changed the one in force.
+    pub fn follow_chain(&mut self) -> bool {
+        let news = self.succession.as_mut().and_then(Succession::take_news);
+        news.map(|roster| self.roster = Arc::new(roster)).is_some()
     }
 
     pub fn roster(&self) -> &Arc<Roster> {
@@ -59,13 +81,19 @@ impl VenueWatch {
     pub fn reload(&mut self) -> anyhow::Result<bool> {
         // A file that cannot be opened is tried again, since the cause may lie in this process.
         self.read = stamp(&self.path).filter(|_| std::fs::File::open(&self.path).is_ok());
-        let roster = read_venue_after(&self.path, self.roster.ids())?;
+        let before = if self.succession.is_some() { &[] } else { self.roster.ids() };
+        let venue = read_venue_file(&self.path, before)?;
+        if let Some(succession) = &mut self.succession {
+            return succession.offer(&venue, &self.path).map(|()| self.follow_chain());
+        }
+        let Venue { roster, chain } = venue;
         ensure!(
             roster.name() == self.roster.name(),
             "{}: the venue's name cannot change from {:?}, since keys and signatures are bound to it",
             self.path.display(),
             self.roster.name()
         );
+        self.succession = chain.map(|chain| Succession::new(clock::mono(), chain, &self.data_dir));
         let is_new = roster != *self.roster;
         if is_new {
             self.roster = Arc::new(roster);

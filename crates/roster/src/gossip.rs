@@ -61,7 +61,6 @@ struct Fetch {
 
 pub struct Gossip {
     chain: Chain,
-    me: NodeId,
     peers: Vec<NodeId>,
     rng: ChaCha8Rng,
     summary: Summary,
@@ -73,10 +72,9 @@ pub struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(now: Instant, me: NodeId, chain: Chain, seed: [u8; 32]) -> Self {
+    pub fn new(now: Instant, chain: Chain, seed: [u8; 32]) -> Self {
         Self {
-            me,
-            peers: peers_of(&chain, me),
+            peers: chain.terms().ids().collect(),
             rng: ChaCha8Rng::from_seed(seed),
             summary: summarise(&chain),
             chain,
@@ -97,7 +95,7 @@ impl Gossip {
         let outcome = self.chain.merge(history);
         let summary = summarise(&self.chain);
         if summary.number != self.summary.number {
-            self.peers = peers_of(&self.chain, self.me);
+            self.peers = self.chain.terms().ids().collect();
         }
         self.has_news |= std::mem::replace(&mut self.summary, summary) != self.summary;
         outcome
@@ -240,10 +238,6 @@ impl Fetch {
 
 fn encode(note: &Note<'_>) -> Vec<u8> {
     postcard::to_allocvec(note).expect("a note is plain data")
-}
-
-fn peers_of(chain: &Chain, me: NodeId) -> Vec<NodeId> {
-    chain.terms().roster().ids().iter().copied().filter(|&id| id != me).collect()
 }
 
 fn bucket_of(member: u16) -> u8 {

@@ -44,8 +44,17 @@ impl Terms {
         }
     }
 
+    /// These terms with the members and prefixes of `roster`.
+    pub fn with_members_of(&self, roster: &Roster) -> Self {
+        Self { seed: self.seed, rules: self.rules, ..Self::new(roster, self.signers.clone()) }
+    }
+
     pub fn signers(&self) -> &Signers {
         &self.signers
+    }
+
+    pub(crate) fn ids(&self) -> impl Iterator<Item = NodeId> {
+        self.seats.keys().copied()
     }
 
     pub fn roster(&self) -> Roster {

@@ -2,7 +2,9 @@
 
 pub mod doctor;
 mod peers;
+mod review;
 pub mod setup;
+mod signing;
 pub mod status;
 pub mod text;
 mod venue;

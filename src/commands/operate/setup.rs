@@ -5,11 +5,12 @@ use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use evencast_client::Endpoint;
-use evencast_config::{NodeConfig, generate_key, read_key, read_venue, write_key};
+use evencast_config::{NodeConfig, Venue, generate_key, read_key, read_newest_venue, write_key};
+use evencast_roster::Chain;
 use evencast_types::{Member, Roster};
 
 use super::text::print;
-use super::venue::summary;
+use super::venue::{summary, summary_of};
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  evencast venue add amsterdam 192.0.2.7:7400 $(evencast keygen node.key)")]
@@ -118,6 +119,7 @@ pub struct ConfigArg {
 pub struct NodeFiles {
     pub config: NodeConfig,
     pub roster: Roster,
+    chain: Option<Chain>,
     pub member: Member,
     pub credential: Option<String>,
 }
@@ -126,7 +128,8 @@ impl NodeFiles {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let config = NodeConfig::read(path)?;
         let key = read_key(&config.key_file)?.public();
-        let roster = read_venue(&config.venue_file)?;
+        let (Venue { roster, chain }, passed_over) = read_newest_venue(&config.venue_file, &config.data_dir)?;
+        passed_over.map_or(Ok(()), Err)?;
         let member = roster.member_with_key(&key).cloned().with_context(|| {
             let (venue_file, key_file) = (config.venue_file.display(), config.key_file.display());
             format!(
@@ -136,12 +139,12 @@ impl NodeFiles {
         evencast_config::read_posts(&config.posts_file())?;
         let credential = config.api.credential()?;
         evencast_store::check_owner(&config.log_dir(), roster.name(), member.id)?;
-        Ok(Self { config, roster, member, credential })
+        Ok(Self { config, roster, chain, member, credential })
     }
 
     pub fn summary(&self) -> String {
         let Member { id, name, address, .. } = &self.member;
-        format!("node {id} {name:?} at {address}, in {}", summary(&self.roster))
+        format!("node {id} {name:?} at {address}, in {}", summary(&self.roster, self.chain.as_ref()))
     }
 }
 
@@ -165,7 +168,7 @@ pub struct Validate {
 impl Validate {
     pub fn run(self) -> anyhow::Result<()> {
         let found = match self.venue {
-            Some(venue) => summary(&read_venue(&venue)?),
+            Some(venue) => summary_of(&venue)?,
             None => NodeFiles::read(&self.node.config)?.summary(),
         };
         print(&format!("valid: {found}"))?;

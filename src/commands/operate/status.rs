@@ -122,6 +122,14 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
     let troubles = troubles(status);
     let mut rows = vec![
         ("health", if troubles.is_empty() { "fair and keeping up".into() } else { troubles.join("; ") }),
+        (
+            "roster",
+            status
+                .roster_number
+                .map_or("unsigned, so whoever holds the venue file can rewrite the venue".into(), |number| {
+                    format!("number {number}, signed")
+                }),
+        ),
         ("peers", peers(status)),
         ("this node", served(&status.served)),
         (
@@ -161,6 +169,7 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
             format!("{} connected, and {turned_away} lately TURNED AWAY: {limit}", status.connections),
         )
     }));
+    rows.extend(status.roster_alarm.as_ref().map(|alarm| ("signers", format!("ALARM: {alarm}"))));
     rows.extend(status.roster_error.as_ref().map(|error| ("venue file", format!("NOT IN USE: {error}"))));
 
     let name = status.name.as_deref().unwrap_or("(no longer in the roster)");

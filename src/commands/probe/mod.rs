@@ -67,7 +67,7 @@ impl Command {
     }
 }
 
-fn survey(target: SocketAddrV4, pin: Option<Ipv4Net>) -> anyhow::Result<Report> {
+pub fn survey(target: SocketAddrV4, pin: Option<Ipv4Net>) -> anyhow::Result<Report> {
     let mut socket = ProbeSocket::open().context(
         "cannot open a raw socket; run as root, or once: sudo setcap cap_net_raw+ep \"$(command -v evencast)\"",
     )?;

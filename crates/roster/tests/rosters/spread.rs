@@ -19,7 +19,7 @@ fn spread(older: &Chain, newer: &Chain, nodes: u16, seed: u64) -> Duration {
     let mut all: Vec<_> = (0..nodes)
         .map(|id| {
             let began = start + Duration::from_millis(rng.random_range(0..1000));
-            let gossip = (id % 20 < 17).then(|| Gossip::new(began, NodeId(id), older.clone(), rng.random()));
+            let gossip = (id % 20 < 17).then(|| Gossip::new(began, older.clone(), rng.random()));
             (gossip, rng.random_range(0..150_000u64), Instant::NEVER)
         })
         .collect();

@@ -1,0 +1,124 @@
+//! The files of a venue that names signers: its history in the venue file, a node's own copy, and proposals.
+
+use std::path::{Path, PathBuf};
+
+use evencast_roster::{Amendment, Chain, Digest, History, Terms};
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+use toml_edit::DocumentMut;
+
+use crate::file::{self, FileError, Source, VERSION};
+use crate::venue::{Venue, marked_whole, parse_file, read_venue_file};
+use crate::written::founding_text;
+
+/// Where a node keeps the newest roster that it has seen. It is a venue file like any other.
+fn kept_venue_file(data_dir: &Path) -> PathBuf {
+    data_dir.join("rosters.toml")
+}
+
+/// What a node keeps, if it has ever run in a venue that names signers.
+fn read_kept_chain(data_dir: &Path) -> Result<Option<Chain>, FileError> {
+    let path = kept_venue_file(data_dir);
+    if path.exists() { Ok(read_venue_file(&path, &[])?.chain) } else { Ok(None) }
+}
+
+/// What `offered` adds to `chain`. An error if it is of another founding, or shows a fork.
+pub fn history_for(chain: &Chain, offered: &Venue, path: &Path) -> Result<History, FileError> {
+    match &offered.chain {
+        Some(offered) if offered.founding_digest() == chain.founding_digest() => Ok(offered.history()),
+        _ => Err(FileError::new(
+            path,
+            "its founding roster has been changed, and only the signers can change this venue",
+        )),
+    }
+}
+
+/// The venue as a node would find it at its start: the venue file, and what the node has kept.
+/// Once it has kept a roster with signers, no other founding counts, and the error says why the file was passed over.
+pub fn read_newest_venue(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileError>), FileError> {
+    let offered = read_venue_file(path, &[])?;
+    let Some(mut chain) = read_kept_chain(data_dir)? else { return Ok((offered, None)) };
+    let merged = history_for(&chain, &offered, path).and_then(|history| match chain.merge(&history) {
+        Err(refusal) if refusal.is_proof() => Err(FileError::new(path, refusal)),
+        _ => Ok(()),
+    });
+    Ok((chain.into(), merged.err()))
+}
+
+/// Replaces the file in one step, and syncs it. If it already holds this founding, its comments are kept.
+pub fn write_chain(path: &Path, chain: &Chain) -> Result<(), FileError> {
+    let is_same = |text: &String| {
+        let held = parse_file(Source { path, text }, &[]).ok().and_then(|venue| venue.chain);
+        held.is_some_and(|held| held.founding_digest() == chain.founding_digest())
+    };
+    let founding =
+        file::read_text(path).ok().filter(is_same).and_then(|text| text.parse::<DocumentMut>().ok());
+    let founding = founding.map_or_else(|| founding_text(chain.founding()), without_history);
+    write_with_history(path, &founding, chain)
+}
+
+/// As `write_chain`, for a file that nobody edits.
+pub fn keep_chain(data_dir: &Path, chain: &Chain) -> Result<(), FileError> {
+    write_with_history(&kept_venue_file(data_dir), &founding_text(chain.founding()), chain)
+}
+
+fn without_history(mut document: DocumentMut) -> String {
+    document.retain(|key, _| !matches!(key, "amendment" | "rotation"));
+    document.to_string()
+}
+
+fn write_with_history(path: &Path, founding: &str, chain: &Chain) -> Result<(), FileError> {
+    let history = toml::to_string(&chain.history()).expect("every field is a TOML value");
+    file::replace_durably(path, &marked_whole(&format!("{founding}\n{history}")))
+}
+
+/// Writes `terms` as if they founded a venue, for edits whose outcome is to be proposed.
+pub fn write_draft(path: &Path, terms: &Terms) -> Result<(), FileError> {
+    file::replace(path, &marked_whole(&founding_text(terms)))
+}
+
+/// Holds `terms` to all that a venue file must be, such as sound names and subnets.
+pub fn check_terms(terms: &Terms) -> Result<(), String> {
+    let text = &founding_text(terms);
+    parse_file(Source { path: Path::new(""), text }, &[]).map(drop).map_err(|error| error.cause)
+}
+
+/// The next roster, on its way round the signers. It carries the rosters before it, so that a signer's own
+/// venue file need not be the newest.
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub struct Proposal {
+    version: Spanned<u32>,
+    founding: Digest,
+    #[serde(rename = "proposal")]
+    pub amendment: Amendment,
+    #[serde(default, rename = "amendment", skip_serializing_if = "Vec::is_empty")]
+    earlier: Vec<Amendment>,
+}
+
+impl Proposal {
+    pub fn new(chain: &Chain, amendment: Amendment) -> Self {
+        let (version, founding) = (Spanned::new(0..0, VERSION), chain.founding_digest());
+        Self { version, founding, amendment, earlier: chain.amendments().to_vec() }
+    }
+
+    /// Brings `chain` up to the roster that the proposal follows.
+    pub fn read(path: &Path, chain: &mut Chain) -> Result<Self, FileError> {
+        let source = Source { path, text: &file::read_text(path)? };
+        let proposal: Self = source.parse()?;
+        source.check_version(&proposal.version)?;
+        if proposal.founding != chain.founding_digest() {
+            return Err(FileError::new(path, "this proposal is for another venue"));
+        }
+        proposal
+            .earlier
+            .iter()
+            .try_for_each(|it| chain.amend(it))
+            .map_err(|refusal| FileError::new(path, refusal))?;
+        Ok(proposal)
+    }
+
+    pub fn write(&self, path: &Path) -> Result<(), FileError> {
+        file::replace(path, &toml::to_string(self).expect("every field is a TOML value"))
+    }
+}

@@ -1,0 +1,103 @@
+//! A venue that names signers: this node's chain of rosters, kept on its disk and passed among its peers.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use evencast_config::{Venue, history_for, keep_chain};
+use evencast_roster::{Chain, Change, Gossip, Refusal, Rotation};
+use evencast_types::{Instant, NodeId, Roster};
+
+pub struct Succession {
+    gossip: Gossip,
+    data_dir: PathBuf,
+    /// How much of the chain has been kept and logged.
+    number: u32,
+    rotations: Vec<Rotation>,
+    is_kept: bool,
+    /// The last proof that signers or a member signed two things for one place. The next roster settles it.
+    pub alarm: Option<Refusal>,
+}
+
+impl Succession {
+    pub fn new(now: Instant, chain: Chain, data_dir: &Path) -> Self {
+        Self {
+            data_dir: data_dir.to_owned(),
+            number: chain.number(),
+            rotations: chain.rotations().copied().collect(),
+            is_kept: false,
+            alarm: None,
+            gossip: Gossip::new(now, chain, rand::random()),
+        }
+    }
+
+    pub fn number(&self) -> u32 {
+        self.number
+    }
+
+    /// Takes what the venue file adds. One that adds nothing is in order: peers bring rosters too.
+    pub fn offer(&mut self, venue: &Venue, path: &Path) -> anyhow::Result<()> {
+        let (history, newest) =
+            (history_for(self.gossip.chain(), venue, path)?, self.gossip.chain().number());
+        if history.amendment.len() < newest as usize {
+            tracing::warn!(
+                "{} ends at roster {}, so this node keeps to roster {newest}",
+                path.display(),
+                history.amendment.len()
+            );
+        }
+        match self.gossip.merge(&history) {
+            // An old file may hold a rotation that has since been made final, or overruled.
+            Err(Refusal::Rotation(_)) | Ok(()) => Ok(()),
+            Err(refusal) => Err(refusal).with_context(|| path.display().to_string()),
+        }
+    }
+
+    pub fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) {
+        match self.gossip.handle_note(now, from, note) {
+            Err(refusal) if refusal.is_proof() && self.alarm.as_ref() != Some(&refusal) => {
+                tracing::error!("{refusal}");
+                self.alarm = Some(refusal);
+            }
+            Err(refusal) => tracing::debug!("from node {from}: {refusal}"),
+            Ok(()) => {}
+        }
+    }
+
+    pub fn timeout(&self) -> Instant {
+        self.gossip.timeout()
+    }
+
+    pub fn poll_note(&mut self, now: Instant) -> Option<(NodeId, Vec<u8>)> {
+        if self.gossip.timeout() <= now {
+            self.gossip.handle_timeout(now);
+        }
+        self.gossip.poll_note()
+    }
+
+    /// The roster, if the chain has grown since the last call. It logs what has changed.
+    pub fn take_news(&mut self) -> Option<Roster> {
+        let chain = self.gossip.chain();
+        if chain.number() == self.number && chain.rotations().eq(&self.rotations) {
+            return None;
+        }
+        for amendment in &chain.amendments()[self.number as usize..] {
+            amendment.change.iter().for_each(|change| tracing::info!("roster {} {change}", amendment.number));
+            self.alarm = None;
+        }
+        for &rotation in chain.rotations().filter(|it| !self.rotations.contains(it)) {
+            tracing::info!("this node {}", Change::Rotate { rotation });
+        }
+        (self.number, self.rotations, self.is_kept) =
+            (chain.number(), chain.rotations().copied().collect(), false);
+        Some(chain.terms().roster())
+    }
+
+    /// Writes the chain to disk, unless it is there. A node that loses it walks the chain again from its peers.
+    pub fn keep(&mut self) -> anyhow::Result<()> {
+        if !self.is_kept {
+            keep_chain(&self.data_dir, self.gossip.chain()).context("cannot keep the roster")?;
+            self.is_kept = true;
+        }
+        Ok(())
+    }
+}
