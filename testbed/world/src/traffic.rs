@@ -1,10 +1,11 @@
 //! Drawing orders: who sends, when, and how much.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use evencast_types::{MAX_ORDER_BYTES, NodeId};
 use rand::Rng;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
+use rand::seq::IndexedRandom;
 
 use crate::options::{Flow, MAX_ORDERS};
 use crate::order::Order;
@@ -48,7 +49,7 @@ pub(crate) fn shares(flow: Flow, ranked: &[NodeId]) -> Vec<f64> {
     shares
 }
 
-/// The founders send at the stretches' rates, and joiners on top of that. Indexes are not yet set.
+/// The founders send at the stretches' rates, and joiners on top of that. They are not yet sorted or numbered.
 pub(crate) fn draw(
     flow: Flow,
     usual_per_s: f64,
@@ -58,7 +59,7 @@ pub(crate) fn draw(
 ) -> anyhow::Result<Vec<Order>> {
     let with_joiners = shares.iter().sum::<f64>() / shares[..founders].iter().sum::<f64>();
     let total = stretches.iter().map(Stretch::orders).sum::<f64>() * with_joiners;
-    ensure!(total <= MAX_ORDERS as f64, "that is {total:.0} orders; a run holds at most {MAX_ORDERS}");
+    check_count(total)?;
     let publishers = WeightedIndex::new(shares)?;
     let mut orders = Vec::with_capacity(total as usize);
     for stretch in stretches.iter().filter(|stretch| stretch.orders() > 0.0) {
@@ -77,8 +78,28 @@ pub(crate) fn draw(
             });
         }
     }
-    orders.sort_by_key(|order| order.at_ns);
     Ok(orders)
+}
+
+/// Adds the orders of a stretch at a steady rate, each from any of `senders`.
+pub(crate) fn add_burst(
+    orders: &mut Vec<Order>,
+    stretch: Stretch,
+    senders: &[NodeId],
+    rng: &mut impl Rng,
+) -> anyhow::Result<()> {
+    check_count(orders.len() as f64 + stretch.orders())?;
+    for _ in 0..stretch.orders().round() as usize {
+        let publisher = *senders.choose(rng).context("none of those nodes is running by then")?;
+        let at_ns = rng.random_range(stretch.from_ns..stretch.to_ns);
+        orders.push(Order { index: 0, at_ns, publisher, bytes: size(rng) });
+    }
+    Ok(())
+}
+
+fn check_count(orders: f64) -> anyhow::Result<()> {
+    ensure!(orders <= MAX_ORDERS as f64, "that is {orders:.0} orders; a run holds at most {MAX_ORDERS}");
+    Ok(())
 }
 
 /// Cuts a stretch into calms and bursts. One whose mean is already the peak has no bursts above it.
@@ -111,8 +132,9 @@ pub(crate) fn log_uniform(least: f64, most: f64, rng: &mut impl Rng) -> f64 {
     least * (most / least).powf(rng.random())
 }
 
-/// Drops the orders that would go to a node that is not running, and numbers the rest.
+/// Drops the orders that would go to a node that is not running, and sorts and numbers the rest.
 pub(crate) fn finish(orders: &mut Vec<Order>, events: &[Event], founders: usize, members: usize) {
+    orders.sort_by_key(|order| order.at_ns);
     let mut running: Vec<bool> = (0..members).map(|node| node < founders).collect();
     let mut events = events.iter().peekable();
     orders.retain(|order| {

@@ -79,7 +79,8 @@ impl Venue {
         venue.seat_posts();
         if options.workload.is_none() {
             let (senders, rng) = ((&venue.shares[..], venue.founders), &mut rng_for(options.seed, "orders"));
-            venue.orders = traffic::draw(options.flow, options.rate, &stretches, senders, rng)?;
+            let drawn = traffic::draw(options.flow, options.rate, &stretches, senders, rng)?;
+            venue.orders.extend(drawn);
         }
         traffic::finish(&mut venue.orders, &venue.events, venue.founders, venue.colludes.len());
         // A matrix or a provider's detour may put hosts farther apart than the default rules would credit.

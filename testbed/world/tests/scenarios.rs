@@ -169,3 +169,15 @@ fn errors_name_the_line_and_the_cause() {
     let error = venue.check_attacks(|name| Err::<(), _>(format!("no {name}"))).unwrap_err();
     assert!(error.to_string().ends_with("line 5: no bribe"));
 }
+
+#[test]
+fn a_burst_adds_orders_from_its_nodes_for_its_time() {
+    let calm = with_events(&[]).unwrap();
+    let venue = with_events(&["do = 'burst', nodes = [3, 4], load = 4, at_s = 2, for_s = 1"]).unwrap();
+    let during = |venue: &Venue| {
+        let is_in = |order: &&Order| order.at_ns / SECOND_NS == 2 && matches!(order.publisher, NodeId(3 | 4));
+        venue.orders.iter().filter(is_in).count()
+    };
+    assert_eq!((venue.orders.len() - calm.orders.len(), during(&venue) - during(&calm)), (4000, 4000));
+    assert!(venue.orders.is_sorted_by_key(|order| (order.at_ns, order.index)));
+}

@@ -32,6 +32,7 @@ macro_rules! built_in {
 pub fn built_in_scenarios() -> &'static [(&'static str, &'static str)] {
     built_in![
         "burst",
+        "bursts-and-faults",
         "churn",
         "faults",
         "join",
@@ -40,6 +41,7 @@ pub fn built_in_scenarios() -> &'static [(&'static str, &'static str)] {
         "restart",
         "route-change",
         "small-route-change",
+        "stale",
         "storm"
     ]
 }

@@ -13,6 +13,7 @@ use super::nodes::Nodes;
 use super::verb::{Crash, DiskFate, RouterTraits, Verb};
 use crate::options::MAX_NODES;
 use crate::timeline::{Action, Disk, Event};
+use crate::traffic::{self, Stretch};
 use crate::venue::{Venue, default_name};
 use crate::{nanos, rng_for};
 
@@ -138,9 +139,16 @@ impl<'a> Stage<'a> {
     }
 
     fn cue(&mut self, cue: &Cue) -> anyhow::Result<()> {
-        if let Verb::Churn { routes, nodes } = cue.verb {
-            let until_ns = cue.for_ns.map_or(cue.phase_end_ns, |for_ns| cue.at_ns + for_ns);
-            return self.plan_churn(routes.0, nodes.0, until_ns);
+        let until_ns = cue.for_ns.map_or(cue.phase_end_ns, |for_ns| cue.at_ns + for_ns);
+        match &cue.verb {
+            Verb::Churn { routes, nodes } => return self.plan_churn(routes.0, nodes.0, until_ns),
+            Verb::Burst { nodes, load } => {
+                let senders = self.choose(nodes, State::is_running)?;
+                let (to_ns, per_s) = (until_ns.min(self.venue.duration_ns), load.0 * self.venue.options.rate);
+                let stretch = Stretch { from_ns: cue.at_ns, to_ns, per_s };
+                return traffic::add_burst(&mut self.venue.orders, stretch, &senders, &mut self.rng);
+            }
+            _ => {}
         }
         let undo = self.perform(cue)?;
         match (cue.for_ns, undo) {

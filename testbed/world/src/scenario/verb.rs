@@ -111,6 +111,11 @@ pub(super) enum Verb {
         #[serde(default)]
         nodes: Share,
     },
+    /// More orders, as a multiple of `--rate`, shared evenly.
+    Burst {
+        nodes: Nodes,
+        load: Amount<1000>,
+    },
     Kill(Crash),
     Restart(Crash),
     Pause {
