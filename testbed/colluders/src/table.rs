@@ -33,6 +33,9 @@ pub struct Score {
     pub harm_us: f64,
     /// Gain between two honest runs, if a second was made.
     pub noise_us: Option<f64>,
+    /// Harm between those two runs.
+    #[serde(default)]
+    pub harm_noise_us: Option<f64>,
     /// The best pair between those two runs. A pair may have had one order, so this is far larger.
     pub pair_noise_us: Option<f64>,
     /// The best pair among those with at least ten orders in the 10 s.
@@ -77,6 +80,7 @@ impl Score {
             pair_us: twin.best_pair_us,
             harm_us: twin.harm_us,
             noise_us: report.gain_us.and_then(|gain| gain.noise),
+            harm_noise_us: report.noise.as_ref().map(|noise| noise.harm_us),
             pair_noise_us: report.noise.as_ref().map(|noise| noise.best_pair_us),
             busy_pair_us: twin.best_busy_pair_us,
             lead_us: report.bias_us.best_colluder,

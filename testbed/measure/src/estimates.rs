@@ -15,6 +15,8 @@ struct Group {
     too_high: Spread,
     too_low: Spread,
     close: u64,
+    oracle_close: u64,
+    below_oracle: Spread,
     unknown: u64,
 }
 
@@ -30,6 +32,8 @@ impl Group {
         self.too_high.merge(&other.too_high);
         self.too_low.merge(&other.too_low);
         self.close += other.close;
+        self.oracle_close += other.oracle_close;
+        self.below_oracle.merge(&other.below_oracle);
         self.unknown += other.unknown;
     }
 
@@ -39,6 +43,8 @@ impl Group {
             too_high_us,
             too_low_us: self.too_low.quantiles(),
             within_1ms_share: share(self.close, too_high_us.count),
+            oracle_within_1ms_share: share(self.oracle_close, too_high_us.count),
+            below_oracle_us: self.below_oracle.quantiles(),
             unknown_share: share(self.unknown, too_high_us.count),
         }
     }
@@ -46,14 +52,24 @@ impl Group {
 
 impl EstimateErrors {
     /// With no estimate the peer's copy leaves at the instant, just as with an estimate of zero.
-    pub fn add(&mut self, peer: &Peer, estimate: Option<Duration>, last_router_round_trip: Duration) {
+    /// `oracle` is what knowing the hop before the last router would credit.
+    pub fn add(
+        &mut self,
+        peer: &Peer,
+        estimate: Option<Duration>,
+        last_router_round_trip: Duration,
+        oracle: Duration,
+    ) {
         let kind = if peer.colluder { "colluders" } else { peer.obstacle.as_deref().unwrap_or("ordinary") };
         let groups = &mut self.groups[usize::from(peer.prompt && !peer.colluder)];
         let group = match groups.get_mut(kind) {
             Some(group) => group,
             None => groups.entry(kind.into()).or_default(),
         };
-        let error = nanos(estimate.unwrap_or_default()) - nanos(last_router_round_trip) / 2;
+        let (credit, truth) = (nanos(estimate.unwrap_or_default()), nanos(last_router_round_trip) / 2);
+        let error = credit - truth;
+        group.oracle_close += u64::from(truth - nanos(oracle) <= CLOSE_NS);
+        group.below_oracle.add(nanos(oracle) - credit, 1);
         group.too_high.add(error, 1);
         group.too_low.add(-error, 1);
         group.close += u64::from(error.abs() <= CLOSE_NS);

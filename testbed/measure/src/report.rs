@@ -147,6 +147,12 @@ pub struct EstimateGroup {
     pub too_high_us: Quantiles,
     pub too_low_us: Quantiles,
     pub within_1ms_share: f64,
+    /// The same share for an oracle that knows each hop before the last router, and no vouched link.
+    #[serde(default)]
+    pub oracle_within_1ms_share: f64,
+    /// How far the estimates fall short of that oracle's.
+    #[serde(default)]
+    pub below_oracle_us: Quantiles,
     pub unknown_share: f64,
 }
 

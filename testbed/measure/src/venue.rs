@@ -91,7 +91,9 @@ impl EstimateErrors {
         peer: &Peer,
         estimate: Option<Duration>,
     ) {
-        self.add(peer, estimate, Duration::from_nanos(2 * network.last_router_ns(from.into(), to.into())));
+        let (from, to) = (from.into(), to.into());
+        let round_trip = Duration::from_nanos(2 * network.last_router_ns(from, to));
+        self.add(peer, estimate, round_trip, Duration::from_nanos(network.oracle_ns(from, to)));
     }
 }
 

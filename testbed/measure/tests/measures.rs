@@ -202,13 +202,15 @@ fn estimate_error_is_against_half_the_round_trip() {
     let silent = Peer { obstacle: Some("silent".into()), ..Peer::default() };
     let round_trip = Duration::from_millis(20);
     let (mut errors, mut more) = (EstimateErrors::default(), EstimateErrors::default());
-    errors.add(&prompt, Some(Duration::from_nanos(10_001_500)), round_trip);
-    more.add(&silent, None, round_trip);
+    errors.add(&prompt, Some(Duration::from_nanos(10_001_500)), round_trip, Duration::from_millis(8));
+    more.add(&silent, None, round_trip, Duration::from_micros(9500));
     errors.merge(&more);
     let report = errors.report();
     assert_eq!(report.all.too_high_us.max, Some(1.5));
     assert_eq!((report.all.within_1ms_share, report.prompt.within_1ms_share), (0.5, 1.0));
     assert_eq!(report.by_kind["silent"].unknown_share, 1.0);
+    assert_eq!((report.all.oracle_within_1ms_share, report.prompt.oracle_within_1ms_share), (0.5, 0.0));
+    assert_eq!(report.prompt.below_oracle_us.max, Some(0.0));
 }
 
 #[test]

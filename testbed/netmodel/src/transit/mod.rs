@@ -43,7 +43,6 @@ pub(crate) struct Crossing {
 }
 
 /// Terminals are numbered with the points of presence first, and then the sites.
-#[derive(Debug)]
 pub(crate) struct Transit {
     pops: Vec<(CityId, usize)>,
     pub sites: Vec<Site>,
@@ -51,6 +50,13 @@ pub(crate) struct Transit {
     onward: Vec<Vec<Onward>>,
     /// By source terminal, then destination, so that one sender's are together in memory.
     crossings: Vec<Vec<Crossing>>,
+}
+
+/// Without the tables, which are large and follow from the same seed.
+impl std::fmt::Debug for Transit {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Transit").field("sites", &self.sites).finish_non_exhaustive()
+    }
 }
 
 impl Transit {
