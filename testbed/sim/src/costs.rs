@@ -25,6 +25,12 @@ pub struct Costs {
     /// These keep the core's thread busy. They delay no read, which is timed at the interface.
     pub receive_ns: u32,
     pub check_batch_ns: u32,
+    /// How many threads share the checks while datagrams wait.
+    pub check_threads: u32,
+    /// Planning a burst, for each of its copies.
+    pub plan_copy_ns: u32,
+    /// What the socket's buffer holds while the core's thread is behind.
+    pub socket_datagrams: usize,
     /// A handshake message's share of agreeing a pair's key.
     pub hello_ns: u32,
     /// An fsync takes between these, and mostly near the first.
@@ -46,9 +52,12 @@ impl Costs {
             cold_ns,
             watch_ns: 400_000,
             wake_ns: 30_000,
-            hello_ns: 25_000,
+            hello_ns: 130_000,
             receive_ns: 4000,
             check_batch_ns: 35_000,
+            check_threads: 1 + (threads / 2).min(3),
+            plan_copy_ns: 100,
+            socket_datagrams: 3600,
             sync_ns: (300_000, 1_800_000),
             // Fitted to the lateness of 500,000 sleeps that ended in a spin, with the worst stall ever seen.
             stalls: vec![

@@ -5,13 +5,15 @@ use evencast_netmodel::mix;
 use evencast_types::{NodeId, Now};
 
 use crate::clock::Clock;
-use crate::costs::Stalls;
+use crate::costs::{Costs, Stalls};
 use crate::outbox::Origin;
 use crate::world::World;
 
 /// The daemon takes its inputs in turns, so an order or a timer waits for one turn's datagrams at
-/// most. What a host receives beyond one core's worth shows in its CPU figure, and not as a queue.
+/// most. The rest wait in the socket's buffer.
 const LONGEST_TURN_NS: u64 = 1_000_000;
+/// With this much work in hand, the core's thread wakes others to help with signatures.
+const WORTH_HELP_NS: u64 = 200_000;
 
 /// What has crossed a host's interface, in IP bytes, and what its node has checked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -21,6 +23,9 @@ pub struct Usage {
     pub bytes_in: u64,
     pub bytes_out: u64,
     pub batches: u64,
+    pub copies_planned: u64,
+    /// Datagrams that found the socket's buffer full.
+    pub overflowed: u64,
 }
 
 pub(crate) struct Machine {
@@ -76,9 +81,23 @@ impl Machine {
     }
 
     pub fn work(&mut self, cost_ns: u32) {
-        if self.core_ns() < self.now_ns + LONGEST_TURN_NS {
-            self.core_ns = self.core_ns() + u64::from(cost_ns);
-        }
+        self.core_ns = self.core_ns() + u64::from(cost_ns);
+    }
+
+    /// From when the core's thread has room in its turn for another datagram.
+    pub fn has_room_ns(&self) -> u64 {
+        self.core_ns.saturating_sub(LONGEST_TURN_NS)
+    }
+
+    pub fn check_batch(&mut self, costs: &Costs) {
+        self.usage.batches += 1;
+        let threads = if self.core_ns > self.now_ns + WORTH_HELP_NS { costs.check_threads } else { 1 };
+        self.work(costs.check_batch_ns / threads);
+    }
+
+    pub fn plan(&mut self, costs: &Costs, copies: usize) {
+        self.usage.copies_planned += copies as u64;
+        self.work(costs.plan_copy_ns * copies as u32);
     }
 
     pub fn count_sent(&mut self, ip_bytes: usize) {

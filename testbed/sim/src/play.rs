@@ -77,6 +77,8 @@ impl<S: Suite> Simulation<S> {
         report.probes_per_s = self.probe_rates();
         report.extra.insert("ordinary_node".into(), json!(ordinary));
         report.extra.insert("busiest_node".into(), json!(busiest));
+        let overflowed: u64 = self.nodes().map(|node| self.usage(node).overflowed).sum();
+        report.extra.insert("datagrams_overflowed".into(), overflowed.into());
         report.extra.insert("counters".into(), json!(self.counters()));
         let fleets = venue
             .owners()

@@ -21,6 +21,10 @@ pub(crate) struct Process<S: Suite> {
     sender: Sender<S>,
     /// Syncs under way, and when each is done.
     syncs: VecDeque<(u64, Mark)>,
+    /// Datagrams that wait for the core's thread, and when each arrived.
+    socket: VecDeque<(u64, Box<[u8]>)>,
+    /// When the latest to be read arrived.
+    heard_ns: u64,
     timeout_ns: u64,
     /// When it first has something to do by itself.
     pub wake_ns: u64,
@@ -30,7 +34,15 @@ impl<S: Suite> Process<S> {
     /// It does its first work at its next [`Self::wake`].
     pub fn new(core: Core<S, Disk>, machine: &Machine, threads: u32) -> Self {
         let sender = Sender::new(machine.key, threads);
-        Self { core, sender, syncs: VecDeque::new(), timeout_ns: machine.now_ns, wake_ns: machine.now_ns }
+        Self {
+            core,
+            sender,
+            syncs: VecDeque::new(),
+            socket: VecDeque::new(),
+            heard_ns: 0,
+            timeout_ns: machine.now_ns,
+            wake_ns: machine.now_ns,
+        }
     }
 
     /// Has it look at its core at `at_ns`, after an input from outside any step.
@@ -44,8 +56,13 @@ impl<S: Suite> Process<S> {
         self.syncs.front().filter(|_| !self.core.store().full).map_or(u64::MAX, |sync| sync.0)
     }
 
+    fn socket_ns(&self, machine: &Machine) -> u64 {
+        if self.socket.is_empty() { u64::MAX } else { machine.has_room_ns().max(machine.now_ns) }
+    }
+
     fn schedule(&mut self, machine: &Machine) {
-        self.wake_ns = self.timeout_ns.min(self.sync_ns()).min(self.sender.departure_ns(machine));
+        let input_ns = self.timeout_ns.min(self.sync_ns()).min(self.socket_ns(machine));
+        self.wake_ns = input_ns.min(self.sender.departure_ns(machine));
     }
 
     /// Does the first thing that is due.
@@ -57,6 +74,11 @@ impl<S: Suite> Process<S> {
             machine.attend(step.world);
             self.core.handle_burst_sent(machine.core_now(), sent);
             return self.drain(machine, machine.now_ns, step);
+        }
+        if self.timeout_ns.min(self.sync_ns()) > self.wake_ns
+            && let Some((arrived_ns, mut datagram)) = self.socket.pop_front()
+        {
+            return self.read(machine, arrived_ns, &mut datagram, step);
         }
         machine.attend(step.world);
         if self.timeout_ns <= self.wake_ns {
@@ -77,6 +99,18 @@ impl<S: Suite> Process<S> {
         step: &mut Step<S>,
     ) {
         machine.count_received(datagram.len() + HEADER_BYTES);
+        if self.socket.is_empty() && machine.has_room_ns() <= machine.now_ns {
+            self.read(machine, arrived_ns, datagram, step);
+        } else if self.socket.len() < step.world.costs.socket_datagrams {
+            self.socket.push_back((arrived_ns, (&*datagram).into()));
+            self.schedule(machine);
+        } else {
+            machine.usage.overflowed += 1;
+        }
+    }
+
+    fn read(&mut self, machine: &mut Machine, arrived_ns: u64, datagram: &mut [u8], step: &mut Step<S>) {
+        self.heard_ns = self.heard_ns.max(arrived_ns);
         machine.attend(step.world);
         machine.work(step.world.costs.receive_ns);
         self.core.handle_datagram(machine.clock.read(arrived_ns), datagram);
@@ -91,10 +125,9 @@ impl<S: Suite> Process<S> {
         }
         let mut before = None;
         for handed in self.core.store_mut().handed.drain(..) {
-            machine.usage.batches += 1;
-            machine.work(step.world.costs.check_batch_ns);
+            machine.check_batch(&step.world.costs);
             let waited = before.replace(handed.publisher) == Some(handed.publisher);
-            let at_ns = if waited { machine.now_ns } else { input_ns };
+            let at_ns = if waited { self.heard_ns.max(input_ns) } else { input_ns };
             if step.world.notes_reads {
                 step.outbox.notes.reads.push(ReadNote {
                     at_ns,
@@ -123,6 +156,7 @@ impl<S: Suite> Process<S> {
                 }
             }
             Output::Burst(burst) => {
+                machine.plan(&world.costs, burst.departures.len());
                 let signed = self.core.store().signed_batch(burst.id.0);
                 self.sender.take(burst, signed, machine);
             }

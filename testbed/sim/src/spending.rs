@@ -44,7 +44,8 @@ impl Reading {
                 (rate(|usage| usage.datagrams_in), rate(|usage| usage.datagrams_out));
             let busy_ns = datagrams_per_s_in * f64::from(costs.receive_ns)
                 + datagrams_per_s_out * f64::from(costs.wire.copy_ns)
-                + rate(|usage| usage.batches) * f64::from(costs.check_batch_ns);
+                + rate(|usage| usage.batches) * f64::from(costs.check_batch_ns)
+                + rate(|usage| usage.copies_planned) * f64::from(costs.plan_copy_ns);
             let mbit_s = |bytes_per_s: f64| (bytes_per_s * 8.0 / 1e4).round() / 100.0;
             Spending {
                 node,

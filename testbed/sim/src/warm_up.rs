@@ -14,7 +14,7 @@ use crate::simulation::Simulation;
 const SECOND_NS: u64 = 1_000_000_000;
 /// Probes are timed by the kernel, so handling their replies up to this much later changes no estimate.
 const STEP_NS: u64 = 20_000_000;
-const NODES_GREETED_PER_S: u64 = 5000;
+const NODES_GREETED_PER_S: u64 = 2500;
 /// Estimates count as converged once they have stopped rising for this long.
 const QUIET_S: u64 = 5;
 /// Or for this part of the time so far, since a slow start also ends slowly.

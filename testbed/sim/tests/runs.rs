@@ -1,8 +1,8 @@
 //! Whole runs, from options to report.
 
 use evencast_measure::Report;
-use evencast_sim::{Cipher, Route, SimOptions};
-use evencast_world::{EstimatorName, ProfileName, RunOptions, Vouch};
+use evencast_sim::{Cipher, Config, Costs, Route, SimOptions, Simulation, StandIn, TICK_NS};
+use evencast_world::{EstimatorName, ProfileName, RunOptions, Venue, Vouch};
 
 fn small(estimator: EstimatorName) -> RunOptions {
     RunOptions { nodes: 40, rate: 200.0, seconds: 1.0, estimator, ..RunOptions::default() }
@@ -96,4 +96,32 @@ fn starts_from_a_saved_state(vouch: Vouch, head_start_us: f64) {
     let error = evencast_sim::run(&options, &sim, &mut |_| ()).unwrap_err();
     assert!(format!("{error:#}").contains("damaged; delete it"), "{error:#}");
     assert!(!run(&RunOptions { seed: 2, ..options }, &sim).extra.contains_key("restart"));
+}
+
+fn run_charged(options: &RunOptions, charge: impl Fn(&mut Costs)) -> Report {
+    let venue = Venue::build(options).unwrap();
+    let mut config = Config { estimator: "direct-ping".parse().unwrap(), ..Config::new(&venue) };
+    charge(&mut config.costs);
+    let mut simulation = Simulation::<StandIn>::new(venue, None, config);
+    simulation.warm_up(300, |_, _| ());
+    simulation.play(false, TICK_NS, |_, _| ()).report
+}
+
+#[test]
+fn a_full_core_drops_datagrams_and_repair_makes_up_for_them() {
+    let options = RunOptions { nodes: 20, scenario: Some("burst".into()), ..RunOptions::default() };
+    assert_eq!(run_charged(&options, |_| ()).extra["datagrams_overflowed"], 0);
+    let report = run_charged(&options, |costs| (costs.receive_ns, costs.socket_datagrams) = (300_000, 50));
+    assert!(report.extra["datagrams_overflowed"].as_u64() > Some(0));
+    assert_delivered(&report);
+}
+
+#[test]
+fn slow_planning_shows_in_the_figures() {
+    let delay_us = |plan_copy_ns| {
+        let report =
+            run_charged(&small(EstimatorName::DirectPing), |costs| costs.plan_copy_ns = plan_copy_ns);
+        report.head_start_us.p50.unwrap() + report.added_delay_us.p50.unwrap()
+    };
+    assert!(delay_us(50_000) > delay_us(100) + 1000.0);
 }
