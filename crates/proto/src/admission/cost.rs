@@ -76,11 +76,13 @@ pub(crate) fn of_idle_key(batch_bytes: usize) -> Cost {
     Account::Timed.pays(batch_bytes * DECODING_NS_PER_BYTE)
 }
 
-/// The fetches that follow a key with no body.
-pub(crate) const CHASE: Cost = Account::Relaying.pays(50_000);
+/// The fetches that follow a peer's word that its chain is longer, if that is false.
+pub(crate) const fn of_chase(account: Account) -> Cost {
+    account.pays(150_000)
+}
 
-/// What a well-signed batch earns its publisher: about twice what it can have cost this node.
+/// What a well-signed batch earns its publisher: more than its shards and a chase can have cost this node.
 pub(crate) fn earned_by(batch_bytes: usize) -> [Cost; 2] {
-    let shards = 4 * batch_bytes.div_ceil(PIECE_BYTES) + 24;
+    let shards = 4 * batch_bytes.div_ceil(PIECE_BYTES) + 64;
     [Account::Relaying.pays(shards * SEND.as_nanos() as usize), of_idle_key(2 * batch_bytes)]
 }

@@ -48,17 +48,17 @@ impl Account {
 
     const fn budget(self) -> Budget {
         let (shares, neighbour, pool, burst_us) = match self {
-            Self::Handshake => (60_000, 0, 4_000, 600),
-            Self::Timed | Self::Hearsay => (20_000, 0, 4_000, 500),
-            Self::Relaying => (40_000, 0, 10_000, 1_000),
-            Self::Requests => (100_000, 2_000, 20_000, 300),
+            Self::Handshake => (40_000, 0, 2_000, 600),
+            Self::Timed | Self::Hearsay => (10_000, 0, 2_000, 500),
+            Self::Relaying => (20_000, 0, 5_000, 1_000),
+            Self::Requests => (50_000, 1_500, 5_000, 300),
         };
         Budget { shares, neighbour, pool, burst: Duration::from_micros(burst_us) }
     }
 }
 
 /// A pool holds what it gains in this time.
-const POOL_BURST: Duration = Duration::from_millis(250);
+const POOL_BURST: Duration = Duration::from_millis(500);
 /// All peers' bursts together come at no more than their shares' rate, and this far ahead of it.
 const BURSTS_TOGETHER: Duration = Duration::from_millis(100);
 /// A peer that is no further than this ahead of its share is not bursting.
@@ -123,9 +123,19 @@ impl Admission {
         balance.share.charge(now, budget.time_to_gain(owed, payer));
     }
 
-    pub fn earn(&mut self, now: Instant, peer: NodeId, Cost { account, work }: Cost) {
-        let balance = self.ledgers[account as usize].balance(now, peer);
-        balance.credit = MOST_CREDIT.min(balance.credit + work);
+    /// As `allows`, for work so large that no share should be overdrawn by it.
+    pub fn has_plenty(&self, now: Instant, peer: NodeId, account: Account) -> bool {
+        let ledger = &self.ledgers[account as usize];
+        ledger.pool.allows(now, POOL_BURST)
+            || ledger.balances.get(&peer).is_some_and(|it| !it.credit.is_zero())
+    }
+
+    /// Pays off what `payer` has overdrawn, and keeps the rest as credit.
+    pub fn earn(&mut self, now: Instant, payer: Payer, Cost { account, work }: Cost) {
+        let balance = self.ledgers[account as usize].balance(now, payer.id);
+        let worth = account.budget().time_to_gain(work, payer);
+        let left = balance.share.refund(now, worth);
+        balance.credit = MOST_CREDIT.min(balance.credit + work.mul_f32(left.div_duration_f32(worth)));
     }
 
     pub fn has_spent(&self, peer: NodeId, account: Account) -> bool {
@@ -177,8 +187,12 @@ mod tests {
     const COLLUDERS: u16 = 600;
     const COST: Cost = Cost { account: Account::Requests, work: Duration::from_micros(20) };
 
+    fn payer(id: u16) -> Payer {
+        Payer { id: NodeId(id), is_neighbour: false, members: MEMBERS.into() }
+    }
+
     fn admit(admission: &mut Admission, ms: u64, id: u16, cost: Cost) -> bool {
-        let payer = Payer { id: NodeId(id), is_neighbour: false, members: MEMBERS.into() };
+        let payer = payer(id);
         let now = Instant::from_nanos(ms * 1_000_000);
         let is_admitted = admission.allows(now, payer, cost.account);
         if is_admitted {
@@ -199,7 +213,7 @@ mod tests {
         let (mut admission, mut taken) = (Admission::default(), Duration::ZERO);
         for ms in (0..100_000).step_by(50) {
             taken += flood(&mut admission, ms, COST);
-            if ms % 1000 == 0 {
+            if ms % 2000 == 0 {
                 assert!((COLLUDERS..MEMBERS).all(|id| admit(&mut admission, ms, id, COST)));
             }
         }
@@ -219,7 +233,7 @@ mod tests {
         let cost = Cost { account: Account::Relaying, work: Duration::from_micros(400) };
         flood(&mut admission, 0, cost);
         for _ in 0..100 {
-            admission.earn(Instant::ZERO, NodeId(COLLUDERS), cost);
+            admission.earn(Instant::ZERO, payer(COLLUDERS), cost);
             assert!(admit(&mut admission, 0, COLLUDERS, cost));
         }
         assert_eq!([(); 2].map(|()| admit(&mut admission, 0, COLLUDERS, cost)), [true, false]);

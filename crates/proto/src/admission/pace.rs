@@ -24,6 +24,13 @@ impl Pace {
         self.0 = self.0.max(now) + cost;
     }
 
+    /// Takes back `cost`, and returns what was not owed.
+    pub fn refund(&mut self, now: Instant, cost: Duration) -> Duration {
+        let repaid = cost.min(self.0 - now);
+        self.0 = self.0 - repaid;
+        cost - repaid
+    }
+
     /// Forgives whatever is owed beyond `most`.
     pub fn cap(&mut self, now: Instant, most: Duration) {
         self.0 = self.0.min(now + most);

@@ -65,7 +65,8 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn credit_publisher(&mut self, now: Instant, publisher: NodeId, batch_bytes: usize) {
         for earned in cost::earned_by(batch_bytes) {
             if self.context.admission.has_spent(publisher, earned.account) {
-                self.context.admission.earn(now, publisher, earned);
+                let payer = self.payer(publisher);
+                self.context.admission.earn(now, payer, earned);
             }
         }
     }

@@ -128,7 +128,12 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             Frame::Receipt { receipt } => self.handle_receipt(now, from, *receipt),
             Frame::Fork { fork } => self.handle_fork(now, from, &fork),
-            Frame::Solicit { end } => self.handle_solicit(now, from, end),
+            Frame::Solicit { end } => {
+                if end > self.streams.head(from).end {
+                    self.charge(now, from, cost::of_chase(Account::Requests));
+                }
+                self.handle_solicit(now, from, end);
+            }
             Frame::Ack { end } => {
                 let head = self.streams.head(self.context.me).end;
                 self.witnesses.handle_ack(now, from, end, head, self.publisher.accepted());
@@ -175,10 +180,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             return self.take_in(arrived, batch, publisher, true);
         }
         self.context.counters.keys_without_body += 1;
-        if !self.allows(arrived.mono, publisher, cost::CHASE.account) {
+        if !self.allows(arrived.mono, publisher, Account::Relaying) {
             return;
         }
-        self.charge(arrived.mono, publisher, cost::CHASE);
+        self.charge(arrived.mono, publisher, cost::of_chase(Account::Relaying));
         self.handle_claim(
             arrived.mono + NAMED_AFTER,
             publisher,

@@ -35,7 +35,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.context.counters.bypasses_asked += 1;
                 self.context.send(publisher, &Frame::Bypass {});
             }
-            if requests.spares && self.allows(now, publisher, Account::Relaying) {
+            if requests.spares && self.context.admission.has_plenty(now, publisher, Account::Relaying) {
                 self.context.counters.spares_asked += 1;
                 ask_for_spares(&mut self.context, publisher, self.spares.group(publisher));
             }

@@ -19,10 +19,10 @@ use crate::stream::embargo::embargo_for;
 use crate::wire::batch::Header;
 use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece};
 
-/// Answers take one part in this many of the core thread, which is about 400 Mbit/s.
-const THREAD_PARTS: u32 = 5;
+/// Answers take one part in this many of the core thread, which is about 200 Mbit/s.
+const THREAD_PARTS: u32 = 10;
 /// How far ahead of that pace the queue may run. An answer that would lead the queue may go twice as far.
-const BURST: Duration = Duration::from_millis(2);
+const BURST: Duration = Duration::from_millis(3);
 /// Little enough that a timed copy is not kept waiting.
 const TURN_BYTES: u32 = SLICE_BYTES / 8;
 const MAX_EARLY_EACH: usize = 128;
