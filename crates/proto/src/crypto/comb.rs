@@ -1,17 +1,18 @@
 //! A quicker check of signatures by keys that come again and again, as a roster's do.
 //!
 //! An Ed25519 check computes `s·B - k·A`, and most of its time goes on 253 doublings. A table of
-//! multiples of the key `A`, a signed comb, cuts those to 32. All arithmetic is the library's, and
-//! all of it is on public values.
+//! multiples of the key `A`, a signed comb, cuts those to 32, with the library's arithmetic. Where
+//! the processor allows, eight combs work side by side, and need 7. All of it is on public values.
 
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock, PoisonError, RwLock};
 
-use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
+use curve25519_dalek::constants::{ED25519_BASEPOINT_COMPRESSED, ED25519_BASEPOINT_POINT};
 use curve25519_dalek::edwards::{CompressedEdwardsY, EdwardsPoint};
 use curve25519_dalek::scalar::Scalar;
 use curve25519_dalek::traits::Identity;
 use evencast_types::PublicKey;
+use evencast_wide::Table as WideComb;
 use rustc_hash::FxHashMap;
 use sha2::{Digest, Sha512};
 
@@ -28,6 +29,8 @@ const MOST_KEYS: usize = 12_000;
 const CHECKS_BEFORE_TABLE: u32 = 2;
 
 static BASE: LazyLock<BaseComb> = LazyLock::new(|| Comb::new(ED25519_BASEPOINT_POINT));
+static WIDE_BASE: LazyLock<Option<WideComb>> =
+    LazyLock::new(|| WideComb::new(&ED25519_BASEPOINT_COMPRESSED.0));
 
 /// Only a memo: no answer depends on what is in it.
 static KEYS: LazyLock<RwLock<FxHashMap<PublicKey, Arc<Known>>>> = LazyLock::new(RwLock::default);
@@ -36,7 +39,39 @@ static KEYS: LazyLock<RwLock<FxHashMap<PublicKey, Arc<Known>>>> = LazyLock::new(
 struct Known {
     checks: AtomicU32,
     /// Of the key's negative, if the key is a point.
-    table: OnceLock<Option<KeyComb>>,
+    table: OnceLock<Option<Table>>,
+}
+
+enum Table {
+    Wide(WideComb),
+    Plain(KeyComb),
+}
+
+impl Table {
+    fn new(key: &PublicKey) -> Option<Self> {
+        let point = -CompressedEdwardsY(key.0).decompress()?;
+        Some(WideComb::new(&point.compress().0).map_or_else(|| Self::Plain(Comb::new(point)), Self::Wide))
+    }
+
+    /// The encoding of `k` times this table's point, plus `s` times the base point.
+    fn combine(&self, k: &Scalar, s: &Scalar) -> [u8; 32] {
+        static ALL_ONES: LazyLock<Scalar> = LazyLock::new(|| Scalar::from_bytes_mod_order([0xff; 32]));
+        match self {
+            Self::Wide(table) => {
+                let base = WIDE_BASE.as_ref().expect("one wide table has been made");
+                WideComb::sum_of([
+                    (table, &signed_digits(k, &ALL_ONES)),
+                    (base, &signed_digits(s, &ALL_ONES)),
+                ])
+            }
+            Self::Plain(table) => sum_of([table.terms(k), BASE.terms(s)]).compress().0,
+        }
+    }
+}
+
+/// `all_ones` is the scalar whose digits are all +1. A clear bit stands for -1.
+fn signed_digits(scalar: &Scalar, all_ones: &Scalar) -> [u8; 32] {
+    (scalar + all_ones).div_by_2().to_bytes()
 }
 
 fn look_up(key: &PublicKey) -> Arc<Known> {
@@ -57,17 +92,16 @@ pub(super) fn holds(key: &PublicKey, digest: &Hash, signature: &Signature) -> bo
     if known.table.get().is_none() && known.checks.fetch_add(1, Ordering::Relaxed) < CHECKS_BEFORE_TABLE {
         return false;
     }
-    let table =
-        known.table.get_or_init(|| CompressedEdwardsY(key.0).decompress().map(|point| Comb::new(-point)));
+    let table = known.table.get_or_init(|| Table::new(key));
     table.as_ref().is_some_and(|table| holds_by(table, key, digest, signature))
 }
 
-fn holds_by(table: &KeyComb, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+fn holds_by(table: &Table, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
     let [r, s] = signature.as_chunks::<32>().0 else { return false };
     let Some(s) = Scalar::from_canonical_bytes(*s).into_option() else { return false };
     let k = Sha512::new().chain_update(r).chain_update(key.0).chain_update(digest).finalize();
     let k = Scalar::from_bytes_mod_order_wide(&k.into());
-    sum_of([table.terms(&k), BASE.terms(&s)]).compress().0 == *r
+    table.combine(&k, &s) == *r
 }
 
 /// A scalar is written with `TEETH * COLUMNS` binary digits that are each +1 or -1. A column takes
@@ -102,7 +136,7 @@ impl<const TEETH: usize, const COLUMNS: usize> Comb<TEETH, COLUMNS> {
     /// `scalar` times the point is the sum of each term times two to the power of its place.
     /// They are copied out together, so that their cache misses overlap.
     fn terms(&self, scalar: &Scalar) -> Vec<Term> {
-        let digits = (scalar + self.all_ones).div_by_2().to_bytes();
+        let digits = signed_digits(scalar, &self.all_ones);
         let is_plus = |place: usize| usize::from(digits[place / 8] >> (place % 8) & 1);
         let columns: [usize; COLUMNS] = std::array::from_fn(|column| {
             (0..TEETH).map(|tooth| is_plus(tooth * COLUMNS + column) << tooth).sum()
@@ -160,8 +194,10 @@ mod tests {
             let secret = SecretKey::from_bytes(seed);
             let (key, mut digest, mut signature) = (secret.public(), digest, Production::sign(&secret, &digest));
             prop_assert_eq!([(); 4].map(|()| holds(&key, &digest, &signature)), [false, false, true, true]);
+            let plain = Table::Plain(Comb::new(-CompressedEdwardsY(key.0).decompress().unwrap()));
+            prop_assert!(holds_by(&plain, &key, &digest, &signature));
             *signature.iter_mut().chain(&mut digest).nth(bit / 8).unwrap() ^= 1 << (bit % 8);
-            prop_assert!(!holds(&key, &digest, &signature));
+            prop_assert!(!holds(&key, &digest, &signature) && !holds_by(&plain, &key, &digest, &signature));
             prop_assert!(!Production::verify(&key, &digest, &signature));
         }
     }

@@ -1,13 +1,15 @@
 //! A batch's body: erasure-coded into shards, each sealed under a key that is sent later.
 
-use std::sync::OnceLock;
+mod galois;
 
-use reed_solomon_erasure::galois_8::ReedSolomon;
+use std::sync::OnceLock;
 
 use crate::crypto::{Suite, TAG_BYTES};
 use crate::session::seal::first_word;
 use crate::wire::batch::MAX_BATCH_BYTES;
 use crate::wire::{BodyKey, PIECE_BYTES};
+
+type ReedSolomon = reed_solomon_erasure::ReedSolomon<galois::Galois>;
 
 const MAX_NEEDED: usize = MAX_BATCH_BYTES.div_ceil(PIECE_BYTES);
 const SMALL_GROUP: usize = 24;
