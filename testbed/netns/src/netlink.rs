@@ -4,6 +4,23 @@ use std::io::{self, Read, Write};
 use std::net::Ipv4Addr;
 use std::os::fd::AsRawFd;
 
+use netlink_packet_core::{
+    Emitable, NLM_F_ACK, NLM_F_CREATE, NLM_F_EXCL, NLM_F_REPLACE, NLM_F_REQUEST, NetlinkMessage,
+    NetlinkPayload,
+};
+use netlink_packet_route::address::{AddressAttribute, AddressFlags, AddressMessage};
+use netlink_packet_route::link::{
+    AfSpecInet6, AfSpecUnspec, In6AddrGenMode, InfoData, InfoKind, InfoVeth, LinkAttribute, LinkFlags,
+    LinkInfo, LinkMessage,
+};
+use netlink_packet_route::neighbour::{
+    NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState,
+};
+use netlink_packet_route::route::{
+    RouteAddress, RouteAttribute, RouteFlags, RouteHeader, RouteMessage, RouteMetric, RouteProtocol,
+    RouteScope, RouteType,
+};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::{Namespace, check};
@@ -15,13 +32,6 @@ pub const HOST_MAC: Mac = [0x02, 0xec, 0, 0, 0, 0x02];
 /// Where those hosts send everything. No link has it, so the hub's own IP stack ignores their frames.
 pub const GATEWAY_MAC: Mac = [0x02, 0xec, 0, 0, 0, 0x01];
 
-const VETH_INFO_PEER: u16 = 1;
-const IFLA_INET6_ADDR_GEN_MODE: u16 = 8;
-const IN6_ADDR_GEN_MODE_NONE: u8 = 1;
-const RTNH_F_ONLINK: u32 = 4;
-const RTAX_INITCWND: u16 = 11;
-const RTAX_INITRWND: u16 = 14;
-const RTAX_CC_ALGO: u16 = 16;
 const TCP_FIRST_WINDOW_SEGMENTS: u32 = 1000;
 const ETHTOOL_STXCSUM: u32 = 0x17;
 
@@ -54,18 +64,17 @@ impl Netlink {
 
     /// Makes a link `name` here whose other end is `peer_name` in `peer_namespace`. Both start down.
     pub fn add_veth(&self, name: &str, peer_name: &str, peer_namespace: &Namespace) -> io::Result<LinkIndex> {
-        let peer = Message::link(LinkIndex(0), 0)
-            .text(libc::IFLA_IFNAME, peer_name)
-            .attribute(libc::IFLA_NET_NS_FD, &peer_namespace.descriptor().to_ne_bytes())
-            .queues(self.queues);
-        let kind = Message::default()
-            .text(libc::IFLA_INFO_KIND, "veth")
-            .attribute(libc::IFLA_INFO_DATA, &Message::default().attribute(VETH_INFO_PEER, &peer.0).0);
-        let link = Message::link(LinkIndex(0), 0)
-            .text(libc::IFLA_IFNAME, name)
-            .queues(self.queues)
-            .attribute(libc::IFLA_LINKINFO, &kind.0);
-        self.request(libc::RTM_NEWLINK, libc::NLM_F_CREATE | libc::NLM_F_EXCL, link)?;
+        let end = |name: &str, more| {
+            let (name, queues) = (LinkAttribute::IfName(name.into()), self.queues);
+            // The default is a queue for each core, which is most of what a link costs to make.
+            link_message(
+                LinkIndex(0),
+                [name, LinkAttribute::NumTxQueues(queues), LinkAttribute::NumRxQueues(queues), more],
+            )
+        };
+        let peer = InfoVeth::Peer(end(peer_name, LinkAttribute::NetNsFd(peer_namespace.descriptor())));
+        let kind = vec![LinkInfo::Kind(InfoKind::Veth), LinkInfo::Data(InfoData::Veth(vec![peer]))];
+        self.request(Message::NewLink(end(name, LinkAttribute::LinkInfo(kind))), NLM_F_CREATE | NLM_F_EXCL)?;
         self.index_of(name)
     }
 
@@ -76,21 +85,23 @@ impl Netlink {
     }
 
     pub fn set_mac(&self, link: LinkIndex, mac: Mac) -> io::Result<()> {
-        self.request(libc::RTM_NEWLINK, 0, Message::link(link, 0).attribute(libc::IFLA_ADDRESS, &mac))
+        self.request(Message::NewLink(link_message(link, [LinkAttribute::Address(mac.into())])), 0)
     }
 
     /// Brings a link up with no IPv6 address, so that it sends nothing of its own accord.
     pub fn set_up(&self, link: LinkIndex) -> io::Result<()> {
         if link != LinkIndex::LOOPBACK {
-            let mode = Message::default().attribute(IFLA_INET6_ADDR_GEN_MODE, &[IN6_ADDR_GEN_MODE_NONE]);
-            let family = Message::default().attribute(libc::AF_INET6 as u16, &mode.0);
-            let quiet = Message::link(link, 0).attribute(libc::IFLA_AF_SPEC, &family.0);
-            match self.request(libc::RTM_NEWLINK, 0, quiet) {
+            let family = AfSpecUnspec::Inet6(vec![AfSpecInet6::AddrGenMode(In6AddrGenMode::None)]);
+            match self
+                .request(Message::NewLink(link_message(link, [LinkAttribute::AfSpecUnspec(vec![family])])), 0)
+            {
                 Err(error) if error.raw_os_error() != Some(libc::EAFNOSUPPORT) => return Err(error),
                 _ => {}
             }
         }
-        self.request(libc::RTM_NEWLINK, 0, Message::link(link, libc::IFF_UP as u32))
+        let mut up = link_message(link, []);
+        (up.header.flags, up.header.change_mask) = (LinkFlags::Up, LinkFlags::Up);
+        self.request(Message::NewLink(up), 0)
     }
 
     /// veth leaves checksums unfinished and large segments uncut, for a card that is not there. After
@@ -102,7 +113,7 @@ impl Netlink {
 
     /// Also routes the subnet to the link, as `ip address add` does.
     pub fn add_address(&self, link: LinkIndex, address: Ipv4Addr, prefix_len: u8) -> io::Result<()> {
-        self.address(link, address, prefix_len, 0)
+        self.address(link, address, prefix_len, AddressFlags::empty())
     }
 
     /// With no `gateway`, the prefix is on the link itself.
@@ -113,68 +124,74 @@ impl Netlink {
         link: LinkIndex,
         gateway: Option<Ipv4Addr>,
     ) -> io::Result<()> {
-        let (scope, flags) = match gateway {
-            Some(_) => (libc::RT_SCOPE_UNIVERSE, RTNH_F_ONLINK),
-            None => (libc::RT_SCOPE_LINK, 0),
+        let mut route = RouteMessage::default();
+        let header = &mut route.header;
+        (header.address_family, header.destination_prefix_length) = (AddressFamily::Inet, prefix_len);
+        (header.table, header.protocol, header.kind) =
+            (RouteHeader::RT_TABLE_MAIN, RouteProtocol::Static, RouteType::Unicast);
+        (header.scope, header.flags) = match gateway {
+            Some(_) => (RouteScope::Universe, RouteFlags::OnLink),
+            None => (RouteScope::Link, RouteFlags::empty()),
         };
         // Short of this, a program that is compared with Evencast would spend its run in TCP's slow start,
         // or be paced by BBR. Reno is in every kernel.
-        let window = TCP_FIRST_WINDOW_SEGMENTS.to_ne_bytes();
-        let metrics = Message::default()
-            .attribute(RTAX_INITCWND, &window)
-            .attribute(RTAX_INITRWND, &window)
-            .text(RTAX_CC_ALGO, "reno");
-        let mut route = Message::default()
-            .bytes(&[libc::AF_INET as u8, prefix_len, 0, 0])
-            .bytes(&[libc::RT_TABLE_MAIN, libc::RTPROT_STATIC, scope, libc::RTN_UNICAST])
-            .bytes(&flags.to_ne_bytes())
-            .attribute(libc::RTA_DST, &prefix.octets())
-            .attribute(libc::RTA_METRICS, &metrics.0)
-            .attribute(libc::RTA_OIF, &link.0.to_ne_bytes());
-        if let Some(gateway) = gateway {
-            route = route.attribute(libc::RTA_GATEWAY, &gateway.octets());
-        }
-        self.request(libc::RTM_NEWROUTE, libc::NLM_F_CREATE | libc::NLM_F_REPLACE, route)
+        let metrics = vec![
+            RouteMetric::InitCwnd(TCP_FIRST_WINDOW_SEGMENTS),
+            RouteMetric::InitRwnd(TCP_FIRST_WINDOW_SEGMENTS),
+            RouteMetric::CcAlgo("reno".into()),
+        ];
+        route.attributes = vec![
+            RouteAttribute::Destination(RouteAddress::Inet(prefix)),
+            RouteAttribute::Metrics(metrics),
+            RouteAttribute::Oif(link.0),
+        ];
+        route.attributes.extend(gateway.map(|gateway| RouteAttribute::Gateway(RouteAddress::Inet(gateway))));
+        self.request(Message::NewRoute(route), NLM_F_CREATE | NLM_F_REPLACE)
     }
 
     /// A permanent entry, which needs no ARP and does not count against the kernel's limit on entries.
     pub fn add_neighbour(&self, link: LinkIndex, address: Ipv4Addr, mac: Mac) -> io::Result<()> {
-        let neighbour = Message::default()
-            .bytes(&[libc::AF_INET as u8, 0, 0, 0])
-            .bytes(&link.0.to_ne_bytes())
-            .bytes(&libc::NUD_PERMANENT.to_ne_bytes())
-            .bytes(&[0, 0])
-            .attribute(libc::NDA_DST, &address.octets())
-            .attribute(libc::NDA_LLADDR, &mac);
-        self.request(libc::RTM_NEWNEIGH, libc::NLM_F_CREATE | libc::NLM_F_REPLACE, neighbour)
+        let mut neighbour = NeighbourMessage::default();
+        let header = &mut neighbour.header;
+        (header.family, header.ifindex, header.state) =
+            (AddressFamily::Inet, link.0, NeighbourState::Permanent);
+        neighbour.attributes = vec![
+            NeighbourAttribute::Destination(NeighbourAddress::Inet(address)),
+            NeighbourAttribute::LinkLayerAddress(mac.into()),
+        ];
+        self.request(Message::NewNeighbour(neighbour), NLM_F_CREATE | NLM_F_REPLACE)
     }
 
-    fn address(&self, link: LinkIndex, address: Ipv4Addr, prefix_len: u8, flags: u32) -> io::Result<()> {
-        let message = Message::default()
-            .bytes(&[libc::AF_INET as u8, prefix_len, 0, libc::RT_SCOPE_UNIVERSE])
-            .bytes(&link.0.to_ne_bytes())
-            .attribute(libc::IFA_LOCAL, &address.octets())
-            .attribute(libc::IFA_ADDRESS, &address.octets())
-            .attribute(libc::IFA_FLAGS, &flags.to_ne_bytes());
-        self.request(libc::RTM_NEWADDR, libc::NLM_F_CREATE | libc::NLM_F_REPLACE, message)
+    fn address(
+        &self,
+        link: LinkIndex,
+        address: Ipv4Addr,
+        prefix_len: u8,
+        flags: AddressFlags,
+    ) -> io::Result<()> {
+        let mut message = AddressMessage::default();
+        let header = &mut message.header;
+        (header.family, header.prefix_len, header.index) = (AddressFamily::Inet, prefix_len, link.0);
+        message.attributes = vec![
+            AddressAttribute::Local(address.into()),
+            AddressAttribute::Address(address.into()),
+            AddressAttribute::Flags(flags),
+        ];
+        self.request(Message::NewAddress(message), NLM_F_CREATE | NLM_F_REPLACE)
     }
 
-    fn request(&self, kind: u16, flags: i32, body: Message) -> io::Result<()> {
-        const HEADER_BYTES: usize = size_of::<libc::nlmsghdr>();
-        let message = Message::default()
-            .bytes(&((HEADER_BYTES + body.0.len()) as u32).to_ne_bytes())
-            .bytes(&kind.to_ne_bytes())
-            .bytes(&((flags | libc::NLM_F_REQUEST | libc::NLM_F_ACK) as u16).to_ne_bytes())
-            .bytes(&[0; 8])
-            .bytes(&body.0);
-        (&self.socket).write_all(&message.0)?;
-        let mut reply = [0; 1024];
+    fn request(&self, message: Message, flags: u16) -> io::Result<()> {
+        let mut request = NetlinkMessage::from(message);
+        request.header.flags = flags | NLM_F_REQUEST | NLM_F_ACK;
+        let mut bytes = Vec::new();
+        request.emit(&mut bytes).map_err(io::Error::other)?;
+        (&self.socket).write_all(&bytes)?;
+        let mut reply = [0; 4096];
         let length = (&self.socket).read(&mut reply)?;
-        let code = reply[..length].get(HEADER_BYTES..).and_then(<[u8]>::first_chunk);
-        match code.map(|code| i32::from_ne_bytes(*code)) {
-            Some(0) => Ok(()),
-            Some(code) => Err(io::Error::from_raw_os_error(-code)),
-            None => Err(io::Error::other("the kernel's netlink reply was cut short")),
+        match NetlinkMessage::<Message>::deserialize(&reply[..length]).map_err(io::Error::other)?.payload {
+            NetlinkPayload::Error(answer) if answer.is_ack() => Ok(()),
+            NetlinkPayload::Error(answer) => Err(answer.to_io()),
+            _ => Err(io::Error::other("the kernel did not say whether it had done it")),
         }
     }
 
@@ -212,42 +229,14 @@ pub fn attach_host(hub: &Netlink, name: &str, host: HostLink) -> io::Result<(Nam
     inside.set_mac(eth0, HOST_MAC)?;
     inside.finish_checksums("eth0")?;
     inside.set_up(eth0)?;
-    inside.address(eth0, host.address, host.prefix_len, libc::IFA_F_NOPREFIXROUTE)?;
+    inside.address(eth0, host.address, host.prefix_len, AddressFlags::NoPrefixRoute)?;
     inside.add_neighbour(eth0, host.gateway, GATEWAY_MAC)?;
     inside.add_route(Ipv4Addr::UNSPECIFIED, 0, eth0, Some(host.gateway))?;
     Ok((namespace, hub_end))
 }
 
-/// The body of a netlink message: a fixed header, then attributes.
-#[derive(Default)]
-struct Message(Vec<u8>);
-
-impl Message {
-    /// An `ifinfomsg` that turns on `flags`.
-    fn link(link: LinkIndex, flags: u32) -> Self {
-        let (index, flags) = (link.0.to_ne_bytes(), flags.to_ne_bytes());
-        Self::default().bytes(&[0; 4]).bytes(&index).bytes(&flags).bytes(&flags)
-    }
-
-    /// The default is a queue for each core, which is most of what a link costs to make.
-    fn queues(self, count: u32) -> Self {
-        let count = count.to_ne_bytes();
-        self.attribute(libc::IFLA_NUM_TX_QUEUES, &count).attribute(libc::IFLA_NUM_RX_QUEUES, &count)
-    }
-
-    fn bytes(mut self, bytes: &[u8]) -> Self {
-        self.0.extend_from_slice(bytes);
-        self
-    }
-
-    fn attribute(self, kind: u16, value: &[u8]) -> Self {
-        let length = 4 + value.len() as u16;
-        let mut message = self.bytes(&length.to_ne_bytes()).bytes(&kind.to_ne_bytes()).bytes(value);
-        message.0.resize(message.0.len().next_multiple_of(4), 0);
-        message
-    }
-
-    fn text(self, kind: u16, value: &str) -> Self {
-        self.attribute(kind, &[value.as_bytes(), &[0]].concat())
-    }
+fn link_message(link: LinkIndex, attributes: impl Into<Vec<LinkAttribute>>) -> LinkMessage {
+    let mut message = LinkMessage::default();
+    (message.header.index, message.attributes) = (link.0, attributes.into());
+    message
 }
