@@ -242,6 +242,7 @@ fn three_hubs_make_one_report_of_an_attack_and_its_twins() {
     assert_eq!(report["extra"]["lab"]["copies_timed_at_subscriber"], 0);
     assert_eq!(report["estimate_error"]["all"]["unknown_share"], 0.0);
     assert!(report["gain_us"]["noise"].is_number());
+    assert_eq!(report["extra"]["promises"]["tally"]["lost_disks"], 0);
     let machines = report["extra"]["machines"].as_array().unwrap();
     assert_eq!(machines.iter().map(|machine| machine["nodes"].as_u64().unwrap()).sum::<u64>(), 9);
     assert!(report["extra"]["lab"]["crossing_us"]["count"].as_u64().unwrap() > 0);

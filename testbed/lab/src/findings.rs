@@ -71,7 +71,10 @@ impl Ending {
         let (start_ns, ready, unready, mut actions) =
             (self.start_ns, self.ready, self.unready, self.actions.clone());
         let (lab, part) = self.sum_up()?;
-        let Some(parts) = lab.machines.gather(part)? else { return Ok(None) };
+        let (parts, outages) = (lab.machines.gather(part)?, outages(&lab));
+        // Only now may the others leave, or they would count as lost.
+        lab.machines.agree((), |_| ())?;
+        let Some(parts) = parts else { return Ok(None) };
 
         let venue = lab.venue();
         let (mut accounts, mut sheets, mut subscribers, mut kept_disks) = (vec![], vec![], vec![], vec![]);
@@ -89,7 +92,6 @@ impl Ending {
             kept_disks.extend(part.kept_disks.then_some(part.place));
         }
         let slips = lab.machines.take_letters::<Vec<Slip>>()?.concat();
-        let outages = outages(&lab);
         let fates = fates(venue.orders.len(), &slips);
         let seen = Reckoning {
             venue,

@@ -33,7 +33,7 @@ const QUIET: Duration = Duration::from_secs(5);
 const QUIET_AFTER_RETURN: Duration = Duration::from_secs(30);
 /// From deciding when the first order is due until then, on one machine and on several.
 const LEAD_NS: [u64; 2] = [10_000_000, 500_000_000];
-const CORES_PER_TRADER_THREAD: usize = 6;
+const CORES_PER_TRADER_THREAD: usize = 3;
 
 /// How far a run has got.
 #[derive(Clone, Copy, Debug)]
