@@ -217,8 +217,8 @@ mod tests {
                 assert!((COLLUDERS..MEMBERS).all(|id| admit(&mut admission, ms, id, COST)));
             }
         }
-        let Budget { shares, pool, .. } = COST.account.budget();
-        let due = Duration::from_micros(100 * (shares * 15 / 100 + pool));
+        let Budget { shares, pool, burst, .. } = COST.account.budget();
+        let due = Duration::from_micros(100 * (shares * 15 / 100 + pool)) + burst * COLLUDERS.into();
         assert!(due.mul_f64(0.95) < taken && taken < due.mul_f64(1.06), "{taken:?}");
     }
 
