@@ -180,6 +180,12 @@ impl Driver {
         }
         sent.try_iter().for_each(|id| core.handle_burst_sent(now, id));
         shared.take_roster().into_iter().for_each(|roster| core.set_roster(now, roster));
+        for (to, note) in shared.roster_notes_out.take() {
+            core.send_roster_note(now.mono, to, &note);
+        }
+        if shared.roster_notes_in.post(|| core.poll_roster_note()) {
+            shared.chores_waker.wake();
+        }
         shared.take_fleet().into_iter().for_each(|plan| core.set_fleet(now, Arc::unwrap_or_clone(plan)));
         time_source.poll(now, |error| core.set_clock_error(error));
     }

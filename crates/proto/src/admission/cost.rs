@@ -49,6 +49,7 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Bypass {} | Frame::Follow {} | Frame::Receipt { .. } => Requests.pays(6_000),
         Frame::Ping { .. } => Requests.pays(8_000),
         Frame::Pong { heads, .. } => Requests.pays(4_000 + heads.len() * 200),
+        Frame::Roster { note } => of_roster_note(note),
         Frame::Note { note } => Requests.pays(10_000 + note.len() * 20),
         Frame::Solicit { .. } | Frame::Recover { .. } | Frame::Recovered { .. } => Requests.pays(20_000),
         Frame::Countersigned { .. } | Frame::Stance { .. } => Requests.pays(2_000),
@@ -85,4 +86,9 @@ pub(crate) const fn of_chase(account: Account) -> Cost {
 pub(crate) fn earned_by(batch_bytes: usize) -> [Cost; 2] {
     let shards = 4 * batch_bytes.div_ceil(PIECE_BYTES) + 64;
     [Account::Relaying.pays(shards * SEND.as_nanos() as usize), of_idle_key(2 * batch_bytes)]
+}
+
+/// Most of it falls on the thread that checks rosters.
+pub(crate) fn of_roster_note(note: &[u8]) -> Cost {
+    Account::Requests.pays(6_000 + note.len() * 20)
 }

@@ -9,10 +9,10 @@ mod meter;
 mod posts;
 mod receive;
 mod relayed;
+mod rosters;
 
 pub use ahead::{Proven, Unchecked};
 
-#[cfg(feature = "testbed")]
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
@@ -123,6 +123,7 @@ pub struct Core<S: Suite, L> {
     /// For each publisher that has sent a key.
     supplies: FxHashMap<NodeId, Supply>,
     spares: Spares,
+    roster_notes: VecDeque<(NodeId, Vec<u8>)>,
     public: PublicKey,
     listed: bool,
     started: Instant,
@@ -166,6 +167,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             witnesses: Witnesses::new(now.mono),
             supplies: FxHashMap::default(),
             spares: Spares::default(),
+            roster_notes: Default::default(),
             listed: false,
             started: now.mono,
             has_started: false,

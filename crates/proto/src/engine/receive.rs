@@ -83,6 +83,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.spares.handle_spare(now, &mut self.context, group, shard);
                 self.handle_shard(arrived, &shard);
             }
+            Frame::Roster { note } => self.handle_roster_note(from, note),
             Frame::Need { publisher } => self.spares.handle_need(now, &mut self.context, from, publisher),
             Frame::Bypass {} => {
                 self.publisher.planner.handle_bypass(now, &self.context, from);

@@ -1,0 +1,33 @@
+//! Notes about signed rosters. The core only carries them: checking a roster is slow work, for another thread.
+
+use evencast_types::{Instant, NodeId};
+
+use super::Core;
+use crate::admission::cost;
+use crate::crypto::Suite;
+use crate::store::Store;
+use crate::wire::Frame;
+
+/// More than one turn of a driver can bring.
+const MOST_WAITING: usize = 256;
+
+impl<S: Suite, L: Store> Core<S, L> {
+    pub(super) fn handle_roster_note(&mut self, from: NodeId, note: &[u8]) {
+        if self.roster_notes.len() < MOST_WAITING {
+            self.roster_notes.push_back((from, note.to_vec()));
+        }
+    }
+
+    /// A note that a peer has sent with [`Core::send_roster_note`].
+    pub fn poll_roster_note(&mut self) -> Option<(NodeId, Vec<u8>)> {
+        self.roster_notes.pop_front()
+    }
+
+    /// Most notes are answers, so each is charged to the peer that it goes to.
+    pub fn send_roster_note(&mut self, now: Instant, to: NodeId, note: &[u8]) {
+        if self.context.is_up(to) {
+            self.charge(now, to, cost::of_roster_note(note));
+            self.context.send(to, &Frame::Roster { note });
+        }
+    }
+}
