@@ -63,7 +63,7 @@ const REPERTOIRE: [(Move, u32); 15] = [
     (Move::EmptyFetches, 300),
     (Move::Receipt, 500),
     (Move::Ping, 1000),
-    (Move::Note, 500),
+    (Move::Note, 1000),
     (Move::FalseHead, 500),
     (Move::Follow, 500),
     (Move::Statuses, 200),
@@ -105,6 +105,11 @@ impl Coalition<'_> {
     fn draw(&mut self, moves: &[Move]) -> Option<Vec<u8>> {
         let Self { cast, peers, busiest, ref mut rng } = *self;
         let (&from, &chosen) = (cast.colluders.choose(rng)?, moves.choose(rng)?);
+        // Those that have got in as the subject's neighbours make the most of it.
+        let is_favoured =
+            matches!(chosen, Move::History | Move::Receipt | Move::Note | Move::Ping) && rng.random();
+        let from =
+            peers.colluding_follower(rng.random::<u16>().into()).filter(|_| is_favoured).unwrap_or(from);
         let mut junk = [0; PIECE_BYTES];
         rng.fill(&mut junk[..]);
         let (body, victim) = (rng.random(), *cast.nearest.choose(rng)?);

@@ -1,7 +1,7 @@
 //! Every peer of the subject: their sessions with it, and their answers to what it asks.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, RwLock};
@@ -21,6 +21,7 @@ use crate::subject::Booking;
 
 /// A witness gathers its acknowledgements for this long.
 const WITNESS_SYNC: Duration = Duration::from_millis(25);
+const FOLLOWERS: usize = 16;
 const WITNESSES: usize = 128;
 /// Ethernet's preamble, header, checksum and gap.
 pub const FRAMING_BYTES: u64 = 38;
@@ -49,6 +50,8 @@ pub struct Peers<'a> {
     to_subject: NextHop,
     /// The peers that the subject has most lately asked for digests.
     feeders: Mutex<[Option<NodeId>; 2]>,
+    /// The colluders that it has lately sent digests to, and so gives a larger share.
+    followers: Mutex<VecDeque<NodeId>>,
     /// The end of the batch in each timed datagram, by its counter. The capture cuts copies short.
     ends: Mutex<FxHashMap<u32, u64>>,
     pub bytes_sent: AtomicU64,
@@ -70,6 +73,7 @@ impl<'a> Peers<'a> {
             socket: LinkSocket::open()?,
             to_subject,
             feeders: Mutex::default(),
+            followers: Mutex::default(),
             ends: Mutex::default(),
             bytes_sent: AtomicU64::new(0),
         })
@@ -103,6 +107,11 @@ impl<'a> Peers<'a> {
             &mut datagram,
         );
         Some(self.packet(from, &datagram[..length]))
+    }
+
+    pub fn colluding_follower(&self, draw: usize) -> Option<NodeId> {
+        let followers = self.followers.lock().expect("no holder panics");
+        followers.get(draw.checked_rem(followers.len())?).copied()
     }
 
     pub fn secret(&self, id: NodeId) -> &SecretKey {
@@ -221,6 +230,11 @@ impl<'a> Responder<'a> {
             }
             Frame::Repair { piece } if !self.peers.cast.is_colluder(peer) => {
                 self.served.insert((peer, piece.publisher, piece.end), now);
+            }
+            Frame::Digest { .. } if self.peers.cast.is_colluder(peer) => {
+                let mut followers = self.peers.followers.lock().expect("no holder panics");
+                followers.push_front(peer);
+                followers.truncate(FOLLOWERS);
             }
             Frame::Solicit { end } => self.acknowledge(now, peer, end),
             Frame::Recover { proposal } => {

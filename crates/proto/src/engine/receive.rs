@@ -104,7 +104,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             Frame::Fetch { fetch } if self.context.has_chain(fetch.publisher) => {
                 self.neighbours.name_due(now, &mut self.streams);
-                self.server.handle_fetch(now, &mut self.context, &self.streams, from, fetch);
+                let asker = self.payer(from);
+                self.server.handle_fetch(now, &mut self.context, &self.streams, asker, fetch);
             }
             Frame::Fetched { fetched } => self.repair.handle_fetched(now, from, fetched),
             Frame::Ping { ping } => {

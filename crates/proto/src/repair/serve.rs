@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 
-use crate::admission::cost;
 use crate::admission::fair_queue::FairQueue;
 use crate::admission::pace::Pace;
+use crate::admission::{Payer, cost};
 use crate::context::Context;
 use crate::repair::catch_up::{MAX_WINDOW_BYTES, SLICE_BYTES};
 use crate::store::Store;
@@ -25,6 +25,8 @@ const THREAD_PARTS: u32 = 10;
 const BURST: Duration = Duration::from_millis(3);
 /// Little enough that a timed copy is not kept waiting.
 const TURN_BYTES: u32 = SLICE_BYTES / 8;
+/// The few peers that repair with this node lose copies all day, so their answers count for this much less.
+const NEIGHBOUR_WEIGHT: u32 = 32;
 const MAX_EARLY_EACH: usize = 128;
 
 struct Answer {
@@ -32,6 +34,14 @@ struct Answer {
     left_bytes: u32,
     fetched: Fetched,
     has_begun: bool,
+    is_neighbour: bool,
+}
+
+impl Answer {
+    fn new(Fetch { publisher, after, until, limit_bytes }: Fetch, head: u64, is_neighbour: bool) -> Self {
+        let fetched = Fetched { publisher, after, sent: after, head, floor: after };
+        Self { until, left_bytes: limit_bytes.min(MAX_WINDOW_BYTES), fetched, has_begun: false, is_neighbour }
+    }
 }
 
 #[derive(Default)]
@@ -40,7 +50,7 @@ pub(crate) struct Server {
     answers: FairQueue<Answer>,
     /// Fetches that wait, by asker, publisher and start, each with when its first batch is released.
     early: BTreeMap<(NodeId, NodeId, u64), Instant>,
-    early_by_time: BTreeMap<(Instant, NodeId, NodeId, u64), Fetch>,
+    early_by_time: BTreeMap<(Instant, NodeId, NodeId, u64), (Fetch, bool)>,
     /// The last peer to show that its copies up to this head are overdue. Its fetches come in the same breath.
     overdue: Option<(NodeId, Head)>,
 }
@@ -81,7 +91,7 @@ impl Server {
         now: Instant,
         context: &mut Context,
         streams: &Streams<L>,
-        to: NodeId,
+        Payer { id: to, is_neighbour, .. }: Payer,
         fetch: Fetch,
     ) {
         let (Fetch { publisher, after, limit_bytes, .. }, embargo) = (fetch, embargo_for(context.rtt(to)));
@@ -101,9 +111,9 @@ impl Server {
                 < MAX_EARLY_EACH
         {
             self.early.insert((to, publisher, after), named_at + embargo);
-            self.early_by_time.insert((named_at + embargo, to, publisher, after), fetch);
+            self.early_by_time.insert((named_at + embargo, to, publisher, after), (fetch, is_neighbour));
         } else {
-            self.answer(now, context, streams, to, fetch, released);
+            self.answer(now, context, streams, to, Answer::new(fetch, released, is_neighbour));
         }
     }
 
@@ -113,15 +123,12 @@ impl Server {
         context: &mut Context,
         streams: &Streams<L>,
         to: NodeId,
-        Fetch { publisher, after, until, limit_bytes }: Fetch,
-        head: u64,
+        answer: Answer,
     ) {
         context.counters.fetches_served += 1;
         // A fetch that covers an earlier one's ground replaces it.
-        self.answers.retain(to, |it| !(it.fetched.publisher == publisher && it.until == until));
-        let fetched = Fetched { publisher, after, sent: after, head, floor: after };
-        let answer =
-            Answer { until, left_bytes: limit_bytes.min(MAX_WINDOW_BYTES), fetched, has_begun: false };
+        self.answers
+            .retain(to, |it| (it.fetched.publisher, it.until) != (answer.fetched.publisher, answer.until));
         if self.answers.would_lead(to) && self.pace.allows(now, 2 * BURST) {
             self.send_slice(now, context, streams, to, answer);
         } else {
@@ -136,9 +143,9 @@ impl Server {
 
     pub fn handle_timeout<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
         while let Some(entry) = self.early_by_time.first_entry().filter(|entry| entry.key().0 <= now) {
-            let ((_, to, publisher, after), fetch) = entry.remove_entry();
+            let ((_, to, publisher, after), (fetch, is_neighbour)) = entry.remove_entry();
             self.early.remove(&(to, publisher, after));
-            self.answer(now, context, streams, to, fetch, 0);
+            self.answer(now, context, streams, to, Answer::new(fetch, 0, is_neighbour));
         }
         while self.pace.allows(now, BURST)
             && let Some((to, answer)) = self.answers.pop()
@@ -156,7 +163,7 @@ impl Server {
         to: NodeId,
         mut answer: Answer,
     ) {
-        let Answer { until, left_bytes, ref mut fetched, has_begun } = answer;
+        let Answer { until, left_bytes, ref mut fetched, has_begun, is_neighbour } = answer;
         fetched.head = fetched.head.max(self.released(now, context, streams, to, fetched.publisher));
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let (mut work, waiting) = (Duration::ZERO, context.outbox.len());
@@ -189,7 +196,7 @@ impl Server {
         }
         context.outbox.push_back((to, datagram.into()));
         work += cost::SEND * (context.outbox.len() - waiting) as u32;
-        self.answers.charge(to, work);
+        self.answers.charge(to, if is_neighbour { work / NEIGHBOUR_WEIGHT } else { work });
         self.pace.charge(now, work * THREAD_PARTS);
     }
 }
