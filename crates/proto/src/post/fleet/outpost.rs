@@ -29,6 +29,8 @@ pub(super) struct Outpost<S: Suite> {
     pub link: Option<Link<S, Duty>>,
     pub standing: Standing,
     pub is_joining: bool,
+    /// Set once it has tried every peer that may be near it.
+    pub joins_at: Instant,
     /// How many peers it serves.
     pub peers: usize,
     pub pulse: Option<Pulse>,
@@ -51,6 +53,7 @@ impl<S: Suite> Outpost<S> {
             link: None,
             standing: Standing::Silent,
             is_joining,
+            joins_at: Instant::NEVER,
             peers: 0,
             pulse: None,
             return_ns: 0,

@@ -38,7 +38,10 @@ impl<S: Suite> Fleet<S> {
             let awaits = |seat: &Seat| {
                 seat.own_us.is_some_and(|own_us| seat.search.awaits(&prospect, own_us, seat.placing.leg_us))
             };
-            post.is_joining = self.seats.iter().any(awaits);
+            // It waits a lap more, in which its peers come to hear it.
+            post.joins_at =
+                if self.seats.iter().any(awaits) { Instant::NEVER } else { post.joins_at.min(now + LAP) };
+            post.is_joining = now < post.joins_at;
             has_joined |= !post.is_joining;
         }
         if has_joined {

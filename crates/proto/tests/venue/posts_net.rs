@@ -1,0 +1,290 @@
+//! Nodes and posts on a line, along which the way east is a third quicker than the way west.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddrV4;
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_distance::{Estimator, Output as Probing, ProbeId, Readiness, Verdict};
+use evencast_proto::post::{Delegation, FleetPlan, Post, PostOutput, PostSetup};
+use evencast_proto::{
+    Burst, Core, MAX_DATAGRAM_BYTES, Output, Production, Record, RoutePolicy, Setup, WireCosts,
+};
+use evencast_types::{Instant, NodeId, Now, OrderId, PrefixNote, Roster, Rules, WallTime};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::memory_store::MemoryStore;
+use crate::net::{id, key, member, ms};
+
+pub const OWNER: usize = 0;
+pub const NODES: usize = 6;
+pub const MIDDLE_POST: usize = 6;
+pub const FAR_POST: usize = 7;
+pub const SPARE_POST: usize = 8;
+pub const FAR_PEERS: [usize; 2] = [4, 5];
+const PLACES_MS: [u32; 9] = [0, 0, 40, 40, 100, 100, 40, 100, 100];
+const COSTS: WireCosts = WireCosts { copy_ns: 1000, threads: 1, link_mbit_s: 25_000 };
+const TICK: Duration = Duration::from_micros(100);
+
+fn delay(from: usize, to: usize) -> Duration {
+    let (from, to) = (PLACES_MS[from], PLACES_MS[to]);
+    Duration::from_micros(300) + ms(from.abs_diff(to).into()) * if from < to { 4 } else { 6 } / 5
+}
+
+/// Half of each true round trip, for the peers that it times.
+struct Halves {
+    me: usize,
+    timed: BTreeSet<NodeId>,
+    hidden: Option<NodeId>,
+    revision: u64,
+}
+
+impl Estimator for Halves {
+    fn set_roster(&mut self, _: Instant, _: Arc<Roster>) {}
+    fn handle_icmp(&mut self, _: Instant, _: &[u8]) {}
+    fn handle_probe_sent(&mut self, _: ProbeId, _: Instant) {}
+    fn handle_timeout(&mut self, _: Instant) {}
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+    fn poll_output(&mut self) -> Option<Probing> {
+        None
+    }
+    fn one_way(&self, peer: NodeId) -> Option<Duration> {
+        let is_timed = (self.me < NODES || self.timed.contains(&peer)) && self.hidden != Some(peer);
+        is_timed.then(|| (delay(self.me, peer.index()) + delay(peer.index(), self.me)) / 2)
+    }
+    fn revision(&self) -> u64 {
+        self.revision
+    }
+    fn readiness(&self) -> Readiness {
+        Readiness::Fair
+    }
+    fn verdict(&self, _: NodeId) -> Verdict {
+        Verdict::default()
+    }
+    fn follow(&mut self, _: Instant, peer: NodeId, lead: Option<&[u8]>) {
+        self.revision +=
+            u64::from(if lead.is_some() { self.timed.insert(peer) } else { self.timed.remove(&peer) });
+    }
+}
+
+/// Whether a datagram passes from one host to another.
+type Filter = Box<dyn FnMut(usize, usize, &[u8]) -> bool>;
+/// Whether it has left, its sender, its receiver and its bytes.
+type Flight = (bool, usize, usize, Vec<u8>);
+
+pub struct Line {
+    pub now: Instant,
+    pub nodes: Vec<Core<Production, MemoryStore>>,
+    pub posts: BTreeMap<usize, Post<Production>>,
+    pub paused: Option<usize>,
+    pub clock_steps: BTreeMap<usize, Duration>,
+    /// The far post gets no answer from this peer's anchor.
+    pub hidden: Option<usize>,
+    pub passes: Filter,
+    roster: Arc<Roster>,
+    rng: ChaCha8Rng,
+    /// By when it is due, in the order of sending.
+    flights: BTreeMap<(Instant, u64), Flight>,
+    sent: u64,
+    /// When each node first had each order.
+    reads: BTreeMap<(u128, usize), Instant>,
+    seen: [usize; NODES],
+}
+
+pub fn plan(posts: &[usize]) -> FleetPlan {
+    let delegation = |&post: &usize| Delegation {
+        name: post.to_string(),
+        key: key(post).public(),
+        address: member(post).address,
+        expires: WallTime::NEVER,
+    };
+    FleetPlan { posts: posts.iter().map(delegation).collect(), ..FleetPlan::default() }
+}
+
+impl Line {
+    /// Nodes 0 and 1 both own every post that is started, but only node 0 has the `plan`.
+    pub fn new(plan: FleetPlan, is_listed: bool) -> Self {
+        let prefix = "127.0.0.0/24".parse().unwrap();
+        let note = PrefixNote { prefix, pinned: is_listed, last_link: None, landmarks: Vec::new() };
+        let roster = Roster::new(
+            "test".into(),
+            [7; 32],
+            Rules::default(),
+            (0..NODES).map(member).collect(),
+            vec![note],
+        );
+        let mut line = Self {
+            now: Instant::from_nanos(1_000_000_000),
+            nodes: Vec::new(),
+            posts: BTreeMap::new(),
+            paused: None,
+            clock_steps: BTreeMap::new(),
+            hidden: None,
+            passes: Box::new(|_, _, _| true),
+            roster: Arc::new(roster.unwrap()),
+            rng: ChaCha8Rng::seed_from_u64(1),
+            flights: BTreeMap::new(),
+            sent: 0,
+            reads: BTreeMap::new(),
+            seen: [0; NODES],
+        };
+        (0..NODES).for_each(|node| line.start_node(node));
+        line.set_fleet(OWNER, plan);
+        line
+    }
+
+    /// Starts all three posts, and runs until the owner takes orders.
+    pub fn started(mut self) -> Self {
+        [MIDDLE_POST, FAR_POST, SPARE_POST].into_iter().for_each(|post| self.start_post(post));
+        self.run(ms(5000));
+        assert_eq!(self.nodes[OWNER].health().refusal, None);
+        self
+    }
+
+    pub fn clock(&self, host: usize) -> Now {
+        let wall = WallTime::from_nanos(1_800_000_000_000_000_000 + self.now.as_nanos());
+        Now { mono: self.now, wall: wall + self.clock_steps.get(&host).copied().unwrap_or_default() }
+    }
+
+    fn estimator(&self, me: usize) -> Box<dyn Estimator> {
+        let hidden = self.hidden.filter(|_| me == FAR_POST).map(id);
+        Box::new(Halves { me, timed: BTreeSet::new(), hidden, revision: 0 })
+    }
+
+    /// On an empty disk.
+    pub fn start_node(&mut self, node: usize) {
+        let (roster, seed, estimator) = (self.roster.clone(), self.rng.random(), self.estimator(node));
+        let (me, secret, store) = (id(node), key(node), MemoryStore::holding(&[]));
+        let setup =
+            Setup { me, secret, roster, seed, costs: COSTS, route: RoutePolicy::Auto, estimator, store };
+        let mut core = Core::new(setup, self.clock(node));
+        core.set_clock_error(Some(Duration::ZERO));
+        self.nodes.splice(node..self.nodes.len().min(node + 1), [core]);
+        self.seen[node] = 0;
+    }
+
+    pub fn start_post(&mut self, post: usize) {
+        let (roster, seed) = (self.roster.clone(), self.rng.random());
+        let owners = [0, 1].map(|owner| (id(owner), self.estimator(post))).into();
+        let setup =
+            PostSetup { secret: key(post), roster, owners, seed, costs: COSTS, route: RoutePolicy::Auto };
+        let mut running = Post::new(setup, self.clock(post));
+        running.set_clock_error(Some(Duration::ZERO));
+        self.posts.insert(post, running);
+    }
+
+    pub fn set_fleet(&mut self, owner: usize, plan: FleetPlan) {
+        let now = self.clock(owner);
+        self.nodes[owner].set_fleet(now, plan);
+    }
+
+    pub fn send(&mut self, at: Instant, from: usize, to: SocketAddrV4, bytes: &[u8]) {
+        self.sent += 1;
+        self.flights.insert((at, self.sent), (false, from, usize::from(to.port() - 1000), bytes.into()));
+    }
+
+    fn send_burst(&mut self, from: usize, burst: &Burst<Production>) {
+        for departure in &burst.departures {
+            let mut out = [0; MAX_DATAGRAM_BYTES];
+            let (to, length) = burst.seal(departure, &mut out);
+            self.send(departure.at, from, to, &out[..length]);
+        }
+    }
+
+    pub fn run(&mut self, span: Duration) {
+        for _ in 0..span.as_micros() / TICK.as_micros() {
+            self.now += TICK;
+            while let Some(flight) = self.flights.first_entry().filter(|it| it.key().0 <= self.now) {
+                let ((at, number), (has_left, from, to, mut bytes)) = flight.remove_entry();
+                let is_up =
+                    |host| self.paused != Some(host) && (host < NODES || self.posts.contains_key(&host));
+                let arrived = self.clock(to);
+                if !has_left && is_up(from) && (self.passes)(from, to, &bytes) {
+                    self.flights.insert((at + delay(from, to), number), (true, from, to, bytes));
+                } else if has_left && self.paused == Some(to) {
+                    self.flights.insert((self.now + ms(10), number), (true, from, to, bytes));
+                } else if let Some(post) = self.posts.get_mut(&to).filter(|_| has_left) {
+                    post.handle_datagram(arrived, &mut bytes);
+                } else if let Some(node) = self.nodes.get_mut(to).filter(|_| has_left) {
+                    node.handle_datagram(arrived, &mut bytes);
+                }
+            }
+            (0..NODES).for_each(|node| self.turn_node(node));
+            (NODES..PLACES_MS.len()).for_each(|post| _ = self.turn_post(post));
+        }
+    }
+
+    fn turn_node(&mut self, node: usize) {
+        let now = self.clock(node);
+        if self.nodes[node].poll_timeout() <= self.now {
+            self.nodes[node].handle_timeout(now);
+        }
+        while let Some(output) = self.nodes[node].poll_output(now) {
+            let mut out = [0; MAX_DATAGRAM_BYTES];
+            match output {
+                Output::Datagram { to, bytes } => self.send(self.now, node, to, &bytes),
+                Output::Frames { to, frames } => {
+                    let sealed = self.nodes[node].seal(to, &frames, &mut out);
+                    sealed.into_iter().for_each(|(to, length)| self.send(self.now, node, to, &out[..length]));
+                }
+                Output::Burst(burst) => {
+                    self.send_burst(node, &burst);
+                    self.nodes[node].handle_burst_sent(now, burst.id);
+                }
+                Output::Sync(mark) => self.nodes[node].handle_durable(now, mark),
+                _ => {}
+            }
+        }
+        let records = &self.nodes[node].store().records;
+        for record in &records[std::mem::replace(&mut self.seen[node], records.len())..] {
+            let Record::Batch { batch, .. } = record else { continue };
+            batch.orders().for_each(|order| _ = self.reads.entry((order.id.0, node)).or_insert(self.now));
+        }
+    }
+
+    fn turn_post(&mut self, post: usize) -> Option<()> {
+        let now = self.clock(post);
+        let running = self.posts.get_mut(&post).filter(|_| self.paused != Some(post))?;
+        if running.poll_timeout() <= now.mono {
+            running.handle_timeout(now);
+        }
+        loop {
+            match self.posts.get_mut(&post)?.poll_output(now)? {
+                PostOutput::Datagram { to, bytes } => self.send(self.now, post, to, &bytes),
+                PostOutput::Burst(burst) => self.send_burst(post, &burst),
+                PostOutput::Probe(_) => {}
+            }
+        }
+    }
+
+    /// Submits an order of 3,000 bytes every 20 ms for `span`, and returns their ids.
+    pub fn trade(&mut self, publisher: usize, span: Duration) -> Vec<u128> {
+        let one = |_| {
+            let (order, now) = (self.rng.random(), self.clock(publisher));
+            self.nodes[publisher].submit(now, OrderId(order), &[1; 3000]).unwrap();
+            self.run(ms(20));
+            order
+        };
+        (0..span.as_millis() / 20).map(one).collect()
+    }
+
+    /// Waits for `orders`. Returns the most that any peer read one before, and after, the peer beside the
+    /// publisher, in microseconds. It panics if a peer lacks one.
+    pub fn spread_us(&mut self, publisher: usize, orders: &[u128]) -> (i64, i64) {
+        self.run(ms(1500));
+        let after_us = |(&order, peer)| {
+            self.reads[&(order, peer)].nanos_after(self.reads[&(order, 1 - publisher)]) / 1000
+        };
+        let all: Vec<_> =
+            orders.iter().flat_map(|order| (2..NODES).map(move |peer| (order, peer))).map(after_us).collect();
+        (-all.iter().min().unwrap(), *all.iter().max().unwrap())
+    }
+
+    pub fn try_out(&mut self, publisher: usize) -> (i64, i64) {
+        let orders = self.trade(publisher, ms(200));
+        self.spread_us(publisher, &orders)
+    }
+}
