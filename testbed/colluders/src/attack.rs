@@ -60,6 +60,9 @@ catalogue! {
     CrowdCity "crowd-city" "Colluders are most of the farthest cities, and withhold there: from all or a few, always or in fits.",
     Equivocate "equivocate" "Signs two versions of its batches.",
     Stuff "stuff" "Publishes over the venue's rate.",
+    PickPost "pick-post" "Sits where a farther post would be early, and says that it does not hear the nearest.",
+    PostSeat "post-seat" "Sits in a post's subnet, or comes in by one provider and leaves by another. It shows as lead, not gain.",
+    FloodPost "flood-post" "Sits where a farther post would be early, and floods the nearest off the network.",
     SkipHold "skip-hold" "Sends its own orders unheld.",
     OwnRouter "own-router" "Has several prefixes routed to it, and plays their routers. It needs power over routers.",
     JamRouter "jam-router" "Keeps a queue or a load above its last link. It needs power over routers.",
@@ -97,9 +100,12 @@ impl Attack {
         Self { tactics, lie: None, start: None, form: None }
     }
 
-    /// Everything that a host can do, but for `skip-hold`, which is measured as overtaking.
+    /// Everything that a host can do, but for `skip-hold`, which is measured as overtaking, and `flood-post`,
+    /// which is a fault that makes a metro late.
     pub fn all() -> Self {
-        let is_in = |tactic: &Tactic| *tactic != Tactic::SkipHold && !tactic.needs_power_over_routers();
+        let is_in = |tactic: &Tactic| {
+            !matches!(tactic, Tactic::SkipHold | Tactic::FloodPost) && !tactic.needs_power_over_routers()
+        };
         Self::new(Tactic::CATALOGUE.iter().copied().filter(is_in))
     }
 

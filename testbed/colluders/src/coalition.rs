@@ -86,6 +86,10 @@ impl Coalition {
             match seat.trick {
                 Some(Trick::QuickestPort) => pick_port(venue, seat.host()),
                 Some(Trick::CreepingQueue) => creep(venue, seat, start),
+                // A post that is gone from the first is simply a metro without one.
+                Some(Trick::FloodPost) => seat.shunned.iter().for_each(|post| {
+                    schedule(venue, start, Action::Network(Change::HostLoss { host: post.host, loss: 1.0 }));
+                }),
                 _ => {}
             }
             if attack.start.is_none() {

@@ -138,7 +138,8 @@ impl Host for Liar {
         }
         let slowness = self.slowness(now, story);
         let only_sits =
-            matches!(trick, None | Some(Trick::LopsidedSeat | Trick::SlowRouterSeat | Trick::QuickestPort));
+            matches!(trick, None | Some(Trick::LopsidedSeat | Trick::SlowRouterSeat | Trick::QuickestPort))
+                || trick.is_some_and(|it| it.needs_posts() && it != Trick::BesidePost);
         if only_sits && slowness.is_zero() {
             return Fate::Pass;
         }

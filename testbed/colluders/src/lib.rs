@@ -14,6 +14,7 @@ mod hints;
 mod host;
 mod liar;
 mod lots;
+mod posts;
 mod rush;
 mod search;
 mod seats;

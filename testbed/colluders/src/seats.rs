@@ -12,6 +12,7 @@ use evencast_world::{Action, Event, Venue};
 
 use crate::attack::{Attack, Tactic};
 use crate::lots::Lots;
+use crate::posts::Shunned;
 use crate::trick::Trick;
 
 /// Round trips to fake, in the order that they are dealt out. Small lies slip under checks that large
@@ -43,6 +44,7 @@ pub struct Seat {
     pub(crate) distant: HostId,
     /// Addresses outside its subnet whose packets reach it.
     pub(crate) rented: Vec<HostId>,
+    pub(crate) shunned: Vec<Shunned>,
 }
 
 impl fmt::Display for Seat {
@@ -65,7 +67,8 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
         return Seats::default();
     }
     crate::crowd::move_in(attack, venue);
-    let tricks = tricks_of(attack);
+    let mut tricks = tricks_of(attack);
+    tricks.retain(|(_, trick)| !venue.posts.is_empty() || !trick.needs_posts());
     let mut claimed = BTreeSet::new();
     let mut seats = Vec::new();
     for (index, node) in venue.colluders().into_iter().enumerate() {
@@ -80,10 +83,12 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
             victim: victims[round % victims.len()],
             distant: honest.iter().copied().max_by_key(delay_ns).expect("there is a victim"),
             rented: Vec::new(),
+            shunned: Vec::new(),
         };
         if matches!(seat.trick, Some(Trick::DecoyNeighbour | Trick::DecoyBehindSilence)) {
             seat.pair_up(&seats, venue);
         }
+        seat.sit_by_posts(&seats, venue);
         seat.take(attack, venue, &mut claimed);
         seats.push(seat);
     }
@@ -150,7 +155,7 @@ fn farthest_host(venue: &Venue) -> HostId {
     farthest.expect("there is a victim")
 }
 
-fn honest_hosts(venue: &Venue) -> Vec<HostId> {
+pub(crate) fn honest_hosts(venue: &Venue) -> Vec<HostId> {
     (0..venue.founders as u32).map(HostId).filter(|id| !venue.colludes[id.index()]).collect()
 }
 
@@ -337,7 +342,7 @@ impl Seat {
         }
     }
 
-    fn move_to_subnet_behind(&self, router: RouterId, network: &mut Network) {
+    pub(crate) fn move_to_subnet_behind(&self, router: RouterId, network: &mut Network) {
         let subnet = network.add_subnet(router);
         network.move_host(self.host(), subnet);
     }

@@ -156,6 +156,18 @@ pub enum Trick {
     /// The same, in the name of the router that they share.
     CrowdAsRouter,
 
+    /// Never admits to hearing its nearest post.
+    DeafToPost,
+    /// Says again and again that its nearest post's copies have stopped, to be served between two posts.
+    FickleToPost,
+    /// Takes a site that comes in by the way that is quickest from the posts, and leaves by the slowest.
+    SplitSeat,
+    /// Sits behind the router whose nearest posts most overrate the way there.
+    LopsidedToPosts,
+    /// Sits in the subnet of one of the busiest publisher's posts, and answers late.
+    BesidePost,
+    FloodPost,
+
     FarProxy,
     VictimsAddress,
 }
@@ -218,6 +230,9 @@ impl Trick {
                 BorrowedExit,
                 PackedPanel,
             ],
+            Tactic::PickPost => &[DeafToPost, FickleToPost],
+            Tactic::PostSeat => &[SplitSeat, LopsidedToPosts, BesidePost],
+            Tactic::FloodPost => &[FloodPost],
             Tactic::JamRouter => &[QueueAbove, LoadAbove],
             Tactic::MuteRouter => &[
                 QueueBehindSilence,
@@ -242,6 +257,12 @@ impl Trick {
             | Tactic::Stuff
             | Tactic::SkipHold => &[],
         }
+    }
+
+    /// It is not dealt in a venue with no posts.
+    pub(crate) fn needs_posts(self) -> bool {
+        use Trick::*;
+        matches!(self, DeafToPost | FickleToPost | SplitSeat | LopsidedToPosts | BesidePost | FloodPost)
     }
 
     /// Whether it plays one long link and then short ones, from blocks that are routed to it.

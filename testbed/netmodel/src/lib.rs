@@ -19,6 +19,7 @@ pub mod packet;
 mod profile;
 mod route;
 mod seats;
+mod split;
 mod topology;
 mod transit;
 mod truth;

@@ -1,6 +1,7 @@
 //! Attacks inside the protocol, where a colluder has its own key and its sessions.
 
 mod forger;
+mod shun;
 mod snoop;
 mod starve;
 mod withhold;
@@ -14,13 +15,15 @@ use evencast_proto::{Conduct, Output, Suite};
 use evencast_types::{Instant, NodeId, Now};
 
 use self::forger::Forger;
+use self::shun::Shun;
 use self::snoop::Snoop;
 use self::withhold::Manner;
 use crate::attack::Tactic;
 use crate::coalition::Plot;
 use crate::crowd::{Famine, crowds};
 
-const TACTICS: [Tactic; 6] = [
+const TACTICS: [Tactic; 7] = [
+    Tactic::PickPost,
     Tactic::EarlyRepair,
     Tactic::Withhold,
     Tactic::CrowdCity,
@@ -35,6 +38,7 @@ pub(crate) struct Cheat {
     plot: Arc<Plot>,
     node: NodeId,
     snoop: Snoop,
+    shun: Shun,
     forger: Forger,
     manner: Manner,
     famine: Option<Famine>,
@@ -55,6 +59,7 @@ impl Cheat {
             plot: plot.clone(),
             node,
             snoop,
+            shun: Shun::of(plot.stories[&node].seat()),
             forger,
             manner,
             famine,
@@ -92,6 +97,12 @@ fn shows_batch_of(node: NodeId, frame: &Frame<'_>) -> bool {
 impl<S: Suite> Conduct<S> for Cheat {
     fn filter(&mut self, now: Now, output: Output<S>, out: &mut Vec<Output<S>>) {
         match output {
+            Output::Frames { to, frames }
+                if self.plot.plays(Tactic::PickPost)
+                    && let Some(frames) = self.shun.deny(to, &frames) =>
+            {
+                out.push(Output::Frames { to, frames })
+            }
             // Its node's own batches would now fork the chain, and a proven fork would end the stuffing.
             Output::Frames { frames, .. }
                 if self.forger.has_stuffed()
@@ -121,6 +132,9 @@ impl<S: Suite> Conduct<S> for Cheat {
     }
 
     fn handle_frames(&mut self, now: Now, from: NodeId, frames: &[u8], out: &mut Vec<Output<S>>) {
+        if self.plot.plays(Tactic::PickPost) {
+            self.shun.handle_frames(now.mono, from, out);
+        }
         // Saying that it is short costs the publisher whole bodies, or its group their spares.
         for frame in frames_in(frames)
             .filter(|_| self.plot.plays(Tactic::Withhold) || self.plot.plays(Tactic::CrowdCity))

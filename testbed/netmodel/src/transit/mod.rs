@@ -18,7 +18,7 @@ const SITES: (f64, f64) = (2.0, 24.0);
 const UPSTREAMS: [(usize, u32); 3] = [(1, 2), (2, 1), (3, 1)];
 
 /// A data centre's own network, which providers see as one destination.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Site {
     pub city: CityId,
     /// Its providers' points of presence, the one that it prefers first.
@@ -43,6 +43,7 @@ pub(crate) struct Crossing {
 }
 
 /// Terminals are numbered with the points of presence first, and then the sites.
+#[derive(Clone)]
 pub(crate) struct Transit {
     pops: Vec<(CityId, usize)>,
     pub sites: Vec<Site>,
@@ -88,6 +89,15 @@ impl Transit {
             transit.onward.push(onward);
         }
         transit
+    }
+
+    /// Adds a site that is reached as the site `way_in` is, and that sends as `way_out` does.
+    pub fn split(&mut self, way_in: Terminal, way_out: Terminal) -> Terminal {
+        self.sites.push(self.site_at(way_in).expect("it is a site's").clone());
+        self.onward.push(self.onward[way_in.index()].clone());
+        self.crossings.iter_mut().for_each(|from| from.push(from[way_in.index()]));
+        self.crossings.push(self.crossings[way_out.index()].clone());
+        self.terminal_of_site(self.sites.len() - 1)
     }
 
     /// The city of each point of presence, in the order of their areas.
