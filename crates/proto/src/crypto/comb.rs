@@ -16,7 +16,7 @@ use evencast_wide::Table as WideComb;
 use rustc_hash::FxHashMap;
 use sha2::{Digest, Sha512};
 
-use crate::crypto::{Hash, Signature};
+use crate::crypto::Signature;
 
 /// A key's table takes 20 KiB, and as long to make as two ordinary checks.
 type KeyComb = Comb<8, 32>;
@@ -87,19 +87,19 @@ fn look_up(key: &PublicKey) -> Arc<Known> {
 
 /// True only for a signature that holds under ZIP 215. False says nothing: the key may have no
 /// table yet, or the signature may hold only with the cofactor.
-pub(super) fn holds(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+pub(super) fn holds(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
     let known = look_up(key);
     if known.table.get().is_none() && known.checks.fetch_add(1, Ordering::Relaxed) < CHECKS_BEFORE_TABLE {
         return false;
     }
     let table = known.table.get_or_init(|| Table::new(key));
-    table.as_ref().is_some_and(|table| holds_by(table, key, digest, signature))
+    table.as_ref().is_some_and(|table| holds_by(table, key, message, signature))
 }
 
-fn holds_by(table: &Table, key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
+fn holds_by(table: &Table, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
     let [r, s] = signature.as_chunks::<32>().0 else { return false };
     let Some(s) = Scalar::from_canonical_bytes(*s).into_option() else { return false };
-    let k = Sha512::new().chain_update(r).chain_update(key.0).chain_update(digest).finalize();
+    let k = Sha512::new().chain_update(r).chain_update(key.0).chain_update(message).finalize();
     let k = Scalar::from_bytes_mod_order_wide(&k.into());
     table.combine(&k, &s) == *r
 }
@@ -176,7 +176,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::crypto::{Production, SecretKey, Suite};
+    use crate::crypto::{Hash, Production, SecretKey, Suite};
 
     proptest! {
         #[test]

@@ -2,6 +2,8 @@
 
 mod comb;
 mod noise;
+#[cfg(test)]
+mod vectors;
 
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use curve25519_dalek::edwards::CompressedEdwardsY;
@@ -126,9 +128,11 @@ impl Suite for Production {
     }
 
     fn verify(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
-        comb::holds(key, digest, signature)
-            || VerificationKey::try_from(key.0)
-                .and_then(|key| key.verify(&(*signature).into(), digest))
-                .is_ok()
+        verify(key, digest, signature)
     }
+}
+
+fn verify(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+    comb::holds(key, message, signature)
+        || VerificationKey::try_from(key.0).and_then(|key| key.verify(&(*signature).into(), message)).is_ok()
 }
