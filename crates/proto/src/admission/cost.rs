@@ -22,6 +22,7 @@ impl Account {
 pub(crate) const FREE: Duration = Duration::from_micros(5);
 /// Each datagram that a frame makes this node send is added to its cost.
 pub(crate) const SEND: Duration = Duration::from_micros(3);
+const RECENT_ORDERS: u64 = 256;
 const DECODING_NS_PER_BYTE: usize = 20;
 /// With what a new session sets off.
 pub(crate) const HANDSHAKE: Cost = Account::Handshake.pays(300_000);
@@ -59,7 +60,12 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
     }
 }
 
-/// Finding a batch in the log, and reading and hashing it.
+/// Finding a batch that is this many orders behind its chain's head. An old one is on the disk.
+pub(crate) fn of_seeking(behind: u64) -> Cost {
+    Account::Requests.pays(if behind > RECENT_ORDERS { 30_000 } else { 0 })
+}
+
+/// Reading a batch that has been found, and hashing it.
 pub(crate) fn of_reading(batch_bytes: usize) -> Cost {
     Account::Requests.pays(1_000 + batch_bytes)
 }

@@ -199,6 +199,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.context.roster.member(publisher).is_none() {
             return;
         }
+        let behind = self.streams.head(publisher).end.saturating_sub(theirs.header.previous.end);
+        self.charge(now, from, cost::of_seeking(behind));
         let read_bytes = self.server.handle_later_batch(&self.streams, from, &theirs.header);
         self.charge(now, from, cost::of_reading(read_bytes));
         let Some(mine) = self.streams.batch_after(publisher, theirs.header.previous.end) else { return };

@@ -13,18 +13,23 @@ use crate::admission::pace::Pace;
 use crate::admission::{Payer, cost};
 use crate::context::Context;
 use crate::repair::catch_up::{MAX_WINDOW_BYTES, SLICE_BYTES};
-use crate::store::Store;
+use crate::store::{Mark, Store};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
 use crate::wire::batch::Header;
 use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece};
 
-/// Answers take one part in this many of the core thread, which is about 200 Mbit/s.
-const THREAD_PARTS: u32 = 10;
-/// How far ahead of that pace the queue may run. An answer that would lead the queue may go twice as far.
-const BURST: Duration = Duration::from_millis(3);
+/// Answers take one part in this many of an idle core thread, which is about 250 Mbit/s.
+const THREAD_PARTS: u32 = 8;
+/// They give way to the venue's flow, by one more part for each so many batches a second. A peer that
+/// catches up under that flow could not check them any faster.
+const BATCHES_PER_PART: u64 = 300;
+const MOST_THREAD_PARTS: u32 = 40;
+const FLOW_WINDOW: Duration = Duration::from_millis(250);
+/// The work by which the queue may run ahead of its pace. An answer that would lead the queue may go twice as far.
+const BURST: Duration = Duration::from_micros(300);
 /// Little enough that a timed copy is not kept waiting.
-const TURN_BYTES: u32 = SLICE_BYTES / 8;
+const TURN_BYTES: u32 = SLICE_BYTES / 4;
 /// The few peers that repair with this node lose copies all day, so their answers count for this much less.
 const NEIGHBOUR_WEIGHT: u32 = 32;
 const MAX_EARLY_EACH: usize = 128;
@@ -47,6 +52,8 @@ impl Answer {
 #[derive(Default)]
 pub(crate) struct Server {
     pace: Pace,
+    /// When the flow was last looked at, how many records there were, and the parts that it added.
+    flow: (Instant, Mark, u32),
     answers: FairQueue<Answer>,
     /// Fetches that wait, by asker, publisher and start, each with when its first batch is released.
     early: BTreeMap<(NodeId, NodeId, u64), Instant>,
@@ -129,7 +136,7 @@ impl Server {
         // A fetch that covers an earlier one's ground replaces it.
         self.answers
             .retain(to, |it| (it.fetched.publisher, it.until) != (answer.fetched.publisher, answer.until));
-        if self.answers.would_lead(to) && self.pace.allows(now, 2 * BURST) {
+        if self.answers.would_lead(to) && self.pace.allows(now, 2 * BURST * self.thread_parts()) {
             self.send_slice(now, context, streams, to, answer);
         } else {
             self.answers.push(to, answer);
@@ -137,7 +144,11 @@ impl Server {
     }
 
     pub fn timeout(&self) -> Instant {
-        let next_slice = if self.answers.is_empty() { Instant::NEVER } else { self.pace.allows_at(BURST) };
+        let next_slice = if self.answers.is_empty() {
+            Instant::NEVER
+        } else {
+            self.pace.allows_at(BURST * self.thread_parts())
+        };
         self.early_by_time.first_key_value().map_or(next_slice, |((at, ..), _)| next_slice.min(*at))
     }
 
@@ -147,7 +158,7 @@ impl Server {
             self.early.remove(&(to, publisher, after));
             self.answer(now, context, streams, to, Answer::new(fetch, 0, is_neighbour));
         }
-        while self.pace.allows(now, BURST)
+        while self.pace.allows(now, BURST * self.thread_parts())
             && let Some((to, answer)) = self.answers.pop()
         {
             self.send_slice(now, context, streams, to, answer);
@@ -166,7 +177,8 @@ impl Server {
         let Answer { until, left_bytes, ref mut fetched, has_begun, is_neighbour } = answer;
         fetched.head = fetched.head.max(self.released(now, context, streams, to, fetched.publisher));
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
-        let (mut work, waiting) = (Duration::ZERO, context.outbox.len());
+        let (mut work, waiting) =
+            (cost::of_seeking(fetched.head.saturating_sub(fetched.sent)).work, context.outbox.len());
         let mut pack = |frame: Frame<'_>| {
             let start = datagram.len();
             frame.encode(&mut datagram);
@@ -197,6 +209,19 @@ impl Server {
         context.outbox.push_back((to, datagram.into()));
         work += cost::SEND * (context.outbox.len() - waiting) as u32;
         self.answers.charge(to, if is_neighbour { work / NEIGHBOUR_WEIGHT } else { work });
-        self.pace.charge(now, work * THREAD_PARTS);
+        self.watch_flow(now, streams.appended);
+        self.pace.charge(now, work * self.thread_parts());
+    }
+
+    fn watch_flow(&mut self, now: Instant, appended: Mark) {
+        let (since, before, _) = self.flow;
+        if now >= since + FLOW_WINDOW {
+            let per_s = (appended.0 - before.0) * 1000 / (now - since).as_millis() as u64;
+            self.flow = (now, appended, (per_s / BATCHES_PER_PART) as u32);
+        }
+    }
+
+    fn thread_parts(&self) -> u32 {
+        (THREAD_PARTS + self.flow.2).min(MOST_THREAD_PARTS)
     }
 }
