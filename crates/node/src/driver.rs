@@ -5,24 +5,23 @@
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use evencast_api::{Link, client_health};
 use evencast_distance::{Probe, Readiness};
-use evencast_proto::{Burst, BurstId, Core, Health, MAX_DATAGRAM_BYTES, Mark, Output, Production};
+use evencast_proto::{Core, Health, MAX_DATAGRAM_BYTES, Mark, Output, Production};
 use evencast_store::Log;
 use evencast_sys::host::{Alarm, Inbox, clock};
 use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use crate::checkers::Checkers;
+use crate::dispatch::Dispatch;
 use crate::outbox::{Outbox, Untimed};
 use crate::overload::Overload;
 use crate::post::time_source::TimeSource;
 use crate::presence::Presence;
 use crate::probing::Probing;
 use crate::reporter::{Reporter, View};
-use crate::sender::Sender;
 use crate::shared::Shared;
 use crate::status::SocketCounters;
 
@@ -39,8 +38,7 @@ pub struct Pieces {
     pub wall_step_ns: Option<Arc<AtomicI64>>,
     pub link: Link,
     pub checkers: Checkers,
-    pub sender: Sender<Burst<Production>>,
-    pub sent: Receiver<BurstId>,
+    pub dispatch: Dispatch,
     pub probing: Probing,
     pub time_source: TimeSource,
     pub shared: Arc<Shared>,
@@ -114,13 +112,13 @@ impl Driver {
                 self.receive_icmp();
             }
             let now = self.now();
-            self.take_news(now);
+            self.take_news(now)?;
             has_more = !is_stopping && self.take_submissions(now);
             if now.mono >= self.pieces.core.poll_timeout() {
                 self.pieces.core.handle_timeout(now);
             }
             self.visit_peers(now.mono);
-            self.drain_outputs()?;
+            self.drain_outputs();
             self.report(now.mono);
             self.pieces.link.flush();
             self.send_untimed();
@@ -171,14 +169,13 @@ impl Driver {
     }
 
     /// What the log's writer, the senders and the chores have to say.
-    fn take_news(&mut self, now: Now) {
-        let Pieces { core, shared, sent, time_source, .. } = &mut self.pieces;
+    fn take_news(&mut self, now: Now) -> std::io::Result<()> {
+        let Pieces { core, shared, dispatch, time_source, .. } = &mut self.pieces;
         let durable = Mark(shared.durable.load(Ordering::Acquire));
         if durable > self.durable {
             self.durable = durable;
             core.handle_durable(now, durable);
         }
-        sent.try_iter().for_each(|id| core.handle_burst_sent(now, id));
         shared.take_roster().into_iter().for_each(|roster| core.set_roster(now, roster));
         for (to, note) in shared.roster_notes_out.take() {
             core.send_roster_note(now.mono, to, &note);
@@ -188,6 +185,7 @@ impl Driver {
         }
         shared.take_fleet().into_iter().for_each(|plan| core.set_fleet(now, Arc::unwrap_or_clone(plan)));
         time_source.poll(now, |error| core.set_clock_error(error));
+        dispatch.tell_core(core, now)
     }
 
     fn take_submissions(&mut self, now: Now) -> bool {
@@ -206,31 +204,33 @@ impl Driver {
         }
     }
 
-    fn drain_outputs(&mut self) -> anyhow::Result<()> {
+    fn drain_outputs(&mut self) {
+        let mut now = self.now();
         loop {
-            let now = self.now();
-            let Some(output) = self.pieces.core.poll_output(now) else { return Ok(()) };
-            self.carry_out(output)?;
+            self.pieces.dispatch.take_booking(&mut self.pieces.core, now);
+            let Some(output) = self.pieces.core.poll_output(now) else { return };
+            // Only a burst takes long enough for the time to matter.
+            let is_burst = matches!(output, Output::Burst(_));
+            self.carry_out(output);
+            if is_burst {
+                now = self.now();
+            }
         }
     }
 
     /// Datagrams and probes wait until subscribers have been served.
-    fn carry_out(&mut self, output: Output<Production>) -> anyhow::Result<()> {
-        let Pieces { core, link, sender, .. } = &mut self.pieces;
+    fn carry_out(&mut self, output: Output<Production>) {
+        let Pieces { core, link, dispatch, .. } = &mut self.pieces;
         match output {
             Output::Datagram { to, bytes } => self.outbox.push(Untimed::Ready { to, bytes }),
             Output::Frames { to, frames } => self.outbox.push(Untimed::Unsealed { to, frames }),
-            Output::Burst(burst) => {
-                sender.send(burst)?;
-                sender.revise_costs().into_iter().for_each(|costs| core.set_costs(costs));
-            }
+            Output::Burst(burst) => dispatch.send(burst),
             Output::Probe(probe) => self.waiting_probes.push(probe),
             Output::Sync(mark) => core.store().sync(mark),
             Output::Accepted(end) => link.set_accepted(end),
             Output::Confirmed(end) => link.set_confirmed(end),
             Output::Health(health) => self.tell_health(health),
         }
-        Ok(())
     }
 
     /// Adds what the core cannot see, and tells traders and the log if that is news.
@@ -258,17 +258,17 @@ impl Driver {
     }
 
     fn report(&mut self, now: Instant) {
-        self.overload.judge(now, || self.pieces.sender.counters());
+        self.overload.judge(now, || self.pieces.dispatch.outgoing().sender.counters());
         self.tell_health(self.core_health);
         let health = self.overload.apply(self.core_health);
-        let Pieces { me, core, link, sender, shared, .. } = &mut self.pieces;
+        let Pieces { me, core, link, dispatch, shared, .. } = &mut self.pieces;
         let (connections, subscribers) = (link.connections(), link.subscribers());
         let view = View {
             now,
             me: *me,
             roster: core.roster(),
             core,
-            sender,
+            dispatch,
             shared,
             sockets: &self.counters,
             presence: &self.presence,

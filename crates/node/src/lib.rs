@@ -4,6 +4,8 @@
 //! |---|---|
 //! | main | signals, the venue and posts files, saved estimates, the kernel's routes |
 //! | `evencast-core` | every datagram in, every decision, and the hand-over to subscribers |
+//! | `evencast-plan` | booking bursts, in a large venue |
+//! | `evencast-courier` | untimed datagrams, when there are many |
 //! | `evencast-send0`.. | timed copies |
 //! | `evencast-check` | signatures, while there is a backlog of them |
 //! | `log-writer` | the disk |
@@ -12,6 +14,7 @@
 
 mod checkers;
 mod chores;
+mod dispatch;
 mod driver;
 mod estimates;
 mod links;

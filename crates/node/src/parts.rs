@@ -5,8 +5,10 @@ use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 
 use evencast_distance::{Anchors, Estimator};
-use evencast_proto::{RoutePolicy, WireCosts};
+use evencast_proto::{Burst, Production, RoutePolicy, WireCosts};
 use evencast_types::{Instant, NodeId, Roster};
+
+pub type OnBurst = Box<dyn FnMut(&Burst<Production>) + Send>;
 
 pub struct EstimatorSetup {
     pub me: NodeId,
@@ -21,10 +23,12 @@ pub struct EstimatorSetup {
 pub struct Parts {
     pub estimator: Box<dyn FnOnce(EstimatorSetup) -> Box<dyn Estimator> + Send>,
     #[cfg(feature = "testbed")]
-    pub conduct: Option<Box<dyn evencast_proto::Conduct<evencast_proto::Production>>>,
+    pub conduct: Option<Box<dyn evencast_proto::Conduct<Production>>>,
     /// Lets a tap with the node's key open its sessions.
     #[cfg(feature = "testbed")]
     pub is_tapped: bool,
+    /// Shown each burst on its way to the sending threads.
+    pub on_burst: Option<OnBurst>,
     pub route: RoutePolicy,
     /// In place of what the node expects of this host, its number of sending threads included.
     pub costs: Option<WireCosts>,
@@ -52,6 +56,7 @@ impl Parts {
             conduct: None,
             #[cfg(feature = "testbed")]
             is_tapped: false,
+            on_burst: None,
             route,
             costs,
             spin,

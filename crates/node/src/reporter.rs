@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_api::{Link, Query};
-use evencast_proto::{Burst, Core, Health, PeerInfo, Production};
+use evencast_proto::{Core, Health, PeerInfo, Production};
 use evencast_store::Log;
 use evencast_types::{Instant, NodeId, Roster};
 
+use crate::dispatch::Dispatch;
 use crate::metrics;
 use crate::presence::{Presence, Reach};
-use crate::sender::Sender;
 use crate::shared::Shared;
 use crate::status::{PeerStatus, Recent, SocketCounters, Status, Totals};
 
@@ -24,7 +24,7 @@ pub struct View<'a> {
     pub me: NodeId,
     pub roster: &'a Roster,
     pub core: &'a Core<Production, Log>,
-    pub sender: &'a Sender<Burst<Production>>,
+    pub dispatch: &'a Dispatch,
     pub shared: &'a Shared,
     pub sockets: &'a SocketCounters,
     pub presence: &'a Presence,
@@ -88,12 +88,12 @@ impl Reporter {
             return;
         }
         self.next_sample = view.now + SAMPLE_PERIOD;
-        let (sender, lateness) = view.sender.counters();
+        let (sender, lateness) = view.dispatch.outgoing().sender.counters();
         let dropped = view.shared.wire.socket.dropped().unwrap_or(0);
         let totals = Totals {
             protocol: view.core.counters().clone(),
             sender,
-            sending_threads: view.sender.threads(),
+            sending_threads: view.dispatch.outgoing().sender.threads(),
             lateness,
             sockets: SocketCounters { datagrams_dropped_by_kernel: dropped.into(), ..view.sockets.clone() },
             log: view.core.store().reader().stats(),
@@ -138,7 +138,7 @@ impl Reporter {
             roster_error: view.shared.roster_error.load().as_deref().cloned(),
             fleet: core.fleet(),
             posts_error: view.shared.posts_error.load().as_deref().cloned(),
-            costs: view.sender.costs(),
+            costs: view.dispatch.outgoing().sender.costs(),
             connections: view.connections,
             subscribers: view.subscribers,
             recent: Recent::between(&self.earlier[0], self.totals.latest(now)),

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::mpsc::channel;
 
 use anyhow::Context;
 use evencast_config::NodeConfig;
@@ -13,13 +12,13 @@ use evencast_types::NodeId;
 
 use crate::checkers::Checkers;
 use crate::chores::{Chores, NodeChores};
+use crate::dispatch::Dispatch;
 use crate::driver::{Driver, Pieces, read_clocks};
 use crate::estimates::EstimatesFile;
 use crate::network::Network;
 use crate::parts::{EstimatorSetup, Parts};
 use crate::post::fleet_watch::FleetWatch;
 use crate::post::time_source::TimeSource;
-use crate::sender::Sender;
 use crate::shared::Shared;
 use crate::tuning;
 use crate::venue_watch::VenueWatch;
@@ -55,14 +54,8 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     let for_api = Arc::clone(&shared);
     let link = evencast_api::start(settings, log.reader(), move || for_api.waker.wake())?;
 
-    // The core's calendar bounds the bursts in flight, and so this channel.
-    let (note_sent, sent) = channel();
-    let for_sender = Arc::clone(&shared);
-    let sender = Sender::new(plan, Arc::clone(&shared.wire), move |id| {
-        let _ = note_sent.send(id);
-        for_sender.waker.wake();
-    })
-    .context("cannot start a sending thread")?;
+    let dispatch =
+        Dispatch::new(plan, Arc::clone(&shared), parts.on_burst).context("cannot start a sending thread")?;
 
     let Parts { estimator, route, wall_step_ns, .. } = parts;
     let estimates = EstimatesFile::in_dir(&config.data_dir);
@@ -97,8 +90,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     };
     let time_source = TimeSource::new(parts.clock_error);
     let checkers = Checkers::new(tuning::checkers(&plan));
-    let pieces =
-        Pieces { me, checkers, core, wall_step_ns, link, sender, sent, probing, time_source, shared };
+    let pieces = Pieces { me, checkers, core, wall_step_ns, link, dispatch, probing, time_source, shared };
     Ok((Driver::new(pieces), chores))
 }
 

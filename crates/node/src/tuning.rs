@@ -21,8 +21,8 @@ const LINK_COPY_NS: u32 = 1_200;
 /// A sleep on a virtual machine ends 25 us late as a rule, and 80 us late once in a hundred.
 pub const SPIN: Duration = Duration::from_micros(60);
 
-/// In a small venue the link would save a few microseconds, which is not worth a second way out.
-pub fn link_pays(peers: usize) -> bool {
+/// In a small venue the link and a planning thread would save a few microseconds, and cost as many.
+pub fn is_large(peers: usize) -> bool {
     peers >= LARGE_VENUE_PEERS
 }
 
@@ -38,8 +38,12 @@ pub fn plan(config: &SenderConfig, peers: usize, on_link: bool) -> Plan {
     }
 }
 
-/// The sending threads say how large the venue is, and how many cores the node may use.
+/// The sending threads say how large the venue is, and how many cores the node may use. Where a check is
+/// quick, sharing it out costs more than it saves.
 pub fn checkers(plan: &Plan) -> usize {
+    if evencast_wide::is_available() {
+        return 0;
+    }
     (plan.costs.threads as usize / 2).min(MOST_CHECKERS)
 }
 

@@ -29,6 +29,7 @@ pub use hooks::conduct::Conduct;
 pub use hooks::defence::Defence;
 #[cfg(feature = "testbed")]
 pub use hooks::tap::Tap;
+pub use publish::booking::{Booked, Booking};
 pub use publish::burst::{Burst, BurstId, Departure, Payload};
 pub use publish::calendar::WireCosts;
 pub use publish::order_ids::ID_MEMORY;

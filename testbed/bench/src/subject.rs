@@ -9,8 +9,8 @@ use bytes::{Buf, BufMut};
 use evencast_config::NodeConfig;
 use evencast_distance::FixedDelays;
 use evencast_node::Parts;
-use evencast_proto::{Burst, Conduct, Output, Production};
-use evencast_types::{Instant, NodeId, Now};
+use evencast_proto::{Burst, Production};
+use evencast_types::{Instant, NodeId};
 
 pub(crate) const CONFIG_FILE: &str = "node.toml";
 pub(crate) const DISTANCES_FILE: &str = "distances.json";
@@ -21,34 +21,34 @@ pub fn run(dir: &Path) -> anyhow::Result<()> {
     let one_way_ns: Vec<u64> = serde_json::from_slice(&std::fs::read(dir.join(DISTANCES_FILE))?)?;
     // There are no routers here to survey.
     let delays = FixedDelays::ByPeer(one_way_ns.into_iter().map(Duration::from_nanos).collect());
-    let parts =
-        Parts { conduct: Some(Box::new(Telling(None))), ..Parts::with_estimator(|_| Box::new(delays)) };
+    let mut telling = Telling(None);
+    let parts = Parts {
+        on_burst: Some(Box::new(move |burst| telling.tell(burst))),
+        ..Parts::with_estimator(|_| Box::new(delays))
+    };
     evencast_node::run(&NodeConfig::read(&dir.join(CONFIG_FILE))?, parts)
 }
 
 /// Writes each burst's booking to standard output, from a thread of its own, and changes nothing.
 struct Telling(Option<SyncSender<Vec<u8>>>);
 
-impl Conduct<Production> for Telling {
-    fn filter(&mut self, _now: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
-        if let Output::Burst(burst) = &output {
-            let bookings = self.0.get_or_insert_with(|| {
-                let (bookings, inbox) = sync_channel::<Vec<u8>>(1024);
-                let tell = move || {
-                    inbox.iter().try_for_each(|bytes| {
-                        io::stdout().write_all(&bytes).and_then(|()| io::stdout().flush())
-                    })
-                };
-                std::thread::Builder::new()
-                    .name("bench-bookings".into())
-                    .spawn(tell)
-                    .expect("a thread can start");
-                bookings
-            });
-            // A booking that is lost here shows as copies that nobody booked.
-            let _ = bookings.try_send(Booking::encode(burst));
-        }
-        out.push(output);
+impl Telling {
+    fn tell(&mut self, burst: &Burst<Production>) {
+        let bookings = self.0.get_or_insert_with(|| {
+            let (bookings, inbox) = sync_channel::<Vec<u8>>(1024);
+            let tell = move || {
+                inbox
+                    .iter()
+                    .try_for_each(|bytes| io::stdout().write_all(&bytes).and_then(|()| io::stdout().flush()))
+            };
+            std::thread::Builder::new()
+                .name("bench-bookings".into())
+                .spawn(tell)
+                .expect("a thread can start");
+            bookings
+        });
+        // A booking that is lost here shows as copies that nobody booked.
+        let _ = bookings.try_send(Booking::encode(burst));
     }
 }
 

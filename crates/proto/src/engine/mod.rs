@@ -6,6 +6,7 @@ mod chains;
 mod conducted;
 mod echo;
 mod meter;
+mod planning;
 mod posts;
 mod receive;
 mod relayed;
@@ -330,14 +331,12 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     fn poll_honest(&mut self, now: Now) -> Option<Output<S>> {
-        let Self { context, sessions, estimator, .. } = self;
         if let Some(haul) = self.fleet.haul.take() {
             return Some(Output::Burst(haul));
         }
-        if let Some((burst, batch)) =
-            self.publisher.poll_burst(now.mono, self.durable, context, sessions, estimator.as_ref())
-        {
-            self.fleet.load(now, context.me, &mut self.publisher.planner, &batch, burst.instant);
+        if let Some(booking) = self.next_booking(now) {
+            let (burst, booked) = booking.run();
+            self.handle_booked(now, booked);
             return Some(Output::Burst(burst));
         }
         self.advance_publisher(now);

@@ -254,7 +254,7 @@ impl<S: Suite> Service<S> {
         // A post that hears no beats gets no batches either, and must not seem to be well.
         let is_hearing = now.mono <= self.heard + 3 * BEAT;
         let Some(&haul_ns) = self.hauls_ns.iter().max().filter(|_| is_hearing) else { return };
-        self.planner.audience.refresh(&self.context, self.estimator.as_ref());
+        self.planner.refresh(&self.context, self.estimator.as_ref());
         link.sign(Pulse {
             sent: now.wall,
             haul_ns,
@@ -316,7 +316,7 @@ impl<S: Suite> Service<S> {
             &mut counters.dropped_bad_batch
         } else {
             let (wanted, links) = (now.mono + (instant - now.wall), self.links());
-            self.planner.audience.refresh(&self.context, self.estimator.as_ref());
+            self.planner.refresh(&self.context, self.estimator.as_ref());
             let route = self.planner.choose_route(now.mono, batch.bytes().len());
             let burst = self.planner.book(now.mono, &self.context, links, &batch, route, wanted);
             assert!(burst.instant >= wanted, "a post is never early");

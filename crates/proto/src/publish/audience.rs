@@ -1,5 +1,6 @@
 //! The peers that a burst goes to, and when each one's copy is due.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::Estimator;
@@ -20,7 +21,7 @@ pub(crate) struct Layout {
 }
 
 /// The peers that are up and served from this host, the farthest first.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Audience {
     revisions: Option<(u64, u64)>,
     pub peers: Vec<NodeId>,
@@ -28,7 +29,7 @@ pub(crate) struct Audience {
     pub due_ns: Vec<i64>,
     delay_by_id_ns: Vec<u32>,
     /// The last two asked for, which are a copy's and a key's.
-    layouts: Vec<Layout>,
+    layouts: Vec<Arc<Layout>>,
 }
 
 impl Audience {
@@ -74,16 +75,16 @@ impl Audience {
     }
 
     /// `load` is what one peer's copy costs.
-    pub fn layout(&mut self, load: Load) -> &Layout {
+    pub fn layout(&mut self, load: Load) -> Arc<Layout> {
         let place =
             self.layouts.iter().position(|layout| layout.load.span_ns() == load.span_ns()).unwrap_or_else(
                 || {
                     self.layouts.truncate(1);
-                    self.layouts.insert(0, self.lay_out(load));
+                    self.layouts.insert(0, Arc::new(self.lay_out(load)));
                     0
                 },
             );
-        &self.layouts[place]
+        Arc::clone(&self.layouts[place])
     }
 
     fn lay_out(&self, load: Load) -> Layout {

@@ -1,6 +1,7 @@
 //! An order's way out: batch, log, calendar and burst.
 
 pub(crate) mod audience;
+pub(crate) mod booking;
 pub(crate) mod burst;
 pub(crate) mod calendar;
 pub(crate) mod order_ids;

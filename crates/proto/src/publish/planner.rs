@@ -1,9 +1,10 @@
-//! Turns a batch into a burst: picks its route, its instant, and when each copy leaves.
+//! Turns a batch into a burst: picks its route and its instant, and has it booked.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use evencast_distance::Estimator;
 use evencast_types::{Instant, NodeId};
-use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -12,18 +13,16 @@ use crate::admission::pace::Pace;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::publish::audience::Audience;
-use crate::publish::burst::{Burst, BurstId, Departure, Links, Payload};
-use crate::publish::calendar::{Calendar, Load, SLOT_NS, WireCosts, slot_at_or_after, slot_start, slots};
-use crate::relay::deal::{BODY_LEAD, Deal, Dealer};
+use crate::publish::booking::{Body, Booked, Booking, MARGIN, Timed};
+use crate::publish::burst::{Burst, BurstId, Links, Payload};
+use crate::publish::calendar::{Calendar, Load, WireCosts};
+use crate::relay::deal::{BODY_LEAD, Dealer};
+use crate::relay::groups::Groups;
 use crate::session::seal::sealed_bytes;
 use crate::wire::batch::Batch;
 use crate::wire::body::body_name;
 use crate::wire::{BodyKey, Frame, Lane, PIECE_BYTES, Piece};
 
-/// For the burst to reach the sending threads, and for them to wake and seal.
-const MARGIN: Duration = Duration::from_micros(500);
-/// How much of its lead a shard may spend waiting for room on the wire.
-const BODY_SLACK: Duration = Duration::from_micros(800);
 /// Direct copies may be spread this much farther from their times than keys would be.
 const DIRECT_EXTRA_SMEAR: Duration = Duration::from_micros(50);
 /// In a small venue groups are small and relays save little, so it takes more to depend on their speed.
@@ -60,13 +59,14 @@ pub(crate) enum Route {
 
 pub(crate) struct Planner {
     /// Refresh it before choosing or booking.
-    pub audience: Audience,
+    pub audience: Arc<Audience>,
     pub costs: WireCosts,
     /// How long the publisher's posts need, between a batch's booking and its instant.
     pub posts_lead: Duration,
     policy: RoutePolicy,
     /// Each burst has a stream of its own, so that no other traffic shifts its lots.
     rng: ChaCha8Rng,
+    groups: Arc<Groups>,
     dealer: Dealer,
     pub calendar: Calendar,
     bodies: Pace,
@@ -81,11 +81,12 @@ pub(crate) struct Planner {
 impl Planner {
     pub fn new(costs: WireCosts, policy: RoutePolicy, seed: [u8; 32]) -> Self {
         Self {
-            audience: Audience::default(),
+            audience: Arc::default(),
             costs,
             posts_lead: Duration::ZERO,
             policy,
             rng: ChaCha8Rng::from_seed(seed),
+            groups: Arc::default(),
             dealer: Dealer::default(),
             calendar: Calendar::default(),
             bodies: Pace::default(),
@@ -97,12 +98,16 @@ impl Planner {
         }
     }
 
+    pub fn refresh(&mut self, context: &Context, estimator: &dyn Estimator) {
+        Arc::make_mut(&mut self.audience).refresh(context, estimator);
+    }
+
     pub fn is_full(&self, now: Instant) -> bool {
         now < self.full_until
     }
 
     pub fn handle_bypass(&mut self, now: Instant, context: &Context, peer: NodeId) {
-        self.dealer.groups.handle_bypass(now, context, peer);
+        Arc::make_mut(&mut self.groups).handle_bypass(now, context, peer);
     }
 
     /// The instant of a batch that is booked at `booked`, when the calendar is free.
@@ -130,7 +135,7 @@ impl Planner {
             (copy.times(self.repeats(batch_bytes.div_ceil(PIECE_BYTES))), key.times(self.repeats(1)));
         let is_small = self.audience.peers.len() < SMALL_VENUE_PEERS;
         let extra_smear = if is_small { SMALL_VENUE_EXTRA_SMEAR } else { DIRECT_EXTRA_SMEAR };
-        let mut smear = |load| self.audience.layout(load).smear;
+        let mut smear = |load| Arc::make_mut(&mut self.audience).layout(load).smear;
         if !self.direct.allows(now, DIRECT_BURST) || smear(key) + extra_smear < smear(copy) {
             return Route::Relayed;
         }
@@ -159,10 +164,24 @@ impl Planner {
         route: Route,
         wanted: Instant,
     ) -> Burst<S> {
+        let (burst, booked) = self.prepare(now, context, links, batch, route, wanted).run();
+        self.finish(booked);
+        burst
+    }
+
+    /// The quick first step of `book`. The calendar is lent out until `finish`.
+    pub fn prepare<S: Suite>(
+        &mut self,
+        now: Instant,
+        context: &Context,
+        links: Links<S>,
+        batch: &Batch,
+        route: Route,
+        wanted: Instant,
+    ) -> Booking<S> {
         self.rng.set_stream(self.rng.get_stream() + 1);
         self.rng.set_word_pos(0);
-        self.calendar.forget_before(slot_at_or_after(now));
-        let mut burst = Burst {
+        let burst = Burst {
             id: BurstId(batch.header().end()),
             instant: wanted.max(self.forecast(now, route)),
             departures: Vec::new(),
@@ -172,90 +191,55 @@ impl Planner {
             post: None,
             links,
         };
-        let timed = match route {
-            Route::Direct => Piece::cut(batch).map(|piece| Frame::Copy { piece }).collect(),
-            Route::Relayed => vec![Frame::Key { key: self.book_body(now, context, batch, &mut burst) }],
+        let body = (route == Route::Relayed).then(|| self.prepare_body(now, context, batch));
+        let frames = match &body {
+            None => Piece::cut(batch).map(|piece| Frame::Copy { piece }).collect(),
+            Some(body) => vec![Frame::Key { key: body.key }],
         };
-        self.book_timed(now, &timed, &mut burst);
-        burst.departures.sort_by_key(|departure| departure.at);
-        self.unmoved = self.unmoved.max(now + self.lead(Route::Relayed));
-        self.full_until = now + (burst.instant - self.unmoved).saturating_sub(LONGEST_MOVE);
-        self.last_instant = burst.instant;
-        burst
+        let timed = self.prepare_timed(&frames);
+        let (calendar, dealer) = (std::mem::take(&mut self.calendar), std::mem::take(&mut self.dealer));
+        let booked = Booked { calendar, dealer, began: now, ..Booked::default() };
+        let (audience, costs, rng) = (Arc::clone(&self.audience), self.costs, self.rng.clone());
+        Booking { burst, body, timed, audience, costs, rng, booked }
     }
 
-    fn book_timed<S: Suite>(&mut self, now: Instant, frames: &[Frame<'_>], burst: &mut Burst<S>) {
-        let first_payload = burst.payloads.len();
-        let mut load = Load::default();
+    pub fn finish(&mut self, Booked { calendar, dealer, began, instant, body_load, .. }: Booked) {
+        (self.calendar, self.dealer) = (calendar, dealer);
+        if body_load != Load::default() {
+            self.charge_link(began, body_load);
+            self.bodies.charge(began, Duration::from_nanos(body_load.span_ns().into()) * BODY_WIRE_PARTS);
+            self.bodies.cap(began, 2 * SPARES_BURST);
+        }
+        self.unmoved = self.unmoved.max(began + self.lead(Route::Relayed));
+        self.full_until = began + (instant - self.unmoved).saturating_sub(LONGEST_MOVE);
+        self.last_instant = instant;
+    }
+
+    fn prepare_body(&mut self, now: Instant, context: &Context, batch: &Batch) -> Body {
+        let (bytes, key) = (batch.bytes(), self.rng.random());
+        let (body, end) = (body_name(bytes, key), batch.header().end());
+        Arc::make_mut(&mut self.groups).refresh(now, context, &self.audience);
+        Body {
+            batch: batch.clone(),
+            key: BodyKey { body, key, end, batch_bytes: bytes.len() as u16 },
+            groups: Arc::clone(&self.groups),
+            with_spares: self.bodies.allows(now, SPARES_BURST),
+        }
+    }
+
+    fn prepare_timed(&mut self, frames: &[Frame<'_>]) -> Timed {
+        let (mut payloads, mut load) = (Vec::new(), Load::default());
         for frames in frames.iter().map(Frame::to_bytes) {
             self.timed_counter += 1;
             load = load.plus(self.costs.load(sealed_bytes(frames.len())));
-            burst.payloads.push(Payload { lane: Lane::Timed, counter: self.timed_counter, frames });
+            payloads.push(Payload { lane: Lane::Timed, counter: self.timed_counter, frames });
         }
-
-        // Peers that are due together draw their places by lot, so that nobody is always first.
-        let Audience { peers, due_ns, .. } = &self.audience;
-        let mut peers = peers.clone();
-        let mut rest = &mut peers[..];
-        for crowd in due_ns.chunk_by(|a, b| a / SLOT_NS as i64 == b / SLOT_NS as i64) {
-            rest.split_off_mut(..crowd.len())
-                .expect("there is one time for each peer")
-                .shuffle(&mut self.rng);
-        }
-
         let repeats = self.repeats(frames.len());
-        let layout = self.audience.layout(load.times(repeats));
-        let waves: Vec<_> =
-            layout.waves.iter().map(|&(before, size)| (before, load.times(size * repeats))).collect();
-        let soonest = slot_at_or_after(now + MARGIN) + waves.first().map_or(0, |wave| wave.0);
-        let last =
-            self.calendar.book_waves(soonest.max(slot_at_or_after(burst.instant) + layout.tail), &waves);
-
-        burst.instant = slot_start(last - layout.tail);
-        burst.departures.reserve_exact(peers.len() * frames.len() * repeats as usize);
-        let mut rest = &peers[..];
-        for &(before, size) in &layout.waves {
-            let (at, wave) =
-                (slot_start(last - before), rest.split_off(..size as usize).expect("waves cover the peers"));
-            for &peer in (0..repeats).flat_map(|_| wave) {
-                let copy = |payload| Departure { at, peer, payload: payload as u16, timed: true };
-                burst.departures.extend((first_payload..burst.payloads.len()).map(copy));
-            }
+        Timed {
+            payloads,
+            load,
+            repeats,
+            layout: Arc::make_mut(&mut self.audience).layout(load.times(repeats)),
         }
-    }
-
-    fn book_body<S: Suite>(
-        &mut self,
-        now: Instant,
-        context: &Context,
-        batch: &Batch,
-        burst: &mut Burst<S>,
-    ) -> BodyKey {
-        let (bytes, key) = (batch.bytes(), self.rng.random());
-        let key = BodyKey {
-            body: body_name(bytes, key),
-            key,
-            end: batch.header().end(),
-            batch_bytes: bytes.len() as u16,
-        };
-        let with_spares = self.bodies.allows(now, SPARES_BURST);
-        let deal = Deal { now, context, audience: &self.audience, batch, key: &key, with_spares };
-        let mut departures = self.dealer.deal(deal, &mut self.rng, burst);
-        departures.sort_unstable_by_key(|departure| departure.at);
-
-        let (mut slot, mut longest_wait, mut whole) = (slot_at_or_after(now + MARGIN), 0, Load::default());
-        for departure in &mut departures {
-            let (ideal, load) =
-                (slot_at_or_after(departure.at), self.costs.load(burst.datagram_bytes(departure)));
-            slot = self.calendar.book_body(ideal.max(slot), load);
-            (longest_wait, whole) = (longest_wait.max(slot - ideal), whole.plus(load));
-            departure.at = slot_start(slot);
-        }
-        self.charge_link(now, whole);
-        self.bodies.charge(now, Duration::from_nanos(whole.span_ns().into()) * BODY_WIRE_PARTS);
-        self.bodies.cap(now, 2 * SPARES_BURST);
-        burst.departures = departures;
-        burst.instant += Duration::from_nanos(longest_wait.saturating_sub(slots(BODY_SLACK)) * SLOT_NS);
-        key
     }
 }

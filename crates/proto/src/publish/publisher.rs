@@ -11,7 +11,8 @@ use crate::admission::pace::{Pace, rate_cost};
 use crate::confirm::witnesses::MAX_UNCONFIRMED;
 use crate::context::Context;
 use crate::crypto::{Hash, SecretKey, Suite};
-use crate::publish::burst::{Burst, BurstId};
+use crate::publish::booking::{Booked, Booking};
+use crate::publish::burst::BurstId;
 use crate::publish::order_ids::OrderIds;
 use crate::publish::planner::{Planner, Route};
 use crate::session::Sessions;
@@ -62,6 +63,8 @@ pub(crate) struct Publisher {
     draft: Draft,
     closed_at: Instant,
     syncing: VecDeque<Syncing>,
+    /// The batch whose booking is out.
+    booking: Option<Syncing>,
     flying: VecDeque<Flying>,
     ids: OrderIds,
     rate: Pace,
@@ -90,6 +93,7 @@ impl Publisher {
             draft: Draft::default(),
             closed_at: Instant::ZERO,
             syncing: VecDeque::new(),
+            booking: None,
             flying: VecDeque::new(),
             ids: OrderIds::default(),
             rate: Pace::default(),
@@ -140,7 +144,7 @@ impl Publisher {
                 held_back.push((batch.with_signature(&signature), self.tip.hash));
             }
         }
-        self.planner.audience.refresh(signing.context, signing.estimator);
+        self.planner.refresh(signing.context, signing.estimator);
         for (batch, hash) in held_back {
             let route = self.planner.choose_route(now, batch.bytes().len());
             self.syncing.push_back(Syncing {
@@ -232,7 +236,7 @@ impl Publisher {
     fn close<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>) {
         let Signing { now, context, streams, estimator } = signing;
         let draft = std::mem::take(&mut self.draft);
-        self.planner.audience.refresh(context, *estimator);
+        self.planner.refresh(context, *estimator);
         let route = self.planner.choose_route(now.mono, draft.batch_bytes());
         let instant = self.planner.forecast(now.mono + self.sync_time, route);
         let first = self.first.expect("only an open publisher has a draft");
@@ -257,31 +261,32 @@ impl Publisher {
         });
     }
 
-    /// Books the next batch that is on disk. No copy leaves before that, so a crash cannot fork the chain.
-    pub fn poll_burst<S: Suite>(
+    /// Starts booking the next batch that is on disk. No copy leaves before that, so a crash cannot fork the chain.
+    pub fn poll_booking<S: Suite>(
         &mut self,
         now: Instant,
         durable: Mark,
         context: &mut Context,
         sessions: &mut Sessions<S>,
         estimator: &dyn Estimator,
-    ) -> Option<(Burst<S>, Batch)> {
-        let Syncing { batch, hash, route, signed_at, instant, .. } =
-            self.syncing.pop_front_if(|it| it.mark <= durable)?;
-        self.sync_time = (self.sync_time * 7 + (now - signed_at).min(LONGEST_SYNC_ALLOWANCE)) / 8;
+    ) -> Option<Booking<S>> {
+        let synced = self.syncing.pop_front_if(|it| it.mark <= durable && self.booking.is_none())?;
+        let Syncing { batch, route, signed_at, instant, .. } = self.booking.insert(synced);
+        self.sync_time = (self.sync_time * 7 + (now - *signed_at).min(LONGEST_SYNC_ALLOWANCE)) / 8;
         self.accepted = batch.header().end();
-        self.planner.audience.refresh(context, estimator);
-        let burst = self.planner.book(now, context, sessions.links(context), &batch, route, instant);
+        self.planner.refresh(context, estimator);
+        Some(self.planner.prepare(now, context, sessions.links(context), batch, *route, *instant))
+    }
+
+    /// Returns the batch, and its instant as booked.
+    pub fn handle_booked(&mut self, booked: Booked) -> (Batch, Instant) {
+        let Syncing { batch, hash, route, .. } = self.booking.take().expect("a booking is out");
+        let instant = booked.instant;
         // With nobody to send to there is no burst to wait for.
-        let release_at = if burst.departures.is_empty() { burst.instant } else { Instant::NEVER };
-        self.flying.push_back(Flying {
-            batch: batch.clone(),
-            hash,
-            route,
-            instant: burst.instant,
-            release_at,
-        });
-        Some((burst, batch))
+        let release_at = if booked.is_empty { instant } else { Instant::NEVER };
+        self.planner.finish(booked);
+        self.flying.push_back(Flying { batch: batch.clone(), hash, route, instant, release_at });
+        (batch, instant)
     }
 
     pub fn handle_burst_sent(&mut self, now: Instant, id: BurstId) {

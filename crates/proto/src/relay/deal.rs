@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{Instant, NodeId};
+use evencast_types::NodeId;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::context::Context;
 use crate::crypto::Suite;
 use crate::publish::audience::Audience;
 use crate::publish::burst::{Burst, Departure, Payload};
@@ -23,14 +22,12 @@ const GUEST_LEAD: Duration = Duration::from_micros(2200);
 
 #[derive(Default)]
 pub(crate) struct Dealer {
-    pub groups: Groups,
     counter: u64,
 }
 
 /// One body, and what its dealing depends on.
 pub(crate) struct Deal<'a> {
-    pub now: Instant,
-    pub context: &'a Context,
+    pub groups: &'a Groups,
     pub audience: &'a Audience,
     pub batch: &'a Batch,
     pub key: &'a BodyKey,
@@ -47,11 +44,10 @@ impl Dealer {
         rng: &mut ChaCha8Rng,
         burst: &mut Burst<S>,
     ) -> Vec<Departure> {
-        let Deal { now, context, audience, batch, key, with_spares } = deal;
-        self.groups.refresh(now, context, audience);
+        let Deal { groups, audience, batch, key, with_spares } = deal;
         let shape = Shape::of(batch.bytes().len()).expect("a batch is never empty or oversized");
         let dealt = |relays| if with_spares { shape.with_spares(relays) } else { shape.for_group(relays) };
-        let longest = self.groups.all.iter().map(|group| dealt(group.relays)).max_by_key(|it| it.total);
+        let longest = groups.all.iter().map(|group| dealt(group.relays)).max_by_key(|it| it.total);
         let (publisher, instant, first_counter) = (burst.from, burst.instant, self.counter + 1);
         let frame = |(sealed, index): (Vec<u8>, u8)| {
             Frame::Shard { shard: Shard { publisher, body: key.body, index, sealed: &sealed } }.to_bytes()
@@ -75,10 +71,10 @@ impl Dealer {
 
         let mut departures = Vec::new();
         for payload in (0..shape.needed).map(|index| add(index, None)) {
-            departures.extend(self.groups.alone.iter().map(|&peer| depart(peer, BODY_LEAD, payload)));
+            departures.extend(groups.alone.iter().map(|&peer| depart(peer, BODY_LEAD, payload)));
         }
         let mut relays: Vec<NodeId> = Vec::new();
-        for group in &self.groups.all {
+        for group in &groups.all {
             let (pushed, total) = (shape.for_group(group.relays).total, dealt(group.relays).total);
             let lead = BODY_LEAD.max(group.reach + GUEST_LEAD);
             relays.clear();

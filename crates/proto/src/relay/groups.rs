@@ -26,6 +26,7 @@ const FEWEST_RELAYS: usize = 6;
 /// a quarter at most, so they cannot push anyone out. It bounds the cost of a mishap that makes everyone ask.
 const BYPASSED_PERCENT: usize = 30;
 
+#[derive(Clone)]
 pub(crate) struct Group {
     /// Those that can relay come first. The rest are guests: outlying sites, which only receive.
     pub members: Vec<NodeId>,
@@ -47,7 +48,7 @@ struct Seat {
     id: NodeId,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct Groups {
     pub all: Vec<Group>,
     /// The peers in no group, who get every body from the publisher.
