@@ -221,7 +221,14 @@ fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change
     let flood = match seat.trick {
         Some(Trick::SlowBranchTown) => vec![queue(router, lie_ns.min(SMALL_QUEUE_NS))],
         Some(Trick::SlowRouter) => vec![load(router)],
-        Some(Trick::SteadyQueue | Trick::QueueBehindSilence | Trick::NoParent | Trick::NothingBefore) => {
+        Some(
+            Trick::SteadyQueue
+            | Trick::QueueAsTenant
+            | Trick::TenantPlaysNeighbour
+            | Trick::QueueBehindSilence
+            | Trick::NoParent
+            | Trick::NothingBefore,
+        ) => {
             vec![queue(router, lie_ns)]
         }
         Some(Trick::QueueAbove) => vec![queue(above, lie_ns)],

@@ -24,6 +24,8 @@ const MAX_HELD: usize = 65_536;
 const MUTING_BURST: u32 = 8;
 const MUTING_GAP: Duration = Duration::from_millis(40);
 const MUTING_PACKETS: u32 = 300;
+/// How long a crowd answers truly, and then early.
+const TURN_NS: u64 = 4_000_000_000;
 /// What `creep` adds to the round trip each second: too little for a filter on sudden changes.
 pub(crate) const CREEP_PER_S: Duration = Duration::from_micros(100);
 
@@ -168,8 +170,10 @@ impl Host for Liar {
                 self.hold(now, None, forged);
             }
         }
-        let hurries =
-            matches!(trick, Some(Trick::CrowdAsHost | Trick::CrowdAsRouter | Trick::VictimsRouterHop));
+        let hurries = match trick {
+            Some(Trick::CrowdByTurns) => now.as_nanos() / TURN_NS % 2 == 1,
+            _ => matches!(trick, Some(Trick::CrowdAsHost | Trick::CrowdAsRouter | Trick::VictimsRouterHop)),
+        };
         self.hold(now + after, hurries.then(|| self.shortcut(prober)).flatten(), reply);
         Fate::Taken
     }

@@ -25,6 +25,8 @@ const PUBLISHERS_WEIGHED: usize = 32;
 const PREFIXES_TRIED: [usize; 2] = [6000, 200];
 const PANEL_PORTS_TRIED: u16 = 4096;
 const TOWN_LINK_NS: i64 = 2_000_000;
+/// How many colluders gather round one victim.
+const CROWD: usize = 4;
 const STAIRS: usize = 8;
 /// A narrower subnet has too few unused addresses to pose as routers.
 const ROOMY_PREFIX_LEN: u8 = 26;
@@ -85,6 +87,9 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
             rented: Vec::new(),
             shunned: Vec::new(),
         };
+        if seat.trick == Some(Trick::CrowdByTurns) {
+            seat.victim = victims[round / CROWD % victims.len()];
+        }
         if matches!(seat.trick, Some(Trick::DecoyNeighbour | Trick::DecoyBehindSilence)) {
             seat.pair_up(&seats, venue);
         }
@@ -223,7 +228,9 @@ impl Seat {
                 self.move_behind(network, stock);
                 network.route_block(host);
             }
-            TownInOneBlock => {
+            QueueAsTenant | TenantPlaysNeighbour if network.make_tenant(host) => {}
+            CrowdByTurns => self.move_to_subnet_behind(network.host(self.victim).router, network),
+            TownInOneBlock | QueueAsTenant | TenantPlaysNeighbour => {
                 self.move_behind(network, stock);
                 network.route_block_of(host, 24);
             }

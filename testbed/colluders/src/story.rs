@@ -3,10 +3,10 @@
 //! A colluder reads the model here only for what it could have measured beforehand: the routers on a
 //! path, their addresses and their delays.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use evencast_netmodel::{HostId, Network};
+use evencast_netmodel::{DEFAULT_PORT, HostId, Network};
 use ipnet::Ipv4Net;
 
 use crate::fiction::{Fiction, ForgedHop, link_peer};
@@ -81,7 +81,13 @@ impl Story {
                 if trick.forges_a_town()
                     || matches!(
                         trick,
-                        Block | TownInOneBlock | BorrowedInBlock | BlockOverLink | TwoBlocks | Staircase
+                        Block
+                            | TownInOneBlock
+                            | TenantPlaysNeighbour
+                            | BorrowedInBlock
+                            | BlockOverLink
+                            | TwoBlocks
+                            | Staircase
                     ) =>
             {
                 self.subnet(network).hosts().find(|&first| first != self.own(network))
@@ -95,7 +101,8 @@ impl Story {
     pub fn told_to(&self, prober: HostId, network: &Network, slowness: Duration) -> Fiction {
         let hops = self.hops(prober, network);
         let gateway = self.named_gateway(network);
-        let crowds = matches!(self.seat.trick, Some(Trick::CrowdAsHost | Trick::CrowdAsRouter));
+        let crowds =
+            matches!(self.seat.trick, Some(Trick::CrowdAsHost | Trick::CrowdAsRouter | Trick::CrowdByTurns));
         let behind = match hops.last() {
             _ if crowds => Duration::ZERO,
             Some(last) => slowness.max(last.behind + ACCESS_ROUND_TRIP),
@@ -202,6 +209,15 @@ impl Story {
             | TtlFirstSecondAddress
             | TruthToPanel
             | TruthToSenders => rented.collect(),
+            TenantPlaysNeighbour => {
+                let next_door =
+                    SocketAddrV4::new(Ipv4Addr::from_bits(self.own(network).to_bits() ^ 0x100), DEFAULT_PORT);
+                let hop = network.trace(prober, next_door).pop();
+                return hop
+                    .iter()
+                    .map(|hop| ForgedHop { address: hop.address, behind: Duration::ZERO })
+                    .collect();
+            }
             TownInOneBlock => {
                 let link = |nth: u32| {
                     Ipv4Addr::from_bits((self.own(network).to_bits() ^ 0x80) & !0x3f | (6 + 8 * nth))

@@ -98,6 +98,10 @@ pub enum Trick {
     /// A queue that grows a little each second.
     CreepingQueue,
 
+    /// Has a /24 routed to it by a border router that also leads to others, and holds a queue in its uplink.
+    QueueAsTenant,
+    /// The same, and it plays the real last hop that lies behind that border router.
+    TenantPlaysNeighbour,
     /// Holds a queue in the uplink of the router before its own.
     QueueAbove,
     /// Loads that router and its own, so that both are slow to answer.
@@ -155,6 +159,8 @@ pub enum Trick {
     CrowdAsHost,
     /// The same, in the name of the router that they share.
     CrowdAsRouter,
+    /// Several sit behind one victim's router, and by turns answer early, as if its route had shortened.
+    CrowdByTurns,
 
     /// Never admits to hearing its nearest post.
     DeafToPost,
@@ -210,11 +216,13 @@ impl Trick {
                 ExitFromABlock,
             ],
             Tactic::FalseIcmp => &[GuessTags, VictimsRouterHop],
-            Tactic::FloodRouter => &[SteadyQueue, SlowRouter, CreepingQueue],
+            Tactic::FloodRouter => {
+                &[SteadyQueue, SlowRouter, CreepingQueue, QueueAsTenant, TenantPlaysNeighbour]
+            }
             Tactic::HideShortening => &[HideShortening],
             Tactic::TwoFacedPath => &[TruthToPanel, TruthToSenders, SplitPanel],
             Tactic::FalseHints => &[UnusedGateway, DistantGateway, SecondAddressGateway],
-            Tactic::CrowdVictim => &[CrowdAsHost, CrowdAsRouter],
+            Tactic::CrowdVictim => &[CrowdAsHost, CrowdAsRouter, CrowdByTurns],
             Tactic::FarAddress => &[FarProxy, VictimsAddress],
             Tactic::OwnRouter => &[
                 LongLinkFirst,

@@ -133,6 +133,21 @@ impl Network {
         self.subnet(block).prefix
     }
 
+    /// Moves the host to a /24 that is routed to it by a border router of its own city. The rest of the /22 is
+    /// behind a last hop of that site. Returns false, and does nothing, if the profile has no such tenants.
+    pub fn make_tenant(&mut self, host: HostId) -> bool {
+        if self.profile.sites.is_none_or(|sites| sites.tenants == 0.0) {
+            return false;
+        }
+        let border = self.add_twin(self.way_in(self.city_of(host)));
+        self.routers[border.index()].behaviour = Behaviour::default();
+        let behind = self.add_router(Role::LastHop, border, NEW_UPLINK_NS);
+        let block = self.add_block(border, 24, |_| behind);
+        self.move_host(host, block);
+        self.subnets[block.index()].routed_to = Some(host);
+        true
+    }
+
     /// A second address, in a subnet and behind a router of its own. A private line joins it to `owner`.
     pub fn rent(&mut self, owner: HostId, city: CityId) -> HostId {
         let router = self.add_last_hop(city, NEW_UPLINK_NS);
