@@ -5,4 +5,5 @@ mod commands;
 mod hosts;
 mod keys;
 mod upgrade;
+mod signers;
 mod venue;
