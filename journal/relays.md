@@ -104,3 +104,38 @@ Simulated, 1,000 nodes, 20,000 orders/s of uneven flow, 8 sending threads, under
 docs/simulator.md has the rest. Relaying is not free: it adds 3 ms of delay, shows a batch's size that much early, and depends on other nodes' CPU.
 In the lab at 200 nodes, relays that were 3 ms behind stalled the busiest stream for up to 100 ms, to save 100 us of smear. So a small
 venue relays much less readily.
+
+## Crowded cities: spares, and a bypass that stays
+The section on small cities left groups of over 24 on the assumption that 15% of them withhold. A workload with 90 colluders and 40 honest members in
+Sao Paulo (9% of 1,000 nodes) broke it: a head start of 491 ms at p99, and 99.8 ms of harm. The bypass did not settle, because it shared a quarter of the wire
+by lot with every colluder who asked. The same assumption fails with no attack when a third of a metro loses power. For a batch of 3 pieces, 9 shards and
+57% of relays serving, a group goes short 4% of the time (computed).
+
+**What pushing alone can do.** Nobody knows which third of a group is honest, so a body survives only if about `3k + 7 sqrt(k) + 8` shards enter the city: 29 where there
+were 9. That bound is on the publisher. It need not fall on receivers, but any scheme that only pushes puts it there too: each would take 29 datagrams for a batch of three.
+
+| Option | Verdict |
+|---|---|
+| Push enough for any third, everywhere | Stateless, but 3.2 times the datagrams at every receiver, always. Not built. |
+| Pick relays by their record | Colluders serve until they strike, so it fails "at once". Not built. |
+| Relays from the whole venue, where 85% are honest | The far cities have nobody on their way, so it adds tens of milliseconds. Not built. |
+| Holders release spares when they themselves run short | A false shard cannot be told from a true one before the key, and colluders can feed the holders and starve one victim. It needs a signature or hashes in each shard. Not built. |
+| **Holders keep spares, and give them to whoever asks for the next 5 s** | One mechanism for silence, false shards, chosen victims and deaths. A spare is sealed, so asking gains nothing and needs no embargo. The first short body costs one round trip inside the city. |
+
+**The bypass.** A receiver keeps one debt for each publisher: the time that it has waited for bodies, 250 us for each body that needed a spare, and 1 ms for each request,
+less 50 us a body. At 15 ms it asks for a bypass. So relays can keep up at most 50 us of harm, and a group that lives on its spares is left before it fails. A bypassed peer leaves its
+group for good. There is no share of the wire to compete for: a locality of one's own already gave whole bodies, so the cap never bounded colluders, only their victims. What is left is a cap
+of 30% of the venue, the latest to ask first, for a mishap that makes everyone ask. Colluders and all whom they can starve are under a quarter.
+
+Simulated, `--estimator direct-ping`, one seed:
+
+| | Head start, p99 | Harm | Busiest node, Mbit/s |
+|---|---|---|---|
+| The Sao Paulo workload, `withhold`, at fd5f396 | 491 ms | 99.8 ms | 2,690 |
+| The same at 61ccbd0 | 262 us | 32 us | 2,685 |
+
+**Wrong guesses.**
+- That row flatters. Every withholder then asked for a bypass, which now took it out of its group, so the attack had disarmed itself. Half of them now stay, and `crowd-city` keeps all of its own in.
+- The forms that strike in fits did nothing at first, and I nearly believed it. They kept time by each node's monotonic clock, which the simulator starts at random, so they never struck together.
+- I checked for an overdue body only when the next key came, to save a timer. With nine tenths withholding the busy publishers were fair again in 1 s, but quiet ones each cost 19 ms once more. It has a timer now.
+- I wanted one failure to end relaying for all publishers at once. But a publisher can fake a failure, so one colluder could have put every honest publisher's whole audience on bypass. Each publisher is judged alone, and one that first sends a large batch later costs its victims one more spell.

@@ -4,6 +4,6 @@ mod changes;
 mod commands;
 mod hosts;
 mod keys;
-mod upgrade;
 mod signers;
+mod upgrade;
 mod venue;

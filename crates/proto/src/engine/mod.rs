@@ -23,7 +23,6 @@ use bytes::Bytes;
 use evencast_distance::{Estimator, Probe, Readiness};
 use evencast_types::{Instant, NodeId, Now, OrderId, PublicKey, Refusal, Roster};
 use rand::Rng;
-use rustc_hash::FxHashMap;
 
 use crate::confirm::attest::Attester;
 use crate::confirm::contest::Contests;
@@ -40,7 +39,7 @@ use crate::publish::planner::{Planner, RoutePolicy};
 use crate::publish::publisher::{Publisher, Signing};
 use crate::relay::locality::Locality;
 use crate::relay::spares::Spares;
-use crate::relay::supply::Supply;
+use crate::relay::supply::Supplies;
 use crate::repair::anti_entropy::AntiEntropy;
 use crate::repair::neighbours::Neighbours;
 use crate::repair::{Repair, Server};
@@ -121,8 +120,7 @@ pub struct Core<S: Suite, L> {
     publisher: Publisher,
     fleet: Fleet<S>,
     leases: Leases<S>,
-    /// For each publisher that has sent a key.
-    supplies: FxHashMap<NodeId, Supply>,
+    supplies: Supplies,
     spares: Spares,
     roster_notes: VecDeque<(NodeId, Vec<u8>)>,
     public: PublicKey,
@@ -166,7 +164,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             attester: Attester::default(),
             contests: Contests::default(),
             witnesses: Witnesses::new(now.mono),
-            supplies: FxHashMap::default(),
+            supplies: Supplies::default(),
             spares: Spares::default(),
             roster_notes: Default::default(),
             listed: false,
@@ -248,6 +246,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.sessions.timeout(),
             self.neighbours.timeout(&self.streams),
             self.locality.timeout(),
+            self.supplies.timeout(),
             self.repair.timeout(),
             self.server.timeout(),
             self.anti_entropy.timeout(),
@@ -262,6 +261,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub fn handle_timeout(&mut self, now: Now) {
         self.advance_publisher(now);
+        self.give_up_overdue_bodies(now.mono);
         if self.estimator.poll_timeout().is_some_and(|at| at <= now.mono) {
             self.estimator.handle_timeout(now.mono);
         }

@@ -14,9 +14,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// The batch, if this shard completes one whose key has come.
     pub(super) fn assemble_shard(&mut self, arrived: Now, shard: &Shard<'_>) -> Option<Batch> {
         let batch = self.assembly.handle_shard(arrived.mono, shard)?;
-        if let Some(supply) = self.supplies.get_mut(&shard.publisher) {
-            supply.handle_late_body(arrived.mono, batch.header().end());
-        }
+        self.supplies.handle_late_body(arrived.mono, shard.publisher, batch.header().end());
         Some(batch)
     }
 
@@ -30,10 +28,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         };
         // A node that has just started has no sessions with its relays yet.
         if self.has_started {
-            let requests = self.supplies.entry(publisher).or_default().handle_key(now, key.end, body);
+            let requests = self.supplies.handle_key(now, publisher, key.end, body);
             if requests.bypass {
-                self.context.counters.bypasses_asked += 1;
-                self.context.send(publisher, &Frame::Bypass {});
+                self.ask_for_bypass(publisher);
             }
             if requests.spares && self.context.admission.has_plenty(now, publisher, Account::Relaying) {
                 self.context.counters.spares_asked += 1;
@@ -45,8 +42,19 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// A publisher that has restarted has forgotten who bypasses its relays.
     pub(super) fn renew_bypass(&mut self, publisher: NodeId) {
-        if self.supplies.get(&publisher).is_some_and(|supply| supply.is_bypassed()) {
-            self.context.send(publisher, &Frame::Bypass {});
+        if self.supplies.is_bypassed(publisher) {
+            self.ask_for_bypass(publisher);
         }
+    }
+
+    pub(super) fn give_up_overdue_bodies(&mut self, now: Instant) {
+        while let Some(publisher) = self.supplies.poll_overdue(now) {
+            self.ask_for_bypass(publisher);
+        }
+    }
+
+    fn ask_for_bypass(&mut self, publisher: NodeId) {
+        self.context.counters.bypasses_asked += 1;
+        self.context.send(publisher, &Frame::Bypass {});
     }
 }

@@ -3,10 +3,12 @@
 //! It asks its group for their spares, which takes one round trip inside a city. If that costs it more
 //! than a trifle, it asks the publisher to bypass the relays, and it never goes back to them.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 use rand::seq::IndexedRandom;
+use rustc_hash::FxHashMap;
 
 use crate::context::Context;
 use crate::relay::locality::{LONGEST_REACH, METRO_RTT};
@@ -37,7 +39,7 @@ pub(crate) enum Body {
 
 /// How one publisher's relays have served this node.
 #[derive(Default)]
-pub(crate) struct Supply {
+struct Supply {
     debt: Duration,
     /// The end of the oldest batch that waits for its body, and when its key came.
     waiting: Option<(u64, Instant)>,
@@ -45,48 +47,82 @@ pub(crate) struct Supply {
     asked_for_bypass: Option<Instant>,
 }
 
-/// What to ask for, and of whom.
+/// What to ask for.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Requests {
     pub spares: bool,
     pub bypass: bool,
 }
 
-impl Supply {
-    pub fn is_bypassed(&self) -> bool {
-        self.asked_for_bypass.is_some()
+#[derive(Default)]
+pub(crate) struct Supplies {
+    by_publisher: FxHashMap<NodeId, Supply>,
+    /// Each wait, the oldest first. Those that have ended are dropped when they would be overdue.
+    waits: VecDeque<(Instant, NodeId)>,
+}
+
+impl Supplies {
+    pub fn is_bypassed(&self, publisher: NodeId) -> bool {
+        self.by_publisher.get(&publisher).is_some_and(|supply| supply.asked_for_bypass.is_some())
     }
 
-    pub fn handle_key(&mut self, now: Instant, end: u64, body: Body) -> Requests {
-        if let Some((oldest, _)) = self.waiting.filter(|&(_, since)| now - since >= DEBT_TO_BYPASS) {
-            self.handle_late_body(now, oldest);
-        }
+    pub fn handle_key(&mut self, now: Instant, publisher: NodeId, end: u64, body: Body) -> Requests {
+        let supply = self.by_publisher.entry(publisher).or_default();
         match body {
-            Body::Whole => {}
-            Body::WholeBySpares => self.debt += SPARE_DEBT,
-            Body::Short => self.waiting = self.waiting.or(Some((end, now))),
+            Body::WholeBySpares => supply.debt += SPARE_DEBT,
+            Body::Short if supply.waiting.is_none() => {
+                supply.waiting = Some((end, now));
+                self.waits.push_back((now, publisher));
+            }
+            Body::Whole | Body::Short => {}
         }
-        let bypass = self.debt >= DEBT_TO_BYPASS
-            && self.asked_for_bypass.is_none_or(|asked| now - asked >= REPEAT_AFTER);
-        if bypass {
-            (self.debt, self.asked_for_bypass) = (Duration::ZERO, Some(now));
-        }
-        self.debt = self.debt.saturating_sub(FORGIVEN);
+        let bypass = supply.asks_for_bypass(now);
+        supply.debt = supply.debt.saturating_sub(FORGIVEN);
         let asks_after = if body == Body::Short { REPEAT_AFTER } else { RENEW_AFTER };
         let spares = body != Body::Whole
-            && !self.is_bypassed()
-            && self.asked_for_spares.is_none_or(|asked| now - asked >= asks_after);
+            && supply.asked_for_bypass.is_none()
+            && supply.asked_for_spares.is_none_or(|asked| now - asked >= asks_after);
         if spares {
-            (self.debt, self.asked_for_spares) = (self.debt + ASKING_DEBT, Some(now));
+            (supply.debt, supply.asked_for_spares) = (supply.debt + ASKING_DEBT, Some(now));
         }
         Requests { spares, bypass }
     }
 
     /// Shards have completed the batch up to `end`, after its key.
-    pub fn handle_late_body(&mut self, now: Instant, end: u64) {
-        if let Some((_, since)) = self.waiting.take_if(|&mut (oldest, _)| oldest == end) {
-            self.debt += (now - since).min(DEBT_TO_BYPASS);
+    pub fn handle_late_body(&mut self, now: Instant, publisher: NodeId, end: u64) {
+        let Some(supply) = self.by_publisher.get_mut(&publisher) else { return };
+        if let Some((_, since)) = supply.waiting.take_if(|&mut (oldest, _)| oldest == end) {
+            supply.debt += now - since;
         }
+    }
+
+    pub fn timeout(&self) -> Instant {
+        self.waits.front().map_or(Instant::NEVER, |&(since, _)| since + DEBT_TO_BYPASS)
+    }
+
+    /// A publisher whose body is overdue, and who is to be asked for a bypass.
+    pub fn poll_overdue(&mut self, now: Instant) -> Option<NodeId> {
+        loop {
+            let (since, publisher) = self.waits.pop_front_if(|(since, _)| now >= *since + DEBT_TO_BYPASS)?;
+            let supply = self.by_publisher.get_mut(&publisher).expect("a wait has its supply");
+            if supply.waiting.take_if(|(_, began)| *began == since).is_some() {
+                supply.debt += DEBT_TO_BYPASS;
+                if supply.asks_for_bypass(now) {
+                    return Some(publisher);
+                }
+            }
+        }
+    }
+}
+
+impl Supply {
+    fn asks_for_bypass(&mut self, now: Instant) -> bool {
+        let asks = self.debt >= DEBT_TO_BYPASS
+            && self.asked_for_bypass.is_none_or(|asked| now - asked >= REPEAT_AFTER);
+        if asks {
+            (self.debt, self.asked_for_bypass) = (Duration::ZERO, Some(now));
+        }
+        asks
     }
 }
 
@@ -112,12 +148,12 @@ mod tests {
 
     /// The number of the first of 10,000 bodies at which a bypass is asked for.
     fn bypass_at(fate: impl Fn(u32) -> (Body, Option<Duration>)) -> Option<u32> {
-        let mut supply = Supply::default();
+        let (mut supply, publisher) = (Supplies::default(), NodeId(0));
         (0..10_000).find(|&count| {
             let (now, (body, late_by)) = (Instant::ZERO + EVERY * count, fate(count));
-            let requests = supply.handle_key(now, count.into(), body);
-            late_by.inspect(|&wait| supply.handle_late_body(now + wait, count.into()));
-            requests.bypass
+            let requests = supply.handle_key(now, publisher, count.into(), body);
+            late_by.inspect(|&wait| supply.handle_late_body(now + wait, publisher, count.into()));
+            requests.bypass || supply.poll_overdue(now).is_some()
         })
     }
 

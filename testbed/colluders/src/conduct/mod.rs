@@ -67,9 +67,9 @@ impl Cheat {
         })
     }
 
-    fn withholds(&self, now: Instant, from: NodeId) -> bool {
+    fn withholds(&self, now: Now, from: NodeId) -> bool {
         match self.famine {
-            Some(famine) => self.plot.plays(Tactic::CrowdCity) && starve::starves(famine, now, from),
+            Some(famine) => self.plot.plays(Tactic::CrowdCity) && starve::starves(famine, now.wall, from),
             None => self.plot.plays(Tactic::Withhold),
         }
     }
@@ -107,7 +107,7 @@ impl<S: Suite> Conduct<S> for Cheat {
             Output::Frames { frames, .. }
                 if self.forger.has_stuffed()
                     && frames_in(&frames).any(|it| shows_batch_of(self.node, &it)) => {}
-            Output::Frames { to, frames } if self.withholds(now.mono, to) => {
+            Output::Frames { to, frames } if self.withholds(now, to) => {
                 let frames = withhold::spoil(&frames, self.node, self.manner);
                 out.extend((!frames.is_empty()).then_some(Output::Frames { to, frames }));
             }

@@ -1,6 +1,6 @@
 //! `crowd-city`: staying in the group as a relay, and failing it as its [`Famine`] says.
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{NodeId, WallTime};
 
 use crate::crowd::Famine;
 
@@ -9,7 +9,7 @@ const PATIENCE_MS: u64 = 5_500;
 const STRIKE_MS: u64 = 100;
 
 /// All colluders keep one time, as their private lines allow.
-pub(super) fn starves(famine: Famine, now: Instant, peer: NodeId) -> bool {
+pub(super) fn starves(famine: Famine, now: WallTime, peer: NodeId) -> bool {
     let now_ms = now.as_nanos() / 1_000_000;
     match famine {
         Famine::Steady | Famine::Total => true,
