@@ -43,7 +43,7 @@ impl Inlet {
 
     /// False if the kernel refused it.
     pub fn deliver(&self, packet: &[u8], wall_ns: u64) -> bool {
-        let frame = packets::frame(INNER_MAC, [0x02, 0, 0, 0, 0, 0], packet);
+        let frame = packets::frame(INNER_MAC, packets::NOBODY, packet);
         let (socket, stamp) = (self.socket.as_raw_fd(), [ControlMessage::TxTime(&wall_ns)]);
         sendmsg(socket, &[IoSlice::new(&frame)], &stamp, MsgFlags::empty(), Some(&self.outer)).is_ok()
     }

@@ -85,8 +85,7 @@ pub fn pairs(
         let last_link = path.last().map_or(out.delay, |step| step.delay);
         let routers = path.iter().rev().map(|step| step.to).chain([near.router()]);
         // A flood spares echoes, which is all that a known subnet needs.
-        let is_mute =
-            |router: MachineId| plan[router].is_silent || !is_vouched && world.flooded.contains(&router);
+        let is_mute = |router: MachineId| plan[router].is_silent || !is_vouched && plan.is_flooded(router);
         pairs.push(Pair {
             publisher: plan[from].name.clone(),
             reader: plan[member.host].name.clone(),

@@ -27,4 +27,5 @@ pub use rig::Rig;
 pub use sounding::{Leak, flood_leak};
 pub use trial::{Facts, Outcome, Trial, try_venue};
 pub use trick::Trick;
+pub use wires::Toll;
 pub use world::{Fact, Member, PORT, World};

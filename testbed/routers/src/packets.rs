@@ -9,6 +9,8 @@ const IPV4: [u8; 2] = [0x08, 0x00];
 const ARP: [u8; 2] = [0x08, 0x06];
 /// What Linux starts a packet with.
 pub const FULL_TTL: u8 = 64;
+/// The source of a frame that the rig makes.
+pub const NOBODY: Mac = [0x02, 0, 0, 0, 0, 0];
 const ECHO_REQUEST: u8 = 8;
 
 pub fn frame(to: Mac, from: Mac, packet: &[u8]) -> Vec<u8> {

@@ -64,12 +64,13 @@ pub enum Block {
 }
 
 /// Packets with forged sources that expire at one router, and so use up its errors for those sources.
+/// They appear on its first link, which spares the wires their way there.
 #[derive(Clone, Debug)]
 pub struct Flood {
-    pub from: MachineId,
+    pub router: MachineId,
     pub sources: Vec<Ipv4Addr>,
+    /// Any address that the router would pass on.
     pub toward: Ipv4Addr,
-    pub ttl: u8,
     /// Between two packets with one source.
     pub gap: Duration,
 }
@@ -129,6 +130,10 @@ impl Plan {
     pub fn routers_above(&self, router: MachineId) -> impl Iterator<Item = MachineId> {
         let links = self.ports_of(router).map(|(link, _)| &self[link]).filter(|link| link.metric.is_some());
         links.map(Segment::router).filter(move |&upper| upper != router)
+    }
+
+    pub fn is_flooded(&self, router: MachineId) -> bool {
+        self.floods.iter().any(|flood| flood.router == router)
     }
 
     /// The LAN by which a host sends, and its port there.

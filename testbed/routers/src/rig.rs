@@ -11,7 +11,7 @@ use ipnet::Ipv4Net;
 use crate::inlet::Inlet;
 use crate::plan::{Block, Machine, MachineId, Plan};
 use crate::routing::steps_toward;
-use crate::wires::{Carrier, Jack, Wires};
+use crate::wires::{Carrier, Jack, Toll, Wires};
 
 /// It lasts until it is dropped.
 pub struct Rig {
@@ -29,10 +29,8 @@ impl Rig {
         for ((index, namespace), script) in machines.iter().enumerate().zip(scripts(plan)) {
             let (machine, inside) = (MachineId(index), Netlink::open(namespace)?);
             inside.set_up(LinkIndex::LOOPBACK)?;
-            for (segment, _) in plan.ports_of(machine) {
-                let place = plan[segment].ports.iter().position(|port| port.machine == machine);
-                let (jack, name) =
-                    (Jack(segment.0, place.expect("it is there")), format!("eth{}", segment.0));
+            for jack in Jack::all_of(plan, machine) {
+                let name = format!("eth{}", jack.0);
                 let outer = at_hub.add_veth(&format!("wire{}", links.len()), &name, namespace)?;
                 let inner = inside.index_of(&name)?;
                 inside.set_mac(inner, jack.mac())?;
@@ -54,8 +52,7 @@ impl Rig {
         &self.machines[machine.0]
     }
 
-    /// How many frames the rig itself lost.
-    pub fn finish(mut self) -> u64 {
+    pub fn finish(mut self) -> Toll {
         self.wires.stop()
     }
 }

@@ -65,20 +65,19 @@ pub struct Leak {
     pub echoes: u32,
 }
 
-/// Probes one router about once a second from each of `probers` addresses, while a host behind it sends
+/// Probes one router about once a second from each of `probers` addresses, while it gets
 /// `per_s` expiring packets a second in the name of each.
 pub fn flood_leak(per_s: u32, probers: u8, rounds: u32) -> anyhow::Result<Leak> {
     let mut plan = Plan::default();
-    let (router, prober, flooder) =
-        (plan.add_router("router", 0), plan.add_host("prober"), plan.add_host("flooder"));
-    let at = |lan: u8, number: u8| Ipv4Addr::new(240, lan, 0, number);
-    let sources: Vec<_> = (0..probers).map(|number| at(0, 2 + number)).collect();
-    for (number, host, addresses) in [(0, prober, sources.clone()), (1, flooder, vec![at(1, 2)])] {
-        let lan = plan.add_lan(router, Ipv4Net::new_assert(at(number, 0), 24), at(number, 1));
-        plan.join(lan, host, addresses, Duration::ZERO);
-    }
+    let (router, prober) = (plan.add_router("router", 0), plan.add_host("prober"));
+    let at = |number: u8| Ipv4Addr::new(240, 0, 0, number);
+    let (sources, beyond): (Vec<_>, _) =
+        ((0..probers).map(|number| at(2 + number)).collect(), Ipv4Addr::new(240, 1, 0, 2));
+    let lan = plan.add_lan(router, Ipv4Net::new_assert(at(0), 24), at(1));
+    plan.join(lan, prober, sources.clone(), Duration::ZERO);
+    plan.add_lan(router, Ipv4Net::new_assert(beyond, 24).trunc(), Ipv4Addr::new(240, 1, 0, 1));
     let gap = Duration::from_secs(1) / per_s;
-    plan.floods.push(Flood { from: flooder, sources: sources.clone(), toward: at(0, 2), ttl: 1, gap });
+    plan.floods.push(Flood { router, sources: sources.clone(), toward: beyond, gap });
     let rig = Rig::build(&plan)?;
     let mut socket = open_on(&rig, prober)?;
     // Until the flood has used up each source's burst.
@@ -89,9 +88,9 @@ pub fn flood_leak(per_s: u32, probers: u8, rounds: u32) -> anyhow::Result<Leak> 
     for &source in sources.iter().cycle().take(sources.len() * rounds as usize) {
         leak.probes += 1;
         let sequence = (leak.probes % 30_000 * 2 + 1) as u16;
-        let echo = packets::echo(source, at(0, 1), FULL_TTL, sequence);
+        let echo = packets::echo(source, at(1), FULL_TTL, sequence);
         leak.echoes += u32::from(sound(&mut socket, &echo, Duration::from_secs(1))?.is_some());
-        let probe = packets::echo(source, at(1, 2), 1, sequence + 1);
+        let probe = packets::echo(source, beyond, 1, sequence + 1);
         leak.errors += u32::from(sound(&mut socket, &probe, turn)?.is_some());
         std::thread::sleep(turn.mul_f64(rand::random()));
     }

@@ -14,6 +14,7 @@ use crate::judge::{self, Figures, Pair, Reading};
 use crate::rig::Rig;
 use crate::sounding;
 use crate::trick::Trick;
+use crate::wires::Toll;
 use crate::world::{Fact, World};
 
 /// Every honest node must take orders this long after the start.
@@ -57,12 +58,14 @@ pub struct Outcome {
     pub figures: Figures,
     /// The most by which a round trip across the rig differed from the plan's.
     pub rig_error_us: u64,
-    pub rig_lost_frames: u64,
+    pub rig_frames: Toll,
     /// What `evencast venue suggest` printed, if it was asked.
     pub suggestions: Value,
     /// Empty if the venue was fair.
     pub faults: Vec<String>,
     pub pairs: Vec<Pair>,
+    /// Each node's own, at the end.
+    pub statuses: Vec<Value>,
 }
 
 pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
@@ -95,11 +98,15 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         let verdict = |id: usize| peers.as_array()?.iter().find(|peer| peer["id"] == id).cloned();
         pairs.extend(judge::pairs(&world, facts, publisher, &readings, |id| verdict(id).unwrap_or_default()));
     }
-    let is_told = |id| daemons.page(id, "/status").is_some_and(|it| it["served"]["late_because"].is_string());
+    let statuses: Vec<_> =
+        (0..world.members.len()).map(|id| daemons.page(id, "/status").unwrap_or_default()).collect();
+    let is_told = |id: usize| statuses[id]["served"]["late_because"].is_string();
     let figures = Figures::of(&world, &pairs, &readings, is_told);
     let mut faults = figures.faults(trial.facts != Facts::None);
     if start.is_none_or(|start| start > START_LIMIT) {
-        faults.insert(0, format!("it does not start in {START_LIMIT:?}"));
+        let idle = honest.iter().filter(|id| !publishers.contains(id));
+        let names: String = idle.map(|&id| format!(" {}", world.plan[world.members[id].host].name)).collect();
+        faults.insert(0, format!("no start in {START_LIMIT:?}{names}"));
     } else if pairs.len() < honest.len() * (world.members.len() - 1) {
         faults.insert(0, "some members read nothing from some publishers".into());
     }
@@ -114,10 +121,11 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         fair_s: fair.map(|span| span.as_secs_f64()),
         figures,
         rig_error_us: rig_error.as_micros() as u64,
-        rig_lost_frames: rig.finish(),
+        rig_frames: rig.finish(),
         suggestions,
         faults,
         pairs,
+        statuses,
     })
 }
 

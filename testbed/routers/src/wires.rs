@@ -17,8 +17,9 @@ use evencast_sys::host::clock;
 
 use crate::inlet::Inlet;
 use crate::packets;
-use crate::plan::{MachineId, Plan, Port};
+use crate::plan::{Flood, MachineId, Plan, Port, Segment};
 
+const OVERDUE_NS: u64 = 50_000_000;
 const LONGEST_SLEEP_NS: u64 = 50_000_000;
 
 /// A port, by its segment's place in the plan and its own in the segment.
@@ -26,6 +27,14 @@ const LONGEST_SLEEP_NS: u64 = 50_000_000;
 pub struct Jack(pub usize, pub usize);
 
 impl Jack {
+    pub fn all_of(plan: &Plan, machine: MachineId) -> impl Iterator<Item = Self> {
+        let place = move |segment: &Segment| segment.ports.iter().position(|port| port.machine == machine);
+        plan.segments
+            .iter()
+            .enumerate()
+            .filter_map(move |(index, segment)| Some(Self(index, place(segment)?)))
+    }
+
     pub fn mac(self) -> Mac {
         let [high, low] = (self.0 as u16).to_be_bytes();
         [0x02, 0xed, 0, high, low, self.1 as u8]
@@ -60,13 +69,22 @@ pub struct Carrier {
     waiting: BinaryHeap<Reverse<(u64, MachineId, Vec<u8>)>>,
     /// When each of the plan's floods next sends.
     floods_ns: Vec<u64>,
-    lost: u64,
+    toll: Toll,
+}
+
+/// What the rig itself did to the traffic.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct Toll {
+    pub delivered: u64,
+    /// These came so long after their stamps that a daemon may have ignored the stamp.
+    pub overdue: u64,
+    pub lost: u64,
 }
 
 /// Carries frames until it is dropped.
 pub struct Wires {
     stop: Arc<AtomicBool>,
-    thread: Option<JoinHandle<u64>>,
+    thread: Option<JoinHandle<Toll>>,
 }
 
 impl Wires {
@@ -77,15 +95,14 @@ impl Wires {
             while !stopped.load(Ordering::Relaxed) {
                 carrier.turn();
             }
-            carrier.lost + carrier.ring.take_dropped().unwrap_or(0)
+            Toll { lost: carrier.toll.lost + carrier.ring.take_dropped().unwrap_or(0), ..carrier.toll }
         });
         Self { stop, thread: Some(thread) }
     }
 
-    /// How many frames the rig itself lost.
-    pub fn stop(&mut self) -> u64 {
+    pub fn stop(&mut self) -> Toll {
         self.stop.store(true, Ordering::Relaxed);
-        self.thread.take().and_then(|thread| thread.join().ok()).unwrap_or(0)
+        self.thread.take().and_then(|thread| thread.join().ok()).unwrap_or_default()
     }
 }
 
@@ -117,7 +134,7 @@ impl Carrier {
             floods_ns: vec![0; plan.floods.len()],
             sent: VecDeque::new(),
             waiting: BinaryHeap::new(),
-            lost: 0,
+            toll: Toll::default(),
             plan,
             links,
             inlets,
@@ -131,7 +148,9 @@ impl Carrier {
         while self.waiting.peek().is_some_and(|Reverse((due_ns, ..))| *due_ns <= wall_ns()) {
             let Reverse((due_ns, machine, packet)) = self.waiting.pop().expect("one is due");
             let handed_ns = wall_ns();
-            self.lost += u64::from(!self.inlets[&machine].deliver(&packet, due_ns));
+            self.toll.delivered += 1;
+            self.toll.overdue += u64::from(handed_ns > due_ns + OVERDUE_NS);
+            self.toll.lost += u64::from(!self.inlets[&machine].deliver(&packet, due_ns));
             self.collect(Some(Cause { machine, due_ns, handed_ns }));
             self.carry_all();
         }
@@ -166,22 +185,19 @@ impl Carrier {
     }
 
     fn flood(&mut self) {
-        let now_ns = wall_ns();
-        for (flood, next_ns) in self.plan.floods.iter().zip(&mut self.floods_ns).filter(|it| *it.1 <= now_ns)
-        {
+        for index in 0..self.plan.floods.len() {
+            let now_ns = wall_ns();
+            if self.floods_ns[index] > now_ns {
+                continue;
+            }
+            let Flood { router, sources, toward, gap } = self.plan.floods[index].clone();
             // Uneven gaps, or a prober with a steady pace would always get through, or never.
-            *next_ns = now_ns + nanos(flood.gap.mul_f64(rand::random_range(0.5..1.5)));
-            let (lan, _) = self.plan.ports_of(flood.from).next().expect("a flooder is on a LAN");
-            let place = self.plan[lan].ports.iter().position(|port| port.machine == flood.from);
-            let from = Jack(lan.0, place.expect("it has a port there"));
-            self.sent.extend(flood.sources.iter().map(|&source| {
-                let packet = packets::echo(source, flood.toward, flood.ttl, 0);
-                Sent {
-                    from,
-                    wall_ns: now_ns,
-                    frame: packets::frame(Jack(lan.0, 0).mac(), from.mac(), &packet),
-                }
-            }));
+            self.floods_ns[index] = now_ns + nanos(gap.mul_f64(rand::random_range(0.5..1.5)));
+            let to = Jack::all_of(&self.plan, router).next().expect("a router has a link");
+            for source in sources {
+                let packet = packets::echo(source, toward, 1, 0);
+                self.hand_over(to, now_ns, &packets::frame(to.mac(), packets::NOBODY, &packet));
+            }
         }
     }
 
@@ -228,7 +244,7 @@ impl Carrier {
 
     fn hand_over(&mut self, to: Jack, due_ns: u64, frame: &[u8]) {
         let cause = Cause { machine: self.port(to).machine, due_ns, handed_ns: wall_ns() };
-        self.lost += self.sender.send([(self.links[&to], frame)]) as u64;
+        self.toll.lost += self.sender.send([(self.links[&to], frame)]) as u64;
         self.collect(Some(cause));
     }
 }

@@ -35,8 +35,6 @@ pub struct World {
     /// A member's place here is its id.
     pub members: Vec<Member>,
     pub facts: Vec<Fact>,
-    /// The routers whose errors are flooded away.
-    pub flooded: Vec<MachineId>,
     /// What was drawn, in words.
     pub shapes: Vec<&'static str>,
     pub seed: [u8; 32],
@@ -78,7 +76,7 @@ impl fmt::Display for World {
                 let states = [
                     ("silent", machine.is_silent),
                     ("ignores ping", machine.ignores_ping),
-                    ("flooded", self.flooded.contains(&port.machine)),
+                    ("flooded", self.plan.is_flooded(port.machine)),
                 ];
                 states.iter().filter(|state| state.1).try_for_each(|(state, _)| write!(f, ", {state}"))?;
                 if let Some(liar) = &port.liar {

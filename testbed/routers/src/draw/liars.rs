@@ -11,7 +11,6 @@ use rand::seq::IteratorRandom;
 use super::seats::Gateway;
 use super::{Draw, Layout};
 use crate::plan::{Block, Flood, MachineId, SegmentId};
-use crate::routing;
 use crate::trick::{Move, Trick};
 use crate::world::{Member, PORT};
 
@@ -57,7 +56,7 @@ impl Draw {
             let port = self.world.plan[lan].ports.last_mut().expect("the liar has just joined");
             (port.queue, port.liar, claimed) = (behind, Some(fiction), gateway);
         }
-        self.press(&trick, host, router);
+        self.press(&trick, router);
         self.world.members.push(Member { host, address, gateway: Some(claimed), trick: Some(trick) });
     }
 
@@ -140,7 +139,7 @@ impl Draw {
         [LIE, FORGED_LINK, FORGED_LINK].map(build).to_vec()
     }
 
-    fn press(&mut self, trick: &Trick, host: MachineId, router: MachineId) {
+    fn press(&mut self, trick: &Trick, router: MachineId) {
         let honest = self.world.members.iter().filter(|member| member.trick.is_none());
         let victim = honest.choose(&mut self.lots).expect("most members are honest").host;
         let plan = &mut self.world.plan;
@@ -164,26 +163,18 @@ impl Draw {
             flooded.push(victims_router);
             flooded.extend(plan.routers_above(victims_router).take(self.lots.random_range(0..=1)));
         }
-        flooded.into_iter().for_each(|router| self.flood(host, router));
+        flooded.into_iter().for_each(|router| self.flood(router));
     }
 
-    fn flood(&mut self, from: MachineId, router: MachineId) {
+    fn flood(&mut self, router: MachineId) {
         let world = &mut self.world;
-        let path = routing::path(&world.plan, world.plan.seat_of(from).0.router(), router);
-        let sources = world.members.iter().filter(|it| it.trick.is_none()).map(|it| it.address).collect();
-        // An address that is routed through that router, so that no ECMP choice can miss it.
-        let toward = Ipv4Addr::new(242, 0, (router.0 >> 8) as u8, router.0 as u8);
-        if !world.flooded.contains(&router) {
-            let lan = world.plan.ports_of(router).next().expect("it has a link").0;
-            let via = world.plan[lan]
-                .ports
-                .iter()
-                .find(|port| port.machine != router)
-                .expect("it has two ends")
-                .addresses[0];
-            world.plan.blocks.push(Block::Routed { prefix: toward.into(), router, via });
-            world.flooded.push(router);
+        if world.plan.is_flooded(router) {
+            return;
         }
-        world.plan.floods.push(Flood { from, sources, toward, ttl: path.len() as u8 + 1, gap: FLOOD_GAP });
+        let sources = world.members.iter().filter(|it| it.trick.is_none()).map(|it| it.address).collect();
+        let (link, own) = world.plan.ports_of(router).next().expect("it has a link");
+        let mut ends = world.plan[link].prefix.hosts();
+        let toward = ends.find(|&end| end != own.addresses[0]).expect("a link has two ends");
+        world.plan.floods.push(Flood { router, sources, toward, gap: FLOOD_GAP });
     }
 }
