@@ -29,7 +29,7 @@ pub(crate) const HANDSHAKE: Cost = Account::Handshake.pays(300_000);
 
 /// What is known before the frame is handled. There is no wildcard here, so a frame without a cost does not compile.
 pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
-    use Account::{Hearsay, Relaying, Requests};
+    use Account::{Proofs, Relaying, Requests};
     match frame {
         Frame::Copy { .. } | Frame::Repair { .. } | Frame::Shard { .. } => Requests.pays(450),
         Frame::Key { .. } => Relaying.pays(2_000),
@@ -56,7 +56,7 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Countersigned { .. } | Frame::Stance { .. } => Requests.pays(2_000),
         Frame::Testimony { .. } => Requests.pays(10_000),
         Frame::Contest { .. } | Frame::Inquire { .. } => Requests.pays(60_000),
-        Frame::Fork { .. } => Hearsay.pays(6_000),
+        Frame::Fork { .. } => Proofs.pays(6_000),
     }
 }
 
@@ -71,7 +71,7 @@ pub(crate) fn of_reading(batch_bytes: usize) -> Cost {
 }
 
 /// Checking a proof's two signatures.
-pub(crate) const PROOF: Cost = Account::Hearsay.pays(150_000);
+pub(crate) const PROOF: Cost = Account::Proofs.pays(150_000);
 
 /// A false signature is tried against every key of its publisher, the slow way.
 pub(crate) fn of_bad_signature(timed: bool, batch_bytes: usize) -> Cost {

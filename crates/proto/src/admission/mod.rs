@@ -25,8 +25,10 @@ pub(crate) enum Account {
     Handshake,
     /// Checks of the peer's own timed batches that came to nothing.
     Timed,
-    /// Checks of what it passes on from others.
+    /// The same, for the batches that it is asked for.
     Hearsay,
+    /// Checks of the proofs of forks that it passes on.
+    Proofs,
     /// Passing its shards on, and asking for those that are missing. Its well-signed batches earn credit here.
     Relaying,
     Requests,
@@ -36,7 +38,7 @@ pub(crate) enum Account {
 struct Budget {
     /// Split evenly among the members.
     shares: u64,
-    /// More, for each of the few peers that this node repairs with.
+    /// More, for each of the few near peers that the roster's seed has drawn to repair with this node.
     neighbour: u64,
     pool: u64,
     /// How far a peer may run ahead of its share.
@@ -44,14 +46,14 @@ struct Budget {
 }
 
 impl Account {
-    const COUNT: usize = 5;
+    const COUNT: usize = 6;
 
     const fn budget(self) -> Budget {
         let (shares, neighbour, pool, burst_us) = match self {
             Self::Handshake => (40_000, 0, 2_000, 600),
-            Self::Timed | Self::Hearsay => (10_000, 0, 2_000, 500),
+            Self::Timed | Self::Hearsay | Self::Proofs => (10_000, 0, 2_000, 500),
             Self::Relaying => (20_000, 0, 5_000, 1_000),
-            Self::Requests => (50_000, 1_500, 5_000, 300),
+            Self::Requests => (50_000, 4_000, 5_000, 300),
         };
         Budget { shares, neighbour, pool, burst: Duration::from_micros(burst_us) }
     }
@@ -72,6 +74,13 @@ pub(crate) struct Payer {
     pub is_neighbour: bool,
     /// How many members there are to share with.
     pub members: usize,
+}
+
+/// The peer that has sent a fetch.
+#[derive(Clone, Copy)]
+pub(crate) struct Asker {
+    pub payer: Payer,
+    pub is_follower: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -121,6 +130,10 @@ impl Admission {
         let owed = work.saturating_sub(balance.credit);
         balance.credit = balance.credit.saturating_sub(work);
         balance.share.charge(now, budget.time_to_gain(owed, payer));
+    }
+
+    pub fn is_within_share(&self, now: Instant, payer: Payer, account: Account) -> bool {
+        self.ledgers[account as usize].source(now, payer, &account.budget()) == Some(Source::Share)
     }
 
     /// As `allows`, for work so large that no share should be overdrawn by it.

@@ -72,7 +72,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn payer(&self, peer: NodeId) -> Payer {
-        let is_neighbour = self.neighbours.feeders().chain(self.neighbours.followers()).any(|id| id == peer);
+        let is_neighbour = self.neighbours.feeders().chain(self.neighbours.near()).any(|id| id == peer);
         Payer { is_neighbour, ..self.context.payer(peer) }
     }
 }

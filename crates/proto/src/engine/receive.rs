@@ -3,7 +3,7 @@
 use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
-use crate::admission::{Account, cost};
+use crate::admission::{Account, Asker, cost};
 use crate::context::Guest;
 use crate::crypto::Suite;
 use crate::post::PostNumber;
@@ -104,7 +104,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
             Frame::Fetch { fetch } if self.context.has_chain(fetch.publisher) => {
                 self.neighbours.name_due(now, &mut self.streams);
-                let asker = self.payer(from);
+                let is_follower = self.neighbours.followers().any(|id| id == from);
+                let asker = Asker { payer: self.payer(from), is_follower };
                 self.server.handle_fetch(now, &mut self.context, &self.streams, asker, fetch);
             }
             Frame::Fetched { fetched } => self.repair.handle_fetched(now, from, fetched),

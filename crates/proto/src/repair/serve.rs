@@ -1,6 +1,6 @@
-//! Answers other nodes' fetches from the log. Answers go a slice at a time, within one total for all peers,
-//! and whoever has had least goes first. A fetch for a batch that is named but not yet released waits here
-//! until it is.
+//! Answers other nodes' fetches from the log, a slice at a time. A peer within its share gets its first slice
+//! at once. The rest keep to one total for all peers, and whoever has had least goes first. A fetch for a batch
+//! that is named but not yet released waits here until it is.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 
+use crate::admission::cost::{self, Cost};
 use crate::admission::fair_queue::FairQueue;
 use crate::admission::pace::Pace;
-use crate::admission::{Payer, cost};
+use crate::admission::{Account, Asker};
 use crate::context::Context;
 use crate::repair::catch_up::{MAX_WINDOW_BYTES, SLICE_BYTES};
 use crate::store::{Mark, Store};
@@ -30,8 +31,8 @@ const FLOW_WINDOW: Duration = Duration::from_millis(250);
 const BURST: Duration = Duration::from_micros(300);
 /// Little enough that a timed copy is not kept waiting.
 const TURN_BYTES: u32 = SLICE_BYTES / 4;
-/// The few peers that repair with this node lose copies all day, so their answers count for this much less.
-const NEIGHBOUR_WEIGHT: u32 = 32;
+/// Followers come here for all that they lack, so their answers count for this much less.
+const FOLLOWER_WEIGHT: u32 = 32;
 const MAX_EARLY_EACH: usize = 128;
 
 struct Answer {
@@ -39,13 +40,13 @@ struct Answer {
     left_bytes: u32,
     fetched: Fetched,
     has_begun: bool,
-    is_neighbour: bool,
+    asker: Asker,
 }
 
 impl Answer {
-    fn new(Fetch { publisher, after, until, limit_bytes }: Fetch, head: u64, is_neighbour: bool) -> Self {
+    fn new(Fetch { publisher, after, until, limit_bytes }: Fetch, head: u64, asker: Asker) -> Self {
         let fetched = Fetched { publisher, after, sent: after, head, floor: after };
-        Self { until, left_bytes: limit_bytes.min(MAX_WINDOW_BYTES), fetched, has_begun: false, is_neighbour }
+        Self { until, left_bytes: limit_bytes.min(MAX_WINDOW_BYTES), fetched, has_begun: false, asker }
     }
 }
 
@@ -57,7 +58,7 @@ pub(crate) struct Server {
     answers: FairQueue<Answer>,
     /// Fetches that wait, by asker, publisher and start, each with when its first batch is released.
     early: BTreeMap<(NodeId, NodeId, u64), Instant>,
-    early_by_time: BTreeMap<(Instant, NodeId, NodeId, u64), (Fetch, bool)>,
+    early_by_time: BTreeMap<(Instant, NodeId, NodeId, u64), (Fetch, Asker)>,
     /// The last peer to show that its copies up to this head are overdue. Its fetches come in the same breath.
     overdue: Option<(NodeId, Head)>,
 }
@@ -98,9 +99,10 @@ impl Server {
         now: Instant,
         context: &mut Context,
         streams: &Streams<L>,
-        Payer { id: to, is_neighbour, .. }: Payer,
+        asker: Asker,
         fetch: Fetch,
     ) {
+        let to = asker.payer.id;
         let (Fetch { publisher, after, limit_bytes, .. }, embargo) = (fetch, embargo_for(context.rtt(to)));
         if let Some(at) = self.early.remove(&(to, publisher, after)) {
             self.early_by_time.remove(&(at, to, publisher, after));
@@ -118,9 +120,9 @@ impl Server {
                 < MAX_EARLY_EACH
         {
             self.early.insert((to, publisher, after), named_at + embargo);
-            self.early_by_time.insert((named_at + embargo, to, publisher, after), (fetch, is_neighbour));
+            self.early_by_time.insert((named_at + embargo, to, publisher, after), (fetch, asker));
         } else {
-            self.answer(now, context, streams, to, Answer::new(fetch, released, is_neighbour));
+            self.answer(now, context, streams, Answer::new(fetch, released, asker));
         }
     }
 
@@ -129,15 +131,19 @@ impl Server {
         now: Instant,
         context: &mut Context,
         streams: &Streams<L>,
-        to: NodeId,
         answer: Answer,
     ) {
+        let to = answer.asker.payer.id;
         context.counters.fetches_served += 1;
         // A fetch that covers an earlier one's ground replaces it.
         self.answers
             .retain(to, |it| (it.fetched.publisher, it.until) != (answer.fetched.publisher, answer.until));
-        if self.answers.would_lead(to) && self.pace.allows(now, 2 * BURST * self.thread_parts()) {
-            self.send_slice(now, context, streams, to, answer);
+        let (payer, account) = (answer.asker.payer, Account::Requests);
+        if context.admission.is_within_share(now, payer, account) {
+            let work = self.send_slice(now, context, streams, answer);
+            context.admission.charge(now, payer, Cost { account, work });
+        } else if self.answers.would_lead(to) && self.pace.allows(now, 2 * BURST * self.thread_parts()) {
+            self.take_turn(now, context, streams, answer);
         } else {
             self.answers.push(to, answer);
         }
@@ -154,27 +160,41 @@ impl Server {
 
     pub fn handle_timeout<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
         while let Some(entry) = self.early_by_time.first_entry().filter(|entry| entry.key().0 <= now) {
-            let ((_, to, publisher, after), (fetch, is_neighbour)) = entry.remove_entry();
+            let ((_, to, publisher, after), (fetch, asker)) = entry.remove_entry();
             self.early.remove(&(to, publisher, after));
-            self.answer(now, context, streams, to, Answer::new(fetch, 0, is_neighbour));
+            self.answer(now, context, streams, Answer::new(fetch, 0, asker));
         }
         while self.pace.allows(now, BURST * self.thread_parts())
-            && let Some((to, answer)) = self.answers.pop()
+            && let Some((_, answer)) = self.answers.pop()
         {
-            self.send_slice(now, context, streams, to, answer);
+            self.take_turn(now, context, streams, answer);
         }
     }
 
-    /// Sends a turn's worth more of `answer`, and ends or queues it.
+    fn take_turn<L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &Streams<L>,
+        answer: Answer,
+    ) {
+        let Asker { payer, is_follower } = answer.asker;
+        let work = self.send_slice(now, context, streams, answer);
+        self.answers.charge(payer.id, if is_follower { work / FOLLOWER_WEIGHT } else { work });
+        self.watch_flow(now, streams.appended);
+        self.pace.charge(now, work * self.thread_parts());
+    }
+
+    /// Sends a turn's worth more of `answer`, and ends or queues it. Returns the work that this took.
     fn send_slice<L: Store>(
         &mut self,
         now: Instant,
         context: &mut Context,
         streams: &Streams<L>,
-        to: NodeId,
         mut answer: Answer,
-    ) {
-        let Answer { until, left_bytes, ref mut fetched, has_begun, is_neighbour } = answer;
+    ) -> Duration {
+        let to = answer.asker.payer.id;
+        let Answer { until, left_bytes, ref mut fetched, has_begun, .. } = answer;
         fetched.head = fetched.head.max(self.released(now, context, streams, to, fetched.publisher));
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let (mut work, waiting) =
@@ -207,10 +227,7 @@ impl Server {
             pack(Frame::Fetched { fetched: *fetched });
         }
         context.outbox.push_back((to, datagram.into()));
-        work += cost::SEND * (context.outbox.len() - waiting) as u32;
-        self.answers.charge(to, if is_neighbour { work / NEIGHBOUR_WEIGHT } else { work });
-        self.watch_flow(now, streams.appended);
-        self.pace.charge(now, work * self.thread_parts());
+        work + cost::SEND * (context.outbox.len() - waiting) as u32
     }
 
     fn watch_flow(&mut self, now: Instant, appended: Mark) {

@@ -26,7 +26,7 @@ const TURN: Duration = Duration::from_micros(250);
 const FIRST_RETRY: Duration = Duration::from_millis(400);
 /// An answer that is sent this often in vain may be to an offer that the peer has dropped.
 /// Giving up sooner would replace the sessions of a peer that is only slow.
-const ANSWER_ATTEMPTS: u8 = 8;
+const ANSWER_ATTEMPTS: u8 = 3;
 pub(crate) const HELLO_STAMP: u16 = u16::MAX;
 
 /// A handshake under way.
@@ -40,7 +40,10 @@ pub(super) enum Opening<S: Suite> {
     },
     /// The peer's offer waits for its turn.
     Offered(Hello),
-    Answered(NoiseMessage),
+    Answered {
+        name: u64,
+        noise: NoiseMessage,
+    },
 }
 
 impl<S: Suite> Sessions<S> {
@@ -86,7 +89,7 @@ impl<S: Suite> Sessions<S> {
         let is_under_way = match pair.opening.as_deref() {
             Some(Opening::Offering { key, .. }) => *key == KeyHint::of(&theirs),
             Some(Opening::Offered(_)) => true,
-            Some(Opening::Answered(_)) => attempts <= ANSWER_ATTEMPTS,
+            Some(Opening::Answered { .. }) => attempts <= ANSWER_ATTEMPTS,
             None => false,
         };
         self.queue(now + patience(context, attempts), id);
@@ -113,7 +116,7 @@ impl<S: Suite> Sessions<S> {
             (key_of(context, id, offer.key)?, prologue(context.roster.name(), id, context.me));
         let parties = Parties { mine: &self.secret, theirs: &theirs, prologue: &prologue };
         let (key, noise) = S::respond(parties, self.ephemerals.draw(offer.name, Step::Answer), &offer.noise)?;
-        self.install(&offer, key, Some(Opening::Answered(noise)));
+        self.install(&offer, key, Some(Opening::Answered { name: offer.name, noise }));
         self.queue(now + patience(context, 1), id);
         self.send_opening(now, context, id, offer.stamp)
     }
@@ -126,7 +129,7 @@ impl<S: Suite> Sessions<S> {
             windows: Default::default(),
             sent: 0,
             key: hello.key,
-            name: hello.name,
+            hello: print(hello),
             is_settled: answered.is_none(),
         });
         (pair.opening, pair.attempts) = (answered.map(Box::new), 0);
@@ -151,7 +154,7 @@ impl<S: Suite> Sessions<S> {
         let pair = &mut self.pairs[id.index()];
         let is_newest = hello.time > pair.newest;
         pair.newest = pair.newest.max(hello.time);
-        let is_of_session = pair.session.as_ref().is_some_and(|session| session.name == hello.name);
+        let is_of_session = pair.session.as_ref().is_some_and(|session| session.hello == print(hello));
         match (hello.step, pair.opening.as_deref_mut()) {
             (Step::Answer, Some(Opening::Offering { name, key, .. }))
                 if (*name, *key) == (hello.name, hello.key) =>
@@ -162,7 +165,7 @@ impl<S: Suite> Sessions<S> {
                 *token = hello.token;
                 self.send_opening(now, context, id, 0);
             }
-            (Step::Offer, Some(Opening::Answered(_))) if is_of_session => {
+            (Step::Offer, Some(Opening::Answered { .. })) if is_of_session => {
                 self.send_opening(now, context, id, hello.stamp);
             }
             (Step::Offer, opening) if !is_of_session || matches!(opening, Some(Opening::Offering { .. })) => {
@@ -220,7 +223,9 @@ impl<S: Suite> Sessions<S> {
         let pair = &self.pairs[id.index()];
         let (step, key, name, token, noise) = match (pair.opening.as_deref()?, &pair.session) {
             (&Opening::Offering { key, name, token, noise, .. }, _) => (Step::Offer, key, name, token, noise),
-            (&Opening::Answered(noise), Some(session)) => (Step::Answer, session.key, session.name, 0, noise),
+            (&Opening::Answered { name, noise }, Some(session)) => {
+                (Step::Answer, session.key, name, 0, noise)
+            }
             _ => return None,
         };
         let time = Default::default();
@@ -247,6 +252,11 @@ impl<S: Suite> Sessions<S> {
         }
         known.iter().copied().find(|key| key.theirs == hint)
     }
+}
+
+/// The name alone would not do: a node that has restarted may answer a replayed offer afresh.
+fn print(hello: &Hello) -> u64 {
+    hello.name ^ u64::from_le_bytes(*hello.noise.first_chunk().expect("a key is 32 bytes"))
 }
 
 fn key_of(context: &Context, id: NodeId, hint: KeyHint) -> Option<PublicKey> {

@@ -29,9 +29,9 @@ struct Session<S: Suite> {
     cipher: S::Cipher,
     windows: [ReplayWindow; 3],
     sent: u64,
-    /// The peer's key, and the handshake's name.
+    /// The peer's key, and a print of its hello that made this session.
     key: KeyHint,
-    name: u64,
+    hello: u64,
     /// The peer is known to have this session too.
     is_settled: bool,
 }
@@ -153,7 +153,7 @@ impl<S: Suite> Sessions<S> {
         window.insert(envelope.counter);
         let is_new_session = !std::mem::replace(&mut session.is_settled, true);
         if is_new_session {
-            opening.take_if(|opening| matches!(**opening, Opening::Answered(_)));
+            opening.take_if(|opening| matches!(**opening, Opening::Answered { .. }));
             context.handle_session(envelope.from);
         }
         Some(Opened { frames, is_new_session })

@@ -1,0 +1,183 @@
+//! A seventh of a venue asks without end. These count the work that it gets, and what an honest peer gets meanwhile.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use evencast_proto::Production;
+use evencast_proto::batch::{Batch, Draft, Header, Place};
+use evencast_proto::wire::{Fetch, Frame, MAX_FRAMES_BYTES, Piece, Shard};
+use evencast_types::OrderId;
+
+use crate::arena::{Arena, take_work};
+use crate::net::{id, key, member, ms};
+
+const COLLUDERS: Range<usize> = 0..30;
+const HONEST: usize = 50;
+const PUBLISHER: usize = 51;
+const SECONDS: u64 = 4;
+
+fn arena() -> Arena {
+    let mut arena = Arena::new((0..200).map(member).collect());
+    assert!((0..arena.me).all(|peer| arena.shake_hands(peer)));
+    arena.frames.clear();
+    take_work();
+    arena
+}
+
+fn batch(arena: &Arena, publisher: usize, signer: usize, previous: Place, order_bytes: usize) -> Batch {
+    let mut draft = Draft::default();
+    draft.push(OrderId(previous.end.into()), &vec![0; order_bytes]);
+    let header =
+        Header { publisher: id(publisher), previous, first: previous.end, count: 0, instant: arena.now.wall };
+    draft.sign::<Production>(header, &key(signer), "test")
+}
+
+fn send_copy(arena: &mut Arena, batch: &Batch) {
+    let from = batch.header().publisher.index();
+    Piece::cut(batch).for_each(|piece| arena.send(from, &Frame::Copy { piece }.to_bytes()));
+}
+
+fn packed(frame: &Frame<'_>) -> Vec<u8> {
+    frame.to_bytes().repeat(MAX_FRAMES_BYTES / frame.to_bytes().len())
+}
+
+/// Each colluder does `attack` every 10 ms, and `honest` follows it every half second.
+fn besiege(arena: &mut Arena, mut attack: impl FnMut(&mut Arena, usize), mut honest: impl FnMut(&mut Arena)) {
+    for tick in 1..=SECONDS * 100 {
+        COLLUDERS.for_each(|colluder| attack(arena, colluder));
+        if tick % 50 == 0 {
+            honest(arena);
+        }
+        arena.run(ms(10));
+    }
+}
+
+#[test]
+fn false_signatures_get_few_checks_count_as_no_flow_and_cost_an_honest_batch_nothing() {
+    let (mut arena, mut previous) = (arena(), Place::default());
+    let forged: Vec<_> = COLLUDERS.map(|colluder| batch(&arena, colluder, HONEST, previous, 10)).collect();
+    besiege(
+        &mut arena,
+        |arena, colluder| send_copy(arena, &forged[colluder]),
+        |arena| {
+            let batch = batch(arena, HONEST, HONEST, previous, 10);
+            previous = batch.receipt().place();
+            send_copy(arena, &batch);
+        },
+    );
+    let work = take_work();
+    assert_eq!([work.orders, arena.core.counters().orders_on_time], [2 * SECONDS; 2]);
+    assert!(work.signatures < 50 * SECONDS, "{work:?}");
+}
+
+#[test]
+fn notes_are_metered_and_an_honest_one_gets_through() {
+    let mut arena = arena();
+    let flood = packed(&Frame::Note { note: &[] });
+    besiege(
+        &mut arena,
+        |arena, colluder| arena.send(colluder, &flood),
+        |arena| {
+            // Of 600,000 sent. Their shares, the pool and their one burst come to 25 ms.
+            assert!(take_work().notes < 5000);
+            arena.send(HONEST, &Frame::Note { note: &[0; 1000] }.to_bytes());
+            assert_eq!(take_work().notes, 1);
+        },
+    );
+}
+
+#[test]
+fn a_datagram_full_of_empty_fetches_gets_a_few_answers_and_checks_no_signature() {
+    let mut arena = arena();
+    let first = batch(&arena, PUBLISHER, PUBLISHER, Place::default(), 4000);
+    send_copy(&mut arena, &first);
+    let flood = packed(&Frame::Fetch {
+        fetch: Fetch { publisher: id(PUBLISHER), after: 0, until: 9, limit_bytes: 0 },
+    });
+    besiege(&mut arena, |arena, colluder| arena.send(colluder, &flood), |_| {});
+    let datagrams = SECONDS * 100 * COLLUDERS.len() as u64;
+    assert!(arena.core.counters().fetches_served < 6 * datagrams, "{:?}", arena.core.counters());
+    assert_eq!(take_work().signatures, 1);
+}
+
+#[test]
+fn history_is_served_within_one_total_and_an_honest_fetch_goes_first() {
+    let (mut arena, mut previous) = (arena(), Place::default());
+    for _ in 0..300 {
+        let batch = batch(&arena, PUBLISHER, PUBLISHER, previous, 4000);
+        previous = batch.receipt().place();
+        send_copy(&mut arena, &batch);
+        arena.run(ms(1));
+    }
+    let fetch = |until, limit_bytes| {
+        Frame::Fetch { fetch: Fetch { publisher: id(PUBLISHER), after: 0, until, limit_bytes } }.to_bytes()
+    };
+    let mut served = 0;
+    besiege(
+        &mut arena,
+        |arena, colluder| arena.send(colluder, &fetch(u64::MAX, u32::MAX)),
+        |arena| {
+            arena.run(ms(0));
+            served += arena.frames.drain(..).map(|(_, frames)| frames.len() as u64).sum::<u64>();
+            arena.send(HONEST, &fetch(1, 8 << 10));
+            arena.run(ms(0));
+            assert!(arena.has_sent(HONEST, |frame| matches!(frame, Frame::Repair { .. })));
+        },
+    );
+    assert!((10_000_000..35_000_000).contains(&(served / SECONDS)), "{served}");
+}
+
+#[test]
+fn colluders_cannot_use_up_an_honest_publishers_relaying() {
+    let (mut arena, mut previous, mut forwarded) = (arena(), Place::default(), 0);
+    let relay = |publisher, group: Vec<usize>| {
+        let shard = Shard { publisher: id(publisher), body: 1, index: 0, sealed: &[0; 900] };
+        Frame::Relay { group: group.into_iter().map(id).collect(), shard }.to_bytes()
+    };
+    let count_shards = |arena: &mut Arena| {
+        arena.run(Duration::ZERO);
+        let is_shard = |(_, frames): &(usize, bytes::Bytes)| {
+            matches!(Frame::decode(&mut &frames[..]), Some(Frame::Shard { .. }))
+        };
+        arena.frames.drain(..).filter(is_shard).count() as u64
+    };
+    arena.send(0, &relay(0, vec![HONEST; 128]));
+    assert_eq!(count_shards(&mut arena), 0);
+    besiege(
+        &mut arena,
+        |arena, colluder| arena.send(colluder, &relay(colluder, (30..60).collect())),
+        |arena| {
+            forwarded += count_shards(arena);
+            for _ in 0..100 {
+                arena.send(PUBLISHER, &relay(PUBLISHER, (0..40).collect()));
+                let batch = batch(arena, PUBLISHER, PUBLISHER, previous, 10);
+                previous = batch.receipt().place();
+                send_copy(arena, &batch);
+            }
+            assert_eq!(count_shards(arena), 4000);
+        },
+    );
+    // Their shares and the pool come to 2,700 a second, and their one burst to 12,000.
+    assert!(forwarded < 2700 * SECONDS + 12_000, "{forwarded}");
+}
+
+#[test]
+fn colluders_that_shake_hands_without_end_get_few_answers_and_an_honest_restart_gets_one() {
+    let mut arena = arena();
+    let offers: Vec<_> = COLLUDERS.map(|colluder| arena.offer(colluder).0).collect();
+    let mut answers = 0;
+    for _ in 0..SECONDS * 10 {
+        for offer in &offers {
+            let time = arena.now.wall;
+            arena.inject(&arena.tagged(&evencast_proto::wire::hello::Hello {
+                time,
+                name: time.as_nanos(),
+                ..*offer
+            }));
+        }
+        arena.run(ms(100));
+        answers += take_work().answers;
+    }
+    assert!(answers < 50 * SECONDS, "{answers}");
+    assert!(arena.shake_hands(HONEST));
+}
