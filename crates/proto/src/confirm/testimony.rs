@@ -15,21 +15,21 @@ use crate::crypto::{SecretKey, Suite};
 use crate::store::Store;
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
-use crate::wire::batch::Receipt;
+use crate::wire::batch::{Place, Receipt};
 use crate::wire::{Frame, Head};
 
 /// Longer than the farthest round trip.
 const PATIENCE: Duration = Duration::from_millis(450);
 
 struct Inquiry {
-    /// The end of the run of batches that is asked about.
-    top: u64,
+    /// The batches that are asked about. Each names the one before, so to hold one is to hold all before it.
+    run: Vec<Place>,
     unanswered: Vec<NodeId>,
     needed: usize,
-    /// How far each witness holds the run, the farthest first.
-    held: Vec<u64>,
+    /// How far into the run each witness holds it, the farthest first.
+    held: Vec<usize>,
     /// How far the publisher holds it.
-    publishers: Option<u64>,
+    publishers: Option<Place>,
     countersigned: Option<Receipt>,
     has_helped: bool,
     until: Instant,
@@ -47,12 +47,12 @@ impl Inquiries {
         streams: &Streams<L>,
         publisher: NodeId,
     ) -> Option<Instant> {
-        let top = streams.unproven_run_end(publisher)?;
+        let run = streams.unproven_run(publisher)?;
         let unanswered = witnesses_of(&context.roster, publisher);
         let asked = unanswered.iter().copied().chain([publisher]);
-        context.send_to_all(asked, &Frame::Inquire { head: Head { publisher, end: top } });
+        context.send_to_all(asked, &Frame::Inquire { head: Head { publisher, end: run.last()?.end } });
         let inquiry = Inquiry {
-            top,
+            run,
             needed: believable(unanswered.len()).max(1),
             unanswered,
             held: Vec::new(),
@@ -81,22 +81,26 @@ impl Inquiries {
         from: NodeId,
         receipt: &Receipt,
     ) -> bool {
-        let (publisher, end) = (receipt.header.publisher, receipt.header.end());
-        let Some(inquiry) = self.0.get_mut(&publisher).filter(|it| end <= it.top) else { return false };
-        let place = inquiry.unanswered.iter().position(|&witness| witness == from);
-        let is_witness = place.map(|place| inquiry.unanswered.swap_remove(place)).is_some();
+        let (publisher, place) = (receipt.header.publisher, receipt.place());
+        let Some(inquiry) = self.0.get_mut(&publisher) else { return false };
+        let seat = inquiry.unanswered.iter().position(|&witness| witness == from);
+        let is_witness = seat.map(|seat| inquiry.unanswered.swap_remove(seat)).is_some();
+        let depth = inquiry.run.partition_point(|it| it.end < place.end);
         // The signature must match too, or a source could spoil good ones and have them taken.
-        if !(is_witness || from == publisher) || streams.unproven(publisher, end) != Some(*receipt) {
+        if !(is_witness || from == publisher)
+            || inquiry.run.get(depth) != Some(&place)
+            || streams.held_receipt(publisher, place.end) != Some(*receipt)
+        {
             return false;
         }
         if !is_witness {
-            inquiry.publishers = Some(end);
+            inquiry.publishers = Some(place);
             return false;
         }
-        inquiry.held.insert(inquiry.held.partition_point(|&other| other >= end), end);
+        inquiry.held.insert(inquiry.held.partition_point(|&other| other >= depth), depth);
         let Some(&proven) = inquiry.held.get(inquiry.needed - 1) else { return false };
-        inquiry.has_helped |= streams.prove::<S>(now, context, publisher, proven, None);
-        proven == inquiry.top
+        inquiry.has_helped |= streams.prove::<S>(now, context, publisher, inquiry.run[proven], None);
+        proven + 1 == inquiry.run.len()
     }
 
     pub fn handle_countersigned(&mut self, from: NodeId, receipt: Receipt) {
@@ -105,29 +109,27 @@ impl Inquiries {
         }
     }
 
-    /// Takes the publisher's word where the witnesses gave none, and drops what nobody stands behind. False if no
-    /// inquiry was open.
+    /// Takes the publisher's word where the witnesses gave none, and drops what nobody stands behind. Says whether
+    /// anything was proven, if an inquiry was open.
     pub fn close<S: Suite, L: Store>(
         &mut self,
         now: Now,
         context: &mut Context,
         streams: &mut Streams<L>,
         publisher: NodeId,
-    ) -> bool {
-        let Some(mut inquiry) = self.0.remove(&publisher) else { return false };
+    ) -> Option<bool> {
+        let mut inquiry = self.0.remove(&publisher)?;
         if let Some(receipt) = inquiry.countersigned
-            && let Some(held) = streams.unproven(publisher, receipt.header.end())
-            && inquiry.publishers == Some(receipt.header.end())
-            && held.hash() == receipt.hash()
+            && inquiry.publishers == Some(receipt.place())
             && receipt.is_signed::<S>(&context.roster)
         {
             inquiry.has_helped |=
-                streams.prove::<S>(now, context, publisher, receipt.header.end(), Some(receipt.signature));
+                streams.prove::<S>(now, context, publisher, receipt.place(), Some(receipt.signature));
         }
         if !inquiry.has_helped {
             streams.forget_unproven(publisher);
         }
-        true
+        Some(inquiry.has_helped)
     }
 }
 

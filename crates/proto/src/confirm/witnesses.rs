@@ -108,7 +108,7 @@ impl Witnesses {
         };
         self.next_request = now.mono + RECOVER_EVERY;
 
-        let promised = highest_promise(&self.all, recovery.proposal);
+        let promised = highest_promise(&self.all, recovery.proposal, head);
         let floor = signed.max(promised) + OPENING_JUMP;
         if recovery.proposal < floor {
             // The lot tells apart two starts that know the same, so that one promise cannot serve both.
@@ -181,11 +181,13 @@ impl Witnesses {
 }
 
 /// The promise that a new proposal must clear, or zero if `proposal` can still win a quorum.
-fn highest_promise(witnesses: &[Witness], proposal: u64) -> u64 {
+fn highest_promise(witnesses: &[Witness], proposal: u64, head: u64) -> u64 {
     let answers = witnesses.iter().filter_map(|witness| witness.answer);
     let mut others: Vec<_> = answers.map(|it| it.promised).filter(|&it| it != proposal).collect();
     others.sort_unstable_by(|a, b| b.cmp(a));
-    let silent = witnesses.iter().filter(|witness| witness.answer.is_none()).count();
+    // One that names batches which never come is no more use than one that is silent.
+    let is_of_no_use = |it: &&Witness| it.answer.is_none_or(|it| it.promised == proposal && it.head > head);
+    let silent = witnesses.iter().filter(is_of_no_use).count();
     let third = witnesses.len() / 3;
     match (others.get(third), others.last()) {
         (Some(&promised), _) => promised.min(SEQUENCE_LIMIT / 4 * 3),

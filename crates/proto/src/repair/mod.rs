@@ -161,12 +161,14 @@ impl Repair {
             let Some(want) = self.wants.get_mut(&publisher).filter(|want| want.due == due) else { continue };
             self.in_flight_bytes -= std::mem::take(&mut want.in_flight_bytes);
             // A round that brought batches under a key that has gone is judged once the witnesses have spoken.
-            let inquiry = (!self.inquiries.close::<S, L>(now, context, streams, publisher))
-                .then(|| self.inquiries.open(now.mono, context, streams, publisher));
-            match inquiry
-                .flatten()
-                .or_else(|| self.advance::<S, L>(now, context, streams, neighbours, publisher))
-            {
+            let inquiry = match self.inquiries.close::<S, L>(now, context, streams, publisher) {
+                None => self.inquiries.open(now.mono, context, streams, publisher),
+                Some(has_helped) => {
+                    want.retention.is_unprovable |= !has_helped;
+                    None
+                }
+            };
+            match inquiry.or_else(|| self.advance::<S, L>(now, context, streams, neighbours, publisher)) {
                 Some(due) => self.wake(due, publisher),
                 None => {
                     self.forget(publisher);

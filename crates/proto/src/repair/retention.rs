@@ -19,15 +19,23 @@ struct Poll {
     needed: usize,
     /// Where retention begins at those who say that the hole is past it.
     floors: Vec<u64>,
-    /// How many have nothing past `after` either.
-    lacking: usize,
-    /// The same at the publisher, if it no longer has the hole either.
+    /// Where the chain ends at each.
+    heads: Vec<u64>,
+    /// Where retention begins at the publisher, if it no longer has the hole either.
     publishers_floor: Option<u64>,
     until: Instant,
 }
 
+impl Poll {
+    fn ending_by(&self, end: u64) -> usize {
+        self.heads.iter().filter(|&&head| head <= end).count()
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Retention {
+    /// Since the head last moved, a source has given batches that no witness stood behind.
+    pub is_unprovable: bool,
     /// The last source no longer keeps what follows the head.
     pub is_met: bool,
     /// Sources in a row that did not fill the hole.
@@ -38,6 +46,7 @@ pub(super) struct Retention {
 impl Retention {
     pub fn record(&mut self, has_helped: bool, answer: Option<Fetched>) {
         self.is_met = answer.is_some_and(|answer| answer.is_trimmed());
+        self.is_unprovable &= !has_helped;
         self.refusals = if has_helped { 0 } else { self.refusals + 1 };
     }
 
@@ -56,7 +65,7 @@ impl Retention {
             needed: quorum(unanswered.len()).max(1),
             unanswered,
             floors: Vec::new(),
-            lacking: 0,
+            heads: Vec::new(),
             publishers_floor: None,
             until: now + POLL_LIFE,
         });
@@ -68,7 +77,7 @@ impl Retention {
         if let Some(place) = poll.unanswered.iter().position(|&peer| peer == from) {
             poll.unanswered.swap_remove(place);
             poll.floors.extend(floor);
-            poll.lacking += usize::from(fetched.head <= fetched.after);
+            poll.heads.push(fetched.head);
         }
         if from == fetched.publisher {
             poll.publishers_floor = floor;
@@ -77,7 +86,7 @@ impl Retention {
 
     /// Whether most peers have nothing past `head` either.
     pub fn do_most_lack(&self, head: u64) -> bool {
-        self.poll.as_ref().is_some_and(|poll| poll.after == head && poll.lacking >= poll.needed)
+        self.poll.as_ref().is_some_and(|poll| poll.after == head && poll.ending_by(head) >= poll.needed)
     }
 
     /// Whether all of `hole` is gone from the venue. Its end matters as much as its start: what lies
@@ -89,7 +98,9 @@ impl Retention {
             let cannot_be_asked = publisher == context.me || context.roster.member(publisher).is_none();
             let is_hopeless =
                 poll.publishers_floor.map_or(cannot_be_asked && votes > 0, |floor| floor >= hole.end);
-            votes + if is_hopeless { poll.lacking } else { 0 } >= poll.needed
+            // So do those that are farther into it, if what they have beyond this node cannot be proven.
+            let stuck = poll.ending_by(if self.is_unprovable { hole.end - 1 } else { hole.start });
+            votes + if is_hopeless { stuck } else { 0 } >= poll.needed
         })
     }
 }

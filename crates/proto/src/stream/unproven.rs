@@ -21,50 +21,58 @@ impl<L: Store> Streams<L> {
         self.unproven.forget(publisher);
     }
 
-    pub fn unproven(&self, publisher: NodeId, end: u64) -> Option<Receipt> {
-        self.unproven.get(publisher, end).map(|it| it.batch.receipt())
+    pub fn held_receipt(&self, publisher: NodeId, end: u64) -> Option<Receipt> {
+        self.held_batch(publisher, end).map(|it| it.batch.receipt())
     }
 
-    /// The end of the first run of them in which each names the one before.
-    pub fn unproven_run_end(&self, publisher: NodeId) -> Option<u64> {
-        let mut batches = self.unproven.iter(publisher);
-        let mut top = batches.next()?.place();
-        for next in batches {
-            if next.batch.header().previous != top {
-                break;
-            }
-            top = next.place();
+    fn held_batch(&self, publisher: NodeId, end: u64) -> Option<&Checked> {
+        self.waiting.get(publisher, end).or_else(|| self.unproven.get(publisher, end))
+    }
+
+    /// The first of them, up to the last that builds on it with no hole between. Genuine batches may lie
+    /// between, from when the key was still in the roster.
+    pub fn unproven_run(&self, publisher: NodeId) -> Option<Vec<Place>> {
+        let mut unproven = self.unproven.iter(publisher).peekable();
+        let mut run = vec![unproven.next()?.place()];
+        let (mut length, mut waiting) = (1, self.waiting.after(publisher, run[0].end).peekable());
+        while unproven.peek().is_some() {
+            let follows = |it: &&Checked| Some(&it.batch.header().previous) == run.last();
+            let next = unproven.next_if(follows).inspect(|_| length = run.len() + 1);
+            let Some(next) = waiting.next_if(follows).or(next) else { break };
+            run.push(next.place());
         }
-        Some(top.end)
+        run.truncate(length);
+        Some(run)
     }
 
-    /// The batch at `end` is genuine, and so are those that it builds on. It takes on `signature`, if there is
-    /// one, so that its publisher can be held to it. False if there is no such batch.
+    /// The batch at `place` is genuine, and so are those that it builds on. It takes on `signature`, if there is
+    /// one, so that its publisher can be held to it. False if that proves nothing new.
     pub fn prove<S: Suite>(
         &mut self,
         now: Now,
         context: &mut Context,
         publisher: NodeId,
-        end: u64,
+        mut place: Place,
         mut signature: Option<Signature>,
     ) -> bool {
-        let Some(mut place): Option<Place> = self.unproven.get(publisher, end).map(Checked::place) else {
-            return false;
-        };
-        while let Some(mut checked) =
-            self.unproven.remove(publisher, place.end).filter(|it| it.place() == place)
+        let lowest = self.unproven.iter(publisher).next().map_or(u64::MAX, |it| it.place().end);
+        let has_any = lowest <= place.end;
+        while lowest <= place.end
+            && let Some(held) = self.held_batch(publisher, place.end).filter(|it| it.place() == place)
         {
-            place = checked.batch.header().previous;
-            if let Some(signature) = signature.take() {
+            let end = std::mem::replace(&mut place, held.batch.header().previous).end;
+            let (signature, unproven) = (signature.take(), self.unproven.remove(publisher, end));
+            let Some(mut checked) = unproven else { continue };
+            if let Some(signature) = signature {
                 checked.batch = checked.batch.with_signature(&signature);
             }
-            if !self.has(publisher, checked.batch.header().end()) {
+            if !self.has(publisher, end) {
                 context.counters.batches_testified += 1;
                 self.charge(now, context, &checked);
                 context.counters.dropped_no_room += self.waiting.insert(checked);
             }
         }
         self.drain::<S>(now, context, publisher);
-        true
+        has_any
     }
 }

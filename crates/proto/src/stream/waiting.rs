@@ -56,7 +56,14 @@ impl Waiting {
 
     /// In order of end.
     pub fn iter(&self, publisher: NodeId) -> impl Iterator<Item = &Checked> {
-        self.queues.get(&publisher).into_iter().flat_map(|queue| queue.batches.values())
+        self.after(publisher, 0)
+    }
+
+    pub fn after(&self, publisher: NodeId, end: u64) -> impl Iterator<Item = &Checked> {
+        self.queues
+            .get(&publisher)
+            .into_iter()
+            .flat_map(move |queue| queue.batches.range(end + 1..).map(|it| it.1))
     }
 
     /// The end of a batch that builds on `head` or on something before it.

@@ -69,7 +69,7 @@ fn a_peer_that_was_away_for_a_revocation_gets_the_orders_of_both_keys_over_a_los
     let mut net = Net::new(7, 3).started();
     let mut orders = net.publish(0, 2, 100, ms(300));
     net.kill(3);
-    orders.extend(net.publish(0, 3000, 100, ms(3)));
+    orders.extend(net.publish(0, 50_000, 200, ms(1) / 5));
     net.run(ms(500));
     revoke(&mut net);
     net.start(0);
@@ -80,6 +80,23 @@ fn a_peer_that_was_away_for_a_revocation_gets_the_orders_of_both_keys_over_a_los
     net.run(ms(10_000));
     net.assert_everyone_has(0, &orders);
     assert_eq!(net.core(3).counters().gaps, 0);
+}
+
+#[test]
+fn a_revocation_in_the_middle_of_a_lossy_catch_up_costs_little_time() {
+    let mut net = Net::new(7, 11).started();
+    net.kill(3);
+    let orders = net.publish(0, 30_000, 200, ms(1) / 5);
+    net.run(ms(500));
+    net.loss = 0.05;
+    net.start(3);
+    while net.handed_over(3, 0).len() < 1000 {
+        net.run(ms(10));
+    }
+    revoke(&mut net);
+    net.run(ms(8000));
+    assert!(net.core(3).counters().batches_testified > 100);
+    net.assert_everyone_has(0, &orders);
 }
 
 #[test]
