@@ -3,6 +3,8 @@
 use std::io::Write;
 use std::net::IpAddr;
 
+use evencast_types::NodeId;
+
 use crate::mail::{Query, Question};
 
 pub const JSON: &str = "application/json";
@@ -10,6 +12,8 @@ pub const TEXT: &str = "text/plain; charset=utf-8";
 pub const PROMETHEUS: &str = "text/plain; version=0.0.4; charset=utf-8";
 pub const OK: &str = "200 OK";
 pub const UNAVAILABLE: &str = "503 Service Unavailable";
+pub const NOT_FOUND: &str = "404 Not Found";
+const BATCH_PATH: &str = "/v1/batch/";
 const STREAM_PATH: &str = "/v1/stream";
 
 /// The hash of the credential that a client must show, if any. Hashes compare in constant time.
@@ -29,6 +33,11 @@ impl Gate {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Route {
     Ask(Question),
+    /// The signed batch that holds this order.
+    Batch {
+        publisher: NodeId,
+        sequence: u64,
+    },
     /// With the value of `Sec-WebSocket-Accept`.
     Upgrade(String),
     /// Each has a status line and an explanation.
@@ -104,11 +113,19 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
                 "Open this path as a WebSocket, version 13. A proxy must pass on the Upgrade header.",
             ),
         },
+        Some(path) if path.starts_with(BATCH_PATH) => batch_route(&path[BATCH_PATH.len()..]).unwrap_or(
+            Route::Mistaken("400 Bad Request", "The path is /v1/batch/PUBLISHER/SEQUENCE, with two numbers."),
+        ),
         _ => Route::Mistaken(
-            "404 Not Found",
-            "The paths are /status, /peers, /metrics, /health, and /v1/stream for a WebSocket.",
+            NOT_FOUND,
+            "The paths are /status, /peers, /metrics, /health, /v1/batch/PUBLISHER/SEQUENCE, and /v1/stream for a WebSocket.",
         ),
     }
+}
+
+fn batch_route(numbers: &str) -> Option<Route> {
+    let (publisher, sequence) = numbers.split_once('/')?;
+    Some(Route::Batch { publisher: NodeId(publisher.parse().ok()?), sequence: sequence.parse().ok()? })
 }
 
 fn is_origin_of(origin: &str, host: &str) -> bool {

@@ -22,6 +22,7 @@
 pub mod binary;
 mod connection;
 mod cursor;
+mod evidence;
 pub mod http;
 pub mod json;
 mod message;
@@ -32,6 +33,9 @@ mod target;
 pub use connection::{Connection, Error};
 pub use cursor::{Cursor, CursorError, Positions};
 pub use evencast_types::{Arrival, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, WallTime};
+pub use evidence::{EvidenceError, SignedBatch};
+#[cfg(feature = "verify")]
+pub use evidence::{SignedOrder, Verified};
 pub use message::{
     CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Request, VERSION, Welcome,
 };

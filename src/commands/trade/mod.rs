@@ -1,5 +1,6 @@
 //! A trader's commands.
 
+mod evidence;
 mod publish;
 mod subscribe;
 
@@ -16,6 +17,10 @@ pub enum Command {
     Publish(publish::Args),
     /// Print every order in the venue as it reaches a node
     Subscribe(subscribe::Args),
+    /// Print the signed batch behind an order, as evidence
+    Batch(evidence::BatchArgs),
+    /// Check a signed batch against the venue file, and print its orders
+    Verify(evidence::VerifyArgs),
 }
 
 impl Command {
@@ -24,6 +29,8 @@ impl Command {
         match self {
             Self::Publish(args) => runtime.block_on(args.run()),
             Self::Subscribe(args) => runtime.block_on(args.run()),
+            Self::Batch(args) => args.run(),
+            Self::Verify(args) => args.run(),
         }
     }
 }

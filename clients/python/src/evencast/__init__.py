@@ -17,6 +17,7 @@ from ._events import (
     Restart,
     Silent,
 )
+from ._evidence import NoEvidence, SignedOrder, Verified, fetch_batch, verify_batch
 from ._publisher import Pending, Publisher
 from ._subscriber import Subscriber
 from ._wire import MAX_ORDER_BYTES
@@ -34,6 +35,7 @@ __all__ = [
     "Health",
     "Heartbeat",
     "Live",
+    "NoEvidence",
     "NotSent",
     "Order",
     "OutcomeUnknown",
@@ -43,6 +45,10 @@ __all__ = [
     "Refused",
     "Rejected",
     "Restart",
+    "SignedOrder",
     "Silent",
     "Subscriber",
+    "Verified",
+    "fetch_batch",
+    "verify_batch",
 ]

@@ -25,6 +25,9 @@ const MAX_OUTPUT_BYTES: usize = 4 << 20;
 const MAX_OPEN_ORDERS: usize = 1 << 17;
 const MAX_DETAIL_BYTES: usize = 200;
 
+const NO_BATCH: &str =
+    "This node does not hold that order. It may be past retention, or have been abandoned.\n";
+
 impl Connection {
     /// Acts on what has come, with one read at most. True if there may be more.
     pub(super) fn take_input(&mut self, context: &mut Context) -> io::Result<bool> {
@@ -121,6 +124,16 @@ impl Connection {
             Route::Ask(question) => {
                 context.questions.push(question);
                 self.enter(Phase::Asking(question), context.now);
+            }
+            Route::Batch { publisher, sequence } => {
+                let batch = context.log.batch_after(publisher, sequence);
+                let (status, body) = match batch.filter(|batch| batch.header().first <= sequence) {
+                    Some(batch) => {
+                        (http::OK, format!("{}\n", evencast_client::SignedBatch(batch.bytes().to_vec())))
+                    }
+                    None => (http::NOT_FOUND, NO_BATCH.into()),
+                };
+                self.respond(status, http::TEXT, &body, context);
             }
             Route::Upgrade(_) if !room::for_stream(context.streams, self.socket()) => {
                 tally.connections_shed.add(1);

@@ -1,0 +1,26 @@
+"""The signed batch behind an order, from real nodes."""
+
+import pytest
+from test_client import publish, take
+from venue import Venue
+
+from evencast import NoEvidence, Publisher, SignedOrder, Subscriber, fetch_batch, verify_batch
+
+
+def test_an_orders_batch_verifies_and_no_altered_one_does(venue: Venue) -> None:
+    with Publisher(venue.unix(0)) as publisher, Subscriber(venue.unix(1)) as subscriber:
+        publish(publisher, b"buy 10 at 99")
+        [order] = take(subscriber, 1)
+    batch = fetch_batch(order.publisher, order.sequence, venue.unix(1))
+    assert batch == fetch_batch(order.publisher, order.sequence, venue.tcp(1))
+
+    file = venue.directory / "venue.toml"
+    verified = verify_batch(batch, file)
+    assert (verified.publisher, verified.instant_ns) == (order.publisher, order.instant_ns)
+    assert verified.orders == (SignedOrder(order.sequence, order.id, b"buy 10 at 99"),)
+    for place in range(len(batch)):
+        for altered in (batch[:place], batch[:place] + bytes([batch[place] ^ 1]) + batch[place + 1 :]):
+            with pytest.raises(NoEvidence):
+                verify_batch(altered, file)
+    with pytest.raises(NoEvidence, match="does not hold"):
+        fetch_batch(order.publisher, order.sequence + 1, venue.unix(1))
