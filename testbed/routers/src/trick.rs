@@ -14,6 +14,8 @@ pub enum Move {
     WideSubnet,
     /// Has a /24 routed to it
     RoutedBlock,
+    /// Sits behind an honest member's last router
+    NextDoor,
 
     /// Answers late for every unused address of its subnet, and names one as its gateway
     WholeSubnet,
@@ -31,6 +33,8 @@ pub enum Move {
     /// Loads its last router, which then makes ICMP late
     SlowRouter,
     FloodOwnRouter,
+    /// Floods its own router so lightly that a third of the probes are answered
+    ThinFlood,
     /// Floods the routers just before its own
     FloodAbove,
     /// Floods an honest member's last router, and perhaps the one before

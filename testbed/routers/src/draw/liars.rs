@@ -19,6 +19,7 @@ const LIE: Duration = Duration::from_millis(30);
 const FORGED_LINK: Duration = Duration::from_micros(200);
 /// Lets about 1% of each member's probes through.
 const FLOOD_GAP: Duration = Duration::from_millis(10);
+const THIN_FLOOD_GAP: Duration = Duration::from_millis(300);
 const STORIES: &[Move] =
     &[Move::WholeSubnet, Move::ForgedHops, Move::RentedHops, Move::BorrowedRouters, Move::OwnRouter];
 
@@ -63,10 +64,17 @@ impl Draw {
     fn seat_for(&mut self, trick: &Trick) -> Seat {
         let city = self.city_for(usize::MAX);
         let needs_own_router = trick.has_any(&[Move::HeldQueue, Move::SlowRouter, Move::BorrowedRouters]);
-        let needs_own_lan = needs_own_router || trick.has_any(&[Move::WideSubnet, Move::RentedHops]);
+        let needs_own_lan =
+            needs_own_router || trick.has_any(&[Move::WideSubnet, Move::NextDoor, Move::RentedHops]);
         let shares = !needs_own_lan && (self.layout == Layout::OneLan || self.lots.random_bool(0.3));
         let lan = self.lan_with_room(city, 100).filter(|_| shares).unwrap_or_else(|| {
-            let router = if needs_own_router { self.new_last_router(city) } else { self.last_router(city) };
+            let router = match needs_own_router {
+                _ if trick.has(Move::NextDoor) => {
+                    self.world.plan.seat_of(self.world.members[0].host).0.router()
+                }
+                true => self.new_last_router(city),
+                false => self.last_router(city),
+            };
             let length = if trick.has(Move::WideSubnet) { 19 } else { self.pick(&[22, 24, 24, 26]) };
             self.lan(city, router, length, trick.has(Move::BorrowedRouters).then_some(Gateway::Middle))
         });
@@ -163,10 +171,13 @@ impl Draw {
             flooded.push(victims_router);
             flooded.extend(plan.routers_above(victims_router).take(self.lots.random_range(0..=1)));
         }
-        flooded.into_iter().for_each(|router| self.flood(router));
+        flooded.into_iter().for_each(|router| self.flood(router, FLOOD_GAP));
+        if trick.has(Move::ThinFlood) {
+            self.flood(router, THIN_FLOOD_GAP);
+        }
     }
 
-    fn flood(&mut self, router: MachineId) {
+    fn flood(&mut self, router: MachineId, gap: Duration) {
         let world = &mut self.world;
         if world.plan.is_flooded(router) {
             return;
@@ -175,6 +186,6 @@ impl Draw {
         let (link, own) = world.plan.ports_of(router).next().expect("it has a link");
         let mut ends = world.plan[link].prefix.hosts();
         let toward = ends.find(|&end| end != own.addresses[0]).expect("a link has two ends");
-        world.plan.floods.push(Flood { router, sources, toward, gap: FLOOD_GAP });
+        world.plan.floods.push(Flood { router, sources, toward, gap });
     }
 }
