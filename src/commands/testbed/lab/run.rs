@@ -39,7 +39,7 @@ pub struct Args {
     start_anyway: bool,
     /// Make only the attacking run, and so measure no gain
     #[arg(long)]
-    no_twins: bool,
+    no_twin: bool,
     /// Record all that traders and this many subscribers see, and hold it against the promises
     #[arg(long, value_name = "SUBSCRIBERS", value_parser = clap::value_parser!(u16).range(1..))]
     check: Option<u16>,
@@ -78,7 +78,7 @@ impl Args {
             settle,
             start_limit,
             start_anyway,
-            no_twins,
+            no_twin,
             check,
             machines,
             place,
@@ -99,7 +99,7 @@ impl Args {
         };
         // Bad options and a bad place for the report are both better found before the run than after it.
         let cast = setup.script.cast()?;
-        let has_twins = cast.coalition.is_some() && !no_twins;
+        let has_twins = cast.coalition.is_some() && !no_twin;
         let plan = format!(
             "{} {:?}",
             serde_json::to_string(&setup.script.options)?,
