@@ -129,3 +129,26 @@ fn nodes_pass_rosters_on_walk_the_chain_and_never_go_back() {
     venue.publish("c", "new-key");
     venue.wait_for_orders("a", &["new-key"]);
 }
+
+#[test]
+fn a_subscriber_is_told_of_a_replaced_key_before_the_new_holders_first_order() {
+    let mut venue = founded();
+    MEMBERS.iter().for_each(|name| venue.start(name));
+    MEMBERS.iter().for_each(|name| venue.wait_until_healthy(name));
+    venue.publish("c", "old-holder");
+    venue.stop("c", "TERM");
+    fs::remove_file(venue.path("c.key")).unwrap();
+    enact(&venue, &format!("revoke c {}", venue.ok("keygen c.key")));
+    venue.start("c");
+    venue.wait_until_healthy("c");
+    venue.publish("c", "new-holder");
+    venue.wait_for_orders("a", &["old-holder", "new-holder"]);
+
+    let events = venue.ok("subscribe --api unix:a.sock --from beginning --until-live --json");
+    let place = |text| events.find(text).unwrap_or_else(|| panic!("no {text} in {events}"));
+    assert!(
+        place("old-holder") < place("key_replaced") && place("key_replaced") < place("new-holder"),
+        "{events}"
+    );
+    assert_eq!(events.matches("key_replaced").count(), 1);
+}

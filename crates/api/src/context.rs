@@ -9,11 +9,13 @@ use mio::Registry;
 
 use crate::acks::Watermarks;
 use crate::counters::Tally;
+use crate::holders::Replacements;
 use crate::mail::{Question, Submission};
 
 pub struct Context {
     pub tally: Arc<Tally>,
     pub log: Reader,
+    pub replacements: Replacements,
     pub registry: Registry,
     pub welcome: Welcome,
     pub health: Health,

@@ -8,6 +8,7 @@ mod connection;
 mod context;
 mod counters;
 mod feed;
+mod holders;
 mod http;
 mod link;
 mod mail;

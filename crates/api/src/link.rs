@@ -7,11 +7,12 @@ use std::thread::JoinHandle;
 
 use evencast_client::{Endpoint, Fairness, Health};
 use evencast_distance::Readiness;
-use evencast_types::{OrderId, Refusal};
+use evencast_types::{OrderId, Refusal, Roster};
 
 use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::counters::{Counters, Tally};
+use crate::holders::Replacements;
 use crate::mail::{Answer, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 
 /// Each costs the core thread a system call. Any further subscribers are left to the server's thread.
@@ -41,6 +42,7 @@ pub(crate) struct Shared {
     pub subscribers: Mutex<Vec<Arc<Mutex<Connection>>>>,
     pub connections: AtomicUsize,
     pub tally: Arc<Tally>,
+    pub replacements: Replacements,
     pub is_stopping: AtomicBool,
     /// Set from a wake-up until the server has begun its next turn, so that more cost no system call.
     pub is_woken: AtomicBool,
@@ -57,6 +59,7 @@ impl Shared {
             subscribers: Mutex::default(),
             connections: AtomicUsize::default(),
             tally: Arc::default(),
+            replacements: Arc::default(),
             is_stopping: AtomicBool::default(),
             is_woken: AtomicBool::default(),
             waker,
@@ -95,6 +98,11 @@ impl Link {
     /// As bound, so with the real port in place of 0.
     pub fn endpoints(&self) -> &[Endpoint] {
         &self.endpoints
+    }
+
+    /// Call it before the core takes the roster.
+    pub fn set_roster(&self, roster: &Arc<Roster>) {
+        self.shared.replacements.store(roster.has_replacements().then(|| Arc::clone(roster)));
     }
 
     pub fn counters(&self) -> Counters {

@@ -61,6 +61,7 @@ impl Server {
         let shared = Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?));
         let context = Context {
             tally: Arc::clone(&shared.tally),
+            replacements: Arc::clone(&shared.replacements),
             log,
             registry: poll.registry().try_clone()?,
             welcome: Welcome { version: VERSION, node: settings.node, venue: settings.venue },

@@ -9,6 +9,7 @@ use evencast_store::{Reader, Tail};
 
 use crate::counters::Tally;
 use crate::feed::Feed;
+use crate::holders::{Holders, Replacements};
 use crate::silence::Silences;
 use crate::wire::Wire;
 
@@ -21,12 +22,13 @@ pub struct Subscription {
     feed: Feed,
     records: Vec<Record>,
     silences: Silences,
+    holders: Holders,
     /// When the subscriber last had everything. `None` until its replay is over.
     level_at: Option<Instant>,
 }
 
 impl Subscription {
-    pub fn open(from: Option<Positions>, log: &Reader, wire: &mut Wire) -> Self {
+    pub fn open(from: Option<Positions>, log: &Reader, replacements: Replacements, wire: &mut Wire) -> Self {
         let is_from_now = from.is_none();
         let (cursor, tail) = match from {
             Some(cursor) => {
@@ -49,7 +51,15 @@ impl Subscription {
             wire.send(&Message::Event(Event::Live));
         }
         let level_at = is_from_now.then(Instant::now);
-        Self { log: log.clone(), tail, feed, records: Vec::new(), silences: Silences::default(), level_at }
+        Self {
+            log: log.clone(),
+            tail,
+            feed,
+            records: Vec::new(),
+            silences: Silences::default(),
+            holders: Holders::new(replacements),
+            level_at,
+        }
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -72,6 +82,12 @@ impl Subscription {
         // What arrives during a replay waits behind it, so it is no more timely than the replay is.
         let is_replay = self.level_at.is_none();
         for record in self.records.drain(..) {
+            if let Record::Batch { batch, .. } = &record {
+                self.holders
+                    .announce(batch, self.feed.position(batch.header().publisher))
+                    .into_iter()
+                    .for_each(&mut emit);
+            }
             if is_replay {
                 self.feed.replay(&record, |publisher, end| self.log.batch_after(publisher, end), &mut emit);
                 continue;

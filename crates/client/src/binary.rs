@@ -34,6 +34,7 @@ mod kind {
     pub const ABANDONED: u8 = 0x35;
     pub const FORK: u8 = 0x36;
     pub const SILENT: u8 = 0x37;
+    pub const KEY_REPLACED: u8 = 0x38;
 }
 
 // A value's code is its place in its table, so these only ever grow at the end.
@@ -179,6 +180,11 @@ fn encode_event(event: &Event, out: &mut Vec<u8>) {
             put_code(out, &FLAGS, *equivocated);
             out.put_slice(proof);
         }),
+        Event::KeyReplaced { publisher, next, roster } => frame(out, kind::KEY_REPLACED, |out| {
+            out.put_u16_le(publisher.0);
+            out.put_u64_le(*next);
+            out.put_u32_le(*roster);
+        }),
         Event::Silent { publisher, quiet_ms } => frame(out, kind::SILENT, |out| {
             out.put_u16_le(publisher.0);
             out.put_u32_le(*quiet_ms);
@@ -246,6 +252,11 @@ fn decode_event(kind: u8, body: &mut Bytes) -> Result<Event, DecodeError> {
             publisher: get_node(body)?,
             equivocated: get_code(body, &FLAGS)?,
             proof: std::mem::take(body),
+        },
+        kind::KEY_REPLACED => Event::KeyReplaced {
+            publisher: get_node(body)?,
+            next: body.try_get_u64_le()?,
+            roster: body.try_get_u32_le()?,
         },
         kind::SILENT => Event::Silent { publisher: get_node(body)?, quiet_ms: body.try_get_u32_le()? },
         kind::HEALTH => Event::Health(Health {

@@ -108,6 +108,13 @@ pub enum Event {
         #[serde(serialize_with = "base64_bytes")]
         proof: Bytes,
     },
+    /// From `next` on, the publisher's orders are signed by a holder whom the signers installed in the roster of this
+    /// number, without the last holder's signature. Each subscription is told so once, before its first such order.
+    KeyReplaced {
+        publisher: NodeId,
+        next: u64,
+        roster: u32,
+    },
     /// Nothing has come from the publisher for much longer than is usual for it.
     Silent {
         publisher: NodeId,

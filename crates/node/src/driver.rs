@@ -73,6 +73,7 @@ pub fn read_clocks(wall_step_ns: &Option<Arc<AtomicI64>>) -> Now {
 
 impl Driver {
     pub fn new(mut pieces: Pieces) -> Self {
+        pieces.link.set_roster(pieces.core.roster());
         pieces.link.set_health(client_health(pieces.core.health()));
         let now = clock::mono();
         Self {
@@ -170,13 +171,16 @@ impl Driver {
 
     /// What the log's writer, the senders and the chores have to say.
     fn take_news(&mut self, now: Now) -> std::io::Result<()> {
-        let Pieces { core, shared, dispatch, time_source, .. } = &mut self.pieces;
+        let Pieces { core, link, shared, dispatch, time_source, .. } = &mut self.pieces;
         let durable = Mark(shared.durable.load(Ordering::Acquire));
         if durable > self.durable {
             self.durable = durable;
             core.handle_durable(now, durable);
         }
-        shared.take_roster().into_iter().for_each(|roster| core.set_roster(now, roster));
+        if let Some(roster) = shared.take_roster() {
+            link.set_roster(&roster);
+            core.set_roster(now, roster);
+        }
         for (to, note) in shared.roster_notes_out.take() {
             core.send_roster_note(now.mono, to, &note);
         }

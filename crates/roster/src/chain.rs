@@ -133,7 +133,7 @@ impl Chain {
             let cause = format!("it is over {} KiB; make its changes in two", MAX_AMENDMENT_BYTES >> 10);
             return Err(Refusal::Invalid { number, cause });
         }
-        let terms = self.signed.amended(self.founding_digest(), &amendment.change);
+        let terms = self.signed.amended(self.founding_digest(), number, &amendment.change);
         terms.map_err(|cause| Refusal::Invalid { number, cause })
     }
 

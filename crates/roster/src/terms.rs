@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use evencast_proto::crypto::is_usable;
-use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
+use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Replacement, Roster, Rules};
 use ipnet::Ipv4Net;
 
 use crate::change::{Change, Signers, micros};
@@ -25,6 +25,7 @@ pub struct Terms {
     seats: BTreeMap<NodeId, Seat>,
     prefixes: BTreeMap<Ipv4Net, PrefixNote>,
     retired: BTreeSet<NodeId>,
+    replacements: Vec<Replacement>,
 }
 
 impl Terms {
@@ -40,6 +41,7 @@ impl Terms {
             signers,
             seats: roster.members().map(|member| (member.id, seat(member))).collect(),
             prefixes: roster.prefixes().iter().map(|note| (note.prefix, note.clone())).collect(),
+            replacements: Vec::new(),
             retired: roster.retired_ids().iter().copied().collect(),
         }
     }
@@ -73,7 +75,10 @@ impl Terms {
             self.prefixes.values().cloned().collect(),
         )
         .map(|roster| {
-            roster.with_former_keys(former.collect()).with_retired_ids(self.retired.iter().copied().collect())
+            roster
+                .with_replacements(self.replacements.clone())
+                .with_former_keys(former.collect())
+                .with_retired_ids(self.retired.iter().copied().collect())
         })
         .map_err(|error| error.to_string())
     }
@@ -137,9 +142,9 @@ impl Terms {
         Ok(changes)
     }
 
-    pub(crate) fn amended(&self, founding: Digest, changes: &[Change]) -> Result<Self, String> {
+    pub(crate) fn amended(&self, founding: Digest, number: u32, changes: &[Change]) -> Result<Self, String> {
         let mut terms = self.clone();
-        changes.iter().try_for_each(|change| terms.apply(founding, change))?;
+        changes.iter().try_for_each(|change| terms.apply(founding, number, change))?;
         let roster = terms.try_roster()?;
         for change in changes.iter().filter(|_| terms.rules.pinned_only) {
             let (Change::Admit { id, .. } | Change::Move { id, .. }) = *change else { continue };
@@ -152,7 +157,7 @@ impl Terms {
         Ok(terms)
     }
 
-    fn apply(&mut self, founding: Digest, change: &Change) -> Result<(), String> {
+    fn apply(&mut self, founding: Digest, number: u32, change: &Change) -> Result<(), String> {
         match change.clone() {
             Change::Admit { id, name, key, address, gateway } => {
                 let id = NodeId(id);
@@ -177,6 +182,7 @@ impl Terms {
             Change::ReplaceKey { id, key } => {
                 let (key, seat) = (self.unused(key)?, self.seat(id)?);
                 (seat.member.keys, seat.former_keys) = (vec![key], Vec::new());
+                self.replacements.push(Replacement { member: NodeId(id), roster: number, keys: vec![key] });
             }
             Change::Rotate { rotation } => self.rotate(founding, &rotation)?,
             Change::SetPrefix { prefix, pinned, last_link_us, landmarks } => {
@@ -222,6 +228,11 @@ impl Terms {
         } else {
             let new = self.unused(rotation.to)?;
             self.seat(id)?.member.keys.push(new);
+            self.replacements
+                .iter_mut()
+                .rfind(|it| it.member.0 == id)
+                .into_iter()
+                .for_each(|it| it.keys.push(new));
         }
         Ok(())
     }

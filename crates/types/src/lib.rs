@@ -5,5 +5,5 @@ mod roster;
 mod time;
 
 pub use order::{Arrival, MAX_ORDER_BYTES, OrderId, Refusal};
-pub use roster::{Member, NodeId, PrefixNote, PublicKey, Roster, RosterError, Rules};
+pub use roster::{Member, NodeId, PrefixNote, PublicKey, Replacement, Roster, RosterError, Rules};
 pub use time::{Instant, Now, WallTime};

@@ -54,6 +54,16 @@ pub struct Member {
     pub gateway: Option<Ipv4Addr>,
 }
 
+/// A holder of a member's seat whom the signers installed, without the last holder's signature.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Replacement {
+    pub member: NodeId,
+    /// The number of the roster that did it.
+    pub roster: u32,
+    /// The key that it was given, and those that it has rotated to.
+    pub keys: Vec<PublicKey>,
+}
+
 /// What the venue vouches for about a prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefixNote {
@@ -119,6 +129,7 @@ pub struct Roster {
     notes: Vec<Option<u32>>,
     former_keys: Vec<(NodeId, PublicKey)>,
     retired_ids: Vec<NodeId>,
+    replacements: Vec<Replacement>,
 }
 
 impl Roster {
@@ -172,6 +183,7 @@ impl Roster {
             notes,
             former_keys: Vec::new(),
             retired_ids: Vec::new(),
+            replacements: Vec::new(),
         })
     }
 
@@ -181,6 +193,22 @@ impl Roster {
         let limit = retired_ids.iter().map(|id| id.index() + 1).fold(self.by_id.len(), usize::max);
         self.by_id.resize(limit, None);
         Self { retired_ids, ..self }
+    }
+
+    #[must_use]
+    pub fn with_replacements(mut self, mut replacements: Vec<Replacement>) -> Self {
+        replacements.sort_by_key(|it| it.member);
+        self.replacements = replacements;
+        self
+    }
+
+    pub fn has_replacements(&self) -> bool {
+        !self.replacements.is_empty()
+    }
+
+    pub fn replacements(&self, id: NodeId) -> impl Iterator<Item = &Replacement> {
+        let first = self.replacements.partition_point(|it| it.member < id);
+        self.replacements[first..].iter().take_while(move |it| it.member == id)
     }
 
     pub fn retired_ids(&self) -> &[NodeId] {

@@ -197,6 +197,9 @@ fn describe(event: &Event) -> String {
             )
         }
         Event::Fork { publisher, .. } => format!("fork: node {publisher} passed over unconfirmed orders"),
+        Event::KeyReplaced { publisher, next, roster } => format!(
+            "key replaced: from {next} on, node {publisher} is a new holder, whom roster {roster} installed"
+        ),
         Event::Silent { publisher, quiet_ms } => {
             format!("silent: nothing from node {publisher} for {quiet_ms} ms")
         }

@@ -149,7 +149,9 @@ impl Sight {
             Event::Fork { publisher, equivocated, .. } => Self::Fork { publisher, equivocated },
             Event::Health(health) => Self::Health(health),
             Event::Disconnected { .. } => Self::Disconnected,
-            Event::Live | Event::Silent { .. } | Event::Heartbeat { .. } => return None,
+            Event::Live | Event::KeyReplaced { .. } | Event::Silent { .. } | Event::Heartbeat { .. } => {
+                return None;
+            }
         })
     }
 }

@@ -91,6 +91,15 @@ class Fork:
 
 
 @dataclass(frozen=True)
+class KeyReplaced:
+    """From `next` on the publisher is a new holder, whom the signers installed in the roster so numbered."""
+
+    publisher: int
+    next: int
+    roster: int
+
+
+@dataclass(frozen=True)
 class Silent:
     """Nothing has come from the publisher for much longer than is usual for it."""
 
@@ -125,5 +134,5 @@ class Disconnected:
 
 
 Event: TypeAlias = (
-    Order | Live | Gap | Restart | Abandoned | Fork | Silent | Health | Heartbeat | Disconnected
+    Order | Live | Gap | Restart | Abandoned | Fork | KeyReplaced | Silent | Health | Heartbeat | Disconnected
 )

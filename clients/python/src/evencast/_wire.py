@@ -15,6 +15,7 @@ from ._events import (
     Gap,
     Health,
     Heartbeat,
+    KeyReplaced,
     Live,
     Order,
     Refusal,
@@ -30,7 +31,7 @@ _VERSION = 1
 _HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM = range(0x01, 0x05)
 _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL = range(0x10, 0x16)
 _ACCEPTED, _CONFIRMED, _REFUSED = range(0x20, 0x23)
-_SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT = range(0x30, 0x38)
+_SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
 
 _ARRIVALS = tuple(Arrival)
 _REFUSALS = tuple(Refusal)
@@ -151,6 +152,8 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
     if kind == _FORK:
         publisher, equivocated = struct.unpack_from("<H?", body)
         return Fork(publisher, equivocated, body[3:])
+    if kind == _KEY_REPLACED:
+        return KeyReplaced(*struct.unpack_from("<HQI", body))
     if kind == _SILENT:
         return Silent(*struct.unpack_from("<HI", body))
     return None
