@@ -65,3 +65,13 @@ fn streams_go_on_after_gaps() {
         assert!(verdict.is_clean() && verdict.tally.gaps > 0, "seed {seed}\n{}{verdict}", verdict.tally);
     }
 }
+
+#[test]
+fn joins_removals_and_new_keys_break_no_promise() {
+    for (seeds, has_gaps) in [(1..5, false), (28..29, true)] {
+        let setup = Setup { has_roster_changes: true, has_gaps, ..Setup::default() };
+        for (seed, verdict) in virtual_time::judge_seeds(seeds, &setup, || ()).unwrap() {
+            assert!(verdict.is_clean() && verdict.tally.roster_changes > 0, "seed {seed}\n{verdict}");
+        }
+    }
+}

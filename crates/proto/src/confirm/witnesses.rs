@@ -202,3 +202,22 @@ impl Witness {
         self.answer.is_some_and(|answer| answer.promised == proposal && answer.head <= head)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proposal_is_raised_once_outbid_witnesses_and_those_ahead_are_over_a_third() {
+        let promise = |answers: [(u64, u64); 6]| {
+            let witness = |(promised, head)| Witness {
+                id: NodeId(0),
+                acked: 0,
+                answer: Some(Recovered { proposal: 50, head, promised }),
+            };
+            highest_promise(&answers.map(witness), 50, 7)
+        };
+        assert_eq!(promise([(50, 7), (50, 7), (50, 7), (50, 7), (90, 7), (90, 7)]), 0);
+        assert_eq!(promise([(50, 7), (50, 7), (50, 7), (50, 8), (90, 7), (90, 7)]), 90);
+    }
+}

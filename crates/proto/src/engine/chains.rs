@@ -31,14 +31,17 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     /// Holds a fetched batch that no key in the roster has signed, for its witnesses' word. False if it will not.
-    pub(super) fn take_unproven(
-        &mut self,
-        now: Instant,
-        from: NodeId,
-        batch: &Batch,
-        receipt: &Receipt,
-    ) -> bool {
+    /// This node's own log is proof enough of its own batches.
+    pub(super) fn take_unproven(&mut self, now: Now, from: NodeId, batch: &Batch, receipt: &Receipt) -> bool {
         let (publisher, bytes) = (receipt.header.publisher, batch.bytes().len());
+        if let Some(own) = self.publisher.unsent_up_to(batch) {
+            for batch in own {
+                let checked = Checked { hash: batch.receipt().hash(), batch, timed: false };
+                self.streams.accept::<S>(now, &mut self.context, checked);
+            }
+            self.follow_changes(now.mono);
+            return true;
+        }
         let is_first = !self.streams.has_unproven(publisher);
         // Where a present key signed the head, the source is likelier to be false than the roster.
         let is_signed = |head: Receipt| head.is_signed::<S>(&self.context.roster);
@@ -50,7 +53,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         // One fine for each round bounds the inquiries that a false source can cause.
         if is_first {
-            self.charge(now, from, cost::of_bad_signature(false, 0));
+            self.charge(now.mono, from, cost::of_bad_signature(false, 0));
         }
         let checked = Checked { hash: receipt.hash(), batch: batch.clone(), timed: false };
         self.streams.hold_unproven(&mut self.context, checked);

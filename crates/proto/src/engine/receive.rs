@@ -242,7 +242,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                     .context
                     .leaver(publisher)
                     .is_some_and(|it| receipt.is_signed_by::<S>(roster.name(), it.keys.iter()));
-            if !is_signed && (timed || !self.take_unproven(arrived.mono, from, &batch, &receipt)) {
+            if !is_signed && (timed || !self.take_unproven(arrived, from, &batch, &receipt)) {
                 self.context.counters.dropped_bad_signature += 1;
                 self.charge(arrived.mono, from, fine);
             } else if is_signed {

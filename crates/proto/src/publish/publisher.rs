@@ -119,6 +119,11 @@ impl Publisher {
         self.unsent.last().map_or(0, |batch| batch.header().end())
     }
 
+    /// The batches that the log holds back, up to `batch`, if it is one of them. A peer that has it shows that they all left.
+    pub fn unsent_up_to(&self, batch: &Batch) -> Option<Vec<Batch>> {
+        self.unsent.iter().position(|own| own == batch).map(|last| self.unsent[..=last].to_vec())
+    }
+
     /// The mark that the newest batch waits for.
     pub fn wanted_mark(&self) -> Option<Mark> {
         self.syncing.back().map(|syncing| syncing.mark)

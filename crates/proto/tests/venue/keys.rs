@@ -65,6 +65,27 @@ fn a_kill_as_the_key_is_revoked_loses_no_accepted_order() {
 }
 
 #[test]
+fn a_publisher_with_a_new_key_opens_though_its_last_orders_left_the_witnesses_at_different_heads() {
+    let mut net = Net::new(7, 12).started();
+    let mut orders = net.publish(0, 1, 10, ms(500));
+    // Peers do not reach each other, and each order reaches one fewer of the nearest.
+    for reached in [&[2, 4, 5][..], &[2, 5], &[2]] {
+        net.passes = Box::new(move |from, to| from == 0 && reached.contains(&to));
+        orders.extend(net.publish(0, 1, 10, ms(125)));
+    }
+    revoke(&mut net);
+    net.nodes[0]
+        .disk
+        .retain(|record| orders[1..].iter().all(|it| record.arrival_of(id(0), it.0 + 1).is_none()));
+    (1..7).for_each(|node| net.core(node).store_mut().retain_last(1));
+    net.passes = Box::new(|_, _| true);
+    net.start(0);
+    net.wait_until_open();
+    orders.extend(net.publish(0, 1, 10, ms(5000)));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
 fn a_peer_that_was_away_for_a_revocation_gets_the_orders_of_both_keys_over_a_lossy_path() {
     let mut net = Net::new(7, 3).started();
     let mut orders = net.publish(0, 2, 100, ms(300));
