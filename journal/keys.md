@@ -1,0 +1,45 @@
+# Orders under a key that has gone
+
+## The problem
+Four faults lost orders in silence or stopped a node for good. Each followed a revocation, a rotation or a removal:
+
+- A member with a new key and an empty disk fetched its own old batches 7,000 times a second, and could take none.
+- A former key was honoured only straight on from the head. Once logs had wrapped, a new disk could neither take nor skip its batches.
+- A poll called everything after a revoked batch "past retention", so the gap swallowed the new key's orders too.
+- A leaver's key was remembered for 30 s, by running nodes only.
+
+They share an assumption: that a batch is genuine if and only if a key in today's roster signed it. Former keys, the leavers' grace and the
+false floor were three exceptions to that rule.
+
+## Options
+| Option | What goes wrong |
+|---|---|
+| List every old key in the roster | A revoked key is in a thief's hands, so it could forge history for any node that is catching up. |
+| Record the chain's head in the revocation | Whoever edits the roster must know the head, while orders are in flight. |
+| Walk back by hash from the new key's first batch | All of the history must be held in memory before any is proven. A leaver has no new key. |
+| Poll 12 random peers | Colluders win one draw in 14,000 (computed), and may try every second. |
+| **Ask the publisher's witnesses** | One more round trip for each window. |
+
+I built only the last. It adds no assumption: under a third of the witnesses are false already, so a third who hold a batch include an honest one,
+and a confirmed order is on at least that many honest disks. The core now needs no old key. What too few witnesses hold, the publisher signs again.
+A batch's hash does not cover its signature, so its place in the chain stays.
+
+That same fact nearly made a hole: a source could spoil good signatures and have the batches taken as unproven. So a witness's answer must match the
+signature too. I also first counted votes by sequence number alone. A colluder could then have slipped a batch in under honest votes for a later
+one, so votes now count only within one run that is linked by hash.
+
+## What the campaigns found
+All are simulated, with `evencast check sim --rosters`. The first build passed every test that I had written by hand.
+
+| Run | Seeds broken | Cause |
+|---|---|---|
+| Plain | 1 of 1,500 | Two witnesses had promised a higher number, and a third held a stray that nobody could prove. The publisher counted that one as able to agree, so it never raised its proposal. |
+| 20,000 orders/s | 2 of 4 | A key went in the middle of a lossy catch-up. Batches taken before it split the rest into short runs, each costing a round trip: 200 orders/s. |
+| Wrapped logs | 3 of 400 | After a long absence each witness kept only its last batch, and those differed. None had a third behind it. |
+
+For the last I guessed that peers were stuck at a hole, and let those inside it count towards a gap. That mended none of the three seeds. It was the publisher that was stuck,
+and the proof that it needed was in its own log, among the batches that it had signed.
+
+## What is left
+If that publisher has also lost its disk, no such proof exists. It waits until two thirds of its witnesses hold nothing that it cannot get. That takes a crash in
+mid-flight, an absence longer than retention, a new key and a lost disk, all together.
