@@ -81,9 +81,10 @@ def test_a_saved_cursor_has_the_shared_format() -> None:
     assert cursor.save() == Cursor(sample).save() == sample
 
 
-def test_cursors_saved_by_the_first_release_open() -> None:
-    saved = json.loads((FIXTURES / "cursor-0.1.0.json").read_text())
-    assert Cursor(saved).positions == Cursor(saved["cursor"]).positions == {1: 1_799_121_803_296_139}
+def test_a_cursor_saved_by_the_last_release_opens_whole() -> None:
+    saved = json.loads((Path(__file__).parents[3] / "tests/fixtures/release-0.1.0/cursor.json").read_text())
+    assert Cursor(saved).save() == saved
+    assert Cursor(saved["cursor"]).positions == Cursor(saved).positions
 
 
 def test_a_damaged_or_newer_cursor_is_refused() -> None:

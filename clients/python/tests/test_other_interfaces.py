@@ -63,7 +63,7 @@ def test_the_command_and_the_library_resume_from_each_others_cursors(venue: Venu
     path = tmp_path / "cursor.json"
     resume = ["subscribe", "--cursor", str(path), "--count", "1"]
     with Subscriber(venue.unix(1)) as subscriber:
-        # As release 0.1.0 wrote it.
+        # Bare positions.
         path.write_text(json.dumps({"cursor": subscriber.cursor, "version": 1}))
     assert run(venue, 0, "publish", lines="a\nb\nc")[0] == 0
     assert run(venue, 1, *resume)[1][0].endswith(" a")

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 #[derive(Clone, Debug, Default)]
 pub struct Feed {
     next: FxHashMap<NodeId, u64>,
-    /// The publishers whose last batch in the replay was of a run that has been given up.
+    /// The publishers whose last batch in the replay was of an epoch that has been given up.
     astray: FxHashSet<NodeId>,
 }
 
@@ -36,7 +36,7 @@ impl Feed {
 
     /// A record from before the subscription began: its orders are marked as replayed.
     ///
-    /// A run that was later given up whole is left out, since its opening would withdraw orders that stand
+    /// An epoch that was later given up whole is left out, since its opening would withdraw orders that stand
     /// again, and may be confirmed. `batch_after` is the first batch past an end, in a chain as it now is.
     pub fn replay(
         &mut self,
@@ -115,7 +115,7 @@ impl Feed {
 
         // A subscriber that has come from another node, or that reads this record a second time, may
         // already be on the surviving chain. Moving it back would show it the same orders twice. So only
-        // a position that has followed the lost run, and that the surviving chain jumps over, goes back.
+        // a position that has followed the lost epoch, and that the surviving chain jumps over, goes back.
         let (next, [lost, survivor]) = (self.position(publisher), fork.receipts().map(|it| it.header));
         let is_stranded = (lost.end()..survivor.first).contains(&next);
         if let Some(from) = rewind_to.filter(|&end| is_stranded && end < next) {

@@ -39,7 +39,7 @@ impl Shared {
         }
     }
 
-    /// The first readable batches that end after `after`, up to a post or the head, in order.
+    /// The first readable batches that end after `after`, up to a waypoint or the head, in order.
     pub fn stretch(&self, publisher: NodeId, after: u64) -> Vec<Link> {
         let mut stretch = Vec::new();
         let mut next = self.top_of_stretch(publisher, after);
@@ -68,17 +68,18 @@ impl Shared {
         loop {
             let state = self.state.lock();
             let chain = state.index.chains.get(&publisher).filter(|chain| chain.end() > after)?;
-            let Some(post) =
-                chain.post_after(after).filter(|post| post.end > after && post.end < chain.end())
+            let Some(waypoint) = chain
+                .waypoint_after(after)
+                .filter(|waypoint| waypoint.end > after && waypoint.end < chain.end())
             else {
                 return Some(chain.head.clone());
             };
             drop(state);
-            let is_posted =
-                |entry: &Entry| entry.batch().is_some_and(|batch| batch.header().end() == post.end);
-            match self.entry(post.position).filter(is_posted) {
+            let is_at_waypoint =
+                |entry: &Entry| entry.batch().is_some_and(|batch| batch.header().end() == waypoint.end);
+            match self.entry(waypoint.position).filter(is_at_waypoint) {
                 Some(entry) => return Some(entry),
-                None => after = post.end,
+                None => after = waypoint.end,
             }
         }
     }

@@ -4,7 +4,7 @@
 use bytes::{Buf, BufMut};
 
 use crate::entry::{Entry, Salt};
-use crate::index::{Index, Post};
+use crate::index::{Index, Waypoint};
 
 /// Far beyond any real log, and far enough below the limit that sums of positions cannot overflow.
 pub const POSITION_LIMIT: u64 = 1 << 62;
@@ -26,11 +26,11 @@ impl Checkpoint {
             entry.encode(salt, &mut out);
             if entry.batch().is_some() {
                 let chain = &self.index.chains[&entry.publisher()];
-                out.put_u32_le(chain.bytes_since_post);
-                out.put_u32_le(chain.posts.len() as u32);
-                for post in &chain.posts {
-                    out.put_u64_le(post.end);
-                    out.put_u64_le(post.position);
+                out.put_u32_le(chain.bytes_since_waypoint);
+                out.put_u32_le(chain.waypoints.len() as u32);
+                for waypoint in &chain.waypoints {
+                    out.put_u64_le(waypoint.end);
+                    out.put_u64_le(waypoint.position);
                 }
             }
         }
@@ -52,9 +52,11 @@ impl Checkpoint {
             index.apply(entry);
             if let Some(publisher) = head_of {
                 let chain = index.chains.get_mut(&publisher)?;
-                chain.bytes_since_post = bytes.try_get_u32_le().ok()?;
-                chain.posts = (0..bytes.try_get_u32_le().ok()?)
-                    .map(|_| Some(Post { end: bytes.try_get_u64_le().ok()?, position: earlier(&mut bytes)? }))
+                chain.bytes_since_waypoint = bytes.try_get_u32_le().ok()?;
+                chain.waypoints = (0..bytes.try_get_u32_le().ok()?)
+                    .map(|_| {
+                        Some(Waypoint { end: bytes.try_get_u64_le().ok()?, position: earlier(&mut bytes)? })
+                    })
                     .collect::<Option<_>>()?;
             }
         }

@@ -9,13 +9,13 @@ use rustc_hash::FxHashMap;
 
 use crate::entry::Entry;
 
-/// A chain gets a post after this many bytes. Links back lead from a post to the batches before it,
+/// A chain gets a waypoint after this many bytes. Links back lead from a waypoint to the batches before it,
 /// so the index takes 2 MiB for each GiB of log, and finding any batch reads about this much.
-const POST_SPACING_BYTES: u32 = 8 * 1024;
+const WAYPOINT_SPACING_BYTES: u32 = 8 * 1024;
 
 /// Where the batch with this end is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Post {
+pub struct Waypoint {
     pub end: u64,
     pub position: u64,
 }
@@ -24,8 +24,8 @@ pub struct Post {
 pub struct Chain {
     /// Always a `Record::Batch`.
     pub head: Entry,
-    pub posts: VecDeque<Post>,
-    pub bytes_since_post: u32,
+    pub waypoints: VecDeque<Waypoint>,
+    pub bytes_since_waypoint: u32,
 }
 
 impl Chain {
@@ -37,27 +37,27 @@ impl Chain {
         self.last().header().end()
     }
 
-    pub fn post_after(&self, end: u64) -> Option<Post> {
-        self.posts.get(self.posts.partition_point(|post| post.end <= end)).copied()
+    pub fn waypoint_after(&self, end: u64) -> Option<Waypoint> {
+        self.waypoints.get(self.waypoints.partition_point(|waypoint| waypoint.end <= end)).copied()
     }
 
     pub fn forget_before(&mut self, position: u64) {
-        let retired = self.posts.partition_point(|post| post.position < position);
-        self.posts.drain(..retired);
-        self.posts.shrink_to(2 * self.posts.len());
+        let retired = self.waypoints.partition_point(|waypoint| waypoint.position < position);
+        self.waypoints.drain(..retired);
+        self.waypoints.shrink_to(2 * self.waypoints.len());
     }
 
     fn extend(&mut self, head: Entry, header: &Header) {
         if head.back.is_none() || self.end() < header.previous.end {
-            self.posts.clear();
+            self.waypoints.clear();
         }
-        while self.posts.back().is_some_and(|post| post.end > header.previous.end) {
-            self.posts.pop_back();
+        while self.waypoints.back().is_some_and(|waypoint| waypoint.end > header.previous.end) {
+            self.waypoints.pop_back();
         }
-        self.bytes_since_post = self.bytes_since_post.saturating_add(head.frame_bytes() as u32);
-        if self.bytes_since_post >= POST_SPACING_BYTES {
-            self.bytes_since_post = 0;
-            self.posts.push_back(Post { end: header.end(), position: head.position });
+        self.bytes_since_waypoint = self.bytes_since_waypoint.saturating_add(head.frame_bytes() as u32);
+        if self.bytes_since_waypoint >= WAYPOINT_SPACING_BYTES {
+            self.bytes_since_waypoint = 0;
+            self.waypoints.push_back(Waypoint { end: header.end(), position: head.position });
         }
         self.head = head;
     }
@@ -89,7 +89,8 @@ impl Index {
                         |own| matches!(&own.record, Record::Signed(own) if own.header().end() > header.end()),
                     );
                 }
-                let fresh = || Chain { head: entry.clone(), posts: VecDeque::new(), bytes_since_post: 0 };
+                let fresh =
+                    || Chain { head: entry.clone(), waypoints: VecDeque::new(), bytes_since_waypoint: 0 };
                 self.chains.entry(header.publisher).or_insert_with(fresh).extend(entry, &header);
             }
         }

@@ -234,9 +234,9 @@ mod tests {
     }
 
     #[test]
-    fn a_cursor_saved_by_the_first_release_opens() {
-        let cursor = Cursor::load(include_str!("../../fixtures/cursor-0.1.0.json")).unwrap();
-        assert_eq!(cursor.positions(), [(NodeId(1), 1_799_121_803_296_139)].into());
+    fn a_cursor_saved_by_the_last_release_opens_whole() {
+        let saved = include_str!("../../../../tests/fixtures/release-0.1.0/cursor.json").trim_end();
+        assert_eq!(Cursor::load(saved).unwrap().save(), saved);
     }
 
     #[test]

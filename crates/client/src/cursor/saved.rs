@@ -23,7 +23,7 @@ pub enum CursorError {
 struct Saved<'a> {
     version: u64,
     cursor: Positions,
-    /// Release 0.1.0 neither writes nor reads it.
+    /// A program that saves bare positions has none.
     #[serde(default)]
     memory: BTreeMap<NodeId, Memory<'a>>,
 }

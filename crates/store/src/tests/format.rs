@@ -5,7 +5,7 @@ use crate::OpenError;
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/version-1");
 const FIXTURE_RETENTION_BYTES: u64 = 64 << 10;
 
-/// Every kind of record, and enough of them for a post and a checkpoint.
+/// Every kind of record, and enough of them for a waypoint and a checkpoint.
 fn write_fixture(dir: &Path) -> Script {
     let (mut log, mut script) = (open(dir, FIXTURE_RETENTION_BYTES), Script::default());
     script.extend(&mut log, 2, 20, 3);

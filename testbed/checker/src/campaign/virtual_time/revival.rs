@@ -1,6 +1,6 @@
 //! Makes a publisher build on orders that its own last restart passed over.
 //!
-//! That takes a partition between the start of a run and its first copy, which no fault drawn in advance hits.
+//! That takes a partition between the opening of an epoch and its first copy, which no fault drawn in advance hits.
 
 use evencast_netmodel::Change;
 use evencast_proto::Record;
@@ -21,13 +21,13 @@ const GLANCE_NS: usize = 20_000;
 
 pub(super) struct Revival {
     pub publisher: NodeId,
-    /// The one peer that the second run reaches.
+    /// The one peer that the second epoch reaches.
     pub follower: NodeId,
     /// When the second disk is lost. It is in the future until that is known.
     pub second_loss_ms: u64,
     /// The publisher's trader may be slow to retry, so that only the revival brings its orders.
     pub retries_from_ms: u64,
-    /// From when the second run may open, until it has.
+    /// From when the second epoch may open, until it has.
     watch_from_ms: Option<u64>,
     second_run_ms: u64,
     follower_away_ms: u64,
@@ -49,13 +49,13 @@ impl Revival {
             retries_from_ms: if rng.random() { 0 } else { GIVE_UP_MS + 4_000 },
             watch_from_ms: Some(lost_ms + 5),
             second_run_ms: rng.random_range(100..2_000),
-            // The third run takes about 5.5 s to open, so the follower's return sometimes races it.
+            // The third epoch takes about 5.5 s to open, so the follower's return sometimes races it.
             follower_away_ms: rng.random_range(5_000..8_000),
         };
         (revival, cues)
     }
 
-    /// Runs `nodes` up to `until_ns` at most. Once the second run has opened, returns the remaining cues.
+    /// Runs `nodes` up to `until_ns` at most. Once the second epoch has opened, returns the remaining cues.
     pub fn watch(&mut self, nodes: &mut Nodes, now_ms: u64, until_ns: u64) -> Option<Vec<Cue>> {
         self.watch_from_ms.filter(|&from_ms| from_ms < now_ms)?;
         let has_opened = (nodes.now_ns()..until_ns).step_by(GLANCE_NS).any(|at_ns| {
