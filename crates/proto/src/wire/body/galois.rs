@@ -42,8 +42,9 @@ impl Field for Galois {
     }
 
     fn mul_slice_add(factor: u8, input: &[u8], out: &mut [u8]) {
-        if !evencast_wide::add_products(std::array::from_fn(|bit| Self::mul(factor, 1 << bit)), input, out) {
-            galois_8::mul_slice_xor(factor, input, out);
+        let done = evencast_arith::add_products(|byte| Self::mul(factor, byte), input, out);
+        if done < input.len() {
+            galois_8::mul_slice_xor(factor, &input[done..], &mut out[done..]);
         }
     }
 }

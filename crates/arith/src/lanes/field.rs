@@ -2,76 +2,35 @@
 
 use std::arch::x86_64::*;
 
-use crypto_bigint::{Odd, U256};
-
-/// Least first, each worth 2^51 of the one before.
-pub type Limbs = [u64; 5];
-
-const P: Odd<U256> =
-    Odd::<U256>::from_be_hex("7fffffffffffffffffffffffffffffffffffffffffffffffffffffffffffffed");
-const MASK: u64 = (1 << 51) - 1;
+use crate::field::{Limbs, MASK, Tight, loose};
 
 /// Every limb is below 2^52, which is all that the multiplier reads.
 #[derive(Clone, Copy)]
 pub struct Field([__m512i; 5]);
 
 impl Field {
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn splat(limbs: Limbs) -> Self {
-        Self::from_lanes([&limbs; 8])
-    }
-
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn small(value: u64) -> Self {
-        Self::splat([value, 0, 0, 0, 0])
-    }
-
-    /// The top bit is left out.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn from_bytes(bytes: &[u8; 32]) -> Self {
-        let bits = |from: usize| {
-            let at = (from / 8).min(24);
-            u64::from_le_bytes(*bytes[at..].first_chunk().expect("eight are left")) >> (from - 8 * at) & MASK
-        };
-        Self::splat([0, 51, 102, 153, 204].map(bits))
-    }
-
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn from_lanes(lanes: [&Limbs; 8]) -> Self {
+    pub fn splat(number: Tight) -> Self {
+        Self::gather([&[number.0; 3]; 8], 0)
+    }
+
+    /// One part of each lane's entry.
+    #[inline]
+    #[target_feature(enable = "avx512f,avx512ifma")]
+    pub fn gather(entries: [&[Limbs; 3]; 8], part: usize) -> Self {
         let mut out = [_mm512_setzero_si512(); 5];
         for (limb, out) in out.iter_mut().enumerate() {
-            let [a, b, c, d, e, f, g, h] = lanes.map(|lane| lane[limb] as i64);
-            *out = _mm512_setr_epi64(a, b, c, d, e, f, g, h);
+            let at = |lane: usize| entries[lane][part][limb] as i64;
+            *out = _mm512_setr_epi64(at(0), at(1), at(2), at(3), at(4), at(5), at(6), at(7));
         }
         Self(out)
     }
 
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn lane(self, lane: usize) -> Limbs {
-        let mut limbs = [0; 5];
-        for (limb, vector) in limbs.iter_mut().zip(self.0) {
-            *limb = _mm512_mask_reduce_or_epi64(1 << lane, vector) as u64;
-        }
-        limbs
-    }
-
-    /// A lane's one encoding: below p, and little-endian.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn bytes(self, lane: usize) -> [u8; 32] {
-        let limbs = Self::carried(self.0).lane(lane);
-        // The value is below 2p. It is p or more exactly if adding 19 carries out of the top.
-        let is_over = limbs.iter().fold(19, |carry, limb| (limb + carry) >> 51);
-        let (mut bytes, mut sum, mut bits, mut filled) = ([0; 32], u128::from(19 * is_over), 0, 0);
-        for limb in limbs {
-            (sum, bits) = (sum + (u128::from(limb) << bits), bits + 51);
-            while bits >= 8 {
-                bytes[filled] = sum as u8;
-                (sum, bits, filled) = (sum >> 8, bits - 8, filled + 1);
-            }
-        }
-        bytes[31] = sum as u8 & 0x7f;
-        bytes
+    pub fn first(self) -> Tight {
+        let limbs = self.0.map(|limb| _mm_cvtsi128_si64(_mm512_castsi512_si128(limb)) as u64);
+        crate::field::carried(loose(limbs))
     }
 
     /// `other` in the lanes whose bit is set.
@@ -134,12 +93,6 @@ impl Field {
 
     #[inline]
     #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn negated(self) -> Self {
-        Self::small(0).minus(self)
-    }
-
-    #[inline]
-    #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn times(self, other: Self) -> Self {
         let (mut low, mut high) = ([_mm512_setzero_si512(); 10], [_mm512_setzero_si512(); 10]);
         for (i, a) in self.0.into_iter().enumerate() {
@@ -166,39 +119,5 @@ impl Field {
     #[target_feature(enable = "avx512f,avx512ifma")]
     pub fn squared(self) -> Self {
         self.times(self)
-    }
-
-    /// To the power 2^`count`, times `other`.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    fn shifted_times(mut self, count: usize, other: Self) -> Self {
-        for _ in 0..count {
-            self = self.squared();
-        }
-        self.times(other)
-    }
-
-    /// To the power (p - 5) / 8, which is 2^252 - 3. Each `ones_n` is the power whose n bits are all set.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn power_for_roots(self) -> Self {
-        let ones_2 = self.shifted_times(1, self);
-        let ones_5 = ones_2.shifted_times(2, ones_2).shifted_times(1, self);
-        let ones_10 = ones_5.shifted_times(5, ones_5);
-        let ones_25 = ones_10.shifted_times(10, ones_10).shifted_times(5, ones_5);
-        let ones_50 = ones_25.shifted_times(25, ones_25);
-        let ones_100 = ones_50.shifted_times(50, ones_50);
-        ones_100.shifted_times(100, ones_100).shifted_times(50, ones_50).shifted_times(2, self)
-    }
-
-    /// Euclid's way is several times quicker than a power, but only one lane wide.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn inverse_of_first_lane(self) -> Self {
-        let inverse = U256::from_le_slice(&self.bytes(0)).invert_odd_mod_vartime(&P).unwrap_or(U256::ZERO);
-        Self::from_bytes(&inverse.to_le_bytes().into())
-    }
-
-    /// To the power p - 2.
-    #[target_feature(enable = "avx512f,avx512ifma")]
-    pub fn inverse(self) -> Self {
-        self.power_for_roots().shifted_times(3, self.shifted_times(1, self))
     }
 }

@@ -1,0 +1,17 @@
+//! Short cuts in arithmetic on public values, for the two steps that a node does most: checking a
+//! signature and coding shards. No library offers them without build flags.
+//!
+//! Each is tested against the library that it stands in for. Unsafe code only calls what the processor
+//! has been seen to run, and loads and stores slices.
+#![allow(unsafe_code)]
+
+mod bytes;
+mod comb;
+mod field;
+#[cfg(target_arch = "x86_64")]
+mod lanes;
+mod multiples;
+mod plain;
+
+pub use bytes::add_products;
+pub use multiples::{Multiples, has_lanes};
