@@ -14,6 +14,8 @@ pub struct Step {
     /// The next router's address on the link.
     pub via: Ipv4Addr,
     pub delay: Duration,
+    /// There and back, with any queue.
+    pub round_trip: Duration,
 }
 
 /// For each machine, its equally good first steps to the nearest of `goals`.
@@ -21,8 +23,9 @@ pub fn steps_toward(plan: &Plan, goals: &[MachineId]) -> Vec<Vec<Step>> {
     let mut links = vec![Vec::new(); plan.machines.len()];
     for (segment, metric) in plan.segments.iter().filter_map(|segment| Some((segment, segment.metric?))) {
         let [upper, lower] = &segment.ports[..] else { unreachable!("a link has two ends") };
+        let round_trip = lower.delay * 2 + upper.queue + lower.queue;
         for (near, far) in [(upper, lower), (lower, upper)] {
-            let step = Step { to: near.machine, via: near.addresses[0], delay: lower.delay };
+            let step = Step { to: near.machine, via: near.addresses[0], delay: lower.delay, round_trip };
             links[near.machine.0].push((far.machine, step, metric));
         }
     }

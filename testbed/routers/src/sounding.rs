@@ -51,8 +51,8 @@ pub(crate) fn rig_error(world: &World, rig: &Rig) -> anyhow::Result<Duration> {
         };
         let [(near, out), (far, back)] = [from, to].map(|member| plan.seat_of(member.host));
         let between: Duration =
-            routing::path(plan, near.router(), far.router()).iter().map(|it| it.delay).sum();
-        worst = worst.max(quickest.abs_diff((out.delay + between + back.delay) * 2));
+            routing::path(plan, near.router(), far.router()).iter().map(|it| it.round_trip).sum();
+        worst = worst.max(quickest.abs_diff((out.delay + back.delay) * 2 + between));
     }
     Ok(worst)
 }
