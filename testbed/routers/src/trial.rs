@@ -111,6 +111,11 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         faults.insert(0, "some members read nothing from some publishers".into());
     }
     drop(daemons);
+    let rig_frames = rig.finish();
+    let overdue_percent = rig_frames.overdue * 100 / rig_frames.delivered.max(1);
+    if overdue_percent > 0 && !faults.is_empty() {
+        faults.push(format!("but the wires were behind on {overdue_percent}% of frames, so try fewer jobs"));
+    }
     Ok(Outcome {
         seed: trial.recipe.seed,
         members: world.members.len(),
@@ -121,7 +126,7 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         fair_s: fair.map(|span| span.as_secs_f64()),
         figures,
         rig_error_us: rig_error.as_micros() as u64,
-        rig_frames: rig.finish(),
+        rig_frames,
         suggestions,
         faults,
         pairs,
