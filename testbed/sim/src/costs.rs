@@ -29,6 +29,8 @@ pub struct Costs {
     pub check_threads: u32,
     /// Planning a burst, for each of its copies.
     pub plan_copy_ns: u32,
+    /// Whether planning has a thread of its own.
+    pub plans_apart: bool,
     /// What the socket's buffer holds while the core's thread is behind.
     pub socket_datagrams: usize,
     /// A handshake message's share of agreeing a pair's key.
@@ -57,6 +59,7 @@ impl Costs {
             check_batch_ns: 35_000,
             check_threads: 1 + (threads / 2).min(3),
             plan_copy_ns: 100,
+            plans_apart: nodes >= 500,
             socket_datagrams: 3600,
             sync_ns: (300_000, 1_800_000),
             // Fitted to the lateness of 500,000 sleeps that ended in a spin, with the worst stall ever seen.

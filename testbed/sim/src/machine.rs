@@ -37,6 +37,8 @@ pub(crate) struct Machine {
     /// How far the core's thread has got, which is later by its waking, its work and its stalls.
     core_ns: u64,
     core_stalls: Stalls,
+    /// When the latest burst was planned.
+    pub planned_ns: u64,
     pub clock: Clock,
     pub colludes: bool,
     pub usage: Usage,
@@ -51,6 +53,7 @@ impl Machine {
             key,
             now_ns: 0,
             core_ns: 0,
+            planned_ns: 0,
             core_stalls: Stalls::new(mix(key, u64::MAX)),
             clock: Clock::new(key),
             colludes,
@@ -97,7 +100,11 @@ impl Machine {
 
     pub fn plan(&mut self, costs: &Costs, copies: usize) {
         self.usage.copies_planned += copies as u64;
-        self.work(costs.plan_copy_ns * copies as u32);
+        let cost_ns = costs.plan_copy_ns * copies as u32;
+        self.planned_ns = self.planned_ns.max(self.core_ns()) + u64::from(cost_ns);
+        if !costs.plans_apart {
+            self.work(cost_ns);
+        }
     }
 
     pub fn count_sent(&mut self, ip_bytes: usize) {

@@ -61,7 +61,7 @@ impl<S: Suite> Sender<S> {
             } else {
                 burst.id.0
             }),
-            given_ns: machine.core_ns(),
+            given_ns: machine.planned_ns,
             last_left_ns: 0,
             burst: Arc::new(Shared(burst)),
         };
