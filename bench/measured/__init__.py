@@ -1,0 +1,1 @@
+"""The jobs behind the figures in the docs, and the tables made from their results."""

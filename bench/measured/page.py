@@ -1,0 +1,37 @@
+"""Writes the figures page, and the one table that stands in the threat model."""
+
+import re
+from pathlib import Path
+
+from . import attacks, simulated
+from .job import Results, select
+from .table import Table
+
+JOBS = [*simulated.JOBS, *attacks.JOBS]
+TABLES = [*simulated.TABLES, attacks.CATALOGUE]
+
+INTRODUCTION = """\
+# Figures
+
+`bench/figures.py` runs the commands behind this page and writes it. `bench/figures.py list 'JOBS'` prints a
+table's commands, and `run` repeats them. Each cell is the **worst** of its runs. Bold misses its target.
+[The test network](test-network.md) defines the measures and profiles, and [the threat model](threat-model.md)
+has the figures of a member with power over routers.
+"""
+
+GENERATED = re.compile(r"(?<=<!-- Written by bench/figures.py -->\n).*?(?=<!-- End -->)", re.DOTALL)
+
+
+def section(table: Table, results: Results) -> str:
+    kind = "**Simulated**"
+    if select(JOBS, [table.jobs])[0].real:
+        machines = " and ".join(results.machines(table.jobs))
+        kind = f"**Real**, on {machines}" if machines else "**Real**"
+    return f"{kind}, by the jobs `{table.jobs}`. {table.method}\n\n{table.body(results)}\n"
+
+
+def write(results: Results, docs: Path) -> None:
+    sections = [f"## {table.title}\n\n{section(table, results)}" for table in TABLES]
+    (docs / "figures.md").write_text("\n".join([INTRODUCTION, *sections]))
+    threats = docs / "threat-model.md"
+    threats.write_text(GENERATED.sub(lambda _: section(attacks.POWER, results), threats.read_text()))

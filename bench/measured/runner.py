@@ -1,0 +1,70 @@
+"""Runs jobs side by side, as far as the machine's cores allow."""
+
+import json
+import os
+import re
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
+from pathlib import Path
+
+from .job import Job
+
+BULKY = ("by_node", "arrivals", "series", "by_city")
+"""Parts of a report that no figure needs."""
+
+
+def run(jobs: Sequence[Job], folder: Path, evencast: Path, cores: int, root: Path) -> list[Job]:
+    """Returns those that failed. Each leaves its messages in a .log file."""
+    folder.mkdir(parents=True, exist_ok=True)
+    waiting = [job for job in jobs if not (folder / f"{job.name}.json").exists()]
+    running: dict[Future[bool], Job] = {}
+    failed = []
+
+    def needs(job: Job) -> int:
+        return cores if job.real else min(job.cores, cores)
+
+    with ThreadPoolExecutor(cores) as pool:
+        while waiting or running:
+            for job in list(waiting):
+                if needs(job) + sum(map(needs, running.values())) <= cores:
+                    waiting.remove(job)
+                    running[pool.submit(run_one, job, folder, evencast, root)] = job
+            for done in wait(running, return_when=FIRST_COMPLETED).done:
+                job = running.pop(done)
+                print(job.name, "is done" if done.result() else "FAILED", file=sys.stderr, flush=True)
+                if not done.result():
+                    failed.append(job)
+    return failed
+
+
+def run_one(job: Job, folder: Path, evencast: Path, root: Path) -> bool:
+    began = time.monotonic()
+    with tempfile.TemporaryDirectory() as out:
+        environment = {**os.environ, "out": out, "PATH": f"{evencast.parent}{os.pathsep}{os.environ['PATH']}"}
+        command = ["bash", "-c", job.command]
+        ended = subprocess.run(
+            command, cwd=root, env=environment, capture_output=True, text=True, check=False
+        )
+        # A check that finds a fault exits with an error, and its figures are still results.
+        try:
+            output = json.loads(Path(out, job.output).read_text() if job.output else ended.stdout)
+        except (OSError, ValueError) as error:
+            (folder / f"{job.name}.log").write_text(f"{job.command}\n{error}\n{ended.stdout}{ended.stderr}")
+            return False
+    if isinstance(output, dict):
+        output = {key: value for key, value in output.items() if key not in BULKY}
+    seconds = round(time.monotonic() - began)
+    result = {"command": job.command, "machine": machine(), "seconds": seconds, "output": output}
+    unfinished = folder / f"{job.name}.part"
+    unfinished.write_text(json.dumps(result))
+    unfinished.replace(folder / f"{job.name}.json")
+    return True
+
+
+def machine() -> str:
+    model = re.search(r"model name\s*: (.*)", Path("/proc/cpuinfo").read_text())
+    return f"{len(os.sched_getaffinity(0))} cores of {model[1] if model else 'an unknown processor'}"

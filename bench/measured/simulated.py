@@ -1,0 +1,180 @@
+"""The simulator's figures: fairness, estimates, starts, route changes and bursts."""
+
+from .job import Job, Json
+from .table import Cell, Field, Table, Unit, percent, seconds, span, whole
+
+SEEDS = (1, 2, 3)
+LIES = "--no-twin --attack slow-replies+phantom-hops"
+VOUCHING = {"all": "all", "remote": "remote sites", "none": "nothing"}
+
+
+def runs(
+    name: str, options: str, minutes: float, nodes: int = 4000, seeds: tuple[int, ...] = SEEDS
+) -> list[Job]:
+    cores = max(1, nodes // 500)
+    command = f"evencast sim run --nodes {nodes} {options} --warm-up-limit 900 --threads {cores} --out $out"
+    return [Job(f"{name}-{seed}", f"{command} --seed {seed}", cores, minutes) for seed in seeds]
+
+
+def took_nothing(report: Json) -> str | None:
+    return "no start" if report["orders"] == 0 else None
+
+
+def refused(report: Json) -> float:
+    return float(report["refused"] / max(1, report["refused"] + report["orders"]))
+
+
+def in_phase(name: str, field: str, percentile: str | None = None) -> Field:
+    """The worst of the phases whose names hold `name`."""
+
+    def worst(report: Json) -> float | None:
+        figures = [phase[field] for phase in report["phases"] if name in phase["name"]]
+        figures = [figure[percentile] for figure in figures] if percentile else figures
+        return None if None in figures else float(max(figures))
+
+    return worst
+
+
+def refused_in(name: str) -> Field:
+    return lambda report: max(refused(phase) for phase in report["phases"] if name in phase["name"])
+
+
+def fairness(jobs: str, field: Field, most: float = float("inf"), unit: Unit = span) -> Cell:
+    return Cell(jobs, field, unit, most, void=took_nothing)
+
+
+JOBS = [
+    *(
+        job
+        for vouch in VOUCHING
+        for job in runs(
+            f"peak-{vouch}", f"--rate 20000 --seconds 2 --attack all --no-twin --vouch {vouch}", 15
+        )
+    ),
+    *(
+        job
+        for profile, vouch in [("clean", "none"), ("crowded", "none")]
+        + [(profile, vouch) for profile in ("internet", "routed") for vouch in ("all", "none")]
+        for job in runs(
+            f"estimates-{profile}-{vouch}",
+            f"--rate 1000 --seconds 2 --profile {profile} --vouch {vouch} {LIES}",
+            8,
+        )
+    ),
+    *(
+        job
+        for name, attack in [("calm", LIES), ("alarms", f"{LIES}+false-alarms")]
+        for job in runs(
+            f"routes-{name}",
+            f"--rate 200 --flow even --vouch remote --scenario stale --step-us 2000 {attack}",
+            10,
+        )
+    ),
+    *runs(
+        "routes-churn", f"--rate 100 --vouch remote --scenario churn --step-us 5000 {LIES}", 18, nodes=1000
+    ),
+    *runs("bursts", f"--rate 20000 --vouch all --scenario bursts-and-faults {LIES}", 15),
+]
+
+PEAK = Table(
+    "Head start at peak load",
+    "peak-*",
+    "4,000 `clean` nodes, 20,000 orders/s for 2 s, three seeds, under `all`. Times are at p99. The targets "
+    "are 300 us with every link vouched for, 600 us with remote sites, and an early side of 350 us.",
+    ["Vouched for", "Head start", "Floor", "Early side", "Added delay", "Refused", "All fair after"],
+    [
+        [
+            label,
+            fairness(jobs, "head_start_us.p99", {"all": 300, "remote": 600}.get(vouch, float("inf"))),
+            fairness(jobs, "floor_us.p99"),
+            fairness(jobs, "early_side_us.p99", 350),
+            fairness(jobs, "added_delay_us.p99", 10_000),
+            Cell(jobs, refused, percent, 0.001),
+            Cell(jobs, "extra.cold_start.all_fair_s", seconds, 3600),
+        ]
+        for vouch, label in VOUCHING.items()
+        for jobs in [f"peak-{vouch}-*"]
+    ],
+)
+
+ESTIMATES = Table(
+    "Estimates and cold start",
+    "estimates-*",
+    "4,000 nodes, 1,000 orders/s, three seeds, with slow replies and phantom hops. The shares are of peers "
+    "whose last hop answers promptly. The oracle knows each hop before the last router. The targets are "
+    "250 us too high, 97% within 1 ms when vouched for and 65% on `internet` when not, all fair in 180 s on "
+    "`clean` and 600 s elsewhere, and 100 probes in a router's busiest second.",
+    [
+        "Profile",
+        "Vouched for",
+        "Too high, p99.9",
+        "Within 1 ms",
+        "The oracle's",
+        "All fair after",
+        "Probes",
+        "Head start, p99",
+        "Floor",
+    ],
+    [
+        [
+            f"`{profile}`",
+            VOUCHING[vouch],
+            Cell(jobs, "estimate_error.all.too_high_us.p999", most=250),
+            Cell(jobs, "estimate_error.prompt.within_1ms_share", percent, least=close),
+            Cell(jobs, "estimate_error.prompt.oracle_within_1ms_share", percent, least=0),
+            Cell(jobs, "extra.cold_start.all_fair_s", seconds, 180 if profile == "clean" else 600),
+            Cell(jobs, "probes_per_s.router_max", whole, 100),
+            fairness(jobs, "head_start_us.p99"),
+            fairness(jobs, "floor_us.p99"),
+        ]
+        for profile, vouch, close in [
+            ("clean", "none", 0),
+            ("crowded", "none", 0),
+            ("internet", "all", 0.97),
+            ("internet", "none", 0.65),
+            ("routed", "all", 0.97),
+            ("routed", "none", 0),
+        ]
+        for jobs in [f"estimates-{profile}-{vouch}-*"]
+    ],
+)
+
+ROUTES = Table(
+    "Route changes",
+    "routes-*",
+    "`clean`, three seeds, with remote sites vouched for. A copy is early if it is read over 1 ms before "
+    "the median. The first two rows have 4,000 nodes, and the last 1,000.",
+    ["", "Early copies", "Target"],
+    [
+        [
+            "20 s after routes shorten, from idle and busy senders",
+            fairness("routes-calm-*", in_phase("after 20 s", "early_copies_share"), 0, percent),
+            "none",
+        ],
+        [
+            "The same, under false prompts",
+            fairness("routes-alarms-*", in_phase("after 20 s", "early_copies_share"), 0, percent),
+            "none",
+        ],
+        ["An hour of churn", fairness("routes-churn-*", "early_copies_share", 0.00005, percent), "0.005%"],
+    ],
+)
+
+BURSTS = Table(
+    "Bursts and failures together",
+    "bursts-*",
+    "4,000 `clean` nodes with every link vouched for, three seeds. The flow leaps from 20,000 to 100,000 "
+    "orders/s while nodes die and pause. The targets are 1 ms among peers that are up, and 0.1% refused.",
+    ["Burst from", "Head start, p99", "Added delay, p99", "Refused"],
+    [
+        [
+            label,
+            fairness("bursts-*", in_phase(phase, "head_start_us", "p99"), 1000),
+            fairness("bursts-*", in_phase(phase, "added_delay_us", "p99"), 10_000),
+            Cell("bursts-*", refused_in(phase), percent, 0.001),
+        ]
+        for label, phase in [("One node", "from one"), ("Five nodes", "from a few"), ("All", "from all")]
+    ],
+)
+
+TABLES = [PEAK, ESTIMATES, ROUTES, BURSTS]
