@@ -58,7 +58,7 @@ pub(crate) struct Origin {
 #[derive(Default)]
 pub(crate) struct Wave {
     number: u64,
-    /// For each peer, the last wave that had something for it, and with which payload.
+    /// For each peer, the last wave that had something for it, and its last timed payload there.
     last_sent: Vec<(u64, u16)>,
 }
 
@@ -69,10 +69,15 @@ impl Wave {
 
     pub fn is_repeat(&mut self, departure: &Departure) -> bool {
         let (peer, sent) = (departure.peer.index(), (self.number, departure.payload));
+        if !departure.timed {
+            return false;
+        }
         if self.last_sent.len() <= peer {
             self.last_sent.resize(peer + 1, (0, 0));
         }
-        std::mem::replace(&mut self.last_sent[peer], sent) == sent
+        let is_repeat = sent <= self.last_sent[peer];
+        self.last_sent[peer] = self.last_sent[peer].max(sent);
+        is_repeat
     }
 }
 

@@ -97,7 +97,7 @@ pub(crate) struct Fleet<S: Suite> {
     lap: usize,
     /// How many peers are late, by [`seat::Lateness`].
     late: [usize; 3],
-    /// More than a few peers have yet to be tried by every post.
+    /// More than a few peers have yet to be tried by every post, or timed again by one that restarted.
     is_searching: bool,
     probes_per_s: f64,
     hauled: u64,

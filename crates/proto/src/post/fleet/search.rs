@@ -16,6 +16,8 @@ const KEEPERS: usize = 2;
 const SCOUTS: usize = 3;
 /// So many posts share the budget at a peer's anchor.
 pub(super) const TIMERS: usize = KEEPERS + SCOUTS;
+/// A leg inside a metro is no longer than this.
+pub(super) const METRO_US: u32 = 1500;
 /// A post keeps its place until another is nearer by this much.
 const LOYALTY_US: u32 = 300;
 
@@ -50,7 +52,7 @@ pub(super) struct Search {
 }
 
 pub(super) struct Found {
-    /// The nearest posts that are fit and have a figure now, the best first.
+    /// The nearest posts that are fit and have a figure, the best first.
     pub ready: Keepers,
     /// No post, fit or not, is likely to be nearer than this.
     pub nearest_us: u32,
@@ -66,8 +68,10 @@ impl Search {
         &mut self.sightings[post.index()]
     }
 
+    /// A post that has lost its figure credits nothing, which is still best from the peer's own metro.
     pub fn figure_us(&self, post: PostNumber) -> Option<u32> {
-        Some(self.sighting(post)).filter(|it| it.is_current)?.last_us
+        let Sighting { last_us, is_current, .. } = self.sighting(post);
+        last_us.filter(|&us| is_current || us <= METRO_US)
     }
 
     pub fn set_figure(&mut self, post: PostNumber, figure_us: Option<u32>) {
@@ -95,6 +99,7 @@ impl Search {
 
     pub fn is_under_way(&self) -> bool {
         self.scouts.iter().any(|(post, _)| self.sighting(*post).tries == 1)
+            || self.keepers.iter().any(|&post| !self.sighting(post).is_current)
     }
 
     /// Whether `post` has yet to try the peer, though it may be nearer than `served_us`.
@@ -115,7 +120,7 @@ impl Search {
         let mut ranked: SmallVec<[_; 64]> = posts.iter().filter(|it| it.is_fit).filter_map(rank).collect();
         ranked.sort_unstable();
         let ranked = ranked.into_iter().map(|(_, post)| post);
-        let ready = ranked.clone().filter(|&post| self.sighting(post).is_current).take(KEEPERS).collect();
+        let ready = ranked.clone().filter(|&post| self.figure_us(post).is_some()).take(KEEPERS).collect();
         self.keepers = ranked.take(KEEPERS).collect();
 
         let sightings = &self.sightings;

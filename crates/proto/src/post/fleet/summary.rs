@@ -7,6 +7,7 @@ use evencast_distance::Estimator;
 use evencast_types::NodeId;
 
 use super::Fleet;
+use super::search::METRO_US;
 use super::seat::Lateness;
 use crate::context::Context;
 use crate::crypto::Suite;
@@ -15,8 +16,6 @@ use crate::post::{FleetStatus, Gap, PostStatus};
 
 /// Colluders can make themselves late, so a fleet is degraded for that only past one peer in this many.
 const DIM_PARTS: usize = 4;
-/// A leg inside a metro is no longer than this.
-const METRO_US: u32 = 1500;
 const GAPS: usize = 5;
 
 impl<S: Suite> Fleet<S> {
