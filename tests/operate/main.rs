@@ -4,6 +4,7 @@ mod changes;
 mod commands;
 mod hosts;
 mod keys;
+mod posts;
 mod signers;
 mod upgrade;
 mod venue;

@@ -82,7 +82,7 @@ impl Args {
                         .outcome
                         .report
                 }
-                None => simulate(&with(estimator), &line)?,
+                None => simulate(&with(estimator), Some(&line))?,
             };
             page = evencast_report::write(&self.out.join(estimator.to_string()), &report)?;
             reports.push(report);
@@ -98,13 +98,15 @@ impl Args {
         }
         reports.last().iter().flat_map(|report| &report.notes).for_each(|note| println!("note: {note}"));
         println!("report: {} (the other three are beside it)", page.display());
+        super::lopsided::show(&options, &self.out)?;
         Ok(ExitCode::SUCCESS)
     }
 }
 
-fn simulate(options: &RunOptions, line: &Line) -> anyhow::Result<Report> {
+pub(super) fn simulate(options: &RunOptions, line: Option<&Line>) -> anyhow::Result<Report> {
     let of = Duration::from_secs_f64(SECONDS);
     evencast_sim::run(options, &SimOptions { no_twin: true, ..SimOptions::default() }, &mut |progress| {
+        let Some(line) = line else { return };
         line.show(match progress.stage {
             Stage::WarmingUp => Progress::Joining { ready: (progress.share * 100.0) as usize, of: 100 },
             Stage::Measuring => Progress::Trading { done: of.mul_f64(progress.share), of },

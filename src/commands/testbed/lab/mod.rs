@@ -2,6 +2,7 @@
 
 mod demo;
 mod faults;
+mod lopsided;
 mod progress;
 mod run;
 mod up;

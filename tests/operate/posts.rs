@@ -1,0 +1,57 @@
+//! Setting up a post, as an operator does. This machine's clock may not be kept, so the post may stand down.
+
+use serde_json::Value;
+
+use crate::venue::{Venue, wait_until};
+
+fn posts(venue: &Venue) -> Vec<Value> {
+    venue.status("a")["fleet"]["posts"].as_array().cloned().unwrap_or_default()
+}
+
+#[test]
+fn a_post_is_set_up_linked_and_revoked_while_its_owner_trades() {
+    let mut venue = Venue::started(&["a", "b"]);
+    let init = venue.ok("post init 127.0.0.1:7100 --owner a");
+    let add = init.rsplit_once("evencast ").unwrap().1.replace("NAME", "near");
+    venue.start_with("post", venue.command("post"));
+    wait_until(|| String::from_utf8_lossy(&venue.run("post doctor").stdout).contains("nothing comes from"));
+
+    venue.ok(&format!("{add} --config a.toml"));
+    wait_until(|| posts(&venue).first().is_some_and(|post| post["standing"] != "silent"));
+    wait_until(|| String::from_utf8_lossy(&venue.run("post doctor").stdout).contains("linked to 1 node"));
+    assert!(String::from_utf8_lossy(&venue.run("posts --api unix:a.sock").stdout).contains("127.0.0.1:7100"));
+    let metrics = evencast_client::http::get(&venue.target("a"), "/metrics").unwrap().body;
+    assert!(metrics.contains("evencast_post_fit{post=\"127.0.0.1:7100\"}"), "{metrics}");
+    venue.publish("a", "with");
+
+    venue.stop("post", "TERM");
+    wait_until(|| posts(&venue)[0]["standing"] == "silent");
+    assert!(venue.fails("doctor --config a.toml").contains("FAIL  posts"));
+    venue.publish("a", "without");
+    venue.ok("posts revoke near --config a.toml");
+    wait_until(|| posts(&venue).is_empty());
+    venue.wait_for_orders("b", &["with", "without"]);
+}
+
+#[test]
+fn mistakes_in_setting_up_a_post_are_named() {
+    let venue = Venue::new(&["a"]);
+    let key = venue.ok("keygen other.key");
+    venue.ok(&format!("posts add one 127.0.0.1:7100 {key} --config a.toml"));
+    assert!(
+        venue
+            .fails(&format!("posts add two 127.0.0.1:7101 {key} --config a.toml"))
+            .contains("same name, key")
+    );
+    assert!(venue.fails("posts revoke two --config a.toml").contains("no post is called \"two\""));
+    venue.ok("posts renew --days 1 --config a.toml");
+
+    let text = std::fs::read_to_string(venue.path("posts.toml")).unwrap();
+    std::fs::write(venue.path("posts.toml"), format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
+    venue.ok("validate --config a.toml");
+    std::fs::write(venue.path("posts.toml"), text.replace("key = \"", "key = \"0")).unwrap();
+    assert!(venue.fails("validate --config a.toml").contains("posts.toml:3: key must be"));
+
+    venue.ok("post init 127.0.0.1:7100 --owner nobody");
+    assert!(venue.fails("post").contains("owner \"nobody\" is no member"));
+}
