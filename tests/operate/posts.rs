@@ -55,3 +55,20 @@ fn mistakes_in_setting_up_a_post_are_named() {
     venue.ok("post init 127.0.0.1:7100 --owner nobody");
     assert!(venue.fails("post").contains("owner \"nobody\" is no member"));
 }
+
+#[test]
+fn a_post_hears_of_signed_rosters_from_its_owner() {
+    let mut venue = Venue::new(&["a", "b"]);
+    let signer = venue.ok("keygen s.key");
+    venue.ok(&format!("venue signers --threshold 1 --pinned-only false {signer}"));
+    std::fs::copy(venue.path("venue.toml"), venue.path("post-venue.toml")).unwrap();
+    let init = venue.ok("post init 127.0.0.1:7100 --owner a --venue-file post-venue.toml");
+    venue.ok(&format!("{} --config a.toml", init.rsplit_once("evencast ").unwrap().1));
+    venue.start("a");
+    venue.start_with("post", venue.command("post"));
+
+    for command in ["venue propose remove b", "venue sign --key s.key", "venue submit"] {
+        venue.ok(command);
+    }
+    wait_until(|| std::fs::read_to_string(venue.path("post.out")).unwrap().contains("roster 1 "));
+}

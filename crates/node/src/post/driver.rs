@@ -59,6 +59,14 @@ impl Driver {
                 self.longest_hold = roster.rules().max_delay;
                 self.post.set_roster(now, roster);
             }
+            shared
+                .roster_notes_out
+                .take()
+                .into_iter()
+                .for_each(|(to, note)| self.post.send_roster_note(to, &note));
+            if shared.roster_notes_in.post(|| self.post.poll_roster_note()) {
+                shared.chores_waker.wake();
+            }
             self.drain(&mut counters)?;
             if now.mono >= self.post.poll_timeout() {
                 self.post.handle_timeout(read_clocks(&self.wall_step_ns));

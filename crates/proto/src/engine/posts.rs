@@ -33,7 +33,10 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn handle_post_datagram(&mut self, arrived: Now, post: PostNumber, datagram: &mut [u8]) {
         if handshake::owner_of(datagram) == Some(self.context.me) {
-            let taken = self.fleet.handle_datagram(arrived, &self.context, post, datagram);
+            let mut note = None;
+            let taken =
+                self.fleet.handle_datagram(arrived, &self.context, post, datagram, |it| note = Some(it));
+            note.into_iter().for_each(|note| self.handle_roster_note(post.alias(), &note));
             return self.context.counters.dropped_forged += u64::from(taken.is_none());
         }
         let Some(Datagram::Sealed(envelope)) = Datagram::decode(datagram) else {

@@ -18,7 +18,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
     }
 
-    /// A note that a peer has sent with [`Core::send_roster_note`].
+    /// A note that a peer, or a post under an id that is no member's, has sent with [`Core::send_roster_note`].
     pub fn poll_roster_note(&mut self) -> Option<(NodeId, Vec<u8>)> {
         self.roster_notes.pop_front()
     }
@@ -28,6 +28,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.context.is_up(to) {
             self.charge(now, to, cost::of_roster_note(note));
             self.context.send(to, &Frame::Roster { note });
+        } else {
+            self.fleet.send_roster_note(now, to, note);
         }
     }
 }

@@ -143,6 +143,19 @@ impl<S: Suite> Post<S> {
         None
     }
 
+    /// A note about signed rosters, and the owner that it is from.
+    pub fn poll_roster_note(&mut self) -> Option<(NodeId, Vec<u8>)> {
+        self.services.iter_mut().find_map(|it| Some((it.context.me, it.roster_notes.pop_front()?)))
+    }
+
+    /// A post speaks only with its owners, so they get a note that is meant for any other member.
+    pub fn send_roster_note(&mut self, to: NodeId, note: &[u8]) {
+        let is_for_an_owner = self.services.iter().any(|service| service.context.me == to);
+        let services =
+            self.services.iter_mut().filter(|service| service.context.me == to || !is_for_an_owner);
+        services.for_each(|service| service.send_roster_note(note));
+    }
+
     pub fn clock(&self) -> ClockState {
         self.clock.state()
     }

@@ -19,6 +19,7 @@ pub(crate) enum Heard<'a, Sign, Entry> {
     Entries(Vec<(NodeId, Entry)>),
     /// Part of a batch.
     Haul(&'a [u8]),
+    RosterNote(Vec<u8>),
     Ack,
 }
 
@@ -50,6 +51,10 @@ impl<S: Suite, Entry: Clone + Default + PartialEq + Serialize> Link<S, Entry> {
 
     pub fn sign(&mut self, sign: impl Serialize) {
         self.tell(&Message::<_, Entry>::Sign(sign));
+    }
+
+    pub fn send_roster_note(&mut self, note: &[u8]) {
+        self.tell(&Message::<(), _>::RosterNote(note.into()));
     }
 
     fn tell(&mut self, message: &Message<impl Serialize, Entry>) {
@@ -95,6 +100,7 @@ impl<S: Suite, Entry: Clone + Default + PartialEq + Serialize> Link<S, Entry> {
                 self.theirs.keep_news(page, &mut entries);
                 Heard::Entries(entries)
             }
+            Message::RosterNote(note) => Heard::RosterNote(note),
             Message::Ack { page } => {
                 self.table.handle_ack(page);
                 Heard::Ack

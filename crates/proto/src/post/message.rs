@@ -13,8 +13,15 @@ pub(crate) const BEAT: Duration = Duration::from_millis(100);
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message<Sign, Entry> {
     Sign(Sign),
-    Entries { page: u64, entries: Vec<(NodeId, Entry)> },
-    Ack { page: u64 },
+    Entries {
+        page: u64,
+        entries: Vec<(NodeId, Entry)>,
+    },
+    Ack {
+        page: u64,
+    },
+    /// About signed rosters, which a post hears of only through its owners.
+    RosterNote(Vec<u8>),
 }
 
 /// The owner's sign of life.

@@ -21,6 +21,8 @@ pub use fleet::{Delegation, Fallback, FleetPlan};
 pub use host::{Post, PostOutput, PostSetup};
 pub use status::{FleetStatus, Gap, PostCounters, PostStatus, ServiceStatus, Standing};
 
+use evencast_types::NodeId;
+
 use crate::wire::WIRE_VERSION;
 
 pub const MOST_POSTS: usize = 127;
@@ -33,6 +35,11 @@ pub struct PostNumber(pub(crate) u8);
 impl PostNumber {
     pub(crate) fn index(self) -> usize {
         self.0.into()
+    }
+
+    /// What its owner's driver calls it, among the senders of notes about rosters.
+    pub(crate) fn alias(self) -> NodeId {
+        NodeId(u16::MAX - u16::from(self.0))
     }
 
     /// A post's datagrams carry its number in place of the wire version, which the seal still covers.

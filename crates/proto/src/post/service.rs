@@ -31,6 +31,7 @@ const CALL_COST: Duration = Duration::from_millis(1);
 const CALL_BURST: Duration = Duration::from_millis(20);
 /// Peers are timed for this long without a duty, so that an owner that restarts finds their figures here.
 const IDLE_TIMING: Duration = Duration::from_secs(30);
+const MOST_ROSTER_NOTES: usize = 256;
 const FIGURE_STEP_US: u32 = 100;
 const FIRST_KNOCK_RETRY: Duration = Duration::from_millis(100);
 const MOST_KNOCK_DOUBLINGS: u32 = 5;
@@ -47,6 +48,7 @@ pub(super) struct Service<S: Suite> {
     pub estimator: Box<dyn Estimator>,
     pub planner: Planner,
     pub datagrams: VecDeque<(SocketAddrV4, Vec<u8>)>,
+    pub roster_notes: VecDeque<Vec<u8>>,
     pub counters: PostCounters,
     link: Option<(PostNumber, Link<S, Figure>)>,
     offers: VecDeque<(PostNumber, Link<S, Figure>)>,
@@ -87,6 +89,7 @@ impl<S: Suite> Service<S> {
             estimator,
             planner,
             datagrams: VecDeque::new(),
+            roster_notes: VecDeque::new(),
             counters: PostCounters::default(),
             link: None,
             offers: VecDeque::new(),
@@ -151,7 +154,10 @@ impl<S: Suite> Service<S> {
                 self.knock(arrived.mono);
             }
             Heard::Haul(part) => self.unbooked.extend(self.unloading.add(part)),
-            Heard::Ack => {}
+            Heard::RosterNote(note) if self.roster_notes.len() < MOST_ROSTER_NOTES => {
+                self.roster_notes.push_back(note)
+            }
+            Heard::RosterNote(_) | Heard::Ack => {}
         }
         self.send_over_link();
         Some(())
@@ -269,6 +275,11 @@ impl<S: Suite> Service<S> {
             }
         }
         link.flush(now.mono);
+        self.send_over_link();
+    }
+
+    pub fn send_roster_note(&mut self, note: &[u8]) {
+        self.link.iter_mut().for_each(|(_, link)| link.send_roster_note(note));
         self.send_over_link();
     }
 

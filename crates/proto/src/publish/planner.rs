@@ -36,8 +36,8 @@ const LONGEST_MOVE: Duration = Duration::from_millis(5);
 /// Spares are dealt while bodies take under one part in this many of the wire, over about this long.
 const BODY_WIRE_PARTS: u32 = 2;
 const SPARES_BURST: Duration = Duration::from_millis(8);
-/// Up to this many peers a second small copy costs microseconds, and one loss is 1% of the venue.
-const TWICE_UP_TO_PEERS: usize = 128;
+/// Up to this many datagrams a second round costs microseconds, and one loss is 1% of the audience.
+const TWICE_UP_TO: usize = 128;
 const COPY_FRAME_BYTES: usize = 16;
 const KEY_FRAME_BYTES: usize = 35;
 
@@ -151,7 +151,7 @@ impl Planner {
 
     /// How often each peer's copy is sent, if it takes this many datagrams.
     fn repeats(&self, datagrams: usize) -> u32 {
-        if datagrams == 1 && self.audience.peers.len() <= TWICE_UP_TO_PEERS { 2 } else { 1 }
+        if datagrams * self.audience.peers.len() <= TWICE_UP_TO { 2 } else { 1 }
     }
 
     /// Books `batch` for `wanted`, or for as soon after as its farthest peer and the calendar allow.

@@ -199,6 +199,15 @@ impl<S: Suite> Fleet<S> {
         self.with_seat(now, peer, |seat| seat.bypasses = true);
     }
 
+    /// Does nothing unless `to` is the alias of a post.
+    pub fn send_roster_note(&mut self, now: Instant, to: NodeId, note: &[u8]) {
+        let post = self.posts.iter_mut().find(|post| post.number.alias() == to);
+        if let Some(link) = post.and_then(|post| post.link.as_mut()) {
+            link.send_roster_note(note);
+            self.wake = self.wake.min(now + BUSY_TICK);
+        }
+    }
+
     /// From one of this node's own posts. None if it is not authentic.
     pub fn handle_datagram(
         &mut self,
@@ -206,6 +215,7 @@ impl<S: Suite> Fleet<S> {
         context: &Context,
         number: PostNumber,
         datagram: &mut [u8],
+        take_roster_note: impl FnOnce(Vec<u8>),
     ) -> Option<()> {
         let now = arrived.mono;
         let post = self.posts.iter_mut().find(|post| post.number == number)?;
@@ -226,6 +236,7 @@ impl<S: Suite> Fleet<S> {
                     self.with_seat(now, peer, |seat| seat.search.set_figure(number, figure));
                 }
             }
+            Heard::RosterNote(note) => take_roster_note(note),
             Heard::Haul(_) | Heard::Ack => {}
         }
         Some(())
