@@ -57,7 +57,9 @@ impl<S: Suite> Post<S> {
         let mut rng = ChaCha8Rng::from_seed(seed);
         let service = |(owner, estimator)| {
             let context = Context::new(owner, Arc::clone(&roster), rng.random());
-            Service::new(&secret, context, estimator, Planner::new(costs, route, rng.random()))
+            let mut planner = Planner::new(costs, route, rng.random());
+            planner.is_post = true;
+            Service::new(&secret, context, estimator, planner)
         };
         let services = owners.into_iter().map(service).collect();
         Self {

@@ -27,6 +27,7 @@ pub(crate) struct Body {
     pub key: BodyKey,
     pub groups: Arc<Groups>,
     pub with_spares: bool,
+    pub insures_loners: bool,
 }
 
 /// What each peer gets at the instant.
@@ -73,9 +74,10 @@ impl<S: Suite> Booking<S> {
         (burst, Booked { instant, is_empty, ..booked })
     }
 
-    fn book_body(&mut self, Body { batch, key, groups, with_spares }: &Body) {
+    fn book_body(&mut self, Body { batch, key, groups, with_spares, insures_loners }: &Body) {
         let Self { burst, audience, costs, rng, booked, .. } = self;
-        let deal = Deal { groups, audience, batch, key, with_spares: *with_spares };
+        let deal =
+            Deal { groups, audience, batch, key, with_spares: *with_spares, insures_loners: *insures_loners };
         let mut departures = booked.dealer.deal(deal, rng, burst);
         departures.sort_unstable_by_key(|departure| departure.at);
 

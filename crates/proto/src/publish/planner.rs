@@ -63,6 +63,7 @@ pub(crate) struct Planner {
     pub costs: WireCosts,
     /// How long the publisher's posts need, between a batch's booking and its instant.
     pub posts_lead: Duration,
+    pub is_post: bool,
     policy: RoutePolicy,
     /// Each burst has a stream of its own, so that no other traffic shifts its lots.
     rng: ChaCha8Rng,
@@ -84,6 +85,7 @@ impl Planner {
             audience: Arc::default(),
             costs,
             posts_lead: Duration::ZERO,
+            is_post: false,
             policy,
             rng: ChaCha8Rng::from_seed(seed),
             groups: Arc::default(),
@@ -151,7 +153,13 @@ impl Planner {
 
     /// How often each peer's copy is sent, if it takes this many datagrams.
     fn repeats(&self, datagrams: usize) -> u32 {
-        if datagrams * self.audience.peers.len() <= TWICE_UP_TO { 2 } else { 1 }
+        let is_few = datagrams * self.audience.peers.len() <= TWICE_UP_TO;
+        if is_few || (datagrams > 1 && self.is_in_fleet()) { 2 } else { 1 }
+    }
+
+    /// A fleet has wire to spare, and lost datagrams are most of the unfairness that it leaves.
+    fn is_in_fleet(&self) -> bool {
+        self.is_post || !self.posts_lead.is_zero()
     }
 
     /// Books `batch` for `wanted`, or for as soon after as its farthest peer and the calendar allow.
@@ -224,6 +232,7 @@ impl Planner {
             key: BodyKey { body, key, end, batch_bytes: bytes.len() as u16 },
             groups: Arc::clone(&self.groups),
             with_spares: self.bodies.allows(now, SPARES_BURST),
+            insures_loners: self.is_in_fleet(),
         }
     }
 

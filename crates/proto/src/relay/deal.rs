@@ -33,6 +33,8 @@ pub(crate) struct Deal<'a> {
     pub key: &'a BodyKey,
     /// False while the wire has no room for spares.
     pub with_spares: bool,
+    /// A peer with no relays gets one shard more than it needs.
+    pub insures_loners: bool,
 }
 
 impl Dealer {
@@ -44,7 +46,7 @@ impl Dealer {
         rng: &mut ChaCha8Rng,
         burst: &mut Burst<S>,
     ) -> Vec<Departure> {
-        let Deal { groups, audience, batch, key, with_spares } = deal;
+        let Deal { groups, audience, batch, key, with_spares, insures_loners } = deal;
         let shape = Shape::of(batch.bytes().len()).expect("a batch is never empty or oversized");
         let dealt = |relays| if with_spares { shape.with_spares(relays) } else { shape.for_group(relays) };
         let longest = groups.all.iter().map(|group| dealt(group.relays)).max_by_key(|it| it.total);
@@ -70,7 +72,7 @@ impl Dealer {
         };
 
         let mut departures = Vec::new();
-        for payload in (0..shape.needed).map(|index| add(index, None)) {
+        for payload in (0..shape.needed + usize::from(insures_loners)).map(|index| add(index, None)) {
             departures.extend(groups.alone.iter().map(|&peer| depart(peer, BODY_LEAD, payload)));
         }
         let mut relays: Vec<NodeId> = Vec::new();
