@@ -21,7 +21,11 @@ timed copy or a solicitation shows that the running process builds on its head.
 
 With W witnesses, a node follows the opening once floor(W/3) + ceil(W/3) consent. That many include an honest member of any quorum that confirmed, and the quorum that promised is as large.
 
+At first a witness objected only for orders that it could still read. Rereading the code showed a way round: a publisher can make a gap in its own chain, which hides all before it, and then pass over
+both. So whatever a witness can no longer see, it defends.
+
 ## Limits
+- A dishonest publisher that makes such a gap, or equivocates, also keeps its earlier orders from nodes that have yet to fetch them. Those get `gap` or `fork`.
 - A node that never had the order has nothing to defend. It asks the witnesses only if a proof has reached it before the opening does.
 - Colluders among the witnesses can object falsely. That stalls an honest publisher only at nodes that hold its stray, and only if those and the colluders together are over a third of the witnesses.
 - A refusal cannot be shown to anyone else, so the publisher is not barred.

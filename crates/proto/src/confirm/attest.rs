@@ -108,16 +108,15 @@ impl Attester {
         context.send(publisher, &Frame::Recovered { answer });
     }
 
-    /// Whether `opening` passes over an order, up to `limit`, that this node has acknowledged or had from the
+    /// Whether `opening` passes over a batch, up to `limit`, that this node has acknowledged or had from the
     /// publisher itself. The log remembers the second, so a restart does not end the defence.
     pub fn objects_to<L: Store>(&self, streams: &Streams<L>, opening: &Header, limit: u64) -> bool {
         let publisher = opening.publisher;
         let acknowledged = self.watches.get(&publisher).map_or(0, |watch| watch.acknowledged);
-        let (mut passed, mut has_more) = (Vec::new(), false);
+        let mut passed = Vec::new();
         streams.store.read(publisher, opening.previous.end, &mut |batch| {
-            let is_passed = opening.passes_over(batch.header().end()) && batch.header().end() <= limit;
-            has_more = is_passed && passed.len() == MOST_DEFENDED;
-            if !is_passed || has_more {
+            let end = batch.header().end();
+            if !opening.passes_over(end) || end > limit || passed.len() == MOST_DEFENDED {
                 return ControlFlow::Break(());
             }
             passed.push(*batch.header());
@@ -127,9 +126,9 @@ impl Attester {
             end <= acknowledged
                 || matches!(streams.store.arrival(publisher, end), Some(Arrival::OnTime | Arrival::Late))
         };
-        // A firm batch holds all before it in place.
-        let from_first_order = passed.iter().skip_while(|header| header.count == 0 && !has_more);
-        let head = Some(streams.head(publisher).end).filter(|&end| has_more && opening.passes_over(end));
-        from_first_order.map(Header::end).chain(head).any(is_firm)
+        // A firm batch holds all before it in place. What is behind a gap or past retention may have been firm.
+        let head = Some(streams.head(publisher).end).filter(|&end| end <= limit && opening.passes_over(end));
+        passed.first().is_some_and(|first| first.previous.end > opening.previous.end)
+            || passed.iter().map(Header::end).chain(head).any(is_firm)
     }
 }

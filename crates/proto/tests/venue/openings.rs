@@ -4,7 +4,7 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::Fork;
 use evencast_proto::wire::{Frame, Head, Piece};
 use evencast_proto::{Conduct, Output, Production, Record};
-use evencast_types::Now;
+use evencast_types::{Arrival, Now, WallTime};
 
 use crate::net::{Net, id, key, ms};
 
@@ -73,6 +73,24 @@ fn it_stands_though_most_witnesses_had_it_second_hand() {
     let orders = net.publish(0, 1, 10, ms(200));
     net.passes = Box::new(|_, _| true);
     net.run(ms(1500));
+    assert_orders_stand(&mut net, &orders);
+}
+
+#[test]
+fn it_stands_though_the_publisher_has_first_made_a_gap_behind_it() {
+    let mut net = Net::new(7, 9).started();
+    let orders = net.publish(0, 1, 10, ms(500));
+    let missing = Place { end: orders[0].0 + 2, hash: [0; 32] };
+    let beyond = opening(&net, missing, missing.end + 1);
+    // What every log holds once the hole has been given up.
+    for node in 1..7 {
+        net.kill(node);
+        let record =
+            Record::Batch { batch: beyond.clone(), arrived: WallTime::ZERO, arrival: Arrival::Repaired };
+        net.nodes[node].disk.push(record);
+        net.start(node);
+    }
+    net.wait_until_open();
     assert_orders_stand(&mut net, &orders);
 }
 
