@@ -13,6 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use super::clock::{ClockState, ClockWatch};
 use super::handshake::{is_handshake, owner_of};
 use super::service::Service;
+use super::siblings::is_hail;
 use super::{PostNumber, ServiceStatus};
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
@@ -97,6 +98,7 @@ impl<S: Suite> Post<S> {
             (Some(number), _) if is_handshake(datagram) => {
                 service.handle_call(arrived.mono, number, datagram)
             }
+            (None, _) if is_hail(datagram) => service.handle_hail(arrived, datagram),
             (None, Some(Datagram::Sealed(envelope))) => service.handle_sealed(arrived, envelope, datagram),
             _ => None,
         };

@@ -6,6 +6,7 @@ use evencast_types::{NodeId, WallTime};
 use serde::{Deserialize, Serialize};
 
 use super::clock::ClockState;
+use super::siblings::Introduction;
 
 /// Each side gives a sign of life this often.
 pub(crate) const BEAT: Duration = Duration::from_millis(100);
@@ -30,6 +31,7 @@ pub(crate) struct Beat {
     pub sent: WallTime,
     /// The post's part of its owner's probe budget, at any one router.
     pub probes_per_s: f64,
+    pub introduction: Introduction,
 }
 
 /// The post's sign of life.
@@ -41,6 +43,8 @@ pub(crate) struct Pulse {
     /// How long before its instant the post needs a batch.
     pub lead_us: u32,
     pub clock: ClockState,
+    /// A sibling's number, and how many microseconds its hail took.
+    pub hailed: Option<(u8, u32)>,
 }
 
 /// What a post is to do about one peer. The default is nothing.

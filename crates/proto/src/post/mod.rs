@@ -14,6 +14,7 @@ mod link;
 mod message;
 mod mirror;
 mod service;
+mod siblings;
 mod status;
 
 pub use clock::{ClockState, MOST_CLOCK_ERROR};

@@ -13,6 +13,7 @@ use super::handshake::Pair;
 use super::haul::Unloading;
 use super::link::{Heard, Link};
 use super::message::{BEAT, Beat, Duty, Figure, Pulse, Serve, micros};
+use super::siblings::{self, Introduction};
 use super::{PostCounters, PostNumber, ServiceStatus};
 use crate::admission::pace::Pace;
 use crate::context::{Context, Guest};
@@ -57,6 +58,9 @@ pub(super) struct Service<S: Suite> {
     calls: Pace,
     hauls_ns: VecDeque<i64>,
     heard: Instant,
+    introduction: Option<Introduction>,
+    /// Siblings' hails that the owner has not been told of.
+    hails: VecDeque<(u8, u32)>,
     charges: BTreeMap<NodeId, Charge<S>>,
     /// Each timed peer's lead.
     timed: BTreeMap<NodeId, Vec<u8>>,
@@ -96,6 +100,8 @@ impl<S: Suite> Service<S> {
             calls: Pace::default(),
             hauls_ns: VecDeque::new(),
             heard: Instant::ZERO,
+            introduction: None,
+            hails: VecDeque::new(),
             charges: BTreeMap::new(),
             timed: BTreeMap::new(),
             tidy_at: Instant::NEVER,
@@ -179,6 +185,15 @@ impl<S: Suite> Service<S> {
         self.hauls_ns.push_front(arrived.wall.nanos_after(beat.sent));
         (self.heard, self.pulse_at) = (arrived.mono, self.pulse_at.min(arrived.mono + BEAT));
         self.estimator.borrow(arrived.mono, beat.probes_per_s);
+        self.introduction = Some(beat.introduction);
+    }
+
+    /// None if it is no sibling's.
+    pub fn handle_hail(&mut self, arrived: Now, datagram: &[u8]) -> Option<()> {
+        let (from, sent) = siblings::read_hail(&self.introduction?.fleet_key, datagram)?;
+        self.hails.truncate(BEATS_KEPT - 1);
+        self.hails.push_front((from, micros(arrived.wall - sent)));
+        Some(())
     }
 
     fn take_duty(&mut self, now: Instant, peer: NodeId, duty: Duty) {
@@ -256,12 +271,17 @@ impl<S: Suite> Service<S> {
     }
 
     fn pulse(&mut self, now: Now, clock: ClockState) {
-        let Some((_, link)) = &mut self.link else { return };
+        let Some((number, link)) = &mut self.link else { return };
         // A post that hears no beats gets no batches either, and must not seem to be well.
         let is_hearing = now.mono <= self.heard + 3 * BEAT;
         let Some(&haul_ns) = self.hauls_ns.iter().max().filter(|_| is_hearing) else { return };
         self.planner.refresh(&self.context, self.estimator.as_ref());
+        if let Some(Introduction { fleet_key, sibling }) = self.introduction.filter(|_| clock.is_trusted()) {
+            self.datagrams
+                .push_back((sibling, siblings::hail(&fleet_key, self.context.me, *number, now.wall)));
+        }
         link.sign(Pulse {
+            hailed: self.hails.pop_back().filter(|_| clock.is_trusted()),
             sent: now.wall,
             haul_ns,
             lead_us: micros(self.planner.lead(Route::Relayed)),

@@ -25,6 +25,7 @@ use super::clock::ClockWatch;
 use super::handshake::{Pair, is_handshake};
 use super::link::Heard;
 use super::message::{BEAT, Beat, Figure, Pulse};
+use super::siblings::{Geometry, Introduction};
 use super::{MOST_POSTS, PostNumber, Standing, haul};
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
@@ -100,6 +101,10 @@ pub(crate) struct Fleet<S: Suite> {
     /// More than a few peers have yet to be tried by every post, or timed again by one that restarted.
     is_searching: bool,
     probes_per_s: f64,
+    geometry: Geometry,
+    /// For hails. It is drawn afresh with each plan, which shuts out a revoked post.
+    fleet_key: [u8; 32],
+    beats: usize,
     hauled: u64,
     tick_at: Instant,
     beat_at: Instant,
@@ -122,6 +127,9 @@ impl<S: Suite> Fleet<S> {
             late: [0; 3],
             is_searching: false,
             probes_per_s: 0.0,
+            geometry: Geometry::default(),
+            fleet_key: [0; 32],
+            beats: 0,
             hauled: 0,
             tick_at: now.mono,
             beat_at: now.mono,
@@ -136,7 +144,9 @@ impl<S: Suite> Fleet<S> {
     pub fn set_plan(&mut self, now: Instant, context: &Context, plan: FleetPlan, is_sending: bool) {
         let is_same = |a: &Delegation, b: &Delegation| (a.key, a.address) == (b.key, b.address);
         let is_revoked = |post: &mut Outpost<S>| !plan.posts.iter().any(|it| is_same(it, &post.delegation));
+        self.fleet_key = self.rng.random();
         for post in self.posts.extract_if(.., is_revoked) {
+            self.geometry.forget(post.number);
             for seat in &mut self.seats {
                 seat.grants.retain(now, |other| other != post.number);
                 seat.search.forget(post.number);
@@ -230,7 +240,13 @@ impl<S: Suite> Fleet<S> {
         }
         let Datagram::Sealed(envelope) = Datagram::decode(datagram)? else { return None };
         match post.link.as_mut()?.open::<Pulse, Figure>(envelope, datagram)? {
-            Heard::Sign(pulse) => post.handle_pulse(arrived, pulse),
+            Heard::Sign(pulse) => {
+                post.handle_pulse(arrived, pulse);
+                pulse
+                    .hailed
+                    .into_iter()
+                    .for_each(|(from, us)| self.geometry.set(PostNumber(from), number, us));
+            }
             Heard::Entries(figures) => {
                 for (peer, figure) in figures {
                     self.with_seat(now, peer, |seat| seat.search.set_figure(number, figure));
@@ -275,7 +291,12 @@ impl<S: Suite> Fleet<S> {
             self.probes_per_s =
                 estimator.lend(share, self.is_searching) / TIMERS.min(self.posts.len().max(1)) as f64;
         }
-        for post in &mut self.posts {
+        self.beats += usize::from(is_beat);
+        for place in 0..self.posts.len() {
+            // It moves on at every other beat, so that a pulse which comes a little late misses no sibling.
+            let sibling = self.posts[(place + self.beats / 2) % self.posts.len()].delegation.address;
+            let (introduction, post) =
+                (Introduction { fleet_key: self.fleet_key, sibling }, &mut self.posts[place]);
             let standing = post.judge(now, clock, context.roster.rules().max_delay);
             has_changed |= std::mem::replace(&mut post.standing, standing) != standing;
             if standing == Standing::Expired {
@@ -283,7 +304,7 @@ impl<S: Suite> Fleet<S> {
             }
             self.datagrams.extend(post.call(now.mono, &mut self.rng).map(|it| (post.delegation.address, it)));
             if let Some(link) = post.link.as_mut().filter(|_| is_beat) {
-                link.sign(Beat { sent: now.wall, probes_per_s: self.probes_per_s });
+                link.sign(Beat { sent: now.wall, probes_per_s: self.probes_per_s, introduction });
             }
         }
         if has_changed {

@@ -36,7 +36,9 @@ impl<S: Suite> Fleet<S> {
         for post in self.posts.iter_mut().filter(|post| post.is_joining && post.standing == Standing::Fit) {
             let prospect = post.prospect();
             let awaits = |seat: &Seat| {
-                seat.own_us.is_some_and(|own_us| seat.search.awaits(&prospect, own_us, seat.placing.leg_us))
+                seat.own_us.is_some_and(|own_us| {
+                    seat.search.awaits(&prospect, &self.geometry, own_us, seat.placing.leg_us)
+                })
             };
             // It waits a lap more, in which its peers come to hear it.
             post.joins_at =
@@ -53,16 +55,22 @@ impl<S: Suite> Fleet<S> {
         let prospects: Vec<_> = self.posts.iter().map(|post| post.prospect()).collect();
         let patience = Duration::try_from_secs_f64(PATIENCE.0 / self.probes_per_s).unwrap_or_default();
         let roster = context.roster.clone();
-        let plan = std::mem::take(&mut self.plan);
-        let terms =
-            Terms { now, roster: &roster, plan: &plan, posts: &prospects, patience: patience + PATIENCE.1 };
+        let (plan, geometry) = (std::mem::take(&mut self.plan), std::mem::take(&mut self.geometry));
+        let terms = Terms {
+            now,
+            roster: &roster,
+            plan: &plan,
+            posts: &prospects,
+            geometry: &geometry,
+            patience: patience + PATIENCE.1,
+        };
         for _ in 0..REVIEWS_PER_TURN {
             let Some(peer) = self.stirred.pop_first() else { break };
             let placing = self.place(&terms, context, estimator, peer);
             self.settle(now, context, peer, placing);
             self.tell(now, context, peer);
         }
-        self.plan = plan;
+        (self.plan, self.geometry) = (plan, geometry);
     }
 
     fn place(

@@ -10,12 +10,17 @@ use evencast_types::Instant;
 use smallvec::SmallVec;
 
 use crate::post::PostNumber;
+use crate::post::siblings::Geometry;
 
 /// The nearest post, and one to stand by.
 const KEEPERS: usize = 2;
 const SCOUTS: usize = 3;
 /// So many posts share the budget at a peer's anchor.
 pub(super) const TIMERS: usize = KEEPERS + SCOUTS;
+/// So many posts' timings place a peer.
+const BEARINGS: usize = 4;
+/// A post is tried in the end unless it seems this much farther than both that are kept.
+const WIDEST_MISS_US: u32 = 15_000;
 /// A leg inside a metro is no longer than this.
 pub(super) const METRO_US: u32 = 1500;
 /// A post keeps its place until another is nearer by this much.
@@ -103,13 +108,32 @@ impl Search {
     }
 
     /// Whether `post` has yet to try the peer, though it may be nearer than `served_us`.
-    pub fn awaits(&self, post: &Prospect, own_us: u32, served_us: u32) -> bool {
+    pub fn awaits(&self, post: &Prospect, geometry: &Geometry, own_us: u32, served_us: u32) -> bool {
         let sighting = self.sighting(post.number);
-        sighting.last_us.is_none() && sighting.tries < 2 && guess_us(post, own_us) < served_us
+        sighting.last_us.is_none()
+            && sighting.tries < 2
+            && guess_us(post, geometry, own_us, &self.bearings()) < served_us
+    }
+
+    /// The nearest posts that have timed the peer, each with its figure.
+    fn bearings(&self) -> SmallVec<[(u32, PostNumber); 64]> {
+        let seen =
+            self.sightings.iter().zip(0..).filter_map(|(it, number)| Some((it.last_us?, PostNumber(number))));
+        let mut bearings: SmallVec<_> = seen.collect();
+        bearings.sort_unstable();
+        bearings.truncate(BEARINGS);
+        bearings
     }
 
     /// `own_us` is the owner's own figure, and `patience` how long a scout may take.
-    pub fn advance(&mut self, now: Instant, posts: &[Prospect], own_us: u32, patience: Duration) -> Found {
+    pub fn advance(
+        &mut self,
+        now: Instant,
+        posts: &[Prospect],
+        geometry: &Geometry,
+        own_us: u32,
+        patience: Duration,
+    ) -> Found {
         let loyalty_us = |post: PostNumber| match self.keepers.iter().position(|&keeper| keeper == post) {
             Some(place) => LOYALTY_US * place as u32 / 2,
             None => LOYALTY_US,
@@ -123,34 +147,48 @@ impl Search {
         let ready = ranked.clone().filter(|&post| self.figure_us(post).is_some()).take(KEEPERS).collect();
         self.keepers = ranked.take(KEEPERS).collect();
 
-        let sightings = &self.sightings;
-        let is_unseen = |post: PostNumber| sightings.get(post.index()).is_none_or(|it| it.last_us.is_none());
-        let can_scout = |post: PostNumber| posts.iter().any(|it| it.number == post && it.is_linked);
-        self.scouts.retain(|(post, until)| now < *until && is_unseen(*post) && can_scout(*post));
+        let bearings = self.bearings();
+        let unseen = posts.iter().filter(|post| self.sighting(post.number).last_us.is_none());
+        let guesses: SmallVec<[_; 64]> =
+            unseen.map(|post| (guess_us(post, geometry, own_us, &bearings), post)).collect();
+        let best_us = self.keepers.last().and_then(|&post| self.sighting(post).last_us).unwrap_or(own_us);
+        let worth_trying = guesses
+            .iter()
+            .filter(|(us, post)| post.is_linked && *us <= best_us.saturating_add(WIDEST_MISS_US));
+        self.send_scouts(now, worth_trying.map(|(us, post)| (*us, post.number)), patience);
+
+        let seen = posts.iter().filter_map(|post| Some((self.sighting(post.number).last_us?, post)));
+        let counted = seen.chain(guesses.iter().copied()).filter(|(_, post)| !post.is_joining);
+        Found { ready, nearest_us: counted.map(|(us, _)| us).min().unwrap_or(u32::MAX) }
+    }
+
+    /// `candidates` come with their guesses.
+    fn send_scouts(
+        &mut self,
+        now: Instant,
+        candidates: impl Iterator<Item = (u32, PostNumber)> + Clone,
+        patience: Duration,
+    ) {
+        self.scouts
+            .retain(|(post, until)| now < *until && candidates.clone().any(|(_, other)| other == *post));
         while self.scouts.len() < SCOUTS {
-            let untried = posts.iter().filter(|post| {
-                post.is_linked
-                    && self.sighting(post.number).last_us.is_none()
-                    && self.scouts.iter().all(|(scout, _)| *scout != post.number)
-            });
-            let Some(next) =
-                untried.min_by_key(|post| (self.sighting(post.number).tries, guess_us(post, own_us)))
-            else {
+            let idle =
+                candidates.clone().filter(|(_, post)| self.scouts.iter().all(|(scout, _)| scout != post));
+            let Some((_, next)) = idle.min_by_key(|&(us, post)| (self.sighting(post).tries, us)) else {
                 break;
             };
-            let sighting = self.sighting_mut(next.number);
+            let sighting = self.sighting_mut(next);
             sighting.tries = sighting.tries.saturating_add(1);
-            self.scouts.push((next.number, now + patience));
+            self.scouts.push((next, now + patience));
         }
-
-        let bound_us = |post: &Prospect| self.sighting(post.number).last_us.unwrap_or(guess_us(post, own_us));
-        let nearest_us = posts.iter().filter(|post| !post.is_joining).map(bound_us).min().unwrap_or(u32::MAX);
-        Found { ready, nearest_us }
     }
 }
 
-/// How near a post that has not timed the peer may be. The triangle with the owner gives twice this,
-/// but routes do not always obey it.
-fn guess_us(post: &Prospect, own_us: u32) -> u32 {
-    post.distance_us.map_or(0, |distance_us| distance_us.abs_diff(own_us) / 2)
+/// How near a post that has not timed the peer may be. Its triangles with the hosts that have give twice
+/// this, but routes do not always obey them.
+fn guess_us(post: &Prospect, geometry: &Geometry, own_us: u32, bearings: &[(u32, PostNumber)]) -> u32 {
+    let by_posts = bearings
+        .iter()
+        .filter_map(|&(us, other)| Some(geometry.between_us(post.number, other)?.abs_diff(us)));
+    by_posts.chain(post.distance_us.map(|us| us.abs_diff(own_us))).max().unwrap_or(0) / 2
 }

@@ -15,6 +15,7 @@ use super::search::{Found, Keepers, Prospect, Search};
 use super::{Fallback, FleetPlan};
 use crate::post::PostNumber;
 use crate::post::message::micros;
+use crate::post::siblings::Geometry;
 
 /// Hosts that differ by less than this are equally near.
 const TIE_US: u32 = 500;
@@ -48,6 +49,7 @@ pub(super) struct Terms<'a> {
     pub roster: &'a Roster,
     pub plan: &'a FleetPlan,
     pub posts: &'a [Prospect],
+    pub geometry: &'a Geometry,
     pub patience: Duration,
 }
 
@@ -71,7 +73,7 @@ impl Seat {
     /// Serves a peer whose distance the posts can time.
     pub fn place(&mut self, terms: &Terms<'_>, peer: NodeId, own_us: u32, rng: &mut impl Rng) -> Placing {
         let Found { mut ready, nearest_us } =
-            self.search.advance(terms.now, terms.posts, own_us, terms.patience);
+            self.search.advance(terms.now, terms.posts, terms.geometry, own_us, terms.patience);
         let own_rank_us = own_us.saturating_add(OWNER_HANDICAP_US);
         ready.retain(|post| self.search.figure_us(*post).is_some_and(|us| us <= own_rank_us));
         let server = self.choose(terms, ready, rng);
