@@ -71,12 +71,13 @@ impl<S: Suite> Simulation<S> {
         let estimate_error = self.estimate_errors(&meter).report();
         let mut outcome = meter.finish();
         let report = &mut outcome.report;
-        let (ordinary, busiest) = spent.unwrap_or_default();
+        let [ordinary, busiest, publisher] = spent.unwrap_or_default();
         report.driver = "sim".into();
         report.estimate_error = Some(estimate_error);
         report.probes_per_s = self.probe_rates();
         report.extra.insert("ordinary_node".into(), json!(ordinary));
         report.extra.insert("busiest_node".into(), json!(busiest));
+        report.extra.insert("busiest_publisher".into(), json!(publisher));
         let overflowed: u64 = self.nodes().map(|node| self.usage(node).overflowed).sum();
         report.extra.insert("datagrams_overflowed".into(), overflowed.into());
         report.extra.insert("counters".into(), json!(self.counters()));

@@ -32,8 +32,9 @@ impl Reading {
         }
     }
 
-    /// Of honest members since this reading: the median node's, and that of the one that sent most.
-    pub fn ordinary_and_busiest<S: Suite>(&self, simulation: &Simulation<S>) -> (Spending, Spending) {
+    /// Of honest members since this reading: the median node's, that of the one that sent most, and that
+    /// of the one with the most orders.
+    pub fn ordinary_and_busiest<S: Suite>(&self, simulation: &Simulation<S>) -> [Spending; 3] {
         let (costs, seconds) =
             (&simulation.world.costs, (simulation.now_ns() - self.at_ns).max(1) as f64 / 1e9);
         let spending = |node: NodeId| {
@@ -59,6 +60,7 @@ impl Reading {
         let honest = simulation.roster().ids().iter().filter(|&&node| !simulation.colludes(node));
         let mut all: Vec<_> = honest.map(|&node| spending(node)).collect();
         all.sort_by(|a, b| a.mbit_s_out.total_cmp(&b.mbit_s_out));
-        (all.get(all.len() / 2).copied().unwrap_or_default(), all.last().copied().unwrap_or_default())
+        let [median, most] = [all.get(all.len() / 2), all.last()].map(|it| it.copied().unwrap_or_default());
+        [median, most, spending(simulation.venue.busiest())]
     }
 }
