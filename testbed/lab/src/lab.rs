@@ -369,10 +369,14 @@ impl Lab {
 
     /// Every node checks a batch's signature at the same instant, which here fills every core for a
     /// millisecond. In production that delays no sender, since each node has a machine to itself. So the
-    /// thread that does it is made to give way, in each daemon that has started since the last call.
+    /// threads that do it are made to give way, in each daemon that has started since the last call.
     pub(crate) fn favour_senders(&mut self) {
         let daemons = self.members.values_mut().take(self.hosted.len()).filter(|_| self.peer.is_none());
-        daemons.filter_map(Member::take_core_thread).for_each(|thread| self.cores.hold_back(thread));
+        for (thread, name) in daemons.filter_map(Member::take_threads).flatten() {
+            if matches!(&*name, "evencast-core" | "evencast-check") {
+                self.cores.hold_back(thread);
+            }
+        }
     }
 
     pub(crate) fn hub(&self) -> &Hub {

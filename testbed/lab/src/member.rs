@@ -13,19 +13,19 @@ pub(crate) struct Member {
     pub namespace: Namespace,
     pub cue: Cue,
     process: Option<Child>,
-    is_held_back: bool,
+    is_ranked: bool,
     /// What its earlier processes used.
     cpu_before: Duration,
 }
 
 impl Member {
     pub fn new(namespace: Namespace, cue: Cue) -> Self {
-        Self { namespace, cue, process: None, is_held_back: false, cpu_before: Duration::ZERO }
+        Self { namespace, cue, process: None, is_ranked: false, cpu_before: Duration::ZERO }
     }
 
     pub fn adopt(&mut self, process: Child) {
         self.process = Some(process);
-        self.is_held_back = false;
+        self.is_ranked = false;
         self.tell();
     }
 
@@ -60,17 +60,20 @@ impl Member {
         Some(status)
     }
 
-    /// The daemon's core thread, at the first call after it has started, once for each process.
-    pub fn take_core_thread(&mut self) -> Option<u32> {
-        let process = self.process.as_ref().filter(|_| !self.is_held_back)?;
-        let is_core = |thread: &DirEntry| {
-            std::fs::read_to_string(thread.path().join("comm"))
-                .is_ok_and(|name| name.trim() == "evencast-core")
+    /// The daemon's threads and their names, at the first call after it has started, once for each process.
+    pub fn take_threads(&mut self) -> Option<Vec<(u32, String)>> {
+        let process = self.process.as_ref().filter(|_| !self.is_ranked)?;
+        let named = |thread: DirEntry| {
+            let name = std::fs::read_to_string(thread.path().join("comm")).ok()?;
+            Some((thread.file_name().to_str()?.parse().ok()?, name.trim().to_owned()))
         };
-        let thread =
-            std::fs::read_dir(format!("/proc/{}/task", process.id())).ok()?.flatten().find(is_core)?;
-        self.is_held_back = true;
-        thread.file_name().to_str()?.parse().ok()
+        let threads: Vec<_> = std::fs::read_dir(format!("/proc/{}/task", process.id()))
+            .ok()?
+            .flatten()
+            .filter_map(named)
+            .collect();
+        self.is_ranked = threads.iter().any(|(_, name)| name == "evencast-core");
+        self.is_ranked.then_some(threads)
     }
 
     pub fn cpu_time(&self) -> Duration {
