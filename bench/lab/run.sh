@@ -1,0 +1,27 @@
+#!/bin/sh
+# The full-size runs, in the lab or in the simulator. Options after the first two are passed on.
+#
+#   bench/lab/run.sh busy lab --machines a:7000,b:7000,... --place N --dir /data/lab   (on each machine)
+#   bench/lab/run.sh busy sim --districts MACHINES
+#
+# For `faults`, cut the power of a tenth of the machines 10 s after orders begin to flow, and then run
+# their command again.
+set -eu
+run=${1:?name a run} driver=${2:?say lab or sim}
+shift 2
+
+attacked='--attack all:start=0s --no-twin --vouch all'
+routed='--nodes 200 --rate 200 --seconds 30 --profile routed --vouch all'
+case $run in
+wide) options="--nodes 4000 --rate 1000 --seconds 60 $attacked" ;;
+busy) options="--nodes 500 --rate 20000 --seconds 60 $attacked" ;;
+faults) options="--nodes 500 --rate 20000 --scenario $(dirname "$0")/continent.toml $attacked" ;;
+posts) options="$routed --posts 60" ;;
+no-posts) options=$routed ;;
+*)
+    echo "the runs are wide, busy, faults, posts and no-posts" >&2
+    exit 2
+    ;;
+esac
+# shellcheck disable=SC2086 # The options are to be split into words.
+exec "${EVENCAST:-evencast}" "$driver" run $options "$@"
