@@ -17,6 +17,8 @@ use evencast_types::Instant;
 const WORTH_WAKING: usize = 8;
 /// Pairs come often at any steady load, and would keep the helpers awake for little gain.
 const WORTH_SHARING: usize = 3;
+/// Admission learns of a false signature only when the core comes to it, so a round takes no more of one key.
+const MOST_FOR_KEY: usize = 4;
 /// A helper that has found no work for this long goes back to sleep.
 const LINGER: Duration = Duration::from_micros(200);
 /// Over time a helper waits awake for one part in this many, so a steady load keeps none spinning.
@@ -95,7 +97,12 @@ impl Checkers {
             return None;
         }
         let task = |signature| Task { signature, is_taken: AtomicBool::new(false), outcome: OnceLock::new() };
-        let round = Arc::new(Round(signatures.map(|signature| signature.map(task)).collect()));
+        let mut keys = Vec::with_capacity(datagrams);
+        let mut has_room = |signature: &Unchecked| {
+            keys.push(signature.key);
+            keys.iter().filter(|&&key| key == signature.key).count() <= MOST_FOR_KEY
+        };
+        let round = Arc::new(Round(signatures.map(|it| it.filter(&mut has_room).map(task)).collect()));
         let tasks = round.0.iter().flatten().count();
         if tasks < enough {
             return None;
@@ -201,6 +208,12 @@ mod tests {
     fn a_stalled_helper_leaves_its_signature_to_the_core() {
         let task = Task { signature: signature(1).unwrap(), is_taken: true.into(), outcome: OnceLock::new() };
         assert_eq!(Round(vec![Some(task)]).proof(0), None);
+    }
+
+    #[test]
+    fn one_key_cannot_fill_a_round() {
+        let round = Checkers::new(1).share(60, (0..60).map(signature)).unwrap();
+        assert_eq!(round.0.iter().flatten().count(), 4 * MOST_FOR_KEY);
     }
 
     #[test]
