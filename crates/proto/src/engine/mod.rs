@@ -1,6 +1,7 @@
 //! The core: one node's whole protocol, as a state machine. Inputs are `handle_*`, outputs `poll_*`.
 
 mod ahead;
+mod backlog;
 mod chains;
 #[cfg(feature = "testbed")]
 mod conducted;
@@ -122,6 +123,7 @@ pub struct Core<S: Suite, L> {
     leases: Leases<S>,
     supplies: Supplies,
     spares: Spares,
+    backlog: backlog::Backlog,
     roster_notes: VecDeque<(NodeId, Vec<u8>)>,
     public: PublicKey,
     listed: bool,
@@ -166,6 +168,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             witnesses: Witnesses::new(now.mono),
             supplies: Supplies::default(),
             spares: Spares::default(),
+            backlog: Default::default(),
             roster_notes: Default::default(),
             listed: false,
             started: now.mono,
@@ -247,7 +250,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.neighbours.timeout(&self.streams),
             self.locality.timeout(),
             self.supplies.timeout(),
-            self.repair.timeout(),
+            self.backlog.defer(self.repair.timeout()),
             self.server.timeout(),
             self.anti_entropy.timeout(),
             self.witnesses.timeout(),
@@ -274,7 +277,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         let Self { context, streams, neighbours, .. } = self;
         context.leavers.retain(|(_, until)| now.mono < *until);
         self.sessions.handle_timeout(now.mono, context);
-        self.repair.handle_timeout::<S, L>(now, context, streams, neighbours);
+        if self.backlog.take_turn(now.mono) {
+            self.repair.handle_timeout::<S, L>(now, context, streams, neighbours);
+        }
         neighbours.handle_timeout(now.mono, context, streams);
         self.server.handle_timeout(now.mono, context, streams);
         self.locality.handle_timeout(now.mono, context);
@@ -323,6 +328,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// Drain it after each group of inputs.
     pub fn poll_output(&mut self, now: Now) -> Option<Output<S>> {
+        self.backlog.judge(now.mono);
         #[cfg(feature = "testbed")]
         if self.conduct.is_some() {
             return self.poll_conducted(now);

@@ -20,6 +20,7 @@ use crate::wire::{BodyKey, Datagram, Frame, Head, Shard};
 impl<S: Suite, L: Store> Core<S, L> {
     /// Opens `datagram` in place. `arrived` is the kernel's timestamp.
     pub fn handle_datagram(&mut self, arrived: Now, datagram: &mut [u8]) {
+        self.backlog.handle_datagram(arrived.mono);
         if let Some(post) = PostNumber::unmark(datagram) {
             return self.handle_post_datagram(arrived, post, datagram);
         }

@@ -1,0 +1,64 @@
+//! Whether datagrams are waiting unread. While they are, a copy that seems lost is most likely among them, and
+//! fetching it would only lengthen everyone's queues.
+
+use std::time::Duration;
+
+use evencast_types::Instant;
+
+/// A datagram that waited less than this only waited for a thread to wake.
+const NOTICEABLE: Duration = Duration::from_millis(1);
+/// A node that stays overloaded still repairs, this often.
+const LONGEST: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(super) struct Backlog {
+    /// When the last datagram arrived, until its wait has been judged.
+    arrived: Option<Instant>,
+    since: Option<Instant>,
+    until: Instant,
+}
+
+impl Backlog {
+    pub fn handle_datagram(&mut self, arrived: Instant) {
+        self.arrived = Some(arrived);
+    }
+
+    /// Call it after each group of datagrams. What came while the last one waited takes about as long again to read.
+    pub fn judge(&mut self, now: Instant) {
+        match self.arrived.take().map(|arrived| now - arrived) {
+            Some(wait) if wait >= NOTICEABLE => {
+                self.until = (now + wait).min(*self.since.get_or_insert(now) + LONGEST)
+            }
+            Some(_) => (self.since, self.until) = (None, Instant::ZERO),
+            None => {}
+        }
+    }
+
+    pub fn defer(&self, timeout: Instant) -> Instant {
+        timeout.max(self.until)
+    }
+
+    /// Whether the timers that judge a loss may run now.
+    pub fn take_turn(&mut self, now: Instant) -> bool {
+        self.since.take_if(|_| now >= self.until);
+        now >= self.until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn timers_wait_for_a_backlog_but_not_for_ever() {
+        let (mut backlog, at) = (Backlog::default(), |ms| Instant::ZERO + Duration::from_millis(ms));
+        let mut turn = |now, wait| {
+            backlog.handle_datagram(at(now - wait));
+            let runs = backlog.take_turn(at(now));
+            backlog.judge(at(now));
+            runs
+        };
+        assert_eq!((50..300).filter(|&now| turn(now, 40)).collect::<Vec<_>>(), [50, 150, 250]);
+        assert!(!turn(300, 0) && turn(301, 0));
+    }
+}
