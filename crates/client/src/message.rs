@@ -88,7 +88,7 @@ pub enum Event {
         from: u64,
         to: u64,
     },
-    /// The publisher started a new run, and its numbers jump to `next`. Nothing is missing.
+    /// The publisher opened a new epoch, and its numbers jump to `next`. Nothing is missing.
     Restart {
         publisher: NodeId,
         next: u64,

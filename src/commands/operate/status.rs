@@ -95,6 +95,7 @@ fn troubles(Status { health, name, .. }: &Status) -> Vec<String> {
             "some peers are served late: routes are being timed, a post is out, or the host is slow",
         ),
         (!health.caught_up, "catching up"),
+        (!health.roster_agreed, "its roster differs from its peers', so compare their fingerprints"),
         (health.cut_off, "cut off"),
         (!health.confirming, "its witnesses are not keeping up"),
         (!health.disk_ok, "its disk is full, failing or slow"),

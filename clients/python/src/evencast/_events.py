@@ -66,7 +66,7 @@ class Gap:
 
 @dataclass(frozen=True)
 class Restart:
-    """The publisher started a new run, and its numbers jump to `next`. Nothing is missing."""
+    """The publisher opened a new epoch, and its numbers jump to `next`. Nothing is missing."""
 
     publisher: int
     next: int
