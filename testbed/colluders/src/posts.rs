@@ -58,9 +58,10 @@ impl Seat {
         let fleets = fleets(venue);
         let router = match (alike.next(), trick) {
             (Some(first), _) => Some(venue.network.host(first.host()).router),
-            (None, Trick::SplitSeat) => {
-                venue.network.add_split_site(&fleets).or_else(|| most_lopsided(venue, 0))
-            }
+            (None, Trick::SplitSeat | Trick::StealthySplitSeat) => venue
+                .network
+                .add_split_site(&fleets, trick == Trick::StealthySplitSeat)
+                .or_else(|| most_lopsided(venue, 0)),
             (None, Trick::LopsidedToPosts) => most_lopsided(venue, 0),
             (None, _) => most_lopsided(venue, 1),
         };

@@ -168,6 +168,8 @@ pub enum Trick {
     FickleToPost,
     /// Takes a site that comes in by the way that is quickest from the posts, and leaves by the slowest.
     SplitSeat,
+    /// The same, among ways back that pass no more routers than the way in, so that no hop count shows it.
+    StealthySplitSeat,
     /// Sits behind the router whose nearest posts most overrate the way there.
     LopsidedToPosts,
     /// Sits in the subnet of one of the busiest publisher's posts, and answers late.
@@ -239,7 +241,7 @@ impl Trick {
                 PackedPanel,
             ],
             Tactic::PickPost => &[DeafToPost, FickleToPost],
-            Tactic::PostSeat => &[SplitSeat, LopsidedToPosts, BesidePost],
+            Tactic::PostSeat => &[StealthySplitSeat, SplitSeat, LopsidedToPosts, BesidePost],
             Tactic::FloodPost => &[FloodPost],
             Tactic::JamRouter => &[QueueAbove, LoadAbove],
             Tactic::MuteRouter => &[
@@ -270,7 +272,16 @@ impl Trick {
     /// It is not dealt in a venue with no posts.
     pub(crate) fn needs_posts(self) -> bool {
         use Trick::*;
-        matches!(self, DeafToPost | FickleToPost | SplitSeat | LopsidedToPosts | BesidePost | FloodPost)
+        matches!(
+            self,
+            DeafToPost
+                | FickleToPost
+                | SplitSeat
+                | StealthySplitSeat
+                | LopsidedToPosts
+                | BesidePost
+                | FloodPost
+        )
     }
 
     /// Whether it plays one long link and then short ones, from blocks that are routed to it.
