@@ -128,6 +128,7 @@ impl<S: Suite> Service<S> {
         }
         // The owner may have had this roster first, and named peers that were not yet in the old one.
         for (peer, charge) in std::mem::take(&mut self.charges) {
+            self.set_served(peer, None);
             self.take_duty(now, peer, charge.duty);
         }
         self.links = None;

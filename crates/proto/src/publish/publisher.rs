@@ -287,8 +287,8 @@ impl Publisher {
     pub fn handle_booked(&mut self, booked: Booked) -> (Batch, Instant) {
         let Syncing { batch, hash, route, .. } = self.booking.take().expect("a booking is out");
         let instant = booked.instant;
-        // With nobody to send to there is no burst to wait for.
-        let release_at = if booked.is_empty { instant } else { Instant::NEVER };
+        // With nobody to send to from here there is no burst to wait for, though posts may have theirs.
+        let release_at = if booked.is_empty { instant + RELEASE_GUARD } else { Instant::NEVER };
         self.planner.finish(booked);
         self.flying.push_back(Flying { batch: batch.clone(), hash, route, instant, release_at });
         (batch, instant)

@@ -230,3 +230,16 @@ fn a_host_without_the_delegated_key_is_sent_no_order_and_a_stranger_cannot_use_a
     assert_eq!(far_standing(&line), Standing::Silent);
     assert!(line.nodes[2].fleet().posts.iter().all(|post| post.standing == Standing::Silent));
 }
+
+#[test]
+fn a_post_sends_only_to_members_of_its_own_roster() {
+    let mut line = fleet(&BOTH);
+    line.try_out(OWNER);
+    line.set_posts_roster(NODES - 1);
+    let sent = record(&mut line, FAR_POST, NODES - 1);
+    assert_only_late(line.try_out(OWNER));
+    assert_eq!(sent.borrow().len(), 0);
+    line.set_posts_roster(NODES);
+    line.run(ms(4000));
+    assert_fair(line.try_out(OWNER));
+}

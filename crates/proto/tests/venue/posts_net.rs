@@ -176,6 +176,13 @@ impl Line {
         self.posts.insert(post, running);
     }
 
+    pub fn set_posts_roster(&mut self, members: usize) {
+        let (members, notes) = ((0..members).map(member).collect(), self.roster.prefixes().to_vec());
+        let roster = Arc::new(Roster::new("test".into(), [7; 32], Rules::default(), members, notes).unwrap());
+        let now = self.clock(OWNER);
+        self.posts.values_mut().for_each(|post| post.set_roster(now, roster.clone()));
+    }
+
     pub fn set_fleet(&mut self, owner: usize, plan: FleetPlan) {
         let now = self.clock(owner);
         self.nodes[owner].set_fleet(now, plan);
