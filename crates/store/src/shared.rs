@@ -15,6 +15,7 @@ use crate::segment::{self, RUN_BYTES, Segment};
 
 /// The most records that are copied or dropped under one hold of the lock, for which `append` may wait.
 pub const RECORDS_PER_HOLD: usize = 128;
+const NEAR_END: usize = 32;
 
 pub struct Shared {
     pub state: Mutex<State>,
@@ -62,7 +63,12 @@ impl State {
 
     /// The first records in `range`, which starts in memory.
     pub fn recent_run(&self, range: Range<u64>) -> impl Iterator<Item = Entry> {
-        let first = self.recent.partition_point(|entry| entry.position < range.start);
+        // Most readers want the last few records, which are in cache. A search from the middle is not.
+        let wanted = |entry: &&Entry| entry.position >= range.start;
+        let first = match self.recent.iter().rev().take(NEAR_END).take_while(wanted).count() {
+            NEAR_END => self.recent.partition_point(|entry| entry.position < range.start),
+            count => self.recent.len() - count,
+        };
         let end = range.end.min(range.start + RUN_BYTES as u64);
         self.recent
             .range(first..)
