@@ -58,6 +58,7 @@ pub struct Booked {
     pub(crate) began: Instant,
     pub(crate) instant: Instant,
     pub(crate) body_load: Load,
+    pub(crate) timed_load: Load,
     pub(crate) is_empty: bool,
 }
 
@@ -97,6 +98,7 @@ impl<S: Suite> Booking<S> {
             self;
         let (first_payload, datagrams, repeats) = (burst.payloads.len(), payloads.len(), *repeats);
         burst.payloads.append(payloads);
+        booked.timed_load = load.times(repeats * audience.peers.len() as u32);
 
         // Peers that are due together draw their places by lot, so that nobody is always first.
         let Audience { peers, due_ns, .. } = &**audience;

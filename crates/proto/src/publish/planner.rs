@@ -33,8 +33,8 @@ const DIRECT_LINK_PARTS: u32 = 10;
 const DIRECT_BURST: Duration = Duration::from_millis(50);
 /// Orders are refused while the calendar moves batches by more than this.
 const LONGEST_MOVE: Duration = Duration::from_millis(5);
-/// Spares are dealt while bodies take under one part in this many of the wire, over about this long.
-const BODY_WIRE_PARTS: u32 = 2;
+/// Spares are dealt while relayed bursts, keys and all, take under this share of the wire, over about this long.
+const SPARES_WIRE_PERCENT: u32 = 75;
 const SPARES_BURST: Duration = Duration::from_millis(8);
 /// Up to this many datagrams a second round costs microseconds, and one loss is 1% of the audience.
 const TWICE_UP_TO: usize = 128;
@@ -211,11 +211,12 @@ impl Planner {
         Booking { burst, body, timed, audience, costs, rng, booked }
     }
 
-    pub fn finish(&mut self, Booked { calendar, dealer, began, instant, body_load, .. }: Booked) {
+    pub fn finish(&mut self, Booked { calendar, dealer, began, instant, body_load, timed_load, .. }: Booked) {
         (self.calendar, self.dealer) = (calendar, dealer);
         if body_load != Load::default() {
             self.charge_link(began, body_load);
-            self.bodies.charge(began, Duration::from_nanos(body_load.span_ns().into()) * BODY_WIRE_PARTS);
+            let taken = Duration::from_nanos(body_load.plus(timed_load).span_ns().into());
+            self.bodies.charge(began, taken * 100 / SPARES_WIRE_PERCENT);
             self.bodies.cap(began, 2 * SPARES_BURST);
         }
         self.unmoved = self.unmoved.max(began + self.lead(Route::Relayed));
