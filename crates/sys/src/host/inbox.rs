@@ -68,7 +68,10 @@ impl Inbox {
     /// Never blocks. Returns how many datagrams were read.
     pub(super) fn fill(&mut self, socket: BorrowedFd<'_>, flags: i32) -> io::Result<usize> {
         let buffers = self.bytes.chunks_exact_mut(self.slot_bytes);
-        for ((header, slot), buffer) in self.headers.iter_mut().zip(&mut self.slots).zip(buffers) {
+        // The kernel changes only the headers that it fills.
+        let stale = if self.headers[0].msg_hdr.msg_iov.is_null() { self.slots.len() } else { self.filled };
+        for ((header, slot), buffer) in self.headers.iter_mut().zip(&mut self.slots).zip(buffers).take(stale)
+        {
             slot.vector = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
             let header = &mut header.msg_hdr;
             header.msg_name = (&raw mut slot.from).cast();
