@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 const FEWEST_TO_RESERVE: usize = 8;
 /// If other programs use more of the cores than this, threads that give way to them would starve.
 const MOST_TAKEN: f64 = 0.5;
+/// With more than this, a thread that keeps to one core could starve there.
+const MOST_TAKEN_TO_PIN: f64 = 0.02;
 const LOOK: Duration = Duration::from_millis(200);
 
 /// How the hub waits.
@@ -33,6 +35,8 @@ pub(crate) struct Cores {
     pub spin: bool,
     /// Other programs were using them when the lab started.
     pub crowded: bool,
+    /// Nothing else was.
+    alone: bool,
 }
 
 impl Cores {
@@ -44,14 +48,15 @@ impl Cores {
             _ if hubs > 1 => pace = Pace::Relaxed,
             _ => {}
         }
-        let crowded = pace == Pace::Exact && share_taken(&all) > MOST_TAKEN;
+        let taken = (pace == Pace::Exact).then(|| share_taken(&all));
+        let (crowded, alone) = (taken > Some(MOST_TAKEN), taken.is_some_and(|it| it <= MOST_TAKEN_TO_PIN));
         let (pace, count) = (if crowded { Pace::Relaxed } else { pace }, all.len());
         if pace == Pace::Exact && count > FEWEST_TO_RESERVE {
             let interrupted =
                 interrupted_core(&std::fs::read_to_string("/proc/interrupts").unwrap_or_default());
             all.retain(|&core| Some(core) != interrupted);
         }
-        Ok(Self { crowded, ..Self::of(all, count, pace, couriers) })
+        Ok(Self { crowded, alone, ..Self::of(all, count, pace, couriers) })
     }
 
     fn of(all: Vec<usize>, count: usize, pace: Pace, couriers: Option<usize>) -> Self {
@@ -59,10 +64,26 @@ impl Cores {
         // batch fall due together. So the couriers' number sets the least head start that can be seen.
         let couriers = couriers.unwrap_or((count / 4).min(6)).min(count / 2).max(1);
         if pace == Pace::Relaxed || all.len() < FEWEST_TO_RESERVE {
-            return Self { nodes: all.clone(), hub: all, couriers, spin: false, crowded: false, count };
+            return Self {
+                nodes: all.clone(),
+                hub: all,
+                couriers,
+                spin: false,
+                crowded: false,
+                alone: false,
+                count,
+            };
         }
         let (nodes, hub) = all.split_at(all.len() - couriers - 1);
-        Self { nodes: nodes.to_vec(), hub: hub.to_vec(), couriers, spin: true, crowded: false, count }
+        Self {
+            nodes: nodes.to_vec(),
+            hub: hub.to_vec(),
+            couriers,
+            spin: true,
+            crowded: false,
+            alone: false,
+            count,
+        }
     }
 
     /// Runs `work` on a thread that keeps off the hub's cores, as will the threads that it starts.
@@ -75,6 +96,15 @@ impl Cores {
     /// noisier, and shows it.
     pub fn hold_back(&self, thread: u32) {
         let _ = set_priority(thread, if self.spin { Priority::Idle } else { Priority::Batch });
+    }
+
+    /// Holds back the core thread of the `place`th node. The kernel leaves such threads queued on one core
+    /// while others idle, so each keeps to a core of its own share if the lab has the machine to itself.
+    pub fn seat(&self, place: usize, thread: u32) {
+        self.hold_back(thread);
+        if self.spin && self.alone {
+            let _ = pin_thread(thread, &[self.nodes[place % self.nodes.len()]]);
+        }
     }
 
     /// Where the hub's `thread`th thread may run.

@@ -372,9 +372,13 @@ impl Lab {
     /// threads that do it are made to give way, in each daemon that has started since the last call.
     pub(crate) fn favour_senders(&mut self) {
         let daemons = self.members.values_mut().take(self.hosted.len()).filter(|_| self.peer.is_none());
-        for (thread, name) in daemons.filter_map(Member::take_threads).flatten() {
-            if matches!(&*name, "evencast-core" | "evencast-check") {
-                self.cores.hold_back(thread);
+        for (place, threads) in daemons.map(Member::take_threads).enumerate() {
+            for (thread, name) in threads.into_iter().flatten() {
+                match &*name {
+                    "evencast-core" => self.cores.seat(place, thread),
+                    "evencast-check" => self.cores.hold_back(thread),
+                    _ => {}
+                }
             }
         }
     }
