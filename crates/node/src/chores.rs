@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use evencast_sys::host::{Request, Signals, clock, wait_readable};
-use evencast_types::Member;
+use evencast_types::{Instant, Member, PublicKey};
 
 use crate::estimates::EstimatesFile;
 use crate::links::Links;
@@ -15,6 +15,8 @@ use crate::shared::Shared;
 use crate::venue_watch::VenueWatch;
 
 const ROUND: Duration = Duration::from_millis(500);
+/// A few milliseconds of work.
+const KEYS_PER_TURN: usize = 16;
 
 pub struct Chores {
     pub shared: Arc<Shared>,
@@ -31,6 +33,8 @@ pub struct NodeChores {
     /// This node's entry in the roster with which it started.
     pub member: Member,
     pub fleet: FleetWatch,
+    /// The keys whose tables are yet to be made here. With none, the core makes each when it needs it.
+    pub unprepared: Option<Vec<PublicKey>>,
 }
 
 impl Chores {
@@ -39,9 +43,11 @@ impl Chores {
         let mut next_round = clock::mono() + ROUND;
         self.follow_chain();
         self.look_up_routes();
+        self.list_keys();
         while !self.shared.is_stopping.load(Ordering::Acquire) {
             let deadline = self.links.as_ref().map_or(next_round, |links| links.timeout().min(next_round));
             let deadline = self.venue.succession.as_ref().map_or(deadline, |it| it.timeout().min(deadline));
+            let deadline = if self.prepare_keys() { Instant::ZERO } else { deadline };
             let (signals, notes) = (self.signals.as_fd(), self.shared.chores_waker.as_fd());
             let routes_changed = match self.links.as_ref().and_then(Links::changes) {
                 Some(routes) => wait_readable([signals, notes, routes.as_fd()], deadline)?[2],
@@ -129,6 +135,21 @@ impl Chores {
         self.shared.roster.store(Some(Arc::clone(roster)));
         self.shared.waker.wake();
         self.look_up_routes();
+        self.list_keys();
+    }
+
+    fn list_keys(&mut self) {
+        if let Some(keys) = self.node.as_mut().and_then(|node| node.unprepared.as_mut()) {
+            *keys = self.venue.roster().members().flat_map(|member| member.keys.iter().copied()).collect();
+        }
+    }
+
+    /// Says whether more are left.
+    fn prepare_keys(&mut self) -> bool {
+        let Some(keys) = self.node.as_mut().and_then(|node| node.unprepared.as_mut()) else { return false };
+        keys.drain(keys.len().saturating_sub(KEYS_PER_TURN)..)
+            .for_each(|key| evencast_proto::crypto::prepare_key(&key));
+        !keys.is_empty()
     }
 
     fn look_up_routes(&mut self) {

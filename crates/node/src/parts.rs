@@ -29,6 +29,8 @@ pub struct Parts {
     pub is_tapped: bool,
     /// Shown each burst on its way to the sending threads.
     pub on_burst: Option<OnBurst>,
+    /// Whether every member's key gets its table at the start. Thousands of nodes on one machine lack the memory.
+    pub prepares_keys: bool,
     pub route: RoutePolicy,
     /// In place of what the node expects of this host, its number of sending threads included.
     pub costs: Option<WireCosts>,
@@ -57,6 +59,7 @@ impl Parts {
             #[cfg(feature = "testbed")]
             is_tapped: false,
             on_burst: None,
+            prepares_keys: true,
             route,
             costs,
             spin,

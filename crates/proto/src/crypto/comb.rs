@@ -30,6 +30,13 @@ struct Known {
     table: OnceLock<Option<Multiples>>,
 }
 
+impl Known {
+    fn table(&self, key: &PublicKey) -> Option<&Multiples> {
+        let make = || CompressedEdwardsY(key.0).decompress().map(|point| Multiples::new(-point));
+        self.table.get_or_init(make).as_ref()
+    }
+}
+
 fn look_up(key: &PublicKey) -> Arc<Known> {
     let known = KEYS.read().unwrap_or_else(PoisonError::into_inner).get(key).cloned();
     known.unwrap_or_else(|| {
@@ -41,6 +48,11 @@ fn look_up(key: &PublicKey) -> Arc<Known> {
     })
 }
 
+/// Makes the table of `key` now, so that no signature waits for that.
+pub fn prepare_key(key: &PublicKey) {
+    look_up(key).table(key);
+}
+
 /// True only for a signature that holds under ZIP 215. False says nothing: the key may have no
 /// table yet, or the signature may hold only with the cofactor.
 pub(super) fn holds(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
@@ -48,10 +60,7 @@ pub(super) fn holds(key: &PublicKey, message: &[u8], signature: &Signature) -> b
     if known.table.get().is_none() && known.checks.fetch_add(1, Ordering::Relaxed) < CHECKS_BEFORE_TABLE {
         return false;
     }
-    let table = known
-        .table
-        .get_or_init(|| CompressedEdwardsY(key.0).decompress().map(|point| Multiples::new(-point)));
-    table.as_ref().is_some_and(|table| holds_by(table, key, message, signature))
+    known.table(key).is_some_and(|table| holds_by(table, key, message, signature))
 }
 
 fn holds_by(table: &Multiples, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {

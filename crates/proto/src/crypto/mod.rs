@@ -12,6 +12,8 @@ use evencast_types::PublicKey;
 use std::sync::Arc;
 use zeroize::Zeroizing;
 
+pub use comb::prepare_key;
+
 pub const TAG_BYTES: usize = 16;
 pub type Tag = [u8; TAG_BYTES];
 pub type Hash = [u8; 32];
