@@ -35,6 +35,10 @@ impl<T> FairQueue<T> {
         self.turns.is_empty()
     }
 
+    pub fn waiting_peers(&self) -> usize {
+        self.turns.len()
+    }
+
     /// Whether a job of `peer` would go before all that wait.
     pub fn would_lead(&self, peer: NodeId) -> bool {
         let served = self.lines.get(&peer).map_or(self.least, |line| line.served.max(self.least));

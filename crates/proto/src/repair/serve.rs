@@ -20,10 +20,13 @@ use crate::stream::embargo::embargo_for;
 use crate::wire::batch::Header;
 use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece};
 
-/// Answers take one part in this many of an idle core thread, which is about 250 Mbit/s.
+/// While a few peers catch up, answers take one part in this many of the core thread: about 500 Mbit/s.
+const QUICK_PARTS: u32 = 3;
+const FEW_PEERS: usize = 4;
+/// That draws on a reserve of this much work, about 750 MB, which grows back at the slowest pace.
+const RESERVE: Duration = Duration::from_secs(5);
+/// Otherwise they take one part in this many, and one more for each so many batches a second that come here.
 const THREAD_PARTS: u32 = 8;
-/// They give way to the venue's flow, by one more part for each so many batches a second. A peer that
-/// catches up under that flow could not check them any faster.
 const BATCHES_PER_PART: u64 = 300;
 const MOST_THREAD_PARTS: u32 = 40;
 const FLOW_WINDOW: Duration = Duration::from_millis(250);
@@ -53,6 +56,8 @@ impl Answer {
 #[derive(Default)]
 pub(crate) struct Server {
     pace: Pace,
+    reserve: Pace,
+    is_quick: bool,
     /// When the flow was last looked at, how many records there were, and the parts that it added.
     flow: (Instant, Mark, u32),
     answers: FairQueue<Answer>,
@@ -182,6 +187,11 @@ impl Server {
         let work = self.send_slice(now, context, streams, answer);
         self.answers.charge(payer.id, if is_follower { work / FOLLOWER_WEIGHT } else { work });
         self.watch_flow(now, streams.appended);
+        self.is_quick = self.answers.waiting_peers() <= FEW_PEERS
+            && self.reserve.allows(now, RESERVE * MOST_THREAD_PARTS);
+        if self.is_quick {
+            self.reserve.charge(now, work * MOST_THREAD_PARTS);
+        }
         self.pace.charge(now, work * self.thread_parts());
     }
 
@@ -239,6 +249,6 @@ impl Server {
     }
 
     fn thread_parts(&self) -> u32 {
-        (THREAD_PARTS + self.flow.2).min(MOST_THREAD_PARTS)
+        if self.is_quick { QUICK_PARTS } else { (THREAD_PARTS + self.flow.2).min(MOST_THREAD_PARTS) }
     }
 }
