@@ -4,6 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 
 use evencast_proto::crypto::TAG_BYTES;
+use evencast_proto::wire::{self, hello::HELLO_BYTES};
 use evencast_types::NodeId;
 
 const CAPTURE_BYTES: usize = 256 * 1024;
@@ -56,6 +57,9 @@ impl Capture {
     }
 
     pub(super) fn push(&mut self, arrival: Arrival, payload: &[u8]) {
+        // A start's padding would fill the queue, and a tap that misses a hello opens nothing of its session.
+        let is_hello = matches!(wire::Datagram::decode(payload), Some(wire::Datagram::Hello(_)));
+        let payload = if is_hello { &payload[..HELLO_BYTES + TAG_BYTES] } else { payload };
         let start = self.payloads.len();
         self.payloads.extend_from_slice(payload);
         self.arrivals.push((arrival, start..self.payloads.len()));
