@@ -34,6 +34,10 @@ impl Backlog {
         }
     }
 
+    pub fn holds(&self, now: Instant) -> bool {
+        now < self.until
+    }
+
     pub fn defer(&self, timeout: Instant) -> Instant {
         timeout.max(self.until)
     }

@@ -26,8 +26,9 @@ impl<S: Suite, L: Store> Core<S, L> {
             Some(_) => Body::Whole,
             None => Body::Short,
         };
-        // A node that has just started has no sessions with its relays yet.
-        if self.has_started {
+        // A node that has just started has no sessions with its relays yet. One that is swamped
+        // cannot judge them, since the same flow swamps them, and a bypass would outlast it.
+        if self.has_started && !self.backlog.holds(now) {
             let requests = self.supplies.handle_key(now, publisher, key.end, body);
             if requests.bypass {
                 self.ask_for_bypass(publisher);
