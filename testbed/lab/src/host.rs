@@ -21,8 +21,8 @@ use crate::script::Script;
 /// What every host's time source says of it. The lab has none, but keeps the clocks itself.
 const CLOCK_ERROR: Duration = Duration::from_micros(400);
 
-/// In a larger venue, a table of every key at every node would not fit one machine.
-const MOST_NODES_PREPARED: usize = 256;
+/// Each node keeps a table for each key, and one machine has room for this many.
+const MOST_KEY_TABLES: usize = 1 << 18;
 
 /// What the lab tells a host's program, one to a line of its standard input.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -78,7 +78,8 @@ pub fn run_host(directory: &Path, node: NodeId, colludes: bool) -> anyhow::Resul
             None => estimator,
         }
     });
-    let prepares_keys = script.options.nodes <= MOST_NODES_PREPARED;
+    let prepares_keys =
+        script.options.nodes.pow(2) / usize::from(script.options.districts) <= MOST_KEY_TABLES;
     let parts = Parts { estimator, conduct, is_tapped: true, prepares_keys, ..kept };
     evencast_node::run(&NodeConfig::read(&files.config(node))?, parts)
 }
