@@ -40,6 +40,10 @@ All are simulated, with `evencast check sim --rosters`. The first build passed e
 For the last I guessed that peers were stuck at a hole, and let those inside it count towards a gap. That mended none of the three seeds. It was the publisher that was stuck,
 and the proof that it needed was in its own log, among the batches that it had signed.
 
+A later run found an older fault in 1 seed of 1,500: a roaming subscriber was told that confirmed orders were abandoned. Each start jumped 4.2 million numbers, which is 4.2 s of the clock that they follow,
+so three quick starts ran 14 s ahead of it. The publisher then lost its disk and the whole venue its power, and with that its promises. The next epoch was lower than one stranded at a peer.
+I had thought that this needed a clock set back. The jump is now half a second, and an epoch waits for the clock to reach its number. Promises on disk would cover a clock set back too, but need a new kind of record.
+
 ## What is left
 If that publisher has also lost its disk, no such proof exists. It waits until two thirds of its witnesses hold nothing that it cannot get. That takes a crash in
 mid-flight, an absence longer than retention, a new key and a lost disk, all together.

@@ -12,9 +12,12 @@ use crate::wire::{Frame, Recovered};
 
 /// The most orders that a publisher has out without confirmation.
 pub(crate) const MAX_UNCONFIRMED: u64 = 1 << 18;
-/// How far an opening jumps past every number known to be used or promised. It is well over
-/// `MAX_UNCONFIRMED`, so it also clears the numbers that a lost disk took with it.
-pub(crate) const OPENING_JUMP: u64 = 1 << 22;
+/// How far an opening jumps past every number known to be used or promised. It also clears the numbers that a lost
+/// disk took with it. Numbers follow the clock in microseconds, and a longer jump would outrun that.
+pub(crate) const OPENING_JUMP: u64 = 2 * MAX_UNCONFIRMED;
+/// An epoch opens only once the clock has reached its number. So the next is higher, even if every witness has
+/// forgotten its promise. A number farther ahead than this shows a clock that was set back, and is not waited for.
+const LONGEST_WAIT_FOR_CLOCK: Duration = Duration::from_secs(5);
 const DOUBTFUL_STEP: u64 = 1 << 28;
 const RECOVER_EVERY: Duration = Duration::from_millis(350);
 /// How long after a quorum the other witnesses get. They may hold unconfirmed orders worth keeping.
@@ -33,6 +36,7 @@ struct Witness {
 /// Every start is taken to be from an old disk, since a node cannot tell that it is not.
 struct Recovery {
     proposal: u64,
+    opens_from: Instant,
     quorum_since: Option<Instant>,
 }
 
@@ -50,7 +54,7 @@ pub(crate) struct Witnesses {
 
 impl Witnesses {
     pub fn new(now: Instant) -> Self {
-        let recovery = Some(Recovery { proposal: 0, quorum_since: None });
+        let recovery = Some(Recovery { proposal: 0, opens_from: now, quorum_since: None });
         Self {
             all: Vec::new(),
             recovery,
@@ -114,10 +118,11 @@ impl Witnesses {
             // The lot tells apart two starts that know the same, so that one promise cannot serve both.
             let lot = context.rng.random_range(0..OPENING_JUMP / 4);
             let clock_us = (now.wall.as_nanos() / 1000).min(SEQUENCE_LIMIT / 2);
-            *recovery = Recovery {
-                proposal: floor.max(clock_us).max(recovery.proposal + OPENING_JUMP) + lot,
-                quorum_since: None,
-            };
+            let proposal = floor.max(clock_us).max(recovery.proposal + OPENING_JUMP) + lot;
+            let lead =
+                Some(Duration::from_micros(proposal - clock_us)).filter(|&it| it <= LONGEST_WAIT_FOR_CLOCK);
+            *recovery =
+                Recovery { proposal, opens_from: now.mono + lead.unwrap_or_default(), quorum_since: None };
             self.all.iter_mut().for_each(|witness| witness.answer = None);
         }
         let proposal = recovery.proposal;
@@ -137,7 +142,7 @@ impl Witnesses {
         let recovery =
             self.recovery.as_mut().filter(|recovery| recovery.proposal >= signed + OPENING_JUMP)?;
         let attesting = self.all.iter().filter(|witness| witness.attests(recovery.proposal, head)).count();
-        if attesting < quorum(self.all.len()) {
+        if attesting < quorum(self.all.len()) || now < recovery.opens_from {
             return None;
         }
         if attesting < self.all.len() && now < *recovery.quorum_since.get_or_insert(now) + STRAGGLER_GRACE {

@@ -145,3 +145,23 @@ fn random_crashes_and_partitions_lose_no_confirmed_order() {
         }
     }
 }
+
+#[test]
+fn epochs_rise_though_quick_starts_lose_their_disks_and_every_witness_forgets_its_promise() {
+    let mut net = Net::new(7, 5).started();
+    net.publish(0, 1, 10, ms(500));
+    let start_from_nothing = |net: &mut Net| {
+        net.passes = Box::new(|_, _| true);
+        restart(net, 0, 0);
+        while net.core(0).health().refusal.is_some() {
+            net.run(ms(1) / 4);
+        }
+        // Nobody hears of this epoch.
+        net.passes = Box::new(|from, _| from != 0);
+        net.publish(0, 1, 10, ms(200))[0].0
+    };
+    let mut firsts: Vec<_> = (0..4).map(|_| start_from_nothing(&mut net)).collect();
+    (1..7).for_each(|node| restart(&mut net, node, usize::MAX));
+    firsts.push(start_from_nothing(&mut net));
+    assert!(firsts.is_sorted(), "{firsts:?}");
+}
