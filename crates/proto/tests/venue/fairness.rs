@@ -125,8 +125,9 @@ fn colluders_who_fill_a_city_cannot_keep_a_peer_late_however_seldom_they_withhol
         net.run(ms(1000));
         let lags = net.lags(2);
         assert!(lags.len() == 3500 && lags.iter().any(|&lag| lag > TIGHT));
-        // Nothing can help in the first second, while the publisher has yet to hear.
-        let harm = lags[50..].iter().sum::<Duration>() / 3450;
+        // Nothing can help in the second after the first withheld body, while the publisher has yet to hear.
+        let first = lags.iter().position(|&lag| lag > TIGHT).unwrap();
+        let harm = lags[..first].iter().chain(&lags[first + 50..]).sum::<Duration>() / 3450;
         assert!(harm < Duration::from_micros(250), "one in {one_in}: {harm:?}");
         assert!(lags[2900..].iter().all(|&lag| lag < TIGHT), "one in {one_in}: the bypass lapsed");
     }
