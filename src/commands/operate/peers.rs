@@ -4,7 +4,7 @@ use anyhow::{Context, ensure};
 use evencast_node::status::PeerStatus;
 
 use super::fetch;
-use super::text::{millis, print, table};
+use super::text::{millis, plain, print, table};
 use crate::commands::trade::NodeArgs;
 
 const HELP: &str = "\
@@ -13,8 +13,9 @@ Examples:
   evencast peers --late
   evencast peers singapore --json
 
-ONE WAY is the delay that a peer is credited with: half the round trip to its anchor. That is the gate
-of its town, unless the venue file vouches for its subnet or names a landmark.";
+ONE WAY is the delay that a peer is credited with: half the round trip to its anchor, and any last link that the
+venue file vouches for. A peer that is served late has a number, which the list below the table explains. Name one
+peer to see the evidence for its anchor.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -40,14 +41,30 @@ impl Args {
             ensure!(!peers.is_empty(), "no peer has the name or id {wanted:?}");
         }
         peers.retain(|peer| !self.late || peer.verdict.late_because.is_some());
-        let heading = ["ID", "NAME", "ADDRESS", "STATE", "ONE WAY", "ANCHOR", "EVIDENCE"].map(String::from);
-        let rows = [heading].into_iter().chain(peers.iter().map(row));
-        print(&if self.json { serde_json::to_string(&peers)? } else { table(rows) })?;
+        print(&if self.json { serde_json::to_string(&peers)? } else { render(&peers) })?;
         Ok(())
     }
 }
 
-fn row(PeerStatus { id, name, address, info, narrow, post, verdict }: &PeerStatus) -> [String; 7] {
+/// Many peers share a cause, which is a long sentence, so each is printed once.
+fn render(peers: &[PeerStatus]) -> String {
+    let mut causes = Vec::new();
+    for cause in peers.iter().filter_map(|peer| peer.verdict.late_because.as_ref()) {
+        causes.extend((!causes.contains(&cause)).then_some(cause));
+    }
+    let heading = ["ID", "NAME", "ADDRESS", "STATE", "ONE WAY", "ANCHOR", "SERVED"].map(String::from);
+    let mut parts = vec![table([heading].into_iter().chain(peers.iter().map(|peer| row(peer, &causes))))];
+    parts.extend(causes.iter().zip(1..).map(|(cause, number)| plain(&format!("({number}) {cause}"))));
+    if let [only] = peers {
+        parts.push(plain(&format!("Evidence: {}", only.verdict.evidence)));
+    }
+    parts.join("\n\n")
+}
+
+fn row(
+    PeerStatus { id, name, address, info, narrow, post, verdict }: &PeerStatus,
+    causes: &[&String],
+) -> [String; 7] {
     let flags = [
         (info.up, "up"),
         (!info.up, "down"),
@@ -57,16 +74,11 @@ fn row(PeerStatus { id, name, address, info, narrow, post, verdict }: &PeerStatu
         (info.witness, "witness"),
     ];
     let state: Vec<_> = flags.into_iter().filter_map(|(is_set, word)| is_set.then_some(word)).collect();
-    let evidence = match &verdict.late_because {
-        Some(cause) => format!("LATE: {cause} ({})", verdict.evidence),
-        None => verdict.evidence.clone(),
-    };
-    let evidence = match post {
-        Some((name, credit_us)) => {
-            format!("the post {name:?} serves it, crediting {}; {evidence}", millis(*credit_us))
-        }
-        None => evidence,
-    };
+    let cause = causes.iter().position(|&cause| Some(cause) == verdict.late_because.as_ref());
+    let mut served = cause.map_or("on time".into(), |place| format!("LATE ({})", place + 1));
+    if let Some((name, credit_us)) = post {
+        served += &format!("; the post {name:?} serves it, crediting {}", millis(*credit_us));
+    }
     [
         id.to_string(),
         name.clone(),
@@ -74,6 +86,6 @@ fn row(PeerStatus { id, name, address, info, narrow, post, verdict }: &PeerStatu
         state.join(","),
         verdict.one_way_us.map_or("-".into(), millis),
         verdict.anchor.map_or("-".into(), |anchor| anchor.to_string()),
-        evidence,
+        served,
     ]
 }

@@ -26,15 +26,30 @@ impl Truth for Network {
     }
 }
 
+const NOTICEABLE_LINK: Duration = Duration::from_micros(500);
+
 impl Plan {
     /// `origin` is when the venue's timeline starts.
     pub fn of(venue: &Venue, origin: Instant, keep_leads: bool) -> Self {
         let network = &venue.network;
+        let roster = venue.roster();
+        let is_late_by_its_link = |node: NodeId| {
+            let link =
+                Duration::from_nanos(network.router(network.host(node.into()).router).uplink_ns.into());
+            let note = roster.note_on(node);
+            link > note.and_then(|note| note.last_link).unwrap_or_default() + NOTICEABLE_LINK
+                && note.is_none_or(|note| note.landmarks.is_empty())
+        };
+        let obstacle = |node: NodeId| {
+            let of_router = network.obstacle(node.into()).map(|obstacle| obstacle.name());
+            of_router
+                .or_else(|| is_late_by_its_link(node).then_some("long last link that is not vouched for"))
+        };
         let peer = |node: NodeId| Peer {
             city: network.city_name(network.city_of(node.into())).into(),
             colluder: venue.colludes[node.index()],
             access: Duration::from_nanos(network.host(node.into()).access_ns.into()),
-            obstacle: network.obstacle(node.into()).map(|obstacle| obstacle.name().into()),
+            obstacle: obstacle(node).map(String::from),
             prompt: network.answers_promptly(node.into()),
         };
         let at = |since_ns| origin + Duration::from_nanos(since_ns);

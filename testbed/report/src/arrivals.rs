@@ -75,7 +75,7 @@ fn plot(order: &Arrivals, x: Scale, y: Scale, value: fn(&Point) -> Option<f64>, 
         chart.label(end / 2.0, end / 2.0 + y.most() / 40.0, "if sent at once");
     }
     let size = dot_size(order.points.len());
-    for (class, colluder, size) in [("honest", false, size * 1.25), ("liar", true, size * 0.9)] {
+    for (class, colluder, size) in [("honest", false, size), ("liar", true, size * 1.6)] {
         let points = order.points.iter().filter(|point| point.colluder == colluder);
         chart.dots(class, size, points.map(|point| (point.distance_us, value(point))));
     }

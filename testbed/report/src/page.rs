@@ -91,7 +91,10 @@ fn tiles(report: &Report) -> Markup {
             Some(gain) => (tile("Best gain from lying", span(gain.best_colluder), false, format!(
                 "coalition {}; noise {}", span(gain.coalition), gain.noise.map_or("not measured".into(), span)
             ))),
-            None => (tile("Gain from lying", "–".into(), false, "this run had no honest twin".into())),
+            None => (tile(
+                "Best colluder's lead", report.bias_us.best_colluder.map_or("no colluder".into(), span), false,
+                "on the honest median, by its seat and its lies together".into()
+            )),
         }
         (tile("Added delay, p99", p99(&report.added_delay_us), false, format!("{} orders refused", count(report.refused))))
         (tile("Copies missing or wrong", count(faults), faults > 0, match faults {

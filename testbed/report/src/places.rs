@@ -43,7 +43,7 @@ pub(crate) fn by_node(report: &Report) -> Markup {
     nodes.sort_by(|a, b| b.1.total_cmp(&a.1));
     let leads = Scale::linear(Unit::Micros, nodes.iter().map(|&(_, lead)| lead));
     let mut chart = Chart::new(FULL_WIDTH, Scale::up_to(Unit::Count, nodes.len() as f64), leads);
-    for (class, colluder, size) in [("honest", false, 1.5), ("liar", true, 0.8)] {
+    for (class, colluder, size) in [("honest", false, 1.0), ("liar", true, 1.6)] {
         let ranked = nodes.iter().zip(1..).filter(|((node, _), _)| node.colluder == colluder);
         chart.dots(
             class,

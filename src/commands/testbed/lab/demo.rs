@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use evencast_lab::{Pace, Patience, Progress, Run, Script, Setup};
-use evencast_measure::{Micros, Report};
+use evencast_measure::{Micros, Report, Variant};
 use evencast_sim::{SimOptions, Stage};
 use evencast_world::{EstimatorName, RunOptions, Vouch};
 
@@ -72,15 +72,25 @@ impl Args {
             let setup = Setup { pace, ..Setup::new(Script::single(with(estimator))) };
             runs.extend(entered.map(|entered| Run::start(entered, setup)).transpose()?);
         }
+        // The same venue with the liars behaving, against which Evencast's gain from lying is measured.
+        let honest = Script { options: with(EstimatorName::Anchor), variant: Variant::Honest };
+        let twin = Setup { pace: Pace::Relaxed, ..Setup::new(honest) };
+        let mut twin = entered.map(|entered| Run::start(entered, twin)).transpose()?;
+        let finish = |run: Run| {
+            let findings = run.finish(PATIENCE, &|progress| line.show(progress))?;
+            anyhow::Ok(findings.expect("this is the only machine").outcome)
+        };
         let (mut reports, mut page) = (Vec::new(), PathBuf::new());
         for (estimator, _) in ESTIMATORS {
             line.label(&estimator.to_string());
             let report = match runs.pop() {
                 Some(run) => {
-                    run.finish(PATIENCE, &|progress| line.show(progress))?
-                        .expect("this is the only machine")
-                        .outcome
-                        .report
+                    let mut attacked = finish(run)?;
+                    if let Some(twin) = twin.take_if(|_| estimator == EstimatorName::Anchor) {
+                        line.label("the same with no lies");
+                        attacked.report.compare(&attacked.leads, &finish(twin)?.leads, None);
+                    }
+                    attacked.report
                 }
                 None => simulate(&with(estimator), Some(&line))?,
             };
