@@ -41,7 +41,7 @@ pub struct Costs {
 }
 
 impl Costs {
-    /// The daemon's, on a 32-core Xeon VM, in a venue of `nodes`.
+    /// The daemon's, on the slower of the virtual machines that it was timed on, in a venue of `nodes`.
     pub fn measured(nodes: usize, link_mbit_s: u32) -> Self {
         // A large venue sends straight on the link. This is AF_PACKET's cost, the higher of the two ways.
         // A small one sends by UDP, and its waking is fitted to the lab's median head start at 100 nodes.
@@ -55,10 +55,10 @@ impl Costs {
             watch_ns: 400_000,
             wake_ns: 30_000,
             hello_ns: 130_000,
-            receive_ns: 4000,
-            check_batch_ns: 35_000,
+            receive_ns: 9000,
+            check_batch_ns: 13_000,
             check_threads: 1 + (threads / 2).min(3),
-            plan_copy_ns: 100,
+            plan_copy_ns: 140,
             plans_apart: nodes >= 500,
             socket_datagrams: 3600,
             sync_ns: (300_000, 1_800_000),
