@@ -39,8 +39,12 @@ def took_nothing(table: Json) -> str | None:
     return "no start" if any(score["orders"] == 0 for score in table["rows"][0]["scores"]) else None
 
 
+def refused_few(table: Json) -> bool:
+    return all(score["refused"] * 1000 < score["orders"] for score in table["rows"][0]["scores"])
+
+
 def micros(job: str, field: Field, most: float = float("inf")) -> Cell:
-    return Cell(job, field, whole, most, void=took_nothing)
+    return Cell(job, field, whole, most, void=took_nothing, counts=refused_few)
 
 
 GAIN = worst("gain_us", "coalition_us")

@@ -40,7 +40,7 @@ def refused_in(name: str) -> Field:
 
 
 def fairness(jobs: str, field: Field, most: float = float("inf"), unit: Unit = span) -> Cell:
-    return Cell(jobs, field, unit, most, void=took_nothing)
+    return Cell(jobs, field, unit, most, void=took_nothing, counts=lambda report: bool(report["counts"]))
 
 
 JOBS = [

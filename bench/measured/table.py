@@ -60,6 +60,8 @@ class Cell:
     void: Callable[[Json], str | None] = lambda _: None
     """Why a run has no such figure, if it has none."""
 
+    counts: Callable[[Json], bool] = lambda _: True
+
     def show(self, results: Results) -> str:
         outputs = results.outputs(self.pattern)
         if not outputs:
@@ -73,7 +75,8 @@ class Cell:
         misses = worst > self.most if self.least is None else worst < self.least
         planned = results.planned(self.pattern)
         partial = f" ({len(outputs)} of {planned} runs)" if len(outputs) < planned else ""
-        return (f"**{text}**" if misses else text) + partial
+        caveat = "" if all(map(self.counts, outputs)) else "†"
+        return (f"**{text}**" if misses else text) + caveat + partial
 
 
 Row = Sequence[str | Cell]

@@ -122,7 +122,9 @@ impl Attack {
 pub enum AttackError {
     #[error("no attack is called {0:?}; choose from all, {names}", names = catalogue_names())]
     UnknownTactic(String),
-    #[error("{0:?} is not a choice; write lie=30ms (at most 1s), start=5s or form=0")]
+    #[error(
+        "{0:?} is not a choice; write lie=30ms (at most 1s), start=5s, form=0, or without= one of several attacks"
+    )]
     BadChoice(String),
 }
 
@@ -151,6 +153,10 @@ impl FromStr for Attack {
                 ("lie", value) if duration(value)? <= LARGEST_LIE => attack.lie = Some(duration(value)?),
                 ("start", value) => attack.start = Some(duration(value)?),
                 ("form", value) => attack.form = Some(value.parse().map_err(|_| bad())?),
+                ("without", name) => {
+                    let place = attack.tactics.iter().position(|tactic| tactic.name() == name);
+                    attack.tactics.remove(place.filter(|_| attack.tactics.len() > 1).ok_or_else(bad)?);
+                }
                 _ => return Err(bad()),
             }
         }
@@ -204,6 +210,13 @@ mod tests {
         for text in ["all", "creep", "slow-replies+phantom-hops:lie=30ms500us:start=1m5s:form=2"] {
             assert_eq!(text.parse::<Attack>().unwrap().to_string(), text);
         }
+    }
+
+    #[test]
+    fn one_tactic_can_be_left_out() {
+        let attack: Attack = "all:without=creep".parse().unwrap();
+        assert!(!attack.has(Tactic::Creep) && attack.tactics().len() + 1 == Attack::all().tactics().len());
+        assert!("all:without=own-router".parse::<Attack>().is_err());
     }
 
     #[test]
