@@ -44,6 +44,9 @@ A later run found an older fault in 1 seed of 1,500: a roaming subscriber was to
 so three quick starts ran 14 s ahead of it. The publisher then lost its disk and the whole venue its power, and with that its promises. The next epoch was lower than one stranded at a peer.
 I had thought that this needed a clock set back. The jump is now half a second, and an epoch waits for the clock to reach its number. Promises on disk would cover a clock set back too, but need a new kind of record.
 
+The run after that found another, again in 1 seed of 1,500. A publisher opened an epoch over a stray, accepted orders, and crashed before any left. At its next start it fetched the stray, and dropped
+the accepted orders because they no longer followed its head. It now sends them, and passes over the stray again. Each change of timing has shown one such seed, so rarer ones probably remain.
+
 ## What is left
 If that publisher has also lost its disk, no such proof exists. It waits until two thirds of its witnesses hold nothing that it cannot get. That takes a crash in
 mid-flight, an absence longer than retention, a new key and a lost disk, all together.

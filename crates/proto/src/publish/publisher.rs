@@ -132,13 +132,25 @@ impl Publisher {
     /// Opens this epoch at `first`, after the recovered chain and whatever the log held back from it.
     pub fn open<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>, first: u64) {
         let (now, me) = (signing.now.mono, signing.context.me);
+        // This start may have fetched a stray that an opening in the log had passed over. That opening's orders
+        // were accepted on this disk, and the stray was lost with an earlier one, so the stray goes.
+        let head = signing.streams.head(me);
+        let is_in_chain = |place: Place| {
+            place.end == 0
+                || signing.streams.batch_ending(me, place.end).is_some_and(|it| it.receipt().place() == place)
+        };
+        let mut headers = self.unsent.iter().map(Batch::header);
+        let opening = headers.find(|it| it.passes_over(head.end) && is_in_chain(it.previous));
+        self.tip = opening.map_or(head, |it| it.previous);
         let mut remember =
             |batch: &Batch| batch.orders().for_each(|it| self.ids.insert(now, it.id, it.bytes, it.sequence));
         signing.streams.store.read(me, 0, &mut |batch| {
+            if batch.header().end() > self.tip.end {
+                return ControlFlow::Break(());
+            }
             remember(&batch);
             ControlFlow::Continue(())
         });
-        self.tip = signing.streams.head(me);
         let mut held_back = Vec::new();
         for batch in std::mem::take(&mut self.unsent) {
             if batch.header().previous == self.tip {

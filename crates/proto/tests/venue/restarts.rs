@@ -165,3 +165,27 @@ fn epochs_rise_though_quick_starts_lose_their_disks_and_every_witness_forgets_it
     firsts.push(start_from_nothing(&mut net));
     assert!(firsts.is_sorted(), "{firsts:?}");
 }
+
+#[test]
+fn an_accepted_order_that_never_left_outlasts_a_stray_from_the_disk_before() {
+    let mut net = Net::new(10, 6).started();
+    net.publish(0, 1, 10, ms(500));
+    let stray = strand_an_order(&mut net, 5, &[]);
+    restart(&mut net, 0, 0);
+    while net.core(0).health().refusal.is_some() {
+        net.run(ms(1) / 4);
+    }
+    net.passes = Box::new(|from, _| from != 0);
+    let sequence = net.submit(0, 1, b"order").unwrap();
+    net.run(ms(5));
+    assert!(net.core(0).accepted() > sequence);
+    restart(&mut net, 0, usize::MAX);
+    net.passes = Box::new(|_, _| true);
+    net.wait_until_open();
+    assert!(net.handed_over(0, 0).contains(&stray));
+    assert_eq!(net.submit(0, 1, b"order"), Ok(sequence));
+    net.run(ms(4000));
+    assert!(net.core(0).confirmed() > sequence);
+    assert!((0..10).all(|node| net.handed_over(node, 0).last() == Some(&(sequence, 1))));
+    assert!(net.submit(0, stray.1, &[stray.1 as u8; 10]).unwrap() > sequence);
+}
