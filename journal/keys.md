@@ -48,5 +48,5 @@ The run after that found another, again in 1 seed of 1,500. A publisher opened a
 the accepted orders because they no longer followed its head. It now sends them, and passes over the stray again. Each change of timing has shown one such seed, so rarer ones probably remain.
 
 ## What is left
-If that publisher has also lost its disk, no such proof exists. It waits until two thirds of its witnesses hold nothing that it cannot get. That takes a crash in
-mid-flight, an absence longer than retention, a new key and a lost disk, all together.
+A publisher with a new key and an empty disk has no such proof. If over a third of its witnesses hold strays that differ, with under a third behind each, it can neither fetch those nor gather a quorum, and stays
+`catching_up`. That broke 1 seed of 1,500, after several lost disks in a row. No confirmed order is lost. The likely mend is to let a quorum's testimony show that such strays were never confirmed, and then to pass over them.
