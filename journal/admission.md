@@ -37,6 +37,8 @@ Signature checks got quicker between the second and third rows.
 My wrong guesses:
 - That a send costs 3 us. On this link it is about 7, and sends were most of what colluders bought.
 - That the core thread had a fifth to spare for serving history. It is half full at this load. Serving now takes an eighth of an idle thread and a fortieth of a busy one.
+- That the slower pace would do for catching up. `check absence` went from 3.1 s to 13.5 s, which breaks a promise. While at most four peers wait, serving now takes a third
+  of the thread, from a reserve of 5 s of work that grows back at the slow pace. That gave 3.2 s.
 - That "least served goes first" protects honest repair. A neighbour at 1% loss asks for more than an even share among 600 colluders, so it went last. Weighting
   followers by 32 was not enough. A peer within its share now gets its first slice at once.
 - That followers should get the larger share. Colluders volunteered for the free places. It goes to the near peers that the seed draws.
@@ -51,11 +53,13 @@ Three seeds on three 8-core machines, 20 s each, idle before and after the attac
 | 3 | 115, 120, 116 us | 1.8, 5.5, 2.6 ms | 105, 107, 112 us | 0.45, 0.58, 0.45 |
 
 The second machine was disturbed: its first idle run overflowed the socket. On the others the median meets the aim, and p99 misses it, at 1.5 to 3 times. The attack adds 0.09 to 0.13 of a thread,
-and the honest flow's own bursts already fill it.
+and the honest flow's own bursts already fill it. A later run of seed 1, with the reserve and a quicker core (ca092bc), gave 102 and 118 us at p50, and 0.6 and 2.7 ms at p99.
 
 ## Limits
 - **Volleys.** A second's traffic sent at once overflowed the socket on all three machines, and copies were lost. The benchmark's peers serve no repair, so it reports them as missing.
   Nothing above the socket can stop that, and a stranger can do it too.
+- **Floods.** At 52,000 datagrams/s p99 was 11 and 12 ms on two machines, and the disturbed one lost copies.
+- **The reserve.** Up to four colluders can spend it, and so take a third of the thread for 15 s in every 200. The benchmark does not play that.
 - **Well-signed orders have no total.** The busiest honest publisher sends 5,000 a second, and 600 colluders can each look just like it. Any total would cut it with them. Only the venue's rate, or a price, can bound that.
 - **Catching up under attack** gets a head start, and then a weighted turn among the colluders.
 - Costs are constants from one kind of server. Finding an old batch of a slow publisher is undercharged.
