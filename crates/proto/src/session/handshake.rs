@@ -27,6 +27,10 @@ const FIRST_RETRY: Duration = Duration::from_millis(400);
 /// An answer that is sent this often in vain may be to an offer that the peer has dropped.
 /// Giving up sooner would replace the sessions of a peer that is only slow.
 const ANSWER_ATTEMPTS: u8 = 3;
+/// While a start makes headway, a hello with no answer is likelier to be queued than lost. So each peer's first
+/// session holds retries back for this long, up to a limit.
+const HEADWAY: Duration = Duration::from_millis(100);
+const MOST_HEADWAY: Duration = Duration::from_secs(2);
 pub(crate) const HELLO_STAMP: u16 = u16::MAX;
 
 /// A handshake under way.
@@ -82,6 +86,10 @@ impl<S: Suite> Sessions<S> {
         if pair.session.as_ref().is_some_and(|session| session.is_settled) {
             return None;
         }
+        if pair.opening.is_some() && !self.progress.allows(now, FIRST_RETRY) {
+            self.queue(self.progress.allows_at(FIRST_RETRY), id);
+            return None;
+        }
         pair.attempts = pair.attempts.checked_add(1).unwrap_or(u8::MAX - 1);
         // Only the peer knows which of its keys it holds, so try each in turn.
         let (attempts, keys) = (pair.attempts, &context.roster.member(id)?.keys);
@@ -116,13 +124,13 @@ impl<S: Suite> Sessions<S> {
             (key_of(context, id, offer.key)?, prologue(context.roster.name(), id, context.me));
         let parties = Parties { mine: &self.secret, theirs: &theirs, prologue: &prologue };
         let (key, noise) = S::respond(parties, self.ephemerals.draw(offer.name, Step::Answer), &offer.noise)?;
-        self.install(&offer, key, Some(Opening::Answered { name: offer.name, noise }));
+        self.install(now, &offer, key, Some(Opening::Answered { name: offer.name, noise }));
         self.queue(now + patience(context, 1), id);
         self.send_opening(now, context, id, offer.stamp)
     }
 
     /// With `answered`, the peer has yet to show that it has the session too.
-    fn install(&mut self, hello: &Hello, key: SessionKey, answered: Option<Opening<S>>) {
+    fn install(&mut self, now: Instant, hello: &Hello, key: SessionKey, answered: Option<Opening<S>>) {
         let pair = &mut self.pairs[hello.from.index()];
         pair.session = Some(Session {
             cipher: S::cipher(&key),
@@ -133,6 +141,10 @@ impl<S: Suite> Sessions<S> {
             is_settled: answered.is_none(),
         });
         (pair.opening, pair.attempts) = (answered.map(Box::new), 0);
+        if pair.generation == 0 {
+            self.progress.charge(now, HEADWAY);
+            self.progress.cap(now, MOST_HEADWAY);
+        }
         pair.generation += 1;
         self.links = None;
     }
@@ -212,7 +224,7 @@ impl<S: Suite> Sessions<S> {
         let Opening::Offering { initiator, .. } = *self.pairs[id.index()].opening.take()? else {
             return None;
         };
-        self.install(answer, S::finish(*initiator, &answer.noise)?, None);
+        self.install(now, answer, S::finish(*initiator, &answer.noise)?, None);
         context.handle_session(id);
         context.handle_stamp(now, id, HELLO_STAMP, answer.stamp_echo);
         confirm(now, context, answer);

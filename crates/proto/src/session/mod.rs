@@ -14,6 +14,7 @@ use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 use rand::seq::SliceRandom;
 use smallvec::SmallVec;
 
+use crate::admission::pace::Pace;
 use crate::context::{Context, Peer};
 use crate::crypto::{SecretKey, Suite};
 use crate::publish::burst::{Link, Links};
@@ -73,6 +74,8 @@ pub(crate) struct Sessions<S: Suite> {
     due: BinaryHeap<Reverse<(Instant, NodeId)>>,
     offers: VecDeque<NodeId>,
     next_turn: Instant,
+    /// No hello is sent again while first sessions are still opening.
+    progress: Pace,
     links: Option<Links<S>>,
     pub hellos: VecDeque<(SocketAddrV4, Vec<u8>)>,
 }
@@ -89,6 +92,7 @@ impl<S: Suite> Sessions<S> {
             due: BinaryHeap::new(),
             offers: VecDeque::new(),
             next_turn: Instant::ZERO,
+            progress: Pace::default(),
             links: None,
             hellos: VecDeque::new(),
         }
