@@ -47,6 +47,11 @@ I had thought that this needed a clock set back. The jump is now half a second, 
 The run after that found another, again in 1 seed of 1,500. A publisher opened an epoch over a stray, accepted orders, and crashed before any left. At its next start it fetched the stray, and dropped
 the accepted orders because they no longer followed its head. It now sends them, and passes over the stray again. Each change of timing has shown one such seed, so rarer ones probably remain.
 
-## What is left
-A publisher with a new key and an empty disk has no such proof. If over a third of its witnesses hold strays that differ, with under a third behind each, it can neither fetch those nor gather a quorum, and stays
-`catching_up`. That broke 1 seed of 1,500, after several lost disks in a row. No confirmed order is lost. The likely mend is to let a quorum's testimony show that such strays were never confirmed, and then to pass over them.
+## Strays that differ
+A publisher with a new key and an empty disk has no such proof. If over a third of its witnesses held strays that differed, with under a third behind each, it could neither fetch those nor gather a quorum, and stayed
+`catching_up`. That broke 1 seed of 1,500, after several lost disks in a row.
+
+The quorum had asked too much: that two thirds hold nothing newer. It is enough that for each branch, two thirds do not hold that one. So a witness now names the batch that follows the publisher's head, and
+when a peer asks whether to follow the opening, only those on its own branch object. Taking a stray on one witness's word would also have ended the wait, and let a thief of the old key put orders in the new holder's name.
+
+What is left is a witness whose log no longer has the batch after the publisher's head. It cannot name its branch, so it counts against every one.

@@ -92,7 +92,7 @@ impl Liar {
                     Showing::Copy => Piece::cut(&batch).map(|piece| Frame::Copy { piece }).collect(),
                     Showing::Repair => Piece::cut(&batch).map(|piece| Frame::Repair { piece }).collect(),
                     Showing::Receipt => vec![Frame::Receipt { receipt }],
-                    Showing::Contest => vec![Frame::Contest { opening: receipt }],
+                    Showing::Contest => vec![Frame::Contest { opening: receipt, stray: 0 }],
                     Showing::Fork => fork.into_iter().map(|it| Frame::Fork { fork: Box::new(it) }).collect(),
                     Showing::Withheld => Vec::new(),
                 };

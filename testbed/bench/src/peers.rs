@@ -237,9 +237,9 @@ impl<'a> Responder<'a> {
                 followers.truncate(FOLLOWERS);
             }
             Frame::Solicit { end } => self.acknowledge(now, peer, end),
-            Frame::Recover { proposal } => {
+            Frame::Recover { proposal, head } => {
                 self.next_ack[peer.index()] = Some(now);
-                let answer = Recovered { proposal, head: 0, promised: proposal };
+                let answer = Recovered { proposal, head: 0, promised: proposal, after: head, next: 0 };
                 self.answer(now, peer, &Frame::Recovered { answer });
             }
             Frame::Ping { ping } => {

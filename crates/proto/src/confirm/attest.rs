@@ -98,13 +98,14 @@ impl Attester {
         }
     }
 
-    pub fn handle_recover(&mut self, context: &mut Context, publisher: NodeId, proposal: u64, head: u64) {
+    /// Sends `answer`, with this node's promise in it.
+    pub fn handle_recover(&mut self, context: &mut Context, publisher: NodeId, answer: Recovered) {
         let watch = self.watches.entry(publisher).or_default();
-        if proposal >= watch.promised.saturating_add(OPENING_JUMP) {
-            watch.promised = proposal;
+        if answer.proposal >= watch.promised.saturating_add(OPENING_JUMP) {
+            watch.promised = answer.proposal;
         }
         (watch.is_current, watch.solicited) = (false, 0);
-        let answer = Recovered { proposal, head, promised: watch.promised };
+        let answer = Recovered { promised: watch.promised, ..answer };
         context.send(publisher, &Frame::Recovered { answer });
     }
 

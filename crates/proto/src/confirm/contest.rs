@@ -79,8 +79,11 @@ impl Contests {
             }
             contest.due = now + contest.pause;
             own.extend(contest.pending.contains_key(&context.me).then_some(opening));
-            context
-                .send_to_all(contest.pending.keys().copied(), &Frame::Contest { opening: Box::new(opening) });
+            let stray = streams.successor(publisher, opening.header.previous.end);
+            context.send_to_all(
+                contest.pending.keys().copied(),
+                &Frame::Contest { opening: Box::new(opening), stray },
+            );
             true
         });
         self.next = self.all.values().map(|contest| contest.due).min();

@@ -22,6 +22,8 @@ const DOUBTFUL_STEP: u64 = 1 << 28;
 const RECOVER_EVERY: Duration = Duration::from_millis(350);
 /// How long after a quorum the other witnesses get. They may hold unconfirmed orders worth keeping.
 const STRAGGLER_GRACE: Duration = Duration::from_millis(400);
+/// Strays that differ are passed over only after this long, in which any that can be fetched is.
+const STRAYS_GRACE: Duration = Duration::from_secs(5);
 /// Longer than the farthest round trip and a witness's sync.
 const SOLICIT_AFTER: Duration = Duration::from_millis(400);
 const SOLICIT_EVERY: Duration = Duration::from_millis(200);
@@ -127,7 +129,7 @@ impl Witnesses {
         }
         let proposal = recovery.proposal;
         let pending = self.all.iter().filter(|witness| !witness.attests(proposal, head));
-        context.send_to_all(pending.map(|witness| witness.id), &Frame::Recover { proposal });
+        context.send_to_all(pending.map(|witness| witness.id), &Frame::Recover { proposal, head });
     }
 
     /// False if the answer is not to the question now asked.
@@ -142,7 +144,12 @@ impl Witnesses {
         let recovery =
             self.recovery.as_mut().filter(|recovery| recovery.proposal >= signed + OPENING_JUMP)?;
         let attesting = self.all.iter().filter(|witness| witness.attests(recovery.proposal, head)).count();
-        if attesting < quorum(self.all.len()) || now < recovery.opens_from {
+        let outvoted = if now < recovery.opens_from + STRAYS_GRACE {
+            0
+        } else {
+            off_the_largest_branch(&self.all, recovery.proposal, head)
+        };
+        if attesting + outvoted < quorum(self.all.len()) || now < recovery.opens_from {
             return None;
         }
         if attesting < self.all.len() && now < *recovery.quorum_since.get_or_insert(now) + STRAGGLER_GRACE {
@@ -185,6 +192,17 @@ impl Witnesses {
     }
 }
 
+/// Of the witnesses that hold batches past `head`, how many do not hold the branch that most of them do. With
+/// those that hold nothing they can show that no branch was ever confirmed, though none can be fetched.
+fn off_the_largest_branch(witnesses: &[Witness], proposal: u64, head: u64) -> usize {
+    let answers = witnesses.iter().filter_map(|witness| witness.answer);
+    let ahead =
+        answers.filter(|it| it.promised == proposal && it.head > head && it.after == head && it.next != 0);
+    let mut branches: Vec<_> = ahead.map(|it| it.next).collect();
+    branches.sort_unstable();
+    branches.len() - branches.chunk_by(PartialEq::eq).map(<[u64]>::len).max().unwrap_or(0)
+}
+
 /// The promise that a new proposal must clear, or zero if `proposal` can still win a quorum.
 fn highest_promise(witnesses: &[Witness], proposal: u64, head: u64) -> u64 {
     let answers = witnesses.iter().filter_map(|witness| witness.answer);
@@ -218,7 +236,7 @@ mod tests {
             let witness = |(promised, head)| Witness {
                 id: NodeId(0),
                 acked: 0,
-                answer: Some(Recovered { proposal: 50, head, promised }),
+                answer: Some(Recovered { proposal: 50, head, promised, after: 7, next: 0 }),
             };
             highest_promise(&answers.map(witness), 50, 7)
         };

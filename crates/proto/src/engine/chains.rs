@@ -15,7 +15,7 @@ use crate::stream::embargo::EMBARGO;
 use crate::stream::{Change, Checked};
 use crate::wire::batch::{Batch, Receipt};
 use crate::wire::fork::Fork;
-use crate::wire::{Frame, Head, Ping, PrintedHead, Stance};
+use crate::wire::{Frame, Head, Ping, PrintedHead, Recovered, Stance};
 
 /// A hole may be only two datagrams that swapped places.
 const REORDER_WAIT: Duration = Duration::from_micros(300);
@@ -108,12 +108,17 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.handle_claim(now, publisher, Head { publisher, end }, Grounds::Hearsay);
     }
 
-    pub(super) fn handle_recover(&mut self, publisher: NodeId, proposal: u64) {
+    pub(super) fn handle_recover(&mut self, publisher: NodeId, proposal: u64, after: u64) {
         self.context.peers[publisher.index()].witnessed = true;
         let head = self.streams.head(publisher).end;
         if self.has_started && !self.repair.is_behind(publisher, head) {
             self.streams.untime_waiting(publisher);
-            self.attester.handle_recover(&mut self.context, publisher, proposal, head);
+            let next = self.streams.successor(publisher, after);
+            self.attester.handle_recover(
+                &mut self.context,
+                publisher,
+                Recovered { proposal, head, promised: 0, after, next },
+            );
         }
     }
 
@@ -132,21 +137,24 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.follow_changes(now.mono);
     }
 
-    pub(super) fn handle_contest(&mut self, now: Instant, from: NodeId, opening: &Receipt) {
-        if let Some(stance) = self.stance(now, opening) {
+    pub(super) fn handle_contest(&mut self, now: Instant, from: NodeId, opening: &Receipt, stray: u64) {
+        if let Some(stance) = self.stance(now, opening, stray) {
             self.context.send(from, &Frame::Stance { stance });
         }
     }
 
-    /// None while this node is in no state to say.
-    fn stance(&mut self, now: Instant, opening: &Receipt) -> Option<Stance> {
+    /// None while this node is in no state to say. `stray` is the first batch that the asker would lose, or zero.
+    fn stance(&mut self, now: Instant, opening: &Receipt, stray: u64) -> Option<Stance> {
         let publisher = Some(opening.header.publisher).filter(|&id| self.context.has_chain(id))?;
         self.neighbours.name_due(now, &mut self.streams);
         // Anyone can make an opening up, and must not learn from the answer that an order has just come.
         let (named, head) = (self.streams.named(publisher), self.streams.head(publisher).end);
         let is_real = || opening.header.passes_over(head) && opening.is_signed::<S>(&self.context.roster);
         let limit = if named < head && is_real() { head } else { named };
-        let objects = self.attester.objects_to(&self.streams, &opening.header, limit);
+        // One that holds another branch has no say on this one.
+        let own = self.streams.successor(publisher, opening.header.previous.end);
+        let objects = (own == stray || own == 0 || stray == 0)
+            && self.attester.objects_to(&self.streams, &opening.header, limit);
         Some(Stance { publisher, end: opening.header.end(), objects })
     }
 
@@ -157,7 +165,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn advance_contests(&mut self, now: Now) {
         for opening in self.contests.handle_timeout(now.mono, &mut self.context, &mut self.streams) {
-            if let Some(stance) = self.stance(now.mono, &opening) {
+            if let Some(stance) = self.stance(now.mono, &opening, 0) {
                 self.handle_stance(now, self.context.me, stance);
             }
         }

@@ -145,9 +145,9 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Inquire { head } => self.handle_inquire(now, from, head),
             Frame::Testimony { receipt } => self.handle_testimony(arrived, from, &receipt),
             Frame::Countersigned { receipt } => self.repair.inquiries.handle_countersigned(from, *receipt),
-            Frame::Contest { opening } => self.handle_contest(now, from, &opening),
+            Frame::Contest { opening, stray } => self.handle_contest(now, from, &opening, stray),
             Frame::Stance { stance } => self.handle_stance(arrived, from, stance),
-            Frame::Recover { proposal } => self.handle_recover(from, proposal),
+            Frame::Recover { proposal, head } => self.handle_recover(from, proposal, head),
             Frame::Recovered { answer } if self.witnesses.handle_recovered(from, answer) => {
                 self.handle_claim(
                     now,

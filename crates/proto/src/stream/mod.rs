@@ -189,6 +189,12 @@ impl<L: Store> Streams<L> {
         first
     }
 
+    /// The end of the batch that directly follows `end`, which names a branch. Zero if none is kept.
+    pub fn successor(&self, publisher: NodeId, end: u64) -> u64 {
+        let next = self.batch_after(publisher, end).map(|batch| *batch.header());
+        next.filter(|header| header.previous.end == end).map_or(0, |header| header.end())
+    }
+
     pub fn batch_ending(&self, publisher: NodeId, end: u64) -> Option<Batch> {
         self.batch_after(publisher, end.checked_sub(1)?).filter(|batch| batch.header().end() == end)
     }

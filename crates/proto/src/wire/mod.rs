@@ -285,6 +285,9 @@ record! {
         head: u64,
         /// The highest proposal that this witness has agreed to.
         promised: u64,
+        /// The head that the publisher named, and the end of the batch that follows it here, or zero if none is kept.
+        after: u64,
+        next: u64,
     }
 }
 
@@ -365,7 +368,7 @@ frames! {
     /// The receiver's chain is on the sender's disk, up to `end`.
     17 Ack { end: u64 }
     /// The sender has started, and proposes to number its orders from `proposal`.
-    18 Recover { proposal: u64 }
+    18 Recover { proposal: u64, head: u64 }
     19 Recovered { answer: Recovered }
     /// From one estimator to another.
     20 Note { note: &'a [u8] }
@@ -377,7 +380,7 @@ frames! {
     /// The sender's own batch, signed again with the key that it now holds.
     24 Countersigned { receipt: Box<Receipt> }
     /// Asks a witness whether this opening would withdraw an order that it stands by.
-    25 Contest { opening: Box<Receipt> }
+    25 Contest { opening: Box<Receipt>, stray: u64 }
     26 Stance { stance: Stance }
     /// As `Relay`, but to be passed on only to those of `group` that have sent a `Need`.
     30 Spare { group: Vec<NodeId>, shard: Shard<'a> }

@@ -273,3 +273,36 @@ fn a_node_is_caught_up_only_while_it_has_what_the_venue_has() {
     assert!(net.core(1).health().caught_up);
     net.assert_everyone_has(0, &orders);
 }
+
+/// Each of these peers alone has an epoch that node 0 opened before losing its disk.
+fn strand(net: &mut Net, peers: &[usize]) {
+    let previous = net.nodes[1].reads.last().unwrap().1.receipt().place();
+    net.passes = Box::new(|from, _| from == 0);
+    for &peer in peers {
+        let mut draft = Draft::default();
+        draft.push(OrderId(900 + peer as u128), b"stray");
+        let (first, instant) = (previous.end + 1000 * peer as u64, net.clock(0).wall);
+        let header = Header { previous, first, instant, publisher: id(0), count: 0 };
+        let batch = draft.sign::<Production>(header, &key(0), net.roster.name());
+        Piece::cut(&batch).for_each(|piece| net.send_frames(0, peer, &Frame::Copy { piece }.to_bytes()));
+    }
+    net.run(ms(200));
+    assert!(peers.iter().all(|&peer| net.handed_over(peer, 0).last().unwrap().1 == 900 + peer as u128));
+}
+
+#[test]
+fn a_new_key_and_an_empty_disk_get_past_strays_that_differ() {
+    let mut net = Net::new(7, 13).started();
+    let confirmed = net.publish(0, 3, 10, ms(500));
+    strand(&mut net, &[1, 2, 3]);
+    revoke(&mut net);
+    net.passes = Box::new(|_, _| true);
+    wipe(&mut net, 0);
+    net.wait_until_open();
+    let after = net.publish(0, 1, 10, ms(5000));
+    assert!(net.core(0).confirmed() > after[0].0);
+    for node in 0..7 {
+        let shown = net.handed_over(node, 0);
+        assert!(shown.starts_with(&confirmed) && shown.ends_with(&after), "at node {node}: {shown:?}");
+    }
+}

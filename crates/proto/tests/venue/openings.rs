@@ -48,7 +48,8 @@ fn a_confirmed_order_stands_and_its_publisher_can_only_build_on_it() {
 #[test]
 fn it_stands_though_the_publisher_had_its_numbers_promised_before() {
     let mut net = Net::new(7, 2).started();
-    (1..7).for_each(|node| net.send_frames(0, node, &Frame::Recover { proposal: 1 << 52 }.to_bytes()));
+    (1..7)
+        .for_each(|node| net.send_frames(0, node, &Frame::Recover { proposal: 1 << 52, head: 0 }.to_bytes()));
     net.run(ms(500));
     let orders = net.publish(0, 1, 10, ms(500));
     assert_orders_stand(&mut net, &orders);
