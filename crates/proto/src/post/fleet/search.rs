@@ -17,6 +17,8 @@ const KEEPERS: usize = 2;
 const SCOUTS: usize = 3;
 /// So many posts share the budget at a peer's anchor.
 pub(super) const TIMERS: usize = KEEPERS + SCOUTS;
+/// After so many, a post is taken to be unable to time the peer, and tries at its leisure.
+const EAGER_TRIES: u8 = 3;
 /// So many posts' timings place a peer.
 const BEARINGS: usize = 4;
 /// A post is tried in the end unless it seems this much farther than both that are kept.
@@ -103,7 +105,7 @@ impl Search {
     }
 
     pub fn is_under_way(&self) -> bool {
-        self.scouts.iter().any(|(post, _)| self.sighting(*post).tries == 1)
+        self.scouts.iter().any(|(post, _)| self.sighting(*post).tries <= EAGER_TRIES)
             || self.keepers.iter().any(|&post| !self.sighting(post).is_current)
     }
 
@@ -174,9 +176,10 @@ impl Search {
         while self.scouts.len() < SCOUTS {
             let idle =
                 candidates.clone().filter(|(_, post)| self.scouts.iter().all(|(scout, _)| scout != post));
-            let Some((_, next)) = idle.min_by_key(|&(us, post)| (self.sighting(post).tries, us)) else {
-                break;
-            };
+            // A likely post that is slow, as one with many peers is, must not wait behind all the others.
+            let place =
+                |&(us, post): &(u32, _)| u64::from(us + METRO_US) << self.sighting(post).tries.min(24);
+            let Some((_, next)) = idle.min_by_key(place) else { break };
             let sighting = self.sighting_mut(next);
             sighting.tries = sighting.tries.saturating_add(1);
             self.scouts.push((next, now + patience));
