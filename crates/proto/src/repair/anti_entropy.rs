@@ -28,6 +28,8 @@ const ROLL_CALL_SIZE: usize = 24;
 const NO_PAGE: u16 = u16::MAX - 1;
 /// A starting node compares each page with a quorum of this many peers.
 const SWEEP_PEERS: usize = 12;
+/// How long it waits for their answers. That doubles up to the second, so that a crowded start does not feed itself.
+const SWEEP_PATIENCE: [Duration; 2] = [Duration::from_millis(400), Duration::from_millis(3200)];
 const FORKS_PER_PONG: usize = 2;
 /// With 15% lying, a third of so many peers lie once in 10,000 times.
 const ROSTERS_COMPARED: usize = 64;
@@ -41,6 +43,15 @@ struct RollCall {
     until: Instant,
 }
 
+/// One page of heads, as a starting node has compared it so far.
+#[derive(Clone, Default)]
+struct Swept {
+    answered: SmallVec<[NodeId; 8]>,
+    outstanding: usize,
+    patience: Duration,
+    until: Instant,
+}
+
 pub(crate) struct AntiEntropy {
     next_ping: Instant,
     page: u16,
@@ -50,8 +61,8 @@ pub(crate) struct AntiEntropy {
     is_worried: bool,
     roll_call: Option<RollCall>,
     pub cut_off: bool,
-    /// Who has answered for each page since the start. Empty once all have enough.
-    sweep: Vec<SmallVec<[NodeId; 8]>>,
+    /// Empty once every page has enough answers.
+    sweep: Vec<Swept>,
     /// The last peers to answer, each with the print of its roster.
     rosters: VecDeque<(NodeId, u32)>,
     /// A third of those hold another roster.
@@ -67,7 +78,7 @@ impl AntiEntropy {
             is_worried: false,
             roll_call: None,
             cut_off: false,
-            sweep: vec![SmallVec::new(); pages(context).into()],
+            sweep: vec![Swept::default(); pages(context).into()],
             rosters: VecDeque::new(),
             roster_differs: false,
         }
@@ -119,13 +130,18 @@ impl AntiEntropy {
 
     fn continue_sweep<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
         let needed = quorum(context.peer_count().min(SWEEP_PEERS));
-        if self.sweep.iter().all(|answered| answered.len() >= needed) {
+        if self.sweep.iter().all(|swept| swept.answered.len() >= needed) {
             self.sweep = Vec::new();
         }
-        for (answered, page) in self.sweep.iter().zip(0..).filter(|(answered, _)| answered.len() < needed) {
+        let is_due =
+            |swept: &Swept| swept.answered.len() < needed && (swept.outstanding == 0 || now >= swept.until);
+        for (swept, page) in self.sweep.iter_mut().zip(0..).filter(|(swept, _)| is_due(swept)) {
             let mut peers = context.sample(SWEEP_PEERS);
-            peers.retain(|peer| context.is_up(*peer) && !answered.contains(peer));
-            peers.truncate(needed + 1 - answered.len());
+            peers.retain(|peer| context.is_up(*peer) && !swept.answered.contains(peer));
+            peers.truncate(needed + 1 - swept.answered.len());
+            let [least, most] = SWEEP_PATIENCE;
+            swept.patience = if swept.outstanding == 0 { least } else { (swept.patience * 2).min(most) };
+            (swept.outstanding, swept.until) = (peers.len(), now + swept.patience);
             peers.into_iter().for_each(|peer| ping(now, context, streams, peer, page));
         }
     }
@@ -154,10 +170,9 @@ impl AntiEntropy {
         if let Some(place) = self.unanswered.iter().position(|it| (it.0, it.1) == (peer, page)) {
             self.unanswered.remove(place);
         }
-        if let Some(answered) =
-            self.sweep.get_mut(usize::from(page)).filter(|answered| !answered.contains(&peer))
-        {
-            answered.push(peer);
+        if let Some(swept) = self.sweep.get_mut(usize::from(page)).filter(|it| !it.answered.contains(&peer)) {
+            swept.answered.push(peer);
+            swept.outstanding = swept.outstanding.saturating_sub(1);
         }
         if let Some(call) = &mut self.roll_call
             && let Some(place) = call.absent.iter().position(|&other| other == peer)
