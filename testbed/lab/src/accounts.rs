@@ -16,6 +16,7 @@ use crate::nodes::{Asked, Costs, add_up};
 use crate::reckon::{Both, Reckoning};
 use crate::spans::Spans;
 use crate::traders::Step;
+use crate::warm_up::Started;
 
 /// A hub that is later than this at p99 has a visible share in the head start.
 const NOTABLE_LATENESS_US: f64 = 250.0;
@@ -46,9 +47,7 @@ pub(crate) struct Accounts<'a> {
     pub machines: &'a [Account],
     pub seen: &'a Reckoning<'a>,
     pub peer: Option<&'a [OsString]>,
-    pub ready: Duration,
-    /// Honest nodes that were not ready when the first order went.
-    pub unready: usize,
+    pub started: Started,
 }
 
 impl Accounts<'_> {
@@ -144,8 +143,9 @@ impl Accounts<'_> {
             "outages": self.seen.outages.iter().map(outage).collect::<Vec<_>>(),
             "cores": self.sum(|machine| machine.cores as u64),
             "cores_kept_by_hub": self.sum(|machine| machine.cores_kept_by_hub as u64),
-            "ready_after_s": self.ready.as_secs_f64(),
-            "unready": self.unready,
+            "greeted_after_s": self.started.greeted.map(|after| after.as_secs_f64()),
+            "ready_after_s": self.started.ready.as_secs_f64(),
+            "unready": self.started.unready,
             "measured_from_s": self.seen.start_ns as f64 / 1e9,
             "packets_per_s": (lag.count() as f64 / seconds).round(),
             "mbit_per_s": mbit_per_s(self.sum(|machine| machine.traffic.bytes), seconds),
@@ -210,8 +210,11 @@ impl Accounts<'_> {
                 "Other programs were using the lab's cores, so its timing is rougher than usual.".into(),
             );
         }
-        if self.unready > 0 {
-            notes.push(format!("{} honest nodes were not ready when the first order went.", self.unready));
+        if self.started.unready > 0 {
+            notes.push(format!(
+                "{} honest nodes were not ready when the first order went.",
+                self.started.unready
+            ));
         }
         notes.extend(self.seen.outages.iter().map(|Outage { machine, from_ns, until_ns, why }| {
             let back = until_ns.map_or("did not come back".into(), |ns| format!("came back {:.1} s later", (ns - from_ns) as f64 / 1e9));

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
 
 use evencast_measure::report::ProbeRates;
 use evencast_measure::{Meter, Outcome, Plan};
@@ -19,6 +18,7 @@ use crate::reckon::{Reckoning, fates, subject};
 use crate::sheet::{Evidence, Sheet};
 use crate::taps::{Readings, Taps};
 use crate::traders::{Book, Desk, Slip, locked};
+use crate::warm_up::Started;
 
 pub struct Findings {
     pub outcome: Outcome,
@@ -62,14 +62,12 @@ pub(crate) struct Ending {
     pub costs: Costs,
     pub load: Load,
     pub clock: ClockError,
-    pub ready: Duration,
-    pub unready: usize,
+    pub started: Started,
 }
 
 impl Ending {
     pub fn findings(self) -> anyhow::Result<Option<Findings>> {
-        let (start_ns, ready, unready, mut actions) =
-            (self.start_ns, self.ready, self.unready, self.actions.clone());
+        let (start_ns, started, mut actions) = (self.start_ns, self.started, self.actions.clone());
         let (lab, part) = self.sum_up()?;
         let (parts, outages) = (lab.machines.gather(part)?, outages(&lab));
         // Only now may the others leave, or they would count as lost.
@@ -102,7 +100,7 @@ impl Ending {
             outages: &outages,
         };
         let outcome =
-            Accounts { machines: &accounts, seen: &seen, peer: lab.peer.as_deref(), ready, unready }.report();
+            Accounts { machines: &accounts, seen: &seen, peer: lab.peer.as_deref(), started }.report();
         let clients =
             ClientRecord { venue: venue.clone(), start_ns, slips, subscribers, actions, outages, kept_disks };
         Ok(Some(Findings { outcome, clients }))

@@ -59,6 +59,11 @@ pub(crate) fn estimates(lab: &Lab, senders: usize) -> Vec<(NodeId, NodeId, Optio
     honest(lab, senders).flat_map(of).collect()
 }
 
+/// All but 3% of its peers, since some colluders give addresses at which nobody answers.
+pub(crate) fn has_met_most(lab: &Lab, node: NodeId) -> bool {
+    get(lab, node, "/status").is_some_and(|it: Status| (it.peers_up + 1) * 100 >= it.members * 97)
+}
+
 /// Whether `node` has posts, takes orders, and has found each peer its post. With few it may be degraded
 /// all the same.
 pub(crate) fn has_settled_fleet(lab: &Lab, node: NodeId) -> Option<bool> {

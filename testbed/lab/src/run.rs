@@ -159,10 +159,9 @@ impl Run {
 
     fn play(self, patience: Patience, progress: &dyn Fn(Progress)) -> anyhow::Result<Ending> {
         let Self { mut lab, traders, taps, readings, start_ns } = self;
-        let (mut ready, mut unready) = (Duration::ZERO, 0);
+        let mut started = Default::default();
         if lab.returned_to.is_none() {
-            unready = await_ready(&mut lab, &traders.book, patience, progress)?;
-            ready = Duration::from_nanos(lab.clock().now_ns());
+            started = await_ready(&mut lab, &traders.book, patience, progress)?;
             lab.favour_senders();
             await_convergence(&mut lab, patience)?;
             let lead_ns = LEAD_NS[usize::from(lab.machines.count() > 1)];
@@ -184,7 +183,7 @@ impl Run {
             (Ticks::now(&lab.cores.nodes).since(ticks_before), lab.machines.take_clock_error());
         await_deliveries(&mut lab, &traders.book)?;
         let (costs, book) = (Costs::so_far(&lab).since(&costs_before), traders.stop());
-        Ok(Ending { lab, book, taps, readings, start_ns, actions, costs, load, clock, ready, unready })
+        Ok(Ending { lab, book, taps, readings, start_ns, actions, costs, load, clock, started })
     }
 }
 

@@ -13,7 +13,7 @@ use evencast_proto::wire::Datagram;
 use evencast_proto::{Production, Tap};
 use evencast_types::{Instant, NodeId};
 use evencast_world::Order;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cores::Cores;
 use crate::hosted::Hosted;
@@ -66,13 +66,12 @@ impl Taps {
                 owners: venue.owners(),
                 orders: orders.clone(),
                 readings: readings.clone(),
+                greeted: FxHashSet::default(),
+                unopened: Vec::new(),
                 detours: Vec::new(),
             };
             let cores = cores.clone();
-            std::thread::Builder::new().name("lab-taps".into()).spawn(move || {
-                cores.hold_back(0);
-                watcher.run(feed)
-            })
+            std::thread::Builder::new().name("lab-taps".into()).spawn(move || watcher.run(feed, &cores))
         };
         Ok(Self { threads: feeds.into_iter().enumerate().map(start).collect::<Result<_, _>>()? })
     }
@@ -93,31 +92,50 @@ struct Watcher {
     owners: Vec<NodeId>,
     orders: Arc<[Order]>,
     readings: Readings,
+    /// Hosts, and who has sent each a hello and nothing since.
+    greeted: FxHashSet<(NodeId, SocketAddrV4)>,
+    /// The first datagram of each of the start's sessions.
+    unopened: Vec<(Arrival, Box<[u8]>)>,
     detours: Vec<Detour>,
 }
 
 impl Watcher {
-    fn run(mut self, mut feed: CaptureFeed) -> Vec<Detour> {
+    fn run(mut self, mut feed: CaptureFeed, cores: &Cores) -> Vec<Detour> {
+        // A tap that falls behind in the start misses hellos, so it gives way only once orders flow.
+        let mut gives_way = false;
         while !feed.is_finished() {
-            if !feed.next(|arrival, datagram| self.open(arrival, datagram)) {
+            if feed.next(|arrival, datagram| self.take(arrival, datagram)) {
+                if !gives_way && self.readings.read.had_begun(u64::MAX) {
+                    cores.hold_back(0);
+                    gives_way = true;
+                }
+            } else if let Some((arrival, datagram)) = self.unopened.pop() {
+                self.open(arrival, &datagram);
+            } else {
                 std::thread::sleep(IDLE_PAUSE);
             }
         }
         self.detours
     }
 
+    /// A session's first datagram costs a key agreement, which is best paid before orders flow but not in the
+    /// rush of the start. Nothing else of the start matters, but for the keys that owners give out for posts.
+    fn take(&mut self, arrival: Arrival, datagram: &[u8]) {
+        let is_owners = || self.senders.get(&arrival.from).is_some_and(|sender| self.owners.contains(sender));
+        if self.readings.read.had_begun(arrival.handed_ns) || is_owners() {
+            self.open(arrival, datagram);
+        } else if matches!(Datagram::decode(datagram), Some(Datagram::Hello(_))) {
+            self.greeted.insert((arrival.host, arrival.from));
+            self.open(arrival, datagram);
+        } else if self.greeted.remove(&(arrival.host, arrival.from)) {
+            self.unopened.push((arrival, datagram.into()));
+        }
+    }
+
     fn open(&mut self, arrival: Arrival, datagram: &[u8]) {
-        let Self { taps, hosted, stride, senders, owners, orders, readings, detours } = self;
+        let Self { taps, hosted, stride, senders, orders, readings, detours, .. } = self;
         let (node, sender) = (arrival.host, senders.get(&arrival.from));
         let Some(tap) = taps.get_mut(hosted.rank(node) / *stride) else { return };
-        // Opening the start's pings would cost a key agreement for every pair of nodes. Owners give out
-        // their posts' keys then, though.
-        if !readings.read.had_begun(arrival.handed_ns)
-            && sender.is_none_or(|sender| !owners.contains(sender))
-            && !matches!(Datagram::decode(datagram), Some(Datagram::Hello(_)))
-        {
-            return;
-        }
         tap.handle(Instant::from_nanos(arrival.handed_ns), datagram, |batch: &Batch| {
             let publisher = batch.header().publisher;
             let direct = sender == Some(&publisher);

@@ -17,9 +17,23 @@ const QUIET_RISE_US: f64 = 2.0;
 const QUIET_LEG_US: u64 = 10;
 const WATCH_EVERY: Duration = Duration::from_millis(500);
 
+/// Nodes are asked whom they have met at every so many roll calls.
+const ROLLS_PER_ASKING: usize = 5;
+
+/// How a venue's start went. Only the first machine's times matter.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Started {
+    /// When every honest founder said that it had met nearly all its peers.
+    pub greeted: Option<Duration>,
+    pub ready: Duration,
+    /// Honest founders that were not ready at the limit.
+    pub unready: usize,
+}
+
 #[derive(Default, Serialize, Deserialize)]
 struct Roll {
     honest: usize,
+    strangers: usize,
     /// Honest founders that do not take orders or are not fair.
     unready: usize,
     /// Founders that do not answer.
@@ -28,24 +42,35 @@ struct Roll {
     complaint: Option<String>,
 }
 
-/// Returns how many honest founders were not ready at the limit, if it is to start anyway.
 pub(crate) fn await_ready(
     lab: &mut Lab,
     book: &Book,
     patience: Patience,
     progress: &dyn Fn(Progress),
-) -> anyhow::Result<usize> {
+) -> anyhow::Result<Started> {
+    let is_honest_founder =
+        |node: &NodeId| node.index() < lab.venue().founders && !lab.venue().colludes[node.index()];
+    let honest: Vec<_> = lab.hosted.nodes().filter(is_honest_founder).collect();
+    let (mut strangers, mut greeted, mut rolls) = (honest.clone(), None, 0..);
     loop {
         lab.check()?;
-        let roll = lab.machines.agree(call_roll(lab, book, patience.start_limit), |rolls| {
+        if lab.peer.is_none() && rolls.next().is_some_and(|roll| roll % ROLLS_PER_ASKING == 0) {
+            strangers.retain(|&node| !nodes::has_met_most(lab, node));
+        }
+        let roll = Roll { strangers: strangers.len(), ..call_roll(lab, book, &honest, patience.start_limit) };
+        let roll = lab.machines.agree(roll, |rolls| {
             rolls.into_iter().fold(Roll::default(), |all, one| Roll {
                 honest: all.honest + one.honest,
+                strangers: all.strangers + one.strangers,
                 unready: all.unready + one.unready,
                 silent: all.silent + one.silent,
                 complaint: all.complaint.or(one.complaint),
             })
         })?;
         progress(Progress::Joining { ready: roll.honest - roll.unready, of: roll.honest });
+        let now = Duration::from_nanos(lab.clock().now_ns());
+        greeted = greeted.or((roll.strangers == 0).then_some(now));
+        let started = Started { greeted, ready: now, unready: roll.unready };
         if let Some(complaint) = roll.complaint {
             let Patience { start_limit, start_anyway, .. } = patience;
             ensure!(
@@ -53,21 +78,21 @@ pub(crate) fn await_ready(
                 "{} nodes were not ready within {start_limit:?}. {complaint}",
                 roll.unready
             );
-            return Ok(roll.unready);
+            eprintln!("Starting with {} nodes not ready. {complaint}", roll.unready);
+            return Ok(started);
         }
         if roll.unready + roll.silent == 0 {
-            return Ok(0);
+            return Ok(started);
         }
         std::thread::sleep(TICK);
     }
 }
 
-fn call_roll(lab: &Lab, book: &Book, limit: Duration) -> Roll {
+fn call_roll(lab: &Lab, book: &Book, honest: &[NodeId], limit: Duration) -> Roll {
     let founders = lab.hosted.nodes().filter(|node| node.index() < lab.venue().founders);
-    let honest = founders.clone().filter(|node| !lab.venue().colludes[node.index()]);
     let is_ready =
         |node: NodeId| nodes::has_settled_fleet(lab, node).unwrap_or(book.desks[node.index()].is_ready());
-    let unready: Vec<_> = honest.clone().filter(|&node| !is_ready(node)).collect();
+    let unready: Vec<_> = honest.iter().copied().filter(|&node| !is_ready(node)).collect();
     let silent: Vec<_> = founders.filter(|node| book.desks[node.index()].health().is_none()).collect();
     let late =
         unready.first().or(silent.first()).filter(|_| Duration::from_nanos(lab.clock().now_ns()) > limit);
@@ -75,7 +100,7 @@ fn call_roll(lab: &Lab, book: &Book, limit: Duration) -> Roll {
         let health = book.desks[node.index()].health();
         format!("Node {node} says {health:?}, and last wrote:\n{}", lab.log_tail(node))
     });
-    Roll { honest: honest.count(), unready: unready.len(), silent: silent.len(), complaint }
+    Roll { honest: honest.len(), strangers: 0, unready: unready.len(), silent: silent.len(), complaint }
 }
 
 pub(crate) fn await_convergence(lab: &mut Lab, patience: Patience) -> anyhow::Result<()> {

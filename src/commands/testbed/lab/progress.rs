@@ -1,22 +1,27 @@
 //! One line on the terminal that says how far a lab has got.
 
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use evencast_lab::Progress;
 use indicatif::{ProgressBar, ProgressStyle};
 
+const LINE_EVERY: Duration = Duration::from_secs(10);
+
 pub struct Line {
     bar: ProgressBar,
-    /// Without a terminal, each stage gets a line of its own.
-    stage: Mutex<&'static str>,
+    /// Without a terminal, each stage gets a line of its own, and another now and then.
+    stage: Mutex<(&'static str, Instant)>,
 }
 
 impl Line {
     pub fn new() -> Self {
         let style = ProgressStyle::with_template("{prefix:>12.bold} [{bar:28}] {msg}")
             .expect("the template is valid");
-        Self { bar: ProgressBar::new(1).with_style(style.progress_chars("=> ")), stage: Mutex::new("") }
+        Self {
+            bar: ProgressBar::new(1).with_style(style.progress_chars("=> ")),
+            stage: Mutex::new(("", Instant::now())),
+        }
     }
 
     pub fn label(&self, label: &str) {
@@ -36,9 +41,10 @@ impl Line {
             state.set_pos(done as u64);
         });
         self.bar.set_message(stage);
-        let before = std::mem::replace(&mut *self.stage.lock().expect("no holder panics"), stage);
-        if self.bar.is_hidden() && before != stage {
-            eprintln!("{}: {stage}", self.bar.prefix());
+        let mut last = self.stage.lock().expect("no holder panics");
+        if self.bar.is_hidden() && (last.0 != stage || last.1.elapsed() > LINE_EVERY) {
+            eprintln!("{}: {stage} ({}%)", self.bar.prefix(), done * 100 / of.max(1));
+            *last = (stage, Instant::now());
         }
     }
 }
