@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io;
+use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -69,14 +70,21 @@ impl Files {
         Ok(write_venue(&self.venue(), roster)?)
     }
 
-    /// `nodes` is how many share the machine's disk.
-    pub fn write_node(&self, node: NodeId, secret: &SecretKey, nodes: usize) -> anyhow::Result<()> {
+    /// `nodes` is how many share the machine's disk. `bind` is for one whose roster entry names another host.
+    pub fn write_node(
+        &self,
+        node: NodeId,
+        secret: &SecretKey,
+        bind: Option<SocketAddrV4>,
+        nodes: usize,
+    ) -> anyhow::Result<()> {
         let (key_file, disk) = (self.of(node, "node.key"), self.disk(node));
         fs::create_dir_all(&disk).with_context(|| format!("making {}", disk.display()))?;
         // A power cut may have left these, whole or not.
         let _ = (fs::remove_file(&key_file), fs::remove_file(self.config(node)));
         write_key(&key_file, secret)?;
         let mut config = NodeConfig::new(key_file, self.venue(), disk);
+        config.bind = bind;
         config.api.listen.push(self.endpoint(node));
         config.log.retention_mib =
             (RETENTION_MIB_IN_ALL / nodes as u32).clamp(RETENTION_MIB.0, RETENTION_MIB.1);

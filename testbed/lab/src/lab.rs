@@ -160,10 +160,16 @@ impl Lab {
                 node,
                 Member::new(namespace, Cue { attacking: None, wall_step_ns, disk_full: false }),
             );
+            let own = network.host(node.into()).socket();
             match post {
                 Some(post) => files.write_post(venue, post)?,
                 None => files
-                    .write_node(node, &venue.secret(node), nodes)
+                    .write_node(
+                        node,
+                        &venue.secret(node),
+                        Some(own).filter(|own| cast.member(node).address != *own),
+                        nodes,
+                    )
                     .and_then(|()| files.write_fleet(venue, node))?,
             }
         }
