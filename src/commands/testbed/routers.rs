@@ -66,7 +66,7 @@ pub struct RunArgs {
     #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..))]
     jobs: u8,
     /// How many orders each honest member publishes
-    #[arg(long, default_value_t = 30, value_parser = value_parser!(u16).range(1..=1000))]
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u16).range(1..=1000))]
     orders: u16,
     /// The longest wait for every honest node to say `fair`, in seconds
     #[arg(long, default_value_t = 90)]

@@ -19,7 +19,8 @@ use crate::world::{Fact, World};
 
 /// Every honest node must take orders this long after the start.
 const START_LIMIT: Duration = Duration::from_secs(90);
-const ORDERS_PER_S: &str = "10";
+/// From all publishers together. One thread carries every copy across every hop.
+const ORDERS_PER_S: usize = 40;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -184,9 +185,9 @@ fn start(
 }
 
 fn publish(daemons: &Daemons, publishers: &[usize], orders: usize) -> anyhow::Result<()> {
-    let mut traders = Vec::new();
+    let (mut traders, rate) = (Vec::new(), ORDERS_PER_S.div_ceil(publishers.len().max(1)).to_string());
     for &id in publishers {
-        let mut trader = daemons.spawn(id, &["publish", "--rate", ORDERS_PER_S, "--timeout", "10"])?;
+        let mut trader = daemons.spawn(id, &["publish", "--rate", &rate, "--timeout", "10"])?;
         let input = trader.stdin.as_mut().expect("it is piped");
         input.write_all("buy 10 at 99\n".repeat(orders).as_bytes()).context("a trader has ended")?;
         trader.stdin = None;
