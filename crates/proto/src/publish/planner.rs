@@ -23,6 +23,13 @@ use crate::wire::batch::Batch;
 use crate::wire::body::body_name;
 use crate::wire::{BodyKey, Frame, Lane, PIECE_BYTES, Piece};
 
+/// The least time between batches, unless one is full. A lone order does not wait.
+pub const BATCH_EVERY: Duration = Duration::from_millis(3);
+/// Every batch costs a copy to each peer, however few its orders. So batches come farther apart, up to this,
+/// where they would take more than these cores or this share of the wire. Fuller, it makes copies late.
+const LONGEST_SPACING: Duration = Duration::from_micros(4500);
+const SENDING_CORES: u32 = 4;
+const SENDING_WIRE_PERCENT: u32 = 60;
 /// Direct copies may be spread this much farther from their times than keys would be.
 const DIRECT_EXTRA_SMEAR: Duration = Duration::from_micros(50);
 /// In a small venue groups are small and relays save little, so it takes more to depend on their speed.
@@ -64,6 +71,8 @@ pub(crate) struct Planner {
     /// How long the publisher's posts need, between a batch's booking and its instant.
     pub posts_lead: Duration,
     pub is_post: bool,
+    /// How long after one batch the next may close.
+    pub spacing: Duration,
     policy: RoutePolicy,
     /// Each burst has a stream of its own, so that no other traffic shifts its lots.
     rng: ChaCha8Rng,
@@ -86,6 +95,7 @@ impl Planner {
             costs,
             posts_lead: Duration::ZERO,
             is_post: false,
+            spacing: BATCH_EVERY,
             policy,
             rng: ChaCha8Rng::from_seed(seed),
             groups: Arc::default(),
@@ -213,10 +223,14 @@ impl Planner {
 
     pub fn finish(&mut self, Booked { calendar, dealer, began, instant, body_load, timed_load, .. }: Booked) {
         (self.calendar, self.dealer) = (calendar, dealer);
+        let whole = body_load.plus(timed_load);
+        let [on_wire, on_threads] = [whole.span_ns(), whole.cpu_ns].map(|ns| Duration::from_nanos(ns.into()));
+        let spacing =
+            (on_wire * 100 / SENDING_WIRE_PERCENT).max(on_threads * self.costs.threads / SENDING_CORES);
+        self.spacing = spacing.clamp(BATCH_EVERY, LONGEST_SPACING);
         if body_load != Load::default() {
             self.charge_link(began, body_load);
-            let taken = Duration::from_nanos(body_load.plus(timed_load).span_ns().into());
-            self.bodies.charge(began, taken * 100 / SPARES_WIRE_PERCENT);
+            self.bodies.charge(began, on_wire * 100 / SPARES_WIRE_PERCENT);
             self.bodies.cap(began, 2 * SPARES_BURST);
         }
         self.unmoved = self.unmoved.max(began + self.lead(Route::Relayed));

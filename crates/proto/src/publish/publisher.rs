@@ -20,8 +20,6 @@ use crate::store::{Mark, Record, Store};
 use crate::stream::{Checked, Streams};
 use crate::wire::batch::{Batch, Draft, Header, ORDER_OVERHEAD_BYTES, Place};
 
-/// The least time between batches, unless one is full. A lone order does not wait.
-pub const BATCH_EVERY: Duration = Duration::from_millis(3);
 /// Own subscribers see an order this long after the nearest peer should have it.
 const RELEASE_GUARD: Duration = Duration::from_millis(1);
 const RATE_BURST: Duration = Duration::from_millis(250);
@@ -220,7 +218,7 @@ impl Publisher {
     }
 
     fn close_at(&self) -> Instant {
-        if self.draft.count() == 0 { Instant::NEVER } else { self.closed_at + BATCH_EVERY }
+        if self.draft.count() == 0 { Instant::NEVER } else { self.closed_at + self.planner.spacing }
     }
 
     pub fn timeout(&self) -> Instant {
