@@ -10,11 +10,12 @@ use crate::sender::Plan;
 /// Below this, one thread and the UDP socket send to a quarter of the venue within 300 us.
 const LARGE_VENUE_PEERS: usize = 500;
 /// The copies that are due decide how many of them are awake.
-const MOST_THREADS: usize = 8;
+const MOST_THREADS: usize = 16;
 /// With more, the core thread's own share of each copy is the limit.
 const MOST_CHECKERS: usize = 3;
-/// Left to the core thread while all senders run.
-const OTHER_CORES: usize = 1;
+/// While all senders run, one core is left to the core thread. Past this many senders, three more are
+/// left to the threads that help it.
+const FEW_THREADS: usize = 8;
 /// Sealing and sending one small datagram, with several threads at work.
 const UDP_COPY_NS: u32 = 2_200;
 const LINK_COPY_NS: u32 = 1_200;
@@ -48,7 +49,11 @@ pub fn checkers(plan: &Plan) -> usize {
 }
 
 fn threads_for(peers: usize, cores: usize) -> usize {
-    if peers < LARGE_VENUE_PEERS { 1 } else { cores.saturating_sub(OTHER_CORES).clamp(1, MOST_THREADS) }
+    if peers < LARGE_VENUE_PEERS {
+        1
+    } else {
+        cores.saturating_sub(1).min(FEW_THREADS).max(cores.saturating_sub(4)).clamp(1, MOST_THREADS)
+    }
 }
 
 #[cfg(test)]
@@ -57,7 +62,7 @@ mod tests {
 
     #[test]
     fn threads_follow_the_venue_and_fit_the_machine() {
-        let cases = [(200, 32), (500, 32), (10_000, 32), (4_000, 6), (4_000, 1)];
-        assert_eq!(cases.map(|(peers, cores)| threads_for(peers, cores)), [1, 8, 8, 5, 1]);
+        let cases = [(200, 32), (500, 32), (10_000, 12), (4_000, 16), (4_000, 6), (4_000, 1)];
+        assert_eq!(cases.map(|(peers, cores)| threads_for(peers, cores)), [1, 16, 8, 12, 5, 1]);
     }
 }

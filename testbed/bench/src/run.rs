@@ -28,7 +28,7 @@ const RING_SLOTS: usize = 16_384;
 /// Enough for every frame that a peer must answer.
 const RING_SLOT_BYTES: usize = 256;
 const QUEUED_CUES: usize = 20_000;
-const MOST_SUBJECT_CORES: usize = 12;
+const MOST_SUBJECT_CORES: usize = 20;
 const LONGEST_START: Duration = Duration::from_secs(90);
 /// With the script's prelude, long enough for the subject to tell its peers its locality.
 const SETTLING: Duration = Duration::from_millis(1500);
