@@ -16,10 +16,16 @@ use crate::relay::groups::Groups;
 use crate::wire::BodyKey;
 use crate::wire::batch::Batch;
 
-/// For the burst to be booked and reach the sending threads, and for them to wake and seal.
-pub(crate) const MARGIN: Duration = Duration::from_micros(500);
+/// For a burst to reach the sending threads, and for them to wake and seal.
+const MARGIN: Duration = Duration::from_micros(500);
+const BOOKING_PER_PEER: Duration = Duration::from_nanos(120);
 /// How much of its lead a shard may spend waiting for room on the wire.
 const BODY_SLACK: Duration = Duration::from_micros(800);
+
+/// How long after its booking has begun a burst's first datagram can leave.
+pub(crate) fn margin(audience: &Audience) -> Duration {
+    MARGIN + BOOKING_PER_PEER * audience.peers.len() as u32
+}
 
 /// The part of a relayed batch that goes ahead of its key.
 pub(crate) struct Body {
@@ -82,7 +88,7 @@ impl<S: Suite> Booking<S> {
         let mut departures = booked.dealer.deal(deal, rng, burst);
         departures.sort_unstable_by_key(|departure| departure.at);
 
-        let (mut slot, mut longest_wait) = (slot_at_or_after(booked.began + MARGIN), 0);
+        let (mut slot, mut longest_wait) = (slot_at_or_after(booked.began + margin(audience)), 0);
         for departure in &mut departures {
             let (ideal, load) = (slot_at_or_after(departure.at), costs.load(burst.datagram_bytes(departure)));
             slot = booked.calendar.book_body(ideal.max(slot), load);
@@ -110,7 +116,8 @@ impl<S: Suite> Booking<S> {
 
         let waves: Vec<_> =
             layout.waves.iter().map(|&(before, size)| (before, load.times(size * repeats))).collect();
-        let soonest = slot_at_or_after(booked.began + MARGIN) + waves.first().map_or(0, |wave| wave.0);
+        let soonest =
+            slot_at_or_after(booked.began + margin(audience)) + waves.first().map_or(0, |wave| wave.0);
         let last =
             booked.calendar.book_waves(soonest.max(slot_at_or_after(burst.instant) + layout.tail), &waves);
 

@@ -13,7 +13,7 @@ use crate::admission::pace::Pace;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::publish::audience::Audience;
-use crate::publish::booking::{Body, Booked, Booking, MARGIN, Timed};
+use crate::publish::booking::{Body, Booked, Booking, Timed, margin};
 use crate::publish::burst::{Burst, BurstId, Links, Payload};
 use crate::publish::calendar::{Calendar, Load, WireCosts};
 use crate::relay::deal::{BODY_LEAD, Dealer};
@@ -129,7 +129,7 @@ impl Planner {
 
     pub fn lead(&self, route: Route) -> Duration {
         let body_lead = if route == Route::Relayed { BODY_LEAD } else { Duration::ZERO };
-        self.posts_lead.max(MARGIN + self.audience.farthest() + body_lead)
+        self.posts_lead.max(margin(&self.audience) + self.audience.farthest() + body_lead)
     }
 
     /// Direct copies cost receivers least and show nothing early. They go unless they would crowd the wire.
