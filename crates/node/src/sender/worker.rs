@@ -24,7 +24,7 @@ const WATCH: Duration = Duration::from_micros(400);
 /// The others let go of finished flights this often.
 const TIDY: Duration = Duration::from_millis(100);
 /// A crowd's blocks are sealed this long before they leave, so all are ready when the first is due.
-const SEAL_AHEAD: Duration = Duration::from_micros(300);
+const SEAL_AHEAD: Duration = Duration::from_micros(700);
 /// A sleep that would end sooner than this costs more than it saves.
 const SHORTEST_SLEEP: Duration = Duration::from_micros(25);
 
