@@ -42,8 +42,8 @@ impl Task {
         self.is_waiting() && !self.is_taken.swap(true, Ordering::Relaxed)
     }
 
-    fn run(&self) -> Option<Proven> {
-        *self.outcome.get_or_init(|| self.signature.check::<Production>())
+    fn run(&self) -> Option<&Proven> {
+        self.outcome.get_or_init(|| self.signature.check::<Production>()).as_ref()
     }
 }
 
@@ -56,13 +56,13 @@ impl Round {
     pub fn proof(&self, place: usize) -> Option<Proven> {
         let task = self.0.get(place)?.as_ref()?;
         if task.take() {
-            return task.run();
+            return task.run().cloned();
         }
         let give_up = clock::mono() + PATIENCE;
         while task.outcome.get().is_none() && clock::mono() < give_up {
             std::hint::spin_loop();
         }
-        *task.outcome.get()?
+        task.outcome.get()?.clone()
     }
 }
 
@@ -177,16 +177,26 @@ fn work(bench: &Bench, next: Option<&Thread>) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use evencast_proto::{SecretKey, Suite};
+    use std::net::{Ipv4Addr, SocketAddrV4};
+
+    use evencast_proto::SecretKey;
+    use evencast_proto::batch::{Draft, Header, Place};
+    use evencast_types::{Member, NodeId, Roster, Rules, WallTime};
 
     use super::*;
 
-    /// Every third place has no signature, and every fifth a false one.
+    /// Every third place has no signature, and every fifth one for another venue.
     fn signature(place: usize) -> Option<Unchecked> {
-        let (secret, digest) = (SecretKey::from_bytes([place as u8 % 4; 32]), [place as u8; 32]);
-        let signed = if place.is_multiple_of(5) { [0xff; 32] } else { digest };
-        let signature = Production::sign(&secret, &signed);
-        (!place.is_multiple_of(3)).then_some(Unchecked { key: secret.public(), digest, signature })
+        let (id, secret) = (NodeId(1), SecretKey::from_bytes([place as u8 % 4; 32]));
+        let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7400);
+        let member = Member { id, name: "ams".into(), keys: vec![secret.public()], address, gateway: None };
+        let roster =
+            Roster::new("venue".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
+        let (previous, first) = (Place::default(), 1 + place as u64);
+        let header = Header { publisher: id, previous, first, count: 0, instant: WallTime::ZERO };
+        let venue = if place.is_multiple_of(5) { "another" } else { "venue" };
+        let batch = Draft::default().sign::<Production>(header, &secret, venue);
+        Unchecked::new(batch, &Arc::new(roster)).filter(|_| !place.is_multiple_of(3))
     }
 
     #[test]
@@ -194,10 +204,13 @@ mod tests {
         let (mut checkers, signatures) = (Checkers::new(3), (0..60).map(signature).collect::<Vec<_>>());
         let mut proofs = 0;
         for _ in 0..20 {
-            let round = checkers.share(60, signatures.iter().copied()).unwrap();
+            let round = checkers.share(60, signatures.iter().cloned()).unwrap();
             for (place, signature) in signatures.iter().enumerate() {
                 let proof = round.proof(place);
-                assert!(proof.is_none() || proof == signature.and_then(Unchecked::check::<Production>));
+                assert!(
+                    proof.is_none() || proof == signature.as_ref().and_then(Unchecked::check::<Production>)
+                );
+                assert!(proof.is_none() || !place.is_multiple_of(5));
                 proofs += usize::from(proof.is_some());
             }
         }

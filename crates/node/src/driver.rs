@@ -27,6 +27,7 @@ use crate::status::SocketCounters;
 
 const DATAGRAMS_PER_TURN: usize = 64;
 /// Each hand-over costs a write to every subscriber, but the first of these waits for the last one's check.
+/// A larger backlog is handed over in two halves, which clears it sooner.
 const DATAGRAMS_PER_HAND_OVER: usize = 16;
 const SAVE_PERIOD: Duration = Duration::from_secs(20);
 /// How long a stopping node waits for the orders that it has taken to be confirmed.
@@ -157,7 +158,7 @@ impl Driver {
             self.counters.datagrams_received += 1;
             self.counters.bytes_received += datagram.bytes.len() as u64;
             core.handle_proven_datagram(stepped(datagram.arrived, wall_step_ns), datagram.bytes, proven);
-            if (place + 1) % DATAGRAMS_PER_HAND_OVER == 0 || place + 1 == count {
+            if (place + 1) % DATAGRAMS_PER_HAND_OVER.max(count.div_ceil(2)) == 0 || place + 1 == count {
                 link.flush();
             }
         }

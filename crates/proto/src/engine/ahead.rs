@@ -1,41 +1,51 @@
 //! Signatures checked ahead, on a driver's other threads, when copies come faster than one can check them.
 
+use std::sync::Arc;
+
 use evencast_types::{Instant, NodeId, Now, PublicKey, Roster};
 
 use super::Core;
 use crate::admission::Account;
-use crate::crypto::{Hash, Signature, Suite};
+use crate::crypto::{Hash, Suite};
 use crate::store::Store;
-use crate::wire::batch::{Batch, Receipt};
+use crate::wire::batch::Batch;
 use crate::wire::{Datagram, Frame, Lane, MAX_DATAGRAM_BYTES};
 
-/// A signature that the core will have to check.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A batch whose signature the core will have to check.
+#[derive(Clone)]
 pub struct Unchecked {
+    /// Only the publisher's newest is tried.
     pub key: PublicKey,
-    pub digest: Hash,
-    pub signature: Signature,
+    batch: Batch,
+    roster: Arc<Roster>,
 }
 
-/// A signature that holds. Only [`Unchecked::check`] makes one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Proven(Unchecked);
+/// A batch whose signature holds, and its hash. Only [`Unchecked::check`] makes one.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Proven {
+    key: PublicKey,
+    batch: Batch,
+    hash: Hash,
+}
 
 impl Unchecked {
-    /// It tries only the publisher's newest key.
-    fn of(receipt: &Receipt, roster: &Roster) -> Option<Self> {
-        let key = *roster.member(receipt.header.publisher)?.keys.last()?;
-        Some(Self { key, digest: receipt.digest(roster.name()), signature: receipt.signature })
+    pub fn new(batch: Batch, roster: &Arc<Roster>) -> Option<Self> {
+        let key = *roster.member(batch.header().publisher)?.keys.last()?;
+        Some(Self { key, batch, roster: Arc::clone(roster) })
     }
 
-    pub fn check<S: Suite>(self) -> Option<Proven> {
-        S::verify(&self.key, &self.digest, &self.signature).then_some(Proven(self))
+    pub fn check<S: Suite>(&self) -> Option<Proven> {
+        let (key, receipt) = (self.key, self.batch.receipt());
+        let holds = receipt.is_signed_by::<S>(self.roster.name(), [key].iter());
+        holds.then(|| Proven { key, batch: self.batch.clone(), hash: receipt.hash() })
     }
 }
 
 impl Proven {
-    pub(super) fn covers(&self, receipt: &Receipt, roster: &Roster) -> bool {
-        Unchecked::of(receipt, roster) == Some(self.0)
+    /// The hash of `batch`, if this proves that a key in `roster` signed it.
+    pub(super) fn hash_of(self, batch: &Batch, roster: &Roster) -> Option<Hash> {
+        let is_listed = roster.member(batch.header().publisher).is_some_and(|it| it.keys.contains(&self.key));
+        (is_listed && self.batch == *batch).then_some(self.hash)
     }
 }
 
@@ -70,7 +80,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         let batch = Batch::decode(piece.bytes.to_vec().into())?;
         let is_new = batch.header().publisher == from && !self.streams.has(from, batch.header().end());
-        is_new.then(|| Unchecked::of(&batch.receipt(), &self.context.roster))?
+        is_new.then(|| Unchecked::new(batch, &self.context.roster))?
     }
 
     /// As [`Self::handle_datagram`], but the signature that is `proven` is not checked again.

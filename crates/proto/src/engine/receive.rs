@@ -235,27 +235,22 @@ impl<S: Suite, L: Store> Core<S, L> {
         } else if !self.streams.store.has_room() {
             counters.dropped_no_room += 1;
         } else {
-            let receipt = batch.receipt();
             let roster = &self.context.roster;
-            let is_signed = self.proven.take().is_some_and(|it| it.covers(&receipt, roster))
-                || receipt.is_signed::<S>(roster)
-                || self
-                    .context
-                    .leaver(publisher)
-                    .is_some_and(|it| receipt.is_signed_by::<S>(roster.name(), it.keys.iter()));
-            if !is_signed && (timed || !self.take_unproven(arrived, from, &batch, &receipt)) {
+            let signed = self.proven.take().and_then(|it| it.hash_of(&batch, roster)).or_else(|| {
+                let (receipt, leaver) = (batch.receipt(), self.context.leaver(publisher));
+                let is_signed = receipt.is_signed::<S>(roster)
+                    || leaver.is_some_and(|it| receipt.is_signed_by::<S>(roster.name(), it.keys.iter()));
+                is_signed.then(|| receipt.hash())
+            });
+            if signed.is_none() && (timed || !self.take_unproven(arrived, from, &batch, &batch.receipt())) {
                 self.context.counters.dropped_bad_signature += 1;
                 self.charge(arrived.mono, from, fine);
-            } else if is_signed {
+            } else if let Some(hash) = signed {
                 if timed {
                     self.estimator.handle_arrival(arrived.mono, publisher, header.count, late_ns);
                 }
                 self.credit_publisher(arrived.mono, publisher, batch_bytes);
-                self.streams.accept::<S>(
-                    arrived,
-                    &mut self.context,
-                    Checked { hash: receipt.hash(), batch, timed },
-                );
+                self.streams.accept::<S>(arrived, &mut self.context, Checked { hash, batch, timed });
                 self.follow_changes(arrived.mono);
             }
         }
