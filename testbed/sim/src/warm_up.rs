@@ -37,6 +37,9 @@ pub struct Start {
     pub all_fair_s: Option<f64>,
     /// Until measuring began.
     pub warm_up_s: f64,
+    /// Of honest nodes, those that had been fair by then.
+    #[serde(default)]
+    pub fair_share: f64,
 }
 
 impl<S: Suite> Simulation<S> {
@@ -131,6 +134,7 @@ impl<S: Suite> Simulation<S> {
         Start {
             most_flow_fair_s: most_flow.and_then(seconds),
             all_fair_s: by_time.last().and_then(seconds),
+            fair_share: by_time.iter().filter_map(seconds).count() as f64 / honest.len().max(1) as f64,
             warm_up_s: (self.now_ns() - began_ns) as f64 / 1e9,
         }
     }
