@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use evencast_checker::campaign::clients::{self, Clients};
-use evencast_checker::campaign::{lab, virtual_time};
+use evencast_checker::campaign::{Interface, lab, virtual_time};
 use evencast_checker::record::{self, Entry};
 use evencast_checker::{Tally, judge};
 use evencast_client::{Endpoint, Target};
@@ -95,6 +95,9 @@ pub enum Check {
         /// The credential that they all ask for
         #[arg(long, value_name = "FILE")]
         credential_file: Option<PathBuf>,
+        /// The interfaces that traders and subscribers use
+        #[arg(long, value_enum, value_delimiter = ',', default_value = "rust")]
+        clients: Vec<Interface>,
         #[arg(long, default_value_t = 60)]
         seconds: u32,
         /// Orders a second, over the whole venue
@@ -110,6 +113,9 @@ pub enum Check {
 pub struct LabVenue {
     #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u16).range(4..=100))]
     nodes: u16,
+    /// The interfaces that traders and subscribers use
+    #[arg(long, value_enum, value_delimiter = ',', default_value = "rust")]
+    clients: Vec<Interface>,
     /// Draws the network, the orders and the faults
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -156,7 +162,7 @@ impl Command {
             }
             Check::Absence { rate, venue } => venue.play(rate, lab::absence)?,
             Check::Reroute { rate, venue } => venue.play(rate, lab::reroute)?,
-            Check::Venue { apis, credential_file, seconds, rate, out } => {
+            Check::Venue { apis, credential_file, clients: interfaces, seconds, rate, out } => {
                 let out = make(&out)?;
                 let credential = ApiConfig { credential_file, ..ApiConfig::default() }.credential()?;
                 let target = |api| Target { credential: credential.clone(), ..Target::new(api) };
@@ -164,6 +170,7 @@ impl Command {
                 let clients = Clients::start(clients::Setup {
                     publishers: targets.clone(),
                     subscribers: targets,
+                    interfaces,
                     has_visitors: true,
                     rate_per_s: rate.into(),
                     seed: 1,
@@ -225,8 +232,9 @@ impl LabVenue {
         campaign: impl FnOnce(Entered, lab::Setup, &dyn Fn(u64, u64)) -> anyhow::Result<lab::Outcome>,
     ) -> anyhow::Result<bool> {
         let (out, entered) = (make(&self.out)?, evencast_lab::enter()?);
-        let Self { nodes, seed, estimator, vouch, retention_mib, .. } = self;
+        let Self { nodes, seed, estimator, vouch, retention_mib, clients, .. } = self;
         let setup = lab::Setup {
+            interfaces: clients,
             nodes: nodes.into(),
             rate_per_s: rate.into(),
             seed,

@@ -1,19 +1,19 @@
-//! Real traders and subscribers, on the client library, that write down all that they do and see.
+//! Real traders and subscribers, on the client libraries, that write down all that they do and see.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
-use evencast_client::{
-    Connection, Cursor, Positions, PublishError, Publisher, Start, Submission, Subscriber, Target,
-};
+use evencast_client::{Connection, Cursor, Event, Positions, Start, Target};
 use evencast_types::NodeId;
 use rand::seq::IndexedRandom;
 use tokio::runtime::Runtime;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio::time::{interval, sleep, timeout};
 
+use super::interface::{Door, Interface, Reader, Writer};
 use super::workload::{Order, Workload};
 use crate::record::{Entry, Fact, Note, Sight, Step};
 
@@ -26,9 +26,11 @@ const QUIET: Duration = Duration::from_secs(5);
 pub struct Setup {
     /// The nodes that are given orders, the first ones most.
     pub publishers: Vec<Target>,
-    /// Each has a subscriber of its own.
+    /// Each has a subscriber of its own on each interface.
     pub subscribers: Vec<Target>,
-    /// Also a subscriber that moves among those, and one that reads everything again at the end.
+    /// Orders take turns among these.
+    pub interfaces: Vec<Interface>,
+    /// Also a subscriber that moves among nodes and interfaces, and one that reads everything again at the end.
     pub has_visitors: bool,
     pub rate_per_s: f64,
     pub seed: u64,
@@ -50,6 +52,11 @@ impl Recorder {
         entries.push(Entry { at_us: self.start.elapsed().as_micros() as u64, fact });
     }
 
+    fn see(&self, number: u32, event: &Event) {
+        let sights = Sight::of(event).into_iter().chain(Sight::earliness(event));
+        sights.for_each(|sight| self.add(Fact::Subscriber(number, sight)));
+    }
+
     fn is_quiet(&self) -> bool {
         let entries = self.entries();
         let since_us = self.start.elapsed().saturating_sub(QUIET).as_micros() as u64;
@@ -60,11 +67,13 @@ impl Recorder {
     }
 }
 
+type Seat = (NodeId, Arc<Door>);
+
 /// They run on threads of their own, and must be the venue's only traders.
 pub struct Clients {
     runtime: Runtime,
     recorder: Arc<Recorder>,
-    seats: Vec<(NodeId, Target)>,
+    seats: Vec<Seat>,
     has_visitors: bool,
     first_cursor: Positions,
     load: JoinHandle<Load>,
@@ -73,17 +82,22 @@ pub struct Clients {
 impl Clients {
     /// Every node must answer at the start.
     pub fn start(setup: Setup) -> anyhow::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1 + setup.interfaces.len())
+            .enable_all()
+            .build()?;
         let recorder =
             Arc::new(Recorder { start: Instant::now(), entries: Mutex::default(), is_ending: false.into() });
         let (seats, first_cursor, load) = runtime.block_on(async {
             let (mut seats, mut first_cursor) = (Vec::new(), Positions::new());
-            for (target, number) in setup.subscribers.iter().zip(0..) {
-                let node = identify(target).await?;
-                let subscriber = subscribe(&recorder, number, node, target, Start::Now).await?;
-                first_cursor = subscriber.positions();
-                tokio::spawn(stay(recorder.clone(), number, subscriber));
-                seats.push((node, target.clone()));
+            for target in &setup.subscribers {
+                for seat in open(target, &setup.interfaces).await? {
+                    let number = seats.len() as u32;
+                    let reader = subscribe(&recorder, number, &seat, Start::Now).await?;
+                    first_cursor = reader.first_positions();
+                    tokio::spawn(stay(recorder.clone(), number, reader));
+                    seats.push(seat);
+                }
             }
             if setup.has_visitors {
                 tokio::spawn(roam(recorder.clone(), seats.clone(), first_cursor.clone().into()));
@@ -105,10 +119,9 @@ impl Clients {
         recorder.is_ending.store(true, Ordering::Relaxed);
         runtime.block_on(async {
             load.await?.settle().await;
-            if let Some((node, target)) = seats.first().filter(|_| has_visitors) {
+            if let Some(seat) = seats.first().filter(|_| has_visitors) {
                 let number = seats.len() as u32 + 1;
-                let latecomer =
-                    subscribe(&recorder, number, *node, target, Start::At(first_cursor.into())).await?;
+                let latecomer = subscribe(&recorder, number, seat, Start::At(first_cursor.into())).await?;
                 tokio::spawn(stay(recorder.clone(), number, latecomer));
             }
             while !recorder.is_quiet() {
@@ -121,69 +134,69 @@ impl Clients {
     }
 }
 
-async fn identify(target: &Target) -> anyhow::Result<NodeId> {
+async fn open(target: &Target, interfaces: &[Interface]) -> anyhow::Result<Vec<Seat>> {
     let opened = Connection::open(target).await.with_context(|| format!("reaching {}", target.endpoint))?;
-    Ok(opened.1.node)
+    interfaces.iter().map(|&it| Ok((opened.1.node, Arc::new(Door::open(it, target)?)))).collect()
 }
 
-async fn subscribe(
-    recorder: &Recorder,
-    number: u32,
-    node: NodeId,
-    target: &Target,
-    start: Start,
-) -> anyhow::Result<Subscriber> {
-    let subscriber = Subscriber::connect(target.clone(), start).await?;
-    recorder.add(Fact::Subscriber(number, Sight::Subscribed { node, cursor: subscriber.positions() }));
-    Ok(subscriber)
+async fn subscribe(recorder: &Recorder, number: u32, seat: &Seat, start: Start) -> anyhow::Result<Reader> {
+    let reader = seat.1.reader(start).await?;
+    recorder
+        .add(Fact::Subscriber(number, Sight::Subscribed { node: seat.0, cursor: reader.first_positions() }));
+    Ok(reader)
 }
 
 /// Ends only if the library gives up, and the orders that are then missing tell of that.
-async fn read(recorder: &Recorder, number: u32, subscriber: &mut Subscriber) {
-    while let Ok(event) = subscriber.next().await {
-        let sights = Sight::of(&event).into_iter().chain(Sight::earliness(&event));
-        sights.for_each(|sight| recorder.add(Fact::Subscriber(number, sight)));
+async fn read(recorder: &Recorder, number: u32, reader: &mut Reader) {
+    while let Some(event) = reader.next().await {
+        recorder.see(number, &event);
     }
 }
 
-async fn stay(recorder: Arc<Recorder>, number: u32, mut subscriber: Subscriber) {
-    read(&recorder, number, &mut subscriber).await;
+async fn stay(recorder: Arc<Recorder>, number: u32, mut reader: Reader) {
+    read(&recorder, number, &mut reader).await;
 }
 
-async fn roam(recorder: Arc<Recorder>, seats: Vec<(NodeId, Target)>, mut cursor: Cursor) {
+async fn roam(recorder: Arc<Recorder>, seats: Vec<Seat>, mut cursor: Cursor) {
     let number = seats.len() as u32;
     loop {
-        let Some((node, target)) = seats.choose(&mut rand::rng()) else { return };
-        let Ok(mut subscriber) = subscribe(&recorder, number, *node, target, Start::At(cursor.clone())).await
-        else {
+        let Some(seat) = seats.choose(&mut rand::rng()) else { return };
+        let Ok(mut reader) = subscribe(&recorder, number, seat, Start::At(cursor.clone())).await else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };
         if recorder.is_ending.load(Ordering::Relaxed) {
-            return stay(recorder, number, subscriber).await;
+            return stay(recorder, number, reader).await;
         }
-        let _ = timeout(ROAM_EVERY, read(&recorder, number, &mut subscriber)).await;
-        cursor = Cursor::load(&subscriber.cursor().save()).expect("a saved cursor opens");
+        let _ = timeout(ROAM_EVERY, read(&recorder, number, &mut reader)).await;
+        cursor = reader.stop(|event| recorder.see(number, event)).await;
     }
 }
 
 struct Load {
     recorder: Arc<Recorder>,
-    publishers: Vec<(NodeId, Publisher)>,
+    /// Each node's, with one for each interface.
+    writers: BTreeMap<NodeId, Vec<Writer>>,
+    _doors: Vec<Arc<Door>>,
     workload: Workload,
     open: JoinSet<()>,
 }
 
 impl Load {
     async fn connect(setup: &Setup, recorder: Arc<Recorder>) -> anyhow::Result<Self> {
-        let mut publishers = Vec::new();
+        let (mut nodes, mut writers, mut doors) = (Vec::new(), BTreeMap::<_, Vec<_>>::new(), Vec::new());
         for target in &setup.publishers {
-            publishers.push((identify(target).await?, Publisher::connect(target.clone()).await?));
+            for (node, door) in open(target, &setup.interfaces).await? {
+                writers.entry(node).or_default().push(door.writer().await?);
+                nodes.push(node);
+                doors.push(door);
+            }
         }
+        nodes.dedup();
         // The venue may remember the ids of an earlier run.
         let first_id = u128::from(rand::random::<u32>()) * 1_000_000_000;
-        let workload = Workload::new(setup.seed, publishers.iter().map(|it| it.0).collect(), first_id);
-        Ok(Self { recorder, publishers, workload, open: JoinSet::new() })
+        let workload = Workload::new(setup.seed, nodes, first_id);
+        Ok(Self { recorder, writers, _doors: doors, workload, open: JoinSet::new() })
     }
 
     async fn run(mut self, rate_per_s: f64) -> Self {
@@ -201,15 +214,15 @@ impl Load {
     }
 
     fn send(&mut self, order: Order, is_retry: bool) {
-        let seat = self.publishers.iter().find(|(node, _)| *node == order.ticket.publisher);
-        let (publisher, recorder) =
-            (seat.expect("orders are for these nodes").1.clone(), self.recorder.clone());
+        let (writers, recorder) = (&self.writers[&order.ticket.publisher], self.recorder.clone());
+        let [first, next] =
+            [0, 1].map(|turn| writers[(order.ticket.id.0 as usize + turn) % writers.len()].clone());
         self.open.spawn(async move {
-            if publish(&recorder, &publisher, &order, is_retry).await
+            if publish(&recorder, &first, &order, is_retry).await
                 && let Some((encore, after_ms)) = order.encore
             {
                 sleep(Duration::from_millis(after_ms)).await;
-                publish(&recorder, &publisher, &order.again(encore), true).await;
+                publish(&recorder, &next, &order.again(encore), true).await;
             }
         });
     }
@@ -217,8 +230,9 @@ impl Load {
     async fn settle(mut self) {
         while self.open.join_next().await.is_some() {}
         self.recorder.add(Fact::Note(Note::Settled));
-        for place in 0..self.publishers.len() {
-            let order = self.workload.draw_for(self.publishers[place].0);
+        let each = self.writers.iter().flat_map(|(&node, writers)| writers.iter().map(move |_| node));
+        for node in each.collect::<Vec<_>>() {
+            let order = self.workload.draw_for(node);
             // As a retry, so that the library waits out a node that is still surveying.
             self.send(order, true);
         }
@@ -227,21 +241,10 @@ impl Load {
 }
 
 /// True if the order is confirmed.
-async fn publish(recorder: &Recorder, publisher: &Publisher, order: &Order, is_retry: bool) -> bool {
+async fn publish(recorder: &Recorder, writer: &Writer, order: &Order, is_retry: bool) -> bool {
     let say = |step| recorder.add(Fact::Trader(order.ticket, step));
-    let (id, submission) = (order.ticket.id, Submission::new(order.bytes.clone()));
     say(Step::Submitted);
-    let mut pending =
-        publisher.submit(if is_retry { submission.retry_of(id) } else { submission.with_id(id) }).await;
-    if let Ok(accepted) = pending.accepted().await {
-        say(Step::Accepted(accepted.sequence));
-    }
-    let outcome = pending.confirmed().await;
-    say(match outcome {
-        Ok(confirmed) => Step::Confirmed(confirmed.sequence),
-        Err(PublishError::Refused(reason)) => Step::Refused(reason),
-        Err(PublishError::NotSent) => Step::NotSent,
-        Err(PublishError::Unknown { .. }) => Step::Unknown,
-    });
-    outcome.is_ok()
+    let outcome = writer.publish(order, is_retry, say).await;
+    say(outcome);
+    matches!(outcome, Step::Confirmed(_))
 }

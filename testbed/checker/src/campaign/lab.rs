@@ -9,10 +9,10 @@ use evencast_netmodel::{Change, CityId, Detour, Place};
 use evencast_types::NodeId;
 use evencast_world::{Action, Disk, EstimatorName, RunOptions, Vouch};
 
-use super::Memory;
 use super::clients::{self, Clients};
 use super::plan::{self, Cue, Move, ROUND_MS, RosterChange};
 use super::rosters::{self, Registrar, Turnover};
+use super::{Interface, Memory};
 use crate::record::{Entry, Note};
 
 const READY_LIMIT: Duration = Duration::from_secs(300);
@@ -21,8 +21,9 @@ const SPARED: usize = 2;
 const AWAY_MS: u64 = 30_000;
 const DETOUR: Detour = Detour { extra_ns: 20_000_000, extra_hop: true };
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Setup {
+    pub interfaces: Vec<Interface>,
     pub nodes: usize,
     pub rate_per_s: f64,
     pub seed: u64,
@@ -48,7 +49,7 @@ pub fn storm(
     has_roster_changes: bool,
     progress: &dyn Fn(u64, u64),
 ) -> anyhow::Result<Outcome> {
-    let (lab, nodes) = start(entered, setup, |_| Vec::new())?;
+    let (lab, nodes) = start(entered, &setup, |_| Vec::new())?;
     let rounds = (length.as_millis() as u64).div_ceil(ROUND_MS).max(1);
     let room = if has_roster_changes { plan::most_fragile(lab.venue()) - 1 } else { 0 };
     let turnover = Turnover::draw(setup.seed, &nodes, room);
@@ -65,7 +66,7 @@ pub fn storm(
 
 /// One node is cut off for 2 s. Later another is killed, and comes back after 30 s.
 pub fn absence(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> anyhow::Result<Outcome> {
-    let (lab, nodes) = start(entered, setup, |_| Vec::new())?;
+    let (lab, nodes) = start(entered, &setup, |_| Vec::new())?;
     let [ref others @ .., lonely, away] = nodes[..] else { anyhow::bail!("the venue is too small") };
     let (cut_ms, killed_ms) = (2_000, 7_000);
     let returned_ms = killed_ms + AWAY_MS;
@@ -80,6 +81,7 @@ pub fn absence(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
     let clients = clients::Setup {
         publishers: others.iter().map(|&node| lab.target(node)).collect(),
         subscribers: vec![lab.target(lonely), lab.target(away)],
+        interfaces: setup.interfaces,
         has_visitors: false,
         rate_per_s: setup.rate_per_s,
         seed: setup.seed,
@@ -97,7 +99,7 @@ pub fn reroute(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
         let place = |city: CityId| Place::Trunk(home.min(city), home.max(city));
         away.map(|city| Action::Network(Change::Route { place: place(city), detour })).collect::<Vec<_>>()
     };
-    let (lab, nodes) = start(entered, setup, |lab| routes(lab, DETOUR))?;
+    let (lab, nodes) = start(entered, &setup, |lab| routes(lab, DETOUR))?;
     let node = nodes[0];
     let mut cues = vec![(5_000, Move::Do(Action::Kill(node)))];
     cues.extend(routes(&lab, Detour::default()).into_iter().map(|action| (6_000, Move::Do(action))));
@@ -113,18 +115,29 @@ pub fn reroute(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
 }
 
 /// A trader and a subscriber at each node.
-fn everywhere(lab: &Lab, nodes: &[NodeId], Setup { rate_per_s, seed, .. }: Setup) -> clients::Setup {
+fn everywhere(
+    lab: &Lab,
+    nodes: &[NodeId],
+    Setup { rate_per_s, seed, interfaces, .. }: Setup,
+) -> clients::Setup {
     let targets: Vec<_> = nodes.iter().map(|&node| lab.target(node)).collect();
-    clients::Setup { publishers: targets.clone(), subscribers: targets, has_visitors: true, rate_per_s, seed }
+    clients::Setup {
+        publishers: targets.clone(),
+        subscribers: targets,
+        interfaces,
+        has_visitors: true,
+        rate_per_s,
+        seed,
+    }
 }
 
 /// What `first` gives is done before any node has found a distance.
 fn start(
     entered: Entered,
-    setup: Setup,
+    setup: &Setup,
     first: impl Fn(&Lab) -> Vec<Action>,
 ) -> anyhow::Result<(Lab, Vec<NodeId>)> {
-    let Setup { nodes, seed, estimator, vouch, .. } = setup;
+    let Setup { nodes, seed, estimator, vouch, .. } = *setup;
     anyhow::ensure!(nodes > SPARED + 1, "a campaign needs at least {} nodes", SPARED + 2);
     let options = RunOptions { nodes, seed, estimator, vouch, colluders: 0.0, ..RunOptions::default() };
     let lab_setup =

@@ -1,6 +1,7 @@
 //! Ways to make a record while nodes fail under load.
 
 pub mod clients;
+mod interface;
 pub mod lab;
 pub mod lab_run;
 mod memory;
@@ -9,4 +10,5 @@ mod rosters;
 pub mod virtual_time;
 mod workload;
 
+pub use interface::Interface;
 pub use memory::Memory;
