@@ -112,6 +112,9 @@ pub enum Sight {
         ticket: Ticket,
         by_us: u64,
     },
+    KeyReplaced {
+        publisher: NodeId,
+    },
 }
 
 impl Sight {
@@ -119,6 +122,7 @@ impl Sight {
         match *self {
             Self::Order { ticket: Ticket { publisher, .. }, .. }
             | Self::Early { ticket: Ticket { publisher, .. }, .. }
+            | Self::KeyReplaced { publisher }
             | Self::Gap { publisher, .. }
             | Self::Restart { publisher, .. }
             | Self::Abandoned { publisher, .. }
@@ -149,7 +153,8 @@ impl Sight {
             Event::Fork { publisher, equivocated, .. } => Self::Fork { publisher, equivocated },
             Event::Health(health) => Self::Health(health),
             Event::Disconnected { .. } => Self::Disconnected,
-            Event::Live | Event::KeyReplaced { .. } | Event::Silent { .. } | Event::Heartbeat { .. } => {
+            Event::KeyReplaced { publisher, .. } => Self::KeyReplaced { publisher },
+            Event::Live | Event::Silent { .. } | Event::Heartbeat { .. } => {
                 return None;
             }
         })
@@ -176,6 +181,8 @@ pub enum Note {
     Settled,
     /// Logs are too short to hold the whole run, so gaps are to be expected.
     ShortRetention,
+    /// The signers have replaced the node's key, and it starts with the new one within a second.
+    KeyReplaced(NodeId),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -29,6 +29,7 @@ pub enum Promise {
     Recovery,
     NeverEarly,
     Surveying,
+    NewHolder,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -52,6 +53,8 @@ pub struct Tally {
     pub lost_disks: u64,
     /// Removals, rotations and revocations.
     pub roster_changes: u64,
+    /// `key_replaced` events.
+    pub announcements: u64,
     /// Deliveries that were later withdrawn.
     pub abandoned: u64,
     pub forks: u64,
@@ -101,6 +104,7 @@ impl Tally {
         self.resumptions += other.resumptions;
         self.lost_disks += other.lost_disks;
         self.roster_changes += other.roster_changes;
+        self.announcements += other.announcements;
         self.abandoned += other.abandoned;
         self.forks += other.forks;
         self.gaps += other.gaps;
@@ -128,6 +132,9 @@ impl fmt::Display for Tally {
         )?;
         if self.roster_changes > 0 {
             writeln!(f, "{} removals, rotations and revocations", self.roster_changes)?;
+        }
+        if self.announcements > 0 {
+            writeln!(f, "{} announcements of a new holder", self.announcements)?;
         }
         if let Some(ms) = self.slowest_cut_off_ms {
             writeln!(f, "{} nodes cut off; the slowest told its traders after {ms} ms", self.isolations)?;

@@ -128,6 +128,12 @@ pub struct LabVenue {
     /// Have each node keep only this much log, so that there are gaps
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=1024))]
     retention_mib: Option<u32>,
+    /// Have signers sign each roster, and nodes pass it on
+    #[arg(long)]
+    signers: bool,
+    /// Give the busiest publishers posts in this many metros, which fail too
+    #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=12))]
+    posts: u8,
     /// Save the record, and each daemon's memory in every second
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
@@ -232,9 +238,11 @@ impl LabVenue {
         campaign: impl FnOnce(Entered, lab::Setup, &dyn Fn(u64, u64)) -> anyhow::Result<lab::Outcome>,
     ) -> anyhow::Result<bool> {
         let (out, entered) = (make(&self.out)?, evencast_lab::enter()?);
-        let Self { nodes, seed, estimator, vouch, retention_mib, clients, .. } = self;
+        let Self { nodes, seed, estimator, vouch, retention_mib, clients, signers, posts, .. } = self;
         let setup = lab::Setup {
             interfaces: clients,
+            has_signers: signers,
+            posts,
             nodes: nodes.into(),
             rate_per_s: rate.into(),
             seed,

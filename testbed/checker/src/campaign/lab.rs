@@ -3,15 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use evencast_config::{NodeConfig, read_venue, write_key, write_venue};
 use evencast_lab::{Entered, Lab, Pace, Script};
 use evencast_netmodel::{Change, CityId, Detour, Place};
 use evencast_types::NodeId;
 use evencast_world::{Action, Disk, EstimatorName, RunOptions, Vouch};
 
 use super::clients::{self, Clients};
+use super::keeper::Keeper;
 use super::plan::{self, Cue, Move, ROUND_MS, RosterChange};
-use super::rosters::{self, Registrar, Turnover};
+use super::rosters::{self, Turnover};
 use super::{Interface, Memory};
 use crate::record::{Entry, Note};
 
@@ -31,6 +31,10 @@ pub struct Setup {
     pub vouch: Vouch,
     /// With none, logs hold the whole run.
     pub retention_mib: Option<u32>,
+    /// Rosters are signed, and nodes pass them to each other.
+    pub has_signers: bool,
+    /// Each of the busiest publishers has posts in this many metros.
+    pub posts: u8,
 }
 
 #[derive(Default)]
@@ -49,7 +53,7 @@ pub fn storm(
     has_roster_changes: bool,
     progress: &dyn Fn(u64, u64),
 ) -> anyhow::Result<Outcome> {
-    let (lab, nodes) = start(entered, &setup, |_| Vec::new())?;
+    let (lab, keeper, nodes) = start(entered, &setup, |_| Vec::new())?;
     let rounds = (length.as_millis() as u64).div_ceil(ROUND_MS).max(1);
     let room = if has_roster_changes { plan::most_fragile(lab.venue()) - 1 } else { 0 };
     let turnover = Turnover::draw(setup.seed, &nodes, room);
@@ -57,16 +61,17 @@ pub fn storm(
     if has_roster_changes {
         rosters::weave(&mut cues, setup.seed, turnover, 0, rounds);
     }
+    plan::weave_posts(&mut cues, lab.venue(), rounds);
     if setup.retention_mib.is_some() {
         cues.insert(0, Cue { at_ms: 0, what: Move::Say(Note::ShortRetention) });
     }
     let clients = everywhere(&lab, &nodes, setup);
-    play(lab, clients, cues, rounds * ROUND_MS, progress)
+    play((lab, keeper), clients, cues, rounds * ROUND_MS, progress)
 }
 
 /// One node is cut off for 2 s. Later another is killed, and comes back after 30 s.
 pub fn absence(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> anyhow::Result<Outcome> {
-    let (lab, nodes) = start(entered, &setup, |_| Vec::new())?;
+    let (lab, keeper, nodes) = start(entered, &setup, |_| Vec::new())?;
     let [ref others @ .., lonely, away] = nodes[..] else { anyhow::bail!("the venue is too small") };
     let (cut_ms, killed_ms) = (2_000, 7_000);
     let returned_ms = killed_ms + AWAY_MS;
@@ -86,7 +91,13 @@ pub fn absence(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
         rate_per_s: setup.rate_per_s,
         seed: setup.seed,
     };
-    play(lab, clients, cues.map(|(at_ms, what)| Cue { at_ms, what }).into(), returned_ms + 15_000, progress)
+    play(
+        (lab, keeper),
+        clients,
+        cues.map(|(at_ms, what)| Cue { at_ms, what }).into(),
+        returned_ms + 15_000,
+        progress,
+    )
 }
 
 /// The busiest node is killed, its routes to other cities shorten, and it starts from its saved estimates.
@@ -99,7 +110,7 @@ pub fn reroute(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
         let place = |city: CityId| Place::Trunk(home.min(city), home.max(city));
         away.map(|city| Action::Network(Change::Route { place: place(city), detour })).collect::<Vec<_>>()
     };
-    let (lab, nodes) = start(entered, &setup, |lab| routes(lab, DETOUR))?;
+    let (lab, keeper, nodes) = start(entered, &setup, |lab| routes(lab, DETOUR))?;
     let node = nodes[0];
     let mut cues = vec![(5_000, Move::Do(Action::Kill(node)))];
     cues.extend(routes(&lab, Detour::default()).into_iter().map(|action| (6_000, Move::Do(action))));
@@ -111,7 +122,7 @@ pub fn reroute(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
         (21_000, Move::Do(Action::Restart { node, disk: Disk::Wiped })),
     ]);
     let (clients, cues) = (everywhere(&lab, &nodes, setup), cues.into_iter());
-    play(lab, clients, cues.map(|(at_ms, what)| Cue { at_ms, what }).collect(), ROUND_MS, progress)
+    play((lab, keeper), clients, cues.map(|(at_ms, what)| Cue { at_ms, what }).collect(), ROUND_MS, progress)
 }
 
 /// A trader and a subscriber at each node.
@@ -136,30 +147,26 @@ fn start(
     entered: Entered,
     setup: &Setup,
     first: impl Fn(&Lab) -> Vec<Action>,
-) -> anyhow::Result<(Lab, Vec<NodeId>)> {
-    let Setup { nodes, seed, estimator, vouch, .. } = *setup;
+) -> anyhow::Result<(Lab, Keeper, Vec<NodeId>)> {
+    let Setup { nodes, seed, estimator, vouch, posts, .. } = *setup;
     anyhow::ensure!(nodes > SPARED + 1, "a campaign needs at least {} nodes", SPARED + 2);
-    let options = RunOptions { nodes, seed, estimator, vouch, colluders: 0.0, ..RunOptions::default() };
+    let options =
+        RunOptions { nodes, seed, estimator, vouch, posts, colluders: 0.0, ..RunOptions::default() };
     let lab_setup =
         evencast_lab::Setup { pace: Pace::Relaxed, ..evencast_lab::Setup::new(Script::single(options)) };
     let mut lab = Lab::start(entered, lab_setup)?;
     first(&lab).iter().try_for_each(|action| lab.apply(action))?;
-    if let Some(retention_mib) = setup.retention_mib {
-        for node in lab.publish_listing()?.nodes {
-            let mut config = NodeConfig::read(&node.config)?;
-            config.log.retention_mib = retention_mib;
-            std::fs::remove_file(&node.config)?;
-            config.write(&node.config)?;
-            lab.apply(&Action::Restart { node: node.id, disk: Disk::Kept })?;
-        }
+    let keeper = Keeper::new(&lab, setup.retention_mib, setup.has_signers)?;
+    let nodes: Vec<_> = lab.venue().ids().collect();
+    if setup.retention_mib.is_some() || setup.has_signers {
+        nodes.iter().try_for_each(|&node| lab.apply(&Action::Restart { node, disk: Disk::Kept }))?;
     }
     lab.await_ready(READY_LIMIT, &|_| ())?;
-    let nodes = lab.venue().ids().collect();
-    Ok((lab, nodes))
+    Ok((lab, keeper, nodes))
 }
 
 fn play(
-    mut lab: Lab,
+    (mut lab, mut keeper): (Lab, Keeper),
     clients: clients::Setup,
     cues: Vec<Cue>,
     length_ms: u64,
@@ -167,7 +174,7 @@ fn play(
 ) -> anyhow::Result<Outcome> {
     let clients = Clients::start(clients)?;
     let (clock, mut cues) = (lab.clock(), cues.into_iter().peekable());
-    let (origin_ns, mut registrar) = (clock.now_ns(), None);
+    let origin_ns = clock.now_ns();
     let (mut outcome, mut supervisor) = (Outcome::default(), Supervisor::default());
     for second in 1..=length_ms / 1000 {
         while let Some(cue) = cues.next_if(|cue| cue.at_ms < second * 1000) {
@@ -175,8 +182,18 @@ fn play(
             match cue.what {
                 Move::Do(action) => supervisor.apply(&mut lab, &action)?,
                 Move::BackUp(node) => lab.back_up_disk(node)?,
-                Move::Say(note) => clients.note(note),
-                Move::Roster(node, change) => change_roster(&lab, &mut registrar, node, change)?,
+                Move::Say(note) => {
+                    if let Note::DiskLost(node) = note {
+                        keeper.give_newest(node)?;
+                    }
+                    clients.note(note);
+                }
+                Move::Roster(node, change) => {
+                    if change == RosterChange::Revoke && keeper.has_signers() {
+                        clients.note(Note::KeyReplaced(node));
+                    }
+                    keeper.change(&lab, node, change)?;
+                }
             }
         }
         clock.sleep_until(origin_ns + second * 1_000_000_000);
@@ -187,23 +204,6 @@ fn play(
     }
     outcome.record = clients.finish()?;
     Ok(outcome)
-}
-
-/// Rewrites the venue file and the key file, as an operator would. The nodes notice in their own time.
-fn change_roster(
-    lab: &Lab,
-    registrar: &mut Option<Registrar>,
-    node: NodeId,
-    change: RosterChange,
-) -> anyhow::Result<()> {
-    let config = NodeConfig::read(&lab.publish_listing()?.nodes[node.index()].config)?;
-    let before = read_venue(&config.venue_file)?;
-    let (roster, secret) = registrar.get_or_insert_with(|| Registrar::new(before)).apply(node, change);
-    if let Some(secret) = secret {
-        std::fs::remove_file(&config.key_file)?;
-        write_key(&config.key_file, &secret)?;
-    }
-    Ok(write_venue(&config.venue_file, &roster)?)
 }
 
 /// Plays the part of a service manager.

@@ -2,6 +2,7 @@
 
 pub mod clients;
 mod interface;
+mod keeper;
 pub mod lab;
 pub mod lab_run;
 mod memory;

@@ -2,7 +2,7 @@
 
 use evencast_netmodel::{Change, Weather};
 use evencast_types::NodeId;
-use evencast_world::{Action, Disk, Venue};
+use evencast_world::{Action, Disk, PostFault, Venue};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -74,6 +74,26 @@ pub fn draw(venue: &Venue, spared: &[NodeId], turnover: usize, rounds: u64) -> V
     plan.act(CALM_FROM_MS, Action::Network(Change::Weather(calm)));
     plan.cues.sort_by_key(|cue| cue.at_ms);
     plan.cues
+}
+
+/// In each round, half of the posts die, pause, step their clocks or are revoked.
+pub fn weave_posts(cues: &mut Vec<Cue>, venue: &Venue, rounds: u64) {
+    let rng = &mut ChaCha8Rng::seed_from_u64(venue.seed ^ 0x706f_7374);
+    for (round, post) in (0..rounds).flat_map(|round| (0..venue.posts.len()).map(move |post| (round, post))) {
+        let (at_ms, by_ns) =
+            (rng.random_range(STORM_FROM_MS..STORM_TO_MS), rng.random_range(-50..50) * 1_000_000);
+        let faults = match rng.random_range(0..16) {
+            0..3 => [PostFault::Kill, PostFault::Start],
+            3..6 => [PostFault::Pause, PostFault::Resume],
+            6 => [by_ns, -by_ns].map(|by_ns| PostFault::ClockStep { by_ns }),
+            7 => [true, false].map(PostFault::Revoke),
+            _ => continue,
+        };
+        let times_ms = [at_ms, rng.random_range(at_ms..CALM_FROM_MS)].map(|it| round * ROUND_MS + it);
+        let cue = |(at_ms, fault)| Cue { at_ms, what: Move::Do(Action::Post { post, fault }) };
+        cues.extend(times_ms.into_iter().zip(faults).map(cue));
+    }
+    cues.sort_by_key(|cue| cue.at_ms);
 }
 
 /// Keeps some nodes, perhaps most, down for `away_ms` before `cues` begin. Returns how much later that makes them.

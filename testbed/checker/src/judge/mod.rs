@@ -2,6 +2,7 @@
 
 mod delivery;
 mod distances;
+mod holders;
 mod orders;
 mod readers;
 mod timing;
@@ -26,6 +27,7 @@ pub fn judge(record: &[Entry]) -> Verdict {
     delivery::check(&notes, &orders, &readers, &mut verdict);
     timing::check(record, &notes, &orders, &readers, &mut verdict);
     distances::check(record, &notes, &orders, &mut verdict);
+    holders::check(record, &orders, &mut verdict);
     verdict
 }
 

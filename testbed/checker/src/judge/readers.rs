@@ -153,7 +153,7 @@ impl Follower<'_> {
                 self.verdict.tally.forks += 1;
                 reader.streams.entry(publisher).or_default().forks += 1;
             }
-            Sight::Health(_) | Sight::Early { .. } => {}
+            Sight::Health(_) | Sight::Early { .. } | Sight::KeyReplaced { .. } => {}
         }
     }
 

@@ -1,0 +1,111 @@
+//! Keeps the lab's venue files and key files through a campaign. The nodes notice changes in their own time.
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use evencast_config::{NodeConfig, read_key, read_venue, write_chain, write_key, write_venue};
+use evencast_lab::Lab;
+use evencast_proto::SecretKey;
+use evencast_roster::{Chain, Rotation, Signers, Terms};
+use evencast_types::{NodeId, Roster};
+
+use super::plan::RosterChange;
+use super::rosters::Registrar;
+
+pub struct Keeper {
+    registrar: Registrar,
+    /// The lab's own, which posts read. So do nodes, unless there are signers.
+    shared_file: PathBuf,
+    configs: Vec<NodeConfig>,
+    has_signers: bool,
+    /// Founded at the first change, since a founding roster cannot hold a member that has yet to join.
+    chain: Option<Chain>,
+    submissions: usize,
+}
+
+fn signers() -> [SecretKey; 3] {
+    [1, 2, 3].map(|byte| SecretKey::from_bytes([byte; 32]))
+}
+
+impl Keeper {
+    /// With signers, each node reads a copy of the venue file from its next start.
+    pub fn new(lab: &Lab, retention_mib: Option<u32>, has_signers: bool) -> anyhow::Result<Self> {
+        let (mut configs, listing) = (Vec::new(), lab.publish_listing()?);
+        let shared_file = NodeConfig::read(&listing.nodes[0].config)?.venue_file;
+        for node in listing.nodes {
+            let mut config = NodeConfig::read(&node.config)?;
+            config.log.retention_mib = retention_mib.unwrap_or(config.log.retention_mib);
+            if has_signers {
+                config.venue_file = node.config.with_file_name("venue.toml");
+                std::fs::copy(&shared_file, &config.venue_file)?;
+            }
+            std::fs::remove_file(&node.config)?;
+            config.write(&node.config)?;
+            configs.push(config);
+        }
+        let registrar = Registrar::new(read_venue(&shared_file)?);
+        Ok(Self { registrar, shared_file, configs, has_signers, chain: None, submissions: 0 })
+    }
+
+    pub fn has_signers(&self) -> bool {
+        self.has_signers
+    }
+
+    /// From here on, a change needs two of three signers.
+    fn found(&mut self) -> anyhow::Result<()> {
+        let keys = signers().map(|secret| secret.public().into()).into();
+        let chain = Chain::found(Terms::new(&read_venue(&self.shared_file)?, Signers { threshold: 2, keys }));
+        self.configs.iter().try_for_each(|config| write_chain(&config.venue_file, &chain))?;
+        self.chain = Some(chain);
+        Ok(())
+    }
+
+    /// A signed change is written for its subject and one other running node. The rest must hear of it from those.
+    pub fn change(&mut self, lab: &Lab, node: NodeId, change: RosterChange) -> anyhow::Result<()> {
+        if self.has_signers && self.chain.is_none() && change != RosterChange::Omit {
+            self.found()?;
+        }
+        let key_file = self.configs[node.index()].key_file.clone();
+        let (held, (roster, new)) = (read_key(&key_file)?, self.registrar.apply(node, change));
+        if let Some(new) = &new {
+            std::fs::remove_file(&key_file)?;
+            write_key(&key_file, new)?;
+        }
+        let Some(chain) = &mut self.chain else {
+            let files: BTreeSet<_> =
+                self.configs.iter().map(|it| &it.venue_file).chain([&self.shared_file]).collect();
+            return Ok(files.into_iter().try_for_each(|file| write_venue(file, &roster))?);
+        };
+        let founding = chain.founding_digest();
+        match (change, new) {
+            (RosterChange::Rotate, Some(new)) => {
+                chain.rotate(&Rotation::begin(founding, node, &held, &new))?
+            }
+            (RosterChange::FinishRotation, _) => {
+                let old = chain.terms().roster().member(node).expect("it is a member").keys[0];
+                chain.rotate(&Rotation::finish(founding, node, old, &held))?;
+            }
+            _ => amend(chain, &roster)?,
+        }
+        write_chain(&self.shared_file, chain)?;
+        self.submissions += 1;
+        let others = || lab.venue().ids().filter(|&it| it != node);
+        let in_turn = others().cycle().skip(self.submissions).take(others().count());
+        let other = in_turn.max_by_key(|&it| (roster.member(it).is_some(), lab.is_running(it)));
+        other.into_iter().chain([node]).try_for_each(|it| self.give_newest(it))
+    }
+
+    /// As whoever sets up a new disk would.
+    pub fn give_newest(&self, node: NodeId) -> anyhow::Result<()> {
+        Ok(self
+            .chain
+            .iter()
+            .try_for_each(|chain| write_chain(&self.configs[node.index()].venue_file, chain))?)
+    }
+}
+
+fn amend(chain: &mut Chain, roster: &Roster) -> anyhow::Result<()> {
+    let mut amendment = chain.propose(&chain.terms().with_members_of(roster))?;
+    signers()[..2].iter().for_each(|signer| amendment.sign(signer));
+    Ok(chain.amend(&amendment)?)
+}
