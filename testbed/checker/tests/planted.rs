@@ -274,3 +274,33 @@ fn a_saved_record_reads_back_and_a_bad_line_is_named() {
         assert!(error.contains(cause), "{error}");
     }
 }
+
+#[test]
+fn a_change_of_key_excuses_only_what_happens_meanwhile() {
+    for (later_ms, broken) in [(1_000, &[][..]), (20_000, &[Promise::Proof, Promise::Innocence])] {
+        let mut story = Story::new();
+        story.note(Note::KeyChanged(PUBLISHER)).add(later_ms, Fact::Note(Note::ShortRetention));
+        story.trade(ticket(9), &[Step::Submitted, Step::Refused(Refusal::Barred)]);
+        story.strand().lose_disk().abandon(&[]).breaks(broken);
+    }
+}
+
+#[test]
+fn a_subscriber_whose_node_is_removed_is_owed_all_but_its_last_minute() {
+    for (later_ms, broken) in [(1_000, &[][..]), (70_000, &[Promise::Confirmed])] {
+        let mut story = Story::new();
+        story.confirm(3, 103).see(&[0, 1], order(ticket(3), 103));
+        story.add(later_ms, Fact::Note(Note::Removed(NodeId(2)))).breaks(broken);
+    }
+}
+
+#[test]
+fn a_new_holder_that_is_not_announced_or_not_new() {
+    let told = || Sight::KeyReplaced { publisher: PUBLISHER };
+    for (subscribers, broken) in [(&ALL[..], &[][..]), (&[0, 1], &[Promise::NewHolder])] {
+        let mut story = Story::new();
+        story.note(Note::KeyReplaced(PUBLISHER)).add(3_000, Fact::Note(Note::Settled));
+        story.see(subscribers, told()).publish(3, 103).breaks(broken);
+    }
+    Story::new().see(&ALL, told()).breaks(&[Promise::NewHolder]);
+}

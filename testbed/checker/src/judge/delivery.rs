@@ -3,13 +3,15 @@
 use evencast_types::NodeId;
 
 use super::orders::Orders;
-use super::readers::{Readers, Shown, Stream};
+use super::readers::{Reader, Readers, Shown, Stream};
 use super::{At, Notes};
 use crate::record::{Note, Ticket};
 use crate::verdict::{Promise, Verdict};
 
 /// Every log keeps 90 s. The rest allows for the time from a node's giving up to its subscriber's hearing of it.
 const SURELY_RETAINED_US: u64 = 80_000_000;
+/// A subscriber whose node is removed is not owed the orders of this long before. It is more than a round of faults.
+const LEAVING_US: u64 = 60_000_000;
 
 pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
     for (&ticket, fate) in orders {
@@ -23,7 +25,7 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
         };
         if promise == Promise::Confirmed || fate.accepted.is_some_and(|(_, tried_us)| is_disk_kept(tried_us))
         {
-            for (number, why) in lacking(readers, ticket, answer.sequence) {
+            for (number, why) in lacking(readers, ticket, answer.sequence, answer.at_us) {
                 let (sequence, when) = (answer.sequence, At(answer.at_us));
                 let detail =
                     format_args!("subscriber {number} {why} {ticket}, answered as {sequence} {when}");
@@ -44,12 +46,9 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
                     None if orders.get(&shown.ticket).is_some_and(is_confirmed_so) => {}
                     // Too few may hold an unconfirmed order of a member that has left, and a subscriber that
                     // ended with its node cannot be told of an abandonment.
-                    None if reader.has_left || notes.has(Note::Removed(publisher), ..) => {}
+                    None if !is_owed(reader, shown.at_us) || notes.has(Note::Removed(publisher), ..) => {}
                     // A proof needs two signatures under keys that are in the roster.
-                    Some(_)
-                        if [Note::KeyChanged, Note::Removed]
-                            .iter()
-                            .any(|it| notes.has(it(publisher), ..)) => {}
+                    Some(abandoned_us) if has_no_proof(notes, orders, shown.ticket, abandoned_us) => {}
                     None => check_agreement(readers, number, shown, verdict),
                     Some(_) if shown.node != publisher && reader.steady_since_us < shown.at_us => {
                         check_proof(readers, number, shown, verdict);
@@ -62,26 +61,44 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
     }
 }
 
+fn is_owed(reader: &Reader, at_us: u64) -> bool {
+    reader.left_us.is_none_or(|left_us| at_us + LEAVING_US < left_us)
+}
+
+fn has_no_proof(notes: &Notes, orders: &Orders, ticket: Ticket, abandoned_us: u64) -> bool {
+    let submitted_us = orders.get(&ticket).map_or(0, |fate| fate.submitted_us);
+    let told_us = abandoned_us + super::REKEYING_US;
+    notes.is_rekeyed(ticket.publisher, submitted_us, told_us)
+        || notes.has(Note::Removed(ticket.publisher), ..told_us)
+}
+
 /// The subscribers that have the order neither under this number, nor under one that was abandoned.
-fn lacking(readers: &Readers, ticket: Ticket, sequence: u64) -> impl Iterator<Item = (u32, &'static str)> {
-    readers.by_number.iter().filter(|(_, reader)| !reader.has_left).filter_map(move |(&number, reader)| {
-        let stream = reader.streams.get(&ticket.publisher);
-        match stream.and_then(|stream| stream.find(ticket.id)) {
-            Some(shown) if shown.ticket != ticket => Some((number, "has other bytes for")),
-            Some(shown) if shown.sequence == sequence || shown.abandoned_us.is_some() => None,
-            Some(_) => Some((number, "has another number for")),
-            None if stream
-                .is_some_and(|stream| stream.gaps.iter().any(|(gap, _)| gap.contains(&sequence))) =>
-            {
-                None
+fn lacking(
+    readers: &Readers,
+    ticket: Ticket,
+    sequence: u64,
+    at_us: u64,
+) -> impl Iterator<Item = (u32, &'static str)> {
+    readers.by_number.iter().filter(move |(_, reader)| is_owed(reader, at_us)).filter_map(
+        move |(&number, reader)| {
+            let stream = reader.streams.get(&ticket.publisher);
+            match stream.and_then(|stream| stream.find(ticket.id)) {
+                Some(shown) if shown.ticket != ticket => Some((number, "has other bytes for")),
+                Some(shown) if shown.sequence == sequence || shown.abandoned_us.is_some() => None,
+                Some(_) => Some((number, "has another number for")),
+                None if stream
+                    .is_some_and(|stream| stream.gaps.iter().any(|(gap, _)| gap.contains(&sequence))) =>
+                {
+                    None
+                }
+                None => Some((number, "never got")),
             }
-            None => Some((number, "never got")),
-        }
-    })
+        },
+    )
 }
 
 fn check_agreement(readers: &Readers, number: u32, shown: &Shown, verdict: &mut Verdict) {
-    for (other, why) in lacking(readers, shown.ticket, shown.sequence) {
+    for (other, why) in lacking(readers, shown.ticket, shown.sequence, shown.at_us) {
         let Shown { ticket, sequence, at_us, .. } = *shown;
         let when = At(at_us);
         let detail =
@@ -94,8 +111,10 @@ fn check_agreement(readers: &Readers, number: u32, shown: &Shown, verdict: &mut 
 /// who stayed connected must hear of a fork.
 fn check_proof(readers: &Readers, number: u32, shown: &Shown, verdict: &mut Verdict) {
     let ticket = shown.ticket;
-    for (other, reader) in
-        readers.by_number.iter().filter(|(_, other)| other.steady_since_us < shown.at_us && !other.has_left)
+    for (other, reader) in readers
+        .by_number
+        .iter()
+        .filter(|(_, other)| other.steady_since_us < shown.at_us && is_owed(other, shown.at_us))
     {
         if reader.streams.get(&ticket.publisher).is_none_or(|stream| stream.forks == 0) {
             let detail = format_args!("subscriber {number} saw {ticket} abandoned, and {other} got no proof");

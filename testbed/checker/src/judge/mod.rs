@@ -7,8 +7,13 @@ mod orders;
 mod readers;
 mod timing;
 
+use evencast_types::NodeId;
+
 use crate::record::{Entry, Fact, Note};
 use crate::verdict::Verdict;
+
+/// From its note, a campaign ends a change of key in 3 s, and nodes read their files a little later.
+const REKEYING_US: u64 = 5_000_000;
 
 /// The record must hold every order that the venue was given while it was made, and must end with
 /// every member up, and with time enough for each subscriber to have read everything.
@@ -22,7 +27,7 @@ pub fn judge(record: &[Entry]) -> Verdict {
     let orders = orders::gather(record, &notes, &mut verdict);
     let mut readers = readers::follow(record, &notes, &orders, &mut verdict);
     for reader in readers.by_number.values_mut() {
-        reader.has_left = reader.node.is_some_and(|node| notes.has(Note::Removed(node), ..));
+        reader.left_us = reader.node.and_then(|node| notes.first(Note::Removed(node)));
     }
     delivery::check(&notes, &orders, &readers, &mut verdict);
     timing::check(record, &notes, &orders, &readers, &mut verdict);
@@ -38,6 +43,15 @@ impl Notes {
         let note =
             |entry: &Entry| if let Fact::Note(note) = entry.fact { Some((entry.at_us, note)) } else { None };
         Self(record.iter().filter_map(note).collect())
+    }
+
+    fn first(&self, wanted: Note) -> Option<u64> {
+        self.0.iter().find(|(_, note)| *note == wanted).map(|note| note.0)
+    }
+
+    /// Whether the node's key was changing at some time in that span.
+    fn is_rekeyed(&self, node: NodeId, from_us: u64, to_us: u64) -> bool {
+        self.has(Note::KeyChanged(node), from_us.saturating_sub(REKEYING_US)..=to_us)
     }
 
     fn has(&self, wanted: Note, during_us: impl std::ops::RangeBounds<u64>) -> bool {

@@ -69,7 +69,7 @@ pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders 
                     format_args!("{ticket} was refused {when} as a reuse, but is none"),
                 );
             }
-            Step::Refused(Refusal::Barred) if !notes.has(Note::KeyChanged(ticket.publisher), ..=at_us) => {
+            Step::Refused(Refusal::Barred) if !notes.is_rekeyed(ticket.publisher, fate.attempt_us, at_us) => {
                 verdict.blame(
                     Promise::Innocence,
                     format_args!("{ticket} was refused {when}: the node is barred"),
@@ -83,7 +83,7 @@ pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders 
         }
     }
 
-    let settled_us = notes.0.iter().find(|(_, note)| *note == Note::Settled).map_or(u64::MAX, |note| note.0);
+    let settled_us = notes.first(Note::Settled).unwrap_or(u64::MAX);
     for (ticket, fate) in &orders {
         let is_confirmed = fate.confirmed.is_some();
         verdict.tally.orders += 1;

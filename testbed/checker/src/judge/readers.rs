@@ -46,8 +46,8 @@ pub struct Reader {
     /// When it last lost or changed its connection.
     pub steady_since_us: u64,
     pub streams: BTreeMap<NodeId, Stream>,
-    /// It ended at a node that was removed, so it is owed nothing more.
-    pub has_left: bool,
+    /// When the node at which it ended was removed.
+    pub left_us: Option<u64>,
 }
 
 pub struct Readers {
