@@ -44,7 +44,7 @@ impl Door {
             Self::Binary(target) => target.clone(),
             Self::Websocket(bridge) => bridge.target(),
         };
-        Ok(Reader::Library(Subscriber::connect(target, start).await?))
+        Ok(Reader::Library(Subscriber::connect(target, start).await?.into()))
     }
 
     pub async fn writer(&self) -> anyhow::Result<Writer> {
@@ -58,7 +58,7 @@ impl Door {
 }
 
 pub enum Reader {
-    Library(Subscriber),
+    Library(Box<Subscriber>),
     Python(Box<python::Reader>),
 }
 
