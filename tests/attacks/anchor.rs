@@ -5,7 +5,7 @@ use evencast_colluders::{Tactic, Trick};
 use evencast_world::{RunOptions, Vouch};
 
 use crate::duel::{assert_holds, duel, holds, lying, options, twins};
-use crate::holes::{LONGEST_LINK_INTO_A_GATE_US, SILENCING, TIPPING, assert_nobody_is_credited_too_much};
+use crate::holes::{SILENCING, assert_nobody_is_credited_too_much};
 
 /// A round trip like that of a remote site's last link, and one like that to another city.
 const SMALL_LIE: &str = "6400us";
@@ -13,10 +13,10 @@ const LARGE_LIE: &str = "30ms";
 
 fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
     let mut winners = Vec::new();
-    // No rule that rests on probes can beat a queue above the last link.
+    // No rule that rests on probes can beat a member with power over routers.
     let tricks = Tactic::CATALOGUE
         .iter()
-        .filter(|&&tactic| tactic != Tactic::JamRouter)
+        .filter(|&&tactic| ![Tactic::JamRouter, Tactic::OwnRouter, Tactic::HideShortening].contains(&tactic))
         .flat_map(|&tactic| Trick::forms_of(tactic));
     for &trick in tricks {
         let options = RunOptions { vouch, ..lying(trick, lie) };
@@ -25,10 +25,7 @@ fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
             continue;
         }
         let twin = duel(&options, Anchor);
-        let most_us = twin.best_colluder_us.max(twin.coalition_us).max(twin.harm_us);
-        let only_tips =
-            vouch == Vouch::None && TIPPING.contains(&trick) && most_us <= LONGEST_LINK_INTO_A_GATE_US;
-        if !holds(&twin) && !only_tips {
+        if !holds(&twin) {
             winners.push(format!("{trick:?}: {twin:?}"));
         }
     }

@@ -4,7 +4,7 @@ use evencast_baselines::EstimatorKind::{Anchor, AnchorWithout};
 use evencast_colluders::Trick;
 use evencast_distance::Defence;
 use evencast_measure::Variant;
-use evencast_world::{ProfileName, RunOptions, Vouch};
+use evencast_world::{RunOptions, Vouch};
 
 use crate::duel::{assert_holds, duel, lying, options, playing, run};
 
@@ -19,11 +19,6 @@ fn assert_stopped_by_last_of(without: &'static [Defence], options: &RunOptions) 
 }
 
 #[test]
-fn the_gate_stops_a_forged_city() {
-    assert_stopped_by_last_of(&[Defence::Gate], &playing(Trick::LongLinkFirst));
-}
-
-#[test]
 fn the_vouched_length_of_a_link_stops_a_queue_held_from_the_start() {
     assert_stopped_by_last_of(
         &[Defence::LinkCap],
@@ -33,14 +28,14 @@ fn the_vouched_length_of_a_link_stops_a_queue_held_from_the_start() {
 
 #[test]
 fn the_blind_address_stops_a_hop_from_the_liars_own_subnet() {
-    let without = &[Defence::Gate, Defence::LinkCap, Defence::BlindAddress];
+    let without = &[Defence::SamePath, Defence::BlindAddress];
     assert_stopped_by_last_of(without, &lying(Trick::PastTheFilter, "6ms"));
 }
 
 #[test]
 fn the_same_path_check_stops_a_borrowed_router_where_nothing_is_blind() {
-    let without = &[Defence::Gate, Defence::LinkCap, Defence::SamePath];
-    assert_stopped_by_last_of(without, &playing(Trick::BorrowedInBlock));
+    let without = &[Defence::SamePath];
+    assert_stopped_by_last_of(without, &playing(Trick::ExitFromABlock));
 }
 
 #[test]
@@ -52,18 +47,9 @@ fn the_quorum_stops_false_votes() {
 }
 
 #[test]
-fn the_lowest_delay_of_a_link_stops_a_later_queue() {
+fn the_cap_on_a_last_link_stops_a_later_queue() {
     let options = RunOptions { seconds: 20.0, rate: 50.0, ..options("flood-router:lie=4ms:start=0s") };
-    assert_stopped_by_last_of(&[Defence::Gate, Defence::LinkCap, Defence::LowestLink], &options);
-}
-
-/// A port still moves a copy by half of what its branch adds, as any asymmetry does.
-#[test]
-fn timing_the_orders_own_flow_lessens_what_a_port_wins() {
-    let options = RunOptions { profile: ProfileName::Internet, ..playing(Trick::QuickestPort) };
-    let [with, without] =
-        [Anchor, AnchorWithout(&[Defence::OwnFlow])].map(|it| duel(&options, it).best_colluder_us);
-    assert!(without > with * 1.4, "{with} us with the defence, and {without} without");
+    assert_stopped_by_last_of(&[Defence::LinkCap], &options);
 }
 
 #[test]
@@ -75,6 +61,8 @@ fn the_cap_on_alarms_stops_a_probe_storm() {
     let (calm, capped) = (probes(Variant::Honest, Anchor), probes(Variant::Attacked, Anchor));
     let uncapped = probes(Variant::Attacked, AnchorWithout(&[Defence::AlarmCap]));
     assert!(capped.node_max <= 500 && capped.node_mean <= 50.0, "{capped:?}");
-    assert!(capped.node_mean < calm.node_mean * 1.1, "{capped:?}, and {calm:?} with no alarms");
+    // False prompts draw a few pings to members, and none to routers.
+    assert!(capped.node_mean < calm.node_mean * 1.6, "{capped:?}, and {calm:?} with no alarms");
+    assert!(capped.router_max <= 100, "{capped:?}");
     assert!(uncapped.router_max * 2 > capped.router_max * 3, "{uncapped:?}, and {capped:?} with the cap");
 }

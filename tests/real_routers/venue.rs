@@ -49,15 +49,16 @@ impl Venue {
         NodeConfig::read(&self.daemons.file(node, "toml")).unwrap()
     }
 
-    /// What the first node says of its peers, once it anchors every honest one at its last router.
+    /// What the first node says of its peers, once it has found every honest one's gateway, and times the hop before.
     pub fn await_anchors(&self, sites: &[Site]) -> Vec<PeerStatus> {
-        eventually("every honest peer has its last router as its anchor", || {
+        eventually("every honest peer has an anchor before its gateway", || {
             let printed = self.daemons.output(0, &["peers", "--json"])?;
             let peers: Vec<PeerStatus> = serde_json::from_str(&printed).unwrap();
             let is_anchored = |peer: &PeerStatus| {
                 peer.info.up
                     && peer.verdict.one_way_us.is_some()
-                    && Addresses(peer.id.0 as u8).is_last_router(peer.verdict.anchor)
+                    && peer.verdict.anchor.is_some()
+                    && peer.verdict.gateway == Some(Addresses(peer.id.0 as u8).in_subnet(1))
             };
             peers
                 .iter()

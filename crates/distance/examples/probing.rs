@@ -6,17 +6,22 @@ mod harness;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use evencast_distance::Estimator;
+use evencast_distance::{Estimator, Verdict};
 use evencast_netmodel::{HostId, Profile};
+use evencast_types::Instant;
 use harness::{Venue, quantile};
 
-const LIMIT: Duration = Duration::from_secs(1800);
+const LIMIT: Duration = Duration::from_secs(700);
 
 fn main() {
     let args: Vec<String> = std::env::args().collect();
     let number = |index: usize| args.get(index).map(|text| text.parse::<u64>().expect("a number"));
-    let profile =
-        if args.get(1).is_some_and(|it| it == "internet") { Profile::INTERNET } else { Profile::CLEAN };
+    let profile = match args.get(1).map(String::as_str) {
+        Some("internet") => Profile::INTERNET,
+        Some("routed") => Profile::ROUTED,
+        Some("crowded") => Profile::CROWDED,
+        _ => Profile::CLEAN,
+    };
     let nodes = number(2).unwrap_or(100) as usize;
     let start = if args.get(5).is_some_and(|it| it == "vouched") { Venue::cold } else { Venue::bare };
     let mut venue = start(harness::network(profile, nodes, number(3).unwrap_or(1)), nodes);
@@ -24,7 +29,11 @@ fn main() {
     let step = Duration::from_secs((nodes as u64 / 100).max(2));
     while venue.run_until(step, |venue| venue.all_fair()).is_none() && venue.now - start < LIMIT {
         let (fair, busiest) = (venue.fair_at.iter().flatten().count(), venue.busiest_router_second());
-        eprintln!("{:.0?}: {fair} fair, busiest second at a router {busiest}", venue.now - start);
+        let probes: u64 = venue.probes.iter().sum();
+        eprintln!(
+            "{:.0?}: {fair} fair, {probes} probes, busiest second at a router {busiest}",
+            venue.now - start
+        );
     }
     let mut times: Vec<_> =
         venue.fair_at.iter().map(|at| at.map_or(Duration::MAX, |at| at - start)).collect();
@@ -38,21 +47,36 @@ fn main() {
     venue.run(Duration::from_secs(number(4).unwrap_or(0)));
     print_load(&venue, (venue.now - start).as_secs_f64());
     print_errors(&venue);
-    print_anchors(&venue);
+    print_verdicts(&venue);
 }
 
-/// What kind of router stands in for each peer of node 0.
-fn print_anchors(venue: &Venue) {
-    let mut by_role = BTreeMap::new();
-    for &peer in &venue.roster.ids()[1..] {
-        let (network, anchor) = (&venue.network, venue.node(0).verdict(peer).anchor);
-        let traces =
-            network.host_ids().flat_map(|from| network.trace(from, network.host(peer.into()).socket()));
-        let hop = traces.take(4000).find(|hop| Some(hop.address) == anchor);
-        let role = hop.map_or("other".into(), |hop| format!("{:?}", network.router(hop.router).role));
-        *by_role.entry(if anchor.is_some() { role } else { "none".into() }).or_insert(0) += 1;
+/// What the last node to be fair says of its peers, and the pairs that are furthest off.
+fn print_verdicts(venue: &Venue) {
+    let mut by_cause = BTreeMap::new();
+    let last = (0..venue.fair_at.len())
+        .max_by_key(|&node| venue.fair_at[node].unwrap_or(Instant::NEVER))
+        .unwrap_or(0);
+    for &peer in venue.roster.ids() {
+        let verdict = venue.node(last).verdict(peer);
+        let proof: String = verdict.evidence.chars().take(24).collect();
+        *by_cause.entry((proof, verdict.cause)).or_insert(0) += 1;
     }
-    println!("anchors: {by_role:?}");
+    by_cause.iter().for_each(|(cause, peers)| println!("{peers:>6} {cause:?}"));
+    let senders = venue.running().into_iter().take(100);
+    let pairs = senders.flat_map(|from| venue.roster.ids().iter().map(move |&to| (from, to)));
+    let mut errors: Vec<_> =
+        pairs.filter(|it| it.0 != it.1.index()).map(|it| (venue.error_us(it.0, it.1.index()), it)).collect();
+    errors.sort_unstable();
+    for share in [0.0, 0.002, 0.01, 0.03, 0.997, 0.999, 1.0] {
+        let (error_us, (from, to)) = quantile(&errors, share);
+        let Verdict { anchor, cause, gateway, last_link_us, .. } = venue.node(from).verdict(to);
+        let hops = venue.network.trace(HostId(from as u32), venue.network.host(to.into()).socket());
+        let short = hops.iter().rev().position(|hop| Some(hop.address) == anchor);
+        let obstacles: Vec<_> = venue.network.obstacles(to.into()).collect();
+        println!(
+            "{from} to {to}: {error_us} us, {cause:?}, anchor {anchor:?} is {short:?} short, gateway {gateway:?}, link {last_link_us:?}, {obstacles:?}"
+        );
+    }
 }
 
 fn print_load(venue: &Venue, seconds: f64) {
@@ -84,6 +108,17 @@ fn print_errors(venue: &Venue) {
         );
     };
     let network = &venue.network;
+    let pairs = venue
+        .running()
+        .into_iter()
+        .take(100)
+        .flat_map(|from| network.host_ids().map(move |to| (HostId(from as u32), to)));
+    let gaps: Vec<_> = pairs
+        .filter(|it| it.0 != it.1)
+        .map(|(from, to)| network.last_router_ns(from, to).abs_diff(network.oracle_ns(from, to)))
+        .collect();
+    let near = gaps.iter().filter(|&&gap_ns| gap_ns <= 1_000_000).count();
+    println!("{:>18}: within 1 ms {:6.2}%", "oracle", 100.0 * near as f64 / gaps.len() as f64);
     print("all", &|_| true);
     print("prompt", &|host| network.answers_promptly(host));
     print("not slow", &|host| network.router(network.subnet_of(host).router).behaviour.slow_ns == 0);

@@ -4,27 +4,26 @@
 pub enum Defence {
     /// Cut the trace where an address that no host can see stops.
     BlindAddress,
-    /// Credit nothing past the gate of a member's town, unless the venue pins its subnet.
-    Gate,
     /// Believe a hop only if a trace to its own address takes the same path.
     SamePath,
     /// Accept a finding only from enough of a panel to include an honest member.
     Quorum,
     /// Credit a last link only with what the venue vouches for.
     LinkCap,
-    /// Refuse a rise in the last link while its hops are unchanged.
-    LowestLink,
     /// Time the ECMP branch that each peer's orders take.
     OwnFlow,
-    /// Let alarms spend only the sender's share of a router's budget.
+    /// Let alarms and prompts spend only the sender's share of a router's budget.
     AlarmCap,
 }
 
+/// Without the feature `testbed` it holds nothing, and every defence is there.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Defences {
+    #[cfg(feature = "testbed")]
     removed: u8,
 }
 
+#[cfg(feature = "testbed")]
 impl Defences {
     pub fn remove(&mut self, defence: Defence) {
         self.removed |= 1 << defence as u8;
@@ -32,5 +31,12 @@ impl Defences {
 
     pub fn has(self, defence: Defence) -> bool {
         self.removed & 1 << defence as u8 == 0
+    }
+}
+
+#[cfg(not(feature = "testbed"))]
+impl Defences {
+    pub fn has(self, _: Defence) -> bool {
+        true
     }
 }

@@ -1,11 +1,12 @@
 //! What the protocol core asks of a distance estimator.
 
-use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Roster};
 use serde::{Deserialize, Serialize};
+
+use crate::Verdict;
 
 /// The most that one note to a peer's estimator can hold.
 pub const MAX_NOTE_BYTES: usize = 1200;
@@ -36,19 +37,10 @@ pub enum Readiness {
     /// Too few distances are known to send fairly, so the node refuses orders.
     Surveying,
     Fair,
-    /// Routes have changed, or are not all timed yet, and some peers are served late.
+    /// Routes have changed or are not all timed yet, some peers' distances cannot be proven, or the venue
+    /// file contradicts what is measured.
     /// The node sends, and tells its traders.
     Degraded,
-}
-
-/// Which anchor stands in for a peer, and why.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Verdict {
-    pub one_way_us: Option<u64>,
-    pub anchor: Option<Ipv4Addr>,
-    pub evidence: String,
-    /// Set when the peer is served late: the cause, and what the peer can do about it.
-    pub late_because: Option<String>,
 }
 
 /// Inputs are `handle_*` and outputs `poll_*`. Every instant is on the node's monotonic clock.

@@ -1,125 +1,145 @@
-//! What a survey finds, in terms that do not depend on who made it.
+//! What a survey finds, and what a panel makes of many.
 
 use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-/// An address that is a router's own, or a landmark's. No member can see a probe sent to it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Beacon {
+use crate::Micros;
+use crate::probe::Query;
+
+/// What the last router does with a probe for a blind address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Door {
+    /// It is the gateway, and answers ping.
+    Echo,
+    /// It is the gateway, and reports a closed UDP port.
+    ClosedPort,
+    /// It is the broadcast address.
+    Swallowed,
+}
+
+/// An address that is routed like a member's, and that the last router does not pass on. So whatever
+/// reports a probe for it as expired is a real router, and not the last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Blind {
     pub address: Ipv4Addr,
-    /// It answers ping. Otherwise it is timed by the error that a closed UDP port draws.
-    pub echo: bool,
+    pub door: Door,
 }
 
-/// Why the anchor lies short of the last router.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+impl Blind {
+    /// Each `flow` may take other ECMP branches, out and back.
+    pub(crate) fn query(self, flow: u8) -> Query {
+        match self.door {
+            Door::Echo => Query::echo(self.address),
+            // A ping to a broadcast address looks like an attack.
+            Door::ClosedPort | Door::Swallowed => Query::closed_port(self.address, flow),
+        }
+        .repeated(flow)
+    }
+}
+
+/// Why no address is known to be blind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Shortfall {
+    /// The last router says nothing.
     Silent,
+    /// It cannot be told from one that a host has forged.
     Unbacked,
-    Filtered,
-    /// Only in the votes and saved estimates of release 0.1.0.
-    Disputed,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The part of a finding that does not depend on who surveys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Proof {
-    /// The last router, which passed the same-path check.
-    LastRouter(Beacon),
-    /// A gateway one hop past `parent`, whose router could not be given the same-path check. A host
-    /// with a routed block can fake this, so it does not count where `parent` is itself a last router.
-    Unbacked {
-        gateway: Beacon,
-        parent: Ipv4Addr,
-    },
-    /// The deepest proven router, with more of the path behind it.
-    Upstream(Beacon, Shortfall),
-    /// Named by the venue file. No survey finds one.
-    Landmark(Beacon),
-    /// No router lies between the surveyor and the target.
+    Blind(Blind),
+    /// Only a beacon stands in for the member.
+    Upstream(Shortfall),
+    /// The venue file names the beacon. No survey finds this.
+    Landmark,
+    /// No router lies between the surveyor and the member, for all that the surveyor can tell.
     OnLink,
     Nothing,
-    /// The gate of the target's town. A host could have forged or slowed what lies past it.
-    Gate {
-        gate: Beacon,
-        /// The router one hop on, which shows whether two members behind one gate are neighbours.
-        next: Option<Ipv4Addr>,
-    },
-    /// The way does not leave the surveyor's own town, and one surveyor alone can find no gate there.
-    InTown,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Finding {
-    pub proof: Proof,
-    /// The address that the anchor reports expired probes from. Peers that have the same share a probe.
+/// What spreads probes over routers, and informs operators. None of it moves a credit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hints {
+    /// The last router, and the hop before it. Each has another address on each way in.
     pub router: Option<Ipv4Addr>,
-    /// The hop before the anchor.
     pub parent: Option<Ipv4Addr>,
+    /// The length of the prefix that the blind addresses imply.
+    pub prefix_len: Option<u8>,
+    /// Hops answer past the router that swallows the blind address.
+    pub goes_on: bool,
+}
+
+/// One surveyor's result.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub proof: Proof,
+    /// The own address of the deepest router that answers ping and is proven not to be the last.
+    pub beacon: Option<Ipv4Addr>,
+    /// The member is so near the beacon that it can stand in for senders who come by any way.
+    pub is_close: bool,
+    pub hints: Hints,
+    /// The round trip from the deepest such router on to the last, or failing that to the member.
+    pub rest: Option<Micros>,
+}
+
+impl Claim {
+    pub fn bare(proof: Proof) -> Self {
+        Self { proof, beacon: None, is_close: false, hints: Hints::default(), rest: None }
+    }
+}
+
+/// What a sender goes by.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Finding {
+    pub proof: Proof,
+    /// An honest surveyor has named one of them, so the nearest is safe to credit.
+    pub beacons: SmallVec<[Ipv4Addr; 4]>,
+    /// The sender's own survey found one of the beacons.
+    pub is_own: bool,
+    pub hints: Hints,
+    pub rest: Option<Micros>,
 }
 
 impl Finding {
-    pub const fn bare(proof: Proof) -> Self {
-        Self { proof, router: None, parent: None }
+    pub fn bare(proof: Proof) -> Self {
+        Self { proof, beacons: SmallVec::new(), is_own: false, hints: Hints::default(), rest: None }
+    }
+
+    /// From a survey of the sender's own.
+    pub fn alone(claim: Claim) -> Self {
+        let Claim { proof, beacon, hints, rest, .. } = claim;
+        Self {
+            proof,
+            beacons: beacon.into_iter().filter(|_| proof != Proof::OnLink).collect(),
+            is_own: true,
+            hints,
+            rest,
+        }
+    }
+
+    pub fn blind(&self) -> Option<Blind> {
+        if let Proof::Blind(blind) = self.proof { Some(blind) } else { None }
+    }
+
+    pub fn proves_nothing(&self) -> bool {
+        self.beacons.is_empty() && !matches!(self.proof, Proof::Blind(_) | Proof::OnLink)
     }
 }
 
 impl Proof {
-    pub fn beacon(self) -> Option<Beacon> {
-        match self {
-            Self::LastRouter(beacon) | Self::Upstream(beacon, _) | Self::Landmark(beacon) => Some(beacon),
-            Self::Unbacked { gateway: beacon, .. } | Self::Gate { gate: beacon, .. } => Some(beacon),
-            Self::OnLink | Self::InTown | Self::Nothing => None,
-        }
-    }
-
     pub(crate) fn evidence(self) -> String {
         match self {
-            Self::LastRouter(beacon) => format!(
-                "{} is the last router's own address: the blind-address proof and the same-path check agree",
-                beacon.address
-            ),
-            Self::Unbacked { gateway, parent } => format!(
-                "gateway {} is one hop past {parent}, but its router could not be given the same-path check",
-                gateway.address
-            ),
-            Self::Gate { gate, .. } => format!(
-                "{} is the gate of its town; the rest earns credit only if the venue file vouches for it",
-                gate.address
-            ),
-            Self::Upstream(beacon, _) => format!("{} is the deepest proven router", beacon.address),
-            Self::Landmark(beacon) => format!("the venue file names {} as a landmark", beacon.address),
-            Self::InTown => {
-                "it is in this node's own town, where only a panel or the venue file earns it credit".into()
+            Self::Blind(Blind { address, .. }) => {
+                format!("no host can see a probe to {address}, and the anchor is the last hop to pass one on")
             }
+            Self::Upstream(_) => "the anchor is the deepest router that is proven to lead to another".into(),
+            Self::Landmark => "the venue file names the anchor as a landmark".into(),
             Self::OnLink => "no router lies in between".into(),
             Self::Nothing => "no router on the path could be proven".into(),
-        }
-    }
-
-    /// The cause, and what the peer can do about it.
-    pub(crate) fn late_because(self) -> Option<&'static str> {
-        match self {
-            Self::LastRouter(_) | Self::Landmark(_) | Self::Gate { .. } | Self::OnLink | Self::InTown => None,
-            Self::Upstream(_, Shortfall::Silent) => Some(
-                "no router answers past the anchor, so the rest of the path earns no credit; ask the \
-                 provider to let the gateway answer ping, or name a landmark in the venue file",
-            ),
-            Self::Unbacked { .. } | Self::Upstream(_, Shortfall::Unbacked) => Some(
-                "the hops past the anchor cannot be told from forged ones; pin the subnet's prefix or name \
-                 a landmark in the venue file",
-            ),
-            Self::Upstream(_, Shortfall::Filtered) => Some(
-                "a broadcast address is dropped before the last router; pin the subnet's prefix in the \
-                 venue file",
-            ),
-            Self::Upstream(_, Shortfall::Disputed) => Some(
-                "its panel agrees on no hop past the anchor; pin the subnet's prefix or name a landmark in \
-                 the venue file",
-            ),
-            Self::Nothing => Some(
-                "no distance can be proven; let ICMP through the firewall, or name a landmark in the venue file",
-            ),
         }
     }
 }

@@ -2,22 +2,21 @@
 
 use std::net::Ipv4Addr;
 
+use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::Finding;
-pub(crate) use crate::survey::MOST_HOPS;
-pub use crate::survey::{TownHop, Way};
+use crate::Claim;
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 /// As many as always fit in [`MAX_NOTE_BYTES`](crate::MAX_NOTE_BYTES).
-pub const MAX_VOTES: usize = 40;
+pub const MAX_VOTES: usize = 29;
 
-/// A panel member's finding for the addresses from `first` to `last`, which lie in one /24.
+/// A panel member's claim for the addresses from `first` to `last`, which lie in one /24.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vote {
     pub first: Ipv4Addr,
     pub last: Ipv4Addr,
-    pub finding: Finding,
+    pub claim: Claim,
 }
 
 impl Vote {
@@ -34,10 +33,8 @@ pub enum Note {
     Ask,
     /// Your copies have begun to arrive earlier or later than they did.
     Alarm,
-    /// From one member of a panel to the others: the towns that it passes on its way to this address.
-    Way { to: Ipv4Addr, way: Way },
-    /// The sender sits far past its gate, and so is served late. It only informs the operator.
-    PastGate,
+    /// My way to this member has shortened, so yours may have.
+    Prompt(NodeId),
 }
 
 impl Note {

@@ -205,7 +205,7 @@ impl Estimator for Prober {
             one_way_us: self.one_way(peer).map(|delay| delay.as_micros() as u64),
             anchor: self.peers.get(&peer).and_then(|peer| peer.timing).map(|timing| timing.from),
             evidence: "it answered, and nothing was checked".into(),
-            late_because: None,
+            ..Verdict::default()
         }
     }
 }

@@ -5,8 +5,8 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_distance::note::{MAX_VOTES, Note, TownHop, Vote};
-use evencast_distance::{Beacon, Estimator, Finding, Output, ProbeId, Proof, Readiness, Verdict};
+use evencast_distance::note::{MAX_VOTES, Note, Vote};
+use evencast_distance::{Blind, Claim, Door, Estimator, Output, ProbeId, Proof, Readiness, Verdict};
 use evencast_types::{Instant, NodeId, Roster};
 
 use crate::attack::Tactic;
@@ -49,10 +49,12 @@ impl FalseWitness {
     fn false_vote(&self, first: Ipv4Addr, last: Ipv4Addr) -> Vote {
         let network = &self.plot.network;
         let friend = network.host_at(first).and_then(|host| self.plot.stories.get(&NodeId(host.0 as u16)));
-        let proof = friend.map_or(Proof::Nothing, |story| {
-            Proof::LastRouter(Beacon { address: story.named_gateway(network).unwrap_or(first), echo: true })
+        let claim = friend.map_or(Claim::bare(Proof::Nothing), |story| {
+            let address = story.named_gateway(network).unwrap_or(first);
+            let proof = Proof::Blind(Blind { address, door: Door::Echo });
+            Claim { beacon: Some(address), is_close: true, ..Claim::bare(proof) }
         });
-        Vote { first, last, finding: Finding::bare(proof) }
+        Vote { first, last, claim }
     }
 
     /// A later word would replace what it said in the rush, so a colluder makes only one kind of lie.
@@ -65,23 +67,16 @@ impl FalseWitness {
         self.notes.extend(notes.iter().map(|note| Output::Note { to, bytes: note.encode() }));
     }
 
-    /// A third of the colluders say nothing on their panels, and the rest lie. Their ways miss the real
-    /// town, and have the member's own address for a gate.
+    /// A third of the colluders say nothing on their panels, and the rest lie.
     fn falsify(&self, note: &[u8]) -> Option<Vec<u8>> {
         let lie = match Note::decode(note) {
             Some(Note::Votes { fair, .. }) if self.rush().is_some() => {
                 return Some(Note::Votes { fair, votes: Vec::new() }.encode());
             }
-            Some(Note::Way { .. }) if self.rush().is_some() => return None,
             Some(Note::Votes { fair, votes }) => Note::Votes {
                 fair,
                 votes: votes.iter().map(|vote| self.false_vote(vote.first, vote.last)).collect(),
             },
-            Some(Note::Way { to, mut way }) => {
-                way.home.clear();
-                way.away = [TownHop { depth: 1, address: to, backed: true }].into_iter().collect();
-                Note::Way { to, way }
-            }
             _ => return Some(note.to_vec()),
         };
         (!self.node.0.is_multiple_of(3)).then(|| lie.encode())
@@ -104,7 +99,11 @@ impl FalseWitness {
             // Half say that they have finished, so that others spend more, and half that they never have.
             let standing = Note::Votes { fair: self.node.0.is_multiple_of(2), votes: Vec::new() };
             notes.extend([(to, Note::Alarm), (to, Note::Ask), (to, standing)]);
-            notes.extend(self.publisher.take().map(|publisher| (publisher, Note::Alarm)));
+            // Each round it says that the way to another member has shortened.
+            let prompt = Note::Prompt(ids[(round * 31 + self.node.index()) % ids.len()]);
+            let publisher = self.publisher.take();
+            notes.extend(publisher.into_iter().flat_map(|it| [(it, Note::Alarm), (it, Note::Prompt(to))]));
+            notes.push((to, prompt));
         }
         let for_others = notes.into_iter().filter(|(to, _)| *to != self.node);
         self.notes.extend(for_others.map(|(to, note)| Output::Note { to, bytes: note.encode() }));

@@ -5,12 +5,10 @@ use std::net::Ipv4Addr;
 use evencast_types::{NodeId, Roster};
 
 pub const PANEL_SIZE: usize = 32;
-/// Below this, too many voters sit beside the target to agree, so each member surveys alone.
-const FEWEST_MEMBERS: usize = 16;
 /// Up to this, each block has a panel of its own, which spreads the work. Above it blocks share panels,
 /// so that one note carries many votes.
 const SMALL_VENUE: usize = 256;
-pub(super) const COLLUDING_SHARE: f64 = 0.15;
+const COLLUDING_SHARE: f64 = 0.15;
 
 /// A /24: the unit that a panel is drawn for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,19 +56,20 @@ impl Draw {
         // A small venue has fewer panels to capture, and needs its quorums sooner.
         let risk = if ring.len() <= SMALL_VENUE { 1.2e-5 } else { 1e-6 };
         let members = ring.len();
-        // One to spare, since in a small venue one member is a large share.
-        let colluders = ((members as f64 * COLLUDING_SHARE).ceil() as usize + 1).min(members);
+        let colluders =
+            ((members as f64 * COLLUDING_SHARE).ceil() as usize).min(members.saturating_sub(2) / 2);
         let needed = std::array::from_fn(|asked| {
             fewest_to_include_an_honest_one(asked.min(members), colluders, members, risk)
         });
         Self { seed: *roster.seed(), ring, places, needed }
     }
 
-    pub fn has_panels(&self) -> bool {
-        self.ring.len() >= FEWEST_MEMBERS
+    /// Every member sits on every panel.
+    pub(crate) fn is_tiny(&self) -> bool {
+        self.ring.len() <= PANEL_SIZE
     }
 
-    pub fn is_small(&self) -> bool {
+    pub(crate) fn is_small(&self) -> bool {
         self.ring.len() <= SMALL_VENUE
     }
 
@@ -89,23 +88,14 @@ impl Draw {
         Panel { draw: self, start: self.ring.partition_point(|&(lot, _)| lot < point) }
     }
 
-    pub fn smallest_quorum(&self) -> usize {
+    pub(crate) fn smallest_quorum(&self) -> usize {
         (1..=PANEL_SIZE).find(|&asked| usize::from(self.needed[asked]) <= asked).unwrap_or(PANEL_SIZE)
     }
 
     /// Whether colluders are too unlikely to hold all of these ranks.
     pub(crate) fn is_quorum(&self, ranks: Ranks) -> bool {
-        self.is_quorum_without(ranks, 0)
-    }
-
-    /// The same, where the ranks in `unable` could not have agreed. Leaving them out raises the colluders'
-    /// share of the rest, so at most one is left out for every two that agree.
-    fn is_quorum_without(&self, ranks: Ranks, unable: Ranks) -> bool {
-        (1..=PANEL_SIZE).any(|leading| {
-            let count = |ranks: Ranks| (ranks << (PANEL_SIZE - leading)).count_ones() as usize;
-            let asked = leading - count(unable & !ranks).min(count(ranks) / 2);
-            count(ranks) >= self.needed[asked].into()
-        })
+        let count = |leading: usize| (ranks << (PANEL_SIZE - leading)).count_ones();
+        (1..=PANEL_SIZE).any(|leading| count(leading) >= self.needed[leading].into())
     }
 }
 
@@ -117,16 +107,7 @@ pub(crate) struct Panel<'a> {
 
 impl Panel<'_> {
     pub fn size(self) -> usize {
-        if self.draw.has_panels() { self.draw.ring.len().min(PANEL_SIZE) } else { 0 }
-    }
-
-    /// Where it starts on the ring.
-    pub fn start(self) -> usize {
-        self.start
-    }
-
-    pub fn is_quorum_without(self, ranks: Ranks, unable: Ranks) -> bool {
-        self.draw.is_quorum_without(ranks, unable)
+        self.draw.ring.len().min(PANEL_SIZE)
     }
 
     pub fn rank(self, id: NodeId) -> Option<usize> {

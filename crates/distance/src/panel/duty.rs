@@ -1,4 +1,4 @@
-//! The surveys that this node makes: for its panels, and for itself where a panel fails.
+//! The surveys that this node makes: for its panels, and for itself where a panel cannot settle a member.
 
 use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
@@ -6,40 +6,49 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rustc_hash::FxHashMap;
 
-use super::draw::{Block, COLLUDING_SHARE};
+use super::draw::{Block, PANEL_SIZE};
+use super::votes::SOONEST_CHASE;
 use super::{Event, Panels, Status};
+use crate::finding::Finding;
 use crate::note::Vote;
-use crate::prober::{Heard, Query};
-use crate::survey::{Exit, Inquiry, Limits, Outcome, Plan, Rigour, Scouts};
-use crate::{Finding, Proof};
+use crate::probe::{Heard, Query};
+use crate::survey::{Inquiry, Limits, Outcome, Plan};
+use crate::{Claim, Proof};
 
 const SURVEY_TIME: Duration = Duration::from_secs(1);
+/// With waits for rate limits and silent hops.
+const SLOWEST_SURVEY: Duration = Duration::from_secs(30);
 const TIME_TO_REFILL: Duration = Duration::from_secs(6);
-/// After a survey that proved nothing.
+/// After a survey that fell short, and twice as long each time.
 const RETRY: Duration = Duration::from_secs(20);
-/// Colluders are as many of this many drawn members once in 10,000 times.
-const ENOUGH_SCOUTS: usize = 13;
-const MOST_SCOUTS: usize = 28;
-/// Between two lone surveys anywhere in the venue, where panels have left many members to them.
-const LONE_GAP: Duration = Duration::from_millis(45);
-/// Long enough for a trace to hear from this node's own routers.
-const START_GAP: Duration = Duration::from_millis(30);
-const MOST_RUNNING: usize = 24;
+const MOST_RETRIES: u8 = 6;
+/// In a tiny venue every way passes the same few routers, so more at once would only wait for each other.
+const MOST_RUNNING: [usize; 2] = [24, 5];
 /// Panels survey again this often, in case a subnet has been renumbered or moved.
 const REVIEW: Duration = Duration::from_secs(3600);
 const REVIEWING_RANKS: usize = 20;
+/// On each side of a block, in order of address.
+const STRANGERS: usize = 2;
+
+/// How long one rank has for its surveys of `blocks` blocks. What limits it is the router before the
+/// last, which gets 4 to 15 probes from each survey and may lead to a few dozen blocks. The backbone's
+/// load grows with all of them.
+fn turn_for(blocks: usize) -> Duration {
+    let blocks = blocks as u32;
+    Duration::from_millis(300)
+        + Duration::from_millis(18) * blocks.min(60)
+        + Duration::from_millis(24) * (blocks.clamp(60, 180) - 60)
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Reason {
+enum Reason {
     Vote,
     Review,
     Alone,
-    /// Send the vote that was kept back, if it is still needed.
-    Speak,
-    /// Trace again a member whose panel found nothing.
-    Retrace,
+    /// Silence may have been a flood, or this node's own surveys using up a router's limit.
+    Retry,
 }
 
 struct Running {
@@ -54,15 +63,14 @@ pub(super) struct Duties {
     planned: BTreeSet<(Instant, Reason, Ipv4Addr)>,
     running: Vec<Running>,
     started: u32,
-    /// No survey starts before this.
-    paced_until: Instant,
+    retries: FxHashMap<Ipv4Addr, u8>,
+    most_running: usize,
     limits: Limits,
-    exit: Option<Exit>,
     cast: Vec<Vote>,
     unsent: Vec<Vote>,
     send_at: Instant,
     /// How long a vote may wait for others to share its note.
-    pub gathering: Duration,
+    gathering: Duration,
     review_at: Instant,
 }
 
@@ -72,9 +80,9 @@ impl Duties {
             planned: BTreeSet::new(),
             running: Vec::new(),
             started: 0,
-            paced_until: now,
+            retries: FxHashMap::default(),
+            most_running: MOST_RUNNING[0],
             limits: Limits::default(),
-            exit: None,
             cast: Vec::new(),
             unsent: Vec::new(),
             send_at: Instant::NEVER,
@@ -83,33 +91,30 @@ impl Duties {
         }
     }
 
-    pub fn cast_for(&self, address: Ipv4Addr) -> Option<Finding> {
-        self.cast.iter().rfind(|vote| vote.covers(address)).map(|vote| vote.finding)
+    pub fn cast_for(&self, address: Ipv4Addr) -> Option<Claim> {
+        self.cast.iter().rfind(|vote| vote.covers(address)).map(|vote| vote.claim)
     }
 
-    pub fn plan(&mut self, at: Instant, reason: Reason, from: Ipv4Addr) {
-        self.planned.insert((at, reason, from));
-    }
-
-    /// It is this node's answer if it is asked.
-    pub fn keep(&mut self, vote: Vote) {
-        self.forget(vote.first);
-        self.cast.push(vote);
-    }
-
-    /// The member has gone, or the venue says something new of it.
+    /// The member at `address` has left, or the venue file says something new of it.
     pub fn forget(&mut self, address: Ipv4Addr) {
         self.cast.retain(|vote| !vote.covers(address));
     }
 
-    pub fn has_lone_surveys(&self) -> bool {
-        let reasons = self.planned.iter().map(|it| it.1).chain(self.running.iter().map(|it| it.reason));
-        reasons.into_iter().any(|reason| reason == Reason::Alone)
+    fn next_start(&self) -> Instant {
+        self.planned
+            .first()
+            .filter(|_| self.running.len() < self.most_running)
+            .map_or(Instant::NEVER, |it| it.0)
     }
 
-    fn next_start(&self) -> Instant {
-        let first = self.planned.first().filter(|_| self.running.len() < MOST_RUNNING);
-        first.map_or(Instant::NEVER, |it| it.0.max(self.paced_until).max(self.limits.next_trace_at()))
+    fn is_busy_with(&self, block: Block, reason: Reason) -> bool {
+        let running = self.running.iter().map(|it| *it.inquiry.plan().target.ip());
+        let planned = self.planned.iter().filter(|it| it.1 == reason).map(|it| it.2);
+        running.chain(planned).any(|address| Block::of(address) == block)
+    }
+
+    pub fn is_surveying(&self) -> bool {
+        !self.running.is_empty()
     }
 
     pub fn poll_timeout(&self) -> Instant {
@@ -119,40 +124,78 @@ impl Duties {
 }
 
 impl Panels {
-    pub(super) fn plan_vote(
-        &mut self,
-        now: Instant,
-        reason: Reason,
-        block: Block,
-        rank: usize,
-        turn: Duration,
-    ) {
-        // The later ranks are needed only if some of the first fail, so they wait to hear.
-        let pause = if rank < self.draw.smallest_quorum() + 2 { Duration::ZERO } else { SURVEY_TIME };
-        let at = now + pause + turn.mul_f64(rank as f64 + self.rng.random::<f64>());
-        self.duties.plan(at, reason, block.first());
-        self.duties.gathering =
-            if self.draw.is_small() { Duration::ZERO } else { turn + Duration::from_secs(6) };
-    }
-
-    /// One surveyor cannot tell a remote member from a neighbour that plays the way out of town, and a liar
-    /// can make its own panel fail. So it seeks a gate alone only where there is no panel to ask.
-    pub(super) fn may_survey_alone(&self, id: NodeId) -> bool {
-        !self.needs_a_gate(id) || !self.draw.has_panels() || !self.are_most_up()
-    }
-
-    /// Everyone else may be about to make the same surveys, so they are spread over a time that grows
-    /// with the venue.
-    pub(super) fn plan_lone_surveys(&mut self, now: Instant, blocks: &[Block]) {
-        let each = if self.draw.has_panels() { 0.5 } else { 0.2 };
-        let crowd = if self.draw.has_panels() { self.peers_up } else { self.by_address.len() };
-        let spread = Duration::from_secs_f64(each * crowd as f64 * (1.0 + blocks.len() as f64 / 20.0));
-        let spread = spread.max(LONE_GAP * (crowd * (self.disputed + self.open.len())) as u32);
-        for &block in blocks {
-            if self.members_of(block).iter().any(|&(_, id)| self.may_survey_alone(id)) {
-                self.duties.plan(now + spread.mul_f64(self.rng.random()), Reason::Alone, block.first());
+    /// Ranks survey one after another, and each only if those before it have not made a quorum.
+    pub(super) fn open_blocks(&mut self, now: Instant, blocks: BTreeSet<Block>) {
+        if blocks.is_empty() {
+            return;
+        }
+        let (turn, ranks) = (turn_for(blocks.len()), self.by_address.len().min(PANEL_SIZE) as u32);
+        for block in blocks {
+            self.open.insert(block, now + turn * ranks + SLOWEST_SURVEY);
+            if let Some(rank) = self.draw.panel(block).rank(self.me) {
+                // The later ranks are needed only if some of the first fail, so they wait to hear.
+                let pause = if rank < self.draw.smallest_quorum() + 2 { Duration::ZERO } else { SURVEY_TIME };
+                // A tiny venue's subnets may all lie in one block, so its ranks begin at different members.
+                let firsts = if self.draw.is_tiny() { self.members_of(block).len() } else { 1 };
+                for nth in 0..firsts {
+                    let rank = (rank + nth * (self.draw.smallest_quorum() + 1)) % ranks as usize;
+                    let at = now + pause + turn.mul_f64(rank as f64 + self.rng.random::<f64>());
+                    self.duties.planned.insert((at, Reason::Vote, self.members_of(block)[nth].0));
+                }
             }
         }
+        self.duties.most_running = MOST_RUNNING[usize::from(self.draw.is_tiny())];
+        self.duties.limits.is_crowded = !self.draw.is_small();
+        self.duties.gathering = if self.draw.is_small() { Duration::ZERO } else { turn + TIME_TO_REFILL };
+        self.chase_gap = (turn * 2).max(SOONEST_CHASE);
+        self.chase_at = self.chase_at.min(now + turn * 12 + TIME_TO_REFILL);
+    }
+
+    /// Credits the member by this node's own survey, and no further than the beacons that its panel has `named`.
+    pub(super) fn survey_alone(
+        &mut self,
+        now: Instant,
+        address: Ipv4Addr,
+        id: NodeId,
+        named: Option<Finding>,
+    ) {
+        if id == self.me {
+            return;
+        }
+        self.unsure.insert(id, named);
+        let is_planned = !self.awaited.insert(id);
+        if let Some(claim) = self.duties.cast_for(address).filter(|it| it.proof != Proof::Nothing) {
+            self.go_by(id, claim);
+        } else if !is_planned && !self.duties.is_busy_with(Block::of(address), Reason::Alone) {
+            let at = now + self.crowd_time().mul_f64(self.rng.random());
+            self.duties.planned.insert((at, Reason::Alone, Block::of(address).first()));
+        }
+    }
+
+    /// Everyone else may be about to make the same surveys, so they are spread over a time that grows with the venue.
+    fn crowd_time(&self) -> Duration {
+        Duration::from_millis(300).mul_f64(self.peers_up as f64 * (1.0 + self.awaited.len() as f64 / 40.0))
+    }
+
+    fn go_by(&mut self, id: NodeId, claim: Claim) {
+        let Some(named) = self.unsure.get(&id).cloned() else { return };
+        self.awaited.remove(&id);
+        let mut finding = Finding::alone(claim);
+        if let Some(named) = named {
+            // Beacons that are close need no help from a survey that went wrong.
+            if self.status(id) == Status::Placed && !claim.is_close && claim.hints.parent.is_some() {
+                return;
+            }
+            finding = Finding { is_own: true, ..named };
+            match claim.beacon {
+                Some(own) if !finding.beacons.contains(&own) => finding.beacons.push(own),
+                Some(_) => {}
+                // The member is behind this node's own router.
+                None if claim.hints.parent.is_none() => finding = Finding::alone(claim),
+                None => return,
+            }
+        }
+        self.accept(id, finding, self.status(id).max(Status::Proven));
     }
 
     pub(super) fn do_duties(&mut self, now: Instant) {
@@ -162,22 +205,17 @@ impl Panels {
         while self.duties.next_start() <= now
             && let Some((_, reason, from)) = self.duties.planned.pop_first()
         {
-            match reason {
-                Reason::Speak => self.speak(now, from),
-                Reason::Retrace => self.retrace(now, from),
-                _ => self.start(now, reason, from, None),
-            }
+            self.start(now, reason, from, None);
         }
         while let Some(index) = self.duties.running.iter().position(|running| running.wake <= now) {
             self.advance(now, index);
         }
-        let all_done = || {
-            self.duties.running.is_empty()
-                && self.duties.next_start() > self.duties.send_at
-                && !self.awaits_a_ruling()
-        };
-        if !self.duties.unsent.is_empty() && (now >= self.duties.send_at || all_done()) {
-            let duties = &mut self.duties;
+        let duties = &mut self.duties;
+        if duties.running.is_empty() && duties.next_start() > now + SLOWEST_SURVEY {
+            duties.limits.rest();
+        }
+        let all_done = duties.running.is_empty() && duties.next_start() > duties.send_at;
+        if !duties.unsent.is_empty() && (all_done || now >= duties.send_at) {
             duties.send_at = Instant::NEVER;
             let (votes, roster) = (std::mem::take(&mut duties.unsent), self.roster.clone());
             self.send_votes(roster.ids(), &votes);
@@ -186,7 +224,7 @@ impl Panels {
 
     fn plan_review(&mut self, now: Instant) {
         self.duties.review_at = now + REVIEW;
-        self.inquests.retain(|id, _| self.seats[id.index()].status < Status::Placed);
+        self.duties.retries.clear();
         for &(block, _) in self.sittings.iter().filter(|&&(_, rank)| rank < REVIEWING_RANKS) {
             self.duties.planned.insert((
                 now + REVIEW.mul_f64(self.rng.random()),
@@ -194,80 +232,59 @@ impl Panels {
                 block.first(),
             ));
         }
-        if !self.draw.has_panels() {
-            let blocks: BTreeSet<_> =
-                self.by_address.iter().map(|&(address, _)| Block::of(address)).collect();
-            for block in blocks {
-                self.duties.planned.insert((
-                    now + REVIEW.mul_f64(self.rng.random()),
-                    Reason::Review,
-                    block.first(),
-                ));
-            }
-        }
         self.duties.cast.retain(|vote| self.sittings.iter().any(|it| it.0 == Block::of(vote.first)));
     }
 
-    pub(super) fn start(&mut self, now: Instant, reason: Reason, from: Ipv4Addr, earlier: Option<Inquiry>) {
-        let needs_one = |&&(address, id): &&(Ipv4Addr, NodeId)| {
-            let status = self.seats[id.index()].status;
-            id != self.me
-                && !(reason < Reason::Alone && self.is_traced_by_panel(id) && self.has_traced(id))
-                && match reason {
-                    Reason::Vote => status < Status::Placed && self.duties.cast_for(address).is_none(),
-                    Reason::Review => status < Status::Given,
-                    Reason::Speak => false,
-                    Reason::Retrace => address == from,
-                    Reason::Alone if !self.may_survey_alone(id) => false,
-                    Reason::Alone => {
-                        status < Status::Proven
-                            || self.finding(id).is_some_and(|it| it.0.proof == Proof::Nothing)
-                    }
-                }
+    fn start(&mut self, now: Instant, reason: Reason, from: Ipv4Addr, earlier: Option<Inquiry>) {
+        let needs_one = |&&(address, id): &&(Ipv4Addr, NodeId)| match reason {
+            _ if id == self.me
+                || self.duties.running.iter().any(|it| *it.inquiry.plan().target.ip() == address) =>
+            {
+                false
+            }
+            Reason::Vote if self.draw.is_tiny() && address != from => false,
+            Reason::Retry => address == from && self.finding(id).is_none_or(|it| it.0.blind().is_none()),
+            _ if self.awaited.contains(&id) => true,
+            Reason::Vote => self.status(id) < Status::Placed && self.duties.cast_for(address).is_none(),
+            Reason::Review => self.status(id) < Status::Given,
+            Reason::Alone => false,
         };
-        let members = &self.by_address[self.members_in(from, Block::of(from).last())];
+        let place = self.members_in(from, Block::of(from).last());
+        let members = &self.by_address[place.clone()];
         let Some(&(address, id)) = members.iter().find(needs_one) else { return };
-        let neighbour = members.iter().map(|it| it.0).find(|&other| other > address);
-        let scouts = self.scouts(id);
         let (Some(member), Some(me)) = (self.roster.member(id), self.roster.member(self.me)) else { return };
-        let alone = reason == Reason::Alone || !self.draw.has_panels();
+        let elsewhere = |entries: &mut dyn Iterator<Item = &(Ipv4Addr, NodeId)>| {
+            let mut others: Vec<_> = entries.take(256).map(|it| it.0).collect();
+            others.dedup_by_key(|it| Block::of(*it));
+            others.into_iter().filter(|it| Block::of(*it) != Block::of(from)).take(STRANGERS)
+        };
+        let (below, above) = self.by_address.split_at(place.start);
+        let mut strangers: Vec<_> =
+            elsewhere(&mut below.iter().rev()).chain(elsewhere(&mut above.iter())).collect();
+        strangers.sort_by_key(|it| it.to_bits() ^ address.to_bits());
         let plan = Plan {
             target: member.address,
-            rigour: match alone {
-                true => Rigour::Alone,
-                false if self.is_traced_by_panel(id) => Rigour::Way,
-                false => Rigour::Vote,
-            },
+            is_thorough: reason == Reason::Alone || self.draw.is_tiny(),
             source: *me.address.ip(),
             claimed_gateway: member.gateway,
-            pinned: self.pinned_subnet(id),
-            neighbour,
+            pinned: self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.trunc()),
+            neighbour: members.iter().map(|it| it.0).find(|&other| other > address),
+            strangers,
             dice: self.rng.random(),
-            scouts,
-            is_small_venue: self.draw.is_small(),
             defences: self.defences,
         };
-        (self.duties.started, self.duties.paced_until) = (self.duties.started + 1, now + START_GAP);
+        self.duties.started += 1;
         let mut inquiry = Inquiry::new(plan, now);
         earlier.into_iter().for_each(|earlier| inquiry.inherit(earlier));
+        self.duties.limits.forget_old(now);
         self.duties.running.push(Running { id: self.duties.started, reason, inquiry, wake: now });
-    }
-
-    fn scouts(&mut self, target: NodeId) -> Scouts {
-        let drawn = self.roster.ids().choose_multiple(&mut self.rng, MOST_SCOUTS + 2);
-        let others = drawn.filter(|&&id| id != target && id != self.me).take(MOST_SCOUTS);
-        let members = others.filter_map(|&id| Some(self.roster.member(id)?.address)).collect();
-        let colluders = (self.by_address.len() as f64 * COLLUDING_SHARE) as usize;
-        Scouts { members, enough: colluders.min(ENOUGH_SCOUTS) }
     }
 
     /// A probe that was no survey's has been answered, which may have spent the same rate limit.
     pub fn handle_other_reply(&mut self, now: Instant, heard: Heard) {
-        if let Some(depth) = heard
-            .depth
-            .filter(|_| self.duties.next_start() < now + TIME_TO_REFILL || !self.duties.running.is_empty())
-        {
-            self.duties.limits.spend(heard.from, depth, now);
+        let is_surveying = self.duties.next_start() < now + TIME_TO_REFILL || !self.duties.running.is_empty();
+        if is_surveying && heard.depth.is_some() {
+            self.duties.limits.spend(heard.from, now);
         }
     }
 
@@ -282,63 +299,56 @@ impl Panels {
         let running = &mut self.duties.running[index];
         let survey = running.id;
         let send = |query, patience| self.events.push_back(Event::Probe { survey, query, patience });
-        running.inquiry.exit = self.duties.exit;
-        let outcome = running.inquiry.advance(now, &self.duties.limits, send);
-        self.duties.exit = running.inquiry.exit;
-        match outcome {
+        match running.inquiry.advance(now, &mut self.duties.limits, send) {
             None => running.wake = running.inquiry.poll_timeout(),
             Some(outcome) => {
                 let Running { reason, inquiry, .. } = self.duties.running.swap_remove(index);
-                let last = outcome.last;
-                self.finish(now, inquiry.plan(), outcome);
-                if last < Block::of(last).last() {
-                    self.start(now, reason, Ipv4Addr::from_bits(last.to_bits() + 1), Some(inquiry));
+                self.finish(now, *inquiry.plan().target.ip(), outcome);
+                if outcome.last < Block::of(outcome.last).last() {
+                    self.start(now, reason, Ipv4Addr::from_bits(outcome.last.to_bits() + 1), Some(inquiry));
                 }
             }
         }
     }
 
-    fn finish(&mut self, now: Instant, plan: &Plan, outcome: Outcome) {
-        let vote = Vote { first: *plan.target.ip(), last: outcome.last, finding: outcome.finding };
-        if let Some(way) = outcome.way {
-            self.share_way(now, vote.first, way);
-        }
-        if plan.rigour == Rigour::Alone {
-            if vote.finding.proof == Proof::Nothing {
-                let wait = RETRY + Duration::from_millis(500) * self.peers_up as u32;
-                self.duties.planned.insert((now + wait, Reason::Alone, vote.first));
-            }
-            for index in self.members_in(vote.first, vote.last) {
-                let id = self.by_address[index].1;
-                if !self.draw.has_panels() {
-                    self.send_votes(&[id], &[vote]);
-                }
-                if self.seats[id.index()].status != Status::Given {
-                    self.accept(id, vote.finding, Status::Placed);
-                }
+    fn finish(&mut self, now: Instant, first: Ipv4Addr, Outcome { claim, last, .. }: Outcome) {
+        let (vote, block) = (Vote { first, last, claim }, Block::of(first));
+        let covered = self.by_address[self.members_in(first, last)].to_vec();
+        if self.draw.panel(block).rank(self.me).is_some() {
+            self.duties.cast.retain(|earlier| earlier.first != first);
+            self.duties.cast.push(vote);
+            if covered.iter().any(|it| self.is_news(it.1, &claim)) {
+                self.knows_something = true;
+                self.duties.unsent.push(vote);
+                self.duties.send_at = self.duties.send_at.min(now + self.duties.gathering);
+                self.handle_vote(now, self.me, vote);
             }
         }
-        if plan.rigour == Rigour::Vote {
-            self.cast(now, vote);
+        if matches!(claim.proof, Proof::Upstream(_) | Proof::Nothing)
+            && (!claim.is_close || self.draw.is_tiny())
+        {
+            let tries = self.duties.retries.entry(first).or_default();
+            *tries = tries.saturating_add(1);
+            let wait =
+                RETRY.mul_f64(self.rng.random_range(0.5..1.5)) * if self.draw.is_tiny() { 1 } else { 6 };
+            self.duties.planned.extend(
+                (*tries < MOST_RETRIES).then(|| (now + wait * (1 << *tries) / 2, Reason::Retry, first)),
+            );
         }
-    }
-
-    fn speak(&mut self, now: Instant, address: Ipv4Addr) {
-        if let Some(finding) = self.duties.cast_for(address) {
-            self.cast(now, Vote { first: address, last: address, finding });
-        }
-    }
-
-    /// Tells everyone, unless that is what they have already been told.
-    pub(super) fn cast(&mut self, now: Instant, vote: Vote) {
-        let covered = &self.by_address[self.members_in(vote.first, vote.last)];
-        let agrees = |it: Finding| (it.proof, it.router) == (vote.finding.proof, vote.finding.router);
-        if covered.iter().any(|&(_, id)| !self.finding(id).is_some_and(|(it, _)| agrees(it))) {
-            self.duties.keep(vote);
-            self.knows_something = true;
-            self.duties.unsent.push(vote);
-            self.duties.send_at = self.duties.send_at.min(now + self.duties.gathering);
-            self.handle_vote(now, self.me, vote);
+        for &(_, id) in &covered {
+            match claim.proof {
+                // A member that says it is on this node's link can only make itself late, and needs no panel.
+                Proof::OnLink
+                    if self.status(id) == Status::Open && id != self.me && claim.beacon.is_none() =>
+                {
+                    self.accept(id, Finding::alone(claim), Status::Proven);
+                }
+                Proof::Nothing if self.awaited.contains(&id) => {
+                    self.duties.planned.insert((now + RETRY + self.crowd_time(), Reason::Alone, first));
+                }
+                Proof::Nothing => {}
+                _ => self.go_by(id, claim),
+            }
         }
     }
 }

@@ -7,19 +7,25 @@ use std::time::Duration;
 use evencast_types::Instant;
 
 use super::limits::{Limits, REFILL};
-use crate::packet::ReplyKind;
-use crate::prober::{Heard, Query};
+use crate::Ttl;
+use crate::probe::packet::ReplyKind;
+use crate::probe::{Heard, Query};
 
 /// Between two of a survey's probes, so that a router meets them in order.
 const GAP: Duration = Duration::from_millis(3);
 /// A probe sent this long after another arrives after it, whichever ECMP branches they take, and yet
 /// seldom after the router has earned a new token.
-const JUST_AFTER: RangeInclusive<Duration> = Duration::from_millis(8)..=Duration::from_millis(40);
+const JUST_AFTER: RangeInclusive<Duration> = Duration::from_millis(8)..=Duration::from_millis(50);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(1);
-const QUIET_TRIES: u8 = 2;
-/// A router that has answered before and now answers nothing is given longer.
-const QUIET_TRIES_IF_KNOWN: u8 = 5;
-const MOST_TRIES: u8 = 20;
+/// The next hop may be an ocean farther than any heard so far.
+const OCEAN: Duration = Duration::from_millis(350);
+/// Tries before silence is believed. Where the router is not known, others may have used up its limit.
+const TRIES_IF_KNOWN: u8 = 2;
+const TRIES: u8 = 3;
+/// How often a silent probe is sent with a control behind it.
+const WITNESSED_TRIES: u8 = 3;
+/// Marks the repeats of a query that serve as controls, or go before one.
+const CONTROL: u8 = 128;
 
 /// The answer is not in yet. Its probe has been asked for.
 #[derive(Clone, Copy, Debug)]
@@ -29,14 +35,22 @@ pub(super) type Known<T> = Result<T, Pending>;
 
 #[derive(Clone, Copy)]
 enum State {
-    Wanted { not_before: Instant },
-    Flying,
+    Wanted {
+        not_before: Instant,
+    },
+    /// With the router whose token was spent on it.
+    Flying(Option<Ipv4Addr>),
     Done(Option<Heard>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
     Asked,
+    /// One try is enough, until it is asked in earnest.
+    Glanced,
+    /// It is sent once, with a control just behind it.
+    Witnessed,
+    /// The target's own flow, which the router is known to answer. That shows whether it could.
     Control,
 }
 
@@ -46,26 +60,17 @@ struct Entry {
     state: State,
     sent: Instant,
     tries: u8,
-    /// Tries that went unanswered when no rate limit was in sight.
-    quiet_tries: u8,
-    overtaken: bool,
-}
-
-impl Entry {
-    fn new(query: Query, role: Role) -> Self {
-        let state = State::Wanted { not_before: Instant::ZERO };
-        Self { query, role, state, sent: Instant::ZERO, tries: 0, quiet_tries: 0, overtaken: false }
-    }
+    /// It went unanswered, and a probe sent just after it did not.
+    is_overtaken: bool,
 }
 
 pub(super) struct Evidence {
     target: SocketAddrV4,
     entries: Vec<Entry>,
-    serial: u32,
+    sent: u32,
     longest_rtt: Option<Duration>,
-    /// A bit for each depth.
-    owed_controls: u128,
     gap_ends: Instant,
+    is_mended: bool,
 }
 
 impl Evidence {
@@ -73,27 +78,52 @@ impl Evidence {
         Self {
             target,
             entries: Vec::new(),
-            serial: 0,
+            sent: 0,
             longest_rtt: None,
-            owed_controls: 0,
             gap_ends: Instant::ZERO,
+            is_mended: false,
         }
     }
 
-    /// Keeps what a survey of a neighbouring address has just learned, since most candidates are the same.
+    /// Keeps what a survey of a neighbouring address has just learned, silences and all.
     pub fn inherit(&mut self, earlier: Self) {
-        let is_settled = |entry: &Entry| entry.role == Role::Asked && matches!(entry.state, State::Done(_));
+        let is_settled = |entry: &Entry| entry.role != Role::Control && matches!(entry.state, State::Done(_));
         self.entries = earlier.entries.into_iter().filter(is_settled).collect();
     }
 
-    /// The reply to `query`, or `None` for a silence that no rate limit explains.
+    /// The reply to `query`, or `None` for a silence that this node's own probes do not explain.
     pub fn get(&mut self, query: Query) -> Known<Option<Heard>> {
-        match self.entries.iter().find(|entry| entry.query == query).map(|entry| entry.state) {
-            Some(State::Done(heard)) => return Ok(heard),
-            Some(_) => {}
-            None => self.entries.push(Entry::new(query, Role::Asked)),
+        self.ask(query, Role::Asked)
+    }
+
+    /// The same after one try, for where silence is expected.
+    pub fn glance(&mut self, query: Query) -> Known<Option<Heard>> {
+        self.ask(query, Role::Glanced)
+    }
+
+    fn ask(&mut self, query: Query, role: Role) -> Known<Option<Heard>> {
+        let Some(entry) = self.entries.iter_mut().find(|entry| entry.query == query) else {
+            self.want(query, role, Instant::ZERO);
+            return Err(Pending);
+        };
+        if (entry.role, role) == (Role::Glanced, Role::Asked) {
+            entry.role = role;
+            if matches!(entry.state, State::Done(None)) {
+                entry.state = State::Wanted { not_before: Instant::ZERO };
+            }
         }
-        Err(Pending)
+        if let State::Done(heard) = entry.state { Ok(heard) } else { Err(Pending) }
+    }
+
+    fn want(&mut self, query: Query, role: Role, not_before: Instant) {
+        self.entries.push(Entry {
+            query,
+            role,
+            state: State::Wanted { not_before },
+            sent: Instant::ZERO,
+            tries: 0,
+            is_overtaken: false,
+        });
     }
 
     /// What has been heard for `query`, without asking.
@@ -104,116 +134,129 @@ impl Evidence {
         }
     }
 
-    /// `query` went unanswered although the router provably had the budget, so no flood can be the cause.
-    pub fn is_surely_silent(&self, query: Query) -> bool {
-        self.entries.iter().any(|entry| entry.query == query && entry.overtaken)
+    /// `query` goes unanswered although the router at its TTL has the budget, so no flood can be the cause.
+    pub fn is_swallowed(&mut self, query: Query) -> Known<bool> {
+        if self.peek(query).is_some() || self.known_hop(query.ttl).is_none() {
+            return Ok(false);
+        }
+        for repeat in (CONTROL..).take(WITNESSED_TRIES.into()).map(|repeat| query.repeated(repeat)) {
+            if let Some(heard) = self.ask(repeat, Role::Witnessed)? {
+                // The silence was a loss, and what was made of it is wrong.
+                let lost = self
+                    .entries
+                    .iter_mut()
+                    .find(|it| it.query == query && matches!(it.state, State::Done(None)));
+                let Some(lost) = lost else { break };
+                (lost.state, self.is_mended) = (State::Done(Some(heard)), true);
+                return Err(Pending);
+            }
+            if self.entries.iter().any(|it| it.query == repeat && it.is_overtaken) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
-    pub fn known_hop(&self, ttl: u8) -> Option<Ipv4Addr> {
-        self.peek(Query::udp(self.target, ttl)).filter(Heard::expired).map(|heard| heard.from)
+    pub fn known_hop(&self, ttl: Ttl) -> Option<Ipv4Addr> {
+        self.peek(Query::udp(self.target).at(ttl)).filter(Heard::expired).map(|heard| heard.from)
     }
 
     pub fn probes_sent(&self) -> u32 {
-        self.serial
+        self.sent
+    }
+
+    /// Fills in what other surveys have heard. True if there is anything new to reason from.
+    pub fn recall(&mut self, now: Instant, limits: &Limits) -> bool {
+        let wanted = self
+            .entries
+            .iter_mut()
+            .filter(|it| it.role != Role::Control && matches!(it.state, State::Wanted { .. }));
+        let known = wanted.filter_map(|entry| Some((limits.recall(now, entry.query)?, entry)));
+        known
+            .map(|(heard, entry)| (entry.state, entry.is_overtaken) = (State::Done(heard), heard.is_none()))
+            .count()
+            > 0
+            || std::mem::take(&mut self.is_mended)
     }
 
     /// The next probe to send, and how long to wait for its reply.
-    pub fn poll_query(&mut self, now: Instant, limits: &Limits) -> Option<(Query, Duration)> {
-        if now < self.gap_ends {
-            return None;
-        }
-        let index = self.next_due(now, limits).or_else(|| self.add_control(now))?;
-        let Entry { query, tries, role, .. } = self.entries[index];
-        if tries > 1 && role == Role::Asked && self.known_hop(query.ttl).is_some() {
-            self.owed_controls |= 1 << query.ttl;
-        }
-        (self.serial, self.gap_ends) = (self.serial + 1, now + GAP);
+    pub fn poll_query(&mut self, now: Instant, limits: &mut Limits) -> Option<(Query, Duration)> {
+        let is_due = |it: &Entry| matches!(it.state, State::Wanted { not_before } if not_before <= now);
+        let is_control = |it: &Entry| it.role == Role::Control && matches!(it.state, State::Wanted { .. });
+        let control_at =
+            |entries: &[Entry], ttl| entries.iter().position(|it| is_control(it) && it.query.ttl == ttl);
+        let (index, router) = loop {
+            let control = self.entries.iter().position(|it| is_due(it) && is_control(it));
+            let index = control.or(self.entries.iter().position(is_due)).filter(|_| now >= self.gap_ends)?;
+            let Entry { query, role, .. } = self.entries[index];
+            // One control serves a few probes, which are expected to be silent and so to spend nothing.
+            let is_free = role == Role::Control
+                || (role == Role::Witnessed && control_at(&self.entries, query.ttl).is_some());
+            let router = self.known_hop(query.ttl).filter(|_| !is_free || role == Role::Control);
+            match router.map(|it| limits.token_at(it)).filter(|&at| at > now && !is_free) {
+                Some(not_before) => self.entries[index].state = State::Wanted { not_before },
+                None => break (index, router),
+            }
+        };
+        router.into_iter().for_each(|router| limits.spend(router, now));
+        (self.sent, self.gap_ends) = (self.sent + 1, now + GAP);
         let entry = &mut self.entries[index];
-        (entry.state, entry.sent, entry.tries) = (State::Flying, now, tries + 1);
-        // The next hop may be an ocean farther than any heard so far.
-        let patience = self.longest_rtt.map_or(LONGEST_PATIENCE, |rtt| rtt + Duration::from_millis(350));
-        Some((query, if tries == 0 { patience.min(LONGEST_PATIENCE) } else { LONGEST_PATIENCE }))
-    }
-
-    fn next_due(&mut self, now: Instant, limits: &Limits) -> Option<usize> {
-        let is_due = |state| matches!(state, State::Wanted { not_before } if not_before <= now);
-        loop {
-            let index = self.entries.iter().position(|entry| is_due(entry.state))?;
-            let depth = self.entries[index].query.ttl;
-            // Waiting for as many tokens as there are probes takes no longer, and wastes none.
-            let is_wanted = |it: &&Entry| it.query.ttl == depth && matches!(it.state, State::Wanted { .. });
-            let more = REFILL * (self.entries.iter().filter(is_wanted).count().min(4) as u32 - 1);
-            let ready_at = self.known_hop(depth).map(|router| limits.token_at(Some(router), depth) + more);
-            match ready_at.filter(|&at| at > now) {
-                Some(not_before) => self.postpone(depth, not_before),
-                None => return Some(index),
-            }
+        (entry.state, entry.sent, entry.tries) = (State::Flying(router), now, entry.tries + 1);
+        let (query, role) = (entry.query, entry.role);
+        if role == Role::Witnessed && router.is_some() {
+            let control = Query::udp(self.target).at(query.ttl).repeated(CONTROL | self.sent as u8);
+            self.want(control, Role::Control, now + GAP * 10);
         }
-    }
-
-    fn postpone(&mut self, depth: u8, until: Instant) {
-        for entry in self.entries.iter_mut().filter(|entry| entry.query.ttl == depth) {
-            if let State::Wanted { not_before } = &mut entry.state {
-                *not_before = until.max(*not_before);
-            }
-        }
-    }
-
-    /// Retries are followed by a probe that the router is known to answer, which shows if it could.
-    fn add_control(&mut self, now: Instant) -> Option<usize> {
-        let depth = self.owed_controls.checked_ilog2().filter(|_| now >= self.control_at())?;
-        self.owed_controls &= !(1 << depth);
-        let repeat = 128 | self.serial as u8;
-        self.entries.push(Entry::new(Query::udp(self.target, depth as u8).repeated(repeat), Role::Control));
-        Some(self.entries.len() - 1)
+        Some((query, self.longest_rtt.map_or(LONGEST_PATIENCE, |rtt| (rtt + OCEAN).min(LONGEST_PATIENCE))))
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        let due = |entry: &Entry| match entry.state {
-            State::Wanted { not_before } => Some(not_before),
-            _ => None,
+        let due = |entry: &Entry| {
+            if let State::Wanted { not_before } = entry.state { Some(not_before) } else { None }
         };
-        let control_at = (self.owed_controls != 0).then(|| self.control_at());
-        self.entries.iter().filter_map(due).chain(control_at).min().map(|at| at.max(self.gap_ends))
-    }
-
-    fn control_at(&self) -> Instant {
-        self.gap_ends + *JUST_AFTER.start()
+        self.entries.iter().filter_map(due).min().map(|at| at.max(self.gap_ends))
     }
 
     pub fn record(&mut self, now: Instant, query: Query, heard: Option<Heard>, limits: &mut Limits) {
-        let Some(index) = self.entries.iter().rposition(|entry| entry.query == query) else { return };
-        if let Some(heard) = heard {
-            let rtt = Duration::from_micros(heard.rtt_us as u64);
-            self.longest_rtt = self.longest_rtt.max(Some(rtt));
-            if heard.kind != ReplyKind::Echo {
-                limits.spend(heard.from, heard.depth.unwrap_or(query.ttl), now - rtt);
-            }
-            self.entries[index].state = State::Done(Some(heard));
-            return;
-        }
-        let overtaken = self.was_overtaken(&self.entries[index]);
-        let router = self.known_hop(query.ttl);
-        // One token to spare, in case another program has drawn on the same limit.
-        let had_budget = limits.token_at(router, query.ttl) + REFILL <= self.entries[index].sent;
+        let is_its = |entry: &Entry| entry.query == query && matches!(entry.state, State::Flying(_));
+        let Some(index) = self.entries.iter().position(is_its) else { return };
         let entry = &mut self.entries[index];
-        entry.overtaken = overtaken;
-        entry.quiet_tries += u8::from(had_budget);
-        let enough = if router.is_some() { QUIET_TRIES_IF_KNOWN } else { QUIET_TRIES };
-        let is_over = entry.role == Role::Control || entry.quiet_tries >= enough || entry.tries >= MOST_TRIES;
-        entry.state = match overtaken || is_over {
-            true => State::Done(None),
-            false => State::Wanted { not_before: entry.sent + REFILL },
+        let State::Flying(expected) = entry.state else { return };
+        let spender = heard.filter(|it| it.kind != ReplyKind::Echo).map(|it| it.from);
+        // A router that answers for one of its other addresses spends the same token.
+        let is_expected =
+            spender.is_some() && (spender == expected || heard.is_some_and(|it| it.depth == Some(query.ttl)));
+        // A reply that was lost on its way back has been paid for.
+        let may_be_lost = heard.is_none() && matches!(entry.role, Role::Asked | Role::Control);
+        if (!is_expected && !may_be_lost) || expected.is_none() {
+            expected.into_iter().for_each(|router| limits.refund(router));
+            spender.into_iter().for_each(|router| limits.spend(router, entry.sent));
+        }
+        let tries = if expected.is_some() { TRIES_IF_KNOWN } else { TRIES };
+        entry.state = match heard {
+            None if entry.role == Role::Asked && entry.tries < tries => {
+                State::Wanted { not_before: entry.sent + if expected.is_some() { GAP } else { REFILL } }
+            }
+            heard => State::Done(heard),
         };
+        if let Some(heard) = heard {
+            self.longest_rtt = self.longest_rtt.max(Some(heard.rtt.whole()));
+        }
+        let is_overtaken = heard.is_none()
+            && self.entries[index].role == Role::Witnessed
+            && self.was_overtaken(&self.entries[index]);
+        self.entries[index].is_overtaken = is_overtaken;
+        if heard.is_some() || is_overtaken {
+            limits.remember(now, query, heard);
+        }
     }
 
     /// The router at this depth answered a probe sent just after this one, so it was not out of budget.
     fn was_overtaken(&self, silent: &Entry) -> bool {
-        let Some(router) = self.known_hop(silent.query.ttl) else { return false };
         self.entries.iter().any(|entry| {
             entry.query.ttl == silent.query.ttl
                 && JUST_AFTER.contains(&(entry.sent - silent.sent))
-                && matches!(entry.state, State::Done(Some(heard)) if heard.expired() && heard.from == router)
+                && matches!(entry.state, State::Done(Some(heard)) if Some(heard.from) == self.known_hop(entry.query.ttl))
         })
     }
 }

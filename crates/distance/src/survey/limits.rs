@@ -1,46 +1,62 @@
-//! What this node's surveys have spent of each router's rate limit, taken to be Linux's.
+//! What a node's surveys share: the replies that they have had, and what they have spent of each router's
+//! rate limit, taken to be Linux's.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::Instant;
+use rustc_hash::FxHashMap;
+
+use crate::probe::{Heard, Query};
 
 /// A Linux router earns one more error for each prober in a second, and keeps up to six.
 pub(super) const REFILL: Duration = Duration::from_millis(1020);
-const BURST: u32 = 6;
+/// Some are left for the first probe to a hop, whose router is not known yet.
+const BURSTS: [u32; 2] = [4, 2];
+const REMEMBERED: Duration = Duration::from_secs(90);
 
-struct Bucket {
-    router: Ipv4Addr,
-    depth: u8,
-    full_at: Instant,
-}
-
-/// Surveys share one, since they may share routers.
 #[derive(Default)]
 pub(crate) struct Limits {
-    buckets: Vec<Bucket>,
+    /// Many surveys are under way in the venue, so each spreads its probes.
+    pub is_crowded: bool,
+    /// When each router's bucket is full again.
+    full_at: FxHashMap<Ipv4Addr, Instant>,
+    /// Neighbouring subnets have most of their candidates in common. A silence is kept only if it had a witness.
+    replies: FxHashMap<Query, (Instant, Option<Heard>)>,
 }
 
 impl Limits {
-    /// `router` answered a probe that left at `sent`.
-    pub fn spend(&mut self, router: Ipv4Addr, depth: u8, sent: Instant) {
-        self.buckets.retain(|bucket| bucket.full_at + REFILL * 2 > sent);
-        match self.buckets.iter_mut().find(|bucket| bucket.router == router) {
-            Some(bucket) => bucket.full_at = (bucket.full_at.max(sent) + REFILL).min(sent + REFILL * BURST),
-            None => self.buckets.push(Bucket { router, depth, full_at: sent + REFILL }),
-        }
+    pub fn spend(&mut self, router: Ipv4Addr, at: Instant) {
+        let full_at = self.full_at.entry(router).or_default();
+        *full_at = at.max(*full_at) + REFILL;
     }
 
-    /// Every trace needs a reply from this node's own routers. One that started sooner could lose to the
-    /// others so often that it took a router for silent.
-    pub fn next_trace_at(&self) -> Instant {
-        self.token_at(None, 2).max(self.token_at(None, 3))
+    /// A probe that was expected at `router` has ended elsewhere.
+    pub(super) fn refund(&mut self, router: Ipv4Addr) {
+        self.full_at.entry(router).and_modify(|full_at| *full_at = *full_at - REFILL);
     }
 
-    /// When a probe can next expect an answer from `router`, or from any at `depth` if it is not known.
-    pub(super) fn token_at(&self, router: Option<Ipv4Addr>, depth: u8) -> Instant {
-        let fits = |bucket: &&Bucket| router.map_or(bucket.depth == depth, |it| it == bucket.router);
-        let buckets = self.buckets.iter().filter(fits);
-        buckets.map(|bucket| bucket.full_at - REFILL * (BURST - 1)).max().unwrap_or(Instant::ZERO)
+    /// When a probe can next expect an answer from `router`.
+    pub(super) fn token_at(&self, router: Ipv4Addr) -> Instant {
+        let burst = BURSTS[usize::from(self.is_crowded)];
+        self.full_at.get(&router).map_or(Instant::ZERO, |&full_at| full_at - REFILL * (burst - 1))
+    }
+
+    pub(super) fn remember(&mut self, now: Instant, query: Query, heard: Option<Heard>) {
+        self.replies.insert(query, (now, heard));
+    }
+
+    pub(super) fn recall(&self, now: Instant, query: Query) -> Option<Option<Heard>> {
+        self.replies.get(&query).filter(|it| now < it.0 + REMEMBERED).map(|it| it.1)
+    }
+
+    pub fn forget_old(&mut self, now: Instant) {
+        self.full_at.retain(|_, full_at| *full_at > now);
+        self.replies.retain(|_, it| now < it.0 + REMEMBERED);
+    }
+
+    /// No survey is running or due.
+    pub fn rest(&mut self) {
+        self.replies = FxHashMap::default();
     }
 }

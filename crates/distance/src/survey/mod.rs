@@ -1,4 +1,4 @@
-//! Proves which router stands in for one address.
+//! Finds a blind address for one member, and the deepest router that is proven not to be its last.
 //!
 //! The reasoning is plain code over a table of [`Evidence`]. Where it needs a reply that is not in, it
 //! asks for the probe and stops, and it runs again from the top after each answer.
@@ -8,9 +8,8 @@ mod cut;
 mod evidence;
 mod limits;
 mod same_path;
-mod towns;
+mod standalone;
 mod trace;
-mod way;
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
@@ -18,98 +17,51 @@ use std::time::Duration;
 use evencast_types::Instant;
 use ipnet::Ipv4Net;
 
-pub use conclude::{HopReport, Standing};
-use evidence::Evidence;
+use evidence::{Evidence, Known};
 pub(crate) use limits::Limits;
-pub(crate) use way::MOST_HOPS;
-pub use way::{TownHop, Way};
+pub use standalone::{HopReport, Report, Standing, Survey};
 
 use crate::defence::Defences;
-use crate::prober::{Heard, Query};
-use crate::{Finding, Proof};
+use crate::probe::{Heard, Query};
+use crate::{Claim, Proof, Ttl};
 
-const MAX_TTL: u8 = 40;
-/// The longest round trip within one city.
-const TOWN_US: i32 = 13_000;
-/// The hops up to here lead everywhere, so comparing them shows nothing.
-pub(crate) const OWN_HOPS: u8 = 4;
-/// A person is waiting for a report. A node's surveys may have to share a router's rate limit.
-const REPORT_LIMIT: Duration = Duration::from_secs(38);
-const TIME_LIMIT: Duration = Duration::from_secs(120);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Rigour {
-    /// Only the way there, for the rest of a panel to compare with theirs.
-    Way,
-    /// One vote of many. Costly checks are sampled, since a lie must then fool most of a panel.
-    Vote,
-    /// Trusted by itself.
-    Alone,
-    /// Also traces and times every hop, for a person to read.
-    Report,
-}
+/// A large venue's surveys spread their probes. A person, or a small venue's start, waits for a thorough one.
+const TIME_LIMITS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(38)];
+const LAST_STRETCH: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Plan {
     pub target: SocketAddrV4,
-    pub rigour: Rigour,
+    /// It makes every check. A large venue's voters sample the costly ones, since a lie must fool most of them.
+    pub is_thorough: bool,
     pub source: Ipv4Addr,
     pub claimed_gateway: Option<Ipv4Addr>,
     pub pinned: Option<Ipv4Net>,
-    /// The next member's address in the target's /24, which the finding may turn out to cover.
+    /// The next member's address in the target's /24, which the claim may turn out to cover.
     pub neighbour: Option<Ipv4Addr>,
+    /// The nearest members' addresses in other /24s, which may lie behind the same routers.
+    pub strangers: Vec<Ipv4Addr>,
     /// Secret, so that a liar cannot know which checks are sampled.
     pub dice: u32,
-    pub scouts: Scouts,
-    pub is_small_venue: bool,
     pub defences: Defences,
 }
 
-/// The hops of a way that has been shown to lead out of this node's town.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Exit {
-    third: Ipv4Addr,
-    last: Ipv4Addr,
-    depth: u8,
-}
-
-/// Other members, in random order, whose ways show which router leads out of this node's town.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct Scouts {
-    pub members: Vec<SocketAddrV4>,
-    /// With the target, this many are not all colluders.
-    pub enough: usize,
-}
-
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Outcome {
-    pub finding: Finding,
-    /// The finding holds for every address from the target up to this one.
+    pub claim: Claim,
+    /// The claim holds for every address from the target up to this one.
     pub last: Ipv4Addr,
-    /// All that [`Rigour::Way`] finds.
-    pub way: Option<Way>,
-    /// The rest is filled in only for [`Rigour::Report`].
-    pub blind: Option<Ipv4Addr>,
-    pub hops: Vec<HopReport>,
-    pub timed: Option<(Ipv4Addr, i32)>,
-    /// The same for the hop that stands in for the target where nothing vouches for its last link.
-    pub credited: Option<(Ipv4Addr, i32)>,
-    /// The round trip of the link into the anchor.
-    pub last_link_us: Option<i32>,
+    /// The deepest hop that no host in a real subnet can have forged.
+    cut: Ttl,
+    /// The deepest hop that is proven to be a router, and the deepest that is proven not to be the last.
+    real: Ttl,
+    anchor: Ttl,
 }
 
 impl Outcome {
     fn bare(proof: Proof, target: SocketAddrV4) -> Self {
-        Self {
-            finding: Finding::bare(proof),
-            last: *target.ip(),
-            way: None,
-            blind: None,
-            hops: Vec::new(),
-            timed: None,
-            credited: None,
-            last_link_us: None,
-        }
+        let none = Ttl::ZERO;
+        Self { claim: Claim::bare(proof), last: *target.ip(), cut: none, real: none, anchor: none }
     }
 }
 
@@ -121,29 +73,23 @@ pub(crate) struct Inquiry {
     plan: Plan,
     evidence: Evidence,
     deadline: Instant,
-    /// The last address in the target's /24 that has been traced whole.
-    traced: Option<(SocketAddrV4, Way)>,
-    /// Surveys pass it on to each other.
-    pub exit: Option<Exit>,
+    /// Its time is nearly up, so a hop whose checks are not done has failed them.
+    is_hurried: bool,
 }
 
 impl Inquiry {
     pub fn new(plan: Plan, now: Instant) -> Self {
-        let deadline = now + if plan.rigour == Rigour::Report { REPORT_LIMIT } else { TIME_LIMIT };
-        Self { evidence: Evidence::new(plan.target), plan, deadline, traced: None, exit: None }
+        let limit = TIME_LIMITS[usize::from(plan.is_thorough)];
+        Self { evidence: Evidence::new(plan.target), plan, deadline: now + limit, is_hurried: false }
     }
 
     pub fn inherit(&mut self, earlier: Self) {
-        (self.plan.dice, self.traced) = (earlier.plan.dice, earlier.traced);
+        self.plan.dice = earlier.plan.dice;
         self.evidence.inherit(earlier.evidence);
     }
 
     pub fn plan(&self) -> &Plan {
         &self.plan
-    }
-
-    pub fn probes_sent(&self) -> u32 {
-        self.evidence.probes_sent()
     }
 
     pub fn handle_answer(&mut self, now: Instant, query: Query, heard: Option<Heard>, limits: &mut Limits) {
@@ -154,14 +100,27 @@ impl Inquiry {
     pub fn advance(
         &mut self,
         now: Instant,
-        limits: &Limits,
-        mut send: impl FnMut(Query, Duration),
+        limits: &mut Limits,
+        send: impl FnMut(Query, Duration),
     ) -> Option<Outcome> {
-        if let Ok(outcome) = self.conclude() {
-            return Some(outcome);
-        }
-        if now >= self.deadline {
-            return Some(self.give_up());
+        let outcome = self.reason(now, limits, Self::conclude, send);
+        outcome.or((now >= self.deadline).then(|| Outcome::bare(Proof::Nothing, self.plan.target)))
+    }
+
+    fn reason<T>(
+        &mut self,
+        now: Instant,
+        limits: &mut Limits,
+        question: fn(&mut Self) -> Known<T>,
+        mut send: impl FnMut(Query, Duration),
+    ) -> Option<T> {
+        self.is_hurried = now + LAST_STRETCH >= self.deadline;
+        loop {
+            match question(self) {
+                Ok(answer) => return Some(answer),
+                Err(_) if self.evidence.recall(now, limits) => {}
+                Err(_) => break,
+            }
         }
         while let Some((query, patience)) = self.evidence.poll_query(now, limits) {
             send(query, patience);
@@ -170,6 +129,7 @@ impl Inquiry {
     }
 
     pub fn poll_timeout(&self) -> Instant {
-        self.evidence.poll_timeout().map_or(self.deadline, |at| at.min(self.deadline))
+        let due = if self.is_hurried { self.deadline } else { self.deadline - LAST_STRETCH };
+        self.evidence.poll_timeout().map_or(due, |at| at.min(due))
     }
 }

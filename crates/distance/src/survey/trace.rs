@@ -2,72 +2,112 @@
 
 use std::net::Ipv4Addr;
 
+use super::cut::{Candidate, Stop};
 use super::evidence::{Known, all};
-use super::{Inquiry, MAX_TTL, Rigour, could_share_a_link};
-use crate::prober::{FULL_TTL, Heard, Query};
+use super::{Inquiry, could_share_a_link};
+use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
 
 /// A trace looks this far past the last hop that answered.
 const LONGEST_SILENCE: u8 = 10;
 
 impl Inquiry {
+    /// The orders' own flow. Past the last router its hops are whatever the host likes.
+    pub(super) fn flow(&self) -> Query {
+        Query::udp(self.plan.target)
+    }
+
+    pub(super) fn greeting(&self) -> Query {
+        Query::echo(*self.plan.target.ip())
+    }
+
     /// Who reports `query` as expired.
     pub(super) fn expiry(&mut self, query: Query) -> Known<Option<Ipv4Addr>> {
-        if query.ttl == 0 {
+        if query.ttl == Ttl::ZERO {
             return Ok(None);
         }
         Ok(self.evidence.get(query)?.filter(Heard::expired).map(|heard| heard.from))
     }
 
-    /// The hop at `depth` on the orders' own flow. Past the last router it is whatever the host likes.
-    pub(super) fn hop(&mut self, depth: u8) -> Known<Option<Ipv4Addr>> {
-        self.expiry(Query::udp(self.plan.target, depth))
+    pub(super) fn arrival(&mut self, query: Query) -> Known<Option<Heard>> {
+        Ok(self.evidence.get(query)?.filter(Heard::arrived))
+    }
+
+    pub(super) fn hop(&mut self, depth: Ttl) -> Known<Option<Ipv4Addr>> {
+        self.expiry(self.flow().at(depth))
+    }
+
+    /// To a hop that has answered already.
+    pub(super) fn round_trip(&self, depth: Ttl) -> Option<Micros> {
+        self.evidence.peek(self.flow().at(depth)).filter(Heard::expired).map(|heard| heard.rtt)
     }
 
     /// A depth near the end of the trace at which a hop answers, or zero if none does. `None` means that
     /// the target says it is on this host's own link, a lie that could only make it late.
-    pub(super) fn starting_depth(&mut self) -> Known<Option<u8>> {
-        // The reply's TTL says where to look, which spares the routers in between. It is never timed.
-        let greeting = self.evidence.get(Query::echo(*self.plan.target.ip(), FULL_TTL));
-        let traced = (self.plan.rigour == Rigour::Report).then(|| self.whole_trace());
-        match greeting?.filter(Heard::arrived).map(|heard| heard.hops_back) {
-            Some(0) if could_share_a_link(self.plan.source, *self.plan.target.ip()) => Ok(None),
-            Some(guess @ 1..=MAX_TTL) if traced.is_none() => {
-                let flow = Query::udp(self.plan.target, guess);
-                Ok(Some(self.last_expiry(flow)?.map_or(0, |(depth, _)| depth)))
-            }
-            _ => self.whole_trace().map(Some),
+    pub(super) fn starting_depth(&mut self) -> Known<Option<Ttl>> {
+        // The reply's TTL says where to look, which spares the routers in between.
+        let Some(greeting) = self.arrival(self.greeting())? else { return self.whole_trace().map(Some) };
+        if greeting.hops_back == 0 && could_share_a_link(self.plan.source, *self.plan.target.ip()) {
+            return Ok(None);
+        }
+        // The way back may have other hops than the way out, which an error's quote counts.
+        let quoting = self.arrival(Query::closed_port(*self.plan.target.ip(), 0))?;
+        match quoting.unwrap_or(greeting).place() - 1 {
+            guess if guess == Ttl::ZERO || guess > Ttl::DEEPEST => self.whole_trace().map(Some),
+            guess => Ok(Some(self.last_expiry(self.flow().at(guess))?.map_or(Ttl::ZERO, |(depth, _)| depth))),
         }
     }
 
-    pub(super) fn whole_trace(&mut self) -> Known<u8> {
-        let (mut deepest, mut asked) = (0, 0);
-        while asked < (deepest + LONGEST_SILENCE).min(MAX_TTL) {
-            let depths = asked + 1..=(deepest + LONGEST_SILENCE).min(MAX_TTL);
-            asked = *depths.end();
-            let hops: Vec<_> = depths.clone().map(|depth| self.hop(depth)).collect();
+    pub(super) fn whole_trace(&mut self) -> Known<Ttl> {
+        let (mut deepest, mut asked) = (Ttl::ZERO, Ttl::ZERO);
+        while asked < (deepest + LONGEST_SILENCE).min(Ttl::DEEPEST) {
+            let from = asked + 1;
+            asked = (deepest + LONGEST_SILENCE).min(Ttl::DEEPEST);
+            let hops: Vec<_> = from.to(asked).map(|depth| (depth, self.hop(depth))).collect();
             // A reply moves the window on at once, without waiting to believe the silences before it.
-            match depths.zip(&hops).rfind(|(_, hop)| matches!(hop, Ok(Some(_)))) {
-                Some((depth, _)) => deepest = depth,
-                None => drop(all(hops)?),
+            match hops.iter().rfind(|(_, hop)| matches!(hop, Ok(Some(_)))) {
+                Some(&(depth, _)) => deepest = depth,
+                None => drop(all(hops.into_iter().map(|(_, hop)| hop))?),
             }
         }
-        all((1..=asked).map(|depth| self.hop(depth)))?;
+        all(Ttl::FIRST.to(asked).map(|depth| self.hop(depth)))?;
         Ok(deepest)
+    }
+
+    /// Where `query` ends, unless a router has no route for it.
+    pub(super) fn stop(&mut self, candidate: Candidate, query: Query) -> Known<Option<Stop>> {
+        let passed = self.last_expiry(query)?;
+        let is_unrouted = Ttl::FIRST
+            .to(query.ttl)
+            .any(|it| self.evidence.peek(query.at(it)).is_some_and(|it| it.has_no_route()));
+        Ok((!is_unrouted).then_some(Stop { candidate, passed }))
     }
 
     /// The deepest hop, up to the query's own TTL, at which it expires. It is sought from the far end,
     /// since probes that go too deep cost no router anything.
-    pub(super) fn last_expiry(&mut self, query: Query) -> Known<Option<(u8, Ipv4Addr)>> {
-        let mut deepest = query.ttl;
-        for width in [1, 1, 2, 4, 8, MAX_TTL] {
-            let depths = (deepest.saturating_sub(width) + 1..=deepest).rev();
-            let replies: Vec<_> = depths.map(|depth| (depth, self.expiry(query.at(depth)))).collect();
+    pub(super) fn last_expiry(&mut self, query: Query) -> Known<Option<(Ttl, Ipv4Addr)>> {
+        let (mut deepest, mut has_ended) = (query.ttl, false);
+        for width in [1, 1, 1, 1, 2, 4, 8, Ttl::DEEPEST.0] {
+            let depths = (deepest - width + 1).to(deepest).rev();
+            let replies: Vec<_> =
+                depths.map(|depth| (depth, self.evidence.glance(query.at(depth)))).collect();
+            deepest = deepest - width;
             for (depth, reply) in replies {
-                if let Some(router) = reply? {
-                    return Ok(Some((depth, router)));
+                match reply? {
+                    // One lost probe must not end the way early.
+                    Some(heard) if heard.expired() => {
+                        if depth < query.ttl && !has_ended {
+                            self.evidence.get(query.at(depth + 1))?;
+                        }
+                        return Ok(Some((depth, heard.from)));
+                    }
+                    Some(Heard { depth: Some(end), .. }) if end <= deepest => {
+                        (deepest, has_ended) = (end - 1, true);
+                        break;
+                    }
+                    _ => {}
                 }
             }
-            deepest = deepest.saturating_sub(width);
         }
         Ok(None)
     }

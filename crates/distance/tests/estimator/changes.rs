@@ -56,6 +56,7 @@ fn a_route_that_was_long_from_the_start_shortens() {
         let mut venue = started(network, MEMBERS);
         venue.network.apply(&route(place, 0, false));
         venue.run(seconds(15));
+        println!("after {place:?}");
         assert_all_exact(&venue);
     }
 }
@@ -64,8 +65,7 @@ fn error_under_a_queue(without: Option<Defence>) -> i64 {
     let network = network();
     let ((peer, router), roster) = (far_peer(&network), harness::roster(&network, 0..MEMBERS));
     let mut venue = Venue::idle(network, roster);
-    // As where the venue allows more for the link than it takes.
-    venue.start_all(|anchors| without.into_iter().fold(anchors.without(Defence::LinkCap), Anchors::without));
+    venue.start_all(|anchors| without.into_iter().fold(anchors, Anchors::without));
     venue.run_until(seconds(60), |venue| venue.all_fair()).unwrap();
     // It creeps, and the trunk changes meanwhile, which might have let it in.
     for step in 1..=30 {
@@ -77,25 +77,27 @@ fn error_under_a_queue(without: Option<Defence>) -> i64 {
 }
 
 #[test]
-fn a_queue_in_the_last_link_pays_only_without_its_floor() {
+fn a_queue_in_the_last_link_pays_only_without_the_cap_on_it() {
     assert!(error_under_a_queue(None).abs() <= 150);
-    assert!(error_under_a_queue(Some(Defence::LowestLink)) > 1000);
+    assert!(error_under_a_queue(Some(Defence::LinkCap)) > 1000);
 }
 
 #[test]
-fn a_drained_router_keeps_its_peers_credit_and_a_dead_one_does_not() {
+fn flooded_routers_keep_their_peers_credit_and_a_dead_anchor_does_not() {
     let mut network = network();
     let (peer, router) = far_peer(&network);
-    network.apply(&route(Place::Uplink(router), 1, false));
+    let anchor = network.router(router).parent.unwrap();
+    network.apply(&route(Place::Uplink(anchor), 1, false));
     let mut venue = started(network, MEMBERS);
     let drained = Behaviour { drained: true, ..Behaviour::default() };
-    venue.network.apply(&Change::Behaviour { router, behaviour: drained });
+    for router in [router, anchor] {
+        venue.network.apply(&Change::Behaviour { router, behaviour: drained });
+    }
     venue.run(seconds(90));
     assert_all_exact(&venue);
 
-    venue
-        .network
-        .apply(&Change::Behaviour { router, behaviour: Behaviour { ignores_ping: true, ..drained } });
+    let dead = Behaviour { silent: true, ignores_ping: true, ..drained };
+    venue.network.apply(&Change::Behaviour { router: anchor, behaviour: dead });
     venue.run(seconds(90));
     assert!((-5000..-900).contains(&venue.error_us(0, peer)), "{}", venue.error_us(0, peer));
     assert!(venue.node(0).verdict(NodeId(peer as u16)).late_because.is_some());
@@ -103,7 +105,7 @@ fn a_drained_router_keeps_its_peers_credit_and_a_dead_one_does_not() {
 
 #[test]
 fn a_busy_sender_tells_its_traders_and_recovers_within_seconds() {
-    for venue in [started(network(), MEMBERS), crate::gates::started(network(), MEMBERS)] {
+    for venue in [started(network(), MEMBERS), crate::venues::ready(Venue::bare(network(), MEMBERS))] {
         tells_and_recovers(venue);
     }
 }

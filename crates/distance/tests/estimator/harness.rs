@@ -49,12 +49,12 @@ pub fn network(profile: Profile, nodes: usize, seed: u64) -> Network {
     Network::generate(Map::built_in(), profile, nodes, seed)
 }
 
-/// It vouches for every subnet and its last link, so last routers are the anchors.
+/// It vouches for every subnet and its last link, so members are credited as far as their last routers.
 pub fn roster(network: &Network, ids: impl IntoIterator<Item = usize>) -> Arc<Roster> {
     roster_vouching(network, ids, true)
 }
 
-/// It names only the clouds' landmarks, so gates are the anchors.
+/// It names only the clouds' landmarks, so no last link is credited.
 pub fn bare_roster(network: &Network, ids: impl IntoIterator<Item = usize>) -> Arc<Roster> {
     roster_vouching(network, ids, false)
 }
@@ -69,8 +69,9 @@ fn roster_vouching(network: &Network, ids: impl IntoIterator<Item = usize>, pinn
     let noted = network.subnets().iter().filter(|subnet| pinned || subnet.landmark.is_some());
     let notes = noted.map(|subnet| {
         let router = network.router(subnet.router);
-        let last_link =
-            pinned.then(|| Duration::from_nanos((router.uplink_ns + router.detour.extra_ns).into()));
+        // A detour's own router becomes the hop before.
+        let extra_ns = if router.detour.extra_hop { 0 } else { router.detour.extra_ns };
+        let last_link = pinned.then(|| Duration::from_nanos((router.uplink_ns + extra_ns).into()));
         PrefixNote { prefix: subnet.prefix, pinned, last_link, landmarks: Vec::from_iter(subnet.landmark) }
     });
     let members = ids.into_iter().map(member).collect();
@@ -91,7 +92,7 @@ impl Venue {
             probes: vec![0; hosts],
             busiest_node_second: 0,
             notes: 0,
-            host: Box::new(|_, probe, _| Some((packet::echo_reply(probe)?, Duration::ZERO))),
+            host: Box::new(|_, probe, _| Some((packet::host_reply(probe)?, Duration::ZERO))),
             mute: vec![false; hosts],
             deaf: vec![false; hosts],
             wakes: vec![Instant::NEVER; hosts],
@@ -190,7 +191,7 @@ impl Venue {
                 }
             }
         }
-        if self.node(index).readiness() != Readiness::Surveying {
+        if self.node(index).readiness() == Readiness::Fair {
             self.fair_at[index].get_or_insert(self.now);
         }
         if let Some(at) = self.node(index).poll_timeout().filter(|&at| at < self.wakes[index]) {

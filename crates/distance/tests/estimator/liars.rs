@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_distance::note::{Note, Vote};
-use evencast_distance::{Beacon, Defence, Estimator, Finding, Proof, Standing};
+use evencast_distance::{Blind, Claim, Defence, Door, Estimator, Proof, Standing};
 use evencast_netmodel::packet::{self, IcmpError, Quote};
 use evencast_netmodel::{Behaviour, Broadcast, HostId, Profile};
 use evencast_types::NodeId;
@@ -85,12 +85,16 @@ fn error_under_false_votes(adapt: impl Fn(evencast_distance::Anchors) -> evencas
         || network.host_ids().filter(|&host| network.host(host).subnet != network.host(PROBER).subnet);
     let (near, far) = (others().min_by_key(distance).unwrap(), others().max_by_key(distance).unwrap());
     let (address, gateway) = (network.host(near).address, network.subnet_of(far).gateway);
-    let finding = Finding::bare(Proof::LastRouter(Beacon { address: gateway, echo: true }));
+    let claim = Claim::bare(Proof::Blind(Blind { address: gateway, door: Door::Echo }));
     let note =
-        Note::Votes { fair: true, votes: vec![Vote { first: address, last: address, finding }] }.encode();
+        Note::Votes { fair: true, votes: vec![Vote { first: address, last: address, claim }] }.encode();
 
     let roster = harness::roster(&network, 0..40);
     let mut venue = Venue::idle(network, roster);
+    // The peer's own answer would cap the credit.
+    venue.host = Box::new(move |host, probe, _| {
+        packet::host_reply(probe).filter(|_| host != near).zip(Some(Duration::ZERO))
+    });
     (1..=6).for_each(|liar| venue.mute[liar] = true);
     venue.start_all(adapt);
     for _ in 0..60 {

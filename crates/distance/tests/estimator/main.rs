@@ -1,11 +1,9 @@
 //! The estimator and the survey, against the network model in virtual time.
 
 mod changes;
-mod gates;
 mod harness;
 mod liars;
 mod oddities;
 mod parsers;
 mod path;
-mod upgrade;
 mod venues;

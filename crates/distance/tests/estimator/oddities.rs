@@ -113,14 +113,16 @@ fn a_hidden_last_router_leaves_the_hop_before() {
 }
 
 #[test]
-fn a_filter_on_255_upstream() {
+fn a_filter_on_255_upstream_cuts_the_way_short_and_that_is_said() {
     let mut path = Path::clean(24);
     let filter = path.hops().len() as u8 - 2;
     let report = path.survey_through(|path, probe| {
         let is_dropped = destination(probe).octets()[3] == 255 && ttl(probe) >= filter;
         if is_dropped { None } else { path.carry(probe) }
     });
-    path.assert_exact(&report);
+    // It looks just like a last router with real far routers borrowed behind it.
+    assert_eq!(report.anchor, Some(path.hops()[usize::from(filter) - 1]));
+    assert!(report.late_because.is_some_and(|cause| cause.contains("landmark")));
 }
 
 #[test]

@@ -5,7 +5,9 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use etherparse::{NetSlice, SlicedPacket, TransportSlice};
 use evencast_distance::note::{MAX_VOTES, Note, Vote};
 use evencast_distance::packet::{ReplyKind, Tag, echo_probe, parse_reply, udp_probe};
-use evencast_distance::{Anchors, Beacon, Estimator, Finding, MAX_NOTE_BYTES, Proof, Shortfall};
+use evencast_distance::{
+    Anchors, Blind, Claim, Door, Estimator, Hints, MAX_NOTE_BYTES, Micros, Proof, Shortfall,
+};
 use evencast_netmodel::Profile;
 use evencast_netmodel::packet::{self, IcmpError, Quote};
 use evencast_types::{Instant, NodeId};
@@ -21,20 +23,22 @@ fn tags() -> impl Strategy<Value = Tag> {
 
 fn votes(addresses: impl Strategy<Value = Ipv4Addr> + Clone) -> impl Strategy<Value = Vote> {
     let maybe = || proptest::option::of(addresses.clone());
+    let places = [addresses.clone(), addresses.clone(), addresses.clone()];
     let parts =
-        (0..6, any::<bool>(), [addresses.clone(), addresses.clone(), addresses.clone()], maybe(), maybe());
-    parts.prop_map(|(kind, echo, [first, address, other], router, parent)| {
-        let beacon = Beacon { address, echo };
+        (0..6, any::<bool>(), places, [maybe(), maybe(), maybe()], any::<Option<u8>>(), any::<Option<i32>>());
+    parts.prop_map(|(kind, flag, [first, address, other], [beacon, router, parent], prefix_len, rest)| {
         let proofs = [
-            Proof::LastRouter(beacon),
-            Proof::Unbacked { gateway: beacon, parent: other },
-            Proof::Upstream(beacon, Shortfall::Silent),
-            Proof::Landmark(beacon),
+            Proof::Blind(Blind { address, door: Door::Echo }),
+            Proof::Blind(Blind { address, door: Door::Swallowed }),
+            Proof::Upstream(Shortfall::Silent),
+            Proof::Landmark,
             Proof::OnLink,
             Proof::Nothing,
         ];
-        let last = if echo { first } else { other };
-        Vote { first, last, finding: Finding { proof: proofs[kind as usize], router, parent } }
+        let hints = Hints { router, parent, prefix_len, goes_on: flag };
+        let claim =
+            Claim { proof: proofs[kind as usize], beacon, is_close: flag, hints, rest: rest.map(Micros) };
+        Vote { first, last: if flag { first } else { other }, claim }
     })
 }
 
@@ -87,7 +91,7 @@ proptest! {
         let roster = harness::roster(&harness::network(Profile::CLEAN, 20, 1), 0..20);
         let mut node = Anchors::new(NodeId(0), roster.clone(), [1; 32], Some(&junk), Instant::ZERO);
         node.handle_icmp(Instant::ZERO, &junk);
-        node.handle_note(Instant::ZERO, NodeId(from), &[&[1], &junk[..]].concat());
+        node.handle_note(Instant::ZERO, NodeId(from), &[&[2], &junk[..]].concat());
         prop_assert!(roster.ids().iter().all(|&id| node.one_way(id).is_none()));
     }
 }

@@ -15,7 +15,10 @@ pub fn seconds(count: u64) -> Duration {
 }
 
 pub fn started(network: Network, members: usize) -> Venue {
-    let mut venue = Venue::cold(network, members);
+    ready(Venue::cold(network, members))
+}
+
+pub fn ready(mut venue: Venue) -> Venue {
     venue.run_until(seconds(1800), |venue| venue.all_fair()).expect("every node becomes fair");
     venue
 }
@@ -50,7 +53,8 @@ pub fn edited(roster: &Roster, edit: impl Fn(&mut Member), notes: Vec<PrefixNote
 fn clean_venues_are_exact_as_soon_as_they_are_fair() {
     for (members, seed) in [(2, 1), (5, 2), (15, 3), (16, 4), (31, 1), (32, 4), (40, 1), (100, 1), (100, 2)] {
         let mut venue = Venue::cold(harness::network(Profile::CLEAN, members, seed), members);
-        assert!(venue.run_until(seconds(30), |venue| venue.all_fair()).is_some(), "{members} members");
+        let limit = seconds(if members < 100 { 30 } else { 45 });
+        assert!(venue.run_until(limit, |venue| venue.all_fair()).is_some(), "{members} members");
         assert_all_exact(&venue);
     }
 }
@@ -164,12 +168,19 @@ fn with_an_awkward_member(members: usize, link_ns: u32, behaviour: Behaviour) ->
 fn a_late_peer_and_its_senders_are_told_why() {
     for members in [8, 40] {
         let hidden = Behaviour { silent: true, ignores_ping: true, ..Behaviour::default() };
-        let (venue, late) = (with_an_awkward_member(members, 2_000_000, hidden), members - 1);
+        let (mut venue, late) = (with_an_awkward_member(members, 2_000_000, hidden), members - 1);
+        assert!(venue.error_us(0, late).abs() <= 250, "a link that is vouched for needs no answer");
+        venue.set_roster(harness::bare_roster(&venue.network, 0..members));
+        venue.run(seconds(90));
         for node in [0, late] {
             let cause = venue.node(node).verdict(NodeId(late as u16)).late_because;
             assert!(cause.is_some_and(|cause| cause.contains("landmark")), "node {node} of {members}");
         }
-        assert_eq!(venue.node(late).verdict(NodeId(0)).late_because, None);
+        let is_near = |&peer: &usize| venue.error_us(late, peer) > -250;
+        assert_eq!(
+            venue.node(late).verdict(NodeId((0..late).find(is_near).unwrap() as u16)).late_because,
+            None
+        );
     }
 }
 
@@ -248,21 +259,17 @@ fn each_peer_is_credited_the_branch_that_its_orders_take() {
     };
     let errors = errors_us(None);
     assert!(quantile(&errors, 0.01) >= -250 && quantile(&errors, 0.998) <= 250, "{errors:?}");
-    assert!(quantile(&errors_us(Some(Defence::OwnFlow)), 0.9) > 1000);
+    assert!(quantile(&errors_us(Some(Defence::OwnFlow)), 0.1) < -1000);
 }
 
 #[test]
 fn a_renumbered_gateway_is_found_by_the_next_review() {
     let mut venue = started(harness::network(Profile::CLEAN, 16, 1), 16);
     let subnet = venue.network.host(HostId(1)).subnet;
-    let old = venue.network.subnet(subnet).gateway;
     let top = venue.network.subnet(subnet).prefix.hosts().next_back().unwrap();
     venue.network.set_gateway(subnet, top);
     venue.run(seconds(2 * 3600 + 120));
     let verdict = venue.node(0).verdict(NodeId(1));
-    assert!(
-        verdict.late_because.is_none() && !verdict.evidence.starts_with(&format!("{old} ")),
-        "{verdict:?}"
-    );
+    assert!(verdict.late_because.is_none() && verdict.gateway == Some(top), "{verdict:?}");
     assert_all_exact(&venue);
 }

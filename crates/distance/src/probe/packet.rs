@@ -10,8 +10,9 @@ const UNREACHABLE: u8 = 3;
 const ECHO_REQUEST: u8 = 8;
 const TIME_EXCEEDED: u8 = 11;
 const FRAGMENTATION_NEEDED: u8 = 4;
-/// The code of an `Unreachable` from a router that has no route.
+/// The codes of an `Unreachable` from a router that has no route.
 pub const NET_UNREACHABLE: u8 = 0;
+pub const HOST_UNREACHABLE: u8 = 1;
 /// The code of an `Unreachable` that comes from the probe's own destination.
 pub const PORT_UNREACHABLE: u8 = 3;
 

@@ -8,11 +8,11 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 /// Probes a second at one router, shared equally by all senders.
-const EQUAL_POOL: f64 = 36.0;
+const EQUAL_POOL: f64 = 34.0;
 /// Shared by senders in proportion to their orders.
 const BUSY_POOL: f64 = 8.0;
 /// Shared by senders that are not yet fair.
-const NEWCOMER_POOL: f64 = 18.0;
+const NEWCOMER_POOL: f64 = 16.0;
 /// For probes that an alarm or a change brings forward. It is seldom all in use.
 const URGENT_POOL: f64 = 12.0;
 /// Probes a second from one node: everyone's part, the venue's mean by orders, and the most.
@@ -20,8 +20,9 @@ const NODE_EQUAL: f64 = 25.0;
 const NODE_BUSY: f64 = 15.0;
 const NODE_MOST: f64 = 340.0;
 const NODE_NEWCOMER: f64 = 420.0;
-/// Linux makes one error a second for each prober.
-const SHORTEST_SWEEP: Duration = Duration::from_millis(1050);
+/// An owner keeps enough to time its own peers, and a post never stops altogether.
+const MOST_LENT: f64 = 0.95;
+const LEAST_RATE: f64 = 1.0 / 3600.0;
 /// Until a venue runs, its flow is taken to be this many orders a second.
 const EXPECTED_FLOW: f64 = 20_000.0;
 
@@ -52,6 +53,9 @@ pub(crate) struct Budget {
     said_fair: Vec<bool>,
     fair_peers: usize,
     pub fair: bool,
+    lent: f64,
+    /// A post's whole budget, in probes a second at one router.
+    pub borrowed: Option<f64>,
 }
 
 impl Budget {
@@ -62,11 +66,12 @@ impl Budget {
             others: Flow::default(),
             others_peak: 0.0,
             live_windows: 0,
-
             window_start: now,
             said_fair: Vec::new(),
             fair_peers: 0,
             fair: false,
+            lent: 0.0,
+            borrowed: None,
         }
     }
 
@@ -115,24 +120,39 @@ impl Budget {
         })
     }
 
-    /// How often each of `routers` routers may be sent one probe.
-    pub fn sweep(&self, routers: usize) -> Duration {
+    /// Colluders and dead nodes say nothing, and one node in a hundred may join in a minute.
+    fn newcomers(&self) -> f64 {
+        let members = self.members as f64;
+        (members - self.fair_peers as f64 / 0.8).max(members / 100.0).max(1.0)
+    }
+
+    /// Probes a second that this node and its posts may send to one router, and in all.
+    fn rates(&self) -> (f64, f64) {
         let (members, share) = (self.members as f64, self.share(self.own.mean));
         let mut at_router = EQUAL_POOL / members + BUSY_POOL * share;
         let mut in_all = (NODE_EQUAL + NODE_BUSY * members * share).min(NODE_MOST);
         if !self.fair {
-            // Colluders and dead nodes say nothing, and one node in a hundred may join in a minute.
-            let newcomers = (members - self.fair_peers as f64 / 0.8).max(members / 100.0).max(1.0);
-            // At a cold start the panels' surveys need room too.
-            at_router += NEWCOMER_POOL / newcomers * (1.0 - 0.3 * newcomers / members);
+            let newcomers = self.newcomers();
+            at_router += NEWCOMER_POOL / newcomers;
             in_all = (in_all + NODE_BUSY * members / newcomers).min(NODE_NEWCOMER);
         }
-        Duration::from_secs_f64((1.0 / at_router).max(routers as f64 / in_all)).max(SHORTEST_SWEEP)
+        (at_router, in_all)
     }
 
-    pub fn newcomers_part(&self) -> f64 {
-        let members = self.members as f64;
-        NEWCOMER_POOL / (members - self.fair_peers as f64 / 0.8).max(members / 100.0).max(2.0)
+    /// Gives `share` of the budget to this node's posts, and returns that in probes a second at one router.
+    pub fn lend(&mut self, share: f64, is_new: bool) -> f64 {
+        self.lent = share.clamp(0.0, MOST_LENT);
+        self.rates().0 * self.lent
+            + if is_new { NEWCOMER_POOL / self.newcomers().max(2.0) / 2.0 } else { 0.0 }
+    }
+
+    /// How often each of `routers` routers may be sent one probe.
+    pub fn gap(&self, routers: usize) -> Duration {
+        let (at_router, in_all) = match self.borrowed {
+            Some(at_router) => (at_router.max(LEAST_RATE), NODE_MOST),
+            None => (self.rates().0 * (1.0 - self.lent), self.rates().1),
+        };
+        Duration::from_secs_f64((1.0 / at_router).max(routers as f64 / in_all))
     }
 
     /// The time over which a probe that is brought forward must be spread. It follows the latest orders,

@@ -1,5 +1,9 @@
 //! Sends probes at a bounded rate, and matches replies to them by their secret tags.
 
+mod budget;
+pub mod packet;
+mod sweep;
+
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -10,40 +14,42 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use rustc_hash::FxHashMap;
 
-use crate::packet::{self, PORT_UNREACHABLE, ReplyKind, Tag};
-use crate::{Probe, ProbeId};
+pub(crate) use budget::Budget;
+use packet::{HOST_UNREACHABLE, NET_UNREACHABLE, PORT_UNREACHABLE, ReplyKind, Tag};
+pub(crate) use sweep::Sweep;
+
+use crate::{Micros, Probe, ProbeId, Ttl};
 
 /// With the burst, at most 490 probes leave in any second.
 const SPACING: Duration = Duration::from_nanos(1_000_000_000 / 460);
 const BURST: u32 = 30;
 const MAX_WAITING: usize = 1024;
-pub(crate) const FULL_TTL: u8 = 64;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Query {
     /// An echo has no port.
     pub to: SocketAddrV4,
-    pub ttl: u8,
+    pub ttl: Ttl,
     pub echo: bool,
     /// Varies the reply's checksum, which may pick the branch that it comes back by.
     pub repeat: u8,
 }
 
 impl Query {
-    pub fn udp(to: SocketAddrV4, ttl: u8) -> Self {
-        Self { to, ttl, echo: false, repeat: 0 }
+    pub fn udp(to: SocketAddrV4) -> Self {
+        Self { to, ttl: Ttl::FULL, echo: false, repeat: 0 }
     }
 
-    pub fn echo(to: Ipv4Addr, ttl: u8) -> Self {
-        Self { to: SocketAddrV4::new(to, 0), ttl, echo: true, repeat: 0 }
+    pub fn echo(to: Ipv4Addr) -> Self {
+        Self { to: SocketAddrV4::new(to, 0), ttl: Ttl::FULL, echo: true, repeat: 0 }
     }
 
     /// To one of the ports that traceroute uses, which are closed. Each `flow` may take another branch.
-    pub fn closed_port(to: Ipv4Addr, flow: u8, ttl: u8) -> Self {
-        Self::udp(SocketAddrV4::new(to, 33434 + u16::from(flow)), ttl)
+    pub fn closed_port(to: Ipv4Addr, flow: u8) -> Self {
+        Self::udp(SocketAddrV4::new(to, 33434 + u16::from(flow)))
     }
 
-    pub fn at(self, ttl: u8) -> Self {
+    pub fn at(self, ttl: Ttl) -> Self {
         Self { ttl, ..self }
     }
 
@@ -56,16 +62,25 @@ impl Query {
 pub(crate) struct Heard {
     pub from: Ipv4Addr,
     pub kind: ReplyKind,
-    pub rtt_us: i32,
+    pub rtt: Micros,
     /// How many routers passed the reply on, if its TTL began at 64, 128 or 255.
     pub hops_back: u8,
     /// The replier's place on the way out, if it quoted the probe.
-    pub depth: Option<u8>,
+    pub depth: Option<Ttl>,
 }
 
 impl Heard {
     pub fn expired(&self) -> bool {
         self.kind == ReplyKind::Expired
+    }
+
+    pub fn has_no_route(&self) -> bool {
+        matches!(self.kind, ReplyKind::Unreachable(NET_UNREACHABLE | HOST_UNREACHABLE))
+    }
+
+    /// The replier's place on the way out, or failing that on the way back.
+    pub fn place(&self) -> Ttl {
+        self.depth.unwrap_or(Ttl(self.hops_back) + 1)
     }
 
     /// The probe reached the address that it was sent to.
@@ -96,7 +111,6 @@ pub(crate) struct Prober<P> {
     deadlines: BinaryHeap<Reverse<(Instant, u32)>>,
     /// When the rate limit's bucket is full again.
     rested_at: Instant,
-
     ready: VecDeque<Probe>,
 }
 
@@ -109,7 +123,6 @@ impl<P> Prober<P> {
             flying: FxHashMap::default(),
             deadlines: BinaryHeap::new(),
             rested_at: Instant::ZERO,
-
             ready: VecDeque::new(),
         }
     }
@@ -137,7 +150,7 @@ impl<P> Prober<P> {
             let tag = std::iter::repeat_with(|| Tag(self.tags.random()))
                 .find(|tag| tag.survives_the_wire() && !self.flying.contains_key(tag))
                 .expect("the search is endless");
-            let Query { to, ttl, echo, repeat } = flight.query;
+            let Query { to, ttl: Ttl(ttl), echo, repeat } = flight.query;
             let packet = if echo {
                 packet::echo_probe_on(*self.source.ip(), *to.ip(), ttl, tag, repeat)
             } else {
@@ -170,9 +183,9 @@ impl<P> Prober<P> {
         let heard = Heard {
             from: reply.from,
             kind: reply.kind,
-            rtt_us: (arrived - left).as_micros() as i32,
+            rtt: Micros::of(arrived - left),
             hops_back: first_ttl - reply.ttl,
-            depth: reply.quoted_ttl.and_then(|rest| query.ttl.checked_sub(rest.saturating_sub(1))),
+            depth: reply.quoted_ttl.and_then(|rest| query.ttl.0.checked_sub(rest.saturating_sub(1))).map(Ttl),
         };
         Some(Answer { purpose, query, heard: Some(heard) })
     }

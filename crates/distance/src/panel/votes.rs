@@ -1,0 +1,197 @@
+//! Hears votes, sends them, and asks for those that have not come.
+
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
+
+use super::draw::{Block, PANEL_SIZE};
+use super::tally::Decision;
+use super::{Event, Panels, Status};
+use crate::defence::Defence;
+use crate::finding::Finding;
+use crate::note::{MAX_VOTES, Note, Vote};
+use crate::{Claim, Proof};
+
+/// The ranks that send their votes to a newcomer unasked.
+const GREETING_RANKS: usize = 20;
+const MOST_ASKS: usize = 256;
+pub(super) const SOONEST_CHASE: Duration = Duration::from_secs(2);
+const LONGEST_CHASE: Duration = Duration::from_secs(60);
+
+impl Panels {
+    pub fn handle_vote(&mut self, now: Instant, voter: NodeId, vote: Vote) {
+        let block = Block::of(vote.first);
+        if vote.first > vote.last || Block::of(vote.last) != block || vote.claim.proof == Proof::Landmark {
+            return;
+        }
+        let covered: SmallVec<[_; 8]> = self.by_address[self.members_in(vote.first, vote.last)].into();
+        if covered.iter().any(|it| self.is_news(it.1, &vote.claim))
+            && self.draw.panel(block).rank(voter).is_some()
+        {
+            self.tallies.entry(block).or_default().add(voter, vote);
+            self.judge(now, block, &covered, false);
+        }
+    }
+
+    pub(super) fn is_news(&self, id: NodeId, claim: &Claim) -> bool {
+        match self.finding(id) {
+            Some((_, Status::Given)) => false,
+            Some((held, Status::Placed)) if held.proof == claim.proof => {
+                let is_named = claim.beacon.is_none_or(|it| held.beacons.contains(&it));
+                !is_named && (held.blind().is_none() || !held.beacons.is_empty())
+            }
+            _ => true,
+        }
+    }
+
+    fn judge(&mut self, now: Instant, block: Block, members: &[(Ipv4Addr, NodeId)], is_over: bool) {
+        for &(address, id) in members {
+            let is_quorum =
+                |ranks| ranks != 0 && (!self.defences.has(Defence::Quorum) || self.draw.is_quorum(ranks));
+            let tally = self.tallies.get(&block);
+            let decision = tally.map(|it| it.decide(self.draw.panel(block), address, is_over, is_quorum));
+            match (decision.unwrap_or(Decision::Disputed), self.status(id)) {
+                (_, Status::Given) | (Decision::Open, _) => {}
+                (Decision::Placed(finding), _) => {
+                    // Where each can survey all, its own way makes a beacon safe for it however near it is.
+                    let is_doubted = finding.blind().is_none() && self.draw.is_tiny();
+                    self.unsure.remove(&id);
+                    self.awaited.remove(&id);
+                    self.accept(id, finding.clone(), Status::Placed);
+                    if is_doubted {
+                        self.survey_alone(now, address, id, Some(finding));
+                    }
+                }
+                (Decision::Proven(finding), status) if status < Status::Proven => {
+                    self.accept(id, finding, Status::Proven);
+                }
+                (Decision::Far(finding), Status::Proven) if self.unsure.contains_key(&id) => {
+                    self.survey_alone(now, address, id, Some(finding));
+                }
+                (Decision::Far(finding), status) if status < Status::Proven => {
+                    self.dispute(now, address, id, Some(finding));
+                }
+                (Decision::Disputed, Status::Open) => self.dispute(now, address, id, None),
+                _ => {}
+            }
+        }
+        if self.members_of(block).iter().all(|it| self.status(it.1) >= Status::Placed) {
+            // Votes for a change must add up from nothing, and until then they are kept.
+            if self.open.remove(&block).is_some() {
+                self.tallies.remove(&block);
+            }
+            if self.open.is_empty() {
+                self.tallies.shrink_to_fit();
+                self.open.shrink_to_fit();
+            }
+        }
+    }
+
+    /// A liar can split its own panel, so a dispute must not hold up the venue's start.
+    fn dispute(&mut self, now: Instant, address: Ipv4Addr, id: NodeId, named: Option<Finding>) {
+        let told = named.clone().unwrap_or(Finding::bare(Proof::Nothing));
+        self.accept(id, Finding { beacons: SmallVec::new(), ..told }, Status::Disputed);
+        self.survey_alone(now, address, id, named);
+    }
+
+    /// The venue was running before this node started, so its panels have their answers already.
+    pub fn expect_answers_soon(&mut self, now: Instant) {
+        self.chase_gap = SOONEST_CHASE;
+        self.chase_at = self.chase_at.min(now + self.chase_gap);
+    }
+
+    /// Asks again for votes that are missing, and rules on the panels that have had their time.
+    pub(super) fn chase(&mut self, now: Instant) {
+        // The asks are limited, so they go first to the panels whose time runs out first.
+        let mut blocks: Vec<_> = self.open.iter().map(|(&block, &until)| (until, block)).collect();
+        blocks.sort_unstable();
+        let mut asks = BTreeSet::new();
+        for (until, block) in blocks {
+            let members = self.members_of(block).to_vec();
+            match members.iter().find(|it| self.status(it.1) < Status::Placed) {
+                Some(&(address, _)) if now < until => {
+                    let panel = self.draw.panel(block);
+                    let voted = self.tallies.get(&block).map_or(0, |it| it.voted(panel, address));
+                    let quiet = panel
+                        .members()
+                        .enumerate()
+                        .filter(|&(rank, id)| voted >> rank & 1 == 0 && id != self.me);
+                    asks.extend(quiet.map(|(_, id)| id).take(MOST_ASKS.saturating_sub(asks.len())));
+                }
+                _ => {
+                    self.judge(now, block, &members, true);
+                    self.open.remove(&block);
+                }
+            }
+        }
+        self.events.extend(asks.into_iter().map(|peer| Event::Note(peer, Note::Ask.encode())));
+        self.chase_at = match self.open.values().min() {
+            Some(&until) => until.min(now + self.chase_gap).max(now + Duration::from_secs(1)),
+            None => Instant::NEVER,
+        };
+        self.chase_gap = (self.chase_gap * 3 / 2).min(LONGEST_CHASE);
+    }
+
+    /// A member that has just started gets this node's votes, and word that this node is fair.
+    pub fn handle_peer_up(&mut self, peer: NodeId) {
+        self.peers_up = (self.peers_up + 1).min(self.by_address.len());
+        // At a cold start every member comes up before there is anything to tell it.
+        let votes = if self.knows_something { self.held_votes(GREETING_RANKS) } else { Vec::new() };
+        if self.fair || !votes.is_empty() {
+            self.send_votes(&[peer], &votes);
+        }
+    }
+
+    pub fn handle_ask(&mut self, now: Instant, peer: NodeId) {
+        if now >= self.answered_since + SOONEST_CHASE {
+            (self.answered, self.answered_since) = (FxHashSet::default(), now);
+        }
+        if self.answered.insert(peer) {
+            self.send_votes(&[peer], &self.held_votes(PANEL_SIZE));
+        }
+    }
+
+    /// What a quorum has told this node is as good as a survey of its own, so it votes for both.
+    fn held_votes(&self, ranks: usize) -> Vec<Vote> {
+        let mut votes: Vec<Vote> = Vec::new();
+        for &(block, _) in self.sittings.iter().filter(|&&(_, rank)| rank < ranks) {
+            let mut previous = None;
+            for &(address, id) in self.members_of(block) {
+                // Of several beacons only one is sure to be honest, so such a finding is not passed on.
+                let is_sure =
+                    |it: &Finding| self.status(id) == Status::Placed && !it.is_own && it.beacons.len() < 2;
+                let passed_on = self.finding(id).map(|it| it.0).filter(|it| is_sure(it)).map(|it| Claim {
+                    proof: it.proof,
+                    beacon: it.beacons.first().copied(),
+                    is_close: true,
+                    hints: it.hints,
+                    rest: it.rest,
+                });
+                let claim = passed_on.or(self.duties.cast_for(address));
+                match (claim, votes.last_mut()) {
+                    (Some(claim), Some(vote))
+                        if previous == Some(claim) && vote.claim.hints.prefix_len.is_some() =>
+                    {
+                        vote.last = address;
+                    }
+                    (Some(claim), _) => votes.push(Vote { first: address, last: address, claim }),
+                    (None, _) => {}
+                }
+                previous = claim;
+            }
+        }
+        votes
+    }
+
+    pub(super) fn send_votes(&mut self, peers: &[NodeId], votes: &[Vote]) {
+        for votes in votes.chunks(MAX_VOTES).chain(votes.is_empty().then_some(votes)) {
+            let note = Note::Votes { fair: self.fair, votes: votes.to_vec() }.encode();
+            let others = peers.iter().filter(|&&peer| peer != self.me);
+            self.events.extend(others.map(|&peer| Event::Note(peer, note.clone())));
+        }
+    }
+}

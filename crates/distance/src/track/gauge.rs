@@ -1,0 +1,217 @@
+//! The round trip to one router, from samples that each take ECMP branches at random.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Micros;
+
+/// With two branches each way, this many samples all land on one level once in 500 times at worst.
+const TO_RULE_OUT_BRANCHES: u8 = 9;
+/// And this many all miss the lowest level once in 300.
+const TO_SEE_ALL_BRANCHES: u8 = 20;
+const TO_TAKE_A_CENSUS: u32 = 24;
+
+/// What a sample has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Shift {
+    None,
+    /// It may be the first sign of a rise.
+    Suspected,
+    /// The route has changed. It had this round trip.
+    From(Micros),
+}
+
+/// What all of this node's ways together say about ECMP.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Census {
+    repeats: u32,
+    deviant: u32,
+    /// The most that two samples of one way have differed by, where that was no accident.
+    pub widest: Micros,
+}
+
+impl Census {
+    /// So many samples agree that a way is taken to have one branch until it shows another.
+    pub fn is_even(&self) -> bool {
+        self.is_taken() && self.deviant * 12 < self.repeats
+    }
+
+    pub fn is_taken(&self) -> bool {
+        self.repeats >= TO_TAKE_A_CENSUS
+    }
+
+    pub fn count(&mut self, before: &Gauge, sample: Micros, shift: Shift, after: &Gauge) {
+        if let Shift::From(_) = shift {
+            self.deviant = self.deviant.saturating_sub(before.run.into());
+        } else if before.samples < TO_SEE_ALL_BRANCHES && self.repeats < 4096 {
+            self.repeats += 1;
+            self.deviant += u32::from((sample - before.floor).abs() > Micros::NOISE);
+        }
+        if after.is_uneven() && after.samples >= 3 {
+            self.widest = self.widest.max(after.width);
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Gauge {
+    /// The least sample since the route last changed.
+    pub floor: Micros,
+    /// How far above it samples have been, and how many were.
+    width: Micros,
+    slow: u8,
+    /// The greatest sample since the route last changed that a lower one has followed.
+    top: Micros,
+    pub samples: u8,
+    /// The latest samples that were all above it: how many, and the least of the last two.
+    run: u8,
+    run_low: Micros,
+    latest: Micros,
+}
+
+impl Gauge {
+    pub fn new(rtt: Micros) -> Self {
+        Self {
+            floor: rtt,
+            width: Micros::ZERO,
+            slow: 0,
+            top: rtt,
+            samples: 1,
+            run: 0,
+            run_low: rtt,
+            latest: rtt,
+        }
+    }
+
+    /// Stalls make a few samples slow. Unequal branches make half of them slow, or more.
+    pub fn is_uneven(&self) -> bool {
+        self.slow >= 2 && u16::from(self.slow) * 4 >= self.samples.into()
+    }
+
+    /// How much a branch can add.
+    pub fn width(&self) -> Micros {
+        if self.is_uneven() { self.width } else { Micros::ZERO }
+    }
+
+    /// Whether it has met the quickest branch. `fewest` samples guard against a stall.
+    pub fn is_sounded(&self, census: &Census, fewest: u8) -> bool {
+        // No way has shown a wider range, so both its ends have been met.
+        let spans_all =
+            self.is_uneven() && census.repeats > 100 && self.width + Micros::NOISE > census.widest;
+        spans_all
+            || self.samples
+                >= match self.is_uneven() || (self.slow + self.run > 0 && !census.is_even()) {
+                    true => TO_SEE_ALL_BRANCHES,
+                    false if census.is_even() => fewest,
+                    false => TO_RULE_OUT_BRANCHES,
+                }
+    }
+
+    /// How much quicker than the floor a branch that has not been met may be.
+    pub fn doubt(&self, census: &Census) -> Micros {
+        match self.is_sounded(census, 1) {
+            true => Micros::ZERO,
+            false if self.width > Micros::ZERO => {
+                self.width.min(census.widest - self.width).max(Micros::ZERO)
+            }
+            false => census.widest,
+        }
+    }
+
+    /// The most that a sample can be above the floor with no change of route.
+    pub fn slack(&self, census: &Census) -> Micros {
+        Micros::NOISE
+            + match self.is_sounded(census, 1) {
+                true => (self.width() * 2).min(census.widest.max(self.width)),
+                false => self.width.max(census.widest),
+            }
+    }
+
+    pub fn suspects_a_rise(&self, census: &Census) -> bool {
+        self.run > 0 && self.latest - self.floor > self.slack(census)
+    }
+
+    /// A fall counts at once. A rise counts when it has been seen too often for a stall or a slow branch.
+    pub fn sample(&mut self, rtt: Micros, census: &Census) -> Shift {
+        let (old, slack, is_sounded) = (self.floor, self.slack(census), self.is_sounded(census, 2));
+        let previous = std::mem::replace(&mut self.latest, rtt);
+        if self.samples == 200 {
+            (self.samples, self.slow) = (100, self.slow / 2);
+        }
+        self.samples += 1;
+        if rtt > old + Micros::NOISE {
+            self.run_low = if self.run == 0 { rtt } else { self.run_low.min(rtt) };
+            self.run += 1;
+            let is_plain =
+                self.run >= 2 && rtt.min(previous) > old + slack && (is_sounded || census.is_even());
+            if is_plain || self.run >= 2 * TO_SEE_ALL_BRANCHES {
+                self.restart(if is_plain { rtt.min(previous) } else { self.run_low }, self.run.max(2));
+                return Shift::From(old);
+            }
+            return if rtt > old + slack { Shift::Suspected } else { Shift::None };
+        }
+        if self.run > 0 {
+            self.top = self.top.max(previous);
+            self.slow = (self.slow + std::mem::take(&mut self.run)).min(self.samples);
+        }
+        self.floor = old.min(rtt);
+        if rtt < old - Micros::NOISE {
+            if is_sounded && (!self.is_uneven() || rtt < old - slack) {
+                self.restart(rtt, 1);
+                return Shift::From(old);
+            }
+            self.slow = self.slow.max(self.samples.min(2 * TO_SEE_ALL_BRANCHES) - 1);
+        }
+        if self.slow > 0 {
+            self.width = self.width.max(self.top - self.floor);
+        }
+        Shift::None
+    }
+
+    /// The new route is taken to have the old one's branches.
+    fn restart(&mut self, floor: Micros, samples: u8) {
+        let (width, slow) =
+            if self.is_uneven() { (self.width, 2.max(samples / 2)) } else { (Micros::ZERO, 0) };
+        *self = Self { width, slow, samples, ..Self::new(floor) };
+    }
+}
+
+/// Samples of one peer's own addresses and ports, which take the branch that its orders do. Replies pick
+/// a branch too, so one flow has two levels, and the lower is the one that counts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Flow {
+    least: Option<Micros>,
+    has_varied: bool,
+    pub samples: u8,
+    /// Probes that did not expire at the anchor.
+    pub strays: u8,
+    pub misses: u8,
+}
+
+impl Flow {
+    const MOST_SAMPLES: u8 = 13;
+    pub const MOST_STRAYS: u8 = 3;
+
+    pub fn sample(&mut self, rtt: Micros) {
+        self.has_varied |= self.least.is_some_and(|least| (least - rtt).abs() > Micros::NOISE);
+        self.least = Some(self.least.map_or(rtt, |least| least.min(rtt)));
+        self.samples = self.samples.saturating_add(1);
+    }
+
+    fn is_resolved(&self, anchor: &Gauge) -> bool {
+        self.has_varied
+            || self.samples >= Self::MOST_SAMPLES
+            || self.least.is_some_and(|least| least < anchor.floor + Micros::NOISE || !anchor.is_uneven())
+    }
+
+    pub fn needs_probes(&self, anchor: &Gauge) -> bool {
+        !self.is_resolved(anchor) && self.strays < Self::MOST_STRAYS && self.misses < Self::MOST_SAMPLES
+    }
+
+    /// What the flow's branch adds to the anchor's floor: never more than blind probes have shown one can.
+    pub fn branch(&self, anchor: &Gauge) -> Micros {
+        match self.least.map(|least| least - anchor.floor).filter(|extra| extra.abs() > Micros::NOISE) {
+            Some(extra) if extra < Micros::ZERO || self.is_resolved(anchor) => extra.min(anchor.width()),
+            _ => Micros::ZERO,
+        }
+    }
+}

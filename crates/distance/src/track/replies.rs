@@ -1,0 +1,264 @@
+//! What each reply, or silence, changes.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+
+use super::gauge::{Flow, Gauge, Shift};
+use super::{AnchorId, Errand, SubnetId, Task, Tracker, Way};
+use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
+
+/// A probe that went unanswered, or showed a jump, is repeated within this time. Senders come to that a
+/// whole sweep apart, so it starts no rush.
+const FOLLOW_UP: Duration = Duration::from_secs(4);
+/// A queue that was seen longer ago says nothing of a reply.
+const QUEUE_LASTS: Duration = Duration::from_secs(10);
+
+/// The link out of this node's own router. A queue there delays every reply, and is no peer's distance.
+#[derive(Default)]
+pub(super) struct Uplink {
+    /// The second hop, and the least round trip that it has ever shown.
+    floor: Option<(Ipv4Addr, Micros)>,
+    queue: Micros,
+    asked_at: Option<Instant>,
+    /// The one flow that is used, so that it meets the same hop.
+    query: Option<Query>,
+}
+
+impl Tracker {
+    pub fn handle_answer(&mut self, now: Instant, Errand(task): Errand, query: Query, heard: Option<Heard>) {
+        let arrival = heard.filter(Heard::arrived);
+        match task {
+            Task::Watch(id) if self.anchors.contains_key(&id) => self.handle_watch(now, id, query, heard),
+            Task::Trace(id, search) if self.subnets.contains_key(&id) => {
+                self.handle_trace(now, id, search, query, heard)
+            }
+            Task::Gateway(id) if self.subnets.contains_key(&id) => {
+                arrival.into_iter().for_each(|heard| self.sample_gateway(now, id, heard));
+                self.refresh_subnet(now, id);
+            }
+            Task::Flow(peer) => self.handle_flow(peer, heard),
+            Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
+            Task::Uplink => {
+                heard.filter(Heard::expired).into_iter().for_each(|heard| self.uplink.sample(heard))
+            }
+            Task::Watch(_) | Task::Trace(..) | Task::Gateway(_) => {}
+        }
+    }
+
+    fn handle_watch(&mut self, now: Instant, id: AnchorId, query: Query, heard: Option<Heard>) {
+        // The anchor's subnet may have gone, and its blind address with it.
+        if self.watch_query(id, query.repeat) != Some(query) {
+            return;
+        }
+        let is_even = self.census.is_even();
+        let anchor = self.anchor_mut(id);
+        // A spine beside it, on another flow, is as far away.
+        let is_alike = |heard: &Heard| {
+            query.repeat != 0 && anchor.gauge.is_some_and(|it| (heard.rtt - it.floor).abs() < Micros::NOISE)
+        };
+        let is_its = |heard: &Heard| match anchor.is_beacon {
+            true => heard.arrived(),
+            false => heard.expired() && (heard.from == anchor.address || is_alike(heard)),
+        };
+        if let Some(heard) = heard.filter(is_its) {
+            anchor.has_strayed = false;
+            return self.sample_anchor(now, id, heard);
+        }
+        let (address, first, is_traced) = (anchor.address, anchor.subnets[0], !anchor.is_beacon);
+        let is_certain = anchor.is_beacon || query.repeat == 0;
+        let was_answering = !std::mem::replace(&mut anchor.has_strayed, true);
+        anchor.misses =
+            anchor.misses.saturating_add((is_certain && (anchor.is_beacon || heard.is_none())).into());
+        anchor.by_port ^= anchor.is_beacon && (anchor.gauge.is_none() || anchor.is_stale || anchor.is_lost());
+        let has_moved = is_certain && !anchor.is_beacon && (heard.is_some() || anchor.misses > 1);
+        if let Some(heard) = heard.filter(|it| it.arrived() && is_traced) {
+            self.sample_gateway(now, first, heard);
+        }
+        if has_moved {
+            let subnet = self.subnet_mut(first);
+            subnet.doubts = subnet.doubts.max(1);
+        }
+        // One lost packet should not cost a whole sweep.
+        if (was_answering && (is_certain || is_even)) || (has_moved && heard.is_some()) {
+            self.follow_up(now, address);
+        }
+        self.refresh_anchor(now, id);
+    }
+
+    pub(super) fn sample_anchor(&mut self, now: Instant, id: AnchorId, heard: Heard) {
+        let (mut census, queue) = (self.census, self.uplink.queue_at(now));
+        let anchor = self.anchor_mut(id);
+        let is_first = anchor.depth == Ttl::ZERO;
+        (anchor.misses, anchor.depth, anchor.hops_back) = (0, heard.place(), heard.hops_back);
+        let (address, hearsay) = (anchor.address, std::mem::take(&mut anchor.hearsay));
+        let mut shift = Shift::None;
+        if let Some(gauge) = &mut anchor.gauge {
+            let (before, rtt) = (*gauge, (heard.rtt - queue).max(heard.rtt.min(gauge.floor)));
+            shift = gauge.sample(rtt, &census);
+            census.count(&before, rtt, shift, gauge);
+        }
+        let floor = anchor.gauge.get_or_insert(Gauge::new(heard.rtt)).floor;
+        anchor.is_stale &= shift == Shift::Suspected;
+        let was_told = hearsay.len() == 2;
+        for (_, peer) in hearsay.into_iter().filter(|&(rtt, _)| rtt + Micros::NOISE < floor) {
+            self.peers[peer.index()].outruns = true;
+        }
+        if is_first {
+            // Few senders are so near a router, so they need not wait their turn to learn which subnets lie past it.
+            for subnet in self.anchors[&id].subnets.clone() {
+                if self.awaits_trace(&self.subnets[&subnet]) {
+                    self.scouts.nearby.push_back(subnet);
+                }
+            }
+        }
+        let old = std::mem::replace(&mut self.census, census);
+        match shift {
+            Shift::None if self.uplink.floor.is_none() || queue > Micros::ZERO => self.check_uplink(now, id),
+            Shift::None => {}
+            Shift::Suspected => {
+                self.check_uplink(now, id);
+                self.standings.count_moved(now, self.peers_if_foretold(now, id));
+                self.follow_up(now, address);
+            }
+            Shift::From(old) => {
+                self.forget_old_route(id, floor > old);
+                // Other ways that end at this router have likely moved too.
+                for other in self.turns.anchors_at(address).filter(|it| *it != id).collect::<Vec<_>>() {
+                    self.anchor_mut(other).is_doubted = true;
+                }
+                if !was_told {
+                    self.spread_news(now, id, old, floor);
+                }
+            }
+        }
+        match (old.is_even(), old.widest) == (census.is_even(), census.widest) {
+            true => self.refresh_anchor(now, id),
+            false => self.refresh_all(),
+        }
+        self.rejoin(now, address);
+    }
+
+    /// A way that was traced in the middle of a change goes back to its router's beacon once the two agree.
+    fn rejoin(&mut self, now: Instant, address: Ipv4Addr) {
+        let gauges = || {
+            self.turns.anchors_at(address).filter_map(|id| Some((id, self.anchors[&id].live_gauge()?.floor)))
+        };
+        let Some((beacon, floor)) = gauges().find(|it| self.anchors[&it.0].is_beacon) else { return };
+        let twin = gauges().find(|it| it.0 != beacon && (it.1 - floor).abs() < Micros::NOISE);
+        for id in twin.map(|it| self.anchors[&it.0].subnets.clone()).unwrap_or_default() {
+            if let Way::By(_, depth) = self.subnets[&id].way {
+                self.set_way(now, id, Way::By(beacon, depth));
+                self.refresh_subnet(now, id);
+            }
+        }
+    }
+
+    /// What was measured against the old round trip means nothing against the new.
+    fn forget_old_route(&mut self, id: AnchorId, has_risen: bool) {
+        self.anchor_mut(id).beyond.take_if(|_| has_risen);
+        for subnet in self.anchors[&id].subnets.clone() {
+            self.subnets[&subnet]
+                .peers
+                .iter()
+                .for_each(|peer| self.peers[peer.index()].flow = Flow::default());
+            if has_risen {
+                self.forget_caps(subnet);
+            }
+        }
+    }
+
+    /// The way to the subnet has grown.
+    pub(super) fn forget_caps(&mut self, id: SubnetId) {
+        self.subnet_mut(id).gateway = None;
+        self.subnets[&id].peers.iter().for_each(|peer| self.peers[peer.index()].own = None);
+    }
+
+    /// A gateway that moves while its anchor does not has a queue in its link, or a way of its own.
+    pub(super) fn sample_gateway(&mut self, now: Instant, id: SubnetId, heard: Heard) {
+        let (census, rtt) = (self.census, heard.rtt);
+        let subnet = self.subnet_mut(id);
+        subnet.depth = heard.place();
+        let shift = subnet.gateway.as_mut().map(|gauge| gauge.sample(rtt, &census));
+        subnet.gateway.get_or_insert(Gauge::new(rtt));
+        let has_moved = matches!(shift, Some(Shift::From(_)));
+        subnet.own_anchor().into_iter().for_each(|anchor| self.look_beyond(now, anchor));
+        if matches!(shift, Some(Shift::From(old)) if old < rtt) {
+            self.subnets[&id].peers.iter().for_each(|peer| self.peers[peer.index()].own = None);
+        }
+        let Some(anchor) = self.timed_at(id).map(|it| &self.anchors[&it]) else { return };
+        let is_nearer = anchor.live_gauge().is_some_and(|it| rtt + it.slack(&census) < it.floor);
+        let address = anchor.address;
+        let subnet = self.subnet_mut(id);
+        if !subnet.is_tracing && (has_moved || (is_nearer && shift.is_none())) {
+            subnet.doubts = subnet.doubts.max(1);
+            self.hasten(now, address);
+        }
+    }
+
+    pub(super) fn look_beyond(&mut self, now: Instant, id: AnchorId) {
+        let subnets = self.anchors[&id].subnets.iter().map(|it| &self.subnets[it]);
+        let beyond =
+            subnets.filter(|it| it.own_anchor() == Some(id)).filter_map(|it| Some(it.gateway?.floor)).min();
+        if std::mem::replace(&mut self.anchor_mut(id).beyond, beyond) != beyond {
+            self.refresh_anchor(now, id);
+        }
+    }
+
+    fn handle_flow(&mut self, id: NodeId, heard: Option<Heard>) {
+        let peer = &mut self.peers[id.index()];
+        let Some(subnet) = peer.subnet.map(|it| &self.subnets[&it]) else { return };
+        let Some(anchor) = subnet.own_anchor().map(|it| &self.anchors[&it]) else { return };
+        let flow = &mut peer.flow;
+        match heard.filter(Heard::expired) {
+            Some(heard) if heard.from == anchor.address => flow.sample(heard.rtt),
+            // One hop more could reach the peer, unless this hop's reply came from before the anchor.
+            Some(heard) if flow.strays == 0 && heard.hops_back < anchor.hops_back => flow.strays = 1,
+            Some(heard) if flow.strays == 0 && heard.hops_back > anchor.hops_back => flow.strays = 2,
+            Some(_) if flow.strays > 0 => flow.strays = Flow::MOST_STRAYS,
+            _ => {
+                flow.misses = flow.misses.saturating_add(1);
+                // A silent last router, on a shorter branch.
+                flow.strays += 2 * u8::from((flow.misses, flow.strays, flow.samples) == (5, 0, 0));
+            }
+        }
+        self.refresh_peer(id);
+    }
+
+    fn check_uplink(&mut self, now: Instant, id: AnchorId) {
+        let is_rested = self.uplink.asked_at.is_none_or(|at| now >= at + QUEUE_LASTS / 5);
+        if is_rested && self.anchors[&id].depth > Ttl(3) {
+            let query = self.uplink.query.or(self.watch_query(id, 0).map(|query| query.at(Ttl(2))));
+            (self.uplink.asked_at, self.uplink.query) = (Some(now), query);
+            query.into_iter().for_each(|query| self.send(query, Task::Uplink));
+        }
+    }
+
+    fn follow_up(&mut self, now: Instant, address: Ipv4Addr) {
+        let spread = self.turns.urgency.min(FOLLOW_UP).min(self.turns.period() / 2);
+        self.turns.hasten(now, address, spread, &mut self.rng);
+    }
+
+    pub(super) fn hasten(&mut self, now: Instant, address: Ipv4Addr) {
+        for id in self.turns.anchors_at(address).collect::<Vec<_>>() {
+            self.anchor_mut(id).is_doubted = true;
+        }
+        self.turns.hasten(now, address, self.turns.urgency, &mut self.rng);
+    }
+}
+
+impl Uplink {
+    /// A link that has truly grown has another router at its end, or leaves every peer as late as the rest.
+    fn sample(&mut self, heard: Heard) {
+        let known = self.floor.filter(|&(hop, _)| hop == heard.from);
+        let floor = known.map_or(heard.rtt, |(_, floor)| floor.min(heard.rtt));
+        self.floor = Some((heard.from, floor));
+        self.queue = Some(heard.rtt - floor).filter(|&queue| queue > Micros::NOISE).unwrap_or_default();
+    }
+
+    fn queue_at(&self, now: Instant) -> Micros {
+        if self.asked_at.is_some_and(|at| now < at + QUEUE_LASTS) { self.queue } else { Micros::ZERO }
+    }
+}

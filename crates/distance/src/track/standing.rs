@@ -1,0 +1,287 @@
+//! Gathers the evidence on each peer, and keeps the credit that follows from it.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+
+use super::scouts::MOST_GREETINGS;
+use super::{AnchorId, Subnet, SubnetId, Tracker, Way};
+use crate::credit::{Credit, Evidence, Link, credit};
+use crate::defence::Defence;
+use crate::{Cause, Micros, Proof, Ttl, Verdict};
+
+/// A change is over when no credit has moved for this long.
+const CALM: Duration = Duration::from_secs(1);
+/// Moves this close together are counted as one change.
+const ONE_CHANGE: Duration = Duration::from_secs(3);
+/// The most that a member behind this node's own router is credited, since it can load that router.
+const NEXT_DOOR: Micros = Micros(400);
+/// The way to a member may turn before a beacon that is no deeper than this.
+const OWN_SITE: Ttl = Ttl(3);
+const NONE: u32 = u32::MAX;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Progress {
+    /// Not a member, or this node itself.
+    #[default]
+    Absent,
+    /// Its distance is not known yet.
+    Waiting,
+    /// Its anchor has answered, but may have quicker ECMP branches. It is credited less by the widest seen.
+    Unsounded,
+    /// Nothing could be proven, or its anchor does not answer.
+    Unproven,
+    /// The venue file puts it farther away than it can be.
+    Contradicted,
+    Done,
+}
+
+pub(crate) struct Standings {
+    /// One way, and apart from the rest, since every burst reads it.
+    credits_us: Vec<u32>,
+    progress: Vec<Progress>,
+    counts: [usize; Progress::Done as usize + 1],
+    /// Peers whose credit a route change has just moved, and when the last was.
+    moved: (usize, Instant),
+    pub revision: u64,
+    /// The node takes orders, so what it finds is worth telling others.
+    pub is_trusted: bool,
+}
+
+impl Standings {
+    pub(super) fn new(now: Instant) -> Self {
+        let (credits_us, progress) = (Vec::new(), Vec::new());
+        Self {
+            credits_us,
+            progress,
+            counts: Default::default(),
+            moved: (0, now),
+            revision: 0,
+            is_trusted: false,
+        }
+    }
+
+    pub(super) fn resize(&mut self, id_limit: usize) {
+        self.counts[Progress::Absent as usize] += id_limit - self.progress.len();
+        self.progress.resize(id_limit, Progress::Absent);
+        self.credits_us.resize(id_limit, NONE);
+    }
+
+    pub fn one_way(&self, id: NodeId) -> Option<Duration> {
+        let credit_us = *self.credits_us.get(id.index()).filter(|&&credit_us| credit_us != NONE)?;
+        Some(Duration::from_micros(credit_us.into()))
+    }
+
+    pub fn count(&self, progress: Progress) -> usize {
+        self.counts[progress as usize]
+    }
+
+    pub fn peers(&self) -> usize {
+        self.progress.len() - self.count(Progress::Absent)
+    }
+
+    /// When the route change in progress will count as over, if it touches one peer in a hundred.
+    pub fn unsettled_until(&self) -> Option<Instant> {
+        (self.moved.0 > 0 && self.moved.0 * 100 >= self.peers()).then(|| self.moved.1 + CALM)
+    }
+
+    pub(super) fn count_moved(&mut self, now: Instant, peers: usize) {
+        if peers > 0 {
+            self.moved = (peers + if now < self.moved.1 + ONE_CHANGE { self.moved.0 } else { 0 }, now);
+        }
+    }
+
+    pub(super) fn set(&mut self, id: NodeId, round_trip: Option<Micros>, progress: Progress) {
+        self.counts[std::mem::replace(&mut self.progress[id.index()], progress) as usize] -= 1;
+        self.counts[progress as usize] += 1;
+        let credit_us = round_trip.map_or(NONE, |it| it.one_way().as_micros() as u32);
+        self.revision +=
+            u64::from(std::mem::replace(&mut self.credits_us[id.index()], credit_us) != credit_us);
+    }
+}
+
+impl Tracker {
+    /// The anchors whose round trips count for a subnet. The nearest of them sets its credit.
+    fn anchors_of<'a>(&'a self, subnet: &'a Subnet) -> impl Iterator<Item = AnchorId> + Clone + 'a {
+        let own = subnet.own_anchor().filter(|it| !self.anchors[it].is_lost());
+        let needs_beacons =
+            subnet.way != Way::Home && own.is_none_or(|it| !self.is_sounded(&self.anchors[&it]));
+        let beacons = subnet.beacons.iter().filter(move |it| needs_beacons && !self.anchors[it].is_lost());
+        own.into_iter().chain(beacons.copied())
+    }
+
+    pub(super) fn timed_at(&self, id: SubnetId) -> Option<AnchorId> {
+        self.anchors_of(&self.subnets[&id]).min_by_key(|it| self.anchors[it].live_gauge().map(|it| it.floor))
+    }
+
+    /// No beacon can stand in for the subnet until this node has traced its own way there.
+    pub(super) fn awaits_trace(&self, subnet: &Subnet) -> bool {
+        // A gateway that is deeper than the beacon lies past it.
+        let is_before =
+            |id: AnchorId| !self.is_within(id, OWN_SITE) || subnet.depth > self.anchors[&id].depth;
+        let stands_in = |id: &AnchorId| !self.anchors[id].is_lost() && is_before(*id);
+        subnet.way == Way::Untraced
+            && subnet.finding.blind().is_some()
+            && !subnet.beacons.iter().any(stands_in)
+    }
+
+    fn is_within(&self, id: AnchorId, depth: Ttl) -> bool {
+        (Ttl::FIRST..=depth).contains(&self.anchors[&id].depth)
+    }
+
+    /// A large fact in the venue file, or a beacon that nothing else will check, is held against the peer's own answer before it is credited.
+    pub(super) fn awaits_greeting(&self, id: NodeId) -> bool {
+        let peer = &self.peers[id.index()];
+        let is_large = match self.link(id) {
+            Link::Vouched(link) => link > Micros::NOISE * 4,
+            link => {
+                link == Link::Landmark
+                    || (self.is_small()
+                        && self.finding(id).is_some_and(|it| it.blind().is_none() && !it.beacons.is_empty()))
+            }
+        };
+        is_large && peer.subnet.is_some() && peer.own.is_none() && peer.greetings < MOST_GREETINGS
+    }
+
+    fn link(&self, id: NodeId) -> Link {
+        let rules = self.roster.rules();
+        match self.roster.note_on(id) {
+            Some(note) if !note.landmarks.is_empty() => Link::Landmark,
+            _ if !self.defences.has(Defence::LinkCap) => {
+                Link::Allowed(Micros::there_and_back(rules.max_delay))
+            }
+            Some(note) if note.pinned => match note.last_link {
+                Some(link) => Link::Vouched(Micros::there_and_back(link)),
+                None => Link::Allowed(Micros::there_and_back(rules.max_last_link)),
+            },
+            _ if rules.pinned_only => Link::Barred,
+            _ => Link::Unvouched,
+        }
+    }
+
+    /// What is known of a peer, or else how it stands.
+    fn evidence(&self, id: NodeId, subnet: &Subnet) -> Result<(Evidence, Progress), Progress> {
+        let (peer, link) = (&self.peers[id.index()], self.link(id));
+        let gateway = subnet.gateway.map(|gauge| gauge.floor);
+        let mut evidence =
+            Evidence { link, seen_link: subnet.finding.rest, gateway, own: peer.own, ..Evidence::default() };
+        if link == Link::Barred {
+            return Ok((evidence, Progress::Done));
+        }
+        if subnet.finding.proof == Proof::OnLink || subnet.way == Way::Home {
+            let anchor = gateway.unwrap_or_default().min(NEXT_DOOR);
+            return Ok((Evidence { anchor, ..Evidence::default() }, Progress::Done));
+        }
+        if self.awaits_trace(subnet) || self.awaits_greeting(id) {
+            return Err(Progress::Waiting);
+        }
+        let mut nearest = None;
+        let mut progress = Progress::Done;
+        for anchor_id in self.anchors_of(subnet) {
+            let anchor = &self.anchors[&anchor_id];
+            let gauge = anchor.live_gauge().ok_or(Progress::Waiting)?;
+            // A beacon caps a way that is still being sounded.
+            let is_capped = !anchor.is_beacon && subnet.beacons.iter().any(|it| !self.anchors[it].is_lost());
+            let doubt = if is_capped { Micros::ZERO } else { gauge.doubt(&self.census) };
+            if !self.is_sounded(anchor) && !is_capped {
+                progress = Progress::Unsounded;
+            }
+            if nearest.is_none() || gauge.floor - doubt < evidence.anchor - evidence.doubt {
+                (evidence.anchor, evidence.doubt, nearest) = (gauge.floor, doubt, Some((anchor_id, gauge)));
+                evidence.beyond = anchor.hearsay.get(1).map(|it| it.0).into_iter().chain(anchor.beyond).min();
+            }
+        }
+        let (anchor_id, gauge) = nearest.ok_or(Progress::Unproven)?;
+        if subnet.own_anchor() == Some(anchor_id) && self.anchors[&anchor_id].hearsay.len() < 2 {
+            evidence.branch = peer.flow.branch(gauge);
+        }
+        let is_upstream = matches!(subnet.finding.proof, Proof::Upstream(_)) && !subnet.finding.is_own;
+        if is_upstream && self.is_within(anchor_id, OWN_SITE - 1) {
+            // Only the member's own answer could say whether it sits behind this node's router.
+            (evidence.anchor, evidence.link) = (evidence.anchor.min(NEXT_DOOR), Link::Unvouched);
+        }
+        Ok((evidence, progress))
+    }
+
+    fn assess(&self, id: NodeId, subnet: &Subnet) -> (Option<Micros>, Progress) {
+        match self.evidence(id, subnet).map(|(evidence, progress)| (credit(evidence), progress)) {
+            Ok((Credit { round_trip, contradicts_the_file: true }, Progress::Done)) => {
+                (Some(round_trip), Progress::Contradicted)
+            }
+            Ok((Credit { round_trip, .. }, progress)) => (Some(round_trip), progress),
+            Err(progress) => (None, progress),
+        }
+    }
+
+    pub(super) fn refresh_peer(&mut self, id: NodeId) {
+        if let Some(subnet) = self.peers[id.index()].subnet {
+            let (round_trip, progress) = self.assess(id, &self.subnets[&subnet]);
+            self.standings.set(id, round_trip, progress);
+        }
+    }
+
+    /// Also counts the peers that move by more than noise, for the traders' sake.
+    pub(super) fn refresh_subnet(&mut self, now: Instant, id: SubnetId) {
+        let subnet = &self.subnets[&id];
+        for &peer in &subnet.peers {
+            let (round_trip, progress) = self.assess(peer, subnet);
+            let old = self
+                .standings
+                .one_way(peer)
+                .filter(|_| self.standings.progress[peer.index()] > Progress::Unsounded);
+            let has_moved = old
+                .zip(round_trip)
+                .is_some_and(|(old, new)| old.abs_diff(new.one_way()) > Micros::NOISE.whole());
+            self.standings.count_moved(now, has_moved.into());
+            self.standings.set(peer, round_trip, progress);
+        }
+    }
+
+    pub(super) fn refresh_anchor(&mut self, now: Instant, id: AnchorId) {
+        for place in 0..self.anchors[&id].subnets.len() {
+            self.refresh_subnet(now, self.anchors[&id].subnets[place]);
+        }
+    }
+
+    pub(super) fn refresh_all(&mut self) {
+        (0..self.peers.len()).for_each(|index| self.refresh_peer(NodeId(index as u16)));
+    }
+
+    /// Fills in what this node has measured of a peer, over what its panel found.
+    pub fn explain(&self, id: NodeId, verdict: &mut Verdict) {
+        let Some(subnet_id) = self.peers.get(id.index()).and_then(|peer| peer.subnet) else { return };
+        let subnet = &self.subnets[&subnet_id];
+        let anchor = self.timed_at(subnet_id).map(|it| &self.anchors[&it]);
+        verdict.anchor = anchor.map(|it| it.address);
+        let (evidence, progress) = match self.evidence(id, subnet) {
+            Ok(known) => known,
+            Err(Progress::Waiting) => return verdict.cause = Some(Cause::Waiting),
+            Err(_) => {
+                return verdict.cause =
+                    verdict.cause.filter(|_| subnet.finding.proves_nothing()).or(Some(Cause::AnchorSilent));
+            }
+        };
+        let Credit { round_trip, contradicts_the_file } = credit(evidence);
+        let (flow, goes_on) = (self.peers[id.index()].flow, subnet.finding.hints.goes_on);
+        let far_end = evidence.gateway.filter(|_| !goes_on);
+        if let Some(link) = far_end.filter(|_| anchor.is_some()).map(|it| it - evidence.anchor) {
+            verdict.last_link_us = Some(link.one_way().as_micros() as u64);
+        }
+        verdict.cause = match (evidence.link, far_end) {
+            (Link::Barred, _) => Some(Cause::NotPinned),
+            (Link::Landmark, _) if contradicts_the_file => Some(Cause::FalseLandmark),
+            _ if contradicts_the_file => Some(Cause::FalseLink),
+            _ if progress == Progress::Unsounded => Some(Cause::Waiting),
+            _ if anchor.is_none() => None,
+            (_, Some(far_end)) => {
+                Cause::of(subnet.finding.proof, false, Some(far_end - (round_trip - evidence.branch)))
+            }
+            (_, None) => verdict.cause,
+        };
+        if anchor.and_then(|it| it.live_gauge()).is_some_and(|it| it.is_uneven() && flow.needs_probes(it))
+            && subnet.finding.blind().is_some()
+        {
+            verdict.cause.get_or_insert(Cause::Branch);
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! Finds the deepest hop on this node's own way that passes on a probe for a subnet's blind address.
+//!
+//! No host sees these probes, so no reply can be forged. A wrong guess of the depth only costs probes.
+
+use std::net::Ipv4Addr;
+
+use evencast_types::Instant;
+
+use super::gauge::Gauge;
+use super::{SubnetId, Task, Tracker, Way};
+use crate::probe::{Heard, Query};
+use crate::{Door, Hints, Ttl};
+
+/// Where a search starts if nothing says how long the way is.
+const BLIND_GUESS: Ttl = Ttl(8);
+/// A search for a gateway goes on past this many silent hops.
+const LONGEST_SILENCE: u8 = 3;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Search {
+    /// The member is asked how many hops away it is.
+    Guessing,
+    Hopping(Bounds),
+    /// The hop at this depth is silent, perhaps flooded. Any reply that names one of its addresses will do.
+    Hunting(Ttl),
+    /// That address is pinged, with too little TTL to reach the last router.
+    Confirming,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Bounds {
+    /// The deepest hop at which the probe has expired.
+    passed: Option<(Ttl, Heard)>,
+    /// A deeper probe has not expired, so the search is on its way back.
+    is_returning: bool,
+    /// The least TTL with which the gateway has answered.
+    arrived: Option<Ttl>,
+    is_retry: bool,
+    /// Silent hops in a row, on the way up to a gateway.
+    silences: u8,
+    /// Nothing has cast doubt on the way, so meeting the hop that the panel met is enough.
+    is_routine: bool,
+    /// The member has answered from just behind the first router.
+    is_next_door: bool,
+    /// A hop that should have answered has not.
+    has_gap: bool,
+}
+
+impl Tracker {
+    /// A flood lets a few errors through, and no echo is rate-limited. So one that gets through is enough.
+    pub(super) fn hunt(&mut self, id: SubnetId, depth: Ttl) {
+        let (subnet, task) = (&self.subnets[&id], Task::Trace(id, Search::Hunting(depth)));
+        let member = self.roster.member(subnet.peers[0]).map(|it| Query::udp(it.address).at(depth + 1));
+        // Each last router would yield another address, and each address takes a share of the budget.
+        let member = member.filter(|_| self.is_small());
+        for query in subnet.finding.blind().map(|it| it.query(0).at(depth)).into_iter().chain(member) {
+            self.send(query, task);
+        }
+    }
+
+    pub(super) fn start_trace(&mut self, id: SubnetId) {
+        let subnet = self.subnet_mut(id);
+        let bounds = Bounds { is_routine: subnet.doubts == 0, ..Bounds::default() };
+        (subnet.is_tracing, subnet.doubts) = (true, subnet.doubts.saturating_sub(1));
+        let subnet = &self.subnets[&id];
+
+        match (subnet.way, self.roster.member(subnet.peers[0])) {
+            (Way::By(_, depth), _) => self.hop(id, depth, bounds),
+            (_, Some(member)) => {
+                self.send(Query::closed_port(*member.address.ip(), 0), Task::Trace(id, Search::Guessing));
+            }
+            (_, None) => self.hop(id, BLIND_GUESS, Bounds::default()),
+        }
+    }
+
+    fn hop(&mut self, id: SubnetId, ttl: Ttl, bounds: Bounds) {
+        let blind = self.subnets[&id].finding.blind().expect("only a blind address is traced");
+        self.send(blind.query(0).at(ttl), Task::Trace(id, Search::Hopping(bounds)));
+    }
+
+    pub(super) fn handle_trace(
+        &mut self,
+        now: Instant,
+        id: SubnetId,
+        search: Search,
+        query: Query,
+        heard: Option<Heard>,
+    ) {
+        match (search, heard.filter(Heard::arrived)) {
+            (Search::Hopping(bounds), _) => self.handle_hop(now, id, bounds, query.ttl, heard),
+            (Search::Hunting(depth), _) => {
+                // The last router names its own end of the link, and the hop before has the other.
+                let link = |it: Heard| {
+                    Ipv4Addr::from_bits(it.from.to_bits() ^ if query.ttl > depth { 3 } else { 0 })
+                };
+                if let Some(address) = heard.filter(Heard::expired).map(link) {
+                    self.send(Query::echo(address).at(depth), Task::Trace(id, Search::Confirming));
+                }
+            }
+            (Search::Confirming, Some(heard)) if self.subnets[&id].gap == Some(query.ttl) => {
+                let anchor = self.beacon_at(now, heard.from);
+                self.subnet_mut(id).gap = None;
+                self.set_way(now, id, Way::By(anchor, query.ttl));
+                self.sample_anchor(now, anchor, heard);
+            }
+            (Search::Confirming, _) => {}
+            (Search::Guessing, None) if !query.echo => {
+                self.send(Query::echo(*query.to.ip()), Task::Trace(id, search))
+            }
+            (Search::Guessing, reply) => {
+                let guess = reply.map_or(BLIND_GUESS, |reply| reply.place() - 2);
+                let bounds =
+                    Bounds { is_next_door: guess == Ttl::ZERO, is_routine: true, ..Bounds::default() };
+                self.hop(id, guess.clamp(Ttl::FIRST, Ttl::DEEPEST), bounds);
+            }
+        }
+    }
+
+    fn handle_hop(&mut self, now: Instant, id: SubnetId, mut bounds: Bounds, ttl: Ttl, heard: Option<Heard>) {
+        let subnet = &self.subnets[&id];
+        let is_gateway = subnet.finding.blind().is_some_and(|blind| blind.door != Door::Swallowed);
+        let (Hints { router, parent, .. }, has_beacon) =
+            (subnet.finding.hints, subnet.beacons.iter().any(|it| !self.anchors[it].is_lost()));
+        let was_retry = std::mem::take(&mut bounds.is_retry);
+        match heard {
+            Some(heard) if heard.expired() => {
+                if let Some((_, before)) = bounds.passed.replace((ttl, heard)) {
+                    self.turns.charge(before.from);
+                }
+                let is_known = bounds.is_routine && parent == Some(heard.from) && has_beacon;
+                if !bounds.is_returning && !is_known && ttl < Ttl::DEEPEST {
+                    return self.hop(id, ttl + 1, bounds);
+                }
+            }
+            Some(heard) if heard.arrived() && is_gateway => {
+                router.into_iter().for_each(|router| self.turns.charge(router));
+                self.sample_gateway(now, id, heard);
+                bounds.has_gap = bounds.passed.is_some_and(|(passed, _)| passed + 1 < ttl);
+                bounds.arrived = Some(ttl);
+            }
+            None if !was_retry && (is_gateway || bounds.passed.is_none()) => {
+                return self.hop(id, ttl, Bounds { is_retry: true, ..bounds });
+            }
+            None if is_gateway && !bounds.is_returning && bounds.silences < LONGEST_SILENCE => {
+                return self.hop(id, ttl + 1, Bounds { silences: bounds.silences + 1, ..bounds });
+            }
+            _ => bounds.has_gap |= bounds.is_returning && heard.is_none(),
+        }
+        // Behind a flooded router, its beacon does better than the hop before, which every sender would probe.
+        let gives_up = bounds.has_gap && bounds.arrived.is_some() && has_beacon;
+        if bounds.passed.is_none() && ttl > Ttl::FIRST && !gives_up {
+            return self.hop(id, ttl - 1, Bounds { is_returning: true, ..bounds });
+        }
+        self.subnet_mut(id).is_tracing = false;
+        self.end_trace(now, id, Bounds { passed: bounds.passed.filter(|_| !gives_up), ..bounds });
+        self.refresh_subnet(now, id);
+    }
+
+    fn end_trace(&mut self, now: Instant, id: SubnetId, bounds: Bounds) {
+        let subnet = &self.subnets[&id];
+        let present = subnet.own_anchor().map(|it| (it, &self.anchors[&it]));
+        let live = present.and_then(|(_, anchor)| anchor.live_gauge().copied());
+        let leads = present.filter(|(_, anchor)| !anchor.is_beacon && anchor.subnets[0] == id).map(|it| it.0);
+        let present = present.map(|it| it.0);
+        let beacon = bounds
+            .passed
+            .and_then(|(_, heard)| subnet.beacons.iter().find(|it| self.anchors[it].address == heard.from));
+        let present = present.or(beacon.copied());
+        let rival = present.and_then(|it| self.anchors[&it].live_gauge().copied());
+        if bounds.has_gap && live.is_some() {
+            return;
+        }
+        // This node's own surveys may have used up the router's limit.
+        let doubts = if bounds.has_gap && subnet.way == Way::Untraced { 1 } else { subnet.doubts };
+        let gap = bounds.arrived.filter(|_| bounds.has_gap).map(|depth| depth - 1);
+        let subnet = self.subnet_mut(id);
+        (subnet.doubts, subnet.gap) = (doubts, gap);
+        gap.into_iter().for_each(|depth| self.hunt(id, depth));
+        let Some((ttl, heard)) = bounds.passed else {
+            let is_home = !bounds.has_gap && (bounds.arrived.is_some() || bounds.is_next_door);
+            return self.set_way(now, id, if is_home { Way::Home } else { Way::Hidden });
+        };
+        let fits = |gauge: &Gauge| (heard.rtt - gauge.floor).abs() <= gauge.slack(&self.census);
+        let known =
+            self.turns.anchors_at(heard.from).find(|it| self.anchors[it].live_gauge().is_some_and(fits));
+        let anchor = known.or(leads.filter(|it| self.anchors[it].address == heard.from));
+        // A stall is no reason to leave an anchor, so a slower one must be met twice.
+        if anchor.is_none() && rival.is_some_and(|it| heard.rtt > it.floor) && !self.subnets[&id].was_slower {
+            let subnet = self.subnet_mut(id);
+            (subnet.was_slower, subnet.doubts) = (true, 1);
+            if let Some(present) = present.filter(|it| self.anchors[it].address == heard.from) {
+                self.sample_anchor(now, present, heard);
+            }
+            return self.hasten(now, heard.from);
+        }
+        if anchor.is_none() && rival.is_some() {
+            self.hasten(now, heard.from);
+        }
+        let anchor = anchor.unwrap_or_else(|| self.add_anchor(now, heard.from, false));
+        if std::mem::take(&mut self.subnet_mut(id).was_slower) {
+            self.forget_caps(id);
+        }
+        self.set_way(now, id, Way::By(anchor, ttl));
+        self.sample_anchor(now, anchor, heard);
+    }
+}

@@ -1,0 +1,316 @@
+//! Gives each router one probe in every sweep, and chooses the most useful.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+use rand::Rng;
+use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
+use smallvec::{SmallVec, smallvec};
+
+use super::{Anchor, AnchorId, Subnet, SubnetId, Task, Tracker, Way};
+use crate::Door;
+use crate::defence::Defence;
+use crate::probe::{Query, Sweep};
+
+/// A way that is not in doubt is traced again after this many turns for each job at its router.
+const TURNS_TO_RETRACE: u32 = 8;
+/// Only a sender with a thirtieth of the flow has so short a spread, and there are too few to make a rush.
+const FEW_SENDERS_SPREAD: Duration = Duration::from_millis(2500);
+const AT_ONCE: Duration = Duration::from_millis(50);
+const FLOWS: u8 = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Job {
+    Watch(AnchorId),
+    Trace(SubnetId),
+    Gateway(SubnetId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Need {
+    Idle,
+    Routine,
+    /// It may add to a credit, or cap one.
+    Wanted,
+    /// An anchor that had not the last turn.
+    Due,
+    /// A credit waits for it.
+    Blocking,
+    Urgent,
+}
+
+/// The probes that may end at one router.
+#[derive(Default)]
+struct Station {
+    /// Each with the turn that it last had.
+    jobs: SmallVec<[(Job, u32); 2]>,
+    turn: u32,
+    watched: u32,
+    /// Probes that it has answered out of its turn.
+    debt: u8,
+    /// It has a turn booked out of order.
+    is_hastened: bool,
+    urgent_after: Instant,
+}
+
+pub(crate) struct Turns {
+    stations: FxHashMap<Ipv4Addr, Station>,
+    sweep: Sweep,
+    /// How many pings the budget allows in a turn, where Linux's limit on errors sets the pace.
+    pings: u8,
+    /// The time over which a probe that is brought forward must be spread.
+    pub urgency: Duration,
+}
+
+impl Subnet {
+    /// Gateways whose router has no one address may all be one router's, so they share a station.
+    pub(super) fn jobs(&self, id: SubnetId, anchor: Option<Ipv4Addr>) -> SmallVec<[(Ipv4Addr, Job); 2]> {
+        let Some(blind) = self.finding.blind() else { return SmallVec::new() };
+        let parent = anchor.or(self.finding.hints.parent).unwrap_or(blind.address);
+        let mut jobs = smallvec![(parent, Job::Trace(id))];
+        if blind.door != Door::Swallowed {
+            jobs.push((self.finding.hints.router.unwrap_or(parent), Job::Gateway(id)));
+        }
+        jobs
+    }
+}
+
+impl Turns {
+    pub fn new(now: Instant) -> Self {
+        Self { stations: FxHashMap::default(), sweep: Sweep::new(now), pings: 1, urgency: Duration::MAX }
+    }
+
+    pub fn routers(&self) -> usize {
+        self.sweep.len()
+    }
+
+    pub fn period(&self) -> Duration {
+        self.sweep.period()
+    }
+
+    /// Each router may be sent one probe in `gap`, of which surveys leave only a `share`.
+    pub fn set_gap(&mut self, now: Instant, gap: Duration, share: f64) {
+        let period = gap.max(Sweep::SHORTEST);
+        self.pings = period.div_duration_f64(gap).clamp(1.0, 4.0) as u8;
+        self.sweep.set_period(now, period.div_f64(share));
+    }
+
+    pub(super) fn add(&mut self, now: Instant, address: Ipv4Addr, job: Job, rng: &mut ChaCha8Rng) {
+        let station = self.stations.entry(address).or_insert_with(|| {
+            self.sweep.insert(now, rng.random(), address);
+            Station::default()
+        });
+        station.jobs.push((job, station.turn));
+    }
+
+    pub(super) fn remove(&mut self, address: Ipv4Addr, job: Job) {
+        let station = self.stations.get_mut(&address).expect("every job has a station");
+        station.jobs.retain(|it| it.0 != job);
+        if station.jobs.is_empty() {
+            self.stations.remove(&address);
+            self.sweep.remove(address);
+        }
+    }
+
+    pub(super) fn anchors_at(&self, address: Ipv4Addr) -> impl Iterator<Item = AnchorId> {
+        let jobs = self.stations.get(&address).into_iter().flat_map(|station| &station.jobs);
+        jobs.filter_map(|job| if let Job::Watch(id) = job.0 { Some(id) } else { None })
+    }
+
+    /// The router has had a probe out of turn, and so loses its next.
+    pub(super) fn charge(&mut self, address: Ipv4Addr) {
+        self.stations.entry(address).and_modify(|station| station.debt = (station.debt + 1).min(4));
+    }
+
+    /// Every sender may have the same reason at the same moment, so the probe leaves at a random time
+    /// within `spread`, and no second one within that time.
+    pub(super) fn hasten(&mut self, now: Instant, address: Ipv4Addr, spread: Duration, rng: &mut ChaCha8Rng) {
+        let station = self.stations.get_mut(&address).filter(|it| !it.is_hastened);
+        if let Some(station) = station.filter(|_| spread < self.sweep.period()) {
+            let start = now.max(station.urgent_after);
+            let window = if spread < FEW_SENDERS_SPREAD { spread.min(AT_ONCE) } else { spread };
+            self.sweep.bring_forward(start + window.mul_f64(rng.random()), address);
+            (station.urgent_after, station.is_hastened) = (start + spread, true);
+        }
+    }
+
+    pub(super) fn poll_timeout(&self) -> Instant {
+        self.sweep.poll_timeout()
+    }
+}
+
+impl Tracker {
+    /// Queues the probes of the next turn that is due. False if none is.
+    pub fn take_turn(&mut self, now: Instant) -> bool {
+        if self.scout(now) {
+            return true;
+        }
+        let hastened = self.turns.sweep.poll_out_of_turn(now);
+        let Some(address) = hastened.or_else(|| self.turns.sweep.poll_turn(now)) else { return false };
+        let Some(station) = self.turns.stations.get_mut(&address) else { return true };
+        if hastened.is_some() {
+            (station.is_hastened, station.watched) = (false, station.watched.wrapping_sub(1));
+        }
+        let station = &self.turns.stations[&address];
+        let rank = |&(_, &(job, last)): &(_, &(Job, u32))| {
+            (self.need(station, job, last), station.turn.wrapping_sub(last))
+        };
+        let (place, &(job, last)) = station.jobs.iter().enumerate().max_by_key(rank).expect("it has a job");
+        let need = self.need(station, job, last);
+        let station = self.turns.stations.get_mut(&address).expect("it was just there");
+        station.turn = station.turn.wrapping_add(1);
+        // An anchor is still watched now and then while its router is owed turns.
+        let is_owed = station.debt > 0
+            && hastened.is_none()
+            && need < Need::Urgent
+            && !(need == Need::Blocking && matches!(job, Job::Watch(_)));
+        station.debt -= u8::from(is_owed);
+        if need > Need::Idle && !is_owed {
+            station.jobs[place].1 = station.turn;
+            if matches!(job, Job::Watch(_)) {
+                station.watched = station.turn;
+            }
+            let turn = station.turn;
+            self.start(job, need, turn);
+        }
+        true
+    }
+
+    fn need(&self, station: &Station, job: Job, last: u32) -> Need {
+        match job {
+            Job::Watch(id) => match &self.anchors[&id] {
+                anchor if anchor.is_lost() || !self.is_in_use(id) => Need::Routine,
+                anchor
+                    if anchor.is_doubted
+                        || anchor.live_gauge().is_none_or(|it| it.suspects_a_rise(&self.census)) =>
+                {
+                    Need::Urgent
+                }
+                // Its peers' own flows have most turns.
+                anchor
+                    if self.is_sounded(anchor)
+                        && anchor.gauge.is_some_and(|it| it.is_uneven())
+                        && station.turn.wrapping_sub(last) < 6 =>
+                {
+                    Need::Routine
+                }
+                _ if station.turn.wrapping_sub(last) > 1 && station.watched != station.turn => Need::Blocking,
+                anchor if !self.is_sounded(anchor) || station.watched != station.turn => Need::Due,
+                _ => Need::Routine,
+            },
+            Job::Trace(id) => match &self.subnets[&id] {
+                subnet if subnet.is_tracing => Need::Idle,
+                subnet if subnet.doubts > 0 || self.awaits_trace(subnet) => Need::Blocking,
+                subnet
+                    if subnet.way == Way::Untraced
+                        || subnet.gap.is_some()
+                        || self.untimed_flow(subnet).is_some() =>
+                {
+                    Need::Wanted
+                }
+                _ if station.turn.wrapping_sub(last) >= TURNS_TO_RETRACE * station.jobs.len() as u32 => {
+                    Need::Wanted
+                }
+                _ => Need::Idle,
+            },
+            Job::Gateway(id) => match self.subnets[&id].gateway {
+                Some(gauge) if !gauge.suspects_a_rise(&self.census) => Need::Routine,
+                _ => Need::Wanted,
+            },
+        }
+    }
+
+    fn is_in_use(&self, id: AnchorId) -> bool {
+        self.anchors[&id].subnets.iter().any(|it| self.subnets[it].own_anchor().is_none_or(|own| own == id))
+    }
+
+    /// Where a sweep takes long, the gateway's answer must guard against one that a stall has slowed.
+    pub(super) fn is_sounded(&self, anchor: &Anchor) -> bool {
+        let fewest = if self.is_small() { 2 } else { 1 };
+        anchor.live_gauge().is_some_and(|gauge| gauge.is_sounded(&self.census, fewest))
+    }
+
+    /// The peer with the fewest samples gains most from one more.
+    fn untimed_flow(&self, subnet: &Subnet) -> Option<NodeId> {
+        let gauge = self.anchors[&subnet.own_anchor()?].live_gauge()?;
+        let matters = gauge.is_uneven() || self.is_small();
+        let peers = subnet.peers.iter().filter(|_| matters && self.defences.has(Defence::OwnFlow));
+        let flows = peers.map(|&peer| (peer, self.peers[peer.index()].flow));
+        flows.filter(|it| it.1.needs_probes(gauge)).min_by_key(|it| it.1.samples).map(|it| it.0)
+    }
+
+    fn start(&mut self, job: Job, need: Need, turn: u32) {
+        match job {
+            Job::Watch(id) => {
+                self.anchor_mut(id).is_doubted = false;
+                let anchor = &self.anchors[&id];
+                // The first answers come in pairs, to learn early whether ECMP matters here.
+                let is_counted =
+                    !self.census.is_taken() && self.rng.random_ratio(1, if self.is_small() { 2 } else { 4 });
+                let pings = match anchor.is_beacon
+                    && !anchor.by_port
+                    && !self.is_sounded(anchor)
+                    && anchor.misses == 0
+                {
+                    true => self.turns.pings.max(1 + u8::from(is_counted)),
+                    false => 1 + u8::from(is_counted),
+                };
+                let (address, is_extra) = (anchor.address, pings > self.turns.pings);
+                // Only the flow that was traced shows for certain whether the way has changed.
+                let is_traced_flow = !anchor.is_beacon && (anchor.has_strayed || turn.is_multiple_of(5));
+                if is_extra {
+                    self.turns.charge(address);
+                }
+                for _ in 0..pings {
+                    let flow = if is_traced_flow { 0 } else { self.rng.random_range(1..FLOWS) };
+                    self.watch_query(id, flow)
+                        .into_iter()
+                        .for_each(|query| self.send(query, Task::Watch(id)));
+                }
+            }
+            Job::Trace(id) => match (self.untimed_flow(&self.subnets[&id]), self.subnets[&id].gap) {
+                _ if need > Need::Wanted || turn.is_multiple_of(61) => self.start_trace(id),
+                (_, Some(depth)) => self.hunt(id, depth),
+                (Some(peer), _) => self.time_flow(id, peer),
+                _ => self.start_trace(id),
+            },
+            Job::Gateway(id) => self.ping_gateway(id),
+        }
+    }
+
+    pub(super) fn ping_gateway(&mut self, id: SubnetId) {
+        if let Some(blind) = self.subnets[&id].finding.blind().filter(|it| it.door != Door::Swallowed) {
+            let flow = self.rng.random_range(0..FLOWS);
+            self.send(blind.query(flow), Task::Gateway(id));
+        }
+    }
+
+    pub(super) fn watch_query(&self, id: AnchorId, flow: u8) -> Option<Query> {
+        let anchor = &self.anchors[&id];
+        if anchor.is_beacon {
+            let query = if anchor.by_port {
+                Query::closed_port(anchor.address, flow)
+            } else {
+                Query::echo(anchor.address)
+            };
+            return Some(query.repeated(flow));
+        }
+        let subnet = &self.subnets[anchor.subnets.first()?];
+        let Way::By(_, ttl) = subnet.way else { return None };
+        Some(subnet.finding.blind()?.query(flow).at(ttl))
+    }
+
+    /// The peer's branch may be a hop shorter or longer than the traced one.
+    fn time_flow(&mut self, id: SubnetId, peer: NodeId) {
+        let flow = self.peers[peer.index()].flow;
+        if let (Way::By(_, ttl), Some(member)) = (self.subnets[&id].way, self.roster.member(peer)) {
+            let ttl = [ttl, ttl + 1, ttl - 1][usize::from(flow.strays)];
+            self.send(
+                Query::udp(member.address).at(ttl).repeated(flow.samples + flow.misses),
+                Task::Flow(peer),
+            );
+        }
+    }
+}
