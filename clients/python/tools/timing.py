@@ -1,5 +1,8 @@
 """Times each client interface against real nodes on loopback, and checks every order that comes out.
 
+One client publishes at one node, and the subscribers read at another through the same interface. A bare
+forwarder from UDP to the same kind of socket is timed as the limit. It prints a line of JSON for each case.
+
 Build first: cargo build --release -p evencast -p evencast-api --bin evencast --example timing
 """
 
@@ -9,38 +12,37 @@ import os
 import random
 import subprocess
 import sys
-import time
-from collections.abc import Iterable, Iterator
-from dataclasses import asdict, dataclass, field
+import tempfile
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from functools import partial
+from itertools import accumulate, product
 from pathlib import Path
-from queue import SimpleQueue
-from threading import Thread
+from typing import Any
 
-from venue import ROOT, Venue
+import timing_parts
+from timing_parts import BINARY, END, RELEASE, Tally
+from venue import Venue
 
 import evencast
 
-RELEASE = ROOT / "target/release"
-INTERFACES = ["rust-unix", "rust-spin", "rust-tcp", "websocket", "python", "command"]
-END = "end"
-CORES = os.sched_getaffinity(0)
+# Each interface's client, and its kind of socket.
+INTERFACES = {
+    "rust-tcp": ("rust", "tcp"),
+    "rust-unix": ("rust", "unix"),
+    "websocket": ("websocket", "tcp"),
+    "python": ("python", "unix"),
+    "command": ("command", "unix"),
+    "rust-spin": ("spinning", "unix"),
+}
 # The busiest run sends twice what a venue lets one publisher send by default.
 RULES = {"max_orders_per_s": 400_000, "max_bytes_per_s": 200_000_000}
+# Up to this rate the machine is idle and samples are few, so the cases run side by side, and for longer.
+IDLE_RATE = 10
 
-Orders = list[tuple[float, bytes]]
-
-
-@dataclass
-class Tally:
-    """As `crates/api/examples/timing.rs` prints it."""
-
-    latencies_us: list[float] = field(default_factory=list)
-    refused: int = 0
-    wrong: int = 0
-
-    def describe(self) -> str:
-        ranked = sorted(self.latencies_us) or [float("nan")]
-        return " / ".join(f"{ranked[int(share * (len(ranked) - 1))]:,.0f}" for share in (0.5, 0.99, 1))
+Row = dict[str, Any]
 
 
 def write_orders(file: Path, rate: int, seconds: float) -> None:
@@ -53,155 +55,121 @@ def write_orders(file: Path, rate: int, seconds: float) -> None:
             out.write(f"{round(at_s * 1e6)} {f'{number} {draw.randbytes(size // 2).hex()}'[:size]}\n")
 
 
-def paced(orders: Orders) -> Iterator[bytes]:
-    start = time.monotonic()
-    for at_s, order in orders:
-        if (wait_s := start + at_s - time.monotonic()) > 0:
-            time.sleep(wait_s)
-        yield order
+@contextmanager
+def started(part: str, endpoint: str, file: Path, count: int) -> Iterator[subprocess.Popen[str]]:
+    is_python = part.endswith(("python", "command"))
+    program = [sys.executable, timing_parts.__file__] if is_python else [str(RELEASE / "examples/timing")]
+    command = [*program, part, endpoint, str(file), str(count)]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
 
 
-def check(orders: Orders, heard: Iterable[tuple[bytes, int]]) -> Tally:
-    tally, next_number, end = Tally(), 0, END.encode()
-    for data, arrived_ns in heard:
-        if data == end:
-            break
-        tally.latencies_us.append((time.time_ns() - arrived_ns) / 1e3)
-        number = int(data.partition(b" ")[0])
-        tally.wrong += number < next_number or orders[number][1] != data
-        next_number = number + 1
-    return tally
+@contextmanager
+def subscribed(client: str, endpoint: str, file: Path, count: int) -> Iterator[subprocess.Popen[str]]:
+    with started(f"subscribe-{client}", endpoint, file, count) as process:
+        if any(not process.stdout or process.stdout.readline() != "ready\n" for _ in range(count)):
+            raise RuntimeError(f"a {client} subscriber did not start")
+        yield process
 
 
-def subscribe_python(endpoint: str, orders: Orders) -> Tally:
-    with evencast.Subscriber(endpoint) as subscriber:
-        print("ready", flush=True)
-        return check(orders, ((order.data, order.arrived_ns) for order in subscriber.orders()))
+def tally_of(process: subprocess.Popen[str]) -> Tally:
+    """The sum of all that the process played."""
+    total = Tally()
+    for one in (json.loads(line) for line in process.stdout or () if line != "ready\n"):
+        total.latencies_us.update({int(us): count for us, count in one["latencies_us"].items()})
+        total.refused += one["refused"]
+        total.wrong += one["wrong"]
+        total.took_s += one["took_s"]
+    if process.wait():
+        raise RuntimeError(f"{process.args!r} failed")
+    return total
 
 
-def subscribe_command(endpoint: str, orders: Orders) -> Tally:
-    def heard(lines: Iterable[bytes]) -> Iterator[tuple[bytes, int]]:
-        for event in map(json.loads, lines):
-            if event["type"] == "order":
-                yield event["text"].encode(), event["arrived_ns"]
-            elif event["type"] == "live":
-                print("ready", flush=True)
-
-    command = [str(RELEASE / "evencast"), "subscribe", "--json", "--api", endpoint]
-    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-        tally = check(orders, heard(process.stdout or ()))
-        process.terminate()
-        return tally
+def publish(client: str, endpoint: str, file: Path) -> Tally:
+    with started(f"publish-{client}", endpoint, file, 1) as process:
+        return tally_of(process)
 
 
-def publish_python(endpoint: str, orders: Orders) -> Tally:
-    submitted: SimpleQueue[tuple[float, evencast.Pending]] = SimpleQueue()
-    tally = Tally()
-
-    def collect() -> None:
-        for _ in orders:
-            sent, pending = submitted.get()
-            try:
-                pending.confirmed()
-                tally.latencies_us.append((time.monotonic() - sent) * 1e6)
-            except evencast.Refused:
-                tally.refused += 1
-
-    (collector := Thread(target=collect)).start()
-    with evencast.Publisher(endpoint) as publisher:
-        for order in paced(orders):
-            submitted.put((time.monotonic(), publisher.submit(order)))
-    collector.join()
-    return tally
+def cpu_seconds(pid: int) -> float:
+    user, system = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
 
-def publish_command(endpoint: str, orders: Orders) -> Tally:
-    sent, tally = [], Tally()
-    command = [str(RELEASE / "evencast"), "publish", "--api", endpoint]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
-
-        def feed() -> None:
-            assert process.stdin
-            for order in paced(orders):
-                sent.append(time.monotonic())
-                os.write(process.stdin.fileno(), order + b"\n")
-            process.stdin.close()
-
-        Thread(target=feed).start()
-        for number, line in enumerate(process.stdout or ()):
-            if b" confirmed " in line:
-                tally.latencies_us.append((time.monotonic() - sent[number]) * 1e6)
-            else:
-                tally.refused += 1
-    return tally
+def percentiles(latencies: Counter[int]) -> dict[str, int]:
+    times = sorted(latencies)
+    ranks = list(zip(times, accumulate(latencies[us] for us in times), strict=True))
+    shares = {"p50": 0.5, "p99": 0.99, "max": 1} if times else {}
+    total = latencies.total()
+    return {name: next(us for us, rank in ranks if rank >= share * total) for name, share in shares.items()}
 
 
-def start_end(venue: Venue, role: str, interface: str, node: int, file: Path) -> subprocess.Popen[str]:
-    endpoint = {"rust-tcp": venue.tcp(node), "websocket": f"ws://{venue.tcp(node)}"}.get(interface)
-    program = [str(RELEASE / "examples/timing"), role]
-    if (interface, role) == ("rust-spin", "subscribe"):
-        program[1] = "subscribe-spinning"
-    if interface in ("python", "command"):
-        program = [sys.executable, __file__, "--end", f"{role}_{interface}"]
-    return subprocess.Popen([*program, endpoint or venue.unix(node), file], stdout=subprocess.PIPE, text=True)
+def describe(sent: Tally, seen: Tally, orders: int, subscribers: int, cpu_s: float) -> Row:
+    return {
+        "hand_over_us": percentiles(seen.latencies_us),
+        "confirmed_us": percentiles(sent.latencies_us),
+        "submitted_per_s": round(orders / sent.took_s),
+        "server_cores": round(cpu_s / sent.took_s, 2),
+        "refused": sent.refused,
+        "faulty": seen.wrong + abs((orders - sent.refused) * subscribers - seen.latencies_us.total()),
+    }
 
 
-def confine(venue: Venue, node: int, core: int) -> None:
-    """Gives every thread of the node this core, and every other process of the run the rest."""
-    for other, process in venue.processes.items():
-        for thread in Path(f"/proc/{process.pid}/task").iterdir():
-            os.sched_setaffinity(int(thread.name), {core} if other == node else CORES - {core})
-    os.sched_setaffinity(0, CORES - {core})
+def time_forwarder(kind: str, subscribers: int, file: Path, orders: int) -> Row:
+    listen = "127.0.0.1:0" if kind == "tcp" else f"unix:{file}-{subscribers}.sock"
+    with started("forward", listen, file, subscribers) as forwarder:
+        assert forwarder.stdout
+        address, endpoint = forwarder.stdout.readline().split()
+        with subscribed("forwarder", endpoint, file, subscribers) as readers:
+            sent = publish("forwarder", address, file)
+            return describe(sent, tally_of(readers), orders, subscribers, cpu_seconds(forwarder.pid))
 
 
-def time_one(venue: Venue, through: str, to: str, file: Path) -> tuple[Tally, Tally, float]:
-    with start_end(venue, "subscribe", to, 1, file) as subscriber:
-        assert subscriber.stdout and subscriber.stdout.readline() == "ready\n"
-        began = time.monotonic()
-        published = Tally(**json.loads(start_end(venue, "publish", through, 0, file).communicate()[0]))
-        took_s = time.monotonic() - began
-        with evencast.Publisher(venue.unix(0)) as publisher:
-            publisher.publish(END.encode(), retry_of=random.getrandbits(128))
-        return published, Tally(**json.loads(subscriber.stdout.read())), took_s
+def time_nodes(interface: str, through: str, subscribers: int, file: Path, orders: int) -> Row:
+    (client, kind), (publisher, publisher_kind) = INTERFACES[interface], INTERFACES[through]
+    with Venue(3, binary=BINARY, rules=RULES) as venue:
+        endpoint, pid = {"tcp": venue.tcp, "unix": venue.unix}, venue.processes[1].pid
+        with subscribed(client, endpoint[kind](1), file, subscribers) as readers:
+            before_s = cpu_seconds(pid)
+            sent = publish(publisher, endpoint[publisher_kind](0), file)
+            with evencast.Publisher(venue.unix(0)) as last:
+                last.publish(END.encode(), retry_of=random.getrandbits(128))
+            return describe(sent, tally_of(readers), orders, subscribers, cpu_seconds(pid) - before_s)
 
 
-def run_end(name: str, endpoint: str, file: str) -> None:
-    lines = (line.partition(b" ") for line in Path(file).read_bytes().splitlines())
-    orders = [(int(at_us) / 1e6, order) for at_us, _, order in lines]
-    ends = subscribe_python, subscribe_command, publish_python, publish_command
-    print(json.dumps(asdict({end.__name__: end for end in ends}[name](endpoint, orders))))
+def time_rate(rate: int, options: argparse.Namespace, file: Path) -> Iterator[Row]:
+    seconds = options.idle_seconds if rate <= IDLE_RATE else options.seconds
+    write_orders(file, rate, seconds)
+    kinds = {name: INTERFACES[name][1] for name in options.interfaces}
+    timers = {f"forwarder-{kind}": partial(time_forwarder, kind) for kind in kinds.values()}
+    timers |= {name: partial(time_nodes, name, options.publish_through or name) for name in kinds}
+    cases, limits = list(product(options.subscribers, timers)), {}
+    with ThreadPoolExecutor(len(cases) if rate <= IDLE_RATE else 1) as pool:
+        rows = pool.map(lambda case: timers[case[1]](case[0], file, round(rate * seconds)), cases)
+        for (subscribers, name), row in zip(cases, rows, strict=True):
+            limits[name] = row["hand_over_us"]["p99"]
+            if name in kinds:
+                row["p99_over_forwarder"] = round(limits[name] / limits[f"forwarder-{kinds[name]}"], 2)
+            yield {"interface": name, "orders_per_s": rate, "subscribers": subscribers} | row
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rates", type=int, nargs="+", default=[1, 20_000, 100_000])
-    parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=INTERFACES)
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("--rates", type=int, nargs="+", default=[1, 100_000])
+    parser.add_argument("--subscribers", type=int, nargs="+", default=[1, 50])
+    parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=list(INTERFACES)[:4])
     parser.add_argument("--publish-through", choices=INTERFACES, help="by default, the one being timed")
     parser.add_argument("--seconds", type=float, default=5)
-    parser.add_argument("--one-core", action="store_true", help="give the subscriber's node one core in all")
-    parser.add_argument("--end", nargs=3, help=argparse.SUPPRESS)
-    options = parser.parse_args()
-    if options.end:
-        return run_end(*options.end)
-    row = "{:<10} {:>8} {:>8} {:>8} {:>7} {:>28} {:>28}".format
-    print(row("interface", "orders/s", "took, s", "refused", "faulty", "confirmed, us", "hand-over, us"))
-    print(row("", "", "", "", "", "p50 / p99 / max", "p50 / p99 / max"))
-    faulty_in_all = 0
-    for rate in options.rates:
-        for interface in options.interfaces:
-            with Venue(
-                3, binary=Path(os.environ.get("EVENCAST_BIN", RELEASE / "evencast")), rules=RULES
-            ) as venue:
-                if options.one_core:
-                    confine(venue, 1, max(CORES))
-                write_orders(file := venue.directory / "orders", rate, options.seconds)
-                sent, seen, took_s = time_one(venue, options.publish_through or interface, interface, file)
-            faulty = seen.wrong + abs(len(sent.latencies_us) - len(seen.latencies_us))
-            faulty_in_all += faulty
-            print(
-                row(interface, rate, f"{took_s:.1f}", sent.refused, faulty, sent.describe(), seen.describe())
-            )
-    sys.exit(faulty_in_all > 0)
+    parser.add_argument("--idle-seconds", type=float, default=100, help=f"at up to {IDLE_RATE} orders/s")
+    options, faulty = parser.parse_args(), 0
+    with tempfile.TemporaryDirectory(prefix="evencast-") as directory:
+        for rate in options.rates:
+            for row in time_rate(rate, options, Path(directory, str(rate))):
+                faulty += row["faulty"]
+                print(json.dumps(row), flush=True)
+    sys.exit(faulty > 0)
 
 
 if __name__ == "__main__":
