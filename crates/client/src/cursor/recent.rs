@@ -55,12 +55,17 @@ impl Recent {
             }
             last.orders.shrink_to_fit();
         }
+        // Growing a busy publisher's list copies it and maps fresh pages, while an order waits.
+        let (likely_orders, mut orders) = (self.0.back().map_or(1, |last| last.orders.len()), Vec::new());
         while let Some(oldest) = self.0.front()
             && (self.0.len() >= MAX_STRETCHES || self.len() - oldest.orders.len() >= MAX_UNCONFIRMED)
         {
-            self.0.pop_front();
+            orders = self.0.pop_front().map_or(orders, |oldest| oldest.orders);
         }
-        self.0.push_back(Stretch { first: order.sequence, second, orders: vec![mark] });
+        orders.clear();
+        orders.reserve_exact(likely_orders);
+        orders.push(mark);
+        self.0.push_back(Stretch { first: order.sequence, second, orders });
     }
 
     /// Takes out the orders numbered `from` and up.
