@@ -16,11 +16,12 @@ import tempfile
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from itertools import accumulate, product
 from pathlib import Path
 from typing import Any
+from zlib import crc32
 
 import timing_parts
 from timing_parts import BINARY, END, RELEASE, Tally
@@ -42,6 +43,7 @@ RULES = {"max_orders_per_s": 400_000, "max_bytes_per_s": 200_000_000}
 # Up to this rate the machine is idle and samples are few, so the cases run side by side, and for longer.
 IDLE_RATE = 10
 
+Process = subprocess.Popen[str]
 Row = dict[str, Any]
 
 
@@ -52,15 +54,15 @@ def write_orders(file: Path, rate: int, seconds: float) -> None:
         for number in range(round(rate * seconds)):
             at_s += draw.expovariate(rate)
             size = 4096 if draw.random() < 0.001 else draw.randint(100, 250)
-            out.write(f"{round(at_s * 1e6)} {f'{number} {draw.randbytes(size // 2).hex()}'[:size]}\n")
+            order = f"{number} {draw.randbytes(size // 2).hex()}"[: size - 8]
+            out.write(f"{round(at_s * 1e6)} {crc32(order.encode()):08x}{order}\n")
 
 
 @contextmanager
-def started(part: str, endpoint: str, file: Path, count: int) -> Iterator[subprocess.Popen[str]]:
+def started(part: str, *arguments: str) -> Iterator[Process]:
     is_python = part.endswith(("python", "command"))
     program = [sys.executable, timing_parts.__file__] if is_python else [str(RELEASE / "examples/timing")]
-    command = [*program, part, endpoint, str(file), str(count)]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+    with subprocess.Popen([*program, part, *arguments], stdout=subprocess.PIPE, text=True) as process:
         try:
             yield process
         finally:
@@ -68,29 +70,31 @@ def started(part: str, endpoint: str, file: Path, count: int) -> Iterator[subpro
 
 
 @contextmanager
-def subscribed(client: str, endpoint: str, file: Path, count: int) -> Iterator[subprocess.Popen[str]]:
-    with started(f"subscribe-{client}", endpoint, file, count) as process:
-        if any(not process.stdout or process.stdout.readline() != "ready\n" for _ in range(count)):
+def subscribed(client: str, endpoint: str, count: int) -> Iterator[list[Process]]:
+    with ExitStack() as stack:
+        readers = [stack.enter_context(started(f"subscribe-{client}", endpoint)) for _ in range(count)]
+        if any(not reader.stdout or reader.stdout.readline() != "ready\n" for reader in readers):
             raise RuntimeError(f"a {client} subscriber did not start")
-        yield process
+        yield readers
 
 
-def tally_of(process: subprocess.Popen[str]) -> Tally:
-    """The sum of all that the process played."""
+def tally_of(processes: list[Process]) -> Tally:
     total = Tally()
-    for one in (json.loads(line) for line in process.stdout or () if line != "ready\n"):
+    for process in processes:
+        output = process.stdout.read() if process.stdout else ""
+        if process.wait():
+            raise RuntimeError(f"{process.args!r} failed")
+        one = json.loads(output.splitlines()[-1])
         total.latencies_us.update({int(us): count for us, count in one["latencies_us"].items()})
         total.refused += one["refused"]
         total.wrong += one["wrong"]
         total.took_s += one["took_s"]
-    if process.wait():
-        raise RuntimeError(f"{process.args!r} failed")
     return total
 
 
 def publish(client: str, endpoint: str, file: Path) -> Tally:
-    with started(f"publish-{client}", endpoint, file, 1) as process:
-        return tally_of(process)
+    with started(f"publish-{client}", endpoint, str(file)) as process:
+        return tally_of([process])
 
 
 def cpu_seconds(pid: int) -> float:
@@ -119,10 +123,10 @@ def describe(sent: Tally, seen: Tally, orders: int, subscribers: int, cpu_s: flo
 
 def time_forwarder(kind: str, subscribers: int, file: Path, orders: int) -> Row:
     listen = "127.0.0.1:0" if kind == "tcp" else f"unix:{file}-{subscribers}.sock"
-    with started("forward", listen, file, subscribers) as forwarder:
+    with started("forward", listen, str(subscribers)) as forwarder:
         assert forwarder.stdout
         address, endpoint = forwarder.stdout.readline().split()
-        with subscribed("forwarder", endpoint, file, subscribers) as readers:
+        with subscribed("forwarder", endpoint, subscribers) as readers:
             sent = publish("forwarder", address, file)
             return describe(sent, tally_of(readers), orders, subscribers, cpu_seconds(forwarder.pid))
 
@@ -131,7 +135,7 @@ def time_nodes(interface: str, through: str, subscribers: int, file: Path, order
     (client, kind), (publisher, publisher_kind) = INTERFACES[interface], INTERFACES[through]
     with Venue(3, binary=BINARY, rules=RULES) as venue:
         endpoint, pid = {"tcp": venue.tcp, "unix": venue.unix}, venue.processes[1].pid
-        with subscribed(client, endpoint[kind](1), file, subscribers) as readers:
+        with subscribed(client, endpoint[kind](1), subscribers) as readers:
             before_s = cpu_seconds(pid)
             sent = publish(publisher, endpoint[publisher_kind](0), file)
             with evencast.Publisher(venue.unix(0)) as last:

@@ -2,7 +2,6 @@
 
 import gc
 import json
-import multiprocessing
 import os
 import subprocess
 import sys
@@ -13,6 +12,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from queue import SimpleQueue
 from threading import Thread
+from zlib import crc32
 
 from venue import ROOT
 
@@ -21,7 +21,6 @@ import evencast
 RELEASE = ROOT / "target/release"
 BINARY = Path(os.environ.get("EVENCAST_BIN", RELEASE / "evencast"))
 END = "end"
-OUTPUT_LOCK = multiprocessing.Lock()
 
 Orders = list[tuple[float, bytes]]
 
@@ -39,11 +38,6 @@ class Tally:
         self.latencies_us[round((time.monotonic() - sent) * 1e6)] += 1
 
 
-def say(line: str) -> None:
-    with OUTPUT_LOCK:
-        print(line, flush=True)
-
-
 def paced(orders: Orders, tally: Tally) -> Iterator[bytes]:
     start = time.monotonic()
     for at_s, order in orders:
@@ -53,35 +47,35 @@ def paced(orders: Orders, tally: Tally) -> Iterator[bytes]:
     tally.took_s = time.monotonic() - start
 
 
-def check(orders: Orders, heard: Iterable[tuple[bytes, int]]) -> Tally:
+def check(heard: Iterable[tuple[bytes, int]]) -> Tally:
     tally, next_number, end = Tally(), 0, END.encode()
     for data, arrived_ns in heard:
         if data == end:
             break
         tally.latencies_us[(time.time_ns() - arrived_ns) // 1000] += 1
-        number = int(data.partition(b" ")[0])
-        tally.wrong += number < next_number or orders[number][1] != data
+        number = int(data[8 : data.index(b" ")])
+        tally.wrong += number < next_number or int(data[:8], 16) != crc32(data[8:])
         next_number = number + 1
     return tally
 
 
-def subscribe_python(endpoint: str, orders: Orders) -> Tally:
+def subscribe_python(endpoint: str) -> Tally:
     with evencast.Subscriber(endpoint) as subscriber:
-        say("ready")
-        return check(orders, ((order.data, order.arrived_ns) for order in subscriber.orders()))
+        print("ready", flush=True)
+        return check((order.data, order.arrived_ns) for order in subscriber.orders())
 
 
-def subscribe_command(endpoint: str, orders: Orders) -> Tally:
+def subscribe_command(endpoint: str) -> Tally:
     def heard(lines: Iterable[bytes]) -> Iterator[tuple[bytes, int]]:
         for event in map(json.loads, lines):
             if event["type"] == "order":
                 yield event["text"].encode(), event["arrived_ns"]
             elif event["type"] == "live":
-                say("ready")
+                print("ready", flush=True)
 
     command = [str(BINARY), "subscribe", "--json", "--api", endpoint]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
-        tally = check(orders, heard(process.stdout or ()))
+        tally = check(heard(process.stdout or ()))
         process.terminate()
         return tally
 
@@ -128,21 +122,27 @@ def publish_command(endpoint: str, orders: Orders) -> Tally:
     return tally
 
 
-def main() -> None:
-    part, endpoint, file, count = sys.argv[1:]
+def read_orders(file: str) -> Orders:
     lines = (line.partition(b" ") for line in Path(file).read_bytes().splitlines())
     orders = [(int(at_us) / 1e6, order) for at_us, _, order in lines]
-    # The list of orders is the benchmark's own, and a client's collections should not have to walk it.
+    # The list is the benchmark's own, and a client's garbage collections should not have to walk it.
     gc.freeze()
-    parts = subscribe_python, subscribe_command, publish_python, publish_command
-    play = {it.__name__.replace("_", "-"): it for it in parts}[part]
-    fork = multiprocessing.get_context("fork").Process
-    players = [fork(target=lambda: say(json.dumps(vars(play(endpoint, orders))))) for _ in range(int(count))]
-    for player in players:
-        player.start()
-    for player in players:
-        player.join()
-    sys.exit(any(player.exitcode for player in players))
+    return orders
+
+
+def main() -> None:
+    match sys.argv[1:]:
+        case ["subscribe-python", endpoint]:
+            tally = subscribe_python(endpoint)
+        case ["subscribe-command", endpoint]:
+            tally = subscribe_command(endpoint)
+        case ["publish-python", endpoint, file]:
+            tally = publish_python(endpoint, read_orders(file))
+        case ["publish-command", endpoint, file]:
+            tally = publish_command(endpoint, read_orders(file))
+        case _:
+            sys.exit("no part takes those arguments")
+    print(json.dumps(vars(tally)))
 
 
 if __name__ == "__main__":

@@ -72,7 +72,7 @@ pub fn publish(address: &str, orders: &Orders) -> Outcome<Tally> {
     Ok(tally)
 }
 
-pub fn subscribe(endpoint: &str, orders: &Orders) -> Outcome<Tally> {
+pub fn subscribe(endpoint: &str) -> Outcome<Tally> {
     let stream: Box<dyn Read> = match endpoint.parse()? {
         Endpoint::Tcp(address) => Box::new(TcpStream::connect(address)?),
         Endpoint::Unix(path) => Box::new(UnixStream::connect(path)?),
@@ -83,7 +83,7 @@ pub fn subscribe(endpoint: &str, orders: &Orders) -> Outcome<Tally> {
     while stream.read_line(&mut line)? > 0 && line.trim_end() != END {
         match line.trim_end().strip_prefix('@') {
             Some(time) => arrived_ns = time.parse()?,
-            None => tally.see(orders, line.trim_end(), arrived_ns),
+            None => tally.see(line.trim_end(), arrived_ns),
         }
         line.clear();
     }

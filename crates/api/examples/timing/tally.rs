@@ -30,13 +30,19 @@ impl Tally {
         *self.latencies_us.entry(latency.as_micros() as u64).or_default() += 1;
     }
 
-    pub fn see(&mut self, orders: &Orders, text: &str, arrived_ns: u64) {
+    pub fn see(&mut self, text: &str, arrived_ns: u64) {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.note(now.saturating_sub(Duration::from_nanos(arrived_ns)));
-        let number = text.split(' ').next().and_then(|number| number.parse::<usize>().ok());
-        match number.filter(|&n| n >= self.next_number && orders.get(n).is_some_and(|sent| sent.1 == text)) {
+        match number_of(text).filter(|&number| number >= self.next_number) {
             Some(number) => self.next_number = number + 1,
             None => self.wrong += 1,
         }
     }
+}
+
+/// `None` if the order is not as it was sent.
+fn number_of(order: &str) -> Option<usize> {
+    let (checksum, rest) = order.split_at_checked(8)?;
+    let is_whole = u32::from_str_radix(checksum, 16) == Ok(crc32fast::hash(rest.as_bytes()));
+    rest.split_once(' ').filter(|_| is_whole)?.0.parse().ok()
 }

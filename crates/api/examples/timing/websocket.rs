@@ -67,7 +67,7 @@ pub fn publish(address: &str, orders: &Orders) -> Outcome<Tally> {
     })
 }
 
-pub fn subscribe(address: &str, orders: &Orders) -> Outcome<Tally> {
+pub fn subscribe(address: &str) -> Outcome<Tally> {
     let mut socket = open(address)?;
     socket.send(Message::text(r#"{"type":"subscribe"}"#))?;
     let mut tally = Tally::default();
@@ -76,7 +76,7 @@ pub fn subscribe(address: &str, orders: &Orders) -> Outcome<Tally> {
         match serde_json::from_str(message.to_text()?)? {
             Heard { r#type: "subscribed", .. } => println!("ready"),
             Heard { r#type: "order", text: END, .. } | Heard { r#type: "closed", .. } => return Ok(tally),
-            Heard { r#type: "order", text, arrived_ns, .. } => tally.see(orders, text, arrived_ns),
+            Heard { r#type: "order", text, arrived_ns, .. } => tally.see(text, arrived_ns),
             _ => {}
         }
     }
