@@ -9,6 +9,7 @@ use mio::Registry;
 
 use crate::acks::Watermarks;
 use crate::counters::Tally;
+use crate::encoded::Encoded;
 use crate::holders::Replacements;
 use crate::mail::{Question, Submission};
 
@@ -16,6 +17,7 @@ pub struct Context {
     pub tally: Arc<Tally>,
     pub log: Reader,
     pub replacements: Replacements,
+    pub encoded: Arc<Encoded>,
     pub registry: Registry,
     pub welcome: Welcome,
     pub health: Health,

@@ -1,7 +1,7 @@
 //! From log records and a cursor to a subscriber's events. Pure.
 
 use evencast_client::{Event, Order, Positions};
-use evencast_proto::batch::Batch;
+use evencast_proto::batch::{Batch, Header};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::store::Record;
 use evencast_types::{Arrival, NodeId, WallTime};
@@ -32,6 +32,16 @@ impl Feed {
     /// A record that was appended while the subscriber was there.
     pub fn step(&mut self, record: &Record, emit: impl FnMut(Event)) {
         self.read(record, None, emit);
+    }
+
+    /// Moves past a batch whose events would be all its [`orders`] and nothing else. False for any other.
+    pub(crate) fn pass_whole(&mut self, header: &Header) -> bool {
+        let position = self.next.entry(header.publisher).or_default();
+        let is_whole = *position == header.first && !header.is_opening();
+        if is_whole {
+            *position = header.end();
+        }
+        is_whole
     }
 
     /// A record from before the subscription began: its orders are marked as replayed.
@@ -90,17 +100,10 @@ impl Feed {
         if header.is_opening() && next < header.first {
             emit(Event::Restart { publisher, next: header.first });
         }
-        for order in batch.orders().skip_while(|order| order.sequence < next) {
-            emit(Event::Order(Order {
-                publisher,
-                sequence: order.sequence,
-                id: order.id,
-                instant: header.instant,
-                arrived,
-                arrival,
-                bytes: batch.bytes().slice_ref(order.bytes),
-            }));
-        }
+        orders(batch, arrived, arrival)
+            .skip_while(|order| order.sequence < next)
+            .map(Event::Order)
+            .for_each(emit);
     }
 
     fn read_fork(&mut self, fork: &Fork, rewind_to: Option<u64>, mut emit: impl FnMut(Event)) {
@@ -123,4 +126,17 @@ impl Feed {
             emit(Event::Abandoned { publisher, from, to: next });
         }
     }
+}
+
+pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl Iterator<Item = Order> {
+    let Header { publisher, instant, .. } = *batch.header();
+    batch.orders().map(move |order| Order {
+        publisher,
+        sequence: order.sequence,
+        id: order.id,
+        instant,
+        arrived,
+        arrival,
+        bytes: batch.bytes().slice_ref(order.bytes),
+    })
 }

@@ -1,12 +1,14 @@
 //! The client API server of an Evencast node: the binary stream, WebSocket and HTTP, on one thread.
 //!
 //! The node's core thread holds a [`Link`]. Through it the core takes submissions, answers queries,
-//! and writes new orders straight into the sockets of subscribers that are keeping up.
+//! and writes new orders straight into the sockets of subscribers that are keeping up. When there are many,
+//! a few writer threads share that work.
 
 mod acks;
 mod connection;
 mod context;
 mod counters;
+mod encoded;
 mod feed;
 mod holders;
 mod http;
@@ -16,10 +18,12 @@ mod pages;
 mod room;
 mod server;
 mod settings;
+mod shared;
 mod silence;
 mod socket;
 mod subscription;
 mod wire;
+mod writers;
 
 use std::sync::Arc;
 
@@ -43,8 +47,9 @@ pub fn start(
     if let Some(endpoint) = settings.listen.iter().find(|endpoint| is_open && !endpoint.is_local()) {
         return Err(StartError::NeedsCredential(endpoint.clone()));
     }
-    let server = server::Server::bind(settings, log, Box::new(wake_core))?;
+    let server = server::Server::bind(settings, log.clone(), Box::new(wake_core))?;
     let (shared, endpoints) = (Arc::clone(server.shared()), server.endpoints()?);
+    let writers = writers::Writers::start(&shared)?;
     let thread = std::thread::Builder::new().name("api".into()).spawn(|| server.run())?;
-    Ok(Link::new(shared, endpoints, thread))
+    Ok(Link::new(shared, log, endpoints, thread, writers))
 }

@@ -1,87 +1,31 @@
-//! The core thread's end of the server, and what the two threads share.
+//! The core thread's end of the server.
 
-use std::collections::VecDeque;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::thread::JoinHandle;
 
 use evencast_client::{Endpoint, Fairness, Health};
 use evencast_distance::Readiness;
+use evencast_store::Reader;
 use evencast_types::{OrderId, Refusal, Roster};
 
 use crate::acks::Watermarks;
-use crate::connection::Connection;
-use crate::counters::{Counters, Tally};
-use crate::holders::Replacements;
+use crate::counters::Counters;
 use crate::mail::{Answer, Query, Question, SUBMISSIONS_PER_TURN, Submission};
+use crate::shared::{FromCore, Shared, lock};
+use crate::writers::{DIRECT_SUBSCRIBERS, Writers};
 
-/// Each costs the core thread a system call. Any further subscribers are left to the server's thread.
-const DIRECT_SUBSCRIBERS: usize = 4;
 const MAX_HEALTH_CHANGES: usize = 16;
-
-/// The server bounds the submissions, and so the answers too. It asks each question once at a time.
-#[derive(Default)]
-pub(crate) struct ToCore {
-    pub submissions: VecDeque<Submission>,
-    pub questions: Vec<Question>,
-}
-
-#[derive(Default)]
-pub(crate) struct FromCore {
-    pub answers: Vec<Answer>,
-    pub replies: Vec<(Question, String)>,
-    pub health_changes: VecDeque<Health>,
-    pub marks: Watermarks,
-}
-
-pub(crate) struct Shared {
-    pub to_core: Mutex<ToCore>,
-    pub has_submissions: AtomicBool,
-    pub has_questions: AtomicBool,
-    pub from_core: Mutex<FromCore>,
-    pub subscribers: Mutex<Vec<Arc<Mutex<Connection>>>>,
-    pub connections: AtomicUsize,
-    pub tally: Arc<Tally>,
-    pub replacements: Replacements,
-    pub is_stopping: AtomicBool,
-    /// Set from a wake-up until the server has begun its next turn, so that more cost no system call.
-    pub is_woken: AtomicBool,
-    waker: mio::Waker,
-}
-
-impl Shared {
-    pub fn new(waker: mio::Waker) -> Self {
-        Self {
-            to_core: Mutex::default(),
-            has_submissions: AtomicBool::default(),
-            has_questions: AtomicBool::default(),
-            from_core: Mutex::default(),
-            subscribers: Mutex::default(),
-            connections: AtomicUsize::default(),
-            tally: Arc::default(),
-            replacements: Arc::default(),
-            is_stopping: AtomicBool::default(),
-            is_woken: AtomicBool::default(),
-            waker,
-        }
-    }
-
-    fn wake_server(&self) {
-        if !self.is_woken.swap(true, SeqCst) {
-            self.waker.wake().expect("an eventfd takes any write");
-        }
-    }
-}
-
-pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("the other thread has not panicked")
-}
 
 /// Dropping it tells every client that the node is shutting down, and ends the server's thread.
 pub struct Link {
     shared: Arc<Shared>,
     endpoints: Vec<Endpoint>,
     thread: Option<JoinHandle<()>>,
+    writers: Writers,
+    log: Reader,
+    /// The log's end when the writers were last woken.
+    written_end: u64,
     taken: Vec<Submission>,
     answers: Vec<Answer>,
     marks: Watermarks,
@@ -90,9 +34,26 @@ pub struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(shared: Arc<Shared>, endpoints: Vec<Endpoint>, thread: JoinHandle<()>) -> Self {
-        let (taken, answers, marks) = Default::default();
-        Self { shared, endpoints, thread: Some(thread), taken, answers, marks, has_news: false }
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        log: Reader,
+        endpoints: Vec<Endpoint>,
+        thread: JoinHandle<()>,
+        writers: Writers,
+    ) -> Self {
+        let (written_end, taken, answers, marks) = Default::default();
+        Self {
+            shared,
+            endpoints,
+            thread: Some(thread),
+            writers,
+            log,
+            written_end,
+            taken,
+            answers,
+            marks,
+            has_news: false,
+        }
     }
 
     /// As bound, so with the real port in place of 0.
@@ -114,7 +75,7 @@ impl Link {
     }
 
     pub fn subscribers(&self) -> usize {
-        lock(&self.shared.subscribers).len()
+        self.shared.subscribers.load().len()
     }
 
     /// Passes waiting submissions to `submit`, which returns each one's sequence number. True if more wait.
@@ -179,10 +140,14 @@ impl Link {
     /// Hands newly appended records to subscribers, and wakes the server if it has work. It never
     /// waits for a socket, the disk or a busy connection.
     pub fn flush(&mut self) {
-        let mut writes_left = DIRECT_SUBSCRIBERS;
-        for subscriber in lock(&self.shared.subscribers).iter() {
+        let (subscribers, end) = (self.shared.subscribers.load(), self.log.end());
+        // Only new records call for the writers. The server sees to a subscriber that is behind for another cause.
+        if std::mem::replace(&mut self.written_end, end) != end && subscribers.len() > DIRECT_SUBSCRIBERS {
+            self.writers.wake();
+        }
+        for subscriber in subscribers.iter().take(DIRECT_SUBSCRIBERS) {
             self.has_news |= match subscriber.try_lock() {
-                Ok(mut connection) => connection.hand_over(&mut writes_left, &self.shared.tally),
+                Ok(mut connection) => connection.hand_over(&self.shared.tally),
                 Err(_) => true,
             };
         }

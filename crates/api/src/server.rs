@@ -15,10 +15,10 @@ use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::context::Context;
 use crate::http::Gate;
-use crate::link::{Shared, lock};
 use crate::mail::Question;
 use crate::room;
 use crate::settings::{Settings, StartError};
+use crate::shared::{Shared, lock};
 use crate::socket::Listener;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -63,6 +63,7 @@ impl Server {
             tally: Arc::clone(&shared.tally),
             replacements: Arc::clone(&shared.replacements),
             log,
+            encoded: Arc::default(),
             registry: poll.registry().try_clone()?,
             welcome: Welcome { version: VERSION, node: settings.node, venue: settings.venue },
             health: Health::STARTING,
@@ -111,7 +112,7 @@ impl Server {
             connection.close(CloseReason::ShuttingDown, &mut self.context);
             connection.take_turn(&mut self.context);
         }
-        lock(&self.shared.subscribers).clear();
+        self.shared.subscribers.store(Arc::default());
     }
 
     fn wait(&mut self, events: &mut Events, is_busy: bool) {
@@ -154,8 +155,8 @@ impl Server {
         });
         context.streams = streams;
         self.tell_core();
-        self.list_subscribers();
-        is_busy
+        // While the list changes, the core and the writers can each leave a subscriber to the other.
+        self.list_subscribers() || is_busy
     }
 
     fn hear_core(&mut self) {
@@ -204,14 +205,17 @@ impl Server {
         (self.wake_core)();
     }
 
-    fn list_subscribers(&mut self) {
+    /// True if the list has changed.
+    fn list_subscribers(&mut self) -> bool {
         let shared = &self.shared;
         shared.connections.store(self.connections.len(), SeqCst);
-        if std::mem::take(&mut self.context.subscribers_changed) {
+        let has_changed = std::mem::take(&mut self.context.subscribers_changed);
+        if has_changed {
             let is_subscribed = |connection: &&Arc<Mutex<Connection>>| lock(connection).is_subscribed();
             let list: Vec<_> = self.connections.values().filter(is_subscribed).cloned().collect();
-            *lock(&shared.subscribers) = list;
+            shared.subscribers.store(Arc::new(list));
         }
+        has_changed
     }
 
     /// Takes one connection from each listener, so that a flood of them cannot hold up the clients that

@@ -1,15 +1,19 @@
 //! One subscriber's way through the log: a replay, and then each record as it is appended.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use evencast_client::{CloseReason, Event, Message, Positions};
+use evencast_proto::batch::Header;
 use evencast_proto::fork::ForkKind;
 use evencast_proto::store::Record;
 use evencast_store::{Reader, Tail};
 
+use crate::context::Context;
 use crate::counters::Tally;
+use crate::encoded::Encoded;
 use crate::feed::Feed;
-use crate::holders::{Holders, Replacements};
+use crate::holders::Holders;
 use crate::silence::Silences;
 use crate::wire::Wire;
 
@@ -23,12 +27,14 @@ pub struct Subscription {
     records: Vec<Record>,
     silences: Silences,
     holders: Holders,
+    encoded: Arc<Encoded>,
     /// When the subscriber last had everything. `None` until its replay is over.
     level_at: Option<Instant>,
 }
 
 impl Subscription {
-    pub fn open(from: Option<Positions>, log: &Reader, replacements: Replacements, wire: &mut Wire) -> Self {
+    pub fn open(from: Option<Positions>, context: &Context, wire: &mut Wire) -> Self {
+        let log = &context.log;
         let is_from_now = from.is_none();
         let (cursor, tail) = match from {
             Some(cursor) => {
@@ -57,7 +63,8 @@ impl Subscription {
             feed,
             records: Vec::new(),
             silences: Silences::default(),
-            holders: Holders::new(replacements),
+            holders: Holders::new(Arc::clone(&context.replacements)),
+            encoded: Arc::clone(&context.encoded),
             level_at,
         }
     }
@@ -74,8 +81,8 @@ impl Subscription {
     /// Encodes one read's worth of the log.
     pub fn feed(&mut self, wire: &mut Wire, now: Instant, tally: &Tally) -> Result<(), CloseReason> {
         self.tail.read(&mut self.records).map_err(|_| CloseReason::SlowReader)?;
-        let mut orders = 0;
-        let mut emit = |event| {
+        let (mut orders, mut shared_orders) = (0, 0);
+        let mut emit = |wire: &mut Wire, event| {
             orders += u64::from(matches!(event, Event::Order(_)));
             wire.send(&Message::Event(event));
         };
@@ -83,26 +90,30 @@ impl Subscription {
         let is_replay = self.level_at.is_none();
         for record in self.records.drain(..) {
             if let Record::Batch { batch, .. } = &record {
-                self.holders
-                    .announce(batch, self.feed.position(batch.header().publisher))
-                    .into_iter()
-                    .for_each(&mut emit);
+                let Header { publisher, count, .. } = *batch.header();
+                if let Some(event) = self.holders.announce(batch, self.feed.position(publisher)) {
+                    emit(wire, event);
+                }
+                if count > 0 && !is_replay {
+                    self.silences.hear(publisher, now);
+                }
             }
-            if is_replay {
-                self.feed.replay(&record, |publisher, end| self.log.batch_after(publisher, end), &mut emit);
-                continue;
+            match record {
+                _ if is_replay => {
+                    let batch_after = |publisher, end| self.log.batch_after(publisher, end);
+                    self.feed.replay(&record, batch_after, |event| emit(wire, event));
+                }
+                Record::Batch { batch, arrived, arrival } if self.feed.pass_whole(batch.header()) => {
+                    shared_orders += u64::from(batch.header().count);
+                    self.encoded.send(wire, batch, arrived, arrival);
+                }
+                _ => self.feed.step(&record, |event| emit(wire, event)),
             }
-            if let Record::Batch { batch, .. } = &record
-                && batch.header().count > 0
-            {
-                self.silences.hear(batch.header().publisher, now);
-            }
-            self.feed.step(&record, &mut emit);
         }
         if self.tail.is_caught_up() && self.level_at.replace(now).is_none() {
-            emit(Event::Live);
+            emit(wire, Event::Live);
         }
-        tally.orders_handed_over.add(orders);
+        tally.orders_handed_over.add(orders + shared_orders);
         Ok(())
     }
 

@@ -70,6 +70,10 @@ impl Wire {
         self.websocket = Some(Box::new(WebSocket { context, text: Vec::new() }));
     }
 
+    pub fn is_websocket(&self) -> bool {
+        self.websocket.is_some()
+    }
+
     pub fn receive(&mut self) -> Incoming {
         fn decoded(request: Result<Request, impl ToString>) -> Incoming {
             request.map_or_else(|error| Incoming::Invalid(error.to_string()), Incoming::Request)

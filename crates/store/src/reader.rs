@@ -47,6 +47,11 @@ impl Reader {
         Self { shared }
     }
 
+    /// It grows with each record that is appended, and takes no lock.
+    pub fn end(&self) -> u64 {
+        self.shared.end.load(Ordering::Acquire)
+    }
+
     pub fn last(&self, publisher: NodeId) -> Option<Batch> {
         self.shared.state.lock().index.chains.get(&publisher).map(|chain| chain.last().clone())
     }

@@ -107,17 +107,16 @@ impl Connection {
         self.subscription.is_some()
     }
 
-    /// Called on the core thread. True if the server's thread must take over.
-    pub fn hand_over(&mut self, writes_left: &mut usize, tally: &Tally) -> bool {
+    /// Called on the core thread or a writer. True if the server's thread must take over.
+    pub fn hand_over(&mut self, tally: &Tally) -> bool {
         let Some(subscription) = &mut self.subscription else { return false };
         // A blocked connection gets its next turn from its socket.
         if subscription.is_caught_up() || self.awaits_room {
             return false;
         }
-        if *writes_left == 0 || !subscription.is_at_hand() {
+        if !subscription.is_at_hand() {
             return true;
         }
-        *writes_left -= 1;
         let now = Instant::now();
         let is_done = subscription.feed(&mut self.wire, now, tally).is_ok() && subscription.is_caught_up();
         self.write(now).is_err() || !is_done || !self.wire.buffers.output.is_empty()
@@ -136,7 +135,6 @@ impl Connection {
     }
 
     fn try_turn(&mut self, context: &mut Context) -> io::Result<bool> {
-        let was_subscribed = self.is_subscribed();
         let has_input = self.take_input(context)?;
         if self.phase == Phase::Streaming {
             self.acks.release(context.marks, |message| self.wire.send(&message));
@@ -154,13 +152,11 @@ impl Connection {
             self.stream.end_output();
             self.enter(Phase::Draining, context.now);
         }
-        // The core hears of a new subscriber only after this turn, so one more must follow it.
-        let is_new = self.is_subscribed() && !was_subscribed;
         let is_drained = self.phase == Phase::Draining && self.input == Input::Ended;
         if is_drained {
             self.enter(Phase::Over, context.now);
         }
-        Ok(has_input || is_new || self.is_feed_due() || (was_full && self.wants_input(context)))
+        Ok(has_input || self.is_feed_due() || (was_full && self.wants_input(context)))
     }
 
     fn is_feed_due(&self) -> bool {

@@ -227,8 +227,7 @@ impl Connection {
         if self.is_subscribed() {
             return self.reject("a connection holds one subscription", context);
         }
-        self.subscription =
-            Some(Subscription::open(from, &context.log, context.replacements.clone(), &mut self.wire));
+        self.subscription = Some(Subscription::open(from, context, &mut self.wire));
         context.subscribers_changed = true;
     }
 

@@ -5,7 +5,7 @@ use tungstenite::{Message, WebSocket};
 
 use crate::rig::{Chain, PATIENCE, Rig, handed_over};
 
-fn hear(socket: &mut WebSocket<TcpStream>) -> Value {
+pub fn hear(socket: &mut WebSocket<TcpStream>) -> Value {
     loop {
         let message: Value = serde_json::from_str(socket.read().unwrap().to_text().unwrap()).unwrap();
         if message["type"] != "heartbeat" {
@@ -14,10 +14,14 @@ fn hear(socket: &mut WebSocket<TcpStream>) -> Value {
     }
 }
 
-fn converse(rig: &Rig) {
+pub fn open(rig: &Rig) -> WebSocket<TcpStream> {
     let stream = TcpStream::connect(rig.address()).unwrap();
     stream.set_read_timeout(Some(PATIENCE)).unwrap();
-    let socket = &mut tungstenite::client(format!("ws://{}/v1/stream", rig.address()), stream).unwrap().0;
+    tungstenite::client(format!("ws://{}/v1/stream", rig.address()), stream).unwrap().0
+}
+
+fn converse(rig: &Rig) {
+    let socket = &mut open(rig);
     let ask = |socket: &mut WebSocket<_>, request: Value| {
         socket.send(Message::text(request.to_string())).unwrap();
         hear(socket)

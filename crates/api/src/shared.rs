@@ -1,0 +1,72 @@
+//! What the core thread, the server's and the writers share.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use arc_swap::ArcSwap;
+use evencast_client::Health;
+
+use crate::acks::Watermarks;
+use crate::connection::Connection;
+use crate::counters::Tally;
+use crate::holders::Replacements;
+use crate::mail::{Answer, Question, Submission};
+
+/// The server bounds the submissions, and so the answers too. It asks each question once at a time.
+#[derive(Default)]
+pub(crate) struct ToCore {
+    pub submissions: VecDeque<Submission>,
+    pub questions: Vec<Question>,
+}
+
+#[derive(Default)]
+pub(crate) struct FromCore {
+    pub answers: Vec<Answer>,
+    pub replies: Vec<(Question, String)>,
+    pub health_changes: VecDeque<Health>,
+    pub marks: Watermarks,
+}
+
+pub(crate) struct Shared {
+    pub to_core: Mutex<ToCore>,
+    pub has_submissions: AtomicBool,
+    pub has_questions: AtomicBool,
+    pub from_core: Mutex<FromCore>,
+    pub subscribers: ArcSwap<Vec<Arc<Mutex<Connection>>>>,
+    pub connections: AtomicUsize,
+    pub tally: Arc<Tally>,
+    pub replacements: Replacements,
+    pub is_stopping: AtomicBool,
+    /// Set from a wake-up until the server has begun its next turn, so that more cost no system call.
+    pub is_woken: AtomicBool,
+    waker: mio::Waker,
+}
+
+impl Shared {
+    pub fn new(waker: mio::Waker) -> Self {
+        Self {
+            to_core: Mutex::default(),
+            has_submissions: AtomicBool::default(),
+            has_questions: AtomicBool::default(),
+            from_core: Mutex::default(),
+            subscribers: ArcSwap::default(),
+            connections: AtomicUsize::default(),
+            tally: Arc::default(),
+            replacements: Arc::default(),
+            is_stopping: AtomicBool::default(),
+            is_woken: AtomicBool::default(),
+            waker,
+        }
+    }
+
+    pub fn wake_server(&self) {
+        if !self.is_woken.swap(true, SeqCst) {
+            self.waker.wake().expect("an eventfd takes any write");
+        }
+    }
+}
+
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("the other thread has not panicked")
+}
