@@ -304,3 +304,11 @@ fn a_new_holder_that_is_not_announced_or_not_new() {
     }
     Story::new().see(&ALL, told()).breaks(&[Promise::NewHolder]);
 }
+
+#[test]
+fn a_warning_that_outlasts_its_fault() {
+    let mut story = Story::new();
+    story.see(&[1], Sight::Health(Health { caught_up: false, ..Health::GOOD })).note(Note::Settled);
+    story.breaks(&[Promise::Recovery]);
+    story.see(&[1], Sight::Health(Health::GOOD)).breaks(&[]);
+}

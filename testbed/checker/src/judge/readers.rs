@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use evencast_client::Health;
 use evencast_types::{NodeId, OrderId, WallTime};
 use rustc_hash::FxHashMap;
 
@@ -46,6 +47,8 @@ pub struct Reader {
     /// When it last lost or changed its connection.
     pub steady_since_us: u64,
     pub streams: BTreeMap<NodeId, Stream>,
+    /// The last that it was told.
+    pub health: Option<Health>,
     /// When the node at which it ended was removed.
     pub left_us: Option<u64>,
 }
@@ -153,7 +156,8 @@ impl Follower<'_> {
                 self.verdict.tally.forks += 1;
                 reader.streams.entry(publisher).or_default().forks += 1;
             }
-            Sight::Health(_) | Sight::Early { .. } | Sight::KeyReplaced { .. } => {}
+            Sight::Health(health) => reader.health = Some(health),
+            Sight::Early { .. } | Sight::KeyReplaced { .. } => {}
         }
     }
 

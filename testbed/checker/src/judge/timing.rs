@@ -1,7 +1,8 @@
-//! The two promises that have a deadline.
+//! The promises of how soon a node says or mends what is wrong.
 
 use std::collections::BTreeMap;
 
+use evencast_client::Health;
 use evencast_types::NodeId;
 
 use super::orders::Orders;
@@ -17,6 +18,9 @@ const BEHIND_US: u64 = 500_000;
 
 pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
     check_cut_offs(record, verdict);
+    if notes.has(Note::Settled, ..) {
+        check_last_health(readers, verdict);
+    }
     for &(returned_us, note) in &notes.0 {
         let Note::Returned(node) = note else { continue };
         let streams = readers.by_number.values().flat_map(|reader| reader.streams.values());
@@ -29,6 +33,17 @@ pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, readers: &Readers
         if took_us > CATCH_UP_LIMIT_US {
             verdict
                 .blame(Promise::CatchUp, format_args!("node {node} took {} ms to catch up", took_us / 1000));
+        }
+    }
+}
+
+/// Health describes the present, so no trace of a fault may be left in it at the end.
+fn check_last_health(readers: &Readers, verdict: &mut Verdict) {
+    for (number, reader) in readers.by_number.iter().filter(|(_, reader)| reader.left_us.is_none()) {
+        if let Some(health) =
+            reader.health.filter(|&it| it != Health { fairness: it.fairness, ..Health::GOOD })
+        {
+            verdict.blame(Promise::Recovery, format_args!("subscriber {number} was last told {health:?}"));
         }
     }
 }
