@@ -1,14 +1,17 @@
 //! Live repair: a copy has just been lost, and what counts is milliseconds.
 
 use evencast_types::NodeId;
-use rand::seq::IteratorRandom;
+use rand::seq::IndexedRandom;
 
 use crate::context::Context;
 use crate::repair::neighbours::Neighbours;
 
 /// The first try, and three that are hedged.
 const TRIES: u8 = 4;
-const HEDGES: usize = 3;
+const HEDGES: usize = 6;
+/// Colluders can take the nearest seats, and most of a city. So hedges are drawn from this many of the nearest
+/// peers, and from four times as many at each further try.
+const FIRST_CIRCLE: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Live {
@@ -55,9 +58,16 @@ impl Live {
         if self.is_first_try() {
             return neighbours.feeders().filter(|&feeder| may_wait && feeder != asked).collect();
         }
-        let others = || neighbours.near().filter(|&peer| peer != asked && Some(peer) != self.let_down_by);
-        let mut peers: Vec<_> = others().take(1).collect();
-        peers.extend(others().skip(1).take(2 * HEDGES).choose_multiple(&mut context.rng, HEDGES - 1));
-        peers
+        let is_other = |peer: &NodeId| *peer != asked && Some(*peer) != self.let_down_by;
+        let ids = context.roster.ids().iter().filter(|&peer| context.is_up(*peer) && is_other(peer));
+        let mut circle: Vec<_> = ids.map(|&peer| (context.rtt(peer), peer)).collect();
+        let size = FIRST_CIRCLE << (2 * self.failed_tries.saturating_sub(1));
+        if size < circle.len() {
+            circle.select_nth_unstable(size);
+            circle.truncate(size);
+        }
+        let drawn = circle.choose_multiple(&mut context.rng, HEDGES - 1).map(|&(_, peer)| peer);
+        let nearest = neighbours.near().find(is_other);
+        drawn.filter(|&peer| Some(peer) != nearest).chain(nearest).collect()
     }
 }

@@ -64,7 +64,7 @@ pub(super) struct Want {
     live: Live,
     round: Option<Round>,
     /// Whose pieces are taken: the last few peers asked, since an answer may outlast its timeout.
-    sources: SmallVec<[NodeId; 8]>,
+    sources: SmallVec<[NodeId; 24]>,
     /// Moves on with each round that brings nothing: to another source, after a longer pause.
     turn: u32,
 }
