@@ -104,6 +104,7 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
     match request.path.and_then(|target| target.split('?').next()) {
         Some("/status") => Route::Ask(Question::Node(Query::Status)),
         Some("/peers") => Route::Ask(Question::Node(Query::Peers)),
+        Some("/fairness") => Route::Ask(Question::Node(Query::Fairness)),
         Some("/metrics") => Route::Ask(Question::Node(Query::Metrics)),
         Some("/health") => Route::Ask(Question::Alive),
         Some(STREAM_PATH) => match header("sec-websocket-key").filter(|_| is_websocket) {

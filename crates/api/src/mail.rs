@@ -13,6 +13,8 @@ pub enum Query {
     Status,
     /// Answered with JSON.
     Peers,
+    /// Answered with JSON.
+    Fairness,
     /// Answered in Prometheus's text format.
     Metrics,
 }

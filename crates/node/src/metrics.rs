@@ -3,6 +3,7 @@
 use std::fmt::{Display, Write};
 
 use evencast_distance::Readiness;
+use evencast_proto::fairness::Summary;
 use serde::Serialize;
 
 use crate::status::{LATENESS_BOUNDS_US, Lateness, Status};
@@ -48,6 +49,20 @@ pub fn render(status: &Status) -> String {
     page.gauge("peers_narrow", "Peers behind a path whose MTU is under 1,280", status.peers_narrow);
     page.gauge("peers_estimated", "Peers whose distance earns them some credit", status.peers_estimated);
     page.gauge("farthest_one_way_seconds", "The longest estimate", status.farthest_one_way_us as f64 / 1e6);
+    let Summary { clock_us, fair, late, early, wrong_clock, unknown, most_behind_us } = status.arrivals;
+    page.gauge("publishers_fair", "Publishers whose orders reach this node with the venue's median", fair);
+    page.gauge("publishers_late", "Publishers whose orders reach it over 1 ms later", late);
+    page.gauge("publishers_early", "Publishers whose orders reach it over 1 ms sooner", early);
+    page.gauge("publishers_wrong_clock", "Publishers that are fair, with a clock over 1 ms off", wrong_clock);
+    page.gauge("publishers_unknown", "Publishers on which too few peers have reported", unknown);
+    page.gauge(
+        "most_behind_seconds",
+        "The most that any publisher's orders trail the median here",
+        f64::from(most_behind_us) / 1e6,
+    );
+    if let Some(us) = clock_us {
+        page.gauge("clock_offset_seconds", "This node's clock against the venue's", f64::from(us) / 1e6);
+    }
     page.gauge("api_connections", "Clients connected", status.connections);
     page.gauge("api_subscribers", "Clients subscribed", status.subscribers);
     page.gauge("sender_threads", "Sending threads that have been needed", totals.sending_threads);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_api::{Link, Query};
+use evencast_proto::fairness::Standing;
 use evencast_proto::{Core, Health, PeerInfo, Production};
 use evencast_store::Log;
 use evencast_types::{Instant, NodeId, Roster};
@@ -12,7 +13,7 @@ use crate::dispatch::Dispatch;
 use crate::metrics;
 use crate::presence::{Presence, Reach};
 use crate::shared::Shared;
-use crate::status::{PeerStatus, Recent, SocketCounters, Status, Totals};
+use crate::status::{FairnessReport, PeerStatus, PublisherStanding, Recent, SocketCounters, Status, Totals};
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// Beyond the venue's longest delay, this covers an order's wait for its batch, the disk and the calendar.
@@ -111,6 +112,7 @@ impl Reporter {
         match query {
             Query::Status => serde_json::to_string(&self.status(view)),
             Query::Peers => serde_json::to_string(&peers(view)),
+            Query::Fairness => serde_json::to_string(&fairness(view)),
             Query::Metrics => return metrics::render(&self.status(view)),
         }
         .expect("these types have only string keys")
@@ -128,6 +130,7 @@ impl Reporter {
             uptime_s: (now - self.started).as_secs(),
             health: view.health,
             served: core.estimator().verdict(me),
+            arrivals: core.fairness(now),
             members: roster.ids().len(),
             peers_up: peers().filter_map(|id| view.peer(id)).filter(|(info, _)| info.up).count(),
             peers_narrow: peers().filter_map(|id| view.peer(id)).filter(|&(_, is_narrow)| is_narrow).count(),
@@ -144,6 +147,19 @@ impl Reporter {
             recent: Recent::between(&self.earlier[0], self.totals.latest(now)),
             totals: self.totals.latest(now).clone(),
         }
+    }
+}
+
+fn fairness(&View { now, me, roster, core, .. }: &View<'_>) -> FairnessReport {
+    let name = |id: NodeId| roster.member(id).map_or_else(|| id.to_string(), |member| member.name.clone());
+    let named = |standing: Standing| PublisherStanding { name: name(standing.publisher), standing };
+    let publishers = core.standings(now).into_iter().map(named).collect();
+    FairnessReport {
+        venue: roster.name().to_owned(),
+        node: me,
+        name: name(me),
+        summary: core.fairness(now),
+        publishers,
     }
 }
 

@@ -3,6 +3,7 @@
 use std::net::SocketAddrV4;
 
 use evencast_distance::Verdict;
+use evencast_proto::fairness::{Standing, Summary};
 use evencast_proto::post::FleetStatus;
 use evencast_proto::{Health, PeerInfo, WireCosts};
 use evencast_types::NodeId;
@@ -21,6 +22,9 @@ pub struct Status {
     pub health: Health,
     /// How its peers say that they serve this node.
     pub served: Verdict,
+    /// How publishers' orders reach this node.
+    #[serde(default)]
+    pub arrivals: Summary,
     pub members: usize,
     /// The peers that answered when they were last asked.
     pub peers_up: usize,
@@ -123,4 +127,21 @@ pub struct PeerStatus {
     pub post: Option<(String, u64)>,
     #[serde(flatten)]
     pub verdict: Verdict,
+}
+
+/// `/fairness`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FairnessReport {
+    pub venue: String,
+    pub node: NodeId,
+    pub name: String,
+    pub summary: Summary,
+    pub publishers: Vec<PublisherStanding>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PublisherStanding {
+    pub name: String,
+    #[serde(flatten)]
+    pub standing: Standing,
 }

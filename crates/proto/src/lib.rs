@@ -5,6 +5,7 @@
 //! and witnesses `confirm` it. [`Core`] joins them. A publisher may have a `post` near each peer send for it.
 
 pub mod crypto;
+pub mod fairness;
 pub mod post;
 pub mod store;
 pub mod wire;

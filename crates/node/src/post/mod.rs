@@ -135,7 +135,7 @@ fn serve_status(config: &PostConfig) -> anyhow::Result<Arc<Board>> {
         let latest = shown.load_full().filter(|latest| clock::mono() < latest.0 + STALE_AFTER)?;
         match query {
             Query::Metrics => Some(metrics::of_post(&latest.1)),
-            Query::Status | Query::Peers => serde_json::to_string(&latest.1).ok(),
+            Query::Status | Query::Peers | Query::Fairness => serde_json::to_string(&latest.1).ok(),
         }
     })?;
     Ok(board)

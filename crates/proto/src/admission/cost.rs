@@ -50,6 +50,7 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Bypass {} | Frame::Follow {} | Frame::Receipt { .. } => Requests.pays(6_000),
         Frame::Ping { .. } => Requests.pays(8_000),
         Frame::Pong { heads, .. } => Requests.pays(4_000 + heads.len() * 200),
+        Frame::Fairness { note } => Requests.pays(4_000 + note.len() * 60),
         Frame::Roster { note } => of_roster_note(note),
         Frame::Note { note } => Requests.pays(10_000 + note.len() * 20),
         Frame::Solicit { .. } | Frame::Recover { .. } | Frame::Recovered { .. } => Requests.pays(20_000),
@@ -96,5 +97,5 @@ pub(crate) fn earned_by(batch_bytes: usize) -> [Cost; 2] {
 
 /// Most of it falls on the thread that checks rosters.
 pub(crate) fn of_roster_note(note: &[u8]) -> Cost {
-    Account::Requests.pays(6_000 + note.len() * 20)
+    Account::Rosters.pays(6_000 + note.len() * 20)
 }

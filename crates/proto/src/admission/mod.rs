@@ -32,6 +32,8 @@ pub(crate) enum Account {
     /// Passing its shards on, and asking for those that are missing. Its well-signed batches earn credit here.
     Relaying,
     Requests,
+    /// Passing signed rosters on, and checking them. A burst holds the largest.
+    Rosters,
 }
 
 /// Rates are microseconds of work in each second.
@@ -46,13 +48,14 @@ struct Budget {
 }
 
 impl Account {
-    const COUNT: usize = 6;
+    const COUNT: usize = 7;
 
     const fn budget(self) -> Budget {
         let (shares, neighbour, pool, burst_us) = match self {
             Self::Handshake => (40_000, 0, 2_000, 600),
             Self::Timed | Self::Hearsay | Self::Proofs => (10_000, 0, 2_000, 500),
             Self::Relaying => (20_000, 0, 5_000, 1_000),
+            Self::Rosters => (5_000, 0, 1_000, 8_000),
             Self::Requests => (50_000, 4_000, 5_000, 300),
         };
         Budget { shares, neighbour, pool, burst: Duration::from_micros(burst_us) }

@@ -12,6 +12,7 @@ mod posts;
 mod receive;
 mod relayed;
 mod rosters;
+mod standing;
 
 pub use ahead::{Proven, Unchecked};
 
@@ -30,6 +31,7 @@ use crate::confirm::contest::Contests;
 use crate::confirm::witnesses::Witnesses;
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
+use crate::fairness::Fairness;
 #[cfg(feature = "testbed")]
 use crate::hooks::conduct::Conduct;
 use crate::post::fleet::Fleet;
@@ -123,6 +125,7 @@ pub struct Core<S: Suite, L> {
     leases: Leases<S>,
     supplies: Supplies,
     spares: Spares,
+    fairness: Fairness,
     backlog: backlog::Backlog,
     roster_notes: VecDeque<(NodeId, Vec<u8>)>,
     public: PublicKey,
@@ -168,6 +171,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             witnesses: Witnesses::new(now.mono),
             supplies: Supplies::default(),
             spares: Spares::default(),
+            fairness: Fairness::new(&context),
             backlog: Default::default(),
             roster_notes: Default::default(),
             listed: false,
@@ -250,6 +254,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.neighbours.timeout(&self.streams),
             self.locality.timeout(),
             self.supplies.timeout(),
+            self.fairness.timeout(),
             self.backlog.defer(self.repair.timeout()),
             self.server.timeout(),
             self.anti_entropy.timeout(),
@@ -265,6 +270,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn handle_timeout(&mut self, now: Now) {
         self.advance_publisher(now);
         self.give_up_overdue_bodies(now.mono);
+        self.fairness.handle_timeout(now, &mut self.context);
         if self.estimator.poll_timeout().is_some_and(|at| at <= now.mono) {
             self.estimator.handle_timeout(now.mono);
         }

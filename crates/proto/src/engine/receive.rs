@@ -85,6 +85,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.handle_shard(arrived, &shard);
             }
             Frame::Roster { note } => self.handle_roster_note(from, note),
+            Frame::Fairness { note } => {
+                self.fairness.handle_note(arrived, &mut self.context, &*self.estimator, from, note)
+            }
             Frame::Need { publisher } => self.spares.handle_need(now, &mut self.context, from, publisher),
             Frame::Bypass {} => {
                 self.publisher.planner.handle_bypass(now, &self.context, from);
@@ -229,6 +232,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             // Its orders have been counted, or came by repair. Only its lateness is news.
             if timed {
                 self.estimator.handle_arrival(arrived.mono, publisher, 0, late_ns);
+                self.fairness.handle_arrival(arrived.mono, publisher, late_ns);
             }
         } else if !may_check || !self.streams.is_within_rate(arrived.mono, publisher) {
             counters.dropped_over_rate += 1;
@@ -248,6 +252,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             } else if let Some(hash) = signed {
                 if timed {
                     self.estimator.handle_arrival(arrived.mono, publisher, header.count, late_ns);
+                    self.fairness.handle_arrival(arrived.mono, publisher, late_ns);
                 }
                 self.credit_publisher(arrived.mono, publisher, batch_bytes);
                 self.streams.accept::<S>(arrived, &mut self.context, Checked { hash, batch, timed });

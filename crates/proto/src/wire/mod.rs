@@ -388,6 +388,8 @@ frames! {
     31 Need { publisher: NodeId }
     /// From one node's gossip of signed rosters to another's.
     32 Roster { note: &'a [u8] }
+    /// Asks or tells how publishers' orders arrive, for display only.
+    33 Fairness { note: &'a [u8] }
     /// These posts, and no others, send for the sender. A list with a higher serial replaces it.
     40 Delegate { serial: u32, posts: Vec<PostKey> }
     /// The sender holds that list, and has heard from these of its posts.
