@@ -17,6 +17,9 @@ const POST_WEIGHT: f64 = 0.3;
 /// No last hop has more than this part of one machine's hosts behind it, so that machines fill evenly.
 const SITES_PER_MACHINE: usize = 2;
 
+/// The first machine also tells all the others the time, so it takes only this part of a share.
+const FIRST_SHARE: f64 = 0.6;
+
 /// A last hop and the members behind it, which share a machine.
 struct Site {
     router: RouterId,
@@ -105,7 +108,7 @@ impl Venue {
 fn deal(mut sites: Vec<Site>, machines: u16) -> Vec<(u16, Site)> {
     let mut dealt = Vec::new();
     for machine in (0..machines).rev() {
-        let share = sites.iter().map(|site| site.weight).sum::<f64>() / f64::from(machine + 1);
+        let share = sites.iter().map(|site| site.weight).sum::<f64>() / (f64::from(machine) + FIRST_SHARE);
         let mut load = 0.0;
         let fits = |site: &mut Site| {
             let fits = machine == 0 || load == 0.0 || load + site.weight <= share + 0.5;
