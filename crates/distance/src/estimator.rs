@@ -99,6 +99,12 @@ pub trait Estimator: Send {
     /// At a post: starts to time `peer` by its owner's lead, or with none stops.
     fn follow(&mut self, _now: Instant, _peer: NodeId, _lead: Option<&[u8]>) {}
 
+    /// Whether `peer`'s anchor answers through more routers than a probe passes on its way there, so that half
+    /// the round trip is likely to be too much.
+    fn is_lopsided(&self, _peer: NodeId) -> bool {
+        false
+    }
+
     /// At a post: its whole budget, in probes a second at any one router.
     fn borrow(&mut self, _now: Instant, _probes_per_s: f64) {}
 

@@ -345,6 +345,10 @@ impl Estimator for Anchors {
         self.settle(now);
     }
 
+    fn is_lopsided(&self, peer: NodeId) -> bool {
+        self.tracker.is_lopsided(peer)
+    }
+
     fn borrow(&mut self, now: Instant, probes_per_s: f64) {
         self.budget.borrowed = Some(probes_per_s);
         self.retime(now);

@@ -5,6 +5,7 @@
 
 mod alarm;
 mod gauge;
+mod lopsided;
 mod replies;
 mod saved;
 mod scouts;
@@ -57,6 +58,7 @@ struct Anchor {
     depth: Ttl,
     hops_back: u8,
     misses: u8,
+    ways: lopsided::Ways,
     /// The last probe expired elsewhere, as one on a branch of another length does.
     has_strayed: bool,
     /// Something behind it has moved, so it has its router's next turn.
@@ -124,6 +126,7 @@ enum Task {
     Flow(NodeId),
     Greet(NodeId),
     Uplink,
+    Outrun(AnchorId),
 }
 
 pub(crate) struct Tracker {
@@ -300,6 +303,7 @@ impl Tracker {
             hops_back: 0,
             misses: 0,
             has_strayed: false,
+            ways: Default::default(),
             is_doubted: false,
             subnets: SmallVec::new(),
             hearsay: SmallVec::new(),

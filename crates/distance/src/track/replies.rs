@@ -41,6 +41,7 @@ impl Tracker {
             }
             Task::Flow(peer) => self.handle_flow(peer, heard),
             Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
+            Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
             Task::Uplink => {
                 heard.filter(Heard::expired).into_iter().for_each(|heard| self.uplink.sample(heard))
             }
@@ -89,6 +90,7 @@ impl Tracker {
     }
 
     pub(super) fn sample_anchor(&mut self, now: Instant, id: AnchorId, heard: Heard) {
+        self.compare_ways(id, heard);
         let (mut census, queue) = (self.census, self.uplink.queue_at(now));
         let anchor = self.anchor_mut(id);
         let is_first = anchor.depth == Ttl::ZERO;

@@ -26,6 +26,7 @@ impl Page {
             ("fault", fleet.late_for_a_fault),
             ("unlisted", fleet.late_as_unlisted),
             ("unreached", fleet.late_as_unreached),
+            ("lopsided", fleet.late_as_lopsided),
         ];
         self.table("posts_late_peers", "Peers that the fleet serves late", &late, |(cause, peers)| {
             (format!("cause=\"{cause}\""), peers.to_string())

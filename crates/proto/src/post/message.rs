@@ -68,8 +68,17 @@ pub(crate) struct Serve {
     pub bypasses: bool,
 }
 
-/// A post's estimate of a peer's one-way delay in microseconds, while it has one.
-pub(crate) type Figure = Option<u32>;
+/// What a post has measured of the way to a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Leg {
+    /// Half the round trip to its anchor.
+    pub us: u32,
+    /// The way back passes more routers than the way there.
+    pub is_lopsided: bool,
+}
+
+/// None while the post has no estimate.
+pub(crate) type Figure = Option<Leg>;
 
 pub(crate) fn micros(span: Duration) -> u32 {
     span.as_micros().try_into().unwrap_or(u32::MAX)

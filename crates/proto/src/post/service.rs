@@ -12,7 +12,7 @@ use super::clock::ClockState;
 use super::handshake::Pair;
 use super::haul::Unloading;
 use super::link::{Heard, Link};
-use super::message::{BEAT, Beat, Duty, Figure, Pulse, Serve, micros};
+use super::message::{BEAT, Beat, Duty, Figure, Leg, Pulse, Serve, micros};
 use super::siblings::{self, Introduction};
 use super::{PostCounters, PostNumber, ServiceStatus};
 use crate::admission::pace::Pace;
@@ -289,9 +289,13 @@ impl<S: Suite> Service<S> {
             clock,
         });
         for &peer in self.timed.keys() {
+            let leg = |delay| Leg { us: micros(delay), is_lopsided: self.estimator.is_lopsided(peer) };
             let (told, figure) =
-                (link.table.get(peer).copied().flatten(), self.estimator.one_way(peer).map(micros));
-            if told.zip(figure).is_none_or(|(told, figure)| told.abs_diff(figure) >= FIGURE_STEP_US) {
+                (link.table.get(peer).copied().flatten(), self.estimator.one_way(peer).map(leg));
+            let is_stale = |(told, leg): (Leg, Leg)| {
+                told.us.abs_diff(leg.us) >= FIGURE_STEP_US || told.is_lopsided != leg.is_lopsided
+            };
+            if told.zip(figure).is_none_or(is_stale) {
                 link.table.set(peer, figure);
             }
         }

@@ -82,6 +82,8 @@ pub struct FleetStatus {
     pub late_as_unlisted: usize,
     /// Peers that are late because they have not said that they hear their post.
     pub late_as_unreached: usize,
+    /// Peers that are late because the way back from them is longer than the way there.
+    pub late_as_lopsided: usize,
     /// Where another post would help most, the best first.
     pub gaps: Vec<Gap>,
 }

@@ -57,7 +57,7 @@ pub struct Delegation {
     pub expires: WallTime,
 }
 
-/// What a host credits a peer that it serves in place of a nearer post.
+/// What a host credits a peer that it serves in place of a nearer post, or over a leg that is lopsided.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fallback {
@@ -97,9 +97,10 @@ pub(crate) struct Fleet<S: Suite> {
     /// How far the lap of all peers has come.
     lap: usize,
     /// How many peers are late, by [`seat::Lateness`].
-    late: [usize; 3],
+    late: [usize; 4],
     /// More than a few peers have yet to be tried by every post, or timed again by one that restarted.
     is_searching: bool,
+    is_dense: bool,
     probes_per_s: f64,
     geometry: Geometry,
     /// For hails. It is drawn afresh with each plan, which shuts out a revoked post.
@@ -124,8 +125,9 @@ impl<S: Suite> Fleet<S> {
             seats: Vec::new(),
             stirred: BTreeSet::new(),
             lap: 0,
-            late: [0; 3],
+            late: [0; 4],
             is_searching: false,
+            is_dense: false,
             probes_per_s: 0.0,
             geometry: Geometry::default(),
             fleet_key: [0; 32],

@@ -12,11 +12,14 @@ use super::{Fleet, TICK};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::post::Standing;
-use crate::post::message::{Duty, Serve, micros};
+use crate::post::message::{Duty, Leg, Serve, micros};
 
 const LAP: Duration = Duration::from_secs(1);
 /// One peer in this many is a few, as when members join.
 const FEW_PARTS: usize = 50;
+/// A fleet becomes dense above the second share of peers with a host near them, and stays so above the
+/// first. Colluders are too few to span the two.
+const DENSE_PERCENT: (usize, usize) = (64, 80);
 const REVIEWS_PER_TURN: usize = 48;
 /// A scout gives way after this many probes' time, and this long.
 const PATIENCE: (f64, Duration) = (4.0, Duration::from_secs(5));
@@ -32,6 +35,10 @@ impl<S: Suite> Fleet<S> {
         }
         let searching = self.seats.iter().filter(|seat| seat.search.is_under_way()).count();
         self.is_searching = searching * FEW_PARTS > self.seats.len();
+        let placed = || self.seats.iter().filter(|seat| seat.own_us.is_some());
+        let least_percent = if self.is_dense { DENSE_PERCENT.0 } else { DENSE_PERCENT.1 };
+        self.is_dense = self.posts.iter().any(|post| !post.is_joining)
+            && placed().filter(|seat| seat.placing.is_near).count() * 100 > placed().count() * least_percent;
         let mut has_joined = false;
         for post in self.posts.iter_mut().filter(|post| post.is_joining && post.standing == Standing::Fit) {
             let prospect = post.prospect();
@@ -60,6 +67,7 @@ impl<S: Suite> Fleet<S> {
             now,
             roster: &roster,
             plan: &plan,
+            is_dense: self.is_dense,
             posts: &prospects,
             geometry: &geometry,
             patience: patience + PATIENCE.1,
@@ -92,7 +100,9 @@ impl<S: Suite> Fleet<S> {
         }
         seat.own_us = own_us;
         match own_us {
-            Some(own_us) => seat.place(terms, peer, own_us, &mut self.rng),
+            Some(us) => {
+                seat.place(terms, peer, Leg { us, is_lopsided: estimator.is_lopsided(peer) }, &mut self.rng)
+            }
             None if terms.posts.iter().any(|post| !post.is_joining) => {
                 seat.place_beside(terms, neighbours, &mut self.rng)
             }

@@ -10,6 +10,7 @@ use evencast_types::Instant;
 use smallvec::SmallVec;
 
 use crate::post::PostNumber;
+use crate::post::message::Figure;
 use crate::post::siblings::Geometry;
 
 /// The nearest post, and one to stand by.
@@ -46,6 +47,7 @@ struct Sighting {
     last_us: Option<u32>,
     /// The post has that figure now.
     is_current: bool,
+    is_lopsided: bool,
     tries: u8,
 }
 
@@ -81,9 +83,16 @@ impl Search {
         last_us.filter(|&us| is_current || us <= METRO_US)
     }
 
-    pub fn set_figure(&mut self, post: PostNumber, figure_us: Option<u32>) {
+    pub fn set_figure(&mut self, post: PostNumber, figure: Figure) {
         let sighting = self.sighting_mut(post);
-        (sighting.last_us, sighting.is_current) = (figure_us.or(sighting.last_us), figure_us.is_some());
+        sighting.is_current = figure.is_some();
+        figure
+            .into_iter()
+            .for_each(|leg| (sighting.last_us, sighting.is_lopsided) = (Some(leg.us), leg.is_lopsided));
+    }
+
+    pub fn is_lopsided(&self, post: PostNumber) -> bool {
+        self.sighting(post).is_lopsided
     }
 
     pub fn forget(&mut self, post: PostNumber) {

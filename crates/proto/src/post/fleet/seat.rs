@@ -1,6 +1,7 @@
 //! Who serves one peer, and the most that it may credit.
 //!
-//! Only the nearest host credits a leg in full. Any other credits what is safe however lopsided the leg.
+//! Only the nearest host credits a leg in full. Any other credits what is safe however lopsided the leg, and so
+//! does the nearest if the leg shows that it is.
 //! So whatever moves a peer to another host, be it a fault, a flood or the peer's own silence, can only
 //! make it later.
 
@@ -14,13 +15,15 @@ use super::grants::Grants;
 use super::search::{Found, Keepers, Prospect, Search};
 use super::{Fallback, FleetPlan};
 use crate::post::PostNumber;
-use crate::post::message::micros;
+use crate::post::message::{Leg, micros};
 use crate::post::siblings::Geometry;
 
 /// Hosts that differ by less than this are equally near.
 const TIE_US: u32 = 500;
 /// A post serves unless the owner is nearer by this much, which spares the owner's link.
 const OWNER_HANDICAP_US: u32 = 1000;
+/// A leg that is no longer than this, beyond its last link, cannot be far wrong.
+const NEAR_US: u32 = 5000;
 /// A stand-in credits this much beyond the last link that the venue vouches for.
 const SAFE_CREDIT_US: u32 = 1000;
 
@@ -30,6 +33,7 @@ pub(super) enum Lateness {
     Fault,
     Unlisted,
     Unreached,
+    Lopsided,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -39,6 +43,8 @@ pub(super) struct Placing {
     pub most_credit_us: u32,
     /// The server's own figure.
     pub leg_us: u32,
+    /// A host is near it, fit or not.
+    pub is_near: bool,
     pub is_stand_in: bool,
     pub lateness: Option<Lateness>,
 }
@@ -51,6 +57,8 @@ pub(super) struct Terms<'a> {
     pub posts: &'a [Prospect],
     pub geometry: &'a Geometry,
     pub patience: Duration,
+    /// Most peers have a post near them, so a long leg is likely to be a neighbour's detour.
+    pub is_dense: bool,
 }
 
 #[derive(Default)]
@@ -71,7 +79,8 @@ pub(super) struct Seat {
 
 impl Seat {
     /// Serves a peer whose distance the posts can time.
-    pub fn place(&mut self, terms: &Terms<'_>, peer: NodeId, own_us: u32, rng: &mut impl Rng) -> Placing {
+    pub fn place(&mut self, terms: &Terms<'_>, peer: NodeId, own: Leg, rng: &mut impl Rng) -> Placing {
+        let own_us = own.us;
         let Found { mut ready, nearest_us } =
             self.search.advance(terms.now, terms.posts, terms.geometry, own_us, terms.patience);
         let own_rank_us = own_us.saturating_add(OWNER_HANDICAP_US);
@@ -85,19 +94,22 @@ impl Seat {
         let listed_us =
             if note.is_none() && has_fleet { micros(terms.plan.unlisted_credit) } else { u32::MAX };
         let last_link_us = note.and_then(|note| note.last_link).map_or(0, micros);
-        let safe_us = match terms.plan.fallback {
-            Fallback::Late if is_stand_in => SAFE_CREDIT_US.saturating_add(last_link_us),
-            Fallback::Late | Fallback::Halved => u32::MAX,
-        };
+        let safe_us = SAFE_CREDIT_US.saturating_add(last_link_us);
+        let is_lopsided =
+            terms.is_dense && server.map_or(own.is_lopsided, |post| self.search.is_lopsided(post));
+        let is_in_doubt = (is_stand_in || is_lopsided) && terms.plan.fallback == Fallback::Late;
+        let most_credit_us = if is_in_doubt { listed_us.min(safe_us) } else { listed_us };
         let is_short = |most_us: u32| leg_us > most_us.saturating_add(TIE_US);
         let is_unreached = self.ready.first().is_some_and(|&best| {
             Some(best) != server && self.search.figure_us(best) <= Some(nearest_us.saturating_add(TIE_US))
         });
-        let lateness = match is_stand_in && is_short(SAFE_CREDIT_US.saturating_add(last_link_us)) {
-            true => Some(if is_unreached { Lateness::Unreached } else { Lateness::Fault }),
-            false => is_short(listed_us).then_some(Lateness::Unlisted),
+        let lateness = match is_short(safe_us) {
+            true if is_stand_in => Some(if is_unreached { Lateness::Unreached } else { Lateness::Fault }),
+            true if is_in_doubt => Some(Lateness::Lopsided),
+            _ => is_short(listed_us).then_some(Lateness::Unlisted),
         };
-        Placing { server, most_credit_us: listed_us.min(safe_us), leg_us, is_stand_in, lateness }
+        let is_near = nearest_us.min(own_us) <= NEAR_US.saturating_add(last_link_us);
+        Placing { server, most_credit_us, leg_us, is_near, is_stand_in, lateness }
     }
 
     /// Serves a peer with no proven distance from where its neighbours are served. It is credited nothing,

@@ -63,6 +63,7 @@ impl<S: Suite> Fleet<S> {
             late_for_a_fault: self.late[Lateness::Fault as usize],
             late_as_unlisted: self.late[Lateness::Unlisted as usize],
             late_as_unreached: self.late[Lateness::Unreached as usize],
+            late_as_lopsided: self.late[Lateness::Lopsided as usize],
             gaps: gaps(context, context.roster.ids().iter().map(|&peer| (peer, leg_us(peer)))),
         }
     }
