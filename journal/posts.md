@@ -1,0 +1,67 @@
+# Posts
+
+## The problem
+On `internet` the head start was 46 ms at p99, and an ideal sender that halves round trips did no better. No probe shows a one-way
+delay. Reports, fitted link maps and keys from many members had all failed in numerical models, so the only design built was to
+make the timed leg short.
+
+## How a post is let in
+| Option | Catch |
+|---|---|
+| A signed certificate, and a handshake from each post to each member | 60 posts times 4,000 members is 240,000 handshakes a fleet. With 600 colluders' fleets a node would hold 36,000 sessions. Revocation needs a list. |
+| The owner names the post's key, and the post then shakes hands | Still two Diffie-Hellmans a pair, and a handshake that the peer can refuse. |
+| **The owner gives the peer and the post a fresh one-way key** | Built. A receiver keeps three keys an owner at most, and does no public-key work. |
+
+The post knocks, and the peer tells the owner whom it has heard. That one receipt proves both the key and the path. Keys are drawn for
+each pair of runs, so no nonce is shared, and revocation is a new list.
+
+## Who serves a peer
+A peer that can choose its post can choose an asymmetric leg. Rules against each way of choosing (silence, delay, a refused key, a
+flood) would never end. So there is one rule: only the host that seems nearest credits a leg in full, and a post that is dead, silent
+or untried still counts as a candidate. Whatever moves a peer elsewhere makes it late.
+
+The price is that a dead post's metro is late by the whole leg from the next one, which is tens of milliseconds for a remote city.
+Crediting a stand-in as much as the dead post had was rejected on paper: two posts 20 ms from a peer can differ by any asymmetry.
+
+**The search was slow twice.** Only five posts may time a peer at once, on their owner's budget.
+- With no more than the owner's share, three of five fleets in a venue of 300 had not settled after 600 s. A fleet that searches now
+  has half a newcomer's part.
+- Posts were first tried in order of how well their distance from the owner matched the peer's. That leaves a ring round the owner,
+  and at 4,000 nodes one fleet still had 2,722 peers on stand-ins after 900 s. Posts now time each other, by their common clock, and
+  triangles place a peer after the first three tries.
+
+## Loss
+I expected clocks or estimates to set the head start once asymmetry was gone. Loss did. At 1,000 simulated nodes it was 0.96 ms at p50,
+3.8 ms at p90 and 5.9 ms at p99, and the same with no stalls. A copy of four datagrams is lost at 0.4% of the peers, the next batch waits
+behind it, and in a burst that passes 1%. A fleet now sends such a copy twice, or else relays it, and gives a peer without relays a spare
+shard. The haul has a spare shard in six, since one loss there is a whole metro's.
+
+## The last leg
+On `routed` an ideal fleet still leaves several milliseconds, because neighbours' providers meet in another city. One site in Mumbai
+read every order 8.7 ms early. Each rule below was tried on the model's true delays, with no noise. The figures are the early side plus
+the late side in ms, for 4,000 nodes, as the mean of eight worlds.
+
+| Posts | Half the round trip | Never over 1 ms and the last link | That, only if the answer passes more routers than the probe |
+|---|---|---|---|
+| 60, `routed` | 3.7 + 1.4 | 0.5 + 9.3 | 1.9 + 1.4 |
+| 40 | 8.6 + 1.7 | 0.5 + 15.6 | 2.1 + 3.4 |
+| 24 | 9.9 + 2.1 | 0.5 + 21.3 | 4.5 + 6.1 |
+| 12 | 10.3 + 3.1 | 0.8 + 41.1 | 4.9 + 16.6 |
+| 6 | 14.7 + 4.0 | 3.6 + 68.3 | 9.4 + 34.7 |
+| 24, `internet` | 3.2 + 1.1 | 0.3 + 15.9 | 3.1 + 3.1 |
+| 6, `internet` | 8.0 + 4.1 | 3.3 + 66.3 | 8.0 + 13.3 |
+
+Crediting no jump at any hop where the two counts part was worse than either: its late side was 1.8 to 8.9 ms with 60 posts. Limiting
+the rule to short legs, or to a few milliseconds withheld, kept little of its gain.
+
+So the hop count is used only in a fleet that has a host within 5 ms of four peers in five. It costs 2 ms with 24 posts on `internet`,
+where a longer ECMP branch trips it. It has not been tried on the real internet, where hop counts often differ on routes of equal
+length. There it can only make a peer late. A seat whose way back is longer but has no more routers still gets through.
+
+## Clocks
+The kernel adds 500 us to its error bound every second until the time daemon next sets it, so the raw figure would stand every post down.
+The bound is read when it is set, and aged at 2 ppm. The node's systemd unit had `ProtectClock`, which forbids even reading it.
+
+## Not built: other people's posts
+Splitting each key among several owners' fleets was only costed. For 15% of owners never to hold enough shares takes some 17 of 32. Every
+node would then receive 32 timed datagrams for each small publisher's batch, and there are about 6,000 of those a second.
