@@ -20,6 +20,8 @@ const FEW_PARTS: usize = 50;
 /// A fleet becomes dense above the second share of peers with a host near them, and stays so above the
 /// first. Colluders are too few to span the two.
 const DENSE_PERCENT: (usize, usize) = (64, 80);
+/// The owner's figure falls short if its session takes twice as long, and this much more.
+const SHORTFALL_US: u32 = 10_000;
 const REVIEWS_PER_TURN: usize = 48;
 /// A scout gives way after this many probes' time, and this long.
 const PATIENCE: (f64, Duration) = (4.0, Duration::from_secs(5));
@@ -43,9 +45,8 @@ impl<S: Suite> Fleet<S> {
         for post in self.posts.iter_mut().filter(|post| post.is_joining && post.standing == Standing::Fit) {
             let prospect = post.prospect();
             let awaits = |seat: &Seat| {
-                seat.own_us.is_some_and(|own_us| {
-                    seat.search.awaits(&prospect, &self.geometry, own_us, seat.placing.leg_us)
-                })
+                seat.own_us.is_some()
+                    && seat.search.awaits(&prospect, &self.geometry, seat.bearing_us(), seat.placing.leg_us)
             };
             // It waits a lap more, in which its peers come to hear it.
             post.joins_at =
@@ -99,6 +100,9 @@ impl<S: Suite> Fleet<S> {
             seat.lead = lead;
         }
         seat.own_us = own_us;
+        seat.falls_short = own_us
+            .zip(context.peers[peer.index()].rtt())
+            .is_some_and(|(us, rtt)| micros(rtt / 2) > 2 * us + SHORTFALL_US);
         match own_us {
             Some(us) => {
                 seat.place(terms, peer, Leg { us, is_lopsided: estimator.is_lopsided(peer) }, &mut self.rng)

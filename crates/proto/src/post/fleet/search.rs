@@ -119,7 +119,7 @@ impl Search {
     }
 
     /// Whether `post` has yet to try the peer, though it may be nearer than `served_us`.
-    pub fn awaits(&self, post: &Prospect, geometry: &Geometry, own_us: u32, served_us: u32) -> bool {
+    pub fn awaits(&self, post: &Prospect, geometry: &Geometry, own_us: Option<u32>, served_us: u32) -> bool {
         let sighting = self.sighting(post.number);
         sighting.last_us.is_none()
             && sighting.tries < 2
@@ -136,13 +136,13 @@ impl Search {
         bearings
     }
 
-    /// `own_us` is the owner's own figure, and `patience` how long a scout may take.
+    /// `own_us` is the owner's own figure if that can place the peer, and `patience` how long a scout may take.
     pub fn advance(
         &mut self,
         now: Instant,
         posts: &[Prospect],
         geometry: &Geometry,
-        own_us: u32,
+        own_us: Option<u32>,
         patience: Duration,
     ) -> Found {
         let loyalty_us = |post: PostNumber| match self.keepers.iter().position(|&keeper| keeper == post) {
@@ -162,7 +162,8 @@ impl Search {
         let unseen = posts.iter().filter(|post| self.sighting(post.number).last_us.is_none());
         let guesses: SmallVec<[_; 64]> =
             unseen.map(|post| (guess_us(post, geometry, own_us, &bearings), post)).collect();
-        let best_us = self.keepers.last().and_then(|&post| self.sighting(post).last_us).unwrap_or(own_us);
+        let best_us =
+            self.keepers.last().and_then(|&post| self.sighting(post).last_us).or(own_us).unwrap_or(0);
         let worth_trying = guesses
             .iter()
             .filter(|(us, post)| post.is_linked && *us <= best_us.saturating_add(WIDEST_MISS_US));
@@ -198,9 +199,15 @@ impl Search {
 
 /// How near a post that has not timed the peer may be. Its triangles with the hosts that have give twice
 /// this, but routes do not always obey them.
-fn guess_us(post: &Prospect, geometry: &Geometry, own_us: u32, bearings: &[(u32, PostNumber)]) -> u32 {
+fn guess_us(
+    post: &Prospect,
+    geometry: &Geometry,
+    own_us: Option<u32>,
+    bearings: &[(u32, PostNumber)],
+) -> u32 {
     let by_posts = bearings
         .iter()
         .filter_map(|&(us, other)| Some(geometry.between_us(post.number, other)?.abs_diff(us)));
-    by_posts.chain(post.distance_us.map(|us| us.abs_diff(own_us))).max().unwrap_or(0) / 2
+    by_posts.chain(post.distance_us.zip(own_us).map(|(us, own_us)| us.abs_diff(own_us))).max().unwrap_or(0)
+        / 2
 }

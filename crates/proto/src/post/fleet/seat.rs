@@ -66,6 +66,8 @@ pub(super) struct Seat {
     pub lead: Option<Vec<u8>>,
     /// The owner's own figure, if the peer has a distance that posts can time.
     pub own_us: Option<u32>,
+    /// The peer's session is far slower than that, as when floods have cut the owner's trace short.
+    pub falls_short: bool,
     pub search: Search,
     pub grants: Grants,
     pub ready: Keepers,
@@ -78,16 +80,22 @@ pub(super) struct Seat {
 }
 
 impl Seat {
+    pub fn bearing_us(&self) -> Option<u32> {
+        self.own_us.filter(|_| !self.falls_short)
+    }
+
     /// Serves a peer whose distance the posts can time.
     pub fn place(&mut self, terms: &Terms<'_>, peer: NodeId, own: Leg, rng: &mut impl Rng) -> Placing {
         let own_us = own.us;
         let Found { mut ready, nearest_us } =
-            self.search.advance(terms.now, terms.posts, terms.geometry, own_us, terms.patience);
+            self.search.advance(terms.now, terms.posts, terms.geometry, self.bearing_us(), terms.patience);
         let own_rank_us = own_us.saturating_add(OWNER_HANDICAP_US);
-        ready.retain(|post| self.search.figure_us(*post).is_some_and(|us| us <= own_rank_us));
+        // A peer can feign a shortfall, so a post that takes it over for that is still a stand-in.
+        let farthest_us = own_rank_us.max(if self.falls_short { NEAR_US } else { 0 });
+        ready.retain(|post| self.search.figure_us(*post).is_some_and(|us| us <= farthest_us));
         let server = self.choose(terms, ready, rng);
         let leg_us = server.and_then(|post| self.search.figure_us(post)).unwrap_or(own_us);
-        let is_stand_in = leg_us > nearest_us.saturating_add(TIE_US);
+        let is_stand_in = leg_us > nearest_us.min(own_rank_us).saturating_add(TIE_US);
 
         let note = terms.roster.note_on(peer).filter(|note| note.pinned);
         let has_fleet = terms.posts.iter().any(|post| !post.is_joining);
@@ -100,9 +108,10 @@ impl Seat {
         let is_in_doubt = (is_stand_in || is_lopsided) && terms.plan.fallback == Fallback::Late;
         let most_credit_us = if is_in_doubt { listed_us.min(safe_us) } else { listed_us };
         let is_short = |most_us: u32| leg_us > most_us.saturating_add(TIE_US);
-        let is_unreached = self.ready.first().is_some_and(|&best| {
-            Some(best) != server && self.search.figure_us(best) <= Some(nearest_us.saturating_add(TIE_US))
-        });
+        let is_unreached = leg_us > own_rank_us
+            || self.ready.first().is_some_and(|&best| {
+                Some(best) != server && self.search.figure_us(best) <= Some(nearest_us.saturating_add(TIE_US))
+            });
         let lateness = match is_short(safe_us) {
             true if is_stand_in => Some(if is_unreached { Lateness::Unreached } else { Lateness::Fault }),
             true if is_in_doubt => Some(Lateness::Lopsided),
