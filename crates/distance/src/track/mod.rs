@@ -110,6 +110,7 @@ struct Peer {
     /// Its own latest answer, and how often it has been asked.
     own: Option<Micros>,
     greetings: u8,
+    least_own: Option<Micros>,
     /// It has answered sooner than its anchor then did, so it speaks for no other member.
     outruns: bool,
 }

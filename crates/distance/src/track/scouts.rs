@@ -108,6 +108,7 @@ impl Tracker {
         };
         peer.greetings = peer.greetings.max(MOST_GREETINGS);
         let earlier = peer.own.replace(rtt);
+        peer.least_own = peer.least_own.min(Some(rtt)).or(Some(rtt));
         let has_voice = !peer.outruns;
         let anchor = self.timed_at(subnet);
         let floor = anchor.and_then(|it| Some(self.anchors[&it].live_gauge()?.floor));

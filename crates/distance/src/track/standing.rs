@@ -18,6 +18,8 @@ const ONE_CHANGE: Duration = Duration::from_secs(3);
 const NEXT_DOOR: Micros = Micros(400);
 /// The way to a member may turn before a beacon that is no deeper than this.
 const OWN_SITE: Ttl = Ttl(3);
+/// More than a member's own answer is slowed by on a busy host.
+const SHORTFALL: Micros = Micros(20_000);
 const NONE: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -140,7 +142,10 @@ impl Tracker {
                         && self.finding(id).is_some_and(|it| it.blind().is_none() && !it.beacons.is_empty()))
             }
         };
-        is_large && peer.subnet.is_some() && peer.own.is_none() && peer.greetings < MOST_GREETINGS
+        (is_large || self.me.is_none())
+            && peer.subnet.is_some()
+            && peer.own.is_none()
+            && peer.greetings < MOST_GREETINGS
     }
 
     fn link(&self, id: NodeId) -> Link {
@@ -203,8 +208,20 @@ impl Tracker {
         Ok((evidence, progress))
     }
 
+    /// Whether a post's trace has stopped far short of the peer, as when a town's routers are flooded. Such a
+    /// figure would pass a far post off as the nearest. A peer that feigns this only hides from the post.
+    fn falls_short(&self, id: NodeId, subnet: &Subnet, credit: Credit) -> bool {
+        let is_strange = |id: AnchorId| Some(self.anchors[&id].address) != subnet.finding.hints.parent;
+        let end = subnet.gateway.map(|gauge| gauge.floor).or(self.peers[id.index()].least_own);
+        let is_short = |(end, rest)| end > credit.round_trip + rest + SHORTFALL;
+        self.me.is_none()
+            && subnet.own_anchor().is_some_and(is_strange)
+            && end.zip(subnet.finding.rest).is_some_and(is_short)
+    }
+
     fn assess(&self, id: NodeId, subnet: &Subnet) -> (Option<Micros>, Progress) {
         match self.evidence(id, subnet).map(|(evidence, progress)| (credit(evidence), progress)) {
+            Ok((credit, _)) if self.falls_short(id, subnet, credit) => (None, Progress::Unproven),
             Ok((Credit { round_trip, contradicts_the_file: true }, Progress::Done)) => {
                 (Some(round_trip), Progress::Contradicted)
             }
