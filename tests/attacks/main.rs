@@ -6,4 +6,5 @@ mod command;
 mod defences;
 mod duel;
 mod holes;
+mod posts;
 mod protocol;

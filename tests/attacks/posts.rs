@@ -1,0 +1,60 @@
+//! Whole venues with posts: what they buy, and how little can be won from them.
+
+use evencast_measure::Variant;
+use evencast_measure::report::Posts;
+use evencast_world::{ProfileName, RunOptions, Vouch};
+
+use crate::duel::{options, run, twins};
+
+fn with_posts(attack: &str, posts: u8, vouch: Vouch) -> RunOptions {
+    RunOptions { profile: ProfileName::Internet, posts, vouch, rate: 400.0, ..options(attack) }
+}
+
+fn gain_us(options: &RunOptions) -> f64 {
+    let gain = twins(options, |_| ()).posts.unwrap().gain_us.unwrap();
+    gain.best_colluder.max(gain.coalition)
+}
+
+#[test]
+fn posts_take_out_the_asymmetry_wherever_the_colluders_sit() {
+    let report = run(&with_posts("post-seat", 60, Vouch::All), Variant::Attacked, |_| ()).0.report;
+    let Posts { early_side_us, head_start_us, .. } = report.posts.unwrap();
+    assert!(report.early_side_us.max > Some(5000.0), "{:?}", report.early_side_us);
+    assert!(early_side_us.max < Some(1000.0), "{early_side_us:?}");
+    assert!(head_start_us.p50 < Some(2000.0), "{head_start_us:?}");
+}
+
+#[test]
+fn shunning_or_flooding_the_nearest_post_does_not_pay() {
+    for attack in ["pick-post:start=0s", "flood-post"] {
+        let gain_us = gain_us(&with_posts(attack, 60, Vouch::All));
+        assert!(gain_us <= 250.0, "{attack}: {gain_us}");
+    }
+}
+
+#[test]
+fn power_over_routers_wins_no_more_than_an_unlisted_peer_is_credited() {
+    let options = with_posts("own-router+jam-router:lie=30ms", 60, Vouch::None);
+    assert!(gain_us(&options) <= 2000.0);
+    assert!(gain_us(&RunOptions { unlisted_credit: Some(100.0), ..options }) > 10_000.0);
+}
+
+#[test]
+fn no_fault_of_a_post_makes_anyone_early_or_loses_an_order() {
+    let scenario =
+        Some(concat!(env!("CARGO_MANIFEST_DIR"), "/testbed/sim/scenarios/post-faults.toml").into());
+    let options = RunOptions { scenario, attack: None, ..with_posts("", 60, Vouch::All) };
+    let report = run(&options, Variant::Honest, |_| ()).0.report;
+    let posts = report.posts.unwrap();
+    assert!(posts.orders > 1000 && report.deliveries.missing + report.refused == 0);
+    assert!(posts.early_side_us.max < Some(1000.0), "{:?}", posts.early_side_us);
+}
+
+#[test]
+fn a_last_leg_whose_way_back_is_a_detour_is_not_halved() {
+    let venue =
+        RunOptions { profile: ProfileName::Routed, nodes: 100, seed: 4, ..with_posts("", 60, Vouch::All) };
+    let posts = run(&RunOptions { attack: None, ..venue }, Variant::Honest, |_| ()).0.report.posts.unwrap();
+    assert!(posts.floor_us.p50 > Some(5000.0), "this world has no such leg: {:?}", posts.floor_us);
+    assert!(posts.early_side_us.max < Some(1000.0), "{:?}", posts.early_side_us);
+}
