@@ -6,5 +6,6 @@ mod hold;
 mod probe;
 mod pry;
 mod rig;
+mod suggest;
 mod uplinks;
 mod venue;

@@ -6,6 +6,7 @@ mod review;
 pub mod setup;
 mod signing;
 pub mod status;
+mod suggest;
 pub mod text;
 mod venue;
 

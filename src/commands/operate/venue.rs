@@ -19,6 +19,7 @@ const HELP: &str = "\
 Examples:
   evencast venue new my-exchange
   evencast venue add amsterdam 192.0.2.7:7400 $(evencast pubkey node.key) --subnet 192.0.2.0/25
+  evencast venue suggest
   evencast venue vouch 192.0.2.0/25 --last-link-us 2400
   evencast venue signers --threshold 2 KEY KEY KEY
 
@@ -55,6 +56,8 @@ enum Action {
     Edit(Edit),
     /// Print the members
     List,
+    /// Ask a running node who is served late, and say which facts would help and what to ask the provider
+    Suggest(super::suggest::Args),
     /// Write the next roster of a venue that names signers. Each use adds a change to the proposal
     Propose {
         /// The proposal
@@ -202,6 +205,7 @@ impl Args {
                 edit.apply(path, VenueEdit::open)?
             }
             Action::List => members(&read_venue(path)?),
+            Action::Suggest(args) => return args.run(&read_venue(path)?),
             Action::Propose { out, change } => {
                 let text = signed.propose(&out, |draft| match change {
                     Proposed::Edit(edit) => edit.apply(draft, VenueEdit::open_draft).map(drop),

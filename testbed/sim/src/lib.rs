@@ -27,6 +27,7 @@ mod simulation;
 mod spending;
 mod stand_in;
 mod state;
+mod suggested;
 mod twins;
 mod warm_up;
 mod world;

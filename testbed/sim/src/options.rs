@@ -50,6 +50,9 @@ pub struct SimOptions {
     /// How batches travel
     #[arg(long, value_enum, default_value_t)]
     pub route: Route,
+    /// First start the venue, under its attack, and vouch truly for the subnets that `evencast venue suggest` asks about
+    #[arg(long)]
+    pub follow_suggest: bool,
     /// With --attack, skip the second honest run that measures noise
     #[arg(long)]
     pub no_noise: bool,
@@ -80,6 +83,7 @@ impl Default for SimOptions {
             state: None,
             cipher: Cipher::Auto,
             route: Route::Auto,
+            follow_suggest: false,
             no_noise: false,
             no_twin: false,
             warm_up_limit: 3600,

@@ -13,6 +13,7 @@ use crate::recovery::Recoveries;
 use crate::simulation::Simulation;
 use crate::stand_in::StandIn;
 use crate::state::{self, Converged};
+use crate::suggested;
 
 /// The real suite costs about 40 us for each read and 100 us for each pair of nodes.
 const MOST_REAL_READS: usize = 200_000;
@@ -40,6 +41,7 @@ pub fn run(
     sim: &SimOptions,
     progress: &mut dyn FnMut(Progress),
 ) -> anyhow::Result<Report> {
+    let options = &suggested::follow(options, sim)?;
     let venue = Venue::build(options)?;
     venue.check_attacks(str::parse::<evencast_colluders::Attack>)?;
     let has_attack = attack_of(options, &venue)?.is_some();

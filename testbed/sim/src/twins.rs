@@ -29,6 +29,7 @@ impl Twins {
 
     /// Gives the report that [`crate::run`] gives for an attack. Many threads may call it at once.
     pub fn run(&self, options: &RunOptions) -> anyhow::Result<Report> {
+        let options = &crate::suggested::follow(options, &self.sim)?;
         let make = |variant| run_variant(options, &self.sim, variant, true, &mut |_| {});
         let fill = |run: &mut Option<Outcome>, variant| match run {
             Some(outcome) => anyhow::Ok(outcome.clone()),

@@ -57,6 +57,9 @@ pub struct RunOptions {
     /// Whose subnet and last link the venue file vouches for, with lengths that it takes from the model
     #[arg(long, value_enum, default_value_t)]
     pub vouch: Vouch,
+    /// The subnets of these members are vouched for as well.
+    #[arg(skip)]
+    pub vouch_for: Vec<evencast_types::NodeId>,
     /// The most credit for the last link of a pinned subnet that is not vouched for [default: 0]
     #[arg(long, value_name = "MS")]
     pub max_last_link: Option<f64>,

@@ -199,11 +199,16 @@ impl Venue {
         let members: Vec<_> = members.into_iter().collect();
         let subnets: BTreeSet<_> =
             members.iter().filter_map(|member| self.network.subnet_at(*member.address.ip())).collect();
+        let named = members.iter().filter(|member| self.options.vouch_for.contains(&member.id));
+        let named: BTreeSet<_> = named.map(|member| *member.address.ip()).collect();
         let notes = subnets.into_iter().map(|id| self.network.subnet(id)).filter_map(|subnet| {
             // A routed block is no subnet, so a venue that checks what it pins would not pin one.
             let is_real = subnet.routed_to.is_none();
             let link_ns = self.network.router(subnet.router).uplink_ns;
             let is_vouched_for = match self.options.vouch {
+                _ if named.range(subnet.prefix.network()..=subnet.prefix.broadcast()).next().is_some() => {
+                    is_real
+                }
                 Vouch::None => false,
                 Vouch::Remote => is_real && link_ns > REMOTE_LINK_NS,
                 Vouch::All => is_real,
