@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from ._events import Abandoned, Event, Gap, Order, Restart
-from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, mark_of, split
+from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, split
 
 _VERSION = 1
 _MAX_JUMPS = 16
@@ -57,7 +57,7 @@ class Cursor:
         """Moves past `event`. False if it is an order that has been shown before."""
         match event:
             case Order():
-                return self._admit_order(event)
+                return self.admit_order(event)
             case Gap(publisher, _, end):
                 self.positions[publisher] = end
             case Restart(publisher, next):
@@ -72,14 +72,13 @@ class Cursor:
         over. A subscriber that followed that restart has yet to see them, and only it knows so."""
         return self.positions[event.publisher] < event.start
 
-    def _admit_order(self, order: Order) -> bool:
+    def admit_order(self, order: Order) -> bool:
         publisher = order.publisher
         if order.sequence < self.positions.get(publisher, 0):
             return False
         self.positions[publisher] = order.sequence + 1
-        mark = mark_of(order)
         # A repeat is remembered too, since it can be abandoned in its turn.
-        self._recent[publisher].push(order, mark)
+        mark = self._recent[publisher].push(order)
         abandoned = self._abandoned.get(publisher)
         if abandoned and mark in abandoned:
             abandoned.remove(mark)

@@ -16,11 +16,6 @@ _MAX_STRETCHES = 100
 _MAX_STRETCH_ORDERS = MAX_UNCONFIRMED // 8
 
 
-def mark_of(order: Order) -> bytes:
-    """Its id and the CRC-32 of its bytes. An id that the node has forgotten may be used for another order."""
-    return (order.id << 32 | crc32(order.data)).to_bytes(MARK_BYTES)
-
-
 def split(marks: bytes | bytearray) -> Iterator[bytes]:
     return (bytes(marks[at : at + MARK_BYTES]) for at in range(0, len(marks), MARK_BYTES))
 
@@ -41,7 +36,13 @@ class Recent:
     def __init__(self, stretches: Iterable[Stretch] = ()) -> None:
         self.stretches = deque(stretches, maxlen=_MAX_STRETCHES)
 
-    def push(self, order: Order, mark: bytes) -> None:
+    def push(
+        self,
+        order: Order,
+    ) -> bytes:
+        """Returns the order's mark: its id and the CRC-32 of its bytes, since an id that the node has
+        forgotten may be used for another order."""
+        mark = (order.id << 32 | crc32(order.data)).to_bytes(MARK_BYTES)
         stretches, second = self.stretches, order.instant_ns // 1_000_000_000
         if stretches:
             last = stretches[-1]
@@ -49,11 +50,12 @@ class Recent:
             # A batch's instant can be a little before that of the batch before.
             if 0 <= last.second - second <= 1 and order.sequence - last.first == count < _MAX_STRETCH_ORDERS:
                 last.marks += mark
-                return
+                return mark
         spare = sum(len(stretch.marks) for stretch in stretches) - MAX_UNCONFIRMED * MARK_BYTES
         while stretches and len(stretches[0].marks) <= spare:
             spare -= len(stretches.popleft().marks)
         stretches.append(Stretch(order.sequence, second, bytearray(mark)))
+        return mark
 
     def split_off(self, start: int) -> set[bytes]:
         """Takes out the orders numbered `start` and up."""

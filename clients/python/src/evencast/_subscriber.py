@@ -64,7 +64,17 @@ class Subscriber:
 
     def orders(self) -> Iterator[Order]:
         """The orders alone. This passes over gaps, forks and changes of health in silence."""
-        return (event for event in self if isinstance(event, Order))
+        admit = self._cursor.admit_order
+        for event in self:
+            if isinstance(event, Order):
+                yield event
+            # The orders that were read with it take a shorter way.
+            while (connection := self._connection) and connection.messages and not self._is_closed:
+                if type(order := connection.messages[0]) is not Order:
+                    break
+                connection.messages.popleft()
+                if admit(order):
+                    yield order
 
     def receive(self, timeout_s: float | None = None) -> Event | None:
         """The next event, or `None` once the timeout is over or the subscriber is closed."""

@@ -38,9 +38,11 @@ _REFUSALS = tuple(Refusal)
 _CLOSE_REASONS = ("slow_reader", "shutting_down", "unauthorized", "version", "bad_stream")
 
 _HEAD = struct.Struct("<IB")
-_ORDER_FIELDS = struct.Struct("<HQ16sQQB")
+_ORDER_HEAD = struct.Struct("<IBHQ16sQQB")
 _ACKNOWLEDGEMENT = struct.Struct("<16sQ")
 _POSITION = struct.Struct("<HQ")
+# Looked up once, not for each order.
+_ORDER_HEAD_BYTES, _order_head, _from_bytes = _ORDER_HEAD.size, _ORDER_HEAD.unpack_from, int.from_bytes
 
 
 @dataclass(frozen=True)
@@ -100,17 +102,28 @@ def subscribe(cursor: Mapping[int, int] | None) -> bytes:
 def decode(stream: bytes) -> tuple[list[Message], bytes]:
     """The messages that are whole, and the bytes after them. Frames of unknown types are skipped."""
     messages: list[Message] = []
-    start = 0
+    start, size = 0, len(stream)
     try:
-        while len(stream) - start >= _HEAD.size:
+        while size - start >= _HEAD.size:
+            # Nearly every frame is an order, so one call reads it as such before its type is known.
+            if size - start >= _ORDER_HEAD_BYTES:
+                length, kind, publisher, sequence, id, instant_ns, arrived_ns, code = _order_head(
+                    stream, start
+                )
+                if kind == _ORDER and start + _ORDER_HEAD_BYTES <= (end := start + 4 + length) <= size:
+                    id, data = _from_bytes(id), stream[start + _ORDER_HEAD_BYTES : end]
+                    messages.append(
+                        Order(publisher, sequence, id, instant_ns, arrived_ns, _ARRIVALS[code], data)
+                    )
+                    start = end
+                    continue
             length, kind = _HEAD.unpack_from(stream, start)
             if not 0 < length <= _MAX_FRAME_BYTES:
                 raise ValueError(f"a frame of {length} bytes")
             end = start + 4 + length
-            if end > len(stream):
+            if end > size:
                 break
-            body = stream[start + _HEAD.size : end]
-            if message := _decode_order(body) if kind == _ORDER else _decode_other(kind, body):
+            if message := _decode_other(kind, stream[start + _HEAD.size : end]):
                 messages.append(message)
             start = end
     except (struct.error, IndexError, ValueError) as error:
@@ -118,16 +131,12 @@ def decode(stream: bytes) -> tuple[list[Message], bytes]:
     return messages, stream[start:]
 
 
-def _decode_order(body: bytes) -> Order:
-    publisher, sequence, id, instant_ns, arrived_ns, arrival = _ORDER_FIELDS.unpack_from(body)
-    data = body[_ORDER_FIELDS.size :]
-    return Order(publisher, sequence, int.from_bytes(id), instant_ns, arrived_ns, _ARRIVALS[arrival], data)
-
-
 def _decode_other(kind: int, body: bytes) -> Message | None:
     if kind in (_ACCEPTED, _CONFIRMED):
         id, sequence = _ACKNOWLEDGEMENT.unpack_from(body)
         return Acknowledgement(int.from_bytes(id), sequence, kind == _CONFIRMED)
+    if kind == _ORDER:
+        raise ValueError("an order is cut short")
     if kind == _REFUSED:
         return Refusing(int.from_bytes(body[:16]), _REFUSALS[body[16] - 1])
     if kind == _WELCOME:
