@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::crypto::Suite;
 use crate::publish::audience::Audience;
 use crate::publish::burst::{Burst, Departure, Payload};
-use crate::relay::groups::Groups;
+use crate::relay::groups::{Group, Groups};
 use crate::wire::batch::Batch;
 use crate::wire::body::{Shape, seal_shards};
 use crate::wire::{BodyKey, Frame, Lane, Shard};
@@ -49,7 +49,11 @@ impl Dealer {
         let Deal { groups, audience, batch, key, with_spares, insures_loners } = deal;
         let shape = Shape::of(batch.bytes().len()).expect("a batch is never empty or oversized");
         let dealt = |relays| if with_spares { shape.with_spares(relays) } else { shape.for_group(relays) };
-        let longest = groups.all.iter().map(|group| dealt(group.relays)).max_by_key(|it| it.total);
+        let all_dealt = |group: &Group| {
+            let guests = if with_spares { group.members.len() - group.relays } else { 0 };
+            dealt(group.relays).with_guests(group.relays, guests)
+        };
+        let longest = groups.all.iter().map(all_dealt).max_by_key(|it| it.total);
         let (publisher, instant, first_counter) = (burst.from, burst.instant, self.counter + 1);
         let frame = |(sealed, index): (Vec<u8>, u8)| {
             Frame::Shard { shard: Shard { publisher, body: key.body, index, sealed: &sealed } }.to_bytes()
@@ -75,15 +79,18 @@ impl Dealer {
         for payload in (0..shape.needed + usize::from(insures_loners)).map(|index| add(index, None)) {
             departures.extend(groups.alone.iter().map(|&peer| depart(peer, BODY_LEAD, payload)));
         }
-        let mut relays: Vec<NodeId> = Vec::new();
+        let mut holders: Vec<NodeId> = Vec::new();
         for group in &groups.all {
             let (pushed, total) = (shape.for_group(group.relays).total, dealt(group.relays).total);
             let lead = BODY_LEAD.max(group.reach + GUEST_LEAD);
-            relays.clear();
-            relays.extend(group.members[..group.relays].choose_multiple(rng, total));
-            for (index, &relay) in (0..total).zip(relays.iter().cycle()) {
-                let prefix = if index < pushed { &group.relay_prefix } else { &group.spare_prefix };
-                departures.push(depart(relay, lead, add(index, Some(prefix))));
+            let (hosts, guests) = group.members.split_at(group.relays);
+            for (among, indices) in [(hosts, 0..total), (guests, total..all_dealt(group).total)] {
+                holders.clear();
+                holders.extend(among.choose_multiple(rng, indices.len()));
+                for (index, &holder) in indices.zip(holders.iter().cycle()) {
+                    let prefix = if index < pushed { &group.relay_prefix } else { &group.spare_prefix };
+                    departures.push(depart(holder, lead, add(index, Some(prefix))));
+                }
             }
         }
         departures

@@ -126,8 +126,7 @@ impl Supply {
     }
 }
 
-/// Asks `group` for its spares. An outlying site relays nothing and so knows no group, and neither does
-/// a peer that this publisher has yet to draw. They ask the peers near them.
+/// Asks `group` for its spares. A peer that this publisher has yet to draw knows no group, and asks those near it.
 pub(crate) fn ask_for_spares(context: &mut Context, publisher: NodeId, group: Option<&[NodeId]>) {
     let asked: Vec<_> = group.map_or_else(|| near_peers(context), <[NodeId]>::to_vec);
     context.send_to_all(asked, &Frame::Need { publisher });

@@ -52,6 +52,11 @@ impl Shape {
         self.for_group(relays).at_least(self.sure_of_a_third(relays).min(enough_of_a_third(self.needed)))
     }
 
+    /// This shape for `relays`, and spares for `guests` as well, at the same rate. They may be all of a city that serves.
+    pub fn with_guests(self, relays: usize, guests: usize) -> Self {
+        self.at_least((self.total * (relays + guests)).div_ceil(relays).min(MAX_TOTAL))
+    }
+
     /// Dealt round by round, this many shards give any third of the relays enough.
     fn sure_of_a_third(self, relays: usize) -> usize {
         let honest = relays.div_ceil(HONEST_PARTS);

@@ -206,7 +206,22 @@ fn outlying_sites_share_their_metros_shards_and_read_on_time() {
     assert!((1..40).all(|node| net.lags(node)[0] < TIGHT));
     let is_from_publisher = |datagram: &[u8]| matches!(Datagram::decode(datagram), Some(Datagram::Sealed(it)) if it.lane == Lane::Body);
     let shards: Vec<_> = net.recording.unwrap().into_iter().filter(|(_, it)| is_from_publisher(it)).collect();
-    // One set for all: enough for any third of the 36 relays.
-    assert_eq!(shards.len(), 28);
-    assert!(shards.iter().all(|(node, _)| *node > 3));
+    // One set for all: enough for any third of the 36 relays, and a spare for each outlying site.
+    let dealt_to = |site| shards.iter().filter(|(node, _)| *node == site).count();
+    assert_eq!((shards.len(), [1, 2, 3].map(dealt_to)), (31, [1; 3]));
+}
+
+#[test]
+fn outlying_sites_feed_each_other_when_their_whole_metro_withholds() {
+    let mut net = Net::new(28, 12);
+    net.route = RoutePolicy::Relayed;
+    net.places_us =
+        (0..28).map(|node| [0, 52_500, 50_000][usize::from(node > 0) + usize::from(node > 9)]).collect();
+    let mut net = net.started();
+    (10..28).for_each(|node| net.core(node).set_conduct(Box::new(Withhold)));
+    net.publish(0, 100, 3000, ms(4));
+    net.run(ms(300));
+    for lags in (1..10).map(|node| net.lags(node)) {
+        assert!(lags.len() == 100 && lags[0] < ms(1) && lags[1..].iter().all(|&lag| lag < TIGHT), "{lags:?}");
+    }
 }
