@@ -1,6 +1,7 @@
 //! An operator's commands.
 
 pub mod doctor;
+mod fairness;
 mod peers;
 mod review;
 pub mod setup;
@@ -40,6 +41,8 @@ pub enum Command {
     Status(status::Args),
     /// Show each peer's distance, its anchor and the evidence
     Peers(peers::Args),
+    /// Show how early or late each publisher's orders reach a node, and why
+    Fairness(fairness::Args),
     /// Print a shell's completion script
     #[command(after_help = COMPLETIONS_HELP)]
     Completions { shell: clap_complete::Shell },
@@ -55,6 +58,7 @@ impl Command {
             Self::Venue(args) => args.run()?,
             Self::Config(args) => args.run()?,
             Self::Validate(args) => args.run()?,
+            Self::Fairness(args) => args.run()?,
             Self::Peers(args) => args.run()?,
             Self::Completions { shell } => {
                 let mut script = Vec::new();

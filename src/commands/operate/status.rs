@@ -121,8 +121,14 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
         fields.iter().map(count).collect::<Vec<_>>().join(", ")
     };
     let troubles = troubles(status);
+    let health = match (troubles.is_empty(), status.arrivals.late) {
+        (true, 0) => "fair and keeping up".into(),
+        (true, _) => "sending fairly and keeping up, but served late: see `evencast fairness`".into(),
+        (false, _) => troubles.join("; "),
+    };
     let mut rows = vec![
-        ("health", if troubles.is_empty() { "fair and keeping up".into() } else { troubles.join("; ") }),
+        ("health", health),
+        ("arrivals", super::fairness::headline(&status.arrivals)),
         (
             "roster",
             status
