@@ -44,7 +44,7 @@ impl Stream {
 #[derive(Default)]
 pub struct Reader {
     pub node: Option<NodeId>,
-    /// When it last lost or changed its connection.
+    /// When its present connection began.
     pub steady_since_us: u64,
     pub streams: BTreeMap<NodeId, Stream>,
     /// The last that it was told.
@@ -112,7 +112,7 @@ impl Follower<'_> {
             }
             Sight::Disconnected => {
                 self.verdict.tally.resumptions += 1;
-                reader.steady_since_us = at_us;
+                reader.steady_since_us = u64::MAX;
             }
             Sight::Order { ticket, sequence, instant } => {
                 self.learn(at_us, ticket, sequence, Some(instant));
@@ -156,7 +156,11 @@ impl Follower<'_> {
                 self.verdict.tally.forks += 1;
                 reader.streams.entry(publisher).or_default().forks += 1;
             }
-            Sight::Health(health) => reader.health = Some(health),
+            Sight::Health(health) => {
+                // Every connection begins with this.
+                reader.steady_since_us = reader.steady_since_us.min(at_us);
+                reader.health = Some(health);
+            }
             Sight::Early { .. } | Sight::KeyReplaced { .. } => {}
         }
     }
