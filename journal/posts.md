@@ -23,12 +23,20 @@ or untried still counts as a candidate. Whatever moves a peer elsewhere makes it
 The price is that a dead post's metro is late by the whole leg from the next one, which is tens of milliseconds for a remote city.
 Crediting a stand-in as much as the dead post had was rejected on paper: two posts 20 ms from a peer can differ by any asymmetry.
 
-**The search was slow twice.** Only five posts may time a peer at once, on their owner's budget.
+**The search was slow three times.** Only five posts may time a peer at once, on their owner's budget.
 - With no more than the owner's share, three of five fleets in a venue of 300 had not settled after 600 s. A fleet that searches now
   has half a newcomer's part.
 - Posts were first tried in order of how well their distance from the owner matched the peer's. That leaves a ring round the owner,
   and at 4,000 nodes one fleet still had 2,722 peers on stand-ins after 900 s. Posts now time each other, by their common clock, and
   triangles place a peer after the first three tries.
+- A post that ran out of time waited behind every post that had not tried. Frankfurt's, with a thousand peers, was the one to run out,
+  and the smallest fleet left 2,079 peers on stand-ins. A post's place in the queue now only doubles with each try. That took the
+  p99 head start at 4,000 simulated nodes from 15.6 ms to 2.0 ms.
+
+**A figure is only a lower bound.** With a town's routers flooded, a trace stops in transit. Los Angeles then seemed 0.7 ms from Sydney,
+won its peers, and made them 83 ms late. An owner did the same to Sao Paulo. A post now pings the peer, and has no figure if an anchor
+that the panel does not know is far short of that. An owner checks its figure against its session. A peer can feign either, and is then
+served by a stand-in.
 
 ## Loss
 I expected clocks or estimates to set the head start once asymmetry was gone. Loss did. At 1,000 simulated nodes it was 0.96 ms at p50,
@@ -57,6 +65,11 @@ the rule to short legs, or to a few milliseconds withheld, kept little of its ga
 So the hop count is used only in a fleet that has a host within 5 ms of four peers in five. It costs 2 ms with 24 posts on `internet`,
 where a longer ECMP branch trips it. It has not been tried on the real internet, where hop counts often differ on routes of equal
 length. There it can only make a peer late. A seat whose way back is longer but has no more routers still gets through.
+
+## What a small budget costs
+A post has a fifth of what its owner lends, and hears no prompts from members. With 500 simulated nodes, a colluder that hid a shortening
+of its link by 15 ms read that much early for 6 s on `internet`, and 12 ms early for 19 s on `routed`. At 4,000 nodes a quiet owner's post
+probes an anchor about once a minute. Giving the serving post most of the budget once the search is over has not been tried.
 
 ## Clocks
 The kernel adds 500 us to its error bound every second until the time daemon next sets it, so the raw figure would stand every post down.
