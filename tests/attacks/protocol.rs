@@ -165,3 +165,11 @@ fn colluders_who_are_two_thirds_of_a_city_make_nobody_late() {
         assert_harmless(&report);
     }
 }
+
+#[test]
+fn colluders_who_all_ask_for_whole_bodies_harm_nobody() {
+    assert_harmless(&twins(&RunOptions { nodes: 120, ..options("withhold:form=1") }, |config| {
+        pinging(config);
+        config.route = RoutePolicy::Relayed;
+    }));
+}

@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use evencast_types::{Arrival, Instant, NodeId};
+use evencast_types::{Arrival, Instant, NodeId, WallTime};
 use rustc_hash::FxHashMap;
 
-use crate::confirm::witnesses::OPENING_JUMP;
+use crate::confirm::witnesses::{OPENING_JUMP, number_at};
 use crate::context::Context;
 use crate::store::{Mark, Store};
 use crate::stream::Streams;
@@ -17,6 +17,9 @@ use crate::wire::{Frame, Head, Recovered};
 
 /// The least time between syncs. It is small beside the trip back to the publisher, and it bounds this node's syncs to 40 a second.
 const SYNC_EVERY: Duration = Duration::from_millis(25);
+/// Promises are kept in memory, so it is the clock that keeps epochs rising. A publisher whose clock is this far
+/// behind is held to its witnesses' clocks.
+const STALE_PROPOSAL: Duration = Duration::from_secs(5);
 /// How many of the batches that an opening passes over are looked at.
 const MOST_DEFENDED: usize = 32;
 
@@ -99,8 +102,18 @@ impl Attester {
     }
 
     /// Sends `answer`, with this node's promise in it.
-    pub fn handle_recover(&mut self, context: &mut Context, publisher: NodeId, answer: Recovered) {
+    pub fn handle_recover(
+        &mut self,
+        now: WallTime,
+        context: &mut Context,
+        publisher: NodeId,
+        answer: Recovered,
+    ) {
         let watch = self.watches.entry(publisher).or_default();
+        let clock_us = number_at(now);
+        if answer.proposal != watch.promised && answer.proposal < number_at(now - STALE_PROPOSAL) {
+            watch.promised = watch.promised.max(clock_us);
+        }
         if answer.proposal >= watch.promised.saturating_add(OPENING_JUMP) {
             watch.promised = answer.proposal;
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, WallTime};
 use rand::Rng;
 
 use crate::confirm::jury::witnesses_of;
@@ -119,7 +119,7 @@ impl Witnesses {
         if recovery.proposal < floor {
             // The lot tells apart two starts that know the same, so that one promise cannot serve both.
             let lot = context.rng.random_range(0..OPENING_JUMP / 4);
-            let clock_us = (now.wall.as_nanos() / 1000).min(SEQUENCE_LIMIT / 2);
+            let clock_us = number_at(now.wall);
             let proposal = floor.max(clock_us).max(recovery.proposal + OPENING_JUMP) + lot;
             let lead =
                 Some(Duration::from_micros(proposal - clock_us)).filter(|&it| it <= LONGEST_WAIT_FOR_CLOCK);
@@ -190,6 +190,11 @@ impl Witnesses {
             (self.waiting_since, self.next_request) = (Some(now), now + SOLICIT_AFTER);
         }
     }
+}
+
+/// The sequence number that an epoch which opens now would start from.
+pub(crate) fn number_at(now: WallTime) -> u64 {
+    (now.as_nanos() / 1000).min(SEQUENCE_LIMIT / 2)
 }
 
 /// Of the witnesses that hold batches past `head`, how many do not hold the branch that most of them do. With

@@ -108,13 +108,14 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.handle_claim(now, publisher, Head { publisher, end }, Grounds::Hearsay);
     }
 
-    pub(super) fn handle_recover(&mut self, publisher: NodeId, proposal: u64, after: u64) {
+    pub(super) fn handle_recover(&mut self, now: Now, publisher: NodeId, proposal: u64, after: u64) {
         self.context.peers[publisher.index()].witnessed = true;
         let head = self.streams.head(publisher).end;
         if self.has_started && !self.repair.is_behind(publisher, head) {
             self.streams.untime_waiting(publisher);
             let next = self.streams.successor(publisher, after);
             self.attester.handle_recover(
+                now.wall,
                 &mut self.context,
                 publisher,
                 Recovered { proposal, head, promised: 0, after, next },

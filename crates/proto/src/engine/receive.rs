@@ -150,7 +150,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Countersigned { receipt } => self.repair.inquiries.handle_countersigned(from, *receipt),
             Frame::Contest { opening, stray } => self.handle_contest(now, from, &opening, stray),
             Frame::Stance { stance } => self.handle_stance(arrived, from, stance),
-            Frame::Recover { proposal, head } => self.handle_recover(from, proposal, head),
+            Frame::Recover { proposal, head } => self.handle_recover(arrived, from, proposal, head),
             Frame::Recovered { answer } if self.witnesses.handle_recovered(from, answer) => {
                 self.handle_claim(
                     now,

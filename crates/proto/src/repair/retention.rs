@@ -57,6 +57,10 @@ impl Retention {
             return;
         }
         let unanswered = context.sample(POLL_SIZE);
+        // A node that has just started reaches too few, and a poll that must fail would hold up the next.
+        if unanswered.iter().filter(|&&peer| context.is_up(peer)).count() < quorum(unanswered.len()) {
+            return;
+        }
         let publisher = Some(fetch.publisher).filter(|id| !unanswered.contains(id));
         let question = Frame::Fetch { fetch: Fetch { limit_bytes: 0, ..fetch } };
         context.send_to_all(unanswered.iter().copied().chain(publisher), &question);

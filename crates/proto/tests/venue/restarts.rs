@@ -189,3 +189,25 @@ fn an_accepted_order_that_never_left_outlasts_a_stray_from_the_disk_before() {
     assert!((0..10).all(|node| net.handed_over(node, 0).last() == Some(&(sequence, 1))));
     assert!(net.submit(0, stray.1, &[stray.1 as u8; 10]).unwrap() > sequence);
 }
+
+#[test]
+fn epochs_rise_through_a_clock_set_back_lost_disks_and_forgotten_promises() {
+    for seed in 0..8 {
+        let mut net = Net::new(7, seed).started();
+        net.run(ms(6000));
+        net.nodes[0].clock_step_ns = -3_600_000_000_000;
+        let mut epochs = Vec::new();
+        for _ in 0..2 {
+            // Every node restarts from before the last epoch, so that nothing but the clocks remembers it.
+            (0..7).for_each(|node| net.kill(node));
+            (0..7).for_each(|node| net.nodes[node].disk.clear());
+            (0..7).for_each(|node| net.start(node));
+            net.wait_until_open();
+            epochs.push(net.publish(0, 1, 10, ms(2000))[0].0);
+        }
+        assert!(
+            epochs[0] < epochs[1] && epochs[0] > net.clock(1).wall.as_nanos() / 1000 - 60_000_000,
+            "{epochs:?}"
+        );
+    }
+}

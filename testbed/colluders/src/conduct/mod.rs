@@ -54,7 +54,7 @@ impl Cheat {
         let cheats = TACTICS.iter().any(|&tactic| plot.attack.has(tactic));
         let famine = crowds(&plot.attack, node)
             .then(|| Famine::in_city(&plot.attack, plot.network.city_of(node.into())));
-        let manner = Manner::of(node, famine.is_some());
+        let manner = Manner::of(node, famine.is_some(), plot.attack.form);
         cheats.then(|| Self {
             plot: plot.clone(),
             node,
