@@ -7,8 +7,10 @@ use evencast_proto::WireCosts;
 
 use crate::sender::Plan;
 
-/// Below this, one thread and the UDP socket send to a quarter of the venue within 300 us.
 const LARGE_VENUE_PEERS: usize = 500;
+/// Up to this many peers one thread carries any publisher's flow. Past it there is one for each few dozen.
+const PEERS_FOR_ONE_THREAD: usize = 128;
+const PEERS_PER_THREAD: usize = 31;
 /// The copies that are due decide how many of them are awake.
 const MOST_THREADS: usize = 16;
 /// With more, the core thread's own share of each copy is the limit.
@@ -49,11 +51,9 @@ pub fn checkers(plan: &Plan) -> usize {
 }
 
 fn threads_for(peers: usize, cores: usize) -> usize {
-    if peers < LARGE_VENUE_PEERS {
-        1
-    } else {
-        cores.saturating_sub(1).min(FEW_THREADS).max(cores.saturating_sub(4)).clamp(1, MOST_THREADS)
-    }
+    let wanted = if peers <= PEERS_FOR_ONE_THREAD { 1 } else { peers / PEERS_PER_THREAD };
+    let spare = cores.saturating_sub(1).min(FEW_THREADS).max(cores.saturating_sub(4));
+    wanted.min(spare).clamp(1, MOST_THREADS)
 }
 
 #[cfg(test)]
@@ -62,7 +62,7 @@ mod tests {
 
     #[test]
     fn threads_follow_the_venue_and_fit_the_machine() {
-        let cases = [(200, 32), (500, 32), (10_000, 12), (4_000, 16), (4_000, 6), (4_000, 1)];
-        assert_eq!(cases.map(|(peers, cores)| threads_for(peers, cores)), [1, 16, 8, 12, 5, 1]);
+        let cases = [(128, 32), (250, 32), (500, 32), (10_000, 12), (4_000, 16), (4_000, 6), (4_000, 1)];
+        assert_eq!(cases.map(|(peers, cores)| threads_for(peers, cores)), [1, 8, 16, 8, 12, 5, 1]);
     }
 }
