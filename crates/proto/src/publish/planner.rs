@@ -267,3 +267,26 @@ impl Planner {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_come_farther_apart_only_while_bursts_crowd_the_wire_or_the_cores() {
+        let spacing_us = |threads, taken_us: u32| {
+            let costs = WireCosts { copy_ns: 2_000, threads, link_mbit_s: 10_000 };
+            let mut planner = Planner::new(costs, RoutePolicy::Auto, [0; 32]);
+            planner.finish(Booked {
+                timed_load: Load { cpu_ns: taken_us * 1000, link_ns: 0 },
+                ..Booked::default()
+            });
+            planner.spacing.as_micros()
+        };
+        let cases = [(1, 1_000), (1, 2_400), (16, 1_000), (1, 50_000)];
+        assert_eq!(
+            cases.map(|(threads, taken_us)| spacing_us(threads, taken_us)),
+            [3_000, 4_000, 4_000, 4_500]
+        );
+    }
+}
