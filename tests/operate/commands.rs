@@ -75,6 +75,8 @@ fn a_node_that_is_alone_says_so() {
 #[test]
 fn every_metric_in_the_alert_rules_and_the_manual_is_served() {
     let mut venue = Venue::new(&["ams"]);
+    // Some are served once for each post.
+    venue.ok(&format!("posts add one 127.0.0.1:7100 {} --config ams.toml", venue.ok("keygen post.key")));
     venue.start("ams");
     wait_until(|| !venue.status("ams").is_null());
     let page = evencast_client::http::get(&venue.target("ams"), "/metrics").unwrap().body;
