@@ -185,7 +185,9 @@ fn judge_distance(
     let seen = match pin {
         _ if has_landmarks => "the venue file names a landmark for this address".into(),
         Some(pin) => format!("the venue file pins {pin}, but only peers can try its router"),
-        None => format!("nobody vouches for {ip}, so peers credit it only as far as the gate of its town"),
+        None => format!(
+            "nobody vouches for {ip}, so peers credit it only as far as the hop before its last router"
+        ),
     };
     let pin = pin.map(|pin| format!(" --pin {pin}")).unwrap_or_default();
     Grade::Unknown.seen(seen).fix(format!(
@@ -222,7 +224,7 @@ mod tests {
         };
         let late = Verdict { late_because: Some("far".into()), ..Verdict::default() };
         for (subnet, note, served, grade, words) in [
-            (subnet, None, None, Grade::Unknown, "as far as the gate"),
+            (subnet, None, None, Grade::Unknown, "the hop before its last router"),
             (subnet, None, Some(&late), Grade::Warning, "venue vouch 192.0.2.0/25 --last-link-us"),
             (Some(ip.into()), None, Some(&late), Grade::Warning, "ask the keeper to name a landmark"),
             (subnet, Some(pin("192.0.2.0/25")), None, Grade::Unknown, "probe 192.0.2.7 --pin 192.0.2.0/25"),
