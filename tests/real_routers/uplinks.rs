@@ -28,10 +28,13 @@ fn a_probe_leaves_by_the_uplink_of_its_source_address() {
     let mut socket = rig.namespace(host).run(ProbeSocket::open).flatten().unwrap();
     for lan in 0..2 {
         let (deadline, mut answered_by) = (clock::mono() + Duration::from_secs(30), None);
+        let tag = Tag(0x0101_0101 + u32::from(lan));
         while answered_by.is_none() && clock::mono() < deadline {
-            socket.send(&echo_probe(at(lan, 2), at(9, 9), 1, Tag(0x0101_0101 + u32::from(lan)))).unwrap();
+            socket.send(&echo_probe(at(lan, 2), at(9, 9), 1, tag)).unwrap();
             wait_readable([socket.as_fd()], clock::mono() + Duration::from_secs(2)).unwrap();
-            socket.receive(|_, packet| answered_by = parse_reply(packet).map(|reply| reply.from)).unwrap();
+            // A probe that was sent twice may still draw a reply for the other uplink.
+            let from = |packet: &[u8]| parse_reply(packet).filter(|it| it.tag == tag).map(|it| it.from);
+            socket.receive(|_, packet| answered_by = answered_by.or(from(packet))).unwrap();
         }
         assert_eq!(answered_by, Some(at(lan, 1)));
     }
