@@ -10,12 +10,14 @@ set -eu
 run=${1:?name a run} driver=${2:?say lab or sim}
 shift 2
 
-attacked='--attack all:start=0s --no-twin --vouch all'
+here=$(dirname "$0")
+# The flow is even, since the busiest publisher of an uneven one sends several Gbit/s.
+attacked='--flow even --attack all:start=0s --no-twin --vouch all'
 routed='--nodes 200 --rate 200 --seconds 30 --profile routed --vouch all'
 case $run in
-wide) options="--nodes 4000 --rate 1000 --seconds 60 $attacked" ;;
-busy) options="--nodes 500 --rate 20000 --seconds 60 $attacked" ;;
-faults) options="--nodes 500 --rate 20000 --scenario $(dirname "$0")/continent.toml $attacked" ;;
+wide) options="--nodes 4000 --rate 1000 --scenario $here/minute.toml $attacked" ;;
+busy) options="--nodes 512 --rate 20000 --scenario $here/minute.toml $attacked" ;;
+faults) options="--nodes 512 --rate 20000 --scenario $here/continent.toml $attacked" ;;
 posts) options="$routed --posts 60" ;;
 no-posts) options=$routed ;;
 *)

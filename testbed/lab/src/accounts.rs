@@ -74,6 +74,8 @@ impl Accounts<'_> {
                 "missing": real.deliveries.missing,
                 "head_start_us": real.head_start_us,
                 "head_start_less_lateness_us": punctual.head_start_us,
+                "phases_us": by_phase(&real),
+                "phases_less_lateness_us": by_phase(&punctual),
                 "added_delay_us": real.added_delay_us,
             });
             ("others", others)
@@ -132,8 +134,6 @@ impl Accounts<'_> {
     fn hubs(&self, seconds: f64, punctual: &Report) -> Value {
         let lag = self.merged(|machine| &machine.traffic.lag);
         let clocks = || self.machines.iter().map(|machine| machine.clock);
-        let phases: Map<_, _> =
-            punctual.phases.iter().map(|phase| (phase.name.clone(), json!(phase.head_start_us))).collect();
         let outage = |outage: &Outage| {
             let from_start_s = |ns: u64| (ns as f64 - self.seen.start_ns as f64) / 1e9;
             json!({ "machine": outage.machine, "from_s": from_start_s(outage.from_ns), "until_s": outage.until_ns.map(from_start_s) })
@@ -159,8 +159,9 @@ impl Accounts<'_> {
             "datagrams_not_tapped": self.sum(|machine| machine.traffic.unobserved),
             "copies_timed_at_subscriber": self.sum(|machine| machine.untapped),
             "head_start_less_lateness_us": punctual.head_start_us,
+            "late_side_less_lateness_us": punctual.late_side_us,
             "added_delay_less_lateness_us": punctual.added_delay_us,
-            "phases_less_lateness_us": phases,
+            "phases_less_lateness_us": by_phase(punctual),
         })
     }
 
@@ -244,6 +245,11 @@ impl Accounts<'_> {
         }
         notes
     }
+}
+
+/// The head start in each.
+fn by_phase(report: &Report) -> Map<String, Value> {
+    report.phases.iter().map(|phase| (phase.name.clone(), json!(phase.head_start_us))).collect()
 }
 
 fn of_machine(machine: &Account, seconds: f64) -> Value {
