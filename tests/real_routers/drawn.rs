@@ -11,7 +11,17 @@ fn run(args: &str) {
 }
 
 #[test]
-#[ignore = "fails while the estimator rests on gates"]
+fn venues_in_one_city_are_fair_with_and_without_facts() {
+    run("--seed 5,29");
+}
+
+#[test]
+fn venues_across_cities_are_fair_with_the_true_facts() {
+    run("--seed 6,26 --facts true");
+}
+
+#[test]
+#[ignore = "a known miss: with nothing vouched for, members in other cities are often late by more than their last link"]
 fn venues_of_eight_are_fair_with_and_without_facts() {
     run("--seed 1-3 --members 8");
 }

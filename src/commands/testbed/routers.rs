@@ -10,6 +10,8 @@ use anyhow::{Context, ensure};
 use clap::{ValueEnum, value_parser};
 use evencast_routers::{Facts, Layout, Leak, Outcome, Recipe, Trial, Trick, flood_leak, try_venue};
 
+use crate::commands::operate::text::print;
+
 const EXAMPLES: &str = "\
 Examples:
   evencast routers run --seed 3
@@ -92,7 +94,9 @@ impl Command {
         match self {
             Self::Run(args) => return isolate().and_then(|()| args.run()),
             Self::Show(worlds) => {
-                worlds.recipes()?.iter().for_each(|it| println!("seed {}: {}", it.seed, it.draw()))
+                let worlds: Vec<_> =
+                    worlds.recipes()?.iter().map(|it| format!("seed {}: {}", it.seed, it.draw())).collect();
+                print(worlds.join("\n").trim_end())?;
             }
             Self::Flood { rate, rounds } => {
                 isolate()?;
