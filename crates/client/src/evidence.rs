@@ -66,7 +66,7 @@ mod verify {
     use serde::Serialize;
 
     use super::{EvidenceError, SignedBatch};
-    use crate::json::{hex_id, order_body};
+    use crate::spelling::{hex_id, order_body};
 
     /// What a publisher has put its key to.
     #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

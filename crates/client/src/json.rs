@@ -2,12 +2,9 @@
 //! written by its `Serialize`.
 
 use base64::Engine;
-use base64::display::Base64Display;
 use base64::engine::general_purpose::STANDARD;
-use bytes::Bytes;
 use evencast_types::{NodeId, OrderId};
-use serde::ser::SerializeMap;
-use serde::{Deserialize, Serializer};
+use serde::Deserialize;
 
 use crate::{Positions, Request};
 
@@ -86,21 +83,4 @@ pub fn parse_id(text: &str) -> Result<OrderId, DecodeError> {
         return Err(DecodeError::Id);
     }
     u128::from_str_radix(digits, 16).map(OrderId).map_err(|_| DecodeError::Id)
-}
-
-pub(crate) fn hex_id<S: Serializer>(id: &OrderId, out: S) -> Result<S::Ok, S::Error> {
-    out.collect_str(&format_args!("{:032x}", id.0))
-}
-
-pub(crate) fn base64_bytes<S: Serializer>(bytes: &Bytes, out: S) -> Result<S::Ok, S::Error> {
-    out.collect_str(&Base64Display::new(bytes, &STANDARD))
-}
-
-pub(crate) fn order_body<S: Serializer>(bytes: &Bytes, out: S) -> Result<S::Ok, S::Error> {
-    let mut fields = out.serialize_map(Some(1))?;
-    match std::str::from_utf8(bytes) {
-        Ok(text) => fields.serialize_entry("text", text)?,
-        Err(_) => fields.serialize_entry("base64", &STANDARD.encode(bytes))?,
-    }
-    fields.end()
 }

@@ -27,17 +27,19 @@ pub mod http;
 pub mod json;
 mod message;
 mod publisher;
+mod spelling;
 mod subscriber;
 mod target;
 
 pub use connection::{Connection, Error};
-pub use cursor::{Cursor, CursorError, Positions};
+pub use cursor::{Cursor, CursorError};
 pub use evencast_types::{Arrival, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, WallTime};
 pub use evidence::{EvidenceError, SignedBatch};
 #[cfg(feature = "verify")]
 pub use evidence::{SignedOrder, Verified};
 pub use message::{
-    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Request, VERSION, Welcome,
+    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Positions, Request, VERSION,
+    Welcome,
 };
 pub use publisher::{Pending, PublishError, Published, Publisher, Submission};
 pub use subscriber::{Start, Subscriber};

@@ -1,11 +1,15 @@
 //! What a client and its node say to each other, in either encoding.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
 use serde::{Deserialize, Serialize};
 
-use crate::Positions;
-use crate::json::{base64_bytes, hex_id, order_body};
+use crate::spelling::{base64_bytes, hex_id, order_body};
+
+/// The next sequence number of each publisher. It means the same on every node and after any crash.
+pub type Positions = BTreeMap<NodeId, u64>;
 
 pub const VERSION: u16 = 1;
 /// Room for a cursor over every possible publisher.

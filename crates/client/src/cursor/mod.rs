@@ -3,17 +3,14 @@
 mod recent;
 mod saved;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 
-use crate::{Event, Order};
+use crate::{Event, Order, Positions};
 use recent::{MAX_UNCONFIRMED, Mark, Recent};
 pub use saved::CursorError;
-
-/// The next sequence number of each publisher. It means the same on every node and after any crash.
-pub type Positions = BTreeMap<NodeId, u64>;
 
 const MAX_JUMPS: usize = 16;
 

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
 
-use super::{Outcome, PublishError, Published, Submission};
+use super::submission::{Outcome, PublishError, Published, Submission};
 use crate::{Message, Request};
 
 pub struct Waiter {

@@ -1,91 +1,24 @@
 //! Hands orders to a node, and finds out what became of each across lost connections.
 
 mod ledger;
+mod submission;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{OrderId, Refusal};
+use evencast_types::OrderId;
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::{Connection, Error, Event, Health, Message, Target, Welcome};
 use ledger::{Entry, Ledger, Waiter};
+use submission::Outcome;
+pub use submission::{PublishError, Published, Submission};
 
 /// How many orders may await their outcome. `submit` waits when there are more.
 const MAX_PENDING_ORDERS: usize = 1 << 16;
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
-
-/// An order to publish.
-#[derive(Clone, Debug)]
-pub struct Submission {
-    id: OrderId,
-    bytes: Bytes,
-    timeout: Duration,
-    is_retry: bool,
-}
-
-impl Submission {
-    pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-    /// A node remembers an id for 90 s. A retry after that would publish the order again.
-    pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
-
-    /// With a random id.
-    pub fn new(bytes: impl Into<Bytes>) -> Self {
-        Self {
-            id: OrderId(rand::random()),
-            bytes: bytes.into(),
-            timeout: Self::DEFAULT_TIMEOUT,
-            is_retry: false,
-        }
-    }
-
-    /// With an id that has never been submitted to this node.
-    pub fn with_id(self, id: OrderId) -> Self {
-        Self { id, is_retry: false, ..self }
-    }
-
-    /// With the id of an earlier submission whose outcome is unknown. If that one was published, this
-    /// one only learns its sequence number, provided that it comes within 90 s.
-    pub fn retry_of(self, id: OrderId) -> Self {
-        Self { id, is_retry: true, ..self }
-    }
-
-    /// How long to wait for a connection and an answer, up to [`MAX_TIMEOUT`](Self::MAX_TIMEOUT).
-    pub fn with_timeout(self, timeout: Duration) -> Self {
-        Self { timeout: timeout.min(Self::MAX_TIMEOUT), ..self }
-    }
-
-    pub fn id(&self) -> OrderId {
-        self.id
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Published {
-    pub id: OrderId,
-    pub sequence: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum PublishError {
-    /// The order was not published, and never will be.
-    #[error("refused: {0}")]
-    Refused(Refusal),
-    /// The order was not published, and never will be.
-    #[error("not sent: the node could not be reached")]
-    NotSent,
-    /// The order may have been published. [`Submission::retry_of`] finds out.
-    #[error("unknown: order {:032x} may have been published{}", id.0, last_word(*last_refusal))]
-    Unknown { id: OrderId, last_refusal: Option<Refusal> },
-}
-
-fn last_word(refusal: Option<Refusal>) -> String {
-    refusal.map(|refusal| format!("; its last retry was refused, because {refusal}")).unwrap_or_default()
-}
-
-type Outcome = Result<Published, PublishError>;
 
 /// A submitted order. Dropping this does not withdraw it.
 #[derive(Debug)]

@@ -10,8 +10,8 @@ use evencast_proto::{Burst, MAX_DATAGRAM_BYTES, Production};
 use evencast_sys::host::{Alarm, Inbox, clock};
 use evencast_types::Instant;
 
+use super::status::{Board, Status, Totals};
 use super::time_source::TimeSource;
-use super::{Board, Status, Totals};
 use crate::driver::{read_clocks, stepped};
 use crate::probing::Probing;
 use crate::reporter::{Embargo, HOLD_MARGIN};

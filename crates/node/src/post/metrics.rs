@@ -2,7 +2,7 @@
 
 use evencast_proto::post::{ClockState, FleetStatus, PostStatus, ServiceStatus, Standing};
 
-use super::Status;
+use super::status::Status;
 use crate::metrics::Page;
 
 fn clock_error_s(clock: ClockState) -> String {

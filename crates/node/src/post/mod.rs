@@ -4,23 +4,24 @@
 mod driver;
 pub(crate) mod fleet_watch;
 pub(crate) mod metrics;
+mod status;
 pub(crate) mod time_source;
 
-use std::net::{SocketAddrV4, TcpListener};
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use arc_swap::ArcSwapOption;
 use evencast_api::Query;
 use evencast_config::PostConfig;
 use evencast_distance::{Anchors, Estimator};
-use evencast_proto::post::{ClockState, Post, PostSetup, ServiceStatus};
+use evencast_proto::post::{ClockState, Post, PostSetup};
 use evencast_sys::host::{Signals, clock};
-use evencast_types::{Instant, PublicKey};
-use serde::{Deserialize, Serialize};
+use evencast_types::PublicKey;
 
 use self::driver::Driver;
+use self::status::Board;
+pub use self::status::{Status, Totals};
 use self::time_source::TimeSource;
 use crate::chores::Chores;
 use crate::driver::read_clocks;
@@ -28,38 +29,10 @@ use crate::network::Network;
 use crate::parts::Parts;
 use crate::sender::Sender;
 use crate::shared::Shared;
-use crate::status::{Lateness, SenderCounters, SocketCounters};
 use crate::venue_watch::VenueWatch;
 
 /// A status older than this shows that the core thread is stuck.
 const STALE_AFTER: Duration = Duration::from_secs(2);
-
-/// What a post says about itself, as JSON at `/status`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Status {
-    pub version: String,
-    pub venue: String,
-    pub address: SocketAddrV4,
-    pub key: String,
-    pub uptime_s: u64,
-    pub clock: ClockState,
-    /// Why the venue file as it stands is not in use.
-    pub roster_error: Option<String>,
-    #[serde(flatten)]
-    pub totals: Totals,
-}
-
-/// They are as of a moment ago, so that none of them shows a batch before its instant.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Totals {
-    pub owners: Vec<ServiceStatus>,
-    pub sender: SenderCounters,
-    pub lateness: Lateness,
-    pub sockets: SocketCounters,
-}
-
-/// The latest status, and when it was made.
-type Board = ArcSwapOption<(Instant, Status)>;
 
 /// Runs a post until SIGTERM or SIGINT, on the terms of [`crate::run`]. It uses no estimator of `parts`.
 pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
