@@ -1,0 +1,89 @@
+# The wait between the wire and the trader
+
+Two kinds of AMD EPYC VM were used. **Zen 3** (32 cores, idle) has no AVX-512. **Zen 5** has it, and was an 8-core VM or a busy shared one.
+Figures are from `evencast bench node --seconds 4`, one run each, unless they say otherwise. Tails varied up to twofold between like runs.
+
+## The floor
+A C program that only passes UDP datagrams to a blocked TCP client, at 20,000 a second on Zen 5:
+
+| The forwarder | p50 / p99, us | Cores |
+|---|---|---|
+| Blocks (`recvmmsg`, `ppoll` or `epoll`) | 70-78 / 132-160 | 0.33 |
+| Spins | 39 / 84 | 1.01 |
+| Spins, and so does the client | 17 / 48 | 1.01 |
+| Blocks, at 500 a second | 168 / 350 | 0.03 |
+
+So two wake-ups take three quarters of the aim of 200 us and half of the aim of 0.6 cores. Spinning buys one aim with the other, and I did not build it in.
+
+## Why the lab had become four times slower
+Nothing in the daemon. The lab gives core threads idle priority, and the baseline also pinned each to a core. a0d7e0c let them float, after they
+had starved on a shared machine, and the kernel leaves floating idle threads queued behind each other. 128 nodes, 1,000 orders/s, Zen 3, p99 in ms:
+
+| Core threads | Added delay | Hand-over | Head start |
+|---|---|---|---|
+| 0.1.0, idle and floating | 201 | 248 | 118 |
+| 0.1.0, idle and pinned | 37 | 49 | 17 |
+| A build of this work: idle and floating | 275 | 348 | 96 |
+| ... idle and pinned | 75 | 175 | 14 |
+| ... ordinary priority, floating | 66 | 39 | 33 |
+| ... the same, logs in memory | 16 | 17 | 16 |
+
+The lab now pins them when it has the machine to itself. What is left is the machine: the nodes use 15 of their 25 cores on average, and the flow
+has bursts of five times its rate. Their profile is flat, and mostly cold caches, page faults and waking.
+
+## Signatures stay before the hand-over
+They were about half of an ordinary node's work. Three designs would take them off the path.
+
+| Design | Why not |
+|---|---|
+| Hand over on the session's seal, and check afterwards | The seal proves the sender only to this node. A publisher could show one peer an order that no other gets, with no proof against it, and a trader acts before the withdrawal. It saves no CPU either. |
+| A signature over the sealed body, checked before the key comes | It helps only relayed batches, a minority of the signatures in the uneven flow and none in the even one. The same thread would still do the work. |
+| Check in batches | Groups form only when the node is already behind. |
+
+So I made the check cheap, and a subscriber is shown exactly what it was before. Microseconds for the curve's part, on Zen 5:
+
+| Way | |
+|---|---|
+| A comb on dalek's public addition (0.1.0) | 16; 24 on a loaded machine |
+| Eight combs in AVX-512 lanes, inverse by a power | 12 on that loaded machine |
+| ... by crypto-bigint (e00d617) | 8 on it |
+| **... by our own division steps** (0.8 us) | **5.8**; 7.1 over 4,000 keys |
+| **Without AVX-512: affine tables on fiat-crypto** | **10.4**; 11.3 over 4,000 keys |
+
+An earlier entry turned this down as bespoke cryptography. It is, but on public values, and it can only pass a signature whose `R` it has
+reproduced; all else goes to the library. It is tested against dalek and the Wycheproof and ZIP 215 cases. dalek still makes the tables. It gives
+away only a point's y, but adding a point of order 4 turns x into y.
+
+I built the lanes first, and saw the even flow's p99 go from 1,721 to 374 us on Zen 5. Then the Zen 3 showed no gain at all: I had assumed that
+all the EPYCs were alike. Shards went from GFNI to AVX2 for the same reason.
+
+A table now takes 150 us to make. Made on demand, 4,000 of them overflowed the socket, so the main thread makes them all at the start.
+
+Helpers for a backlog are off with AVX-512. On Zen 3 they stay: without them the even flow's p99 was 816 us against 501, and the busiest node's 14 ms
+against 5. Waking them at a backlog of four cost 0.4 cores and made it worse.
+
+## Booking has its own thread
+Booking a relayed burst for 4,000 peers takes about 750 us, and its profile is flat. A booking now owns what it needs and borrows the calendar,
+so the core stays one state machine, and the simulator runs it in place. I did not book during the sync: a slow sync would then move a burst that
+is already on the calendar. With the old margin of 500 us one burst in seven was postponed, so the margin now grows with the venue.
+
+## The busiest node's senders
+A copy costs 2.4 to 3.4 us here, most of it the kernel's veth and the capture. Spare shards had taken the node from 6.9 cores to 8.5, with every thread full. On Zen 3:
+
+| | Burst to 1,000, p50, us | Cores | Added delay p50 / p99, ms |
+|---|---|---|---|
+| 0.1.0 | 366 | 6.9 | 7.1 / 14.9 |
+| With spares, 8 threads, a batch every 3 ms | 449 | 8.5 | 7.1 / 15.0 |
+| Every 4.5 ms | 383 | 6.5 | 7.9 / 14.9 |
+| **Spaced by their cost, 16 threads** | **234** | **7.5** | **7.5 / 13.9** |
+| The same, calling helpers at twice the load | 338 | 6.0 | 8.1 / 12.7 |
+
+I kept the tighter burst, since it is everyone's head start and cores are only the publisher's cost. Four cores would take a batch every 8 ms or so, and
+6 ms of added delay is less than a batch's wait and a body's lead together. Those two aims cannot both be met with a key for each peer.
+
+## No gain
+Thin link-time optimisation made no difference. Huge pages for the heap saved about 5% of the core thread, too little for a second allocator.
+
+## What is left
+In a burst the uneven flow still fills the core thread on Zen 3. Beside the signature, a batch costs about 8 us in some two dozen cache misses, spread over
+the session, admission, stream, index and subscriber's tables. One record for each peer, or several receiving threads that each own some publishers, would be next.
