@@ -33,6 +33,7 @@ const REST_UNIT: i32 = 10;
 #[derive(Default)]
 pub(super) struct Tally {
     votes: Vec<(Vote, Voters)>,
+    voted: Ranks,
 }
 
 /// The votes on one address.
@@ -42,7 +43,9 @@ struct Count<'a> {
 
 impl Tally {
     /// A vote replaces the voter's earlier ones for the same addresses, which bounds the list.
-    pub fn add(&mut self, voter: NodeId, mut vote: Vote) {
+    /// Returns the ranks that have voted on any address of the block.
+    pub fn add(&mut self, voter: NodeId, rank: usize, mut vote: Vote) -> Ranks {
+        self.voted |= 1 << rank;
         self.votes.retain_mut(|(earlier, voters)| {
             if earlier.first <= vote.last && vote.first <= earlier.last {
                 voters.retain(|it| it.0 != voter);
@@ -58,6 +61,11 @@ impl Tally {
                 self.votes.push((vote, smallvec![(voter, rest)]));
             }
         }
+        self.voted
+    }
+
+    pub fn treats_alike(&self, a: Ipv4Addr, b: Ipv4Addr) -> bool {
+        self.votes.iter().all(|(vote, _)| vote.covers(a) == vote.covers(b))
     }
 
     fn count(&self, panel: Panel, address: Ipv4Addr) -> Count<'_> {

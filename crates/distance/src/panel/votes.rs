@@ -29,10 +29,13 @@ impl Panels {
             return;
         }
         let covered: SmallVec<[_; 8]> = self.by_address[self.members_in(vote.first, vote.last)].into();
-        if covered.iter().any(|it| self.is_news(it.1, &vote.claim))
-            && self.draw.panel(block).rank(voter).is_some()
-        {
-            self.tallies.entry(block).or_default().add(voter, vote);
+        if !covered.iter().any(|it| self.is_news(it.1, &vote.claim)) {
+            return;
+        }
+        let Some(rank) = self.draw.panel(block).rank(voter) else { return };
+        let voted = self.tallies.entry(block).or_default().add(voter, rank, vote);
+        // Until a quorum has spoken at all, it can agree on nothing.
+        if self.draw.is_tiny() || self.draw.is_quorum(voted) || !self.defences.has(Defence::Quorum) {
             self.judge(now, block, &covered, false);
         }
     }
@@ -49,11 +52,16 @@ impl Panels {
     }
 
     fn judge(&mut self, now: Instant, block: Block, members: &[(Ipv4Addr, NodeId)], is_over: bool) {
+        let mut last: Option<(Ipv4Addr, Option<Decision>)> = None;
         for &(address, id) in members {
             let is_quorum =
                 |ranks| ranks != 0 && (!self.defences.has(Defence::Quorum) || self.draw.is_quorum(ranks));
             let tally = self.tallies.get(&block);
-            let decision = tally.map(|it| it.decide(self.draw.panel(block), address, is_over, is_quorum));
+            let decision = match last.take() {
+                Some((other, decision)) if tally.is_none_or(|it| it.treats_alike(other, address)) => decision,
+                _ => tally.map(|it| it.decide(self.draw.panel(block), address, is_over, is_quorum)),
+            };
+            last = Some((address, decision.clone()));
             match (decision.unwrap_or(Decision::Disputed), self.status(id)) {
                 (_, Status::Given) | (Decision::Open, _) => {}
                 (Decision::Placed(finding), _) => {
