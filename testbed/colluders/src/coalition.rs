@@ -223,6 +223,7 @@ fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change
         Some(Trick::SlowRouter) => vec![load(router)],
         Some(
             Trick::SteadyQueue
+            | Trick::QueueBeforeLandmark
             | Trick::QueueAsTenant
             | Trick::TenantPlaysNeighbour
             | Trick::QueueBehindSilence

@@ -229,6 +229,8 @@ impl Seat {
                 network.route_block(host);
             }
             QueueAsTenant | TenantPlaysNeighbour if network.make_tenant(host) => {}
+            QueueBeforeLandmark if network.move_to_a_cloud(host) => {}
+            QueueBeforeLandmark => self.move_behind(network, stock),
             CrowdByTurns => self.move_to_subnet_behind(network.host(self.victim).router, network),
             TownInOneBlock | QueueAsTenant | TenantPlaysNeighbour => {
                 self.move_behind(network, stock);

@@ -102,6 +102,8 @@ pub enum Trick {
     QueueAsTenant,
     /// The same, and it plays the real last hop that lies behind that border router.
     TenantPlaysNeighbour,
+    /// Sits in a cloud, whose landmark lies behind the same last link, and holds a queue in that.
+    QueueBeforeLandmark,
     /// Holds a queue in the uplink of the router before its own.
     QueueAbove,
     /// Loads that router and its own, so that both are slow to answer.
@@ -218,9 +220,14 @@ impl Trick {
                 ExitFromABlock,
             ],
             Tactic::FalseIcmp => &[GuessTags, VictimsRouterHop],
-            Tactic::FloodRouter => {
-                &[SteadyQueue, SlowRouter, CreepingQueue, QueueAsTenant, TenantPlaysNeighbour]
-            }
+            Tactic::FloodRouter => &[
+                SteadyQueue,
+                SlowRouter,
+                CreepingQueue,
+                QueueAsTenant,
+                TenantPlaysNeighbour,
+                QueueBeforeLandmark,
+            ],
             Tactic::HideShortening => &[HideShortening],
             Tactic::TwoFacedPath => &[TruthToPanel, TruthToSenders, SplitPanel],
             Tactic::FalseHints => &[UnusedGateway, DistantGateway, SecondAddressGateway],

@@ -148,6 +148,17 @@ impl Network {
         true
     }
 
+    /// Moves the host behind a new last hop of a cloud, with the landmark that a cloud has. Returns false,
+    /// and does nothing, if there is no cloud.
+    pub fn move_to_a_cloud(&mut self, host: HostId) -> bool {
+        let hidden = self.hosts.iter().map(|it| it.router).find(|&id| self.router(id).hidden);
+        let Some(like) = hidden else { return false };
+        let router = self.add_twin(like);
+        let subnet = self.add_subnet(router);
+        self.subnets[subnet.index()].landmark = Some(self.add_landmark(router));
+        self.move_host(host, subnet)
+    }
+
     /// A second address, in a subnet and behind a router of its own. A private line joins it to `owner`.
     pub fn rent(&mut self, owner: HostId, city: CityId) -> HostId {
         let router = self.add_last_hop(city, NEW_UPLINK_NS);
@@ -176,13 +187,16 @@ impl Network {
         id
     }
 
-    /// Gives a landmark to each host's subnet that has none, unless it is routed to a host. Subnets behind
-    /// one router share one.
+    /// Gives a landmark to each host's subnet that has none, unless it is routed to a host. It hangs from the
+    /// hop before the last, so that a queue in the last link does not make it look farther.
     pub fn add_landmarks(&mut self) {
         let mut by_router = BTreeMap::new();
         for id in self.hosts.iter().map(|host| host.subnet).collect::<BTreeSet<_>>() {
             let &Subnet { router, landmark, routed_to, .. } = self.subnet(id);
             if routed_to.is_none() {
+                let is_lasting = |id: &RouterId| self.router(*id).role != Role::Detour;
+                let router =
+                    self.ancestry(router).skip(1).find(is_lasting).expect("a last hop has an uplink");
                 let shared = by_router
                     .entry(router)
                     .or_insert_with(|| landmark.unwrap_or_else(|| self.add_landmark(router)));
