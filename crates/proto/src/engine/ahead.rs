@@ -89,3 +89,35 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.handle_datagram(arrived, datagram);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use evencast_types::{Member, Rules, WallTime};
+
+    use super::*;
+    use crate::crypto::{Production, SecretKey};
+    use crate::wire::batch::{Draft, Header, Place};
+
+    #[test]
+    fn a_proof_holds_only_for_its_own_batch_and_while_its_key_is_listed() {
+        let (id, secrets) = (NodeId(1), [1, 2].map(|seed| SecretKey::from_bytes([seed; 32])));
+        let [roster, revoked] = secrets.each_ref().map(|secret| {
+            let address = "192.0.2.1:7400".parse().unwrap();
+            let member =
+                Member { id, name: "ams".into(), keys: vec![secret.public()], address, gateway: None };
+            Arc::new(
+                Roster::new("venue".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap(),
+            )
+        });
+        let header =
+            Header { publisher: id, previous: Place::default(), first: 1, count: 0, instant: WallTime::ZERO };
+        let [true_one, forged] =
+            secrets.map(|secret| Draft::default().sign::<Production>(header, &secret, "venue"));
+        let prove = |batch: &Batch| Unchecked::new(batch.clone(), &roster)?.check::<Production>();
+
+        assert_eq!(prove(&forged), None);
+        let hash = |batch, roster| prove(&true_one).unwrap().hash_of(batch, roster);
+        assert_eq!(hash(&true_one, &roster), Some(true_one.receipt().hash()));
+        assert_eq!([hash(&forged, &roster), hash(&true_one, &revoked)], [None, None]);
+    }
+}
