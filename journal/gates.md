@@ -1,5 +1,7 @@
 # Crediting only what no host can fake
 
+Gates are gone. [anchors.md](anchors.md) says why they passed here and failed on real routers.
+
 All figures are simulated, unless they are said to be from real routers.
 
 ## The problem

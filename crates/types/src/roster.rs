@@ -84,7 +84,7 @@ pub struct Rules {
     /// The most that is credited for the last link of a pinned prefix whose note gives no length. A host
     /// can win this much with a steady queue.
     pub max_last_link: Duration,
-    /// Credit nothing to a member outside the pinned prefixes, not even the way to its town's gate.
+    /// Credit nothing to a member outside the pinned prefixes, not even the way to the hop before its router.
     pub pinned_only: bool,
     /// What one publisher may send.
     pub max_orders_per_s: u32,

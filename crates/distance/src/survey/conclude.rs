@@ -27,7 +27,9 @@ impl Inquiry {
             return Ok(Outcome::bare(Proof::Nothing, target));
         }
         // Most surveys end where they start, so this check need not wait for the cut.
-        _ = self.is_backed(start);
+        if !self.plan.is_thorough {
+            _ = self.is_backed(start);
+        }
         let mut cut = self.find_cut(start, false)?;
         let mut end = self.last_router(&cut, start)?;
         let mut blind = self.blind(&cut, end)?;
@@ -123,7 +125,9 @@ impl Inquiry {
             let query = self.flow_to(stop.candidate).at(stop.reach() + hidden);
             let reply = self.evidence.get(query)?;
             // On a branch of another length there is no hop at that TTL to compare its silence with.
-            let is_sure = reply.is_some() || query.ttl != end || self.evidence.is_swallowed(query)?;
+            let is_sure = reply.is_some() || query.ttl != end || self.evidence.is_surely_swallowed(query)?;
+            // A silent router on a longer branch would pass it on.
+            let reply = reply.or(self.evidence.glance(query.at(query.ttl + 1))?);
             if !reply.is_some_and(|it| it.expired())
                 && (is_pinned || (is_sure && self.is_behind(stop, end)?))
             {

@@ -157,6 +157,14 @@ impl Evidence {
         Ok(false)
     }
 
+    /// The same twice running, since a thin flood lets some controls through by luck.
+    pub fn is_surely_swallowed(&mut self, query: Query) -> Known<bool> {
+        let repeats = [CONTROL, CONTROL + 1].map(|repeat| query.repeated(repeat));
+        Ok(self.is_swallowed(query)?
+            && self.ask(repeats[1], Role::Witnessed)?.is_none()
+            && repeats.iter().all(|repeat| self.entries.iter().any(|it| it.query == *repeat && it.is_overtaken)))
+    }
+
     pub fn known_hop(&self, ttl: Ttl) -> Option<Ipv4Addr> {
         self.peek(Query::udp(self.target).at(ttl)).filter(Heard::expired).map(|heard| heard.from)
     }

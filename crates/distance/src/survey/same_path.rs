@@ -90,7 +90,8 @@ impl Inquiry {
                 .step_by(STRIDE)
                 .collect(),
         };
-        Ok(!all(checked.into_iter().map(|before| self.passes_hop(address, before)))?.contains(&false))
+        let checks: Vec<_> = checked.into_iter().map(|before| self.passes_hop(address, before)).collect();
+        Ok(!checks.iter().any(|it| matches!(it, Ok(false))) && all(checks).map(|_| true)?)
     }
 
     /// Whether some flow to `address` meets the target's hop at `depth`.
@@ -129,8 +130,13 @@ impl Inquiry {
             let Some(stop) = stop.filter(|it| it.reach() < depth) else { return Ok(None) };
             // Unrouted space is dropped whole, and a link's other address arrives. A subnet's go on.
             let beside = self.beside(candidate, address).at(stop.reach());
-            self.hop(beside.ttl)?;
-            Ok((!self.evidence.is_swallowed(beside)? && self.meets(beside)?).then_some(stop.reach()))
+            let is_hidden = self.hop(beside.ttl)?.is_none();
+            // In doubt it is a subnet, since a flood can silence its router.
+            let is_subnet = !self.evidence.is_swallowed(beside)?
+                && self.evidence.get(beside)?.is_none_or(|it| it.expired())
+                && (is_hidden || self.evidence.peek(beside).is_none() || self.meets(beside)?);
+            let is_luck = !is_subnet && candidate.role == Role::Gateway && self.evidence.is_swallowed(beside)? && !self.evidence.is_surely_swallowed(beside)?;
+            Ok((is_subnet || is_luck).then_some(stop.reach()))
         });
         Ok(all(routers)?.into_iter().flatten().min())
     }
@@ -151,7 +157,7 @@ impl Inquiry {
         // On a LAN, the address next to the gateway looks the same, but what follows it is not swallowed.
         let broadcast = Query::closed_port(around(address, 30).broadcast(), 0).at(depth - 1);
         self.hop(depth - 1)?;
-        Ok(self.is_owned_before(address, 3, depth)? && self.evidence.is_swallowed(broadcast)?)
+        Ok(self.is_owned_before(address, 3, depth)? && self.evidence.is_surely_swallowed(broadcast)?)
     }
 
     /// Whether the hop before `depth` answers for the address that differs from `address` in the bits of `mask`.
@@ -173,7 +179,7 @@ impl Inquiry {
             let past = all([1, 2].map(|hops| self.evidence.get(to(other).at(depth + hops))))?;
             let router = self.hop(depth)?;
             if past.iter().flatten().any(|it| !it.arrived() && Some(it.from) != router)
-                && self.meets(to(other).at(depth))?
+                && self.expiry(to(other).at(depth))? == router
                 && self.lan_router(other, (WIDEST_LAN..=30).collect(), depth + 1)?.is_none()
             {
                 return Ok(true);

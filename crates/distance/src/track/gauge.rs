@@ -65,7 +65,7 @@ pub(super) struct Gauge {
     /// The latest samples that were all above it: how many, and the least of the last two.
     run: u8,
     run_low: Micros,
-    latest: Micros,
+    pub latest: Micros,
 }
 
 impl Gauge {

@@ -73,6 +73,7 @@ impl Tracker {
         let was_answering = !std::mem::replace(&mut anchor.has_strayed, true);
         anchor.misses =
             anchor.misses.saturating_add((is_certain && (anchor.is_beacon || heard.is_none())).into());
+        anchor.is_doubted |= was_answering && is_even;
         anchor.by_port ^= anchor.is_beacon && (anchor.gauge.is_none() || anchor.is_stale || anchor.is_lost());
         let has_moved = is_certain && !anchor.is_beacon && (heard.is_some() || anchor.misses > 1);
         if let Some(heard) = heard.filter(|it| it.arrived() && is_traced) {
@@ -185,7 +186,7 @@ impl Tracker {
         subnet.depth = heard.place();
         let shift = subnet.gateway.as_mut().map(|gauge| gauge.sample(rtt, &census));
         subnet.gateway.get_or_insert(Gauge::new(rtt));
-        let has_moved = matches!(shift, Some(Shift::From(_)));
+        let has_moved = shift.is_some_and(|it| it != Shift::None);
         subnet.own_anchor().into_iter().for_each(|anchor| self.look_beyond(now, anchor));
         if matches!(shift, Some(Shift::From(old)) if old < rtt) {
             self.subnets[&id].peers.iter().for_each(|peer| self.peers[peer.index()].own = None);
@@ -231,14 +232,14 @@ impl Tracker {
 
     fn check_uplink(&mut self, now: Instant, id: AnchorId) {
         let is_rested = self.uplink.asked_at.is_none_or(|at| now >= at + QUEUE_LASTS / 5);
-        if is_rested && self.anchors[&id].depth > Ttl(3) {
+        if is_rested && (self.uplink.query.is_some() || self.anchors[&id].depth > Ttl(3)) {
             let query = self.uplink.query.or(self.watch_query(id, 0).map(|query| query.at(Ttl(2))));
             (self.uplink.asked_at, self.uplink.query) = (Some(now), query);
             query.into_iter().for_each(|query| self.send(query, Task::Uplink));
         }
     }
 
-    fn follow_up(&mut self, now: Instant, address: Ipv4Addr) {
+    pub(super) fn follow_up(&mut self, now: Instant, address: Ipv4Addr) {
         let spread = self.turns.urgency.min(FOLLOW_UP).min(self.turns.period() / 2);
         self.turns.hasten(now, address, spread, &mut self.rng);
     }
@@ -260,7 +261,7 @@ impl Uplink {
         self.queue = Some(heard.rtt - floor).filter(|&queue| queue > Micros::NOISE).unwrap_or_default();
     }
 
-    fn queue_at(&self, now: Instant) -> Micros {
+    pub fn queue_at(&self, now: Instant) -> Micros {
         if self.asked_at.is_some_and(|at| now < at + QUEUE_LASTS) { self.queue } else { Micros::ZERO }
     }
 }

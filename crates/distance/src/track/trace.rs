@@ -9,7 +9,7 @@ use evencast_types::Instant;
 use super::gauge::Gauge;
 use super::{SubnetId, Task, Tracker, Way};
 use crate::probe::{Heard, Query};
-use crate::{Door, Hints, Ttl};
+use crate::{Door, Hints, Micros, Ttl};
 
 /// Where a search starts if nothing says how long the way is.
 const BLIND_GUESS: Ttl = Ttl(8);
@@ -167,7 +167,8 @@ impl Tracker {
             .and_then(|(_, heard)| subnet.beacons.iter().find(|it| self.anchors[it].address == heard.from));
         let present = present.or(beacon.copied());
         let rival = present.and_then(|it| self.anchors[&it].live_gauge().copied());
-        if bounds.has_gap && live.is_some() {
+        let is_queued = rival.is_some() && self.uplink.queue_at(now) > Micros::ZERO;
+        if (bounds.has_gap && live.is_some()) || is_queued {
             return;
         }
         // This node's own surveys may have used up the router's limit.
@@ -184,6 +185,9 @@ impl Tracker {
         let known =
             self.turns.anchors_at(heard.from).find(|it| self.anchors[it].live_gauge().is_some_and(fits));
         let anchor = known.or(leads.filter(|it| self.anchors[it].address == heard.from));
+        let is_borne_out = self.subnets[&id].gateway.is_some_and(|it| it.latest + Micros::NOISE > heard.rtt && it.latest - heard.rtt < heard.rtt - it.floor);
+        let is_borne_out = is_borne_out && present.is_none_or(|it| self.anchors[&it].address != heard.from);
+        self.subnet_mut(id).was_slower |= is_borne_out;
         // A stall is no reason to leave an anchor, so a slower one must be met twice.
         if anchor.is_none() && rival.is_some_and(|it| heard.rtt > it.floor) && !self.subnets[&id].was_slower {
             let subnet = self.subnet_mut(id);
@@ -191,7 +195,8 @@ impl Tracker {
             if let Some(present) = present.filter(|it| self.anchors[it].address == heard.from) {
                 self.sample_anchor(now, present, heard);
             }
-            return self.hasten(now, heard.from);
+            let station = present.map_or(heard.from, |it| self.anchors[&it].address);
+            return self.follow_up(now, station);
         }
         if anchor.is_none() && rival.is_some() {
             self.hasten(now, heard.from);
@@ -199,6 +204,8 @@ impl Tracker {
         let anchor = anchor.unwrap_or_else(|| self.add_anchor(now, heard.from, false));
         if std::mem::take(&mut self.subnet_mut(id).was_slower) {
             self.forget_caps(id);
+            // It has been met twice.
+            self.anchor_mut(anchor).gauge.get_or_insert(Gauge::new(heard.rtt));
         }
         self.set_way(now, id, Way::By(anchor, ttl));
         self.sample_anchor(now, anchor, heard);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_distance::{Anchors, Defence, Estimator, Readiness};
+use evencast_distance::{Anchors, Cause, Defence, Estimator, Readiness};
 use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId};
 use evencast_types::NodeId;
 
@@ -46,6 +46,43 @@ fn routes_that_lengthen_and_shorten_again_are_followed() {
             assert_errors_within(&venue, -300, 250);
         }
     }
+}
+
+#[test]
+fn a_last_link_that_grows_earns_no_more_than_is_vouched_for_and_that_is_said() {
+    let mut venue = started(network(), MEMBERS);
+    let (peer, router) = far_peer(&venue.network);
+    venue.network.apply(&route(Place::Uplink(router), 13, false));
+    venue.run(seconds(30));
+    assert!((venue.error_us(0, peer) + 13_000).abs() <= 250);
+    assert_eq!(venue.node(0).verdict(NodeId(peer as u16)).cause, Some(Cause::LastLink));
+    venue.network.apply(&route(Place::Uplink(router), 0, false));
+    venue.run(seconds(15));
+    assert_errors_within(&venue, -300, 250);
+}
+
+#[test]
+fn a_queue_in_the_senders_own_uplink_is_not_taken_for_distance() {
+    let mut venue = started(network(), MEMBERS);
+    let router = venue.network.host(HostId(0)).router;
+    venue.network.apply(&Change::Queue { router, up_ns: 0, down_ns: 8_000_000 });
+    for _ in 0..60 {
+        venue.run(seconds(1));
+        assert!((1..MEMBERS).all(|peer| venue.error_us(0, peer) <= 250));
+    }
+}
+
+#[test]
+fn idle_senders_learn_of_a_shorter_route_from_one_that_has_seen_it() {
+    let mut network = harness::network(Profile::CLEAN, 600, 1);
+    let far = network.host_ids().map(|it| network.city_of(it)).find(|&it| it != network.map().home()).unwrap();
+    let trunk = Place::Trunk(network.map().home(), far);
+    network.apply(&route(trunk, 13, false));
+    let mut venue = started(network, 600);
+    venue.network.apply(&route(trunk, 0, false));
+    // Each probes an anchor only once in 18 s.
+    venue.run(seconds(5));
+    assert!(venue.errors_us(|_| true).last() < Some(&1000));
 }
 
 #[test]

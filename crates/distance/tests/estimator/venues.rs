@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_distance::{Anchors, Defence, Estimator, Readiness};
+use evencast_distance::{Anchors, Cause, Defence, Estimator, Readiness};
 use evencast_netmodel::{Behaviour, Change, HostId, Network, Profile};
 use evencast_types::{Instant, Member, NodeId, PrefixNote, Roster, Rules};
 
@@ -211,6 +211,24 @@ fn a_last_link_earns_only_what_is_vouched_for() {
     assert_all_exact(&far);
     renote(&mut far, None, vec![subnet.gateway]);
     assert_all_exact(&far);
+}
+
+#[test]
+fn a_false_landmark_is_capped_and_the_node_does_not_say_fair() {
+    let mut venue = started(harness::network(Profile::CLEAN, 40, 1), 40);
+    let distance = |host: &HostId| venue.network.one_way_ns(HostId(0), *host);
+    let far = venue.network.host_ids().max_by_key(distance).unwrap();
+    let near = venue.network.host_ids().filter(|it| distance(it) > 1_000_000).min_by_key(distance).unwrap();
+    let mut notes = venue.roster.prefixes().to_vec();
+    let note = notes.iter_mut().find(|it| it.prefix == venue.network.subnet_of(near).prefix).unwrap();
+    note.landmarks = vec![venue.network.subnet_of(far).gateway];
+    venue.set_roster(edited(&venue.roster, |_| {}, notes));
+    for _ in 0..100 {
+        venue.run(Duration::from_millis(200));
+        assert!(venue.error_us(0, near.index()) <= 250);
+    }
+    assert_eq!(venue.node(0).verdict(NodeId(near.0 as u16)).cause, Some(Cause::FalseLandmark));
+    assert_eq!(venue.node(0).readiness(), Readiness::Degraded);
 }
 
 #[test]
