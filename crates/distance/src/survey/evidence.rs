@@ -162,7 +162,9 @@ impl Evidence {
         let repeats = [CONTROL, CONTROL + 1].map(|repeat| query.repeated(repeat));
         Ok(self.is_swallowed(query)?
             && self.ask(repeats[1], Role::Witnessed)?.is_none()
-            && repeats.iter().all(|repeat| self.entries.iter().any(|it| it.query == *repeat && it.is_overtaken)))
+            && repeats
+                .iter()
+                .all(|repeat| self.entries.iter().any(|it| it.query == *repeat && it.is_overtaken)))
     }
 
     pub fn known_hop(&self, ttl: Ttl) -> Option<Ipv4Addr> {

@@ -135,7 +135,10 @@ impl Inquiry {
             let is_subnet = !self.evidence.is_swallowed(beside)?
                 && self.evidence.get(beside)?.is_none_or(|it| it.expired())
                 && (is_hidden || self.evidence.peek(beside).is_none() || self.meets(beside)?);
-            let is_luck = !is_subnet && candidate.role == Role::Gateway && self.evidence.is_swallowed(beside)? && !self.evidence.is_surely_swallowed(beside)?;
+            let is_luck = !is_subnet
+                && candidate.role == Role::Gateway
+                && self.evidence.is_swallowed(beside)?
+                && !self.evidence.is_surely_swallowed(beside)?;
             Ok((is_subnet || is_luck).then_some(stop.reach()))
         });
         Ok(all(routers)?.into_iter().flatten().min())

@@ -43,7 +43,7 @@ struct AnchorId(u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct SubnetId(u32);
 
-/// A router that has missed this many probes in a row no longer stands in for anyone.
+/// A router that has missed this many probes in a row stands in for nobody, or twice as many if it has answered before.
 const MISSES_TO_LOSE: u8 = 4;
 
 struct Anchor {
@@ -152,7 +152,7 @@ pub(crate) struct Tracker {
 
 impl Anchor {
     fn is_lost(&self) -> bool {
-        self.misses >= MISSES_TO_LOSE
+        self.misses >= MISSES_TO_LOSE * if self.gauge.is_some() { 2 } else { 1 }
     }
 
     fn live_gauge(&self) -> Option<&Gauge> {

@@ -191,7 +191,11 @@ impl Tracker {
         if matches!(shift, Some(Shift::From(old)) if old < rtt) {
             self.subnets[&id].peers.iter().for_each(|peer| self.peers[peer.index()].own = None);
         }
-        let Some(anchor) = self.timed_at(id).map(|it| &self.anchors[&it]) else { return };
+        let Some(anchor) = self.timed_at(id) else { return };
+        if shift == Some(Shift::Suspected) {
+            self.check_uplink(now, anchor);
+        }
+        let anchor = &self.anchors[&anchor];
         let is_nearer = anchor.live_gauge().is_some_and(|it| rtt + it.slack(&census) < it.floor);
         let address = anchor.address;
         let subnet = self.subnet_mut(id);
@@ -231,7 +235,10 @@ impl Tracker {
     }
 
     fn check_uplink(&mut self, now: Instant, id: AnchorId) {
-        let is_rested = self.uplink.asked_at.is_none_or(|at| now >= at + QUEUE_LASTS / 5);
+        // The hop answers once a second, with a few to spare for the first sign of a queue.
+        let rest = QUEUE_LASTS
+            / if self.uplink.queue > Micros::ZERO || self.uplink.floor.is_none() { 5 } else { 50 };
+        let is_rested = self.uplink.asked_at.is_none_or(|at| now >= at + rest);
         if is_rested && (self.uplink.query.is_some() || self.anchors[&id].depth > Ttl(3)) {
             let query = self.uplink.query.or(self.watch_query(id, 0).map(|query| query.at(Ttl(2))));
             (self.uplink.asked_at, self.uplink.query) = (Some(now), query);

@@ -19,7 +19,7 @@ const LONGEST_SILENCE: u8 = 3;
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Search {
     /// The member is asked how many hops away it is.
-    Guessing,
+    Guessing(Bounds),
     Hopping(Bounds),
     /// The hop at this depth is silent, perhaps flooded. Any reply that names one of its addresses will do.
     Hunting(Ttl),
@@ -67,7 +67,10 @@ impl Tracker {
         match (subnet.way, self.roster.member(subnet.peers[0])) {
             (Way::By(_, depth), _) => self.hop(id, depth, bounds),
             (_, Some(member)) => {
-                self.send(Query::closed_port(*member.address.ip(), 0), Task::Trace(id, Search::Guessing));
+                self.send(
+                    Query::closed_port(*member.address.ip(), 0),
+                    Task::Trace(id, Search::Guessing(bounds)),
+                );
             }
             (_, None) => self.hop(id, BLIND_GUESS, Bounds::default()),
         }
@@ -104,13 +107,12 @@ impl Tracker {
                 self.sample_anchor(now, anchor, heard);
             }
             (Search::Confirming, _) => {}
-            (Search::Guessing, None) if !query.echo => {
+            (Search::Guessing(_), None) if !query.echo => {
                 self.send(Query::echo(*query.to.ip()), Task::Trace(id, search))
             }
-            (Search::Guessing, reply) => {
+            (Search::Guessing(bounds), reply) => {
                 let guess = reply.map_or(BLIND_GUESS, |reply| reply.place() - 2);
-                let bounds =
-                    Bounds { is_next_door: guess == Ttl::ZERO, is_routine: true, ..Bounds::default() };
+                let bounds = Bounds { is_next_door: guess == Ttl::ZERO, ..bounds };
                 self.hop(id, guess.clamp(Ttl::FIRST, Ttl::DEEPEST), bounds);
             }
         }
@@ -124,7 +126,9 @@ impl Tracker {
         let was_retry = std::mem::take(&mut bounds.is_retry);
         match heard {
             Some(heard) if heard.expired() => {
-                if let Some((_, before)) = bounds.passed.replace((ttl, heard)) {
+                if let Some((_, before)) =
+                    bounds.passed.replace((ttl, heard)).filter(|it| Some(it.1.from) != parent)
+                {
                     self.turns.charge(before.from);
                 }
                 let is_known = bounds.is_routine && parent == Some(heard.from) && has_beacon;
@@ -167,7 +171,7 @@ impl Tracker {
             .and_then(|(_, heard)| subnet.beacons.iter().find(|it| self.anchors[it].address == heard.from));
         let present = present.or(beacon.copied());
         let rival = present.and_then(|it| self.anchors[&it].live_gauge().copied());
-        let is_queued = rival.is_some() && self.uplink.queue_at(now) > Micros::ZERO;
+        let is_queued = !self.awaits_trace(subnet) && self.uplink.queue_at(now) > Micros::ZERO;
         if (bounds.has_gap && live.is_some()) || is_queued {
             return;
         }
@@ -185,7 +189,9 @@ impl Tracker {
         let known =
             self.turns.anchors_at(heard.from).find(|it| self.anchors[it].live_gauge().is_some_and(fits));
         let anchor = known.or(leads.filter(|it| self.anchors[it].address == heard.from));
-        let is_borne_out = self.subnets[&id].gateway.is_some_and(|it| it.latest + Micros::NOISE > heard.rtt && it.latest - heard.rtt < heard.rtt - it.floor);
+        let is_borne_out = self.subnets[&id].gateway.is_some_and(|it| {
+            it.latest + Micros::NOISE > heard.rtt && it.latest - heard.rtt < heard.rtt - it.floor
+        });
         let is_borne_out = is_borne_out && present.is_none_or(|it| self.anchors[&it].address != heard.from);
         self.subnet_mut(id).was_slower |= is_borne_out;
         // A stall is no reason to leave an anchor, so a slower one must be met twice.

@@ -41,7 +41,8 @@ fn routes_that_lengthen_and_shorten_again_are_followed() {
     for (place, extra_hop) in with_hops.chain(places[..2].iter().map(|&place| (place, false))) {
         for change in [route(place, 13, extra_hop), route(place, 0, false)] {
             venue.network.apply(&change);
-            venue.run(seconds(15));
+            // A new hop before a last router shows only at the gateway, and must then be traced.
+            venue.run(seconds(if places[2..].contains(&place) { 60 } else { 15 }));
             println!("after {change:?}");
             assert_errors_within(&venue, -300, 250);
         }
@@ -68,14 +69,22 @@ fn a_queue_in_the_senders_own_uplink_is_not_taken_for_distance() {
     venue.network.apply(&Change::Queue { router, up_ns: 0, down_ns: 8_000_000 });
     for _ in 0..60 {
         venue.run(seconds(1));
-        assert!((1..MEMBERS).all(|peer| venue.error_us(0, peer) <= 250));
+        for peer in 1..MEMBERS {
+            assert!(
+                venue.error_us(0, peer) <= 250,
+                "{} us, {:?}",
+                venue.error_us(0, peer),
+                venue.node(0).verdict(NodeId(peer as u16))
+            );
+        }
     }
 }
 
 #[test]
 fn idle_senders_learn_of_a_shorter_route_from_one_that_has_seen_it() {
     let mut network = harness::network(Profile::CLEAN, 600, 1);
-    let far = network.host_ids().map(|it| network.city_of(it)).find(|&it| it != network.map().home()).unwrap();
+    let far =
+        network.host_ids().map(|it| network.city_of(it)).find(|&it| it != network.map().home()).unwrap();
     let trunk = Place::Trunk(network.map().home(), far);
     network.apply(&route(trunk, 13, false));
     let mut venue = started(network, 600);
