@@ -24,6 +24,7 @@ pub use draw::{Layout, Recipe};
 pub use judge::{Figures, Pair};
 pub use plan::{Block, Flood, MachineId, Plan, SegmentId};
 pub use rig::Rig;
+pub use routing::{Step, path, steps_toward};
 pub use sounding::{Leak, flood_leak};
 pub use trial::{Facts, Outcome, Trial, try_venue};
 pub use trick::Trick;

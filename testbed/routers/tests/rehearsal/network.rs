@@ -1,0 +1,192 @@
+//! What Linux would do with a probe on a plan, worked out on paper.
+
+use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_colluders::Response;
+use evencast_netmodel::packet::{self, IcmpError, Quote};
+use evencast_routers::{Block, MachineId, Step, World, steps_toward};
+use evencast_types::Instant;
+use ipnet::Ipv4Net;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+struct Route {
+    prefix: Ipv4Net,
+    owners: Vec<MachineId>,
+    block: Option<Block>,
+    steps: HashMap<MachineId, Vec<Step>>,
+}
+
+enum End {
+    /// With the address of the interface that it came in by, and the error that is due if it is not the router's.
+    Router(MachineId, Ipv4Addr, Option<IcmpError>),
+    Host(MachineId),
+}
+
+pub struct Network<'a> {
+    world: &'a World,
+    /// The longest prefix first.
+    routes: Vec<Route>,
+    /// When each router's bucket for each prober is full again.
+    buckets: HashMap<(MachineId, Ipv4Addr), Instant>,
+    seconds: HashMap<(MachineId, u64), u32>,
+}
+
+fn lot(of: impl Hash) -> usize {
+    let mut hasher = DefaultHasher::new();
+    of.hash(&mut hasher);
+    hasher.finish() as usize
+}
+
+fn address_at(packet: &[u8], at: usize) -> Ipv4Addr {
+    Ipv4Addr::new(packet[at], packet[at + 1], packet[at + 2], packet[at + 3])
+}
+
+impl<'a> Network<'a> {
+    pub fn new(world: &'a World) -> Self {
+        let plan = &world.plan;
+        let mut machines: Vec<_> =
+            plan.segments.iter().flat_map(|it| &it.ports).map(|it| it.machine).collect();
+        machines.sort_unstable();
+        machines.dedup();
+        let route = |prefix: Ipv4Net, owners: Vec<_>, block| {
+            let steps = machines.iter().copied().zip(steps_toward(plan, &owners)).collect();
+            Route { prefix: prefix.trunc(), owners, block, steps }
+        };
+        let mut routes = Vec::new();
+        for segment in &plan.segments {
+            let routers = segment.ports.iter().map(|it| it.machine).filter(|&it| plan[it].is_router);
+            routes.push(route(segment.prefix, routers.collect(), None));
+            routes.extend(segment.second_prefix.map(|it| route(it, vec![segment.router()], None)));
+        }
+        for &block in &plan.blocks {
+            let (Block::Routed { prefix, router, .. } | Block::Unused { prefix, router, .. }) = block;
+            routes.push(route(prefix, vec![router], Some(block)));
+        }
+        routes.sort_by_key(|it| std::cmp::Reverse(it.prefix.prefix_len()));
+        Self { world, routes, buckets: HashMap::new(), seconds: HashMap::new() }
+    }
+
+    pub fn busiest_second(&self) -> u32 {
+        self.seconds.values().copied().max().unwrap_or(0)
+    }
+
+    /// The reply to a host's probe, and how much later it comes.
+    pub fn answer(&mut self, now: Instant, host: MachineId, probe: &[u8]) -> Option<(Vec<u8>, Duration)> {
+        let (plan, mut probe) = (&self.world.plan, probe.to_vec());
+        let (end, out) = self.carry(host, &mut probe)?;
+        let (from, mut reply, making) = match end {
+            End::Host(host) => {
+                match plan.seat_of(host).1.liar.as_ref().map_or(Response::Pass, |it| it.respond(&probe)) {
+                    Response::Pass => (host, packet::host_reply(&probe)?, plan.seat_of(host).1.queue),
+                    Response::Swallow => return None,
+                    Response::Reply { packet, after } => (host, packet, after),
+                }
+            }
+            End::Router(router, inbound, error) => {
+                *self.seconds.entry((router, (now + out).as_nanos() / 1_000_000_000)).or_default() += 1;
+                let reply = error.map_or(packet::host_reply(&probe), |it| {
+                    packet::error(it, inbound, &probe, Quote::Full)
+                })?;
+                let is_echo = reply[20] == 0;
+                let is_mute = plan[router].is_silent || (is_echo && plan[router].ignores_ping);
+                if is_mute || !(is_echo || self.spend(now + out, router, &probe)) {
+                    return None;
+                }
+                (router, reply, plan[router].icmp_delay)
+            }
+        };
+        let (end, back) = self.carry(from, &mut reply)?;
+        matches!(end, End::Host(_)).then_some((reply, out + making + back))
+    }
+
+    fn spend(&mut self, now: Instant, router: MachineId, probe: &[u8]) -> bool {
+        if let Some(flood) = self.world.plan.floods.iter().find(|it| it.router == router) {
+            return lot((probe, now)) % 1000 < flood.gap.as_millis() as usize;
+        }
+        let full_at = self.buckets.entry((router, address_at(probe, 12))).or_default();
+        let has_token = *full_at <= now + SECOND * 5;
+        if has_token {
+            *full_at = now.max(*full_at) + SECOND;
+        }
+        has_token
+    }
+
+    fn carry(&self, from: MachineId, packet: &mut [u8]) -> Option<(End, Duration)> {
+        let (plan, to) = (&self.world.plan, address_at(packet, 16));
+        let (mut at, mut inbound, mut delay) = (from, to, Duration::ZERO);
+        if !plan[from].is_router {
+            let (lan, port) = plan.seat_of(from);
+            (at, inbound, delay) = (lan.router(), lan.gateway(), port.delay);
+            if lan.prefix.contains(&to) && to != inbound {
+                return self.deliver(at, to, to, delay);
+            }
+        }
+        loop {
+            let segments = || plan.ports_of(at).map(|(segment, port)| (&plan[segment], port));
+            if segments().any(|(it, port)| {
+                port.addresses.contains(&to) || it.second_prefix.is_some_and(|it| it.addr() == to)
+            }) {
+                return Some((End::Router(at, inbound, None), delay));
+            }
+            let is_seen = |it: &&Route| !to.is_private() || plan[it.owners[0]].domain == plan[at].domain;
+            let route = self.routes.iter().filter(is_seen).find(|it| it.prefix.contains(&to));
+            let Some(route) = route else {
+                return Some((End::Router(at, inbound, Some(IcmpError::NetUnreachable)), delay));
+            };
+            let is_owner = route.owners.contains(&at);
+            match route.block.filter(|_| is_owner) {
+                Some(Block::Unused { tells, .. }) => {
+                    return tells
+                        .then_some((End::Router(at, inbound, Some(IcmpError::HostUnreachable)), delay));
+                }
+                None if is_owner && to == route.prefix.broadcast() && route.prefix.prefix_len() < 31 => {
+                    return None;
+                }
+                _ if at != from && packet[8] <= 1 => {
+                    return Some((End::Router(at, inbound, Some(IcmpError::TimeExceeded)), delay));
+                }
+                _ => packet::set_ttl(packet, packet[8] - u8::from(at != from)),
+            }
+            let step = if is_owner {
+                let via = if let Some(Block::Routed { via, .. }) = route.block { via } else { to };
+                let link = segments().find(|(it, _)| it.metric.is_some() && it.has(via));
+                let Some((link, _)) = link else { return self.deliver(at, via, to, delay) };
+                let far = link.ports.iter().find(|it| it.machine != at)?;
+                Step {
+                    to: far.machine,
+                    via: far.addresses[0],
+                    delay: link.ports[1].delay,
+                    round_trip: Duration::ZERO,
+                }
+            } else {
+                let ports = (plan[at].hashes_ports && packet[9] != 1).then(|| &packet[20..24]);
+                let steps = &route.steps[&at];
+                *steps.get(lot((at, &packet[12..20], ports)) % steps.len().max(1))?
+            };
+            let queue = segments().find(|(it, _)| it.has(step.via)).map(|(_, port)| port.queue);
+            (at, inbound, delay) = (step.to, step.via, delay + step.delay + queue.unwrap_or_default());
+        }
+    }
+
+    /// To the host behind `router` that has `via`, or else a liar that answers ARP for it.
+    fn deliver(
+        &self,
+        router: MachineId,
+        via: Ipv4Addr,
+        to: Ipv4Addr,
+        delay: Duration,
+    ) -> Option<(End, Duration)> {
+        let plan = &self.world.plan;
+        let mut lans = plan.ports_of(router).map(|(lan, _)| &plan[lan]).filter(|it| it.metric.is_none());
+        let lan =
+            lans.find(|it| it.prefix.contains(&via) || it.second_prefix.is_some_and(|it| it.contains(&via)))?;
+        let owner = lan.ports.iter().find(|it| it.addresses.contains(&via));
+        let port = owner.or(lan.ports.iter().find(|it| it.liar.is_some() && to != lan.prefix.broadcast()))?;
+        (port.liar.is_some() || port.addresses.contains(&to))
+            .then_some((End::Host(port.machine), delay + port.delay))
+    }
+}
