@@ -166,3 +166,17 @@ fn completions_know_the_commands() {
         assert_has(&venue.ok(&format!("completions {shell}")), "reseed");
     }
 }
+
+#[test]
+fn fairness_names_each_publisher_in_text_json_and_a_page() {
+    let venue = Venue::started(&["a", "b", "c"]);
+    assert!(venue.ok("fairness --api unix:b.sock").contains("no publisher has been heard"));
+    venue.publish("a", "order");
+    let report =
+        || serde_json::from_str::<serde_json::Value>(&venue.ok("fairness --api unix:b.sock --json")).unwrap();
+    crate::venue::wait_until(|| report()["publishers"][0]["behind_venue_us"].is_i64());
+    assert!(venue.ok("fairness a --api unix:b.sock").contains("VS VENUE"));
+    assert!(venue.fails("fairness nobody --api unix:b.sock").contains("nobody"));
+    venue.ok("fairness --api unix:b.sock --html page.html");
+    assert!(std::fs::read_to_string(venue.path("page.html")).unwrap().contains("How orders reach b"));
+}
