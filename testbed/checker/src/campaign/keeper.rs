@@ -68,8 +68,10 @@ impl Keeper {
         let key_file = self.configs[node.index()].key_file.clone();
         let (held, (roster, new)) = (read_key(&key_file)?, self.registrar.apply(node, change));
         if let Some(new) = &new {
-            std::fs::remove_file(&key_file)?;
-            write_key(&key_file, new)?;
+            // In one step, since the node may be starting.
+            let draft = key_file.with_extension("new");
+            write_key(&draft, new)?;
+            std::fs::rename(draft, &key_file)?;
         }
         let Some(chain) = &mut self.chain else {
             let files: BTreeSet<_> =
