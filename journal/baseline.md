@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is 1ba80397c24a46668d3afcc2dac7fb8ef0f4adc1, the first commit at which `evencast lab run` went from a
+The baseline is 1ba80397c24a46668d3afcc2dac7fb8ef0f4adc1, the first commit at which `evencast lab run` went from a
 cold start to a report with the production daemon and converged estimates. An earlier commit, fc289b0, ran too, but
 measured as soon as the nodes called themselves fair. 6% of estimates were still missing then, and its head start was
 145 ms.

@@ -139,3 +139,8 @@ Simulated, `--estimator direct-ping`, one seed:
 - The forms that strike in fits did nothing at first, and I nearly believed it. They kept time by each node's monotonic clock, which the simulator starts at random, so they never struck together.
 - I checked for an overdue body only when the next key came, to save a timer. With nine tenths withholding the busy publishers were fair again in 1 s, but quiet ones each cost 19 ms once more. It has a timer now.
 - I wanted one failure to end relaying for all publishers at once. But a publisher can fake a failure, so one colluder could have put every honest publisher's whole audience on bypass. Each publisher is judged alone, and one that first sends a large batch later costs its victims one more spell.
+
+**What `crowd-city` then found**, at 300 simulated nodes with every batch relayed and two thirds of a city withholding.
+- One lost copy took 1.4 s to repair, which was 10 ms of harm. Hedged fetches went to the seven nearest peers, and colluders choose their seats. Hedges are now drawn from the nearest 32, then 128, then 512. The same seed then gave 42 us of harm, though its slowest repair was still 464 ms.
+- On another seed a city's nine honest members were all at an outlying site. Guests did not relay, so none of its relays served: 44 ms of harm over 2 s, until the bypass. Guests now hold spares too.
+- A burst of 90,000 one-order batches a second swamps every node, and relays with them. That made 3,236 peers ask for a bypass that would have outlasted it. A node that has a backlog now judges no relay, and holds back repair.
