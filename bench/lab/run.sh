@@ -13,11 +13,12 @@ shift 2
 here=$(dirname "$0")
 # The flow is even, since the busiest publisher of an uneven one sends several Gbit/s.
 attacked='--flow even --attack all:start=0s --no-twin --vouch all'
-routed='--nodes 200 --rate 200 --seconds 30 --profile routed --vouch all'
+routed='--nodes 160 --rate 200 --seconds 30 --profile routed --vouch all'
+[ "$driver" = sim ] && faults=continent-sim.toml || faults=continent.toml
 case $run in
 wide) options="--nodes 4000 --rate 1000 --scenario $here/minute.toml $attacked" ;;
 busy) options="--nodes 512 --rate 20000 --scenario $here/minute.toml $attacked" ;;
-faults) options="--nodes 512 --rate 20000 --scenario $here/continent.toml $attacked" ;;
+faults) options="--nodes 512 --rate 20000 --scenario $here/$faults $attacked" ;;
 posts) options="$routed --posts 60" ;;
 no-posts) options=$routed ;;
 *)
