@@ -15,6 +15,9 @@ use super::line::{Down, Hello, LONGEST_MEETING, Line, MOST_GREETING_BYTES, Up, W
 /// A machine is lost after this long a silence, and counts as down from when the silence began.
 const LONGEST_SILENCE: Duration = Duration::from_secs(15);
 
+/// After the orders, all send their records at once, and one may wait long for its share of the link.
+const LONGEST_STALL: Duration = Duration::from_secs(45);
+
 /// A time in which a machine was lost.
 #[derive(Clone, Debug)]
 pub struct Outage {
@@ -167,7 +170,11 @@ impl Conductor {
     }
 
     pub fn set_underway(&self, underway: Option<Underway>) {
-        self.state().underway = underway;
+        let mut state = self.state();
+        state.underway = underway;
+        let patience = if underway.is_some() { LONGEST_SILENCE } else { LONGEST_STALL };
+        // A line that refuses this has ended.
+        state.seats.iter().flat_map(|seat| &seat.line).for_each(|line| drop(line.set_patience(patience)));
     }
 
     pub fn outages(&self) -> Vec<Outage> {

@@ -15,7 +15,8 @@ use super::steering::{ClockError, PING_EVERY, Steering};
 
 const CALL_EVERY: Duration = Duration::from_millis(200);
 const CALL_LIMIT: Duration = Duration::from_secs(2);
-const LONGEST_SILENCE: Duration = Duration::from_secs(60);
+/// No ping gets past a large record, so the first machine is silent for as long as one takes.
+const LONGEST_SILENCE: Duration = Duration::from_secs(180);
 
 /// The first machine may not be listening yet.
 pub(super) fn call(first: SocketAddr) -> anyhow::Result<TcpStream> {

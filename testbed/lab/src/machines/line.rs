@@ -50,9 +50,13 @@ impl Line {
     /// It fails once the other end has neither sent nor taken a byte for `patience`.
     pub fn new(stream: TcpStream, patience: Duration) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        stream.set_read_timeout(Some(patience))?;
-        stream.set_write_timeout(Some(patience))?;
-        Ok(Self { stream, sending: Mutex::new(()) })
+        let line = Self { stream, sending: Mutex::new(()) };
+        line.set_patience(patience).map(|()| line)
+    }
+
+    pub fn set_patience(&self, patience: Duration) -> io::Result<()> {
+        self.stream.set_read_timeout(Some(patience))?;
+        self.stream.set_write_timeout(Some(patience))
     }
 
     pub fn send(&self, message: &impl Serialize) -> io::Result<()> {

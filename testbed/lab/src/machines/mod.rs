@@ -15,6 +15,7 @@ use std::sync::atomic::AtomicI64;
 
 use anyhow::{Context, ensure};
 use evencast_netns::wall_minus_monotonic_ns;
+use rayon::prelude::*;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -158,18 +159,22 @@ impl Machines {
     }
 
     /// The first machine gets the parts of all that are there, and the others get `None` at once.
-    pub(crate) fn gather<T: Serialize + DeserializeOwned>(&self, part: T) -> anyhow::Result<Option<Vec<T>>> {
+    pub(crate) fn gather<T: Serialize + DeserializeOwned + Send>(
+        &self,
+        part: T,
+    ) -> anyhow::Result<Option<Vec<T>>> {
         match &self.role {
             Role::First(conductor) => {
-                let others = conductor.await_parts().into_iter().map(|bytes| postcard::from_bytes(&bytes));
-                Ok(Some(std::iter::once(Ok(part)).chain(others).collect::<Result<_, _>>()?))
+                let others =
+                    conductor.await_parts().into_par_iter().map(|bytes| postcard::from_bytes(&bytes));
+                Ok(Some(rayon::iter::once(Ok(part)).chain(others).collect::<Result<_, _>>()?))
             }
             Role::Other(follower) => follower.send(&Up::Part(postcard::to_stdvec(&part)?)).map(|()| None),
         }
     }
 
     /// Every machine gets what the first makes of all the parts.
-    pub(crate) fn agree<T: Serialize + DeserializeOwned, U: Serialize + DeserializeOwned>(
+    pub(crate) fn agree<T: Serialize + DeserializeOwned + Send, U: Serialize + DeserializeOwned>(
         &self,
         part: T,
         decide: impl FnOnce(Vec<T>) -> U,
