@@ -3,6 +3,7 @@
 
     bench/figures.py list 'attack-*'              the commands, with their cores and minutes
     bench/figures.py run 'start-*' --shard 1/4    a quarter of those, into out/figures
+    bench/figures.py keep clients --machine M < F  the output of a job that was run by hand
     bench/figures.py write                        docs/figures.md, from out/figures
 
 Each job leaves one JSON file, so the folders of several machines can be copied together.
@@ -24,7 +25,7 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("action", choices=["list", "run", "write"])
+    parser.add_argument("action", choices=["list", "run", "keep", "write"])
     parser.add_argument(
         "names", nargs="*", help="jobs by name or pattern, or `simulated` or `real`"
     )
@@ -42,6 +43,7 @@ def parse() -> argparse.Namespace:
     )
     parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--docs", type=Path, default=ROOT / "docs", metavar="DIR")
+    parser.add_argument("--machine", default=runner.machine(), help="for keep")
     return parser.parse_intermixed_args()
 
 
@@ -56,6 +58,11 @@ def main() -> int:
         )
     except ValueError as error:
         sys.exit(str(error))
+    if arguments.action == "keep":
+        if len(jobs) != 1:
+            sys.exit("name one job to keep")
+        runner.keep(jobs[0], sys.stdin.read(), arguments.machine, arguments.results)
+        return 0
     if arguments.action == "list":
         for job in jobs:
             print(f"{job.name} ({job.cores} cores, {job.minutes:g} min): {job.command}")

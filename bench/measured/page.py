@@ -3,12 +3,12 @@
 import re
 from pathlib import Path
 
-from . import attacks, simulated
+from . import attacks, real, simulated
 from .job import Results, select
 from .table import Table
 
-JOBS = [*simulated.JOBS, *attacks.JOBS]
-TABLES = [*simulated.TABLES, attacks.CATALOGUE]
+JOBS = [*simulated.JOBS, *attacks.JOBS, *real.JOBS]
+TABLES = [*simulated.TABLES, attacks.CATALOGUE, *real.TABLES]
 
 INTRODUCTION = """\
 # Figures

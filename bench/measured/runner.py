@@ -51,18 +51,27 @@ def run_one(job: Job, folder: Path, evencast: Path, root: Path) -> bool:
         )
         # A check that finds a fault exits with an error, and its figures are still results.
         try:
-            output = json.loads(Path(out, job.output).read_text() if job.output else ended.stdout)
+            text = Path(out, job.output).read_text() if job.output else ended.stdout
+            keep(job, text, machine(), folder, round(time.monotonic() - began))
         except (OSError, ValueError) as error:
             (folder / f"{job.name}.log").write_text(f"{job.command}\n{error}\n{ended.stdout}{ended.stderr}")
             return False
-    if isinstance(output, dict):
-        output = {key: value for key, value in output.items() if key not in BULKY}
-    seconds = round(time.monotonic() - began)
-    result = {"command": job.command, "machine": machine(), "seconds": seconds, "output": output}
+    return True
+
+
+def keep(job: Job, text: str, machine: str, folder: Path, seconds: int | None = None) -> None:
+    """Stores what a job's command wrote. A list goes under `items`."""
+    output = json.loads(text) if job.output else [json.loads(line) for line in text.splitlines()]
+    if not output:
+        raise ValueError("it wrote nothing")
+    if isinstance(output, list):
+        output = {"items": output}
+    output = {key: value for key, value in output.items() if key not in BULKY}
+    result = {"command": job.command, "machine": machine, "seconds": seconds, "output": output}
+    folder.mkdir(parents=True, exist_ok=True)
     unfinished = folder / f"{job.name}.part"
     unfinished.write_text(json.dumps(result))
     unfinished.replace(folder / f"{job.name}.json")
-    return True
 
 
 def machine() -> str:

@@ -1,0 +1,135 @@
+"""Figures from real daemons: one node at peak load, the lab, real routers and the clients."""
+
+from collections.abc import Callable
+
+from .job import Job, Json
+from .table import Cell, Field, Table, Unit, digits, read, seconds, span, whole
+
+ROUNDS = (1, 2, 3)
+LAB = "evencast lab run --nodes 128 --rate 1000 --colluders 0 --out $out"
+PEER = "bench/gossipsub/target/release/evencast-gossipsub-peer"
+CLIENTS = "PYTHONPATH=clients/python/src python3 clients/python/tools/timing.py"
+ROUTERS = "evencast routers run --seed 1-32 --members 8,20 --facts none,true --jobs 10"
+
+
+def rounds(name: str, command: str, minutes: float, output: str = "report.json") -> list[Job]:
+    return [Job(f"{name}-{nth}", command, 32, minutes, output, real=True) for nth in ROUNDS]
+
+
+JOBS = [
+    *rounds("node-load", "evencast bench node --out $out", 2, "node.json"),
+    *rounds("lab-evencast", f"{LAB} --vouch all", 2),
+    *rounds("lab-gossipsub", f"{LAB} -- {PEER}", 2),
+    Job("routers", f"{ROUTERS} --json $out/routers.json", 8, 50, "routers.json", real=True),
+    Job("clients", CLIENTS, 32, 4, None, real=True),
+]
+
+
+def where(items: str, field: str, pick: Callable[[list[float]], float] = max, **wanted: object) -> Field:
+    """Of the entries of the list `items` that have the `wanted` values."""
+
+    def figure(output: Json) -> float:
+        fitting = [it for it in output[items] if all(it[key] == value for key, value in wanted.items())]
+        return pick([read(it, field) for it in fitting])
+
+    return figure
+
+
+def by_role(field: str, unit: Unit, targets: list[float]) -> list[Cell]:
+    roles = zip(["ordinary", "ordinary-even", "busiest"], targets, strict=True)
+    return [Cell("node-load-*", where("nodes", field, role=role), unit, most) for role, most in roles]
+
+
+ANY = float("inf")
+
+NODE = Table(
+    "One node at peak load",
+    "node-*",
+    "One daemon takes its share of 4,000 members and 20,000 orders/s, three times. Hand-over is from the "
+    "wire to the trader's client.",
+    ["", "Ordinary", "Even flow", "Busiest", "Target"],
+    [
+        ["Hand-over, p50", *by_role("hand_over_us.p50", span, [ANY] * 3), ""],
+        ["Hand-over, p99", *by_role("hand_over_us.p99", span, [200] * 3), "200 us"],
+        ["Burst to 1,000 peers, p50", *by_role("bursts.crowd_span_us.p50", span, [ANY] * 3), ""],
+        ["Added delay, p99", *by_role("added_delay_us.p99", span, [6000] * 3), "6 ms"],
+        ["Cores", *by_role("cores", digits, [0.6, 0.6, 4]), "0.6; 4 if busiest"],
+    ],
+)
+
+
+def both(label: str, field: str, unit: Unit = span, most: float = ANY) -> list[str | Cell]:
+    return [label, Cell("lab-evencast-*", field, unit, most), Cell("lab-gossipsub-*", field, unit)]
+
+
+AGAINST_GOSSIPSUB = Table(
+    "A venue on one machine, against gossipsub",
+    "lab-*",
+    "128 daemons, 1,000 orders/s, every link vouched for, three times. Only the network is emulated. The "
+    "targets are a head start of 1 ms, 10 ms of added delay and a hand-over of 5 ms.",
+    ["", "Evencast", "Gossipsub"],
+    [
+        both("Head start, p99", "head_start_us.p99", most=1000),
+        both("Added delay, p99", "added_delay_us.p99", most=10_000),
+        ["Hand-over, p99", Cell("lab-evencast-*", "hand_over_us.p99", most=5000), ""],
+        both("Orders refused", "refused", whole, 0),
+        [
+            "Orders for each core-second",
+            *(
+                Cell(f"lab-{it}-*", "extra.cost.orders_per_core_s", whole, least=0)
+                for it in ("evencast", "gossipsub")
+            ),
+        ],
+    ],
+)
+
+
+def unfair(facts: str) -> Field:
+    return lambda output: sum(1 for venue in output["items"] if venue["facts"] == facts and venue["faults"])
+
+
+REAL_ROUTERS = Table(
+    "Venues on real Linux routers",
+    "routers",
+    "Each row is 64 venues of 8 or 20 production daemons, with shapes and liars drawn from 32 seeds. "
+    "Lateness is beyond an unvouched last link. The targets are 90 s and 500 us.",
+    ["The venue file has", "Venues that miss", "Start", "A liar's gain", "Lateness"],
+    [
+        [
+            label,
+            Cell("routers", unfair(facts), whole, 0),
+            Cell("routers", where("items", "start_s", facts=facts), seconds, 90),
+            Cell("routers", where("items", "gain_us", facts=facts), most=500),
+            Cell("routers", where("items", "late_us", facts=facts), most=500),
+        ]
+        for facts, label in [("none", "No facts"), ("true", "The true facts")]
+    ],
+)
+
+INTERFACES = Table(
+    "The clients",
+    "clients",
+    "Hand-over at p99 on loopback. The target is twice that of a bare forwarder from UDP to a socket.",
+    ["Orders/s, subscribers", "1, 1", "1, 50", "100,000, 1", "100,000, 50"],
+    [
+        [
+            label,
+            *(
+                Cell(
+                    "clients",
+                    where("items", "hand_over_us.p99", interface=name, orders_per_s=rate, subscribers=count),
+                )
+                for rate in (1, 100_000)
+                for count in (1, 50)
+            ),
+        ]
+        for name, label in [
+            ("forwarder-unix", "Forwarder"),
+            ("rust-unix", "Rust"),
+            ("websocket", "WebSocket"),
+            ("python", "Python"),
+        ]
+    ],
+)
+
+TABLES = [NODE, AGAINST_GOSSIPSUB, REAL_ROUTERS, INTERFACES]
