@@ -68,7 +68,7 @@ length. There it can only make a peer late. A seat whose way back is longer but 
 
 ## What a small budget costs
 A post has a fifth of what its owner lends, and hears no prompts from members. With 500 simulated nodes, a colluder that hid a shortening
-of its link by 15 ms read that much early for 6 s on `internet`, and 12 ms early for 19 s on `routed`. At 4,000 nodes a quiet owner's post
+of its link by 15 ms read that much early for 6 to 16 s on `internet`, and 12 ms early for 19 s on `routed`. At 4,000 nodes a quiet owner's post
 probes an anchor about once a minute. Giving the serving post most of the budget once the search is over has not been tried.
 
 ## Clocks
