@@ -51,17 +51,27 @@ impl Steering {
             self.pings.pop_front();
         }
         self.pings.push_back((back_ns - sent_ns, there_ns as i64 - sent_ns.midpoint(back_ns) as i64));
-        let &(round_trip_ns, shown_ns) = self.pings.iter().min().expect("one was just added");
-        let error_ns = shown_ns - self.offset_ns;
         if !self.is_set() {
-            self.offset_ns = shown_ns;
-            return shown_ns;
+            self.offset_ns = self.likeliest_offset_ns();
+            return self.offset_ns;
         }
-        let step_ns = (error_ns / GAIN).clamp(-MOST_STEP_NS, MOST_STEP_NS);
-        self.worst.bound_ns = self.worst.bound_ns.max(round_trip_ns / 2 + error_ns.unsigned_abs());
+        let &(round_trip_ns, shown_ns) = self.pings.iter().min().expect("one was just added");
+        self.worst.bound_ns = self.worst.bound_ns.max(round_trip_ns / 2 + shown_ns.abs_diff(self.offset_ns));
+        let step_ns =
+            ((self.likeliest_offset_ns() - self.offset_ns) / GAIN).clamp(-MOST_STEP_NS, MOST_STEP_NS);
         self.worst.step_ns = self.worst.step_ns.max(step_ns.unsigned_abs());
         self.offset_ns += step_ns;
         self.offset_ns
+    }
+
+    /// From the quickest trip there and the quickest back. One ping seldom has both.
+    fn likeliest_offset_ns(&self) -> i64 {
+        let (mut least_ns, mut most_ns) = (i64::MIN, i64::MAX);
+        for &(round_trip_ns, shown_ns) in &self.pings {
+            least_ns = least_ns.max(shown_ns.saturating_sub_unsigned(round_trip_ns / 2));
+            most_ns = most_ns.min(shown_ns.saturating_add_unsigned(round_trip_ns / 2));
+        }
+        least_ns.midpoint(most_ns)
     }
 
     pub fn take_error(&mut self) -> ClockError {
