@@ -162,7 +162,7 @@ impl Sight {
 }
 
 /// What whoever made the faults declares, because a promise starts or ends with it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Note {
     /// The node's disk has been wiped, or put back to an old copy.

@@ -17,9 +17,9 @@ const TELLING_US: u64 = 500_000;
 
 pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, verdict: &mut Verdict) {
     let is_rerouted = |ticket: &Ticket| {
-        orders
-            .get(ticket)
-            .is_some_and(|fate| notes.has(Note::Rerouted(ticket.publisher), ..=fate.submitted_us))
+        notes
+            .first(Note::Rerouted(ticket.publisher))
+            .is_some_and(|since_us| orders.get(ticket).is_some_and(|fate| since_us <= fate.submitted_us))
     };
     let mut watches = BTreeMap::<u32, Watch>::new();
     for &Entry { at_us, ref fact } in record {

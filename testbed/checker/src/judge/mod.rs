@@ -8,6 +8,7 @@ mod readers;
 mod timing;
 
 use evencast_types::NodeId;
+use rustc_hash::FxHashMap;
 
 use crate::record::{Entry, Fact, Note};
 use crate::verdict::Verdict;
@@ -20,7 +21,7 @@ const REKEYING_US: u64 = 5_000_000;
 pub fn judge(record: &[Entry]) -> Verdict {
     let mut verdict = Verdict::default();
     let notes = Notes::gather(record);
-    for (_, note) in &notes.0 {
+    for (_, note) in notes.all() {
         verdict.tally.lost_disks += u64::from(matches!(note, Note::DiskLost(_)));
         verdict.tally.roster_changes += u64::from(matches!(note, Note::Removed(_) | Note::KeyChanged(_)));
     }
@@ -36,17 +37,26 @@ pub fn judge(record: &[Entry]) -> Verdict {
     verdict
 }
 
-struct Notes(Vec<(u64, Note)>);
+/// When each note was made.
+struct Notes(FxHashMap<Note, Vec<u64>>);
 
 impl Notes {
     fn gather(record: &[Entry]) -> Self {
-        let note =
-            |entry: &Entry| if let Fact::Note(note) = entry.fact { Some((entry.at_us, note)) } else { None };
-        Self(record.iter().filter_map(note).collect())
+        let mut notes = FxHashMap::<_, Vec<_>>::default();
+        for entry in record {
+            if let Fact::Note(note) = entry.fact {
+                notes.entry(note).or_default().push(entry.at_us);
+            }
+        }
+        Self(notes)
+    }
+
+    fn all(&self) -> impl Iterator<Item = (u64, Note)> {
+        self.0.iter().flat_map(|(&note, times_us)| times_us.iter().map(move |&at_us| (at_us, note)))
     }
 
     fn first(&self, wanted: Note) -> Option<u64> {
-        self.0.iter().find(|(_, note)| *note == wanted).map(|note| note.0)
+        self.0.get(&wanted).map(|times_us| times_us[0])
     }
 
     /// Whether the node's key was changing at some time in that span.
@@ -55,7 +65,7 @@ impl Notes {
     }
 
     fn has(&self, wanted: Note, during_us: impl std::ops::RangeBounds<u64>) -> bool {
-        self.0.iter().any(|(at_us, note)| *note == wanted && during_us.contains(at_us))
+        self.0.get(&wanted).is_some_and(|times_us| times_us.iter().any(|at_us| during_us.contains(at_us)))
     }
 }
 

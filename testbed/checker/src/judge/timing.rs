@@ -21,7 +21,7 @@ pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, readers: &Readers
     if notes.has(Note::Settled, ..) {
         check_last_health(readers, verdict);
     }
-    for &(returned_us, note) in &notes.0 {
+    for (returned_us, note) in notes.all() {
         let Note::Returned(node) = note else { continue };
         let streams = readers.by_number.values().flat_map(|reader| reader.streams.values());
         let behind = streams.flat_map(|stream| &stream.shown).filter(|shown| {
