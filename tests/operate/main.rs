@@ -1,6 +1,7 @@
 //! The `evencast` binary as an operator uses it.
 
 mod changes;
+mod checked;
 mod commands;
 mod hosts;
 mod keys;
