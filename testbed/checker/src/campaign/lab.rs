@@ -125,15 +125,17 @@ pub fn reroute(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
     play((lab, keeper), clients, cues.map(|(at_ms, what)| Cue { at_ms, what }).collect(), ROUND_MS, progress)
 }
 
-/// A trader and a subscriber at each node.
+/// A trader and a subscriber at each node. Those with posts get the most orders.
 fn everywhere(
     lab: &Lab,
     nodes: &[NodeId],
     Setup { rate_per_s, seed, interfaces, .. }: Setup,
 ) -> clients::Setup {
     let targets: Vec<_> = nodes.iter().map(|&node| lab.target(node)).collect();
+    let mut publishers = nodes.to_vec();
+    publishers.sort_by_key(|&node| lab.venue().posts.iter().all(|post| post.owner != node));
     clients::Setup {
-        publishers: targets.clone(),
+        publishers: publishers.into_iter().map(|node| lab.target(node)).collect(),
         subscribers: targets,
         interfaces,
         has_visitors: true,
