@@ -81,6 +81,15 @@ impl Verdict {
         self.broken.is_empty()
     }
 
+    /// Sums up two records.
+    pub fn add(&mut self, other: &Self) {
+        self.tally.add(&other.tally);
+        for (&promise, count) in &other.broken {
+            *self.broken.entry(promise).or_default() += count;
+        }
+        self.examples.extend_from_slice(&other.examples);
+    }
+
     pub(crate) fn blame(&mut self, promise: Promise, detail: fmt::Arguments) {
         let count = self.broken.entry(promise).or_default();
         *count += 1;

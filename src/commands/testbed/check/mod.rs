@@ -8,7 +8,7 @@ use anyhow::Context;
 use evencast_checker::campaign::clients::{self, Clients};
 use evencast_checker::campaign::{Interface, lab, virtual_time};
 use evencast_checker::record::{self, Entry};
-use evencast_checker::{Tally, judge};
+use evencast_checker::{Verdict, judge};
 use evencast_client::{Endpoint, Target};
 use evencast_config::ApiConfig;
 use evencast_lab::Entered;
@@ -52,7 +52,7 @@ pub enum Check {
         /// Have members join and leave, and rotate and revoke their keys
         #[arg(long, conflicts_with = "revival")]
         rosters: bool,
-        /// Save the record and the faults of each seed that breaks a promise
+        /// Save the verdict, and the record and the faults of each seed that breaks a promise
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
     },
@@ -103,7 +103,7 @@ pub enum Check {
         /// Orders a second, over the whole venue
         #[arg(long, default_value_t = 200, value_parser = rate())]
         rate: u32,
-        /// Save the record
+        /// Save the record and the verdict
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
     },
@@ -134,7 +134,7 @@ pub struct LabVenue {
     /// Give the busiest publishers posts in this many metros, which fail too
     #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=12))]
     posts: u8,
-    /// Save the record, and each daemon's memory in every second
+    /// Save the record, the verdict, and each daemon's memory in every second
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
 }
@@ -147,7 +147,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Self::Check(check) = self;
         let is_clean = match check {
-            Check::Record { file } => report(&record::read(&file)?, None)?,
+            Check::Record { file } => report(&record::read(&file)?, &[], None)?,
             Check::Sim { seeds, seed, nodes, rate, attack, gaps, revival, rosters, out } => {
                 let setup = virtual_time::Setup {
                     nodes: nodes.map(usize::from),
@@ -182,7 +182,7 @@ impl Command {
                     seed: 1,
                 })?;
                 std::thread::sleep(Duration::from_secs(seconds.into()));
-                report(&clients.finish()?, out)?
+                report(&clients.finish()?, &[], out)?
             }
         };
         println!("{}", if is_clean { "Every promise was kept." } else { "A promise was broken." });
@@ -198,23 +198,32 @@ fn make(out: &Option<PathBuf>) -> anyhow::Result<Option<&Path>> {
     Ok(out.as_deref())
 }
 
-fn report(record: &[Entry], out: Option<&Path>) -> anyhow::Result<bool> {
+/// `crashes` are the last words of daemons that stopped by themselves.
+fn save(verdict: &Verdict, crashes: &[String], out: &Path) -> anyhow::Result<()> {
+    let mut json = serde_json::to_value(verdict)?;
+    json["crashes"] = crashes.into();
+    Ok(std::fs::write(out.join("verdict.json"), json.to_string())?)
+}
+
+fn report(record: &[Entry], crashes: &[String], out: Option<&Path>) -> anyhow::Result<bool> {
+    let verdict = judge(record);
     if let Some(out) = out {
+        save(&verdict, crashes, out)?;
         record::write(&out.join("record.jsonl"), record)?;
     }
-    let verdict = judge(record);
+    crashes.iter().for_each(|crash| println!("CRASH: {crash}"));
     print!("{}{verdict}", verdict.tally);
     anyhow::ensure!(verdict.tally.deliveries > 0, "no order was delivered, so the record shows nothing");
-    Ok(verdict.is_clean())
+    Ok(verdict.is_clean() && crashes.is_empty())
 }
 
 fn simulate(first: u64, count: u64, setup: &virtual_time::Setup, out: Option<&Path>) -> anyhow::Result<bool> {
     let bar = ProgressBar::new(count);
     let verdicts = virtual_time::judge_seeds(first..first + count, setup, || bar.inc(1))?;
     bar.finish_and_clear();
-    let (mut tally, mut failed) = (Tally::default(), 0);
+    let (mut total, mut failed) = (Verdict::default(), 0);
     for (seed, verdict) in &verdicts {
-        tally.add(&verdict.tally);
+        total.add(verdict);
         if verdict.is_clean() {
             continue;
         }
@@ -227,7 +236,8 @@ fn simulate(first: u64, count: u64, setup: &virtual_time::Setup, out: Option<&Pa
             std::fs::write(out.join(format!("{seed}.faults")), lines)?;
         }
     }
-    print!("{failed} of {count} seeds broke a promise\n{tally}");
+    print!("{failed} of {count} seeds broke a promise\n{}", total.tally);
+    out.map(|out| save(&total, &[], out)).transpose()?;
     Ok(failed == 0)
 }
 
@@ -261,7 +271,6 @@ impl LabVenue {
             std::fs::write(out.join("memory.json"), serde_json::to_vec(&outcome.memory)?)?;
         }
         print!("{}", outcome.memory);
-        outcome.crashes.iter().for_each(|crash| println!("CRASH: {crash}"));
-        Ok(report(&outcome.record, out)? && outcome.crashes.is_empty())
+        report(&outcome.record, &outcome.crashes, out)
     }
 }

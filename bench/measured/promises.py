@@ -1,0 +1,47 @@
+"""What the checker finds in clients' records, under faults."""
+
+from .job import Job, Json
+from .table import Cell, Row, Table, whole
+
+
+def check(name: str, arguments: str, minutes: float) -> Job:
+    command = f"evencast check {arguments} --out $out"
+    return Job(f"check-{name}", command, 8, minutes, "verdict.json", real=not arguments.startswith("sim"))
+
+
+EVERYTHING = "--rosters --signers --posts 3 --retention-mib 1 --clients rust,python,websocket"
+
+RUNS = {
+    "30 minutes: signers, posts, three clients": check(
+        "long", f"lab --minutes 30 --nodes 10 --rate 300 {EVERYTHING}", 33
+    ),
+    "5,000 orders/s": check("busy", "lab --minutes 3 --rate 5000 --rosters --retention-mib 1", 5),
+    "30 s away": check("absence", "absence", 2),
+    "Shortened routes": check("reroute", "reroute", 2),
+    # By hand: $APIS names the nodes, whose machines lose power meanwhile.
+    "Power cuts": check("power", "venue $APIS --credential-file $CREDENTIAL --seconds 240 --rate 1000", 5),
+    "2,000 seeds": check("seeds", "sim --seeds 2000 --rosters", 4),
+    "300 seeds, wrapped logs": check("gaps", "sim --seeds 300 --rosters --gaps", 3),
+}
+
+JOBS = list(RUNS.values())
+
+
+def breaches(verdict: Json) -> float:
+    return float(sum(verdict["broken"].values()) + len(verdict["crashes"]))
+
+
+def row(label: str, job: Job) -> Row:
+    counts = [Cell(job.name, f"tally.{it}", whole) for it in ("orders", "confirmed", "lost_disks")]
+    return [label, *counts, Cell(job.name, breaches, whole, 0)]
+
+
+TABLES = [
+    Table(
+        "Promises under faults",
+        "check-*",
+        "Seeds are **simulated**. Nodes refuse orders during most faults.",
+        ["Run", "Orders", "Confirmed", "Lost disks", "[Breaches](guarantees.md)"],
+        [row(label, job) for label, job in RUNS.items()],
+    )
+]
