@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use evencast_api::{Link, client_health};
 use evencast_distance::{Probe, Readiness};
-use evencast_proto::{Core, Health, MAX_DATAGRAM_BYTES, Mark, Output, Production};
+use evencast_proto::{Core, Health, INTAKE_DATAGRAMS, Intake, MAX_DATAGRAM_BYTES, Mark, Output, Production};
 use evencast_store::Log;
 use evencast_sys::host::{Alarm, Inbox, clock};
 use evencast_types::{Instant, NodeId, Now, WallTime};
+use smallvec::SmallVec;
 
 use crate::checkers::Checkers;
 use crate::dispatch::Dispatch;
@@ -26,12 +27,17 @@ use crate::shared::Shared;
 use crate::status::SocketCounters;
 
 const DATAGRAMS_PER_TURN: usize = 64;
+/// Behind a backlog the socket is still emptied, to find the shards that others wait for.
+const READS_PER_TURN: usize = 4;
 /// Each hand-over costs a write to every subscriber, but the first of these waits for the last one's check.
 /// A larger backlog is handed over in two halves, which clears it sooner.
 const DATAGRAMS_PER_HAND_OVER: usize = 16;
 const SAVE_PERIOD: Duration = Duration::from_secs(20);
 /// How long a stopping node waits for the orders that it has taken to be confirmed.
 const LONGEST_DRAIN: Duration = Duration::from_secs(2);
+
+/// Datagrams, each with its time of arrival.
+type Turn<'a> = SmallVec<[(Now, &'a mut [u8]); 8]>;
 
 pub struct Pieces {
     pub me: NodeId,
@@ -48,6 +54,7 @@ pub struct Pieces {
 pub struct Driver {
     pieces: Pieces,
     inbox: Inbox,
+    intake: Intake,
     outbox: Outbox,
     waiting_probes: Vec<Probe>,
     reporter: Reporter,
@@ -72,6 +79,25 @@ pub fn read_clocks(wall_step_ns: &Option<Arc<AtomicI64>>) -> Now {
     stepped(clock::now(), wall_step_ns)
 }
 
+impl Pieces {
+    fn handle_turn(&mut self, turn: Turn<'_>, overload: &mut Overload) {
+        let Self { core, wall_step_ns, checkers, link, .. } = self;
+        let (count, Some(oldest)) = (turn.len(), turn.iter().map(|(arrived, _)| arrived.mono).min()) else {
+            return;
+        };
+        overload.note_wait(clock::mono() - oldest);
+        let signatures = turn.iter().map(|(arrived, bytes)| core.peek_signature(arrived.mono, bytes));
+        let round = checkers.share(count, signatures);
+        for (place, (arrived, bytes)) in turn.into_iter().enumerate() {
+            let proven = round.as_ref().and_then(|round| round.proof(place));
+            core.handle_proven_datagram(stepped(arrived, wall_step_ns), bytes, proven);
+            if (place + 1) % DATAGRAMS_PER_HAND_OVER.max(count.div_ceil(2)) == 0 || place + 1 == count {
+                link.flush();
+            }
+        }
+    }
+}
+
 impl Driver {
     pub fn new(mut pieces: Pieces) -> Self {
         pieces.link.set_roster(pieces.core.roster());
@@ -80,6 +106,7 @@ impl Driver {
         Self {
             // One byte more than a datagram may have, so that the core sees an oversized one as such.
             inbox: Inbox::new(DATAGRAMS_PER_TURN, MAX_DATAGRAM_BYTES + 1),
+            intake: Intake::default(),
             outbox: Outbox::new(),
             waiting_probes: Vec::new(),
             reporter: Reporter::new(now),
@@ -107,7 +134,7 @@ impl Driver {
             let is_stopping = shared.is_stopping.load(Ordering::Acquire);
 
             // What has come is read before any timer fires: after a stall, a copy that seems lost is here.
-            if has_datagrams {
+            if has_datagrams || !self.intake.is_empty() {
                 self.receive_datagrams();
             }
             if has_icmp {
@@ -124,7 +151,7 @@ impl Driver {
             self.report(now.mono);
             self.pieces.link.flush();
             self.send_untimed();
-            has_more |= !self.outbox.is_empty();
+            has_more |= !self.outbox.is_empty() || !self.intake.is_empty();
             if now.mono >= self.next_save {
                 self.save_estimates(now.mono);
             }
@@ -144,23 +171,29 @@ impl Driver {
     }
 
     fn receive_datagrams(&mut self) {
-        let Pieces { core, shared, wall_step_ns, checkers, link, .. } = &mut self.pieces;
-        let Ok(count) = shared.wire.socket.receive(&mut self.inbox) else {
-            return self.counters.receive_errors += 1;
-        };
-        if let Some(first) = self.inbox.iter_mut().next() {
-            self.overload.note_wait(clock::mono() - first.arrived.mono);
+        self.read_socket();
+        if self.intake.is_empty() && !self.inbox.is_full() {
+            let turn = self.inbox.iter_mut().map(|it| (it.arrived, it.bytes)).collect();
+            return self.pieces.handle_turn(turn, &mut self.overload);
         }
-        let signatures = self.inbox.iter_mut().map(|it| core.peek_signature(it.arrived.mono, it.bytes));
-        let round = checkers.share(count, signatures);
-        for (place, datagram) in self.inbox.iter_mut().enumerate() {
-            let proven = round.as_ref().and_then(|round| round.proof(place));
+        for read in 1..=READS_PER_TURN {
+            self.inbox.iter_mut().for_each(|it| self.intake.push(it.arrived, it.bytes));
+            if read == READS_PER_TURN || !self.inbox.is_full() || self.intake.len() >= INTAKE_DATAGRAMS {
+                break;
+            }
+            self.read_socket();
+        }
+        let mut taken: Vec<_> = std::iter::from_fn(|| self.intake.pop()).take(DATAGRAMS_PER_TURN).collect();
+        let turn = taken.iter_mut().map(|(arrived, bytes)| (*arrived, &mut bytes[..])).collect();
+        self.pieces.handle_turn(turn, &mut self.overload);
+    }
+
+    fn read_socket(&mut self) {
+        let outcome = self.pieces.shared.wire.socket.receive(&mut self.inbox);
+        self.counters.receive_errors += u64::from(outcome.is_err());
+        for datagram in self.inbox.iter_mut() {
             self.counters.datagrams_received += 1;
             self.counters.bytes_received += datagram.bytes.len() as u64;
-            core.handle_proven_datagram(stepped(datagram.arrived, wall_step_ns), datagram.bytes, proven);
-            if (place + 1) % DATAGRAMS_PER_HAND_OVER.max(count.div_ceil(2)) == 0 || place + 1 == count {
-                link.flush();
-            }
         }
     }
 

@@ -23,7 +23,7 @@ mod status;
 mod stream;
 
 pub use crypto::{Production, SecretKey, Suite};
-pub use engine::{Core, Output, Proven, Setup, Unchecked};
+pub use engine::{Core, INTAKE_DATAGRAMS, Intake, Output, Proven, Setup, Unchecked};
 #[cfg(feature = "testbed")]
 pub use hooks::conduct::Conduct;
 #[cfg(feature = "testbed")]

@@ -1,7 +1,7 @@
 //! What a node's host charges it: CPU, link, disk and stalls.
 
 use evencast_netmodel::mix;
-use evencast_proto::WireCosts;
+use evencast_proto::{INTAKE_DATAGRAMS, WireCosts};
 use serde::Serialize;
 
 /// Every thread loses its core for `lasts_ns`, once at a random point in each `every_ns`.
@@ -31,7 +31,7 @@ pub struct Costs {
     pub plan_copy_ns: u32,
     /// Whether planning has a thread of its own.
     pub plans_apart: bool,
-    /// What the socket's buffer holds while the core's thread is behind.
+    /// How many datagrams can wait while the core's thread is behind.
     pub socket_datagrams: usize,
     /// A handshake message's share of agreeing a pair's key.
     pub hello_ns: u32,
@@ -60,7 +60,7 @@ impl Costs {
             check_threads: 1 + (threads / 2).min(3),
             plan_copy_ns: 140,
             plans_apart: nodes >= 500,
-            socket_datagrams: 3600,
+            socket_datagrams: INTAKE_DATAGRAMS,
             sync_ns: (300_000, 1_800_000),
             // Fitted to the lateness of 500,000 sleeps that ended in a spin, with the worst stall ever seen.
             stalls: vec![

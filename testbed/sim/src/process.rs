@@ -6,7 +6,7 @@ use evencast_netmodel::mix;
 use evencast_proto::crypto::Suite;
 use evencast_proto::store::Mark;
 use evencast_proto::wire::MAX_DATAGRAM_BYTES;
-use evencast_proto::{Core, Output};
+use evencast_proto::{Core, Intake, Output};
 
 use crate::disk::Disk;
 use crate::machine::Machine;
@@ -22,7 +22,7 @@ pub(crate) struct Process<S: Suite> {
     /// Syncs under way, and when each is done.
     syncs: VecDeque<(u64, Mark)>,
     /// Datagrams that wait for the core's thread, and when each arrived.
-    socket: VecDeque<(u64, Box<[u8]>)>,
+    socket: Intake<u64>,
     /// When the latest to be read arrived.
     heard_ns: u64,
     timeout_ns: u64,
@@ -38,7 +38,7 @@ impl<S: Suite> Process<S> {
             core,
             sender,
             syncs: VecDeque::new(),
-            socket: VecDeque::new(),
+            socket: Intake::default(),
             heard_ns: 0,
             timeout_ns: machine.now_ns,
             wake_ns: machine.now_ns,
@@ -76,7 +76,7 @@ impl<S: Suite> Process<S> {
             return self.drain(machine, machine.now_ns, step);
         }
         if self.timeout_ns.min(self.sync_ns()) > self.wake_ns
-            && let Some((arrived_ns, mut datagram)) = self.socket.pop_front()
+            && let Some((arrived_ns, mut datagram)) = self.socket.pop()
         {
             return self.read(machine, arrived_ns, &mut datagram, step);
         }
@@ -102,7 +102,7 @@ impl<S: Suite> Process<S> {
         if self.socket.is_empty() && machine.has_room_ns() <= machine.now_ns {
             self.read(machine, arrived_ns, datagram, step);
         } else if self.socket.len() < step.world.costs.socket_datagrams {
-            self.socket.push_back((arrived_ns, (&*datagram).into()));
+            self.socket.push(arrived_ns, datagram);
             self.schedule(machine);
         } else {
             machine.usage.overflowed += 1;

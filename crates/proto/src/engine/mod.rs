@@ -6,6 +6,7 @@ mod chains;
 #[cfg(feature = "testbed")]
 mod conducted;
 mod echo;
+mod intake;
 mod meter;
 mod planning;
 mod posts;
@@ -15,6 +16,7 @@ mod rosters;
 mod standing;
 
 pub use ahead::{Proven, Unchecked};
+pub use intake::{INTAKE_DATAGRAMS, Intake};
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;

@@ -3,6 +3,7 @@
 use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
+use super::intake::passes_others;
 use crate::admission::{Account, Asker, cost};
 use crate::context::Guest;
 use crate::crypto::Suite;
@@ -20,7 +21,9 @@ use crate::wire::{BodyKey, Datagram, Frame, Head, Shard};
 impl<S: Suite, L: Store> Core<S, L> {
     /// Opens `datagram` in place. `arrived` is the kernel's timestamp.
     pub fn handle_datagram(&mut self, arrived: Now, datagram: &mut [u8]) {
-        self.backlog.handle_datagram(arrived.mono);
+        if !passes_others(datagram) {
+            self.backlog.handle_datagram(arrived.mono);
+        }
         if let Some(post) = PostNumber::unmark(datagram) {
             return self.handle_post_datagram(arrived, post, datagram);
         }

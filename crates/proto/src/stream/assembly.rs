@@ -20,7 +20,8 @@ const PART_BYTES: usize = 48;
 const OPENING_BYTES: usize = 2048;
 /// Long enough for a repeated fetch to fill in lost pieces.
 const PIECES_LIFE: Duration = Duration::from_secs(2);
-const BODY_LIFE: Duration = Duration::from_millis(100);
+/// A key may wait this long in the intake, behind shards that came after it.
+const BODY_LIFE: Duration = Duration::from_millis(400);
 
 /// Holds things for a short while. When it is full the oldest go, so a flood cannot keep new ones out.
 /// Peers choose the keys, hence the standard hasher; nothing depends on its order.
