@@ -105,6 +105,11 @@ pub trait Estimator: Send {
         false
     }
 
+    /// Whether `one_way` is still held low, since `peer`'s anchor may have quicker ECMP branches.
+    fn is_rough(&self, peer: NodeId) -> bool {
+        self.verdict(peer).cause == Some(crate::Cause::Waiting)
+    }
+
     /// At a post: its whole budget, in probes a second at any one router.
     fn borrow(&mut self, _now: Instant, _probes_per_s: f64) {}
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use evencast_distance::Estimator;
 use evencast_types::{NodeId, WallTime};
 use serde::{Deserialize, Serialize};
 
@@ -75,6 +76,15 @@ pub(crate) struct Leg {
     pub us: u32,
     /// The way back passes more routers than the way there.
     pub is_lopsided: bool,
+    /// It is held low until more probes have been answered.
+    pub is_rough: bool,
+}
+
+impl Leg {
+    pub fn of(estimator: &dyn Estimator, peer: NodeId) -> Figure {
+        let us = micros(estimator.one_way(peer)?);
+        Some(Self { us, is_lopsided: estimator.is_lopsided(peer), is_rough: estimator.is_rough(peer) })
+    }
 }
 
 /// None while the post has no estimate.

@@ -34,6 +34,8 @@ const CALL_BURST: Duration = Duration::from_millis(20);
 const IDLE_TIMING: Duration = Duration::from_secs(30);
 const MOST_ROSTER_NOTES: usize = 256;
 const FIGURE_STEP_US: u32 = 100;
+/// A figure that has not moved is looked at this seldom, for what else may have changed.
+const PULSES_PER_LOOK: usize = 10;
 const FIRST_KNOCK_RETRY: Duration = Duration::from_millis(100);
 const MOST_KNOCK_DOUBLINGS: u32 = 5;
 const MOVED_AFTER: Duration = Duration::from_millis(1);
@@ -73,6 +75,7 @@ pub(super) struct Service<S: Suite> {
     unloading: Unloading<S>,
     unbooked: VecDeque<(Batch, WallTime)>,
     pulse_at: Instant,
+    pulses: usize,
 }
 
 fn pairs<S: Suite>(secret: &SecretKey, context: &Context) -> Vec<Pair> {
@@ -111,6 +114,7 @@ impl<S: Suite> Service<S> {
             unloading: Unloading::new(),
             unbooked: VecDeque::new(),
             pulse_at: Instant::NEVER,
+            pulses: 0,
         }
     }
 
@@ -288,15 +292,17 @@ impl<S: Suite> Service<S> {
             lead_us: micros(self.planner.lead(Route::Relayed)),
             clock,
         });
+        self.pulses += 1;
         for &peer in self.timed.keys() {
-            let leg = |delay| Leg { us: micros(delay), is_lopsided: self.estimator.is_lopsided(peer) };
-            let (told, figure) =
-                (link.table.get(peer).copied().flatten(), self.estimator.one_way(peer).map(leg));
-            let is_stale = |(told, leg): (Leg, Leg)| {
-                told.us.abs_diff(leg.us) >= FIGURE_STEP_US || told.is_lopsided != leg.is_lopsided
+            let told = link.table.get(peer).copied().flatten();
+            let held_us = told.map(|told| told.us);
+            let has_moved = match (held_us, self.estimator.one_way(peer).map(micros)) {
+                (Some(held_us), Some(us)) => held_us.abs_diff(us) >= FIGURE_STEP_US,
+                (held_us, us) => held_us != us,
             };
-            if told.zip(figure).is_none_or(is_stale) {
-                link.table.set(peer, figure);
+            if has_moved || (peer.index() + self.pulses).is_multiple_of(PULSES_PER_LOOK) {
+                let steady = |leg: Leg| Leg { us: held_us.filter(|_| !has_moved).unwrap_or(leg.us), ..leg };
+                link.table.set(peer, Leg::of(self.estimator.as_ref(), peer).map(steady));
             }
         }
         link.flush(now.mono);

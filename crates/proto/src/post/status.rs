@@ -8,6 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use super::clock::ClockState;
 
+/// One peer in this many is a few, as when members join.
+const FEW_PARTS: usize = 50;
+
+pub(super) fn is_many(count: usize, peers: usize) -> bool {
+    count * FEW_PARTS > peers
+}
+
 /// Whether a post may serve, and if not why.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -84,14 +91,18 @@ pub struct FleetStatus {
     pub late_as_unreached: usize,
     /// Peers that are late because the way back from them is longer than the way there.
     pub late_as_lopsided: usize,
+    /// Peers that may be a little late, because their post has not finished timing them.
+    pub late_as_rough: usize,
     /// Where another post would help most, the best first.
     pub gaps: Vec<Gap>,
 }
 
 impl FleetStatus {
-    /// Every post is fit, and no peer is late for want of one that may be nearer.
+    /// Every post is fit and has timed its peers, and no peer is late for want of one that may be nearer.
     pub fn is_settled(&self) -> bool {
+        let peers = self.own_peers + self.posts.iter().map(|post| post.peers).sum::<usize>();
         self.late_for_a_fault == 0
+            && !is_many(self.late_as_rough, peers)
             && self.posts.iter().all(|post| post.standing == Standing::Fit && !post.joining)
     }
 }

@@ -132,6 +132,19 @@ fn a_peer_that_hides_from_its_nearest_post_is_late() {
 }
 
 #[test]
+fn an_owner_is_degraded_until_its_posts_have_timed_their_peers_in_full() {
+    let mut line = fleet(&BOTH);
+    for is_rough in [true, false] {
+        line.is_rough = is_rough;
+        line.start_post(FAR_POST);
+        line.run(ms(4000));
+        let (fleet, fairness) = (line.nodes[OWNER].fleet(), line.nodes[OWNER].health().fairness);
+        assert_eq!(fleet.late_as_rough, if is_rough { FAR_PEERS.len() } else { 0 });
+        assert_eq!((fleet.is_settled(), fairness == Readiness::Fair), (!is_rough, !is_rough));
+    }
+}
+
+#[test]
 fn a_post_that_is_down_from_the_start_is_not_ruled_out() {
     let mut line = Line::new(plan(&BOTH), true);
     line.passes = Box::new(|from, _, _| from != FAR_POST);

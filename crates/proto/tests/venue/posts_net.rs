@@ -37,6 +37,7 @@ struct Halves {
     me: usize,
     timed: BTreeSet<NodeId>,
     hidden: Option<NodeId>,
+    is_rough: bool,
     revision: u64,
 }
 
@@ -64,6 +65,9 @@ impl Estimator for Halves {
     fn verdict(&self, _: NodeId) -> Verdict {
         Verdict::default()
     }
+    fn is_rough(&self, _: NodeId) -> bool {
+        self.is_rough
+    }
     fn follow(&mut self, _: Instant, peer: NodeId, lead: Option<&[u8]>) {
         self.revision +=
             u64::from(if lead.is_some() { self.timed.insert(peer) } else { self.timed.remove(&peer) });
@@ -83,6 +87,8 @@ pub struct Line {
     pub clock_steps: BTreeMap<usize, Duration>,
     /// The far post gets no answer from this peer's anchor.
     pub hidden: Option<usize>,
+    /// The far post cannot rule out a quicker branch to any peer.
+    pub is_rough: bool,
     pub passes: Filter,
     roster: Arc<Roster>,
     rng: ChaCha8Rng,
@@ -123,6 +129,7 @@ impl Line {
             paused: None,
             clock_steps: BTreeMap::new(),
             hidden: None,
+            is_rough: false,
             passes: Box::new(|_, _, _| true),
             roster: Arc::new(roster.unwrap()),
             rng: ChaCha8Rng::seed_from_u64(1),
@@ -151,7 +158,8 @@ impl Line {
 
     fn estimator(&self, me: usize) -> Box<dyn Estimator> {
         let hidden = self.hidden.filter(|_| me == FAR_POST).map(id);
-        Box::new(Halves { me, timed: BTreeSet::new(), hidden, revision: 0 })
+        let is_rough = self.is_rough && me == FAR_POST;
+        Box::new(Halves { me, timed: BTreeSet::new(), hidden, is_rough, revision: 0 })
     }
 
     /// On an empty disk.

@@ -19,7 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use self::outpost::Outpost;
-use self::search::TIMERS;
+use self::search::timers;
 use self::seat::Seat;
 use super::clock::ClockWatch;
 use super::handshake::{Pair, is_handshake};
@@ -97,9 +97,11 @@ pub(crate) struct Fleet<S: Suite> {
     /// How far the lap of all peers has come.
     lap: usize,
     /// How many peers are late, by [`seat::Lateness`].
-    late: [usize; 4],
-    /// More than a few peers have yet to be tried by every post, or timed again by one that restarted.
+    late: [usize; 5],
+    /// More than a few peers have yet to be tried by every post.
     is_searching: bool,
+    /// More than a few have yet to be timed in full by their nearest.
+    is_sounding: bool,
     is_dense: bool,
     probes_per_s: f64,
     geometry: Geometry,
@@ -125,8 +127,9 @@ impl<S: Suite> Fleet<S> {
             seats: Vec::new(),
             stirred: BTreeSet::new(),
             lap: 0,
-            late: [0; 4],
+            late: [0; 5],
             is_searching: false,
+            is_sounding: false,
             is_dense: false,
             probes_per_s: 0.0,
             geometry: Geometry::default(),
@@ -290,8 +293,8 @@ impl<S: Suite> Fleet<S> {
         if is_beat {
             self.beat_at = now.mono + BEAT - TICK / 2;
             let share = if self.posts.is_empty() { 0.0 } else { LENT_SHARE };
-            self.probes_per_s =
-                estimator.lend(share, self.is_searching) / TIMERS.min(self.posts.len().max(1)) as f64;
+            let timers = timers(self.is_searching).min(self.posts.len().max(1));
+            self.probes_per_s = estimator.lend(share, self.is_searching || self.is_sounding) / timers as f64;
         }
         self.beats += usize::from(is_beat);
         for place in 0..self.posts.len() {

@@ -6,17 +6,16 @@ use std::time::Duration;
 use evencast_distance::Estimator;
 use evencast_types::{Instant, NodeId};
 
-use super::search::Keepers;
+use super::search::{Keepers, Search};
 use super::seat::{Placing, Seat, Terms};
 use super::{Fleet, TICK};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::post::Standing;
 use crate::post::message::{Duty, Leg, Serve, micros};
+use crate::post::status::is_many;
 
 const LAP: Duration = Duration::from_secs(1);
-/// One peer in this many is a few, as when members join.
-const FEW_PARTS: usize = 50;
 /// A fleet becomes dense above the second share of peers with a host near them, and stays so above the
 /// first. Colluders are too few to span the two.
 const DENSE_PERCENT: (usize, usize) = (64, 80);
@@ -35,8 +34,11 @@ impl<S: Suite> Fleet<S> {
         if self.lap != 0 {
             return;
         }
-        let searching = self.seats.iter().filter(|seat| seat.search.is_under_way()).count();
-        self.is_searching = searching * FEW_PARTS > self.seats.len();
+        let holds_for_many = |test: fn(&Search) -> bool| {
+            is_many(self.seats.iter().filter(|seat| test(&seat.search)).count(), self.seats.len())
+        };
+        (self.is_searching, self.is_sounding) =
+            (holds_for_many(Search::is_under_way), holds_for_many(Search::is_sounding));
         let placed = || self.seats.iter().filter(|seat| seat.own_us.is_some());
         let least_percent = if self.is_dense { DENSE_PERCENT.0 } else { DENSE_PERCENT.1 };
         self.is_dense = self.posts.iter().any(|post| !post.is_joining)
@@ -69,6 +71,7 @@ impl<S: Suite> Fleet<S> {
             roster: &roster,
             plan: &plan,
             is_dense: self.is_dense,
+            is_searching: self.is_searching,
             posts: &prospects,
             geometry: &geometry,
             patience: patience + PATIENCE.1,
@@ -104,9 +107,12 @@ impl<S: Suite> Fleet<S> {
             .zip(context.peers[peer.index()].rtt())
             .is_some_and(|(us, rtt)| micros(rtt / 2) > 2 * us + SHORTFALL_US);
         match own_us {
-            Some(us) => {
-                seat.place(terms, peer, Leg { us, is_lopsided: estimator.is_lopsided(peer) }, &mut self.rng)
-            }
+            Some(us) => seat.place(
+                terms,
+                peer,
+                Leg { us, is_lopsided: estimator.is_lopsided(peer), is_rough: false },
+                &mut self.rng,
+            ),
             None if terms.posts.iter().any(|post| !post.is_joining) => {
                 seat.place_beside(terms, neighbours, &mut self.rng)
             }

@@ -4,20 +4,18 @@
 //! that has fallen silent, or that gets no answer, is never ruled out by that. So a peer can gain
 //! nothing by hiding from one.
 
-use std::time::Duration;
-
 use evencast_types::Instant;
 use smallvec::SmallVec;
 
+use super::seat::Terms;
 use crate::post::PostNumber;
-use crate::post::message::Figure;
+use crate::post::message::{Figure, Leg};
 use crate::post::siblings::Geometry;
 
 /// The nearest post, and one to stand by.
 const KEEPERS: usize = 2;
+/// While many peers are still to be placed. After that one will do, and those that serve have the budget.
 const SCOUTS: usize = 3;
-/// So many posts share the budget at a peer's anchor.
-pub(super) const TIMERS: usize = KEEPERS + SCOUTS;
 /// After so many, a post is taken to be unable to time the peer, and tries at its leisure.
 const EAGER_TRIES: u8 = 3;
 /// So many posts' timings place a peer.
@@ -28,6 +26,11 @@ const WIDEST_MISS_US: u32 = 15_000;
 pub(super) const METRO_US: u32 = 1500;
 /// A post keeps its place until another is nearer by this much.
 const LOYALTY_US: u32 = 300;
+
+/// So many posts share the budget at a peer's anchor.
+pub(super) fn timers(is_searching: bool) -> usize {
+    KEEPERS + if is_searching { SCOUTS } else { 1 }
+}
 
 pub(super) type Keepers = SmallVec<[PostNumber; KEEPERS]>;
 
@@ -48,6 +51,7 @@ struct Sighting {
     /// The post has that figure now.
     is_current: bool,
     is_lopsided: bool,
+    is_rough: bool,
     tries: u8,
 }
 
@@ -86,9 +90,15 @@ impl Search {
     pub fn set_figure(&mut self, post: PostNumber, figure: Figure) {
         let sighting = self.sighting_mut(post);
         sighting.is_current = figure.is_some();
-        figure
-            .into_iter()
-            .for_each(|leg| (sighting.last_us, sighting.is_lopsided) = (Some(leg.us), leg.is_lopsided));
+        if let Some(Leg { us, is_lopsided, is_rough }) = figure {
+            *sighting = Sighting { last_us: Some(us), is_lopsided, is_rough, ..*sighting };
+        }
+    }
+
+    /// Whether the post credits the peer less than it will.
+    pub fn is_rough(&self, post: PostNumber) -> bool {
+        let Sighting { is_current, is_rough, .. } = self.sighting(post);
+        is_rough || !is_current
     }
 
     pub fn is_lopsided(&self, post: PostNumber) -> bool {
@@ -115,7 +125,10 @@ impl Search {
 
     pub fn is_under_way(&self) -> bool {
         self.scouts.iter().any(|(post, _)| self.sighting(*post).tries <= EAGER_TRIES)
-            || self.keepers.iter().any(|&post| !self.sighting(post).is_current)
+    }
+
+    pub fn is_sounding(&self) -> bool {
+        self.keepers.iter().any(|&post| self.is_rough(post))
     }
 
     /// Whether `post` has yet to try the peer, though it may be nearer than `served_us`.
@@ -136,15 +149,9 @@ impl Search {
         bearings
     }
 
-    /// `own_us` is the owner's own figure if that can place the peer, and `patience` how long a scout may take.
-    pub fn advance(
-        &mut self,
-        now: Instant,
-        posts: &[Prospect],
-        geometry: &Geometry,
-        own_us: Option<u32>,
-        patience: Duration,
-    ) -> Found {
+    /// `own_us` is the owner's own figure, if that can place the peer.
+    pub fn advance(&mut self, terms: &Terms<'_>, own_us: Option<u32>) -> Found {
+        let Terms { posts, geometry, .. } = *terms;
         let loyalty_us = |post: PostNumber| match self.keepers.iter().position(|&keeper| keeper == post) {
             Some(place) => LOYALTY_US * place as u32 / 2,
             None => LOYALTY_US,
@@ -167,7 +174,7 @@ impl Search {
         let worth_trying = guesses
             .iter()
             .filter(|(us, post)| post.is_linked && *us <= best_us.saturating_add(WIDEST_MISS_US));
-        self.send_scouts(now, worth_trying.map(|(us, post)| (*us, post.number)), patience);
+        self.send_scouts(terms, worth_trying.map(|(us, post)| (*us, post.number)));
 
         let seen = posts.iter().filter_map(|post| Some((self.sighting(post.number).last_us?, post)));
         let counted = seen.chain(guesses.iter().copied()).filter(|(_, post)| !post.is_joining);
@@ -177,13 +184,14 @@ impl Search {
     /// `candidates` come with their guesses.
     fn send_scouts(
         &mut self,
-        now: Instant,
+        terms: &Terms<'_>,
         candidates: impl Iterator<Item = (u32, PostNumber)> + Clone,
-        patience: Duration,
     ) {
+        let (&Terms { now, patience, .. }, scouts) = (terms, timers(terms.is_searching) - KEEPERS);
         self.scouts
             .retain(|(post, until)| now < *until && candidates.clone().any(|(_, other)| other == *post));
-        while self.scouts.len() < SCOUTS {
+        self.scouts.truncate(scouts);
+        while self.scouts.len() < scouts {
             let idle =
                 candidates.clone().filter(|(_, post)| self.scouts.iter().all(|(scout, _)| scout != post));
             // A likely post that is slow, as one with many peers is, must not wait behind all the others.

@@ -34,6 +34,7 @@ pub(super) enum Lateness {
     Unlisted,
     Unreached,
     Lopsided,
+    Rough,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,7 +57,9 @@ pub(super) struct Terms<'a> {
     pub plan: &'a FleetPlan,
     pub posts: &'a [Prospect],
     pub geometry: &'a Geometry,
+    /// How long a scout may take.
     pub patience: Duration,
+    pub is_searching: bool,
     /// Most peers have a post near them, so a long leg is likely to be a neighbour's detour.
     pub is_dense: bool,
 }
@@ -87,8 +90,7 @@ impl Seat {
     /// Serves a peer whose distance the posts can time.
     pub fn place(&mut self, terms: &Terms<'_>, peer: NodeId, own: Leg, rng: &mut impl Rng) -> Placing {
         let own_us = own.us;
-        let Found { mut ready, nearest_us } =
-            self.search.advance(terms.now, terms.posts, terms.geometry, self.bearing_us(), terms.patience);
+        let Found { mut ready, nearest_us } = self.search.advance(terms, self.bearing_us());
         let own_rank_us = own_us.saturating_add(OWNER_HANDICAP_US);
         // A peer can feign a shortfall, so a post that takes it over for that is still a stand-in.
         let farthest_us = own_rank_us.max(if self.falls_short { NEAR_US } else { 0 });
@@ -115,7 +117,8 @@ impl Seat {
         let lateness = match is_short(safe_us) {
             true if is_stand_in => Some(if is_unreached { Lateness::Unreached } else { Lateness::Fault }),
             true if is_in_doubt => Some(Lateness::Lopsided),
-            _ => is_short(listed_us).then_some(Lateness::Unlisted),
+            _ if is_short(listed_us) => Some(Lateness::Unlisted),
+            _ => server.filter(|&post| self.search.is_rough(post)).map(|_| Lateness::Rough),
         };
         let is_near = nearest_us.min(own_us) <= NEAR_US.saturating_add(last_link_us);
         Placing { server, most_credit_us, leg_us, is_near, is_stand_in, lateness }

@@ -12,6 +12,7 @@ use super::seat::Lateness;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::post::message::micros;
+use crate::post::status::is_many;
 use crate::post::{FleetStatus, Gap, PostStatus};
 
 /// Colluders can make themselves late, so a fleet is degraded for that only past one peer in this many.
@@ -21,6 +22,7 @@ const GAPS: usize = 5;
 impl<S: Suite> Fleet<S> {
     pub fn is_degraded(&self, context: &Context) -> bool {
         self.late[Lateness::Fault as usize] > 0
+            || is_many(self.late[Lateness::Rough as usize], context.peer_count())
             || self.late.iter().sum::<usize>() * DIM_PARTS > context.peer_count()
     }
 
@@ -64,6 +66,7 @@ impl<S: Suite> Fleet<S> {
             late_as_unlisted: self.late[Lateness::Unlisted as usize],
             late_as_unreached: self.late[Lateness::Unreached as usize],
             late_as_lopsided: self.late[Lateness::Lopsided as usize],
+            late_as_rough: self.late[Lateness::Rough as usize],
             gaps: gaps(context, context.roster.ids().iter().map(|&peer| (peer, leg_us(peer)))),
         }
     }
