@@ -7,7 +7,7 @@ use std::ops::ControlFlow;
 use arbitrary::Arbitrary;
 use evencast_proto::Store;
 use evencast_store::{Log, Options};
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/store/fixtures/version-1");
 
@@ -70,13 +70,13 @@ libfuzzer_sys::fuzz_target!(|damage: Damage| {
     let Ok(log) = Log::open(options, |_| ()) else { return };
     for (publisher, _) in log.reader().tail().0 {
         let mut reached = None;
-        log.read(publisher, 0, &mut |batch| {
+        log.read(publisher, Sequence::ZERO, &mut |batch| {
             assert!(reached.is_none_or(|end| end == batch.header().previous.end));
             reached = Some(batch.header().end());
             ControlFlow::Continue(())
         });
     }
-    let mut tail = log.reader().replay(|_| 0);
+    let mut tail = log.reader().replay(|_| Sequence::ZERO);
     // A checkpoint that claims a far position retires every segment, and the replay lapses.
     while !tail.is_caught_up() {
         if tail.read(&mut Vec::new()).is_err() {

@@ -18,7 +18,7 @@ use evencast_proto::fork::Fork;
 use evencast_proto::keys::HelloKey;
 use evencast_proto::wire::hello::{Hello, KeyHint, Step};
 use evencast_proto::wire::{Frame, MAX_FRAMES_BYTES, Piece};
-use evencast_types::{OrderId, WallTime};
+use evencast_types::{OrderId, Sequence, WallTime};
 use net::{Net, id, key, ms};
 
 const HONEST: usize = 4;
@@ -78,7 +78,8 @@ impl Liar {
             }
             Move::Batch { back, jump, orders, instant, how } => {
                 let before = signed.iter().rev().nth(back.into()).map(Receipt::place);
-                let previous = before.unwrap_or(Place { end: (back / 2).into(), hash: [back % 2; 32] });
+                let previous =
+                    before.unwrap_or(Place { end: Sequence((back / 2).into()), hash: [back % 2; 32] });
                 let mut draft = Draft::default();
                 (0..orders).for_each(|order| draft.push(OrderId(order.into()), &[to as u8; 20]));
                 let instant = instant.map_or(net.clock(LIAR).wall, WallTime::from_nanos);
@@ -92,7 +93,7 @@ impl Liar {
                     Showing::Copy => Piece::cut(&batch).map(|piece| Frame::Copy { piece }).collect(),
                     Showing::Repair => Piece::cut(&batch).map(|piece| Frame::Repair { piece }).collect(),
                     Showing::Receipt => vec![Frame::Receipt { receipt }],
-                    Showing::Contest => vec![Frame::Contest { opening: receipt, stray: 0 }],
+                    Showing::Contest => vec![Frame::Contest { opening: receipt, stray: Sequence::ZERO }],
                     Showing::Fork => fork.into_iter().map(|it| Frame::Fork { fork: Box::new(it) }).collect(),
                     Showing::Withheld => Vec::new(),
                 };

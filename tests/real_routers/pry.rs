@@ -11,7 +11,7 @@ use evencast_proto::wire::{Fetch, Frame};
 use evencast_proto::{Conduct, Core, MAX_DATAGRAM_BYTES, Output, Production, RoutePolicy, Setup, WireCosts};
 use evencast_store::{Log, Options};
 use evencast_sys::host::clock;
-use evencast_types::{NodeId, Now};
+use evencast_types::{NodeId, Now, Sequence};
 
 const PAUSE: Duration = Duration::from_millis(2);
 
@@ -33,7 +33,7 @@ impl Conduct<Production> for Overhear {
                 Frame::Solicit { end } => Some(end),
                 _ => None,
             };
-            end.into_iter().for_each(|end| self.0.send((from, end)).unwrap());
+            end.into_iter().for_each(|end| self.0.send((from, end.0)).unwrap());
         }
     }
 }
@@ -75,7 +75,8 @@ impl Pryer {
 
     /// Asks each of `peers` for the log of `publisher`, and returns the ends that anyone has since let on.
     pub fn ask(&mut self, peers: &[NodeId], publisher: NodeId) -> Vec<(NodeId, u64)> {
-        let fetch = Fetch { publisher, after: 0, until: u64::MAX, limit_bytes: 1 << 16 };
+        let fetch =
+            Fetch { publisher, after: Sequence::ZERO, until: Sequence(u64::MAX), limit_bytes: 1 << 16 };
         peers.iter().for_each(|&peer| self.send(peer, &Frame::Fetch { fetch }.to_bytes()));
         std::thread::sleep(PAUSE);
         let mut datagram = [0; MAX_DATAGRAM_BYTES];

@@ -58,7 +58,7 @@ impl Encoded {
 mod tests {
     use evencast_proto::batch::{Draft, Header, Place};
     use evencast_proto::crypto::{Production, SecretKey};
-    use evencast_types::{NodeId, OrderId};
+    use evencast_types::{NodeId, OrderId, Sequence};
 
     use super::*;
 
@@ -67,8 +67,13 @@ mod tests {
         let [buy, sell] = [b"buy ", b"sell"].map(|order| {
             let (mut draft, previous) = (Draft::default(), Place::default());
             draft.push(OrderId(1), order);
-            let header =
-                Header { publisher: NodeId(1), previous, first: 0, count: 0, instant: WallTime::ZERO };
+            let header = Header {
+                publisher: NodeId(1),
+                previous,
+                first: Sequence::ZERO,
+                count: 0,
+                instant: WallTime::ZERO,
+            };
             draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "test")
         });
         let (shared, [on_time, late]) = (Encoded::default(), [Arrival::OnTime, Arrival::Late]);

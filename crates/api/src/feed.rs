@@ -4,7 +4,7 @@ use evencast_client::{Event, Order, Positions};
 use evencast_proto::batch::{Batch, Header};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::store::Record;
-use evencast_types::{Arrival, NodeId, WallTime};
+use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The node's side of one subscription. The client's [`Cursor`](evencast_client::Cursor) reaches the
@@ -37,9 +37,9 @@ impl Feed {
     /// Moves past a batch whose events would be all its [`orders`] and nothing else. False for any other.
     pub(crate) fn pass_whole(&mut self, header: &Header) -> bool {
         let position = self.next.entry(header.publisher).or_default();
-        let is_whole = *position == header.first && !header.is_opening();
+        let is_whole = *position == header.first.0 && !header.is_opening();
         if is_whole {
-            *position = header.end();
+            *position = header.end().0;
         }
         is_whole
     }
@@ -51,7 +51,7 @@ impl Feed {
     pub fn replay(
         &mut self,
         record: &Record,
-        batch_after: impl FnOnce(NodeId, u64) -> Option<Batch>,
+        batch_after: impl FnOnce(NodeId, Sequence) -> Option<Batch>,
         emit: impl FnMut(Event),
     ) {
         if let Record::Batch { batch, .. } = record
@@ -84,21 +84,21 @@ impl Feed {
         mut emit: impl FnMut(Event),
     ) {
         let header = batch.header();
-        let (publisher, previous_end) = (header.publisher, header.previous.end);
+        let (publisher, previous_end) = (header.publisher, header.previous.end.0);
         let position = self.next.entry(publisher).or_default();
         let next = *position;
-        if header.end() <= next {
+        if header.end().0 <= next {
             return;
         }
-        *position = header.end();
+        *position = header.end().0;
         if next < previous_end {
             emit(Event::Gap { publisher, from: next, to: previous_end });
         }
-        if previous_end < next && next < header.first {
+        if previous_end < next && next < header.first.0 {
             emit(Event::Abandoned { publisher, from: previous_end, to: next });
         }
-        if header.is_opening() && next < header.first {
-            emit(Event::Restart { publisher, next: header.first });
+        if header.is_opening() && next < header.first.0 {
+            emit(Event::Restart { publisher, next: header.first.0 });
         }
         orders(batch, arrived, arrival)
             .skip_while(|order| order.sequence < next)
@@ -106,7 +106,7 @@ impl Feed {
             .for_each(emit);
     }
 
-    fn read_fork(&mut self, fork: &Fork, rewind_to: Option<u64>, mut emit: impl FnMut(Event)) {
+    fn read_fork(&mut self, fork: &Fork, rewind_to: Option<Sequence>, mut emit: impl FnMut(Event)) {
         let publisher = fork.publisher();
         let mut proof = Vec::new();
         fork.encode(&mut proof);
@@ -120,8 +120,8 @@ impl Feed {
         // already be on the surviving chain. Moving it back would show it the same orders twice. So only
         // a position that has followed the lost epoch, and that the surviving chain jumps over, goes back.
         let (next, [lost, survivor]) = (self.position(publisher), fork.receipts().map(|it| it.header));
-        let is_stranded = (lost.end()..survivor.first).contains(&next);
-        if let Some(from) = rewind_to.filter(|&end| is_stranded && end < next) {
+        let is_stranded = (lost.end()..survivor.first).contains(&Sequence(next));
+        if let Some(Sequence(from)) = rewind_to.filter(|end| is_stranded && end.0 < next) {
             self.next.insert(publisher, from);
             emit(Event::Abandoned { publisher, from, to: next });
         }
@@ -132,7 +132,7 @@ pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl
     let Header { publisher, instant, .. } = *batch.header();
     batch.orders().map(move |order| Order {
         publisher,
-        sequence: order.sequence,
+        sequence: order.sequence.0,
         id: order.id,
         instant,
         arrived,

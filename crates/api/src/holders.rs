@@ -30,10 +30,10 @@ impl Holders {
         let (roster, publisher) = (roster.as_ref()?, header.publisher);
         let known = self.announced.get(&publisher).copied();
         let mut unannounced =
-            roster.replacements(publisher).filter(|it| Some(it.roster) > known && header.end() > next);
+            roster.replacements(publisher).filter(|it| Some(it.roster) > known && header.end().0 > next);
         let holder = unannounced
             .find(|it| batch.receipt().is_signed_by::<Production>(roster.name(), it.keys.iter()))?;
         self.announced.insert(publisher, holder.roster);
-        Some(Event::KeyReplaced { publisher, next: header.first.max(next), roster: holder.roster })
+        Some(Event::KeyReplaced { publisher, next: header.first.0.max(next), roster: holder.roster })
     }
 }

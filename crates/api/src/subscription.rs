@@ -9,6 +9,8 @@ use evencast_proto::fork::ForkKind;
 use evencast_proto::store::Record;
 use evencast_store::{Reader, Tail};
 
+use evencast_types::Sequence;
+
 use crate::context::Context;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
@@ -38,12 +40,12 @@ impl Subscription {
         let is_from_now = from.is_none();
         let (cursor, tail) = match from {
             Some(cursor) => {
-                let tail = log.replay(|publisher| cursor.get(&publisher).copied().unwrap_or(0));
+                let tail = log.replay(|publisher| Sequence(cursor.get(&publisher).copied().unwrap_or(0)));
                 (cursor, tail)
             }
             None => {
                 let (ends, tail) = log.tail();
-                (ends.into_iter().collect(), tail)
+                (ends.into_iter().map(|(publisher, end)| (publisher, end.0)).collect(), tail)
             }
         };
         let mut feed = Feed::new(cursor.clone());

@@ -105,7 +105,7 @@ mod verify {
             let key = present.iter().chain(roster.former_keys(publisher)).find(has_signed);
             let key = *key.ok_or(EvidenceError::Unsigned(publisher))?;
             let orders = batch.orders().map(|order| SignedOrder {
-                sequence: order.sequence,
+                sequence: order.sequence.0,
                 id: order.id,
                 bytes: batch.bytes().slice_ref(order.bytes),
             });

@@ -181,7 +181,7 @@ mod tests {
 
     use evencast_proto::SecretKey;
     use evencast_proto::batch::{Draft, Header, Place};
-    use evencast_types::{Member, NodeId, Roster, Rules, WallTime};
+    use evencast_types::{Member, NodeId, Roster, Rules, Sequence, WallTime};
 
     use super::*;
 
@@ -192,7 +192,7 @@ mod tests {
         let member = Member { id, name: "ams".into(), keys: vec![secret.public()], address, gateway: None };
         let roster =
             Roster::new("venue".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
-        let (previous, first) = (Place::default(), 1 + place as u64);
+        let (previous, first) = (Place::default(), Sequence(1 + place as u64));
         let header = Header { publisher: id, previous, first, count: 0, instant: WallTime::ZERO };
         let venue = if place.is_multiple_of(5) { "another" } else { "venue" };
         let batch = Draft::default().sign::<Production>(header, &secret, venue);

@@ -12,7 +12,7 @@ use evencast_distance::{Probe, Readiness};
 use evencast_proto::{Core, Health, INTAKE_DATAGRAMS, Intake, MAX_DATAGRAM_BYTES, Mark, Output, Production};
 use evencast_store::Log;
 use evencast_sys::host::{Alarm, Inbox, clock};
-use evencast_types::{Instant, NodeId, Now, WallTime};
+use evencast_types::{Instant, NodeId, Now, Sequence, WallTime};
 use smallvec::SmallVec;
 
 use crate::checkers::Checkers;
@@ -61,7 +61,7 @@ pub struct Driver {
     counters: SocketCounters,
     durable: Mark,
     /// One past the last sequence number given to a client.
-    submitted: u64,
+    submitted: Sequence,
     overload: Overload,
     presence: Presence,
     core_health: Health,
@@ -112,7 +112,7 @@ impl Driver {
             reporter: Reporter::new(now),
             counters: SocketCounters::default(),
             durable: Mark::default(),
-            submitted: 0,
+            submitted: Sequence::ZERO,
             overload: Overload::default(),
             presence: Presence::default(),
             core_health: pieces.core.health(),
@@ -229,7 +229,9 @@ impl Driver {
     fn take_submissions(&mut self, now: Now) -> bool {
         let Pieces { core, link, .. } = &mut self.pieces;
         link.take_submissions(|id, order| {
-            core.submit(now, id, order).inspect(|sequence| self.submitted = self.submitted.max(sequence + 1))
+            let sequence = core.submit(now, id, order)?;
+            self.submitted = self.submitted.max(sequence + 1);
+            Ok(sequence.0)
         })
     }
 
@@ -265,8 +267,8 @@ impl Driver {
             Output::Burst(burst) => dispatch.send(burst),
             Output::Probe(probe) => self.waiting_probes.push(probe),
             Output::Sync(mark) => core.store().sync(mark),
-            Output::Accepted(end) => link.set_accepted(end),
-            Output::Confirmed(end) => link.set_confirmed(end),
+            Output::Accepted(end) => link.set_accepted(end.0),
+            Output::Confirmed(end) => link.set_confirmed(end.0),
             Output::Health(health) => self.tell_health(health),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use evencast_types::{Arrival, NodeId, WallTime};
+use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 
 use crate::wire::batch::Batch;
 use crate::wire::fork::Fork;
@@ -21,12 +21,12 @@ pub enum Record {
     /// `previous.end`, the batches between are past every peer's retention, and the chain starts afresh.
     Batch { batch: Batch, arrived: WallTime, arrival: Arrival },
     /// If `rewind_to` is set, the publisher's next batch here follows that end.
-    Fork { fork: Box<Fork>, rewind_to: Option<u64> },
+    Fork { fork: Box<Fork>, rewind_to: Option<Sequence> },
 }
 
 impl Record {
     /// How the batch came, if this record hands over the one of `publisher` with this end.
-    pub fn arrival_of(&self, publisher: NodeId, end: u64) -> Option<Arrival> {
+    pub fn arrival_of(&self, publisher: NodeId, end: Sequence) -> Option<Arrival> {
         let Self::Batch { batch, arrival, .. } = self else { return None };
         (batch.header().publisher == publisher && batch.header().end() == end).then_some(*arrival)
     }
@@ -43,10 +43,10 @@ pub trait Store: Send {
 
     /// Visits in order the retained batches of `publisher`'s chain that end after `after`.
     /// The last batch of a chain is retained for ever, and any other for at least [`crate::ID_MEMORY`].
-    fn read(&self, publisher: NodeId, after: u64, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>);
+    fn read(&self, publisher: NodeId, after: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>);
 
     /// How the retained batch of `publisher`'s chain with this end came.
-    fn arrival(&self, publisher: NodeId, end: u64) -> Option<Arrival>;
+    fn arrival(&self, publisher: NodeId, end: Sequence) -> Option<Arrival>;
 
     /// The last batch of `publisher`'s chain.
     fn last(&self, publisher: NodeId) -> Option<Batch>;

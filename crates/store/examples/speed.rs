@@ -11,7 +11,7 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::crypto::{Production, SecretKey};
 use evencast_proto::store::{Record, Store};
 use evencast_store::{Log, Options};
-use evencast_types::{Arrival, NodeId, OrderId, WallTime};
+use evencast_types::{Arrival, NodeId, OrderId, Sequence, WallTime};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -33,7 +33,7 @@ impl Flow {
             let mut draft = Draft::default();
             draft.push(OrderId(0), &vec![0; order_bytes]);
             let (previous, instant) = (Place::default(), WallTime::ZERO);
-            let header = Header { publisher: NodeId(0), previous, first: 0, count: 1, instant };
+            let header = Header { publisher: NodeId(0), previous, first: Sequence::ZERO, count: 1, instant };
             draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "speed").bytes().clone()
         };
         let templates = (100..=250).map(template).collect();
@@ -71,7 +71,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let log = Log::open(options, |_| ())?;
     println!("open {} MiB: {:.0?}", log.reader().stats().retained_bytes >> 20, began.elapsed());
 
-    let (mut tail, began) = (log.reader().replay(|_| 0), Instant::now());
+    let (mut tail, began) = (log.reader().replay(|_| Sequence::ZERO), Instant::now());
     let (mut records, mut count) = (Vec::new(), 0);
     while !tail.is_caught_up() {
         tail.read(&mut records)?;
@@ -82,8 +82,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let (began, mut count) = (Instant::now(), 0);
     for (publisher, &end) in (0..).map(NodeId).zip(&flow.ends) {
         let mut reached = end - end / 6;
-        log.read(publisher, reached, &mut |batch| {
-            assert_eq!(batch.header().first, reached);
+        log.read(publisher, Sequence(reached), &mut |batch| {
+            assert_eq!(batch.header().first.0, reached);
             (reached, count) = (reached + 1, count + 1);
             ControlFlow::Continue(())
         });
@@ -92,7 +92,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("read the last {count} batches, chain by chain: {:.0?}", began.elapsed());
 
     let began = Instant::now();
-    drop(log.reader().replay(|publisher| flow.ends[publisher.index()] / 2));
+    drop(log.reader().replay(|publisher| Sequence(flow.ends[publisher.index()] / 2)));
     println!("find an old cursor's place in every chain: {:.0?}", began.elapsed());
     Ok(())
 }

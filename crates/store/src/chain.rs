@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use evencast_proto::batch::Batch;
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 
 use crate::entry::Entry;
 use crate::shared::Shared;
@@ -20,7 +20,7 @@ impl Shared {
     pub fn visit_chain(
         &self,
         publisher: NodeId,
-        after: u64,
+        after: Sequence,
         visit: &mut dyn FnMut(Batch) -> ControlFlow<()>,
     ) {
         let mut reached = None;
@@ -40,7 +40,7 @@ impl Shared {
     }
 
     /// The first readable batches that end after `after`, up to a waypoint or the head, in order.
-    pub fn stretch(&self, publisher: NodeId, after: u64) -> Vec<Link> {
+    pub fn stretch(&self, publisher: NodeId, after: Sequence) -> Vec<Link> {
         let mut stretch = Vec::new();
         let mut next = self.top_of_stretch(publisher, after);
         let mut wanted_end = None;
@@ -64,7 +64,7 @@ impl Shared {
         stretch
     }
 
-    fn top_of_stretch(&self, publisher: NodeId, mut after: u64) -> Option<Entry> {
+    fn top_of_stretch(&self, publisher: NodeId, mut after: Sequence) -> Option<Entry> {
         loop {
             let state = self.state.lock();
             let chain = state.index.chains.get(&publisher).filter(|chain| chain.end() > after)?;

@@ -3,6 +3,8 @@
 
 use bytes::{Buf, BufMut};
 
+use evencast_types::Sequence;
+
 use crate::entry::{Entry, Salt};
 use crate::index::{Index, Waypoint};
 
@@ -29,7 +31,7 @@ impl Checkpoint {
                 out.put_u32_le(chain.bytes_since_waypoint);
                 out.put_u32_le(chain.waypoints.len() as u32);
                 for waypoint in &chain.waypoints {
-                    out.put_u64_le(waypoint.end);
+                    out.put_u64_le(waypoint.end.0);
                     out.put_u64_le(waypoint.position);
                 }
             }
@@ -55,7 +57,10 @@ impl Checkpoint {
                 chain.bytes_since_waypoint = bytes.try_get_u32_le().ok()?;
                 chain.waypoints = (0..bytes.try_get_u32_le().ok()?)
                     .map(|_| {
-                        Some(Waypoint { end: bytes.try_get_u64_le().ok()?, position: earlier(&mut bytes)? })
+                        Some(Waypoint {
+                            end: Sequence(bytes.try_get_u64_le().ok()?),
+                            position: earlier(&mut bytes)?,
+                        })
                     })
                     .collect::<Option<_>>()?;
             }

@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, Bytes};
 use evencast_proto::batch::{Batch, MAX_BATCH_BYTES};
 use evencast_proto::fork::Fork;
 use evencast_proto::store::Record;
-use evencast_types::{Arrival, NodeId, WallTime};
+use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 
 /// The checksum, the length and the kind.
 const PREFIX_BYTES: usize = 9;
@@ -92,7 +92,7 @@ impl Entry {
             }
             Record::Fork { fork, rewind_to } => {
                 out.put_u8(FORK);
-                out.put_u64_le(rewind_to.unwrap_or(NONE));
+                out.put_u64_le(rewind_to.map_or(NONE, |it| it.0));
                 fork.encode(out);
             }
         }
@@ -125,7 +125,7 @@ impl Entry {
                 Record::Batch { batch: batch(frame)?, arrived, arrival }
             }
             FORK => {
-                let rewind_to = optional(frame.try_get_u64_le().ok()?);
+                let rewind_to = optional(frame.try_get_u64_le().ok()?).map(Sequence);
                 let fork = Fork::decode(&mut frame).filter(|_| frame.is_empty())?;
                 Record::Fork { fork: Box::new(fork), rewind_to }
             }

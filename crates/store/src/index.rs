@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use evencast_proto::batch::{Batch, Header};
 use evencast_proto::store::Record;
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::entry::Entry;
@@ -16,7 +16,7 @@ const WAYPOINT_SPACING_BYTES: u32 = 8 * 1024;
 /// Where the batch with this end is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Waypoint {
-    pub end: u64,
+    pub end: Sequence,
     pub position: u64,
 }
 
@@ -33,11 +33,11 @@ impl Chain {
         self.head.batch().expect("only a batch becomes a head")
     }
 
-    pub fn end(&self) -> u64 {
+    pub fn end(&self) -> Sequence {
         self.last().header().end()
     }
 
-    pub fn waypoint_after(&self, end: u64) -> Option<Waypoint> {
+    pub fn waypoint_after(&self, end: Sequence) -> Option<Waypoint> {
         self.waypoints.get(self.waypoints.partition_point(|waypoint| waypoint.end <= end)).copied()
     }
 

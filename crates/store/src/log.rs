@@ -11,7 +11,7 @@ use evencast_proto::ID_MEMORY;
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
 use evencast_proto::store::{Mark, Record, Store};
-use evencast_types::{Arrival, NodeId};
+use evencast_types::{Arrival, NodeId, Sequence};
 
 use crate::directory::{Directory, OpenError};
 use crate::disk::{Disk, RealDisk};
@@ -118,12 +118,12 @@ impl Store for Log {
         self.shared().has_room.load(Ordering::Relaxed)
     }
 
-    fn read(&self, publisher: NodeId, after: u64, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
+    fn read(&self, publisher: NodeId, after: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
         self.shared().visit_chain(publisher, after, visit);
     }
 
-    fn arrival(&self, publisher: NodeId, end: u64) -> Option<Arrival> {
-        let link = self.shared().stretch(publisher, end.checked_sub(1)?).into_iter().next()?;
+    fn arrival(&self, publisher: NodeId, end: Sequence) -> Option<Arrival> {
+        let link = self.shared().stretch(publisher, end - 1).into_iter().next()?;
         link.entry.record.arrival_of(publisher, end)
     }
 

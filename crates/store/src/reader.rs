@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering;
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
 use evencast_proto::store::Record;
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,7 @@ impl Reader {
     }
 
     /// The first readable batch of `publisher`'s chain that ends after `end`. It may read the disk.
-    pub fn batch_after(&self, publisher: NodeId, end: u64) -> Option<Batch> {
+    pub fn batch_after(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
         self.shared.stretch(publisher, end).into_iter().next().map(|link| link.batch)
     }
 
@@ -86,7 +86,7 @@ impl Reader {
     }
 
     /// Where each publisher's chain ends, in order of publisher, and every record from that moment on.
-    pub fn tail(&self) -> (Vec<(NodeId, u64)>, Tail) {
+    pub fn tail(&self) -> (Vec<(NodeId, Sequence)>, Tail) {
         let state = self.shared.state.lock();
         let mut ends: Vec<_> =
             state.index.chains.iter().map(|(&publisher, chain)| (publisher, chain.end())).collect();
@@ -98,7 +98,7 @@ impl Reader {
 
     /// Each publisher's records from its first retained batch that ends after `cursor(publisher)`,
     /// and then every new record. Finding those batches may read the disk.
-    pub fn replay(&self, cursor: impl Fn(NodeId) -> u64) -> Tail {
+    pub fn replay(&self, cursor: impl Fn(NodeId) -> Sequence) -> Tail {
         let (ends, mut tail) = self.tail();
         let start = self.shared.state.lock().start().min(tail.born);
         let firsts = ends.into_iter().filter_map(|(publisher, end)| {

@@ -9,7 +9,7 @@ use evencast_proto::wire::{
     BodyKey, Fetch, Frame, Lane, MAX_FRAMES_BYTES, MAX_GROUP, PIECE_BYTES, Piece, Ping, Shard,
 };
 use evencast_sys::host::clock;
-use evencast_types::{Instant, NodeId, OrderId};
+use evencast_types::{Instant, NodeId, OrderId, Sequence};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -115,7 +115,7 @@ impl Coalition<'_> {
         let (body, victim) = (rng.random(), *cast.nearest.choose(rng)?);
         let shard = |publisher| Shard { publisher, body, index: 0, sealed: &junk };
         let fetch = |publisher, after, limit_bytes| Frame::Fetch {
-            fetch: Fetch { publisher, after, until: body, limit_bytes },
+            fetch: Fetch { publisher, after, until: Sequence(body), limit_bytes },
         };
         let seal = |lane, frame: Frame<'_>| peers.seal(from, lane, &frame.to_bytes());
         let many = |frame: Frame<'_>| {
@@ -125,7 +125,7 @@ impl Coalition<'_> {
         let frame = match chosen {
             Move::Handshake => return Some(peers.offer(from, from)),
             Move::ForgedHello => return Some(peers.offer(from, victim)),
-            Move::EmptyFetches => return many(fetch(busiest, rng.random_range(0..5000), 0)),
+            Move::EmptyFetches => return many(fetch(busiest, Sequence(rng.random_range(0..5000)), 0)),
             Move::Statuses => return many(Frame::Status { locality: victim }),
             Move::FalseSignature => {
                 let batch = self.forge(from, FAR_END, 0);
@@ -134,7 +134,7 @@ impl Coalition<'_> {
             Move::IdleKey => {
                 return seal(
                     Lane::Timed,
-                    Frame::Key { key: BodyKey { body, key: 0, end: FAR_END, batch_bytes: 200 } },
+                    Frame::Key { key: BodyKey { body, key: 0, end: Sequence(FAR_END), batch_bytes: 200 } },
                 );
             }
             Move::FalseProof => {
@@ -148,7 +148,7 @@ impl Coalition<'_> {
                 Frame::Relay { group, shard: shard(from) }
             }
             Move::JunkShard => Frame::Shard { shard: shard(busiest) },
-            Move::History => fetch(busiest, 0, u32::MAX),
+            Move::History => fetch(busiest, Sequence::ZERO, u32::MAX),
             Move::Receipt => {
                 let after = rng.random_range(0..5000);
                 Frame::Receipt { receipt: Box::new(self.forge(busiest, after, 0).receipt()) }
@@ -157,7 +157,7 @@ impl Coalition<'_> {
                 Frame::Ping { ping: Ping { stamp: 0, page: busiest.0 / 80, salt: 0, forks: 1, roster: 0 } }
             }
             Move::Note => Frame::Note { note: &junk },
-            Move::FalseHead => Frame::Solicit { end: FAR_END },
+            Move::FalseHead => Frame::Solicit { end: Sequence(FAR_END) },
             Move::Follow => Frame::Follow {},
         };
         seal(Lane::Control, frame)
@@ -167,8 +167,9 @@ impl Coalition<'_> {
     fn forge(&self, publisher: NodeId, after: u64, id: u128) -> Batch {
         let mut draft = Draft::default();
         draft.push(OrderId(id), b"");
-        let previous = Place { end: after, hash: [1; 32] };
-        let header = Header { publisher, previous, first: after, count: 0, instant: clock::now().wall };
+        let previous = Place { end: Sequence(after), hash: [1; 32] };
+        let header =
+            Header { publisher, previous, first: Sequence(after), count: 0, instant: clock::now().wall };
         draft.sign::<Production>(header, self.peers.secret(self.cast.colluders[0]), "")
     }
 }

@@ -12,7 +12,7 @@ use evencast_proto::wire::hello::{Hello, KeyHint, Step};
 use evencast_proto::wire::{Datagram, ENVELOPE_BYTES, Envelope, Frame, Lane, Recovered};
 use evencast_proto::{MAX_DATAGRAM_BYTES, Production, SecretKey, Suite};
 use evencast_sys::host::{LinkSocket, NextHop, clock, packet_header};
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::cast::Cast;
@@ -184,7 +184,7 @@ impl<'a> Responder<'a> {
                 if self.next_ack[peer.index()].is_some_and(|at| at <= now) =>
             {
                 let end = self.peers.ends.lock().expect("no holder panics").get(&(counter as u32)).copied();
-                end.into_iter().for_each(|end| self.acknowledge(now, peer, end));
+                end.into_iter().for_each(|end| self.acknowledge(now, peer, Sequence(end)));
             }
             Datagram::Sealed(_) | Datagram::OtherVersion => {}
         }
@@ -225,11 +225,11 @@ impl<'a> Responder<'a> {
                 self.answer(now, peer, &Frame::Status { locality: cast.locality[peer.index()] });
                 // The subject is a witness for as many publishers as it has witnesses.
                 if peer.index().is_multiple_of((cast.nearest.len() / WITNESSES).max(4)) {
-                    self.answer(now, peer, &Frame::Solicit { end: 0 });
+                    self.answer(now, peer, &Frame::Solicit { end: Sequence::ZERO });
                 }
             }
             Frame::Repair { piece } if !self.peers.cast.is_colluder(peer) => {
-                self.served.insert((peer, piece.publisher, piece.end), now);
+                self.served.insert((peer, piece.publisher, piece.end.0), now);
             }
             Frame::Digest { .. } if self.peers.cast.is_colluder(peer) => {
                 let mut followers = self.peers.followers.lock().expect("no holder panics");
@@ -239,7 +239,13 @@ impl<'a> Responder<'a> {
             Frame::Solicit { end } => self.acknowledge(now, peer, end),
             Frame::Recover { proposal, head } => {
                 self.next_ack[peer.index()] = Some(now);
-                let answer = Recovered { proposal, head: 0, promised: proposal, after: head, next: 0 };
+                let answer = Recovered {
+                    proposal,
+                    head: Sequence::ZERO,
+                    promised: proposal,
+                    after: head,
+                    next: Sequence::ZERO,
+                };
                 self.answer(now, peer, &Frame::Recovered { answer });
             }
             Frame::Ping { ping } => {
@@ -263,7 +269,7 @@ impl<'a> Responder<'a> {
         }
     }
 
-    fn acknowledge(&mut self, now: Instant, peer: NodeId, end: u64) {
+    fn acknowledge(&mut self, now: Instant, peer: NodeId, end: Sequence) {
         self.next_ack[peer.index()] = Some(now + WITNESS_SYNC);
         self.answer(now + WITNESS_SYNC, peer, &Frame::Ack { end });
     }

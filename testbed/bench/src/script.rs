@@ -9,7 +9,7 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::body::{Shape, body_name, seal_shards};
 use evencast_proto::wire::{BodyKey, DIGEST_HEADS, Fetch, Frame, Head, Lane, MAX_GROUP, Piece, Shard};
 use evencast_proto::{BATCH_EVERY, Production, SecretKey};
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 use evencast_world::Order;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -58,7 +58,7 @@ struct Publisher {
     key: SecretKey,
     tip: Place,
     /// The end of the batch before that.
-    before: u64,
+    before: Sequence,
     /// When its allowance of direct copies will be whole again.
     direct_full_at: Instant,
 }
@@ -71,7 +71,7 @@ pub struct Script<'a> {
     /// Cues that earlier ones may still get ahead of.
     pending: BTreeMap<(Instant, u64), Cue>,
     cues: u64,
-    moved: BTreeMap<NodeId, u64>,
+    moved: BTreeMap<NodeId, Sequence>,
     next_digest: Instant,
 }
 
@@ -103,7 +103,7 @@ impl<'a> Script<'a> {
         let publisher = |id| Publisher {
             key: cast.venue.secret(id),
             tip: Place::default(),
-            before: 0,
+            before: Sequence::ZERO,
             direct_full_at: Instant::ZERO,
         };
         let (publishers, batches) = (cast.venue.ids().map(publisher).collect(), gather(cast));
@@ -189,7 +189,7 @@ impl<'a> Script<'a> {
                 &Frame::Receipt { receipt: Box::new(batch.receipt()) },
             );
             cue.frames = [&cue.frames[..], &Frame::Fetch { fetch }.to_bytes()].concat().into();
-            cue.fetches = Some((id, previous.end));
+            cue.fetches = Some((id, previous.end.0));
         }
     }
 

@@ -74,7 +74,7 @@ impl Booking {
     fn encode(burst: &Burst<Production>) -> Vec<u8> {
         let timed = || burst.departures.iter().filter(|departure| departure.timed);
         let mut bytes = Vec::with_capacity(Self::HEAD_BYTES + burst.departures.len() * Self::COPY_BYTES);
-        bytes.put_u64_le(burst.id.0);
+        bytes.put_u64_le(burst.id.0.0);
         bytes.put_u64_le(burst.instant.as_nanos());
         bytes.put_u32_le(timed().count() as u32);
         for departure in timed() {

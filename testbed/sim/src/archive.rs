@@ -89,7 +89,7 @@ impl Archive {
             .or_insert(BatchId(NonZeroU32::MIN.saturating_add(shelves.batches.len() as u32)));
         if id.index() == shelves.batches.len() {
             let parent = shelves.by_hash.get(&batch.header().previous.hash).copied();
-            shelves.by_end.insert((batch.header().publisher, batch.header().end()), id);
+            shelves.by_end.insert((batch.header().publisher, batch.header().end().0), id);
             shelves.batches.push(Filed { id, batch: batch.clone(), parent, born_ns: self.now_ns() });
         }
         shelves.get(id).clone()

@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
 use evencast_proto::store::{Mark, Record, Store};
-use evencast_types::{Arrival, NodeId};
+use evencast_types::{Arrival, NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::archive::{BatchId, Desk};
@@ -25,7 +25,7 @@ enum Undo {
     Afresh {
         publisher: NodeId,
         tip: Option<BatchId>,
-        start: u64,
+        start: Sequence,
     },
     Fork,
 }
@@ -43,7 +43,7 @@ pub struct Disk {
     /// The last batch of each publisher's chain.
     tips: Vec<Option<BatchId>>,
     /// Where a chain starts, if not at the beginning.
-    starts: FxHashMap<NodeId, u64>,
+    starts: FxHashMap<NodeId, Sequence>,
     signed: Vec<BatchId>,
     forks: Vec<Fork>,
     /// With the time of each record. It reaches back to the last sync, or to the start with `records`.
@@ -137,16 +137,17 @@ impl Disk {
         *self.tips.get(publisher.index())?
     }
 
-    fn start(&self, publisher: NodeId) -> u64 {
-        self.starts.get(&publisher).copied().unwrap_or(0)
+    fn start(&self, publisher: NodeId) -> Sequence {
+        self.starts.get(&publisher).copied().unwrap_or(Sequence::ZERO)
     }
 
-    fn end(&self, publisher: NodeId) -> u64 {
-        self.tip(publisher).map_or(0, |tip| self.desk.archive.shelves().get(tip).batch.header().end())
+    fn end(&self, publisher: NodeId) -> Sequence {
+        self.tip(publisher)
+            .map_or(Sequence::ZERO, |tip| self.desk.archive.shelves().get(tip).batch.header().end())
     }
 
     /// This node's own batch that ends at `end`, if it signed one lately.
-    pub(crate) fn signed_batch(&self, end: u64) -> Option<(BatchId, Batch)> {
+    pub(crate) fn signed_batch(&self, end: Sequence) -> Option<(BatchId, Batch)> {
         let shelves = self.desk.archive.shelves();
         let lately = self.signed.iter().rev().map(|&id| shelves.get(id));
         let found = lately.take_while(|filed| filed.batch.header().end() >= end).last()?;
@@ -159,7 +160,7 @@ impl Disk {
         let (id, parent) = self.desk.file(batch);
         let tip = self.tip(publisher);
         let mut undo = Undo::Batch { publisher, tip };
-        let follows = parent == tip && (tip.is_some() || header.previous.end == 0);
+        let follows = parent == tip && (tip.is_some() || header.previous.end == Sequence::ZERO);
         if !follows {
             let (start, end) = (self.start(publisher), self.end(publisher));
             if header.end() <= end && !self.forks.iter().any(|fork| fork.publisher() == publisher) {
@@ -208,7 +209,7 @@ impl Store for Disk {
         !self.full
     }
 
-    fn read(&self, publisher: NodeId, after: u64, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
+    fn read(&self, publisher: NodeId, after: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
         let Some(tip) = self.tip(publisher) else { return };
         let archive = &self.desk.archive;
         let (after, oldest_ns) =
@@ -230,7 +231,7 @@ impl Store for Disk {
     }
 
     /// A disk that keeps no records takes every batch to have come on time.
-    fn arrival(&self, publisher: NodeId, end: u64) -> Option<Arrival> {
+    fn arrival(&self, publisher: NodeId, end: Sequence) -> Option<Arrival> {
         let Some(records) = &self.records else { return Some(Arrival::OnTime) };
         records.iter().rev().find_map(|record| record.arrival_of(publisher, end))
     }
@@ -271,7 +272,13 @@ mod tests {
         let next = |first: u64| {
             let mut draft = Draft::default();
             draft.push(OrderId(first.into()), b"order");
-            let header = Header { publisher: PUBLISHER, previous, first, count: 0, instant: WallTime::ZERO };
+            let header = Header {
+                publisher: PUBLISHER,
+                previous,
+                first: Sequence(first),
+                count: 0,
+                instant: WallTime::ZERO,
+            };
             let batch = draft.sign::<StandIn>(header, &SecretKey::from_bytes([1; 32]), "venue");
             previous = batch.receipt().place();
             batch
@@ -294,8 +301,8 @@ mod tests {
 
     fn ends(disk: &Disk, after: u64) -> Vec<u64> {
         let mut ends = Vec::new();
-        disk.read(PUBLISHER, after, &mut |batch| {
-            ends.push(batch.header().end());
+        disk.read(PUBLISHER, Sequence(after), &mut |batch| {
+            ends.push(batch.header().end().0);
             ControlFlow::Continue(())
         });
         ends

@@ -73,7 +73,7 @@ impl<S: Suite> Outpost<S> {
                 PostOutput::Burst(burst) => {
                     machine.work(step.world.costs.check_batch_ns);
                     machine.plan(&step.world.costs, burst.departures.len());
-                    let batch = self.archive.shelves().named(burst.from, burst.id.0);
+                    let batch = self.archive.shelves().named(burst.from, burst.id.0.0);
                     self.sender.take(burst, batch, machine);
                 }
                 PostOutput::Probe(probe) => {

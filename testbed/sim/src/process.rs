@@ -173,8 +173,8 @@ impl<S: Suite> Process<S> {
                     self.syncs.push_back((start_ns + world.costs.sync_time_ns(key), mark));
                 }
             },
-            Output::Accepted(end) if world.notes_acknowledgements => tell(News::Accepted(end)),
-            Output::Confirmed(end) if world.notes_acknowledgements => tell(News::Confirmed(end)),
+            Output::Accepted(end) if world.notes_acknowledgements => tell(News::Accepted(end.0)),
+            Output::Confirmed(end) if world.notes_acknowledgements => tell(News::Confirmed(end.0)),
             Output::Accepted(_) | Output::Confirmed(_) => {}
             Output::Health(health) => tell(News::Health(health)),
         }

@@ -59,7 +59,7 @@ impl<S: Suite> Sender<S> {
             key: first_order.unwrap_or(if burst.id == BurstId::HAUL {
                 machine.core_ns()
             } else {
-                burst.id.0
+                burst.id.0.0
             }),
             given_ns: machine.planned_ns,
             last_left_ns: 0,

@@ -229,7 +229,7 @@ impl<S: Suite> Simulation<S> {
         self.change_host(node, |host, _| {
             let State::Running(process) = &mut host.state else { return None };
             process.poke(host.machine.now_ns);
-            Some(process.core.submit(host.machine.core_now(), id, order))
+            Some(process.core.submit(host.machine.core_now(), id, order).map(|sequence| sequence.0))
         })
     }
 

@@ -64,7 +64,7 @@ fn trade(simulation: &mut Simulation<StandIn>, seconds: u64) -> Trade {
             for record in &records[std::mem::replace(&mut read[node.index()], records.len())..] {
                 if let Record::Batch { batch, arrived, .. } = record {
                     let lag_us = (arrived.nanos_after(batch.header().instant) - ahead_ns) / 1000;
-                    lags_us.entry(batch.header().end()).or_default().push(lag_us);
+                    lags_us.entry(batch.header().end().0).or_default().push(lag_us);
                 }
             }
         }

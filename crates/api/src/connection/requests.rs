@@ -5,7 +5,7 @@ use std::io;
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Message, Positions, Request, VERSION};
-use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal};
+use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence};
 
 use super::{Connection, Input, Phase};
 use crate::context::Context;
@@ -126,8 +126,8 @@ impl Connection {
                 self.enter(Phase::Asking(question), context.now);
             }
             Route::Batch { publisher, sequence } => {
-                let batch = context.log.batch_after(publisher, sequence);
-                let (status, body) = match batch.filter(|batch| batch.header().first <= sequence) {
+                let batch = context.log.batch_after(publisher, Sequence(sequence));
+                let (status, body) = match batch.filter(|batch| batch.header().first <= Sequence(sequence)) {
                     Some(batch) => {
                         (http::OK, format!("{}\n", evencast_client::SignedBatch(batch.bytes().to_vec())))
                     }

@@ -11,7 +11,7 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::crypto::{Production, SecretKey};
 use evencast_proto::store::{Record, Store};
 use evencast_store::{Log, Options};
-use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
+use evencast_types::{Arrival, NodeId, OrderId, Refusal, Sequence, WallTime};
 use tokio::task::JoinHandle;
 
 pub const ME: NodeId = NodeId(3);
@@ -142,14 +142,20 @@ impl Chain {
     }
 
     pub fn next(&mut self, ids: impl IntoIterator<Item = u128>, order: &[u8]) -> Batch {
-        self.open(self.place.end, ids, order)
+        self.open(self.place.end.0, ids, order)
     }
 
     pub fn open(&mut self, first: u64, ids: impl IntoIterator<Item = u128>, order: &[u8]) -> Batch {
         let mut draft = Draft::default();
         ids.into_iter().for_each(|id| draft.push(OrderId(id), order));
         let instant = WallTime::from_nanos(1_000);
-        let header = Header { publisher: self.publisher, previous: self.place, first, count: 0, instant };
+        let header = Header {
+            publisher: self.publisher,
+            previous: self.place,
+            first: Sequence(first),
+            count: 0,
+            instant,
+        };
         let batch = draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "test");
         self.place = batch.receipt().place();
         batch

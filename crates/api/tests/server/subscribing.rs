@@ -5,6 +5,8 @@ use evencast_client::{
 use evencast_proto::fork::Fork;
 use evencast_proto::store::Record;
 
+use evencast_types::Sequence;
+
 use crate::rig::{Chain, Rig, handed_over, next_order, next_where, until};
 
 async fn subscribe(rig: &Rig, start: Start) -> Subscriber {
@@ -90,7 +92,7 @@ async fn orders_that_a_second_restart_brings_back_are_not_missed() {
     rig.stop();
     let (brought_back, reopening) = (chain.next([2, 3], b"x"), chain.open(9_000, [4], b"x"));
     let fork = Box::new(Fork::between(passing_over.receipt(), reopening.receipt()).unwrap());
-    rig.append(Record::Fork { fork, rewind_to: Some(101) });
+    rig.append(Record::Fork { fork, rewind_to: Some(Sequence(101)) });
     rig.append(handed_over(brought_back));
     rig.append(handed_over(reopening));
     rig.restart();
@@ -111,7 +113,7 @@ async fn a_replay_does_not_withdraw_orders_that_were_revived() {
     for batch in [first, revived.clone(), stranded, lost_opening, lost] {
         rig.append(handed_over(batch));
     }
-    rig.append(Record::Fork { fork, rewind_to: Some(101) });
+    rig.append(Record::Fork { fork, rewind_to: Some(Sequence(101)) });
     rig.append(handed_over(revived));
     rig.append(handed_over(reopening));
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use evencast_proto::{BurstId, Departure, WireCosts};
 use evencast_sys::host::{NextHop, UdpSocket, XdpSocket, clock};
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 
 use super::copies::{Copies, Datagram};
 use super::outlet::GROUP;
@@ -24,7 +24,7 @@ struct Numbered {
 
 impl Copies for Numbered {
     fn id(&self) -> BurstId {
-        BurstId(self.id)
+        BurstId(Sequence(self.id))
     }
 
     fn departures(&self) -> &[Departure] {
@@ -125,7 +125,7 @@ fn overlapping_bursts_send_every_copy_once_and_none_early() {
         let expected: Vec<_> = (0..3).flat_map(|id| (0..60).map(move |peer| (id, peer))).collect();
         assert_eq!(sorted(rig.receive(180)), expected);
         let ended = (0..3).map(|_| rig.sent.recv_timeout(PATIENCE).unwrap().0).collect();
-        assert_eq!(sorted(ended), [0, 1, 2]);
+        assert_eq!(sorted(ended), [0, 1, 2].map(Sequence));
         let (counters, lateness) = rig.sender.counters();
         assert_eq!(
             (counters.bursts, counters.copies_by_udp, lateness.copies.iter().sum()),
@@ -149,7 +149,7 @@ fn a_stalled_thread_holds_back_one_group_and_the_burst_counts_as_late() {
     received.extend(rig.receive(GROUP));
 
     assert_eq!(sorted(received), (0..150).map(|peer| (7, peer)).collect::<Vec<_>>());
-    assert_eq!(rig.sent.recv_timeout(PATIENCE).unwrap().0, 7);
+    assert_eq!(rig.sent.recv_timeout(PATIENCE).unwrap().0, Sequence(7));
     assert_eq!(rig.sender.counters().0.late_bursts, 1);
 }
 
@@ -206,7 +206,7 @@ fn stopping_lets_the_bursts_in_flight_finish() {
     let mut rig = Rig::new(2);
     rig.send(3, [0, 30_000]);
     drop(rig.sender);
-    assert_eq!(rig.sent.try_recv().unwrap().0, 3);
+    assert_eq!(rig.sent.try_recv().unwrap().0, Sequence(3));
 }
 
 #[test]

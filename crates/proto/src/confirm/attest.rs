@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use evencast_types::{Arrival, Instant, NodeId, WallTime};
+use evencast_types::{Arrival, Instant, NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 
 use crate::confirm::witnesses::{OPENING_JUMP, number_at};
@@ -26,13 +26,13 @@ const MOST_DEFENDED: usize = 32;
 /// What a witness keeps for one publisher.
 #[derive(Default)]
 struct Watch {
-    promised: u64,
+    promised: Sequence,
     /// The publisher's running process is known to build on the chain as it is here. Until then the head may be a
     /// stray from a lost disk, and to acknowledge that would bind this node to defend it.
     is_current: bool,
     /// A head that the running process has named, or zero.
-    solicited: u64,
-    acknowledged: u64,
+    solicited: Sequence,
+    acknowledged: Sequence,
 }
 
 #[derive(Default)]
@@ -55,7 +55,7 @@ impl Attester {
     }
 
     /// The publisher's chain has reached `end`, and `head` here.
-    pub fn handle_solicit(&mut self, now: Instant, publisher: NodeId, end: u64, head: u64) {
+    pub fn handle_solicit(&mut self, now: Instant, publisher: NodeId, end: Sequence, head: Sequence) {
         let watch = self.watches.entry(publisher).or_default();
         // A witness that lags would never reach a mark that moved on.
         if watch.solicited <= head {
@@ -84,7 +84,7 @@ impl Attester {
         for publisher in self.owed.drain(..) {
             let (watch, end) = (self.watches.entry(publisher).or_default(), streams.head(publisher).end);
             watch.is_current = watch.is_current || streams.batch_ending(publisher, watch.solicited).is_some();
-            if watch.is_current && end > 0 {
+            if watch.is_current && end > Sequence::ZERO {
                 watch.acknowledged = end;
                 self.syncing.push_back(Head { publisher, end });
             }
@@ -114,19 +114,19 @@ impl Attester {
         if answer.proposal != watch.promised && answer.proposal < number_at(now - STALE_PROPOSAL) {
             watch.promised = watch.promised.max(clock_us);
         }
-        if answer.proposal >= watch.promised.saturating_add(OPENING_JUMP) {
+        if answer.proposal >= watch.promised + OPENING_JUMP {
             watch.promised = answer.proposal;
         }
-        (watch.is_current, watch.solicited) = (false, 0);
+        (watch.is_current, watch.solicited) = (false, Sequence::ZERO);
         let answer = Recovered { promised: watch.promised, ..answer };
         context.send(publisher, &Frame::Recovered { answer });
     }
 
     /// Whether `opening` passes over a batch, up to `limit`, that this node has acknowledged or had from the
     /// publisher itself. The log remembers the second, so a restart does not end the defence.
-    pub fn objects_to<L: Store>(&self, streams: &Streams<L>, opening: &Header, limit: u64) -> bool {
+    pub fn objects_to<L: Store>(&self, streams: &Streams<L>, opening: &Header, limit: Sequence) -> bool {
         let publisher = opening.publisher;
-        let acknowledged = self.watches.get(&publisher).map_or(0, |watch| watch.acknowledged);
+        let acknowledged = self.watches.get(&publisher).map_or(Sequence::ZERO, |watch| watch.acknowledged);
         let mut passed = Vec::new();
         streams.store.read(publisher, opening.previous.end, &mut |batch| {
             let end = batch.header().end();

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use crate::confirm::jury::{decisive, witnesses_of};
 use crate::context::Context;
@@ -23,7 +23,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(120);
 #[derive(Default)]
 struct Contest {
     /// The end of the opening.
-    end: u64,
+    end: Sequence,
     /// Those that have not consented, and whether each has objected since it was last asked.
     pending: BTreeMap<NodeId, bool>,
     /// How many more must consent.
@@ -104,7 +104,7 @@ impl Contests {
         } else if contest.needed > 0 && contest.pending.remove(&from).is_some() {
             contest.needed -= 1;
             if contest.needed == 0 {
-                contest.end = 0;
+                contest.end = Sequence::ZERO;
                 streams.follow_contested::<S>(now, context, publisher, end);
             }
         }

@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now, WallTime};
+use evencast_types::{Instant, NodeId, Now, Sequence, WallTime};
 use rand::Rng;
 
 use crate::confirm::jury::witnesses_of;
 use crate::context::{Context, quorum};
-use crate::wire::batch::SEQUENCE_LIMIT;
 use crate::wire::{Frame, Recovered};
 
 /// The most orders that a publisher has out without confirmation.
@@ -31,13 +30,13 @@ const STALLED_AFTER: Duration = Duration::from_millis(1500);
 
 struct Witness {
     id: NodeId,
-    acked: u64,
+    acked: Sequence,
     answer: Option<Recovered>,
 }
 
 /// Every start is taken to be from an old disk, since a node cannot tell that it is not.
 struct Recovery {
-    proposal: u64,
+    proposal: Sequence,
     opens_from: Instant,
     quorum_since: Option<Instant>,
 }
@@ -47,8 +46,8 @@ pub(crate) struct Witnesses {
     all: Vec<Witness>,
     recovery: Option<Recovery>,
     /// Acknowledgements count from here on. A lower one may be of a tail that this epoch passed over.
-    opening: u64,
-    confirmed: u64,
+    opening: Sequence,
+    confirmed: Sequence,
     /// Since when a batch that has been sent has gone without any progress in confirmation.
     waiting_since: Option<Instant>,
     next_request: Instant,
@@ -56,12 +55,12 @@ pub(crate) struct Witnesses {
 
 impl Witnesses {
     pub fn new(now: Instant) -> Self {
-        let recovery = Some(Recovery { proposal: 0, opens_from: now, quorum_since: None });
+        let recovery = Some(Recovery { proposal: Sequence::ZERO, opens_from: now, quorum_since: None });
         Self {
             all: Vec::new(),
             recovery,
-            opening: u64::MAX,
-            confirmed: 0,
+            opening: Sequence::MAX,
+            confirmed: Sequence::ZERO,
             waiting_since: None,
             next_request: now,
         }
@@ -72,8 +71,8 @@ impl Witnesses {
         self.all.retain(|witness| ids.binary_search(&witness.id).is_ok());
         for (place, id) in ids.into_iter().enumerate() {
             if self.all.get(place).is_none_or(|witness| witness.id != id) {
-                self.all.insert(place, Witness { id, acked: 0, answer: None });
-                context.send(id, &Frame::Solicit { end: 0 });
+                self.all.insert(place, Witness { id, acked: Sequence::ZERO, answer: None });
+                context.send(id, &Frame::Solicit { end: Sequence::ZERO });
             }
         }
     }
@@ -87,7 +86,7 @@ impl Witnesses {
         Some(&mut self.all[place])
     }
 
-    pub fn confirmed(&self) -> u64 {
+    pub fn confirmed(&self) -> Sequence {
         self.confirmed
     }
 
@@ -101,7 +100,7 @@ impl Witnesses {
 
     /// `head` is the end of this node's own chain as far as it has been handed over, and `signed`
     /// the end of all that it knows it signed before this start.
-    pub fn handle_timeout(&mut self, now: Now, context: &mut Context, head: u64, signed: u64) {
+    pub fn handle_timeout(&mut self, now: Now, context: &mut Context, head: Sequence, signed: Sequence) {
         if now.mono < self.next_request {
             return;
         }
@@ -121,8 +120,8 @@ impl Witnesses {
             let lot = context.rng.random_range(0..OPENING_JUMP / 4);
             let clock_us = number_at(now.wall);
             let proposal = floor.max(clock_us).max(recovery.proposal + OPENING_JUMP) + lot;
-            let lead =
-                Some(Duration::from_micros(proposal - clock_us)).filter(|&it| it <= LONGEST_WAIT_FOR_CLOCK);
+            let lead = Some(Duration::from_micros(proposal.since(clock_us)))
+                .filter(|&it| it <= LONGEST_WAIT_FOR_CLOCK);
             *recovery =
                 Recovery { proposal, opens_from: now.mono + lead.unwrap_or_default(), quorum_since: None };
             self.all.iter_mut().for_each(|witness| witness.answer = None);
@@ -140,7 +139,7 @@ impl Witnesses {
 
     /// Returns the first sequence number of this epoch, once a quorum has promised it and has nothing
     /// past `head`. That quorum meets every quorum that ever confirmed an order.
-    pub fn finish_recovery(&mut self, now: Instant, head: u64, signed: u64) -> Option<u64> {
+    pub fn finish_recovery(&mut self, now: Instant, head: Sequence, signed: Sequence) -> Option<Sequence> {
         let recovery =
             self.recovery.as_mut().filter(|recovery| recovery.proposal >= signed + OPENING_JUMP)?;
         let attesting = self.all.iter().filter(|witness| witness.attests(recovery.proposal, head)).count();
@@ -160,7 +159,7 @@ impl Witnesses {
         Some(self.opening)
     }
 
-    pub fn handle_ack(&mut self, now: Instant, from: NodeId, end: u64, head: u64, sent: u64) {
+    pub fn handle_ack(&mut self, now: Instant, from: NodeId, end: Sequence, head: Sequence, sent: Sequence) {
         let counts = (self.opening..=sent).contains(&end);
         if let Some(witness) = self.get_mut(from).filter(|witness| counts && end > witness.acked) {
             witness.acked = end;
@@ -169,14 +168,14 @@ impl Witnesses {
     }
 
     /// This node's own chain has reached `head`.
-    pub fn handle_released(&mut self, now: Instant, head: u64) {
+    pub fn handle_released(&mut self, now: Instant, head: Sequence) {
         if self.all.is_empty() {
             self.confirmed = head;
         }
         self.tally(now, head, true);
     }
 
-    fn tally(&mut self, now: Instant, head: u64, recount: bool) {
+    fn tally(&mut self, now: Instant, head: Sequence, recount: bool) {
         let needed = quorum(self.all.len());
         let ahead = || self.all.iter().map(|witness| witness.acked).filter(|&acked| acked > self.confirmed);
         if recount && needed > 0 && ahead().count() >= needed {
@@ -193,23 +192,24 @@ impl Witnesses {
 }
 
 /// The sequence number that an epoch which opens now would start from.
-pub(crate) fn number_at(now: WallTime) -> u64 {
-    (now.as_nanos() / 1000).min(SEQUENCE_LIMIT / 2)
+pub(crate) fn number_at(now: WallTime) -> Sequence {
+    Sequence((now.as_nanos() / 1000).min(Sequence::LIMIT.0 / 2))
 }
 
 /// Of the witnesses that hold batches past `head`, how many do not hold the branch that most of them do. With
 /// those that hold nothing they can show that no branch was ever confirmed, though none can be fetched.
-fn off_the_largest_branch(witnesses: &[Witness], proposal: u64, head: u64) -> usize {
+fn off_the_largest_branch(witnesses: &[Witness], proposal: Sequence, head: Sequence) -> usize {
     let answers = witnesses.iter().filter_map(|witness| witness.answer);
-    let ahead =
-        answers.filter(|it| it.promised == proposal && it.head > head && it.after == head && it.next != 0);
+    let ahead = answers.filter(|it| {
+        it.promised == proposal && it.head > head && it.after == head && it.next != Sequence::ZERO
+    });
     let mut branches: Vec<_> = ahead.map(|it| it.next).collect();
     branches.sort_unstable();
-    branches.len() - branches.chunk_by(PartialEq::eq).map(<[u64]>::len).max().unwrap_or(0)
+    branches.len() - branches.chunk_by(PartialEq::eq).map(<[_]>::len).max().unwrap_or(0)
 }
 
 /// The promise that a new proposal must clear, or zero if `proposal` can still win a quorum.
-fn highest_promise(witnesses: &[Witness], proposal: u64, head: u64) -> u64 {
+fn highest_promise(witnesses: &[Witness], proposal: Sequence, head: Sequence) -> Sequence {
     let answers = witnesses.iter().filter_map(|witness| witness.answer);
     let mut others: Vec<_> = answers.map(|it| it.promised).filter(|&it| it != proposal).collect();
     others.sort_unstable_by(|a, b| b.cmp(a));
@@ -218,15 +218,15 @@ fn highest_promise(witnesses: &[Witness], proposal: u64, head: u64) -> u64 {
     let silent = witnesses.iter().filter(is_of_no_use).count();
     let third = witnesses.len() / 3;
     match (others.get(third), others.last()) {
-        (Some(&promised), _) => promised.min(SEQUENCE_LIMIT / 4 * 3),
+        (Some(&promised), _) => promised.min(Sequence(Sequence::LIMIT.0 / 4 * 3)),
         // These few may all be liars, who must not be able to use up the numbers.
         (None, Some(&promised)) if others.len() + silent > third => promised.min(proposal + DOUBTFUL_STEP),
-        _ => 0,
+        _ => Sequence::ZERO,
     }
 }
 
 impl Witness {
-    fn attests(&self, proposal: u64, head: u64) -> bool {
+    fn attests(&self, proposal: Sequence, head: Sequence) -> bool {
         self.answer.is_some_and(|answer| answer.promised == proposal && answer.head <= head)
     }
 }
@@ -240,12 +240,18 @@ mod tests {
         let promise = |answers: [(u64, u64); 6]| {
             let witness = |(promised, head)| Witness {
                 id: NodeId(0),
-                acked: 0,
-                answer: Some(Recovered { proposal: 50, head, promised, after: 7, next: 0 }),
+                acked: Sequence::ZERO,
+                answer: Some(Recovered {
+                    proposal: Sequence(50),
+                    head: Sequence(head),
+                    promised: Sequence(promised),
+                    after: Sequence(7),
+                    next: Sequence::ZERO,
+                }),
             };
-            highest_promise(&answers.map(witness), 50, 7)
+            highest_promise(&answers.map(witness), Sequence(50), Sequence(7))
         };
-        assert_eq!(promise([(50, 7), (50, 7), (50, 7), (50, 7), (90, 7), (90, 7)]), 0);
-        assert_eq!(promise([(50, 7), (50, 7), (50, 7), (50, 8), (90, 7), (90, 7)]), 90);
+        assert_eq!(promise([(50, 7), (50, 7), (50, 7), (50, 7), (90, 7), (90, 7)]), Sequence::ZERO);
+        assert_eq!(promise([(50, 7), (50, 7), (50, 7), (50, 8), (90, 7), (90, 7)]), Sequence(90));
     }
 }

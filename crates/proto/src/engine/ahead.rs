@@ -92,7 +92,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
 #[cfg(test)]
 mod tests {
-    use evencast_types::{Member, Rules, WallTime};
+    use evencast_types::{Member, Rules, Sequence, WallTime};
 
     use super::*;
     use crate::crypto::{Production, SecretKey};
@@ -109,8 +109,13 @@ mod tests {
                 Roster::new("venue".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap(),
             )
         });
-        let header =
-            Header { publisher: id, previous: Place::default(), first: 1, count: 0, instant: WallTime::ZERO };
+        let header = Header {
+            publisher: id,
+            previous: Place::default(),
+            first: Sequence(1),
+            count: 0,
+            instant: WallTime::ZERO,
+        };
         let [true_one, forged] =
             secrets.map(|secret| Draft::default().sign::<Production>(header, &secret, "venue"));
         let prove = |batch: &Batch| Unchecked::new(batch.clone(), &roster)?.check::<Production>();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use super::Core;
 use crate::admission::cost;
@@ -102,13 +102,19 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
     }
 
-    pub(super) fn handle_solicit(&mut self, now: Instant, publisher: NodeId, end: u64) {
+    pub(super) fn handle_solicit(&mut self, now: Instant, publisher: NodeId, end: Sequence) {
         self.context.peers[publisher.index()].witnessed = true;
         self.attester.handle_solicit(now, publisher, end, self.streams.head(publisher).end);
         self.handle_claim(now, publisher, Head { publisher, end }, Grounds::Hearsay);
     }
 
-    pub(super) fn handle_recover(&mut self, now: Now, publisher: NodeId, proposal: u64, after: u64) {
+    pub(super) fn handle_recover(
+        &mut self,
+        now: Now,
+        publisher: NodeId,
+        proposal: Sequence,
+        after: Sequence,
+    ) {
         self.context.peers[publisher.index()].witnessed = true;
         let head = self.streams.head(publisher).end;
         if self.has_started && !self.repair.is_behind(publisher, head) {
@@ -118,7 +124,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 now.wall,
                 &mut self.context,
                 publisher,
-                Recovered { proposal, head, promised: 0, after, next },
+                Recovered { proposal, head, promised: Sequence::ZERO, after, next },
             );
         }
     }
@@ -138,14 +144,14 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.follow_changes(now.mono);
     }
 
-    pub(super) fn handle_contest(&mut self, now: Instant, from: NodeId, opening: &Receipt, stray: u64) {
+    pub(super) fn handle_contest(&mut self, now: Instant, from: NodeId, opening: &Receipt, stray: Sequence) {
         if let Some(stance) = self.stance(now, opening, stray) {
             self.context.send(from, &Frame::Stance { stance });
         }
     }
 
     /// None while this node is in no state to say. `stray` is the first batch that the asker would lose, or zero.
-    fn stance(&mut self, now: Instant, opening: &Receipt, stray: u64) -> Option<Stance> {
+    fn stance(&mut self, now: Instant, opening: &Receipt, stray: Sequence) -> Option<Stance> {
         let publisher = Some(opening.header.publisher).filter(|&id| self.context.has_chain(id))?;
         self.neighbours.name_due(now, &mut self.streams);
         // Anyone can make an opening up, and must not learn from the answer that an order has just come.
@@ -154,7 +160,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let limit = if named < head && is_real() { head } else { named };
         // One that holds another branch has no say on this one.
         let own = self.streams.successor(publisher, opening.header.previous.end);
-        let objects = (own == stray || own == 0 || stray == 0)
+        let objects = (own == stray || own == Sequence::ZERO || stray == Sequence::ZERO)
             && self.attester.objects_to(&self.streams, &opening.header, limit);
         Some(Stance { publisher, end: opening.header.end(), objects })
     }
@@ -166,7 +172,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn advance_contests(&mut self, now: Now) {
         for opening in self.contests.handle_timeout(now.mono, &mut self.context, &mut self.streams) {
-            if let Some(stance) = self.stance(now.mono, &opening, 0) {
+            if let Some(stance) = self.stance(now.mono, &opening, Sequence::ZERO) {
                 self.handle_stance(now, self.context.me, stance);
             }
         }

@@ -25,7 +25,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_distance::{Estimator, Probe, Readiness};
-use evencast_types::{Instant, NodeId, Now, OrderId, PublicKey, Refusal, Roster};
+use evencast_types::{Instant, NodeId, Now, OrderId, PublicKey, Refusal, Roster, Sequence};
 use rand::Rng;
 
 use crate::confirm::attest::Attester;
@@ -93,9 +93,9 @@ pub enum Output<S: Suite> {
     /// Make the log durable up to here, then call [`Core::handle_durable`].
     Sync(Mark),
     /// Every own order numbered below this is on this node's disk.
-    Accepted(u64),
+    Accepted(Sequence),
     /// Every own order numbered below this is on the disks of a quorum of witnesses.
-    Confirmed(u64),
+    Confirmed(Sequence),
     Health(Health),
 }
 
@@ -103,8 +103,8 @@ pub enum Output<S: Suite> {
 #[derive(Default)]
 struct Told {
     sync: Mark,
-    accepted: u64,
-    confirmed: u64,
+    accepted: Sequence,
+    confirmed: Sequence,
     health: Option<Health>,
 }
 
@@ -221,7 +221,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     /// Returns the order's sequence number. A retry with the same id returns the first one's.
-    pub fn submit(&mut self, now: Now, id: OrderId, order: &[u8]) -> Result<u64, Refusal> {
+    pub fn submit(&mut self, now: Now, id: OrderId, order: &[u8]) -> Result<Sequence, Refusal> {
         self.estimator.handle_demand(now.mono);
         let outcome = self.publisher.find(id, order).unwrap_or_else(|| {
             self.refusal().map_or(Ok(()), Err)?;
@@ -441,11 +441,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         &self.context.roster
     }
 
-    pub fn accepted(&self) -> u64 {
+    pub fn accepted(&self) -> Sequence {
         self.publisher.accepted()
     }
 
-    pub fn confirmed(&self) -> u64 {
+    pub fn confirmed(&self) -> Sequence {
         self.witnesses.confirmed()
     }
 

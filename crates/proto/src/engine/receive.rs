@@ -1,6 +1,6 @@
 //! From a datagram to the part of the core that it concerns.
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use super::Core;
 use super::intake::passes_others;
@@ -50,7 +50,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.locality.tell(&mut self.context, [peer]);
         }
         if self.witnesses.contains(peer) {
-            self.context.send(peer, &Frame::Solicit { end: 0 });
+            self.context.send(peer, &Frame::Solicit { end: Sequence::ZERO });
         }
         self.estimator.handle_peer_up(now, peer);
         self.renew_bypass(peer);
@@ -207,7 +207,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.context.roster.member(publisher).is_none() {
             return;
         }
-        let behind = self.streams.head(publisher).end.saturating_sub(theirs.header.previous.end);
+        let behind = self.streams.head(publisher).end.since(theirs.header.previous.end);
         self.charge(now, from, cost::of_seeking(behind));
         let read_bytes = self.server.handle_later_batch(&self.streams, from, &theirs.header);
         self.charge(now, from, cost::of_reading(read_bytes));

@@ -6,7 +6,7 @@ use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use evencast_types::{Instant, NodeId, Roster};
+use evencast_types::{Instant, NodeId, Roster, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::crypto::{Parties, SecretKey, Suite};
@@ -30,8 +30,8 @@ struct Candidate<S: Suite> {
 
 #[derive(Default)]
 struct Chain {
-    end: u64,
-    waiting: BTreeMap<u64, Batch>,
+    end: Sequence,
+    waiting: BTreeMap<Sequence, Batch>,
 }
 
 /// It checks no signatures, and its memory is not bounded: it is for test networks.

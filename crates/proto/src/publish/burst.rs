@@ -4,7 +4,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::crypto::Suite;
 use crate::post::PostNumber;
@@ -13,12 +13,12 @@ use crate::wire::{Envelope, Lane, MAX_DATAGRAM_BYTES};
 
 /// The end of the burst's batch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct BurstId(pub u64);
+pub struct BurstId(pub Sequence);
 
 impl BurstId {
     /// Of every burst that takes a batch to its publisher's posts. Its departures' peers are not
     /// members, but places in its own list of posts.
-    pub const HAUL: Self = Self(u64::MAX);
+    pub const HAUL: Self = Self(Sequence::MAX);
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use evencast_types::{Instant, OrderId, Refusal};
+use evencast_types::{Instant, OrderId, Refusal, Sequence};
 
 use crate::session::seal::first_word;
 
@@ -16,17 +16,17 @@ const IDS_KEPT: usize = 4096;
 #[derive(Default)]
 pub(crate) struct OrderIds {
     /// Each id's sequence number, and a checksum of its order.
-    known: BTreeMap<OrderId, (u64, u64)>,
+    known: BTreeMap<OrderId, (Sequence, u64)>,
     ages: VecDeque<(Instant, [u8; 16])>,
 }
 
 impl OrderIds {
-    pub fn find(&self, id: OrderId, order: &[u8]) -> Option<Result<u64, Refusal>> {
+    pub fn find(&self, id: OrderId, order: &[u8]) -> Option<Result<Sequence, Refusal>> {
         let &(sequence, sum) = self.known.get(&id)?;
         Some(if sum == checksum(order) { Ok(sequence) } else { Err(Refusal::IdReused) })
     }
 
-    pub fn insert(&mut self, now: Instant, id: OrderId, order: &[u8], sequence: u64) {
+    pub fn insert(&mut self, now: Instant, id: OrderId, order: &[u8], sequence: Sequence) {
         // Two for one drains a backlog without ever taking long.
         for _ in 0..2 {
             if self.ages.len() > IDS_KEPT

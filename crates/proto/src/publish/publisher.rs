@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use evencast_distance::Estimator;
-use evencast_types::{Instant, MAX_ORDER_BYTES, Now, OrderId, Refusal};
+use evencast_types::{Instant, MAX_ORDER_BYTES, Now, OrderId, Refusal, Sequence};
 
 use crate::admission::pace::{Pace, rate_cost};
 use crate::confirm::witnesses::MAX_UNCONFIRMED;
@@ -54,8 +54,8 @@ pub(crate) struct Publisher {
     /// Batches that were signed before this start, and that no peer may have.
     unsent: Vec<Batch>,
     /// The number of the draft's first order. None until the node has recovered its chain.
-    first: Option<u64>,
-    opening: u64,
+    first: Option<Sequence>,
+    opening: Sequence,
     /// The last batch signed.
     tip: Place,
     draft: Draft,
@@ -68,7 +68,7 @@ pub(crate) struct Publisher {
     rate: Pace,
     /// A running mean, by which a batch's instant allows for its sync.
     sync_time: Duration,
-    accepted: u64,
+    accepted: Sequence,
 }
 
 /// What closing a batch touches.
@@ -86,7 +86,7 @@ impl Publisher {
             secret,
             unsent,
             first: None,
-            opening: 0,
+            opening: Sequence::ZERO,
             tip: Place::default(),
             draft: Draft::default(),
             closed_at: Instant::ZERO,
@@ -96,7 +96,7 @@ impl Publisher {
             ids: OrderIds::default(),
             rate: Pace::default(),
             sync_time: Duration::ZERO,
-            accepted: 0,
+            accepted: Sequence::ZERO,
         }
     }
 
@@ -108,13 +108,13 @@ impl Publisher {
         &self.secret
     }
 
-    pub fn accepted(&self) -> u64 {
+    pub fn accepted(&self) -> Sequence {
         self.accepted
     }
 
     /// The end of the last batch that is known to have been signed before this start.
-    pub fn unsent_end(&self) -> u64 {
-        self.unsent.last().map_or(0, |batch| batch.header().end())
+    pub fn unsent_end(&self) -> Sequence {
+        self.unsent.last().map_or(Sequence::ZERO, |batch| batch.header().end())
     }
 
     /// The batches that the log holds back, up to `batch`, if it is one of them. A peer that has it shows that they all left.
@@ -128,13 +128,13 @@ impl Publisher {
     }
 
     /// Opens this epoch at `first`, after the recovered chain and whatever the log held back from it.
-    pub fn open<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>, first: u64) {
+    pub fn open<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>, first: Sequence) {
         let (now, me) = (signing.now.mono, signing.context.me);
         // This start may have fetched a stray that an opening in the log had passed over. That opening's orders
         // were accepted on this disk, and the stray was lost with an earlier one, so the stray goes.
         let head = signing.streams.head(me);
         let is_in_chain = |place: Place| {
-            place.end == 0
+            place.end == Sequence::ZERO
                 || signing.streams.batch_ending(me, place.end).is_some_and(|it| it.receipt().place() == place)
         };
         let mut headers = self.unsent.iter().map(Batch::header);
@@ -142,7 +142,7 @@ impl Publisher {
         self.tip = opening.map_or(head, |it| it.previous);
         let mut remember =
             |batch: &Batch| batch.orders().for_each(|it| self.ids.insert(now, it.id, it.bytes, it.sequence));
-        signing.streams.store.read(me, 0, &mut |batch| {
+        signing.streams.store.read(me, Sequence::ZERO, &mut |batch| {
             if batch.header().end() > self.tip.end {
                 return ControlFlow::Break(());
             }
@@ -173,22 +173,22 @@ impl Publisher {
         }
         (self.first, self.opening) = (Some(first), first);
         // An empty batch gives the witnesses something of this epoch to acknowledge, which confirms all before it.
-        if self.tip.end > 0 {
+        if self.tip.end > Sequence::ZERO {
             self.close::<S, L>(signing);
         }
     }
 
-    pub fn find(&self, id: OrderId, order: &[u8]) -> Option<Result<u64, Refusal>> {
+    pub fn find(&self, id: OrderId, order: &[u8]) -> Option<Result<Sequence, Refusal>> {
         self.ids.find(id, order)
     }
 
     pub fn submit<S: Suite, L: Store>(
         &mut self,
         signing: &mut Signing<'_, L>,
-        confirmed: u64,
+        confirmed: Sequence,
         id: OrderId,
         order: &[u8],
-    ) -> Result<u64, Refusal> {
+    ) -> Result<Sequence, Refusal> {
         let now = signing.now.mono;
         let sequence = self.first.ok_or(Refusal::CatchingUp)? + u64::from(self.draft.count());
         if order.len() > MAX_ORDER_BYTES {
@@ -198,7 +198,7 @@ impl Publisher {
             return Err(Refusal::OverRate);
         }
         if self.planner.is_full(now)
-            || sequence - confirmed.max(self.opening) >= MAX_UNCONFIRMED
+            || sequence.since(confirmed.max(self.opening)) >= MAX_UNCONFIRMED
             || self.syncing.front().is_some_and(|oldest| now - oldest.signed_at > SLOW_DISK)
             || self
                 .flying

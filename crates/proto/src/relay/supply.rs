@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 
@@ -42,7 +42,7 @@ pub(crate) enum Body {
 struct Supply {
     debt: Duration,
     /// The end of the oldest batch that waits for its body, and when its key came.
-    waiting: Option<(u64, Instant)>,
+    waiting: Option<(Sequence, Instant)>,
     asked_for_spares: Option<Instant>,
     asked_for_bypass: Option<Instant>,
 }
@@ -66,7 +66,7 @@ impl Supplies {
         self.by_publisher.get(&publisher).is_some_and(|supply| supply.asked_for_bypass.is_some())
     }
 
-    pub fn handle_key(&mut self, now: Instant, publisher: NodeId, end: u64, body: Body) -> Requests {
+    pub fn handle_key(&mut self, now: Instant, publisher: NodeId, end: Sequence, body: Body) -> Requests {
         let supply = self.by_publisher.entry(publisher).or_default();
         match body {
             Body::WholeBySpares => supply.debt += SPARE_DEBT,
@@ -89,7 +89,7 @@ impl Supplies {
     }
 
     /// Shards have completed the batch up to `end`, after its key.
-    pub fn handle_late_body(&mut self, now: Instant, publisher: NodeId, end: u64) {
+    pub fn handle_late_body(&mut self, now: Instant, publisher: NodeId, end: Sequence) {
         let Some(supply) = self.by_publisher.get_mut(&publisher) else { return };
         if let Some((_, since)) = supply.waiting.take_if(|&mut (oldest, _)| oldest == end) {
             supply.debt += now - since;
@@ -150,8 +150,8 @@ mod tests {
         let (mut supply, publisher) = (Supplies::default(), NodeId(0));
         (0..10_000).find(|&count| {
             let (now, (body, late_by)) = (Instant::ZERO + EVERY * count, fate(count));
-            let requests = supply.handle_key(now, publisher, count.into(), body);
-            late_by.inspect(|&wait| supply.handle_late_body(now + wait, publisher, count.into()));
+            let requests = supply.handle_key(now, publisher, Sequence(count.into()), body);
+            late_by.inspect(|&wait| supply.handle_late_body(now + wait, publisher, Sequence(count.into())));
             requests.bypass || supply.poll_overdue(now).is_some()
         })
     }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Roster};
+use evencast_types::{Instant, NodeId, Roster, Sequence};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use smallvec::SmallVec;
@@ -221,7 +221,7 @@ fn live_forks<'a, L: Store>(
 fn fork_checksum<L: Store>(roster: &Roster, streams: &Streams<L>, ids: RangeInclusive<NodeId>) -> u64 {
     live_forks(roster, streams, ids).fold(0, |sum, (id, fork)| {
         let rank = match fork.kind() {
-            ForkKind::Abandoned { resumed_at } => resumed_at,
+            ForkKind::Abandoned { resumed_at } => resumed_at.0,
             ForkKind::Equivocated => u64::MAX,
         };
         first_word(&blake3::hash([sum, id.0.into(), rank].map(u64::to_le_bytes).as_flattened()))
@@ -246,7 +246,7 @@ pub(crate) fn answer_ping<L: Store>(
         // Prints add up to a hash, which would let the asker fetch without waiting.
         let released =
             (ids.start().0..=ids.end().0).map(NodeId).map(|id| (id, streams.released(now, id, EMBARGO)));
-        for (publisher, end) in released.filter(|&(_, end)| end > 0) {
+        for (publisher, end) in released.filter(|&(_, end)| end > Sequence::ZERO) {
             let head = streams.head(publisher);
             heads.push(PrintedHead {
                 publisher,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 use smallvec::SmallVec;
 
 use crate::repair::claims::Claims;
@@ -77,21 +77,22 @@ impl CatchUp {
 /// Shares `window_bytes` among `holes`, or gives it all to the first. Also says whether any did not fit.
 pub(super) fn plan_fetches(
     publisher: NodeId,
-    holes: impl Iterator<Item = Range<u64>>,
+    holes: impl Iterator<Item = Range<Sequence>>,
     claims: &Claims,
     mut window_bytes: u32,
     is_first_only: bool,
 ) -> (SmallVec<[Fetch; 1]>, bool) {
     let mut fetches = SmallVec::new();
     for hole in holes {
-        if hole.end == u64::MAX && !claims.reach_past(hole.start) && !fetches.is_empty() {
+        if hole.end == Sequence::MAX && !claims.reach_past(hole.start) && !fetches.is_empty() {
             break;
         }
         if window_bytes == 0 || fetches.len() == MAX_HOLES {
             return (fetches, true);
         }
         fetches.push(Fetch { publisher, after: hole.start, until: hole.end, limit_bytes: window_bytes });
-        window_bytes -= (hole.end - hole.start).saturating_mul(ORDER_BYTES).min(window_bytes.into()) as u32;
+        window_bytes -=
+            hole.end.since(hole.start).saturating_mul(ORDER_BYTES).min(window_bytes.into()) as u32;
         if is_first_only {
             break;
         }

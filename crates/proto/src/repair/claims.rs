@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -45,9 +45,9 @@ impl Trust {
 #[derive(Clone, Copy)]
 struct Claim {
     peer: NodeId,
-    end: u64,
+    end: Sequence,
     /// What it claimed as this node started, or zero.
-    start_end: u64,
+    start_end: Sequence,
     strikes: u8,
 }
 
@@ -67,21 +67,21 @@ impl Claims {
         self.peers().any(|other| other == peer)
     }
 
-    pub fn reach_past(&self, end: u64) -> bool {
+    pub fn reach_past(&self, end: Sequence) -> bool {
         self.0.iter().any(|claim| claim.end > end)
     }
 
     /// How many peers reported more than `head` as this node started.
-    pub fn at_start(&self, head: u64) -> usize {
+    pub fn at_start(&self, head: Sequence) -> usize {
         self.0.iter().filter(|claim| claim.start_end > head).count()
     }
 
-    pub fn add(&mut self, peer: NodeId, end: u64, grounds: Grounds) {
+    pub fn add(&mut self, peer: NodeId, end: Sequence, grounds: Grounds) {
         let place = self.0.iter().position(|claim| claim.peer == peer).unwrap_or_else(|| {
             if self.0.len() == MAX_CLAIMS {
-                self.0.remove(self.0.iter().position(|claim| claim.start_end == 0).unwrap_or(0));
+                self.0.remove(self.0.iter().position(|claim| claim.start_end == Sequence::ZERO).unwrap_or(0));
             }
-            self.0.push(Claim { peer, end, start_end: 0, strikes: 0 });
+            self.0.push(Claim { peer, end, start_end: Sequence::ZERO, strikes: 0 });
             self.0.len() - 1
         });
         let claim = &mut self.0[place];
@@ -92,12 +92,12 @@ impl Claims {
     }
 
     /// Drops those that are met, and those of peers that are not believed.
-    pub fn prune(&mut self, now: Instant, head: u64, trust: &Trust) {
+    pub fn prune(&mut self, now: Instant, head: Sequence, trust: &Trust) {
         self.0.retain(|it| it.end > head && (it.start_end > head || trust.believes(now, it.peer)));
     }
 
     pub fn overrule_start(&mut self) {
-        self.0.iter_mut().for_each(|claim| claim.start_end = 0);
+        self.0.iter_mut().for_each(|claim| claim.start_end = Sequence::ZERO);
     }
 
     pub fn forgive(&mut self, peer: NodeId) {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 use rand::seq::IteratorRandom;
 
 use crate::context::Context;
@@ -15,12 +15,12 @@ const EVERY: Duration = Duration::from_secs(1);
 const CHAINS: usize = 8;
 const PEERS: usize = 12;
 /// A fetch from past every end brings nothing but the head.
-const BEYOND: u64 = u64::MAX;
+const BEYOND: Sequence = Sequence::MAX;
 
 struct Question {
     publisher: NodeId,
     unanswered: Vec<NodeId>,
-    heads: Vec<u64>,
+    heads: Vec<Sequence>,
 }
 
 #[derive(Default)]

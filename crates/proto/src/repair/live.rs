@@ -1,6 +1,6 @@
 //! Live repair: a copy has just been lost, and what counts is milliseconds.
 
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 use rand::seq::IndexedRandom;
 
 use crate::context::Context;
@@ -19,7 +19,7 @@ pub(super) struct Live {
     is_shown: bool,
     failed_tries: u8,
     /// The head at which a hole last began the tries anew.
-    hole_at: Option<u64>,
+    hole_at: Option<Sequence>,
     /// A peer that claimed the batch and did not give it.
     pub let_down_by: Option<NodeId>,
 }
@@ -38,7 +38,7 @@ impl Live {
     }
 
     /// False if a hole at this head has been seen before.
-    pub fn note_hole(&mut self, head: u64) -> bool {
+    pub fn note_hole(&mut self, head: Sequence) -> bool {
         self.hole_at.replace(head) != Some(head)
     }
 

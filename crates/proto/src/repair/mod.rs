@@ -18,7 +18,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::confirm::testimony::Inquiries;
@@ -64,7 +64,7 @@ impl Repair {
     }
 
     /// Whether peers reported more of `publisher`'s chain, as this node started, than it has now.
-    pub fn is_behind(&self, publisher: NodeId, head: u64) -> bool {
+    pub fn is_behind(&self, publisher: NodeId, head: Sequence) -> bool {
         self.wants.get(&publisher).is_some_and(|want| want.claims.at_start(head) > 0)
     }
 

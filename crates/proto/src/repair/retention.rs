@@ -4,7 +4,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::context::{Context, quorum};
 use crate::wire::{Fetch, Fetched, Frame};
@@ -14,20 +14,20 @@ const POLL_AFTER_REFUSALS: u32 = 8;
 const POLL_LIFE: Duration = Duration::from_secs(1);
 
 struct Poll {
-    after: u64,
+    after: Sequence,
     unanswered: Vec<NodeId>,
     needed: usize,
     /// Where retention begins at those who say that the hole is past it.
-    floors: Vec<u64>,
+    floors: Vec<Sequence>,
     /// Where the chain ends at each.
-    heads: Vec<u64>,
+    heads: Vec<Sequence>,
     /// Where retention begins at the publisher, if it no longer has the hole either.
-    publishers_floor: Option<u64>,
+    publishers_floor: Option<Sequence>,
     until: Instant,
 }
 
 impl Poll {
-    fn ending_by(&self, end: u64) -> usize {
+    fn ending_by(&self, end: Sequence) -> usize {
         self.heads.iter().filter(|&&head| head <= end).count()
     }
 }
@@ -89,13 +89,13 @@ impl Retention {
     }
 
     /// Whether most peers have nothing past `head` either.
-    pub fn do_most_lack(&self, head: u64) -> bool {
+    pub fn do_most_lack(&self, head: Sequence) -> bool {
         self.poll.as_ref().is_some_and(|poll| poll.after == head && poll.ending_by(head) >= poll.needed)
     }
 
     /// Whether all of `hole` is gone from the venue. Its end matters as much as its start: what lies
     /// between the peers' retention and a live copy can still be fetched.
-    pub fn is_gone(&self, context: &Context, publisher: NodeId, hole: Range<u64>) -> bool {
+    pub fn is_gone(&self, context: &Context, publisher: NodeId, hole: Range<Sequence>) -> bool {
         self.poll.as_ref().filter(|poll| poll.after == hole.start).is_some_and(|poll| {
             let votes = poll.floors.iter().filter(|&&floor| floor >= hole.end).count();
             // Peers that are stuck at the same hole count too, once the publisher cannot fill it either.

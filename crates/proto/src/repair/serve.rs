@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::admission::cost::{self, Cost};
 use crate::admission::fair_queue::FairQueue;
@@ -39,7 +39,7 @@ const FOLLOWER_WEIGHT: u32 = 32;
 const MAX_EARLY_EACH: usize = 128;
 
 struct Answer {
-    until: u64,
+    until: Sequence,
     left_bytes: u32,
     fetched: Fetched,
     has_begun: bool,
@@ -47,7 +47,7 @@ struct Answer {
 }
 
 impl Answer {
-    fn new(Fetch { publisher, after, until, limit_bytes }: Fetch, head: u64, asker: Asker) -> Self {
+    fn new(Fetch { publisher, after, until, limit_bytes }: Fetch, head: Sequence, asker: Asker) -> Self {
         let fetched = Fetched { publisher, after, sent: after, head, floor: after };
         Self { until, left_bytes: limit_bytes.min(MAX_WINDOW_BYTES), fetched, has_begun: false, asker }
     }
@@ -62,8 +62,8 @@ pub(crate) struct Server {
     flow: (Instant, Mark, u32),
     answers: FairQueue<Answer>,
     /// Fetches that wait, by asker, publisher and start, each with when its first batch is released.
-    early: BTreeMap<(NodeId, NodeId, u64), Instant>,
-    early_by_time: BTreeMap<(Instant, NodeId, NodeId, u64), (Fetch, Asker)>,
+    early: BTreeMap<(NodeId, NodeId, Sequence), Instant>,
+    early_by_time: BTreeMap<(Instant, NodeId, NodeId, Sequence), (Fetch, Asker)>,
     /// The last peer to show that its copies up to this head are overdue. Its fetches come in the same breath.
     overdue: Option<(NodeId, Head)>,
 }
@@ -78,7 +78,7 @@ impl Server {
         later: &Header,
     ) -> usize {
         let (publisher, end) = (later.publisher, later.previous.end);
-        let Some(before) = streams.batch_after(publisher, end.saturating_sub(1)) else { return 0 };
+        let Some(before) = streams.batch_after(publisher, end - 1) else { return 0 };
         if before.receipt().place() == later.previous {
             self.overdue = Some((from, Head { publisher, end }));
         }
@@ -93,9 +93,9 @@ impl Server {
         streams: &Streams<L>,
         to: NodeId,
         publisher: NodeId,
-    ) -> u64 {
+    ) -> Sequence {
         let overdue = self.overdue.filter(|&(peer, head)| peer == to && head.publisher == publisher);
-        let overdue = overdue.map_or(0, |(_, head)| head.end.min(streams.head(publisher).end));
+        let overdue = overdue.map_or(Sequence::ZERO, |(_, head)| head.end.min(streams.head(publisher).end));
         streams.released(now, publisher, embargo_for(context.rtt(to))).max(overdue)
     }
 
@@ -121,7 +121,10 @@ impl Server {
                 .filter(|it| it.end > after)
                 .map(|it| it.at)
                 .min()
-            && self.early.range((to, NodeId(0), 0)..=(to, NodeId(u16::MAX), u64::MAX)).count()
+            && self
+                .early
+                .range((to, NodeId(0), Sequence::ZERO)..=(to, NodeId(u16::MAX), Sequence::MAX))
+                .count()
                 < MAX_EARLY_EACH
         {
             self.early.insert((to, publisher, after), named_at + embargo);
@@ -167,7 +170,7 @@ impl Server {
         while let Some(entry) = self.early_by_time.first_entry().filter(|entry| entry.key().0 <= now) {
             let ((_, to, publisher, after), (fetch, asker)) = entry.remove_entry();
             self.early.remove(&(to, publisher, after));
-            self.answer(now, context, streams, Answer::new(fetch, 0, asker));
+            self.answer(now, context, streams, Answer::new(fetch, Sequence::ZERO, asker));
         }
         while self.pace.allows(now, BURST * self.thread_parts())
             && let Some((_, answer)) = self.answers.pop()
@@ -208,7 +211,7 @@ impl Server {
         fetched.head = fetched.head.max(self.released(now, context, streams, to, fetched.publisher));
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let (mut work, waiting) =
-            (cost::of_seeking(fetched.head.saturating_sub(fetched.sent)).work, context.outbox.len());
+            (cost::of_seeking(fetched.head.since(fetched.sent)).work, context.outbox.len());
         let mut pack = |frame: Frame<'_>| {
             let start = datagram.len();
             frame.encode(&mut datagram);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 use rand::seq::IteratorRandom;
 use smallvec::SmallVec;
 
@@ -31,7 +31,7 @@ const FIRM_CLAIMS: usize = 3;
 /// One round of fetches. The answer to its last ends it.
 struct Round {
     peer: NodeId,
-    head: u64,
+    head: Sequence,
     last: Fetch,
     /// Some holes did not fit in the window.
     is_cut_short: bool,
@@ -88,7 +88,7 @@ impl Want {
         self.sources.contains(&peer)
     }
 
-    pub fn handle_claim(&mut self, peer: NodeId, end: u64, grounds: Grounds) {
+    pub fn handle_claim(&mut self, peer: NodeId, end: Sequence, grounds: Grounds) {
         if grounds == Grounds::Fresh && !self.claims.is_from(peer) {
             self.hasten();
         }
@@ -96,13 +96,13 @@ impl Want {
     }
 
     /// A signed batch waits behind a hole at `head`.
-    pub fn handle_hole(&mut self, head: u64) {
+    pub fn handle_hole(&mut self, head: Sequence) {
         if self.live.note_hole(head) {
             self.hasten();
         }
         // A round that began with no later batch to show may be waiting out an embargo, and now need not.
         let is_live = self.is_live();
-        self.round.take_if(|it| is_live && it.last.until == u64::MAX && it.last.after == it.head);
+        self.round.take_if(|it| is_live && it.last.until == Sequence::MAX && it.last.after == it.head);
     }
 
     /// A real loss must not wait out the rounds and pauses that a false claim has caused.
@@ -138,7 +138,7 @@ impl Want {
         &mut self,
         now: Instant,
         context: &Context,
-        head: u64,
+        head: Sequence,
         neighbours: &mut Neighbours,
         trust: &mut Trust,
     ) {
@@ -208,7 +208,7 @@ impl Want {
         let (fetches, is_cut_short) =
             plan_fetches(publisher, streams.holes(publisher), &self.claims, window_bytes, is_first_only);
         let (first, last) = (fetches[0], fetches[fetches.len() - 1]);
-        if first.until != u64::MAX || self.claims.at_start(first.after) > 0 {
+        if first.until != Sequence::MAX || self.claims.at_start(first.after) > 0 {
             self.retention.doubt(now, context, first);
         }
         // The batch behind the first hole shows that the hole is a loss. Any other fetch may have to wait.

@@ -5,7 +5,7 @@ use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::crypto::{Suite, TAG_BYTES};
 use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch};
@@ -74,7 +74,7 @@ pub(crate) struct Opened {
 
 pub(crate) struct Assembly<S: Suite> {
     /// By sender too, so that one peer's false piece cannot spoil another's true ones.
-    pieces: Shelf<(NodeId, NodeId, u64, u16), Parts>,
+    pieces: Shelf<(NodeId, NodeId, Sequence, u16), Parts>,
     /// Bodies that wait for their key.
     sealed: Shelf<(NodeId, u64), Parts>,
     /// Keys that wait for their body. They have their own shelf, since a key costs its sender little.
@@ -139,6 +139,6 @@ impl<S: Suite> Assembly<S> {
 }
 
 /// The batch in `bytes`, if it is the one that it was said to be.
-fn named(bytes: Bytes, publisher: NodeId, end: u64) -> Option<Batch> {
+fn named(bytes: Bytes, publisher: NodeId, end: Sequence) -> Option<Batch> {
     Batch::decode(bytes).filter(|batch| batch.header().publisher == publisher && batch.header().end() == end)
 }

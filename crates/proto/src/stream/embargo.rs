@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use crate::wire::batch::Header;
 
@@ -36,8 +36,8 @@ pub(crate) struct Naming {
     pub at: Instant,
     pub publisher: NodeId,
     /// The end of the batch before.
-    pub after: u64,
-    pub end: u64,
+    pub after: Sequence,
+    pub end: Sequence,
 }
 
 #[derive(Default)]

@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Roster};
+use evencast_types::{Instant, NodeId, Roster, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::admission::pace::{Allowance, Pace};
@@ -32,7 +32,7 @@ use waiting::Waiting;
 struct Stream {
     head: Place,
     /// The end of what followers may be told about.
-    named: u64,
+    named: Sequence,
     named_at: Instant,
     allowance: Allowance,
     barred: bool,
@@ -103,12 +103,12 @@ impl<L: Store> Streams<L> {
         self.streams[publisher.index()].head
     }
 
-    pub fn named(&self, publisher: NodeId) -> u64 {
+    pub fn named(&self, publisher: NodeId) -> Sequence {
         self.streams[publisher.index()].named
     }
 
     /// The end of what was named at least `embargo` ago.
-    pub fn released(&self, now: Instant, publisher: NodeId, embargo: Duration) -> u64 {
+    pub fn released(&self, now: Instant, publisher: NodeId, embargo: Duration) -> Sequence {
         let Stream { head, named, named_at, .. } = self.streams[publisher.index()];
         if !self.defences.has(Defence::Embargo) {
             return head.end;
@@ -116,7 +116,7 @@ impl<L: Store> Streams<L> {
         if named_at + embargo <= now {
             return named;
         }
-        self.embargo.embargoed(now, publisher, embargo).map(|it| it.after).fold(named, u64::min)
+        self.embargo.embargoed(now, publisher, embargo).map(|it| it.after).fold(named, Sequence::min)
     }
 
     /// Calls `on_named` for each publisher that has more to tell of.
@@ -138,7 +138,7 @@ impl<L: Store> Streams<L> {
     }
 
     /// Whether the batch with this end is handed over or waiting.
-    pub fn has(&self, publisher: NodeId, end: u64) -> bool {
+    pub fn has(&self, publisher: NodeId, end: Sequence) -> bool {
         end <= self.head(publisher).end || self.waiting.get(publisher, end).is_some()
     }
 
@@ -157,21 +157,24 @@ impl<L: Store> Streams<L> {
     }
 
     /// What lies between the head and the batches that are held, and between those. The last hole has no end.
-    pub fn holes(&self, publisher: NodeId) -> impl Iterator<Item = Range<u64>> {
+    pub fn holes(&self, publisher: NodeId) -> impl Iterator<Item = Range<Sequence>> {
         let span = |it: &Checked| (it.batch.header().previous.end, it.batch.header().end());
         let mut held = [&self.waiting, &self.unproven].map(|it| it.iter(publisher).map(span).peekable());
         let lowest = move || {
             let [waiting, unproven] = &mut held;
-            let bound = waiting.peek().map_or(u64::MAX, |it| it.1);
+            let bound = waiting.peek().map_or(Sequence::MAX, |it| it.1);
             unproven.next_if(|it| it.1 < bound).or_else(|| waiting.next())
         };
         let mut reached = self.head(publisher).end;
-        let before = move |(start, end): (u64, u64)| {
+        let before = move |(start, end): (Sequence, Sequence)| {
             let hole = reached..start;
             reached = reached.max(end);
             hole
         };
-        std::iter::from_fn(lowest).chain([(u64::MAX, u64::MAX)]).map(before).filter(|hole| !hole.is_empty())
+        std::iter::from_fn(lowest)
+            .chain([(Sequence::MAX, Sequence::MAX)])
+            .map(before)
+            .filter(|hole| !hole.is_empty())
     }
 
     /// The genuine batch that follows the first hole.
@@ -180,7 +183,7 @@ impl<L: Store> Streams<L> {
     }
 
     /// The first stored batch that ends after `end`.
-    pub fn batch_after(&self, publisher: NodeId, end: u64) -> Option<Batch> {
+    pub fn batch_after(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
         let mut first = None;
         self.store.read(publisher, end, &mut |batch| {
             first = Some(batch);
@@ -190,13 +193,13 @@ impl<L: Store> Streams<L> {
     }
 
     /// The end of the batch that directly follows `end`, which names a branch. Zero if none is kept.
-    pub fn successor(&self, publisher: NodeId, end: u64) -> u64 {
+    pub fn successor(&self, publisher: NodeId, end: Sequence) -> Sequence {
         let next = self.batch_after(publisher, end).map(|batch| *batch.header());
-        next.filter(|header| header.previous.end == end).map_or(0, |header| header.end())
+        next.filter(|header| header.previous.end == end).map_or(Sequence::ZERO, |header| header.end())
     }
 
-    pub fn batch_ending(&self, publisher: NodeId, end: u64) -> Option<Batch> {
-        self.batch_after(publisher, end.checked_sub(1)?).filter(|batch| batch.header().end() == end)
+    pub fn batch_ending(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
+        self.batch_after(publisher, end - 1).filter(|batch| batch.header().end() == end)
     }
 
     pub fn head_receipt(&self, publisher: NodeId) -> Option<Receipt> {

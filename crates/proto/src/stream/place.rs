@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Arrival, NodeId, Now};
+use evencast_types::{Arrival, NodeId, Now, Sequence};
 
 use super::{Change, Checked, Stream, Streams};
 use crate::context::Context;
@@ -132,7 +132,7 @@ impl<L: Store> Streams<L> {
         now: Now,
         context: &mut Context,
         publisher: NodeId,
-        end: u64,
+        end: Sequence,
     ) {
         let Some(Receipt { header, .. }) = self.contested(publisher).filter(|it| it.header.end() == end)
         else {

@@ -1,6 +1,6 @@
 //! Fetched batches that no key in the roster has signed. Nothing shows them until they are proven.
 
-use evencast_types::{NodeId, Now};
+use evencast_types::{NodeId, Now, Sequence};
 
 use super::{Checked, Streams};
 use crate::context::Context;
@@ -21,11 +21,11 @@ impl<L: Store> Streams<L> {
         self.unproven.forget(publisher);
     }
 
-    pub fn held_receipt(&self, publisher: NodeId, end: u64) -> Option<Receipt> {
+    pub fn held_receipt(&self, publisher: NodeId, end: Sequence) -> Option<Receipt> {
         self.held_batch(publisher, end).map(|it| it.batch.receipt())
     }
 
-    fn held_batch(&self, publisher: NodeId, end: u64) -> Option<&Checked> {
+    fn held_batch(&self, publisher: NodeId, end: Sequence) -> Option<&Checked> {
         self.waiting.get(publisher, end).or_else(|| self.unproven.get(publisher, end))
     }
 
@@ -55,7 +55,7 @@ impl<L: Store> Streams<L> {
         mut place: Place,
         mut signature: Option<Signature>,
     ) -> bool {
-        let lowest = self.unproven.iter(publisher).next().map_or(u64::MAX, |it| it.place().end);
+        let lowest = self.unproven.iter(publisher).next().map_or(Sequence::MAX, |it| it.place().end);
         let has_any = lowest <= place.end;
         while lowest <= place.end
             && let Some(held) = self.held_batch(publisher, place.end).filter(|it| it.place() == place)

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::crypto::Hash;
@@ -32,9 +32,9 @@ impl Checked {
 #[derive(Default)]
 struct Queue {
     /// By end.
-    batches: BTreeMap<u64, Checked>,
+    batches: BTreeMap<Sequence, Checked>,
     /// What each opening builds on, and its end. One can pass over a hole that will never be filled.
-    openings: BTreeSet<(u64, u64)>,
+    openings: BTreeSet<(Sequence, Sequence)>,
     bytes: usize,
     may_be_timed: bool,
 }
@@ -50,16 +50,16 @@ impl Waiting {
         self.queues.contains_key(&publisher)
     }
 
-    pub fn get(&self, publisher: NodeId, end: u64) -> Option<&Checked> {
+    pub fn get(&self, publisher: NodeId, end: Sequence) -> Option<&Checked> {
         self.queues.get(&publisher)?.batches.get(&end)
     }
 
     /// In order of end.
     pub fn iter(&self, publisher: NodeId) -> impl Iterator<Item = &Checked> {
-        self.after(publisher, 0)
+        self.after(publisher, Sequence::ZERO)
     }
 
-    pub fn after(&self, publisher: NodeId, end: u64) -> impl Iterator<Item = &Checked> {
+    pub fn after(&self, publisher: NodeId, end: Sequence) -> impl Iterator<Item = &Checked> {
         self.queues
             .get(&publisher)
             .into_iter()
@@ -67,7 +67,7 @@ impl Waiting {
     }
 
     /// The end of a batch that builds on `head` or on something before it.
-    pub fn due(&self, publisher: NodeId, head: u64) -> Option<u64> {
+    pub fn due(&self, publisher: NodeId, head: Sequence) -> Option<Sequence> {
         let queue = self.queues.get(&publisher)?;
         let first = queue.batches.first_key_value().map(|(&end, it)| (it.batch.header().previous.end, end));
         let mut candidates = first.into_iter().chain(queue.openings.first().copied());
@@ -76,7 +76,7 @@ impl Waiting {
 
     /// Whether a later opening builds on a batch that `opening` passes over.
     pub fn supersedes(&self, opening: &Header) -> bool {
-        let passed = (opening.previous.end + 1, 0)..(opening.first, 0);
+        let passed = (opening.previous.end + 1, Sequence::ZERO)..(opening.first, Sequence::ZERO);
         self.queues.get(&opening.publisher).is_some_and(|queue| {
             queue.openings.range(passed).rev().take(MOST_RIVALS).any(|&(_, end)| end > opening.end())
         })
@@ -103,7 +103,7 @@ impl Waiting {
         dropped
     }
 
-    pub fn remove(&mut self, publisher: NodeId, end: u64) -> Option<Checked> {
+    pub fn remove(&mut self, publisher: NodeId, end: Sequence) -> Option<Checked> {
         let queue = self.queues.get_mut(&publisher)?;
         let checked = queue.batches.remove(&end)?;
         queue.openings.remove(&(checked.batch.header().previous.end, end));

@@ -1,7 +1,7 @@
 //! A batch: some orders of one publisher, signed and chained to the batch before.
 
 use bytes::{Buf, BufMut, Bytes};
-use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, PublicKey, Roster, WallTime};
+use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, PublicKey, Roster, Sequence, WallTime};
 
 use crate::crypto::{Hash, SecretKey, Signature, Suite};
 
@@ -11,13 +11,11 @@ pub const ORDER_OVERHEAD_BYTES: usize = 18;
 /// What a batch takes beyond its orders: its header and its signature.
 pub const BATCH_OVERHEAD_BYTES: usize = HEADER_BYTES + 64;
 const HEADER_BYTES: usize = 60;
-/// Sequence numbers stay below this, so that a JSON number holds them exactly.
-pub const SEQUENCE_LIMIT: u64 = 1 << 53;
 
 /// A place in a publisher's chain: just after the batch with this end and hash.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Place {
-    pub end: u64,
+    pub end: Sequence,
     pub hash: Hash,
 }
 
@@ -28,14 +26,14 @@ pub struct Header {
     pub previous: Place,
     /// The first order's sequence number. It is `previous.end`, except in the batch that opens a
     /// publisher's epoch after a start: that one jumps past any number that the publisher may have used.
-    pub first: u64,
+    pub first: Sequence,
     pub count: u16,
     pub instant: WallTime,
 }
 
 impl Header {
     /// One past the last order's sequence number. It rises along a chain, and names the batch.
-    pub fn end(&self) -> u64 {
+    pub fn end(&self) -> Sequence {
         self.first + u64::from(self.count)
     }
 
@@ -44,15 +42,15 @@ impl Header {
     }
 
     /// Whether this opening jumps over the batch that ends at `end`.
-    pub fn passes_over(&self, end: u64) -> bool {
+    pub fn passes_over(&self, end: Sequence) -> bool {
         self.previous.end < end && end < self.first
     }
 
     fn encode(&self, out: &mut impl BufMut) {
         out.put_u16_le(self.publisher.0);
-        out.put_u64_le(self.previous.end);
+        out.put_u64_le(self.previous.end.0);
         out.put_slice(&self.previous.hash);
-        out.put_u64_le(self.first);
+        out.put_u64_le(self.first.0);
         out.put_u16_le(self.count);
         out.put_u64_le(self.instant.as_nanos());
     }
@@ -60,12 +58,12 @@ impl Header {
     fn decode(bytes: &mut &[u8]) -> Option<Self> {
         let header = Self {
             publisher: NodeId(bytes.try_get_u16_le().ok()?),
-            previous: Place { end: bytes.try_get_u64_le().ok()?, hash: take(bytes)? },
-            first: bytes.try_get_u64_le().ok()?,
+            previous: Place { end: Sequence(bytes.try_get_u64_le().ok()?), hash: take(bytes)? },
+            first: Sequence(bytes.try_get_u64_le().ok()?),
             count: bytes.try_get_u16_le().ok()?,
             instant: WallTime::from_nanos(bytes.try_get_u64_le().ok()?),
         };
-        let in_range = (header.previous.end..SEQUENCE_LIMIT - u64::from(u16::MAX)).contains(&header.first);
+        let in_range = (header.previous.end..Sequence::LIMIT - u64::from(u16::MAX)).contains(&header.first);
         (in_range && header.end() > header.previous.end).then_some(header)
     }
 }
@@ -132,7 +130,7 @@ impl Receipt {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Order<'a> {
-    pub sequence: u64,
+    pub sequence: Sequence,
     pub id: OrderId,
     pub bytes: &'a [u8],
 }
@@ -168,7 +166,8 @@ impl Batch {
 
     pub fn orders(&self) -> impl Iterator<Item = Order<'_>> {
         let mut rest = &self.bytes[BATCH_OVERHEAD_BYTES..];
-        (self.header.first..)
+        (self.header.first.0..)
+            .map(Sequence)
             .map_while(move |sequence| next_order(&mut rest).map(|(id, bytes)| Order { sequence, id, bytes }))
     }
 

@@ -159,6 +159,8 @@ mod tests {
     use rand::SeedableRng;
     use rand::seq::SliceRandom;
 
+    use evencast_types::Sequence;
+
     use super::*;
     use crate::crypto::Production;
 
@@ -196,7 +198,7 @@ mod tests {
             let shape = Shape::of(length).unwrap().for_group(relays);
             let mut shards: Vec<_> = (0..).zip(seal_shards::<Production>(&batch, shape, 7)).collect();
             shards.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
-            let key = BodyKey { body: body_name(&batch, 7), key: 7, end: 0, batch_bytes: length as u16 };
+            let key = BodyKey { body: body_name(&batch, 7), key: 7, end: Sequence::ZERO, batch_bytes: length as u16 };
             let mut opening = Opening::<Production>::new(&key).unwrap();
             for (count, (index, shard)) in (1..).zip(&shards[..shape.needed]) {
                 let mut altered = shard.clone();

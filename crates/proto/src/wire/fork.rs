@@ -1,7 +1,7 @@
 //! Proof that a publisher signed two batches for one place in its chain.
 
 use bytes::BufMut;
-use evencast_types::{NodeId, Roster};
+use evencast_types::{NodeId, Roster, Sequence};
 
 use crate::crypto::Suite;
 use crate::wire::batch::Receipt;
@@ -10,7 +10,7 @@ use crate::wire::batch::Receipt;
 pub enum ForkKind {
     /// An opening batch passed over unconfirmed orders, as happens when a publisher loses its disk.
     /// No sequence number has two meanings, and the stream goes on from the opening at `resumed_at`.
-    Abandoned { resumed_at: u64 },
+    Abandoned { resumed_at: Sequence },
     /// One sequence number has two meanings. No fault does this, so the key is barred.
     Equivocated,
 }

@@ -6,7 +6,7 @@ pub mod fork;
 pub mod hello;
 
 use bytes::{Buf, BufMut, Bytes};
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 
 use crate::crypto::TAG_BYTES;
 use crate::wire::batch::{MAX_BATCH_BYTES, Receipt, take};
@@ -107,6 +107,15 @@ macro_rules! integer_fields {
 }
 integer_fields!(u8, u16, u32, u64, u128);
 
+impl Field<'_> for Sequence {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+    }
+    fn get(bytes: &mut &[u8]) -> Option<Self> {
+        u64::get(bytes).map(Self)
+    }
+}
+
 impl Field<'_> for bool {
     fn put(&self, out: &mut Vec<u8>) {
         out.put_u8((*self).into());
@@ -189,7 +198,7 @@ macro_rules! record {
 
 record! {
     /// Part of a batch, in the clear once its datagram is opened.
-    Piece<'a> { publisher: NodeId, end: u64, batch_bytes: u16, index: u8, bytes: &'a [u8] }
+    Piece<'a> { publisher: NodeId, end: Sequence, batch_bytes: u16, index: u8, bytes: &'a [u8] }
 }
 
 impl<'a> Piece<'a> {
@@ -224,35 +233,35 @@ record! {
 
 record! {
     /// The timed part of a relayed batch.
-    BodyKey { body: u64, key: u128, end: u64, batch_bytes: u16 }
+    BodyKey { body: u64, key: u128, end: Sequence, batch_bytes: u16 }
 }
 
 record! {
     /// The end of a publisher's chain at some node.
-    Head { publisher: NodeId, end: u64 }
+    Head { publisher: NodeId, end: Sequence }
 }
 
 record! {
     /// A head with four bytes of its hash, which show a fork of equal length.
-    PrintedHead { publisher: NodeId, end: u64, print: u32 }
+    PrintedHead { publisher: NodeId, end: Sequence, print: u32 }
 }
 
 record! {
     /// Asks for up to about `limit_bytes` of the batches that end after `after` and begin before `until`.
     /// With a limit of zero it asks only whether they are still kept.
-    Fetch { publisher: NodeId, after: u64, until: u64, limit_bytes: u32 }
+    Fetch { publisher: NodeId, after: Sequence, until: Sequence, limit_bytes: u32 }
 }
 
 record! {
     /// Ends the answer to a fetch.
     Fetched {
         publisher: NodeId,
-        after: u64,
+        after: Sequence,
         /// The end of the last batch sent, or `after`.
-        sent: u64,
-        head: u64,
+        sent: Sequence,
+        head: Sequence,
         /// Where the batches that are kept here begin, or `after` if they reach back to it.
-        floor: u64,
+        floor: Sequence,
     }
 }
 
@@ -280,14 +289,14 @@ record! {
 record! {
     /// A witness's answer to a publisher that has just started.
     Recovered {
-        proposal: u64,
+        proposal: Sequence,
         /// The end of the publisher's chain here.
-        head: u64,
+        head: Sequence,
         /// The highest proposal that this witness has agreed to.
-        promised: u64,
+        promised: Sequence,
         /// The head that the publisher named, and the end of the batch that follows it here, or zero if none is kept.
-        after: u64,
-        next: u64,
+        after: Sequence,
+        next: Sequence,
     }
 }
 
@@ -303,7 +312,7 @@ record! {
 
 record! {
     /// A witness's word on the opening of `publisher` that ends at `end`.
-    Stance { publisher: NodeId, end: u64, objects: bool }
+    Stance { publisher: NodeId, end: Sequence, objects: bool }
 }
 
 /// Declares the frames. Each is its tag, then its fields in order.
@@ -364,11 +373,11 @@ frames! {
     14 Receipt { receipt: Box<Receipt> }
     15 Fork { fork: Box<Fork> }
     /// Asks the receiver to be a witness for the sender, whose chain has reached `end`.
-    16 Solicit { end: u64 }
+    16 Solicit { end: Sequence }
     /// The receiver's chain is on the sender's disk, up to `end`.
-    17 Ack { end: u64 }
+    17 Ack { end: Sequence }
     /// The sender has started, and proposes to number its orders from `proposal`.
-    18 Recover { proposal: u64, head: u64 }
+    18 Recover { proposal: Sequence, head: Sequence }
     19 Recovered { answer: Recovered }
     /// From one estimator to another.
     20 Note { note: &'a [u8] }
@@ -380,7 +389,7 @@ frames! {
     /// The sender's own batch, signed again with the key that it now holds.
     24 Countersigned { receipt: Box<Receipt> }
     /// Asks a witness whether this opening would withdraw an order that it stands by.
-    25 Contest { opening: Box<Receipt>, stray: u64 }
+    25 Contest { opening: Box<Receipt>, stray: Sequence }
     26 Stance { stance: Stance }
     /// As `Relay`, but to be passed on only to those of `group` that have sent a `Need`.
     30 Spare { group: Vec<NodeId>, shard: Shard<'a> }
@@ -433,10 +442,10 @@ mod tests {
     fn the_largest_frames_fit_and_signs_of_life_are_as_large() {
         let (publisher, ping) = (NodeId(0), Ping { stamp: 0, page: 0, salt: 0, forks: 0, roster: 0 });
         let shard = Shard { publisher, body: 0, index: 0, sealed: &[0; PIECE_BYTES + TAG_BYTES] };
-        let heads = vec![PrintedHead { publisher, end: 0, print: 0 }; PAGE_HEADS];
+        let heads = vec![PrintedHead { publisher, end: Sequence::ZERO, print: 0 }; PAGE_HEADS];
         for frame in [
             Frame::Relay { group: vec![publisher; MAX_GROUP], shard },
-            Frame::Digest { heads: vec![Head { publisher, end: 0 }; DIGEST_HEADS] },
+            Frame::Digest { heads: vec![Head { publisher, end: Sequence::ZERO }; DIGEST_HEADS] },
             Frame::Note { note: &[0; evencast_distance::MAX_NOTE_BYTES] },
         ] {
             assert!(frame.to_bytes().len() <= MAX_FRAMES_BYTES, "{frame:?}");

@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_proto::Production;
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::wire::{Fetch, Frame, MAX_FRAMES_BYTES, Piece, Shard};
-use evencast_types::OrderId;
+use evencast_types::{OrderId, Sequence};
 
 use crate::arena::{Arena, take_work};
 use crate::net::{id, key, member, ms};
@@ -26,7 +26,7 @@ fn arena() -> Arena {
 
 fn batch(arena: &Arena, publisher: usize, signer: usize, previous: Place, order_bytes: usize) -> Batch {
     let mut draft = Draft::default();
-    draft.push(OrderId(previous.end.into()), &vec![0; order_bytes]);
+    draft.push(OrderId(previous.end.0.into()), &vec![0; order_bytes]);
     let header =
         Header { publisher: id(publisher), previous, first: previous.end, count: 0, instant: arena.now.wall };
     draft.sign::<Production>(header, &key(signer), "test")
@@ -92,7 +92,7 @@ fn a_datagram_full_of_empty_fetches_gets_a_few_answers_and_checks_no_signature()
     let first = batch(&arena, PUBLISHER, PUBLISHER, Place::default(), 4000);
     send_copy(&mut arena, &first);
     let flood = packed(&Frame::Fetch {
-        fetch: Fetch { publisher: id(PUBLISHER), after: 0, until: 9, limit_bytes: 0 },
+        fetch: Fetch { publisher: id(PUBLISHER), after: Sequence::ZERO, until: Sequence(9), limit_bytes: 0 },
     });
     besiege(&mut arena, |arena, colluder| arena.send(colluder, &flood), |_| {});
     let datagrams = SECONDS * 100 * COLLUDERS.len() as u64;
@@ -110,16 +110,17 @@ fn history_is_served_within_one_total_and_an_honest_fetch_goes_first() {
         arena.run(ms(1));
     }
     let fetch = |until, limit_bytes| {
-        Frame::Fetch { fetch: Fetch { publisher: id(PUBLISHER), after: 0, until, limit_bytes } }.to_bytes()
+        Frame::Fetch { fetch: Fetch { publisher: id(PUBLISHER), after: Sequence::ZERO, until, limit_bytes } }
+            .to_bytes()
     };
     let mut served = 0;
     besiege(
         &mut arena,
-        |arena, colluder| arena.send(colluder, &fetch(u64::MAX, u32::MAX)),
+        |arena, colluder| arena.send(colluder, &fetch(Sequence::MAX, u32::MAX)),
         |arena| {
             arena.run(ms(0));
             served += arena.frames.drain(..).map(|(_, frames)| frames.len() as u64).sum::<u64>();
-            arena.send(HONEST, &fetch(1, 8 << 10));
+            arena.send(HONEST, &fetch(Sequence(1), 8 << 10));
             arena.run(ms(0));
             assert!(arena.has_sent(HONEST, |frame| matches!(frame, Frame::Repair { .. })));
         },

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use evencast_proto::{Record, RoutePolicy};
-use evencast_types::{Arrival, Refusal, Rules};
+use evencast_types::{Arrival, Refusal, Rules, Sequence};
 
 use crate::net::{Net, id, key, member, ms, roster};
 
@@ -59,7 +59,7 @@ fn a_cut_off_node_says_so_within_a_second_and_confirms_nothing() {
         net.passes = Box::new(passes);
         let orders = net.publish(0, 1, 100, ms(1000));
         assert_eq!(net.submit(0, 1, b"more"), Err(Refusal::CutOff));
-        assert_eq!(net.core(0).confirmed(), 0);
+        assert_eq!(net.core(0).confirmed(), Sequence::ZERO);
         net.passes = Box::new(|_, _| true);
         net.run(ms(4000));
         assert_eq!(net.core(0).health().refusal, None);
@@ -89,7 +89,7 @@ fn witnesses_with_full_disks_confirm_nothing_until_they_have_room() {
     let mut net = Net::new(7, 6).started();
     (1..4).for_each(|node| net.core(node).store_mut().full = true);
     let orders = net.publish(0, 1, 100, ms(2500));
-    assert_eq!((net.core(0).confirmed(), net.core(0).health().confirming), (0, false));
+    assert_eq!((net.core(0).confirmed(), net.core(0).health().confirming), (Sequence::ZERO, false));
     (1..4).for_each(|node| net.core(node).store_mut().full = false);
     net.run(ms(1500));
     assert_eq!((net.core(0).confirmed(), net.core(0).health().confirming), (orders[0].0 + 1, true));

@@ -3,7 +3,7 @@ use std::time::Duration;
 use evencast_proto::batch::Receipt;
 use evencast_proto::wire::{Datagram, Fetch, Frame, Lane};
 use evencast_proto::{Conduct, Output, Production, Record, RoutePolicy};
-use evencast_types::Now;
+use evencast_types::{Now, Sequence};
 
 use crate::net::{Net, id, ms};
 
@@ -137,8 +137,9 @@ fn colluders_who_fill_a_city_cannot_keep_a_peer_late_however_seldom_they_withhol
 fn nothing_shows_an_order_before_its_instant() {
     let mut net = Net::new(7, 6).started();
     net.publish(0, 1, 100, Duration::ZERO);
-    let fetch =
-        Frame::Fetch { fetch: Fetch { publisher: id(0), after: 0, until: u64::MAX, limit_bytes: 9000 } };
+    let fetch = Frame::Fetch {
+        fetch: Fetch { publisher: id(0), after: Sequence::ZERO, until: Sequence::MAX, limit_bytes: 9000 },
+    };
     while net.nodes[3].reads.is_empty() {
         assert!(net.records(0).iter().all(|record| matches!(record, Record::Signed(_))));
         assert_eq!(net.core(0).counters().orders_published, 0);
@@ -169,8 +170,9 @@ fn lag_while_prying(pry: impl Fn(Receipt) -> Vec<Frame<'static>>) -> Duration {
 
 #[test]
 fn only_the_proof_of_a_loss_gets_a_batch_sooner_than_waiting_for_a_digest() {
-    let fetch =
-        || Frame::Fetch { fetch: Fetch { publisher: id(0), after: 0, until: u64::MAX, limit_bytes: 9000 } };
+    let fetch = || Frame::Fetch {
+        fetch: Fetch { publisher: id(0), after: Sequence::ZERO, until: Sequence::MAX, limit_bytes: 9000 },
+    };
     let showing = |receipt| vec![Frame::Receipt { receipt: Box::new(receipt) }, fetch()];
     let guessing = |mut receipt: Receipt| {
         receipt.header.previous.hash[31] ^= 1;

@@ -2,7 +2,7 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::ForkKind;
 use evencast_proto::wire::{Datagram, Frame, MAX_FRAMES_BYTES, Piece, PrintedHead, Recovered};
 use evencast_proto::{Conduct, Output, Production, Record, RoutePolicy};
-use evencast_types::{Now, OrderId, Refusal};
+use evencast_types::{Now, OrderId, Refusal, Sequence};
 use proptest::prelude::*;
 use rand::Rng;
 
@@ -10,7 +10,7 @@ use crate::net::{Net, id, key, ms};
 
 fn sign(net: &Net, signer: usize, previous: Place, order: &[u8]) -> Batch {
     let mut draft = Draft::default();
-    draft.push(OrderId(previous.end.into()), order);
+    draft.push(OrderId(previous.end.0.into()), order);
     let header =
         Header { publisher: id(0), previous, first: previous.end, count: 1, instant: net.clock(0).wall };
     draft.sign::<Production>(header, &key(signer), "test")
@@ -131,7 +131,7 @@ proptest! {
     ) {
         let mut draft = Draft::default();
         orders.iter().for_each(|order| draft.push(OrderId(1), order));
-        let header = Header { publisher: id(0), previous: Place::default(), first: 9, count: 0, instant: Default::default() };
+        let header = Header { publisher: id(0), previous: Place::default(), first: Sequence(9), count: 0, instant: Default::default() };
         let bytes = draft.sign::<Production>(header, &key(0), "test").bytes().clone();
         let batch = Batch::decode(bytes.clone()).unwrap();
         prop_assert!(batch.orders().map(|order| order.bytes).eq(orders.iter().map(Vec::as_slice)));
@@ -145,15 +145,15 @@ struct Boast;
 impl Conduct<Production> for Boast {
     fn filter(&mut self, _: Now, mut output: Output<Production>, out: &mut Vec<Output<Production>>) {
         if let Output::Frames { frames, .. } = &mut output {
-            let head = |node| PrintedHead { publisher: id(node), end: 1 << 52, print: 0 };
+            let head = |node| PrintedHead { publisher: id(node), end: Sequence(1 << 52), print: 0 };
             *frames = match Frame::decode(&mut &frames[..]) {
                 Some(Frame::Pong { ping, locality, .. }) => {
                     Frame::Pong { ping, locality, heads: (0..14).map(head).collect() }.to_bytes()
                 }
-                Some(Frame::Recovered { answer }) => {
-                    Frame::Recovered { answer: Recovered { head: 1 << 52, promised: 1 << 52, ..answer } }
-                        .to_bytes()
+                Some(Frame::Recovered { answer }) => Frame::Recovered {
+                    answer: Recovered { head: Sequence(1 << 52), promised: Sequence(1 << 52), ..answer },
                 }
+                .to_bytes(),
                 _ => frames.clone(),
             };
         }
@@ -172,7 +172,7 @@ fn false_heads_neither_stall_a_start_nor_slow_a_repair() {
     net.passes = Box::new(|from, to| (from, to) != (1, 0));
     orders.extend(net.publish(1, 40, 10, ms(150)));
     net.assert_everyone_has(1, &orders);
-    assert!(orders[40].0 < 1 << 51);
+    assert!(orders[40].0 < Sequence(1 << 51));
     assert!(net.lags(0).iter().all(|&lag| lag < ms(12)), "{:?}", net.lags(0));
 }
 

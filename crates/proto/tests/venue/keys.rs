@@ -5,7 +5,7 @@ use std::sync::Arc;
 use evencast_proto::batch::{Draft, Header, Place};
 use evencast_proto::wire::{Frame, Piece};
 use evencast_proto::{Conduct, Output, Production, Record};
-use evencast_types::{Arrival, Now, OrderId, Roster, Rules, WallTime};
+use evencast_types::{Arrival, Now, OrderId, Roster, Rules, Sequence, WallTime};
 
 use crate::net::{Net, id, key, member, ms, roster};
 
@@ -174,7 +174,7 @@ impl Conduct<Production> for Thief {
             let header = Header {
                 publisher: id(0),
                 previous: Place::default(),
-                first: 1,
+                first: Sequence(1),
                 count: 0,
                 instant: WallTime::ZERO,
             };

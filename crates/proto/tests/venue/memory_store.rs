@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
 use evencast_proto::{Record, Store};
-use evencast_types::{Arrival, NodeId};
+use evencast_types::{Arrival, NodeId, Sequence};
 
 #[derive(Default)]
 pub struct MemoryStore {
@@ -44,7 +44,7 @@ impl Store for MemoryStore {
         !self.full
     }
 
-    fn read(&self, publisher: NodeId, after: u64, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
+    fn read(&self, publisher: NodeId, after: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
         let chain = self.chains.get(&publisher).map_or(&[][..], Vec::as_slice);
         let _ = chain[chain.partition_point(|it| it.header().end() <= after)..]
             .iter()
@@ -52,7 +52,7 @@ impl Store for MemoryStore {
             .try_for_each(visit);
     }
 
-    fn arrival(&self, publisher: NodeId, end: u64) -> Option<Arrival> {
+    fn arrival(&self, publisher: NodeId, end: Sequence) -> Option<Arrival> {
         self.records.iter().rev().find_map(|record| record.arrival_of(publisher, end))
     }
 
@@ -61,8 +61,9 @@ impl Store for MemoryStore {
     }
 
     fn unsent(&self) -> Vec<Batch> {
-        let reached =
-            |batch: &Batch| self.last(batch.header().publisher).map_or(0, |last| last.header().end());
+        let reached = |batch: &Batch| {
+            self.last(batch.header().publisher).map_or(Sequence::ZERO, |last| last.header().end())
+        };
         let unsent = |record: &Record| match record {
             Record::Signed(batch) if batch.header().end() > reached(batch) => Some(batch.clone()),
             _ => None,

@@ -11,7 +11,7 @@ use evencast_proto::{
     BurstId, Core, MAX_DATAGRAM_BYTES, Mark, Output, Production, Record, RoutePolicy, SecretKey, Setup, Tap,
     WireCosts,
 };
-use evencast_types::{Instant, Member, NodeId, Now, OrderId, Refusal, Roster, Rules, WallTime};
+use evencast_types::{Instant, Member, NodeId, Now, OrderId, Refusal, Roster, Rules, Sequence, WallTime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -177,7 +177,7 @@ impl Net {
         self.nodes[node].core.as_mut().unwrap()
     }
 
-    pub fn submit(&mut self, node: usize, order_id: u128, order: &[u8]) -> Result<u64, Refusal> {
+    pub fn submit(&mut self, node: usize, order_id: u128, order: &[u8]) -> Result<Sequence, Refusal> {
         let now = self.clock(node);
         let outcome = self.core(node).submit(now, OrderId(order_id), order);
         self.drain(node);
@@ -189,7 +189,7 @@ impl Net {
     }
 
     /// The sequence numbers and ids of `publisher`'s orders in `node`'s log.
-    pub fn handed_over(&self, node: usize, publisher: usize) -> Vec<(u64, u128)> {
+    pub fn handed_over(&self, node: usize, publisher: usize) -> Vec<(Sequence, u128)> {
         let batches = self.records(node).iter().filter_map(|record| match record {
             Record::Batch { batch, .. } if batch.header().publisher == id(publisher) => Some(batch),
             _ => None,
@@ -197,7 +197,7 @@ impl Net {
         batches.flat_map(Batch::orders).map(|order| (order.sequence, order.id.0)).collect()
     }
 
-    pub fn assert_everyone_has(&self, publisher: usize, orders: &[(u64, u128)]) {
+    pub fn assert_everyone_has(&self, publisher: usize, orders: &[(Sequence, u128)]) {
         for node in (0..self.nodes.len()).filter(|&node| self.nodes[node].core.is_some()) {
             assert_eq!(self.handed_over(node, publisher), orders, "at node {node}");
         }
@@ -313,7 +313,13 @@ impl Net {
     }
 
     /// Submits `count` orders of `bytes` bytes, one each `every`, and returns their numbers and ids.
-    pub fn publish(&mut self, node: usize, count: usize, bytes: usize, every: Duration) -> Vec<(u64, u128)> {
+    pub fn publish(
+        &mut self,
+        node: usize,
+        count: usize,
+        bytes: usize,
+        every: Duration,
+    ) -> Vec<(Sequence, u128)> {
         let one = |_| {
             let order_id: u128 = self.rng.random();
             let sequence = self.submit(node, order_id, &vec![order_id as u8; bytes]).unwrap();

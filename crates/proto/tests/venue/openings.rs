@@ -4,11 +4,11 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::Fork;
 use evencast_proto::wire::{Frame, Head, Piece};
 use evencast_proto::{Conduct, Output, Production, Record};
-use evencast_types::{Arrival, Now, WallTime};
+use evencast_types::{Arrival, Now, Sequence, WallTime};
 
 use crate::net::{Net, id, key, ms};
 
-fn opening(net: &Net, previous: Place, first: u64) -> Batch {
+fn opening(net: &Net, previous: Place, first: Sequence) -> Batch {
     let header = Header { publisher: id(0), previous, first, count: 0, instant: net.clock(0).wall };
     Draft::default().sign::<Production>(header, &key(0), "test")
 }
@@ -22,7 +22,7 @@ fn count(net: &Net, node: usize, is_counted: impl Fn(&Record) -> bool) -> usize 
 }
 
 /// Node 0 passes over all that it has published. Every peer must refuse, and have the proof.
-fn assert_orders_stand(net: &mut Net, orders: &[(u64, u128)]) {
+fn assert_orders_stand(net: &mut Net, orders: &[(Sequence, u128)]) {
     let last = orders.last().unwrap().0;
     assert!(net.core(0).confirmed() > last);
     let withdrawal = opening(net, Place::default(), last + 5);
@@ -48,8 +48,13 @@ fn a_confirmed_order_stands_and_its_publisher_can_only_build_on_it() {
 #[test]
 fn it_stands_though_the_publisher_had_its_numbers_promised_before() {
     let mut net = Net::new(7, 2).started();
-    (1..7)
-        .for_each(|node| net.send_frames(0, node, &Frame::Recover { proposal: 1 << 52, head: 0 }.to_bytes()));
+    (1..7).for_each(|node| {
+        net.send_frames(
+            0,
+            node,
+            &Frame::Recover { proposal: Sequence(1 << 52), head: Sequence::ZERO }.to_bytes(),
+        )
+    });
     net.run(ms(500));
     let orders = net.publish(0, 1, 10, ms(500));
     assert_orders_stand(&mut net, &orders);
@@ -125,7 +130,7 @@ fn an_honest_opening_is_followed_though_the_stray_spread_after_the_promises() {
 #[test]
 fn a_filled_hole_lets_held_openings_through_a_few_at_a_time() {
     let mut net = Net::new(4, 6).started();
-    let first = opening(&net, Place::default(), 1);
+    let first = opening(&net, Place::default(), Sequence(1));
     let mut previous = first.receipt().place();
     for _ in 0..3000 {
         let next = opening(&net, previous, previous.end + 1);
@@ -145,11 +150,11 @@ fn a_filled_hole_lets_held_openings_through_a_few_at_a_time() {
 #[test]
 fn proofs_of_abandonment_keep_to_a_rate_and_the_last_reaches_all() {
     let mut net = Net::new(7, 7).started();
-    let passed = opening(&net, Place::default(), 1).receipt();
+    let passed = opening(&net, Place::default(), Sequence(1)).receipt();
     let proof =
         |net: &Net, first| Fork::between(passed, opening(net, Place::default(), first).receipt()).unwrap();
     for first in 10..210 {
-        let fork = Box::new(proof(&net, first));
+        let fork = Box::new(proof(&net, Sequence(first)));
         net.send_frames(0, 1 + first as usize % 6, &Frame::Fork { fork }.to_bytes());
         net.run(ms(20));
     }
@@ -182,7 +187,7 @@ fn a_feeder_that_makes_up_every_head_slows_no_repair() {
     let liar = (1..NODES).find(|&node| net.core(0).peer(id(node)).unwrap().feeder).unwrap();
     net.core(liar).set_conduct(Box::new(Hollow));
     net.passes = Box::new(|from, to| (from, to) != (1, 0));
-    let heads = (1..NODES).map(|node| Head { publisher: id(node), end: 1 << 52 }).collect();
+    let heads = (1..NODES).map(|node| Head { publisher: id(node), end: Sequence(1 << 52) }).collect();
     let lie = Frame::Digest { heads }.to_bytes();
     let mut orders = Vec::new();
     for _ in 0..10 {

@@ -4,6 +4,8 @@ use evencast_proto::Record;
 use evencast_proto::fork::ForkKind;
 use rand::Rng;
 
+use evencast_types::Sequence;
+
 use crate::net::{Net, ms};
 
 fn forks(net: &Net, node: usize) -> Vec<ForkKind> {
@@ -53,7 +55,7 @@ fn an_old_or_empty_disk_and_a_clock_set_back_reuse_no_number_and_double_no_order
 }
 
 /// Node 0 gives one order to `peer` alone, and loses its disk while `peer` and `others` are cut off.
-fn strand_an_order(net: &mut Net, peer: usize, others: &'static [usize]) -> (u64, u128) {
+fn strand_an_order(net: &mut Net, peer: usize, others: &'static [usize]) -> (Sequence, u128) {
     let is_away = move |node| node == peer || others.contains(&node);
     net.passes =
         Box::new(move |from, to| (from, to) == (0, peer) || !(from == 0 || is_away(from) || is_away(to)));
@@ -120,7 +122,7 @@ fn random_crashes_and_partitions_lose_no_confirmed_order() {
                 3 | 4 => net.passes = Box::new(|_, _| true),
                 _ => sent[node].extend(net.submit(node, step, b"order").map(|sequence| (sequence, step))),
             }
-            if net.core(node).accepted() == 0 {
+            if net.core(node).accepted() == Sequence::ZERO {
                 sent[node].retain(|order| order.1 == step);
             }
             let end = net.core(node).confirmed();
@@ -206,7 +208,7 @@ fn epochs_rise_through_a_clock_set_back_lost_disks_and_forgotten_promises() {
             epochs.push(net.publish(0, 1, 10, ms(2000))[0].0);
         }
         assert!(
-            epochs[0] < epochs[1] && epochs[0] > net.clock(1).wall.as_nanos() / 1000 - 60_000_000,
+            epochs[0] < epochs[1] && epochs[0].0 > net.clock(1).wall.as_nanos() / 1000 - 60_000_000,
             "{epochs:?}"
         );
     }

@@ -77,7 +77,7 @@ proptest! {
         }
 
         let log = open(dir.path(), 512 << 10);
-        let replayed = drain(&mut log.reader().replay(|_| 0));
+        let replayed = drain(&mut log.reader().replay(|_| Sequence::ZERO));
         let mut appended = script.records.iter();
         prop_assert!(replayed.iter().all(|record| appended.any(|original| original == record)));
         for publisher in (0..PUBLISHERS).map(NodeId) {
@@ -85,7 +85,7 @@ proptest! {
             // A reader that asks again from where it stopped gets past every hole, to the chain's end.
             let mut reached = None::<Batch>;
             while reached != log.last(publisher) {
-                let visit = chain(&log, publisher, reached.map_or(0, |batch| batch.header().end()));
+                let visit = chain(&log, publisher, reached.map_or(Sequence::ZERO, |batch| batch.header().end()));
                 prop_assert!(visit.iter().all(|batch| originals.contains(batch)));
                 prop_assert!(visit.windows(2).all(|pair| pair[0].receipt().place() == pair[1].header().previous));
                 reached = Some(visit.last().expect("the head is always readable").clone());
@@ -112,7 +112,7 @@ fn damage_in_an_old_segment_is_counted_and_costs_only_that_segment() {
     fs::write(victim, vec![0; victim.metadata().unwrap().len() as usize]).unwrap();
 
     let log = open(dir.path(), 512 << 10);
-    let missing = script.records.len() - drain(&mut log.reader().replay(|_| 0)).len();
+    let missing = script.records.len() - drain(&mut log.reader().replay(|_| Sequence::ZERO)).len();
     assert_eq!(missing, (32usize << 10).div_ceil(frame_bytes(&script.records[1])));
     assert!(log.reader().stats().damaged_reads > 0);
 }

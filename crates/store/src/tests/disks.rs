@@ -103,7 +103,7 @@ fn a_stalled_disk_blocks_no_append_and_ends_the_room() {
     drop(stall);
     flush(&log);
     assert!(log.has_room());
-    assert_eq!(chain(&log, NodeId(1), 0), script.chain(NodeId(1)));
+    assert_eq!(chain(&log, NodeId(1), Sequence::ZERO), script.chain(NodeId(1)));
 }
 
 #[test]

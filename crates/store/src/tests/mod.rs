@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use evencast_proto::batch::Batch;
 use evencast_proto::store::{Record, Store};
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 
 use crate::disk::RealDisk;
 use crate::{Log, Options, Tail};
@@ -44,7 +44,7 @@ fn flush(log: &Log) {
     wait_until(|| log.durable() == log.appended());
 }
 
-fn chain(log: &Log, publisher: NodeId, after: u64) -> Vec<Batch> {
+fn chain(log: &Log, publisher: NodeId, after: Sequence) -> Vec<Batch> {
     let mut batches = Vec::new();
     log.read(publisher, after, &mut |batch| {
         batches.push(batch);

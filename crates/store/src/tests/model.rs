@@ -35,9 +35,9 @@ proptest! {
             prop_assert!(on_disk < RETENTION_BYTES + 5000, "the last record alone may overhang: {on_disk}");
             let log = open(dir.path(), RETENTION_BYTES);
             script.assert_kept(&log);
-            let replayed = drain(&mut log.reader().replay(|_| 0));
+            let replayed = drain(&mut log.reader().replay(|_| Sequence::ZERO));
             for publisher in (0..PUBLISHERS).map(NodeId) {
-                let retained = chain(&log, publisher, 0);
+                let retained = chain(&log, publisher, Sequence::ZERO);
                 prop_assert!(script.chain(publisher).ends_with(&retained));
                 prop_assert_eq!(retained.last(), script.chain(publisher).last());
                 prop_assert_eq!(Script::of(&replayed).chain(publisher).to_vec(), retained);
@@ -59,8 +59,11 @@ fn what_is_kept_for_ever_outlives_many_times_the_retention() {
 
     let log = open(dir.path(), 64 << 10);
     script.assert_kept(&log);
-    assert_eq!((log.unsent().len(), log.forks().len(), chain(&log, NodeId(2), 0).len()), (1, 1, 1));
-    assert!((40..60).contains(&chain(&log, NodeId(1), 0).len()));
+    assert_eq!(
+        (log.unsent().len(), log.forks().len(), chain(&log, NodeId(2), Sequence::ZERO).len()),
+        (1, 1, 1)
+    );
+    assert!((40..60).contains(&chain(&log, NodeId(1), Sequence::ZERO).len()));
 }
 
 #[test]
@@ -70,7 +73,7 @@ fn memory_holds_only_the_recent_records() {
     script.extend(&mut log, 1, 4000, 3000);
     flush(&log);
     wait_until(|| log.reader().shared.state.lock().recent.len() < 1100);
-    assert_eq!(chain(&log, NodeId(1), 0), script.chain(NodeId(1)));
+    assert_eq!(chain(&log, NodeId(1), Sequence::ZERO), script.chain(NodeId(1)));
 }
 
 #[test]
@@ -80,5 +83,5 @@ fn young_records_stay_whatever_the_retention() {
     let (mut log, mut script) = (open(), Script::default());
     script.extend(&mut log, 1, 4000, 1000);
     drop(log);
-    assert_eq!(chain(&open(), NodeId(1), 0).len(), 1000);
+    assert_eq!(chain(&open(), NodeId(1), Sequence::ZERO).len(), 1000);
 }

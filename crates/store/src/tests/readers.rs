@@ -30,7 +30,7 @@ proptest! {
 
         let before = script.clone();
         let seen = |publisher: NodeId| places[publisher.index()].index(before.chain(publisher).len() + 1);
-        let cursor = |publisher| before.chain(publisher)[..seen(publisher)].last().map_or(0, |b| b.header().end());
+        let cursor = |publisher| before.chain(publisher)[..seen(publisher)].last().map_or(Sequence::ZERO, |b| b.header().end());
         let mut tail = log.reader().replay(cursor);
         later.into_iter().for_each(|step| script.play(&mut log, step));
 
@@ -59,7 +59,7 @@ fn a_tail_on_another_thread_sees_every_later_record_in_order() {
     let (mut log, mut script) = (open(dir.path(), 128 << 20), Script::default());
     script.extend(&mut log, 2, 100, 3);
     let (ends, mut tail) = log.reader().tail();
-    assert_eq!(BTreeMap::from_iter(ends), BTreeMap::from([(NodeId(2), 6)]));
+    assert_eq!(BTreeMap::from_iter(ends), BTreeMap::from([(NodeId(2), Sequence(6))]));
 
     let follower = std::thread::spawn(move || {
         let mut records = Vec::new();
@@ -83,8 +83,11 @@ fn an_own_batch_is_hidden_until_it_is_handed_over() {
     let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
     let (_, mut tail) = log.reader().tail();
     script.play(&mut log, Step::Sign);
-    assert_eq!((drain(&mut tail), drain(&mut log.reader().replay(|_| 0))), (vec![], vec![]));
-    assert_eq!((log.last(ME), chain(&log, ME, 0), log.reader().tail().0), (None, vec![], vec![]));
+    assert_eq!((drain(&mut tail), drain(&mut log.reader().replay(|_| Sequence::ZERO))), (vec![], vec![]));
+    assert_eq!(
+        (log.last(ME), chain(&log, ME, Sequence::ZERO), log.reader().tail().0),
+        (None, vec![], vec![])
+    );
     script.play(&mut log, Step::Send);
     assert_eq!(drain(&mut tail), script.records[1..]);
 }
@@ -108,5 +111,5 @@ fn a_replay_shows_what_the_log_holds_from_before_a_gap() {
     script.records.drain(3..6);
     let mut log = open(dir.path(), AMPLE_BYTES);
     script.records.iter().for_each(|record| log.append(record.clone()));
-    assert_eq!(drain(&mut log.reader().replay(|_| 0)), script.records);
+    assert_eq!(drain(&mut log.reader().replay(|_| Sequence::ZERO)), script.records);
 }

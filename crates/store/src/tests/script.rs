@@ -6,7 +6,7 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::crypto::{Production, SecretKey};
 use evencast_proto::fork::Fork;
 use evencast_proto::store::{Record, Store};
-use evencast_types::{Arrival, NodeId, OrderId, WallTime};
+use evencast_types::{Arrival, NodeId, OrderId, Sequence, WallTime};
 use proptest::prelude::*;
 
 use super::{ME, chain};
@@ -92,7 +92,7 @@ impl Script {
         self.assert_kept(log);
         for publisher in (0..PUBLISHERS).map(NodeId) {
             let whole = self.chain(publisher);
-            assert_eq!(chain(log, publisher, 0), whole);
+            assert_eq!(chain(log, publisher, Sequence::ZERO), whole);
             for (at, batch) in whole.iter().enumerate().step_by(7) {
                 assert_eq!(chain(log, publisher, batch.header().end() - 1), whole[at..]);
                 assert_eq!(chain(log, publisher, batch.header().end()), whole[at + 1..]);
@@ -115,7 +115,7 @@ impl Script {
                 let Some(dropped) = chain.get(chain.len().saturating_sub(batches)) else { return Vec::new() };
                 let previous = dropped.header().previous;
                 let opening =
-                    self.batch(publisher, previous, end_of(publisher).end + 1000 - previous.end, 10);
+                    self.batch(publisher, previous, (end_of(publisher).end + 1000).since(previous.end), 10);
                 let fork = Box::new(Fork::between(dropped.receipt(), opening.receipt()).unwrap());
                 vec![Record::Fork { fork, rewind_to: Some(previous.end) }, self.handed_over(opening)]
             }

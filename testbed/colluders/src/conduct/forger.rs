@@ -75,7 +75,7 @@ impl Forger {
         let previous = self.tip;
         let mut draft = Draft::default();
         while f64::from(draft.count()) < orders && draft.has_room(&[]) {
-            draft.push(OrderId(u128::MAX - u128::from(previous.end) - u128::from(draft.count())), &[]);
+            draft.push(OrderId(u128::MAX - u128::from(previous.end.0) - u128::from(draft.count())), &[]);
         }
         let header =
             Header { previous, first: previous.end, instant: now.wall, publisher: self.node, count: 0 };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use evencast_proto::wire::{Fetch, Frame};
 use evencast_proto::{Output, Suite};
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 
 /// Far shorter than a batch is held, so every batch is asked for many times before it is due.
 pub(super) const PERIOD: Duration = Duration::from_millis(10);
@@ -16,7 +16,7 @@ const NEIGHBOURS_KEPT: usize = 8;
 
 #[derive(Clone, Copy)]
 struct Chain {
-    end: u64,
+    end: Sequence,
     heard: Instant,
     batches: u64,
 }
@@ -46,7 +46,7 @@ impl Snoop {
         }
     }
 
-    fn handle_batch(&mut self, now: Instant, publisher: NodeId, end: u64) {
+    fn handle_batch(&mut self, now: Instant, publisher: NodeId, end: Sequence) {
         let chain = self.chains.entry(publisher).or_insert(Chain { end, heard: now, batches: 0 });
         if end <= chain.end {
             return;
@@ -87,7 +87,7 @@ impl Snoop {
         let Some(publisher) = in_turn(&self.busiest) else { return };
         let after = self.chains[&publisher].end;
         let mut frames = Vec::new();
-        Frame::Fetch { fetch: Fetch { publisher, after, until: u64::MAX, limit_bytes: 1 << 16 } }
+        Frame::Fetch { fetch: Fetch { publisher, after, until: Sequence::MAX, limit_bytes: 1 << 16 } }
             .encode(&mut frames);
         Frame::Follow {}.encode(&mut frames);
         let frames = bytes::Bytes::from(frames);

@@ -38,7 +38,7 @@ pub(super) struct Trader {
 impl Trader {
     pub fn new(node: NodeId, nodes: &Nodes) -> Self {
         let (accepted, confirmed) =
-            nodes.core(node).map_or((0, 0), |core| (core.accepted(), core.confirmed()));
+            nodes.core(node).map_or((0, 0), |core| (core.accepted().0, core.confirmed().0));
         Self { node, open: Vec::new(), accepted, confirmed }
     }
 
