@@ -82,7 +82,7 @@ impl Taps {
     }
 }
 
-/// The taps of one courier's hosts.
+/// The taps of one round's hosts.
 struct Watcher {
     taps: Vec<Tap<Production>>,
     hosted: Hosted,

@@ -45,7 +45,7 @@ pub(crate) struct Arrival {
     pub handed_ns: u64,
 }
 
-/// A run of arrivals, in order. All those of one host pass through one courier.
+/// A run of arrivals, in order. All those of one host pass through one round.
 pub(crate) struct Capture {
     arrivals: Vec<(Arrival, Range<usize>)>,
     payloads: Vec<u8>,

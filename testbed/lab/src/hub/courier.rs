@@ -1,207 +1,32 @@
-//! A courier holds frames until they are due, and hands them to its share of the hosts.
+//! A courier hands frames to hosts as they fall due.
+//!
+//! Each has rounds of its own. One that spins also takes any other that is overdue, so a courier that has lost
+//! its core, or has more than its share, makes few hosts late.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering, fence};
-use std::thread::Thread;
+use std::sync::atomic::Ordering;
 
-use evencast_netns::{ETHERNET_HEADER_BYTES, FrameSender, GATEWAY_MAC, HOST_MAC, LinkIndex};
-use evencast_types::NodeId;
-use rtrb::{Consumer, Producer, RingBuffer};
+use super::Shared;
+use super::round::Round;
 
-use super::agenda::Agenda;
-use super::capture::{Arrival, Capture, Datagram};
-use super::{LONGEST_SLEEP_NS, Shared};
-use crate::spans::Spans;
+/// About one frame's work. A round that stays with one courier stays in its cache.
+const HELP_AFTER_NS: u64 = 10_000;
 
-const QUEUE_FRAMES: usize = 1 << 15;
-/// An observer may fall this many captures behind, which is 256 MiB.
-const QUEUE_CAPTURES: usize = 1024;
-const CAPTURE_AGE_NS: u64 = 50_000_000;
-const FAR_BEHIND_NS: u64 = 50_000_000;
-const MOST_BACKLOG: usize = 1 << 15;
-const ETHERTYPE_IPV4: [u8; 2] = [0x08, 0x00];
-
-struct Parcel {
-    host: NodeId,
-    frame: Vec<u8>,
-}
-
-/// The router's end of a courier. Buffers go round in a loop, so that neither thread waits on the
-/// allocator's lock.
-pub(super) struct Counter {
-    parcels: Producer<(u64, Parcel)>,
-    spare: Consumer<Vec<u8>>,
-    wakes_at_ns: Arc<AtomicU64>,
-    pub thread: Option<Thread>,
-}
-
-impl Counter {
-    /// Has the packet reach `host` at `due_ns`, after `edit` has changed it. False if the courier is
-    /// too far behind.
-    #[must_use]
-    pub fn post(&mut self, host: NodeId, due_ns: u64, packet: &[u8], edit: impl FnOnce(&mut [u8])) -> bool {
-        let mut frame = self.spare.pop().unwrap_or_default();
-        frame.clear();
-        for part in [&HOST_MAC[..], &GATEWAY_MAC, &ETHERTYPE_IPV4, packet] {
-            frame.extend_from_slice(part);
+/// The courier in `place` of `couriers` runs until the hub stops.
+pub(super) fn run(shared: &Shared, rounds: &[Arc<Round>], (place, couriers): (usize, usize)) {
+    let mut watched: Vec<_> = rounds.iter().skip(place).step_by(couriers).map(|round| (round, 0)).collect();
+    let others = rounds.iter().enumerate().filter(|(index, _)| shared.spin && index % couriers != place);
+    watched.extend(others.map(|(_, round)| (round, HELP_AFTER_NS)));
+    while !shared.stopping.load(Ordering::Relaxed) {
+        let turns = watched.iter().map(|&(round, wait_ns)| (round.due_ns().saturating_add(wait_ns), round));
+        let (at_ns, round) = turns.min_by_key(|&(at_ns, _)| at_ns).expect("every courier has a round");
+        let now_ns = shared.clock.now_ns();
+        if at_ns <= now_ns {
+            round.take_turn(now_ns);
+        } else if shared.spin {
+            std::hint::spin_loop();
+        } else {
+            std::thread::park_timeout(shared.clock.until(at_ns));
         }
-        edit(&mut frame[ETHERNET_HEADER_BYTES..]);
-        let posted = self.parcels.push((due_ns, Parcel { host, frame })).is_ok();
-        // Pairs with the fence in `sleep`: either it sees this parcel, or this sees its alarm.
-        fence(Ordering::SeqCst);
-        if let Some(thread) = &self.thread
-            && due_ns < self.wakes_at_ns.load(Ordering::Relaxed)
-        {
-            thread.unpark();
-        }
-        posted
-    }
-}
-
-/// An observer's end of a courier.
-pub(crate) struct CaptureFeed {
-    full: Consumer<Capture>,
-    spare: Producer<Capture>,
-}
-
-impl CaptureFeed {
-    /// Shows the next run of arrivals to `observe`. False if there is none just now.
-    pub fn next(&mut self, observe: impl FnMut(Arrival, &[u8])) -> bool {
-        let Ok(mut capture) = self.full.pop() else { return false };
-        capture.drain(observe);
-        let _ = self.spare.push(capture);
-        true
-    }
-
-    /// The hub has stopped, and everything has been shown.
-    pub fn is_finished(&self) -> bool {
-        self.full.is_abandoned() && self.full.is_empty()
-    }
-}
-
-#[derive(Default)]
-pub(super) struct Tally {
-    pub lateness: Spans,
-    pub dropped: u64,
-    pub unobserved: u64,
-}
-
-pub(super) struct Courier {
-    shared: Arc<Shared>,
-    sender: FrameSender,
-    links: Arc<[LinkIndex]>,
-    parcels: Consumer<(u64, Parcel)>,
-    spare_frames: Producer<Vec<u8>>,
-    wakes_at_ns: Arc<AtomicU64>,
-    agenda: Agenda<Parcel>,
-    backlog: VecDeque<(u64, Parcel)>,
-    capture: Capture,
-    captures: Producer<Capture>,
-    spare_captures: Consumer<Capture>,
-    tally: Tally,
-}
-
-impl Courier {
-    pub fn new(
-        shared: Arc<Shared>,
-        sender: FrameSender,
-        links: Arc<[LinkIndex]>,
-    ) -> (Self, Counter, CaptureFeed) {
-        let (parcels_in, parcels) = RingBuffer::new(QUEUE_FRAMES);
-        let (spare_frames, spare_frames_out) = RingBuffer::new(QUEUE_FRAMES);
-        let (captures, captures_out) = RingBuffer::new(QUEUE_CAPTURES);
-        let (spare_captures_in, spare_captures) = RingBuffer::new(QUEUE_CAPTURES);
-        let wakes_at_ns = Arc::new(AtomicU64::new(0));
-        let counter = Counter {
-            parcels: parcels_in,
-            spare: spare_frames_out,
-            wakes_at_ns: wakes_at_ns.clone(),
-            thread: None,
-        };
-        let courier = Self {
-            shared,
-            sender,
-            links,
-            parcels,
-            spare_frames,
-            wakes_at_ns,
-            agenda: Agenda::new(),
-            backlog: VecDeque::new(),
-            capture: Capture::new(),
-            captures,
-            spare_captures,
-            tally: Tally::default(),
-        };
-        (courier, counter, CaptureFeed { full: captures_out, spare: spare_captures_in })
-    }
-
-    pub fn run(mut self) -> Tally {
-        while !self.shared.stopping.load(Ordering::Relaxed) {
-            while let Ok((due_ns, parcel)) = self.parcels.pop() {
-                self.tally.dropped += u64::from(!self.agenda.insert(due_ns, parcel));
-            }
-            let now_ns = self.shared.clock.now_ns();
-            if self.backlog.is_empty() && self.agenda.next_ns() < now_ns.saturating_sub(FAR_BEHIND_NS) {
-                self.gather_backlog(now_ns);
-            }
-            if let Some((due_ns, parcel)) = self.backlog.pop_front().or_else(|| self.agenda.take_due(now_ns))
-            {
-                self.hand_over(due_ns, parcel);
-            } else if self.capture.oldest_ns().is_some_and(|oldest_ns| now_ns > oldest_ns + CAPTURE_AGE_NS) {
-                self.pass_on_capture();
-            } else if self.shared.spin {
-                std::hint::spin_loop();
-            } else {
-                self.sleep(now_ns);
-            }
-        }
-        self.pass_on_capture();
-        self.tally
-    }
-
-    /// Far behind, the way to catch up is to wake each host once for all its frames.
-    fn gather_backlog(&mut self, now_ns: u64) {
-        self.backlog.extend(std::iter::from_fn(|| self.agenda.take_due(now_ns)).take(MOST_BACKLOG));
-        self.backlog.make_contiguous().sort_by_key(|(_, parcel)| parcel.host);
-    }
-
-    /// One frame to a call, so that each has a time of its own. The call is a twentieth of the cost.
-    fn hand_over(&mut self, due_ns: u64, Parcel { host, frame }: Parcel) {
-        let refused = self.sender.send([(self.links[self.shared.hosted.rank(host)], &frame[..])]);
-        let handed_ns = self.shared.clock.now_ns().max(due_ns);
-        self.tally.dropped += refused as u64;
-        if self.shared.is_measuring(due_ns) {
-            self.tally.lateness.add(handed_ns - due_ns);
-        }
-        if refused == 0
-            && !self.captures.is_abandoned()
-            && let Some(datagram) = Datagram::parse(&frame[ETHERNET_HEADER_BYTES..])
-        {
-            self.capture.push(Arrival { host, from: datagram.from, due_ns, handed_ns }, datagram.payload);
-            if self.capture.is_full() {
-                self.pass_on_capture();
-            }
-        }
-        let _ = self.spare_frames.push(frame);
-    }
-
-    fn pass_on_capture(&mut self) {
-        let next = self.spare_captures.pop().unwrap_or_else(|_| Capture::new());
-        let capture = std::mem::replace(&mut self.capture, next);
-        let arrivals = capture.len() as u64;
-        if self.captures.push(capture).is_err() {
-            self.tally.unobserved += arrivals;
-        }
-    }
-
-    fn sleep(&mut self, now_ns: u64) {
-        let until_ns = self.agenda.next_ns().min(now_ns + LONGEST_SLEEP_NS);
-        self.wakes_at_ns.store(until_ns, Ordering::Relaxed);
-        fence(Ordering::SeqCst);
-        if self.parcels.is_empty() {
-            std::thread::park_timeout(self.shared.clock.until(until_ns));
-        }
-        self.wakes_at_ns.store(0, Ordering::Relaxed);
     }
 }

@@ -1,8 +1,8 @@
 //! The hub: the one namespace to which every host has a link, and the threads that play the model in it.
 //!
 //! ```text
-//! hosts -> packet ring -> router -> couriers -> hosts
-//!                           ^ v        `-> captures -> taps
+//! hosts -> packet ring -> router -> rounds -> couriers -> hosts
+//!                           ^ v                  `-> captures -> taps
 //!                        exchange <-> other machines' hubs
 //! ```
 
@@ -10,6 +10,7 @@ mod agenda;
 mod capture;
 mod courier;
 mod exchange;
+mod round;
 mod router;
 
 use std::io;
@@ -28,7 +29,7 @@ use evencast_world::Venue;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use capture::Arrival;
-pub(crate) use courier::CaptureFeed;
+pub(crate) use round::CaptureFeed;
 pub(crate) use router::Loss;
 
 use crate::clock::Clock;
@@ -36,11 +37,13 @@ use crate::cores::Cores;
 use crate::hosted::Hosted;
 use crate::machines::Machines;
 use crate::spans::Spans;
-use courier::Courier;
 use exchange::{Bundles, Exchange};
+use round::Round;
 use router::Router;
 
 const LONGEST_SLEEP_NS: u64 = 10_000_000;
+/// For each courier that spins. It can help with any that is not being served.
+const ROUNDS_PER_COURIER: usize = 4;
 const QUEUE_CHANGES: usize = 1024;
 /// Enough for all that the hosts send while the router is stalled for a few milliseconds.
 const RING_SLOTS_PER_MEMBER: usize = 256;
@@ -98,7 +101,8 @@ pub(crate) struct Hub {
     shared: Arc<Shared>,
     changes: SyncSender<Change>,
     router: Option<JoinHandle<Record>>,
-    couriers: Vec<JoinHandle<courier::Tally>>,
+    couriers: Vec<JoinHandle<()>>,
+    rounds: Vec<Arc<Round>>,
 }
 
 impl Hub {
@@ -114,18 +118,24 @@ impl Hub {
         let shared = Shared { clock, hosted, spin, stopping: false.into(), measuring_ns: Default::default() };
         let shared = Arc::new(shared);
         let (changes, changes_out) = sync_channel(QUEUE_CHANGES);
-        let mut hub = Self { shared: shared.clone(), changes, router: None, couriers: Vec::new() };
+        let mut hub = Self { shared: shared.clone(), changes, router: None, couriers: Vec::new(), rounds: Vec::new() };
         let links: Arc<[LinkIndex]> = members.iter().map(|member| member.link).collect();
 
         let (mut counters, mut feeds) = (Vec::new(), Vec::new());
-        for index in 0..cores.couriers {
+        let couriers = cores.couriers;
+        for _ in 0..couriers * if spin && couriers > 1 { ROUNDS_PER_COURIER } else { 1 } {
             let sender = namespace.run(FrameSender::open)??;
-            let (courier, mut counter, feed) = Courier::new(shared.clone(), sender, links.clone());
-            let thread = start_thread("lab-courier", cores.of_hub_thread(index), move || courier.run())?;
-            counter.thread = Some(thread.thread().clone());
-            hub.couriers.push(thread);
+            let (round, counter, feed) = Round::new(shared.clone(), sender, links.clone());
+            hub.rounds.push(round);
             counters.push(counter);
             feeds.push(feed);
+        }
+        for (place, counter) in counters.iter_mut().enumerate().take(couriers) {
+            let (shared, rounds) = (shared.clone(), hub.rounds.clone());
+            let work = move || courier::run(&shared, &rounds, (place, couriers));
+            let thread = start_thread("lab-courier", cores.of_hub_thread(place), work)?;
+            counter.sleeper = (!spin).then(|| thread.thread().clone());
+            hub.couriers.push(thread);
         }
 
         let slots = (venue.colludes.len() * RING_SLOTS_PER_MEMBER).clamp(RING_SLOTS.start, RING_SLOTS.end);
@@ -155,7 +165,8 @@ impl Hub {
         let mut record = crate::join(self.router.take().expect("only `stop` takes the router"));
         record.losses.sort_unstable();
         record.lived_s = self.shared.clock.now_ns() as f64 / 1e9;
-        let tallies: Vec<_> = self.couriers.drain(..).map(crate::join).collect();
+        self.couriers.drain(..).for_each(crate::join);
+        let tallies: Vec<_> = self.rounds.iter().map(|round| round.finish()).collect();
         record.traffic.lateness = Spans::merged(tallies.iter().map(|tally| &tally.lateness));
         for tally in tallies {
             record.traffic.dropped += tally.dropped;

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::agenda::Agenda;
 use super::capture::Datagram;
-use super::courier::Counter;
+use super::round::Counter;
 use super::exchange::{Errand, Exchange};
 use super::{LONGEST_SLEEP_NS, Record, Shared};
 
@@ -69,7 +69,7 @@ pub(super) struct Router {
     network: Network,
     ports: Vec<Port>,
     routers: Vec<RouterState>,
-    couriers: Vec<Counter>,
+    rounds: Vec<Counter>,
     agenda: Agenda<Event>,
     exchange: Option<Exchange>,
     /// When this turn of the loop began.
@@ -83,7 +83,7 @@ impl Router {
         shared: Arc<Shared>,
         venue: &Venue,
         colluders: impl Iterator<Item = Option<Box<dyn Colluder>>>,
-        couriers: Vec<Counter>,
+        rounds: Vec<Counter>,
         exchange: Option<Exchange>,
     ) -> Self {
         let port = |(&machine, id)| {
@@ -100,7 +100,7 @@ impl Router {
             Record { probes_by_node: vec![ProbeCounter::default(); ports.len()], ..Record::default() };
         let (network, routers, agenda) = (venue.network.clone(), Vec::new(), Agenda::new());
         let mut router =
-            Self { shared, network, ports, routers, couriers, agenda, exchange, now_ns: 0, record };
+            Self { shared, network, ports, routers, rounds, agenda, exchange, now_ns: 0, record };
         router.fit_to_network();
         router
     }
@@ -297,8 +297,8 @@ impl Router {
     }
 
     fn post(&mut self, node: NodeId, due_ns: u64, packet: &[u8], edit: impl FnOnce(&mut [u8])) {
-        let courier = self.shared.hosted.rank(node) % self.couriers.len();
-        self.record.traffic.dropped += u64::from(!self.couriers[courier].post(node, due_ns, packet, edit));
+        let round = self.shared.hosted.rank(node) % self.rounds.len();
+        self.record.traffic.dropped += u64::from(!self.rounds[round].post(node, due_ns, packet, edit));
     }
 
     fn schedule(&mut self, at_ns: u64, event: Event) {

@@ -1,0 +1,215 @@
+//! A round is a share of the hosts, and the frames that wait to be handed to them. One courier at a time
+//! works on it, so each host gets its frames in order.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread::Thread;
+
+use evencast_netns::{ETHERNET_HEADER_BYTES, FrameSender, GATEWAY_MAC, HOST_MAC, LinkIndex};
+use evencast_types::NodeId;
+use parking_lot::Mutex;
+use rtrb::{Consumer, Producer, RingBuffer};
+
+use super::agenda::Agenda;
+use super::capture::{Arrival, Capture, Datagram};
+use super::{LONGEST_SLEEP_NS, Shared};
+use crate::spans::Spans;
+
+const QUEUE_FRAMES: usize = 1 << 15;
+/// An observer may fall this many captures behind, which is 512 MiB.
+const QUEUE_CAPTURES: usize = 2048;
+const CAPTURE_AGE_NS: u64 = 50_000_000;
+const FAR_BEHIND_NS: u64 = 50_000_000;
+const MOST_BACKLOG: usize = 1 << 15;
+const ETHERTYPE_IPV4: [u8; 2] = [0x08, 0x00];
+
+struct Parcel {
+    host: NodeId,
+    frame: Vec<u8>,
+}
+
+/// The router's end of a round. Buffers go round in a loop, so that neither thread waits on the
+/// allocator's lock.
+pub(super) struct Counter {
+    parcels: Producer<(u64, Parcel)>,
+    spare: Consumer<Vec<u8>>,
+    round: Arc<Round>,
+    /// Its courier, if that sleeps.
+    pub sleeper: Option<Thread>,
+}
+
+impl Counter {
+    /// Has the packet reach `host` at `due_ns`, after `edit` has changed it. False if the round is
+    /// too far behind.
+    #[must_use]
+    pub fn post(&mut self, host: NodeId, due_ns: u64, packet: &[u8], edit: impl FnOnce(&mut [u8])) -> bool {
+        let mut frame = self.spare.pop().unwrap_or_default();
+        frame.clear();
+        for part in [&HOST_MAC[..], &GATEWAY_MAC, &ETHERTYPE_IPV4, packet] {
+            frame.extend_from_slice(part);
+        }
+        edit(&mut frame[ETHERNET_HEADER_BYTES..]);
+        let posted = self.parcels.push((due_ns, Parcel { host, frame })).is_ok();
+        if due_ns < self.round.due_ns.fetch_min(due_ns, Ordering::AcqRel) {
+            self.sleeper.iter().for_each(Thread::unpark);
+        }
+        posted
+    }
+}
+
+/// An observer's end of a round.
+pub(crate) struct CaptureFeed {
+    full: Consumer<Capture>,
+    spare: Producer<Capture>,
+}
+
+impl CaptureFeed {
+    /// Shows the next run of arrivals to `observe`. False if there is none just now.
+    pub fn next(&mut self, observe: impl FnMut(Arrival, &[u8])) -> bool {
+        let Ok(mut capture) = self.full.pop() else { return false };
+        capture.drain(observe);
+        let _ = self.spare.push(capture);
+        true
+    }
+
+    /// The hub has stopped, and everything has been shown.
+    pub fn is_finished(&self) -> bool {
+        self.full.is_abandoned() && self.full.is_empty()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Tally {
+    pub lateness: Spans,
+    pub dropped: u64,
+    pub unobserved: u64,
+}
+
+#[repr(align(128))]
+pub(super) struct Round {
+    /// When it next needs a courier.
+    due_ns: AtomicU64,
+    /// Apart from `due_ns`, which every courier watches.
+    bag: Mutex<Box<Bag>>,
+}
+
+struct Bag {
+    shared: Arc<Shared>,
+    sender: FrameSender,
+    links: Arc<[LinkIndex]>,
+    parcels: Consumer<(u64, Parcel)>,
+    spare_frames: Producer<Vec<u8>>,
+    agenda: Agenda<Parcel>,
+    backlog: VecDeque<(u64, Parcel)>,
+    capture: Capture,
+    captures: Producer<Capture>,
+    spare_captures: Consumer<Capture>,
+    tally: Tally,
+}
+
+impl Round {
+    pub fn new(
+        shared: Arc<Shared>,
+        sender: FrameSender,
+        links: Arc<[LinkIndex]>,
+    ) -> (Arc<Self>, Counter, CaptureFeed) {
+        let (parcels_in, parcels) = RingBuffer::new(QUEUE_FRAMES);
+        let (spare_frames, spare_frames_out) = RingBuffer::new(QUEUE_FRAMES);
+        let (captures, captures_out) = RingBuffer::new(QUEUE_CAPTURES);
+        let (spare_captures_in, spare_captures) = RingBuffer::new(QUEUE_CAPTURES);
+        let bag = Bag {
+            shared,
+            sender,
+            links,
+            parcels,
+            spare_frames,
+            agenda: Agenda::new(),
+            backlog: VecDeque::new(),
+            capture: Capture::new(),
+            captures,
+            spare_captures,
+            tally: Tally::default(),
+        };
+        let round = Arc::new(Self { due_ns: AtomicU64::new(0), bag: Mutex::new(Box::new(bag)) });
+        let counter =
+            Counter { parcels: parcels_in, spare: spare_frames_out, round: round.clone(), sleeper: None };
+        (round, counter, CaptureFeed { full: captures_out, spare: spare_captures_in })
+    }
+
+    /// Never, while a courier is on it.
+    pub fn due_ns(&self) -> u64 {
+        if self.bag.is_locked() { u64::MAX } else { self.due_ns.load(Ordering::Relaxed) }
+    }
+
+    /// Hands over one frame, if one is due and no other courier has come first.
+    pub fn take_turn(&self, now_ns: u64) {
+        if let Some(mut bag) = self.bag.try_lock() {
+            // Either this turn sees a parcel, or its posting lowers the time again.
+            self.due_ns.swap(u64::MAX, Ordering::AcqRel);
+            self.due_ns.fetch_min(bag.take_turn(now_ns), Ordering::AcqRel);
+        }
+    }
+
+    /// Call it once the couriers have stopped.
+    pub fn finish(&self) -> Tally {
+        let mut bag = self.bag.lock();
+        bag.pass_on_capture();
+        std::mem::take(&mut bag.tally)
+    }
+}
+
+impl Bag {
+    /// Returns when the next is due.
+    fn take_turn(&mut self, now_ns: u64) -> u64 {
+        while let Ok((due_ns, parcel)) = self.parcels.pop() {
+            self.tally.dropped += u64::from(!self.agenda.insert(due_ns, parcel));
+        }
+        if self.backlog.is_empty() && self.agenda.next_ns() < now_ns.saturating_sub(FAR_BEHIND_NS) {
+            self.gather_backlog(now_ns);
+        }
+        if let Some((due_ns, parcel)) = self.backlog.pop_front().or_else(|| self.agenda.take_due(now_ns)) {
+            self.hand_over(due_ns, parcel);
+        }
+        if self.capture.oldest_ns().is_some_and(|oldest_ns| now_ns > oldest_ns + CAPTURE_AGE_NS) {
+            self.pass_on_capture();
+        }
+        let next_ns = self.backlog.front().map_or(self.agenda.next_ns(), |&(due_ns, _)| due_ns);
+        next_ns.min(now_ns + LONGEST_SLEEP_NS)
+    }
+
+    /// Far behind, the way to catch up is to wake each host once for all its frames.
+    fn gather_backlog(&mut self, now_ns: u64) {
+        self.backlog.extend(std::iter::from_fn(|| self.agenda.take_due(now_ns)).take(MOST_BACKLOG));
+        self.backlog.make_contiguous().sort_by_key(|(_, parcel)| parcel.host);
+    }
+
+    /// One frame to a call, so that each has a time of its own. The call is a twentieth of the cost.
+    fn hand_over(&mut self, due_ns: u64, Parcel { host, frame }: Parcel) {
+        let refused = self.sender.send([(self.links[self.shared.hosted.rank(host)], &frame[..])]);
+        let handed_ns = self.shared.clock.now_ns().max(due_ns);
+        self.tally.dropped += refused as u64;
+        if self.shared.is_measuring(due_ns) {
+            self.tally.lateness.add(handed_ns - due_ns);
+        }
+        if refused == 0
+            && !self.captures.is_abandoned()
+            && let Some(datagram) = Datagram::parse(&frame[ETHERNET_HEADER_BYTES..])
+        {
+            self.capture.push(Arrival { host, from: datagram.from, due_ns, handed_ns }, datagram.payload);
+            if self.capture.is_full() {
+                self.pass_on_capture();
+            }
+        }
+        let _ = self.spare_frames.push(frame);
+    }
+
+    fn pass_on_capture(&mut self) {
+        let next = self.spare_captures.pop().unwrap_or_else(|_| Capture::new());
+        let capture = std::mem::replace(&mut self.capture, next);
+        let arrivals = capture.len() as u64;
+        if self.captures.push(capture).is_err() {
+            self.tally.unobserved += arrivals;
+        }
+    }
+}
