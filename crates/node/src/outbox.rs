@@ -19,7 +19,7 @@ use evencast_types::NodeId;
 use crate::status::SocketCounters;
 
 /// So few are sent in the time that it takes to wake the courier.
-const MOST_INLINE: usize = 3;
+const MOST_INLINE: usize = 6;
 /// The most that are sealed between two looks at the socket.
 const MOST_IN_PARCEL: usize = 128;
 /// With more than this waiting, the core thread waits for the courier.

@@ -19,6 +19,8 @@ const FOLLOW_EVERY: Duration = Duration::from_secs(1);
 const FOLLOW_LIFE: Duration = Duration::from_millis(3500);
 /// A feeder is replaced once it has been silent for this long about a batch that came here.
 const FEEDER_PATIENCE: Duration = Duration::from_millis(250);
+/// No peer is given a batch before its embargo ends, so an earlier digest would only be one more.
+const DIGEST_AFTER: Duration = DIGEST_EVERY.saturating_sub(Duration::from_millis(1));
 const SHUN_FOR: Duration = Duration::from_secs(20);
 
 struct Feeder {
@@ -35,6 +37,8 @@ pub(crate) struct Neighbours {
     shunned: Vec<(NodeId, Instant)>,
     followers: Vec<(NodeId, Instant)>,
     moved: Vec<NodeId>,
+    /// When the first of those was to be named.
+    moved_at: Instant,
     last_digest: Instant,
     next_follow: Instant,
 }
@@ -47,6 +51,7 @@ impl Neighbours {
             shunned: Vec::new(),
             followers: Vec::new(),
             moved: Vec::new(),
+            moved_at: Instant::ZERO,
             last_digest: Instant::ZERO,
             next_follow: now + FOLLOW_EVERY / 2,
         }
@@ -119,12 +124,15 @@ impl Neighbours {
 
     pub fn name_due<L: Store>(&mut self, now: Instant, streams: &mut Streams<L>) {
         let has_followers = !self.followers.is_empty();
+        if self.moved.is_empty() {
+            self.moved_at = streams.embargo.next_naming();
+        }
         streams.name_due(now, |publisher| self.moved.extend(has_followers.then_some(publisher)));
     }
 
     fn next_digest<L: Store>(&self, streams: &Streams<L>) -> Instant {
-        let news = if self.moved.is_empty() { streams.embargo.next_naming() } else { Instant::ZERO };
-        news.max(self.last_digest + DIGEST_EVERY)
+        let news = if self.moved.is_empty() { streams.embargo.next_naming() } else { self.moved_at };
+        (news + DIGEST_AFTER).max(self.last_digest + DIGEST_EVERY)
     }
 
     pub fn timeout<L: Store>(&self, streams: &Streams<L>) -> Instant {
