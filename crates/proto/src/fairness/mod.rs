@@ -30,6 +30,8 @@ const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const PAGE: usize = 128;
 /// A publisher that has been silent for this long is forgotten.
 const SILENCE: Duration = Duration::from_secs(300);
+/// The busiest publishers are in every answer, and a judgement takes three medians.
+const JUDGE_EVERY: Duration = Duration::from_secs(1);
 const RANK_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
@@ -75,8 +77,9 @@ struct Watched {
     batches: u32,
     credit_us: Option<u32>,
     cause: Option<Cause>,
-    /// As of the last report, with how far behind the venue it then was.
+    /// With how far behind the venue it then was.
     judged: Option<(Finding, i32)>,
+    judge_at: Instant,
 }
 
 pub(crate) struct Fairness {
@@ -207,8 +210,11 @@ impl Fairness {
                 (Draw::Neighbour, Some(us)) => watched.neighbours.replace(now, peer, us),
                 _ => {}
             }
-            let standing = watched.standing(now, context, publisher, clock_us);
-            watched.judged = standing.map(|it| (it.finding, it.behind_venue_us.unwrap_or(0)));
+            if now >= watched.judge_at {
+                let standing = watched.standing(now, context, publisher, clock_us);
+                watched.judged = standing.map(|it| (it.finding, it.behind_venue_us.unwrap_or(0)));
+                watched.judge_at = now + JUDGE_EVERY;
+            }
         }
     }
 
