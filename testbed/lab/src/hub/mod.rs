@@ -118,7 +118,8 @@ impl Hub {
         let shared = Shared { clock, hosted, spin, stopping: false.into(), measuring_ns: Default::default() };
         let shared = Arc::new(shared);
         let (changes, changes_out) = sync_channel(QUEUE_CHANGES);
-        let mut hub = Self { shared: shared.clone(), changes, router: None, couriers: Vec::new(), rounds: Vec::new() };
+        let mut hub =
+            Self { shared: shared.clone(), changes, router: None, couriers: Vec::new(), rounds: Vec::new() };
         let links: Arc<[LinkIndex]> = members.iter().map(|member| member.link).collect();
 
         let (mut counters, mut feeds) = (Vec::new(), Vec::new());

@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 
 use super::agenda::Agenda;
 use super::capture::Datagram;
-use super::round::Counter;
 use super::exchange::{Errand, Exchange};
+use super::round::Counter;
 use super::{LONGEST_SLEEP_NS, Record, Shared};
 
 const FRAMES_PER_TURN: usize = 32;
