@@ -39,3 +39,16 @@ Simulated, with the gossip alone: 4,000 nodes on a line 150 ms long, 15% silent 
 ## What a review can settle
 Almost nothing, and it says so. A member with a routed prefix can play a subnet, and a held queue can play a link. Probes can only contradict: a swallowed broadcast address inside the claimed subnet,
 a link shorter than is vouched for, or a landmark farther than the member itself.
+
+## News that needs the session it would open
+An independent check found two ways never to recover, and one never to learn. A member that changed its key while stopped could greet nobody, and the manual's `mv` had
+destroyed the old key. A node that was away while all its peers changed theirs was as lost. And a removed member said "cut off" for ever. All three had one cause: rosters
+travelled only inside sessions, and a session needs the very thing that had changed. My tests had always waited for the news to spread before the next step.
+
+| Option | Verdict |
+|---|---|
+| `rekey` waits until two thirds hold the change | It mends only the first, and makes the other third depend on gossip. Not built. |
+| Gossip in the clear between peers that have no session | A forged `Want` would aim 37 KB at a member. Not built. |
+| **The hello's padding carries the sender's own last three changes** | No new datagram, timer or reply. Each step is signed, so nothing need authenticate it. At most 100 a second are checked. |
+
+A removal now waits 900 ms, and its news also goes to the member that it removes. One that is away then is never told, and `status` names that as a possible cause.

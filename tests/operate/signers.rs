@@ -152,3 +152,42 @@ fn a_subscriber_is_told_of_a_replaced_key_before_the_new_holders_first_order() {
     );
     assert_eq!(events.matches("key_replaced").count(), 1);
 }
+
+fn rekey_and_start(venue: &mut Venue, name: &str) {
+    venue.ok("keygen new.key");
+    let own = format!("venue --venue {name}-venue.toml --config {name}.toml rekey");
+    venue.ok(&format!("{own} new.key"));
+    fs::rename(venue.path("new.key"), venue.path(format!("{name}.key"))).unwrap();
+    venue.start(name);
+}
+
+#[test]
+fn members_that_changed_their_keys_while_stopped_find_each_other() {
+    let mut venue = founded();
+    MEMBERS.iter().for_each(|name| own_file(&venue, name));
+    MEMBERS.iter().for_each(|name| rekey_and_start(&mut venue, name));
+    MEMBERS.iter().for_each(|name| venue.wait_until_healthy(name));
+    venue.publish("c", "new-key");
+    venue.wait_for_orders("a", &["new-key"]);
+}
+
+#[test]
+fn a_removed_member_hears_of_it_and_its_old_orders_still_verify() {
+    let mut venue = founded();
+    ["b", "c"].iter().for_each(|name| own_file(&venue, name));
+    MEMBERS.iter().for_each(|name| venue.start(name));
+    MEMBERS.iter().for_each(|name| venue.wait_until_healthy(name));
+    venue.publish("c", "last-order");
+    venue.wait_for_orders("a", &["last-order"]);
+    let events = venue.ok("subscribe --api unix:a.sock --from beginning --until-live --json");
+    let order: Value =
+        serde_json::from_str(events.lines().find(|it| it.contains("last-order")).unwrap()).unwrap();
+    let batch = venue.ok(&format!("batch --api unix:a.sock {} {}", order["publisher"], order["sequence"]));
+    fs::write(venue.path("order.batch"), batch).unwrap();
+
+    enact(&venue, "remove c");
+    wait_for(&venue, "c", |status| status["name"].is_null() && status["peers_up"] == 0);
+    let verified = venue.run("verify order.batch");
+    assert_eq!(verified.status.code(), Some(3));
+    assert!(String::from_utf8_lossy(&verified.stdout).contains("roster 1 WITHDREW"));
+}

@@ -18,7 +18,7 @@ pub enum EvidenceError {
     Malformed,
     #[error(
         "no key that this roster lists for member {0} has signed the batch; if the member has left, or its key \
-         was revoked, use a roster from before that"
+         was revoked, use a roster from before that, or a venue file with signers"
     )]
     Unsigned(NodeId),
 }

@@ -19,7 +19,12 @@ fn kept_venue_file(data_dir: &Path) -> PathBuf {
 /// What a node keeps, if it has ever run in a venue that names signers.
 fn read_kept_chain(data_dir: &Path) -> Result<Option<Chain>, FileError> {
     let path = kept_venue_file(data_dir);
-    if path.exists() { Ok(read_venue_file(&path, &[])?.chain) } else { Ok(None) }
+    if !path.exists() {
+        return Ok(None);
+    }
+    let advice = "replace it with another member's, or delete it and the node will fetch the rosters again";
+    let kept = read_venue_file(&path, &[]);
+    Ok(kept.map_err(|error| FileError { cause: format!("{}; {advice}", error.cause), ..error })?.chain)
 }
 
 /// What `offered` adds to `chain`. An error if it is of another founding, or shows a fork.

@@ -42,6 +42,7 @@ impl Chores {
     pub fn run(&mut self) -> anyhow::Result<()> {
         let mut next_round = clock::mono() + ROUND;
         self.follow_chain();
+        self.introduce();
         self.look_up_routes();
         self.list_keys();
         while !self.shared.is_stopping.load(Ordering::Acquire) {
@@ -85,7 +86,9 @@ impl Chores {
     fn pass_notes(&mut self) {
         self.shared.chores_waker.clear();
         let (notes, now) = (self.shared.roster_notes_in.take(), clock::mono());
+        let introductions = self.shared.introductions.take();
         let Some(succession) = &mut self.venue.succession else { return };
+        introductions.iter().for_each(|(from, it)| succession.handle_introduction(*from, it));
         notes.iter().for_each(|(from, note)| succession.handle_note(now, *from, note));
         if self.shared.roster_notes_out.post(|| succession.poll_note(now)) {
             self.shared.waker.wake();
@@ -133,9 +136,16 @@ impl Chores {
             tracing::warn!("the roster has moved this node to {}: restart it there", listed.address);
         }
         self.shared.roster.store(Some(Arc::clone(roster)));
+        self.introduce();
         self.shared.waker.wake();
         self.look_up_routes();
         self.list_keys();
+    }
+
+    fn introduce(&self) {
+        if let Some((node, succession)) = self.node.as_ref().zip(self.venue.succession.as_ref()) {
+            self.shared.introduction.store(Some(Arc::new(succession.introduction(node.member.id))));
+        }
     }
 
     fn list_keys(&mut self) {

@@ -218,7 +218,10 @@ impl Driver {
         for (to, note) in shared.roster_notes_out.take() {
             core.send_roster_note(now.mono, to, &note);
         }
-        if shared.roster_notes_in.post(|| core.poll_roster_note()) {
+        shared.take_introduction().into_iter().for_each(|it| core.set_introduction(Arc::unwrap_or_clone(it)));
+        if shared.roster_notes_in.post(|| core.poll_roster_note())
+            | shared.introductions.post(|| core.poll_introduction())
+        {
             shared.chores_waker.wake();
         }
         shared.take_fleet().into_iter().for_each(|plan| core.set_fleet(now, Arc::unwrap_or_clone(plan)));

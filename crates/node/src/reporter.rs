@@ -132,7 +132,11 @@ impl Reporter {
             served: core.estimator().verdict(me),
             arrivals: core.fairness(now),
             members: roster.ids().len(),
-            peers_up: peers().filter_map(|id| view.peer(id)).filter(|(info, _)| info.up).count(),
+            // A removed node's sessions are dead, though no echo has yet shown that.
+            peers_up: peers()
+                .filter_map(|id| view.peer(id))
+                .filter(|(info, _)| info.up && roster.member(me).is_some())
+                .count(),
             peers_narrow: peers().filter_map(|id| view.peer(id)).filter(|&(_, is_narrow)| is_narrow).count(),
             peers_estimated: estimates().count(),
             farthest_one_way_us: estimates().max().unwrap_or_default().as_micros() as u64,

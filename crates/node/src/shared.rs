@@ -28,6 +28,9 @@ pub struct Shared {
     /// From peers, for the chores, which `chores_waker` wakes.
     pub roster_notes_in: Notes,
     pub roster_notes_out: Notes,
+    pub introductions: Notes,
+    /// For this node's hellos, until the core has taken it.
+    pub introduction: ArcSwapOption<Vec<u8>>,
     pub chores_waker: WakeFd,
     /// Estimates that are not yet on disk.
     pub estimates: ArcSwapOption<Vec<u8>>,
@@ -51,6 +54,8 @@ impl Shared {
             roster_alarm: Default::default(),
             roster_notes_in: Notes::default(),
             roster_notes_out: Notes::default(),
+            introductions: Notes::default(),
+            introduction: Default::default(),
             chores_waker: WakeFd::new()?,
             estimates,
             fleet,
@@ -60,6 +65,10 @@ impl Shared {
 
     pub fn take_roster(&self) -> Option<Arc<Roster>> {
         take(&self.roster)
+    }
+
+    pub fn take_introduction(&self) -> Option<Arc<Vec<u8>>> {
+        take(&self.introduction)
     }
 
     pub fn take_fleet(&self) -> Option<Arc<FleetPlan>> {

@@ -1,11 +1,15 @@
 //! A venue that names signers: this node's chain of rosters, kept on its disk and passed among its peers.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use evencast_config::{Venue, history_for, keep_chain};
 use evencast_roster::{Chain, Change, Gossip, Refusal, Rotation};
 use evencast_types::{Instant, NodeId, Roster};
+
+/// A removal ends the sessions over which its member could hear of it, so it waits while that one fetches it.
+const FAREWELL: Duration = Duration::from_millis(900);
 
 pub struct Succession {
     gossip: Gossip,
@@ -14,6 +18,7 @@ pub struct Succession {
     number: u32,
     rotations: Vec<Rotation>,
     is_kept: bool,
+    farewell_until: Option<Instant>,
     /// The last proof that signers or a member signed two things for one place. The next roster settles it.
     pub alarm: Option<Refusal>,
 }
@@ -25,6 +30,7 @@ impl Succession {
             number: chain.number(),
             rotations: chain.rotations().copied().collect(),
             is_kept: false,
+            farewell_until: None,
             alarm: None,
             gossip: Gossip::new(now, chain, rand::random()),
         }
@@ -48,12 +54,29 @@ impl Succession {
         match self.gossip.merge(&history) {
             // An old file may hold a rotation that has since been made final, or overruled.
             Err(Refusal::Rotation(_)) | Ok(()) => Ok(()),
-            Err(refusal) => Err(refusal).with_context(|| path.display().to_string()),
+            Err(refusal) => {
+                self.alarm = Some(refusal.clone()).filter(Refusal::is_proof).or(self.alarm.take());
+                Err(refusal).with_context(|| path.display().to_string())
+            }
         }
     }
 
     pub fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) {
-        match self.gossip.handle_note(now, from, note) {
+        let outcome = self.gossip.handle_note(now, from, note);
+        self.judge(from, outcome);
+    }
+
+    pub fn introduction(&self, member: NodeId) -> Vec<u8> {
+        self.gossip.introduction(member)
+    }
+
+    pub fn handle_introduction(&mut self, from: NodeId, introduction: &[u8]) {
+        let outcome = self.gossip.handle_introduction(from, introduction);
+        self.judge(from, outcome);
+    }
+
+    fn judge(&mut self, from: NodeId, outcome: Result<(), Refusal>) {
+        match outcome {
             Err(refusal) if refusal.is_proof() && self.alarm.as_ref() != Some(&refusal) => {
                 tracing::error!("{refusal}");
                 self.alarm = Some(refusal);
@@ -75,12 +98,19 @@ impl Succession {
     }
 
     /// The roster, if the chain has grown since the last call. It logs what has changed.
-    pub fn take_news(&mut self) -> Option<Roster> {
+    pub fn take_news(&mut self, now: Instant) -> Option<Roster> {
         let chain = self.gossip.chain();
         if chain.number() == self.number && chain.rotations().eq(&self.rotations) {
             return None;
         }
-        for amendment in &chain.amendments()[self.number as usize..] {
+        let amendments = &chain.amendments()[self.number as usize..];
+        let removes =
+            amendments.iter().flat_map(|it| &it.change).any(|it| matches!(it, Change::Remove { .. }));
+        if removes && now < *self.farewell_until.get_or_insert(now + FAREWELL) {
+            return None;
+        }
+        self.farewell_until = None;
+        for amendment in amendments {
             amendment.change.iter().for_each(|change| tracing::info!("roster {} {change}", amendment.number));
             self.alarm = None;
         }

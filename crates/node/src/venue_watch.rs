@@ -63,7 +63,7 @@ impl VenueWatch {
 
     /// Says whether the signed rosters have changed the one in force.
     pub fn follow_chain(&mut self) -> bool {
-        let news = self.succession.as_mut().and_then(Succession::take_news);
+        let news = self.succession.as_mut().and_then(|it| it.take_news(clock::mono()));
         news.map(|roster| self.roster = Arc::new(roster)).is_some()
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use evencast_types::Roster;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::Amendment;
@@ -32,7 +33,8 @@ pub enum Refusal {
     #[error("roster {number} has {signed} of the {threshold} signatures that it needs")]
     Incomplete { number: u32, signed: usize, threshold: u8 },
     #[error(
-        "the signers have signed two rosters numbered {number}; this node keeps the one that it saw first"
+        "the signers have signed two rosters numbered {number}; this node keeps the one that it saw first, until it is \
+         started without the rosters.toml in its data directory"
     )]
     Forked { number: u32 },
     #[error("roster {number} is not valid: {cause}")]
@@ -105,6 +107,27 @@ impl Chain {
     /// Those that no amendment has yet made final, by member.
     pub fn rotations(&self) -> impl Iterator<Item = &Rotation> {
         self.rotations.values().flatten()
+    }
+
+    /// Every step that `member` has taken, the oldest first.
+    pub(crate) fn rotations_of(&self, member: u16) -> impl Iterator<Item = &Rotation> {
+        let made_final = self.amendments.iter().flat_map(|it| &it.change).filter_map(|change| match change {
+            Change::Rotate { rotation } => Some(rotation),
+            _ => None,
+        });
+        made_final.chain(self.rotations()).filter(move |it| it.member == member)
+    }
+
+    /// For each roster that removed a member or replaced a key, its number and the keys as they stood before it.
+    pub fn before_withdrawals(&self) -> impl Iterator<Item = (u32, Roster)> {
+        let (founding, mut terms) = (self.founding_digest(), self.founding.clone());
+        self.amendments.iter().filter_map(move |Amendment { number, change, .. }| {
+            let next = terms.amended(founding, *number, change).expect("the chain has taken it");
+            let before = std::mem::replace(&mut terms, next);
+            change.iter().find(|it| matches!(it, Change::Remove { .. } | Change::ReplaceKey { .. }))?;
+            let rotations = change.iter().take_while(|it| matches!(it, Change::Rotate { .. })).count();
+            Some((*number, before.amended(founding, *number, &change[..rotations]).ok()?.roster()))
+        })
     }
 
     pub fn history(&self) -> History {

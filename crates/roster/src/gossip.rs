@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::chain::{Chain, History, MAX_AMENDMENT_BYTES, Refusal, json_bytes};
+use crate::rotation::Rotation;
 use crate::signature::Digest;
 
 /// With 15% silent, news then misses about one node in a million, who hears within a round or two.
@@ -26,6 +27,8 @@ const PATIENCE: Duration = Duration::from_millis(700);
 const TRIES: u8 = 3;
 /// Rotations are compared and fetched by member id, modulo this.
 const BUCKETS: usize = 128;
+/// Three changes of key, which is what a hello has room for.
+const INTRODUCED_STEPS: usize = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 enum Item {
@@ -93,11 +96,38 @@ impl Gossip {
     /// For a history that came by another way.
     pub fn merge(&mut self, history: &History) -> Result<(), Refusal> {
         let outcome = self.chain.merge(history);
+        self.take_stock();
+        outcome
+    }
+
+    fn take_stock(&mut self) {
         let summary = summarise(&self.chain);
         if summary.number != self.summary.number {
-            self.peers = self.chain.terms().ids().collect();
+            // A member that has just been removed hears that news too.
+            self.peers.extend(self.chain.terms().ids());
+            self.peers.sort_unstable();
+            self.peers.dedup();
         }
         self.has_news |= std::mem::replace(&mut self.summary, summary) != self.summary;
+    }
+
+    /// The last changes of `member`'s key, for its hellos. A peer that has missed them can open no session with it,
+    /// and so cannot fetch them.
+    pub fn introduction(&self, member: NodeId) -> Vec<u8> {
+        let steps: Vec<_> = self.chain.rotations_of(member.0).map(Rotation::pack).collect();
+        let last = &steps[steps.len().saturating_sub(INTRODUCED_STEPS)..];
+        postcard::to_allocvec(last).expect("a rotation is plain data")
+    }
+
+    /// It need not be authenticated, since each step bears the member's signature.
+    pub fn handle_introduction(&mut self, member: NodeId, introduction: &[u8]) -> Result<(), Refusal> {
+        let steps: Vec<_> = postcard::from_bytes(introduction).unwrap_or_default();
+        let (held, steps) = (self.chain.rotations().count(), steps.into_iter().take(INTRODUCED_STEPS));
+        let rotation = steps.filter_map(|packed| Rotation::unpack(member, packed)).collect();
+        let outcome = self.chain.merge(&History { rotation, ..History::default() });
+        if self.chain.rotations().count() > held {
+            self.take_stock();
+        }
         outcome
     }
 
@@ -134,6 +164,9 @@ impl Gossip {
             self.next_round = now + ROUND;
             let drawn = self.peers.choose_multiple(&mut self.rng, if tells_news { FAN_OUT } else { 1 });
             drawn.copied().collect::<Vec<_>>().into_iter().for_each(|peer| self.tell(peer, false));
+        }
+        if tells_news {
+            self.peers = self.chain.terms().ids().collect();
         }
         self.fetches.retain(|_, fetch| now < fetch.due || fetch.tries < TRIES);
         for (&peer, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| now >= fetch.due) {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 /// A public key, written as hex.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Key(#[serde(with = "hex")] [u8; 32]);
+pub struct Key(#[serde(with = "hex")] pub(crate) [u8; 32]);
 
 impl From<PublicKey> for Key {
     fn from(key: PublicKey) -> Self {
@@ -44,7 +44,7 @@ impl fmt::Display for Digest {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Signature(#[serde(with = "hex")] [u8; 64]);
+pub(crate) struct Signature(#[serde(with = "hex")] pub(crate) [u8; 64]);
 
 impl Signature {
     pub fn new(secret: &SecretKey, digest: Digest) -> Self {

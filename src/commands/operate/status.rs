@@ -96,7 +96,7 @@ fn troubles(Status { health, name, .. }: &Status) -> Vec<String> {
         ),
         (!health.caught_up, "catching up"),
         (!health.roster_agreed, "its roster differs from its peers', so compare their fingerprints"),
-        (health.cut_off, "cut off"),
+        (health.cut_off, "cut off, by the network or by a removal that it has not heard of"),
         (!health.confirming, "its witnesses are not keeping up"),
         (!health.disk_ok, "its disk is full, failing or slow"),
     ];
@@ -156,7 +156,13 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
             ]),
         ),
         ("sender", sender(&status.recent)),
-        ("probes", counts(&[("sent", |t| t.sockets.probes_sent), ("replies", |t| t.sockets.icmp_received)])),
+        (
+            "probes",
+            counts(&[
+                ("sent", |t| t.sockets.probes_sent),
+                ("ICMP packets received", |t| t.sockets.icmp_received),
+            ]),
+        ),
         (
             "faults",
             counts(&[
@@ -189,7 +195,12 @@ fn peers(status: &Status) -> String {
     let Status { peers_up, peers_estimated, .. } = status;
     let peers = status.members.saturating_sub(usize::from(status.name.is_some()));
     let farthest = millis(status.farthest_one_way_us);
-    format!("{peers_up} of {peers} up, {peers_estimated} credited with a distance, the farthest {farthest}")
+    let up = if status.health.cut_off {
+        format!("too few of {peers} answer")
+    } else {
+        format!("{peers_up} of {peers} up")
+    };
+    format!("{up}, {peers_estimated} credited with a distance, the farthest {farthest}")
 }
 
 fn served(verdict: &Verdict) -> String {

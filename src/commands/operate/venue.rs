@@ -149,7 +149,7 @@ enum Edit {
         #[arg(long, conflicts_with = "key")]
         finish: bool,
     },
-    /// Replace a member's stolen key at once. A node that lacks what that key signed gets a gap
+    /// Replace a member's stolen key at once. Its confirmed orders stand
     Revoke {
         /// A name or an id
         member: String,

@@ -5,12 +5,17 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use evencast_client::{NodeId, SignedBatch};
+use evencast_client::{EvidenceError, NodeId, SignedBatch, Verified};
+use evencast_config::{Venue, read_venue_file};
+use evencast_roster::Chain;
+use evencast_types::Roster;
+use serde::Serialize;
 
 use super::{NodeArgs, unless_closed};
 
 /// Several times the longest batch in base64.
 const MAX_FILE_BYTES: u64 = 256 << 10;
+const WITHDRAWN: u8 = 3;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  evencast batch 7 1799147942057454 > order.batch")]
@@ -33,7 +38,10 @@ impl BatchArgs {
 }
 
 #[derive(clap::Args)]
-#[command(after_help = "It needs no node, and exits with 1 unless the signature holds.")]
+#[command(
+    after_help = "It needs no node. It exits with 1 unless the signature holds, and with 3 if the signers have since \
+                        withdrawn that key, since a thief may hold it."
+)]
 pub struct VerifyArgs {
     /// What `evencast batch` printed, or - for standard input
     file: PathBuf,
@@ -45,9 +53,16 @@ pub struct VerifyArgs {
     json: bool,
 }
 
+#[derive(Serialize)]
+struct Judged {
+    #[serde(flatten)]
+    verified: Verified,
+    withdrawn_by_roster: Option<u32>,
+}
+
 impl VerifyArgs {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let roster = evencast_config::read_venue(&self.venue)?;
+        let Venue { roster, chain } = read_venue_file(&self.venue, &[])?;
         let check = || -> anyhow::Result<_> {
             let input: Box<dyn Read> = if self.file.as_os_str() == "-" {
                 Box::new(io::stdin())
@@ -55,16 +70,27 @@ impl VerifyArgs {
                 Box::new(std::fs::File::open(&self.file)?)
             };
             let text = io::read_to_string(input.take(MAX_FILE_BYTES))?;
-            Ok(text.trim_start_matches('\u{feff}').parse::<SignedBatch>()?.verify(&roster)?)
+            let batch: SignedBatch = text.trim_start_matches('\u{feff}').parse()?;
+            let judge = |roster: &Roster, withdrawn_by_roster| {
+                let verified = batch.verify(roster)?;
+                let name = roster.member(verified.publisher).map(|it| it.name.clone()).unwrap_or_default();
+                Ok::<_, EvidenceError>((name, Judged { verified, withdrawn_by_roster }))
+            };
+            let mut earlier = chain.iter().flat_map(Chain::before_withdrawals);
+            Ok(judge(&roster, None).or_else(|error| {
+                earlier.find_map(|(number, roster)| judge(&roster, Some(number)).ok()).ok_or(error)
+            })?)
         };
-        let verified = check().with_context(|| self.file.display().to_string())?;
+        let (name, judged) = check().with_context(|| self.file.display().to_string())?;
+        let Judged { verified, withdrawn_by_roster } = &judged;
         let text = if self.json {
-            serde_json::to_string(&verified)?
+            serde_json::to_string(&judged)?
         } else {
-            let name = roster.member(verified.publisher).map_or("", |member| &member.name);
+            let withdrawn =
+                withdrawn_by_roster.map(|it| format!(", which roster {it} WITHDREW")).unwrap_or_default();
             let which = if verified.is_former_key { "former key" } else { "key" };
             let heading = format!(
-                "signed by member {} {name:?}, with its {which} {}",
+                "signed by member {} {name:?}, with its {which} {}{withdrawn}",
                 verified.publisher, verified.key
             );
             let orders = verified
@@ -74,6 +100,6 @@ impl VerifyArgs {
             heading + &orders.collect::<String>()
         };
         unless_closed(writeln!(io::stdout(), "{text}"))?;
-        Ok(ExitCode::SUCCESS)
+        Ok(withdrawn_by_roster.map_or(ExitCode::SUCCESS, |_| WITHDRAWN.into()))
     }
 }

@@ -16,6 +16,7 @@ use crate::stream::Checked;
 use crate::stream::embargo::NAMED_AFTER;
 use crate::wire::batch::{Batch, Receipt};
 use crate::wire::fork::Fork;
+use crate::wire::hello::Hello;
 use crate::wire::{BodyKey, Datagram, Frame, Head, Shard};
 
 impl<S: Suite, L: Store> Core<S, L> {
@@ -33,7 +34,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 if self.sessions.handle_hello(arrived.mono, &mut self.context, &hello, datagram) {
                     self.handle_session(arrived.mono, hello.from);
                 }
-                return;
+                return self.handle_introduction(arrived.mono, &hello, Hello::padding(datagram));
             }
             Some(Datagram::OtherVersion) => return self.context.counters.dropped_other_version += 1,
             None => return self.context.counters.dropped_malformed += 1,

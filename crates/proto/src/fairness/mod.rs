@@ -246,7 +246,7 @@ impl Watched {
         publisher: NodeId,
         clock_us: Option<i32>,
     ) -> Option<Standing> {
-        let (offset_us, _) = self.own.median(now)?;
+        let (offset_us, batches) = self.own.median(now)?;
         let reports = self.venue.median(now);
         // The publisher gets no copy of its own.
         let venue_us = reports.filter(|&(_, count)| count >= enough(context.peer_count().saturating_sub(1)));
@@ -265,7 +265,7 @@ impl Watched {
             half_round_trip_us: context.peers[publisher.index()].rtt().map(|rtt| rtt.as_micros() as u32 / 2),
             finding: Finding::Unknown,
         };
-        standing.finding = standing.judge();
+        standing.finding = standing.judge(batches);
         Some(standing)
     }
 }

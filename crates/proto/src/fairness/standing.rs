@@ -46,8 +46,11 @@ pub enum Finding {
     Unknown,
 }
 
+/// One batch that left late looks the same to everyone.
+const BATCHES_TO_BLAME_A_CLOCK: usize = 3;
+
 impl Standing {
-    pub(super) fn judge(&self) -> Finding {
+    pub(super) fn judge(&self, batches: usize) -> Finding {
         let uncredited =
             self.half_round_trip_us.zip(self.credit_us).map(|(half, credit)| half.saturating_sub(credit));
         match self.behind_venue_us {
@@ -60,7 +63,10 @@ impl Standing {
                 }
             }
             Some(behind) if behind < -TOLERANCE_US => Finding::Early,
-            Some(_) if self.clock_us.is_some_and(|us| us.unsigned_abs() > TOLERANCE_US as u32) => {
+            Some(_)
+                if batches >= BATCHES_TO_BLAME_A_CLOCK
+                    && self.clock_us.is_some_and(|us| us.unsigned_abs() > TOLERANCE_US as u32) =>
+            {
                 Finding::WrongClock
             }
             Some(_) => Finding::Fair,

@@ -251,7 +251,9 @@ impl<S: Suite> Sessions<S> {
         self.last_time = self.started.wall_at(now).max(self.last_time + Duration::from_nanos(1));
         let stamp = context.stamp(now, reply.from, HELLO_STAMP);
         let hello = Hello { from: context.me, key: self.hint, time: self.last_time, stamp, ..reply };
-        self.hellos.push_back((address, key.datagram(&hello)));
+        let mut datagram = key.datagram(&hello);
+        Hello::padding(&mut datagram).iter_mut().zip(&self.introduction).for_each(|(to, from)| *to = *from);
+        self.hellos.push_back((address, datagram));
         Some(())
     }
 

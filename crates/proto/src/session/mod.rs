@@ -77,6 +77,8 @@ pub(crate) struct Sessions<S: Suite> {
     /// No hello is sent again while first sessions are still opening.
     progress: Pace,
     links: Option<Links<S>>,
+    /// Goes with each hello.
+    pub introduction: Vec<u8>,
     pub hellos: VecDeque<(SocketAddrV4, Vec<u8>)>,
 }
 
@@ -94,6 +96,7 @@ impl<S: Suite> Sessions<S> {
             next_turn: Instant::ZERO,
             progress: Pace::default(),
             links: None,
+            introduction: Vec::new(),
             hellos: VecDeque::new(),
         }
     }

@@ -30,7 +30,7 @@ const LONGEST_SUBNET_LEN: u8 = 30;
 
 const ALLOW_ICMP: &str = "let ICMP time-exceeded, destination-unreachable and echo-reply in from any address, \
                           and UDP and echo-request out";
-const LANDMARK: &str = "to name a landmark for this address in the venue file";
+const LANDMARK: &str = "a landmark for this address";
 
 fn peers(files: &NodeFiles) -> impl Iterator<Item = &Member> {
     files.roster.members().filter(|member| member.id != files.member.id)
@@ -170,12 +170,12 @@ fn judge_distance(
     if let Some((pin, subnet)) = pin.zip(subnet).filter(|(pin, subnet)| pin != subnet) {
         return Grade::Warning
             .seen(format!("the venue file pins {pin}, but this host's subnet is {subnet}"))
-            .fix(format!("ask the keeper to delete that prefix, and to run {}", vouch(subnet)));
+            .fix(format!("the roster must drop that prefix, and needs {}", vouch(subnet)));
     }
     match served {
         Some(Verdict { late_because: Some(cause), .. }) => {
-            let fix = subnet.map_or(format!("ask the keeper {LANDMARK}"), |subnet| {
-                format!("ask the keeper to run {}; or {LANDMARK}", vouch(subnet))
+            let fix = subnet.map_or(format!("the roster needs {LANDMARK}"), |subnet| {
+                format!("the roster needs {}; or {LANDMARK}", vouch(subnet))
             });
             return Grade::Warning.seen(format!("peers serve this node late: {cause}")).fix(fix);
         }
@@ -226,7 +226,7 @@ mod tests {
         for (subnet, note, served, grade, words) in [
             (subnet, None, None, Grade::Unknown, "the hop before its last router"),
             (subnet, None, Some(&late), Grade::Warning, "venue vouch 192.0.2.0/25 --last-link-us"),
-            (Some(ip.into()), None, Some(&late), Grade::Warning, "ask the keeper to name a landmark"),
+            (Some(ip.into()), None, Some(&late), Grade::Warning, "the roster needs a landmark"),
             (subnet, Some(pin("192.0.2.0/25")), None, Grade::Unknown, "probe 192.0.2.7 --pin 192.0.2.0/25"),
             (subnet, Some(pin("192.0.2.0/24")), None, Grade::Warning, "this host's subnet is 192.0.2.0/25"),
         ] {

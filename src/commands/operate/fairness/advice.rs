@@ -30,10 +30,10 @@ pub fn headline(
         return "no publisher has been heard lately".into();
     }
     let parts = [
-        (late, format!("reach this node LATE, by up to {}", offset(Some(most_behind_us)))),
-        (early, "reach it early".into()),
-        (fair + wrong_clock, "are on time".into()),
-        (unknown, "are not known yet".into()),
+        (late, format!("LATE here, by up to {}", offset(Some(most_behind_us)))),
+        (early, "early".into()),
+        (fair + wrong_clock, "on time".into()),
+        (unknown, "not known yet".into()),
     ];
     let parts: Vec<_> =
         parts.iter().filter(|(count, _)| *count > 0).map(|(count, text)| format!("{count} {text}")).collect();
