@@ -13,7 +13,7 @@ const LARGE_LIE: &str = "30ms";
 
 fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
     let mut winners = Vec::new();
-    // No rule that rests on probes can beat a member with power over routers.
+    // No rule that rests on probes can beat a member with power over routers. `holes` has a route that shortens.
     let tricks = Tactic::CATALOGUE
         .iter()
         .filter(|&&tactic| ![Tactic::JamRouter, Tactic::OwnRouter, Tactic::HideShortening].contains(&tactic))

@@ -1,9 +1,10 @@
 //! What still pays against the product, and what once did. journal/holes.md has the sizes and the causes.
 
 use evencast_baselines::EstimatorKind::Anchor;
+use evencast_colluders::Tactic;
 use evencast_colluders::Trick::{self, *};
 use evencast_measure::{Report, Variant};
-use evencast_world::{RunOptions, Vouch};
+use evencast_world::{ProfileName, RunOptions, Vouch};
 
 use crate::duel::{assert_holds, duel, options, playing, run};
 
@@ -44,15 +45,24 @@ fn no_flood_gets_anyone_credited_too_much_whatever_it_leaks() {
 /// A hole that has closed fails, so that the docs cannot outlive it.
 #[test]
 fn a_member_that_plays_routers_from_several_prefixes_wins_until_the_venue_lists_its_sites() {
-    let twin = duel(&playing(LongLinkFirst), Anchor);
+    let twin = duel(&RunOptions { nodes: 12, ..playing(TownAtHome) }, Anchor);
     assert!(twin.best_colluder_us > 10_000.0, "it no longer pays, so take it off the list: {twin:?}");
-    assert_nobody_is_credited_too_much(&RunOptions { pin_subnets: true, ..playing(LongLinkFirst) });
+    for &trick in Trick::forms_of(Tactic::OwnRouter) {
+        assert_nobody_is_credited_too_much(&RunOptions { pin_subnets: true, ..playing(trick) });
+    }
 }
 
 /// Its copies come early, as anyone's do, until each sender has timed that router again. It only raises no alarm.
 #[test]
 fn a_route_that_shortens_cannot_be_hidden_for_long() {
     assert_nobody_is_credited_too_much(&RunOptions { seconds: 10.0, ..playing(HideShortening) });
+}
+
+/// A slow branch earns half of what it adds, so the quick one is still worth the other half.
+#[test]
+fn picking_a_port_still_wins_half_a_branch() {
+    let twin = duel(&RunOptions { profile: ProfileName::Internet, ..playing(QuickestPort) }, Anchor);
+    assert!((250.0..2500.0).contains(&twin.best_colluder_us), "{twin:?}");
 }
 
 /// Each paid only in such a venue.

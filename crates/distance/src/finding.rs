@@ -71,6 +71,8 @@ pub struct Hints {
     pub prefix_len: Option<u8>,
     /// Hops answer past the router that swallows the blind address.
     pub goes_on: bool,
+    /// A silence has cut the survey short, and the surveyor will hunt for replies.
+    pub has_gap: bool,
 }
 
 /// One surveyor's result.

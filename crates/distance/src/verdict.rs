@@ -73,19 +73,20 @@ impl Cause {
             }
             Self::LastLink => {
                 "its last link looks longer than the venue vouches for, as a slow or flooded router would make \
-                 it; if it really is that long, have the keeper run `evencast venue vouch` for its subnet"
+                 it; if it really is that long, vouch for its subnet \
+                 (`evencast venue vouch`)"
             }
             Self::Unbacked => {
-                "the hops past the anchor cannot be told from forged ones; have the keeper run `evencast venue \
-                 vouch` for its subnet, or name a landmark in the venue file"
+                "the hops past the anchor cannot be told from forged ones; vouch for its subnet \
+                 (`evencast venue vouch`), or name a landmark in the venue file"
             }
             Self::Filtered => {
                 "an address in its prefix stops before the end of its path, so the hops from there on earn no \
                  credit; pin the subnet's prefix, or name a landmark in the venue file"
             }
             Self::Silent => {
-                "no router answers past the anchor, so the rest of the path earns no credit; have the keeper run \
-                 `evencast venue vouch` for its subnet, or name a landmark in the venue file"
+                "no router answers past the anchor, so the rest of the path earns no credit; vouch for its subnet \
+                 (`evencast venue vouch`), or name a landmark in the venue file"
             }
             Self::Hidden => {
                 "its path hides every router near it; let ICMP through the firewall, or name a landmark in the \
@@ -99,11 +100,11 @@ impl Cause {
             }
             Self::FalseLandmark => {
                 "its landmark is farther away than the peer itself, so the venue file is wrong; the credit is \
-                 capped at half the peer's own round trip until the keeper mends it"
+                 capped at half the peer's own round trip until the file is mended"
             }
             Self::FalseLink => {
                 "its last link is shorter than the venue file says; the credit is capped at what is measured \
-                 until the keeper mends it"
+                 until the file is mended"
             }
             Self::Branch => "it is credited the quickest ECMP branch until its own has been timed; wait",
         }

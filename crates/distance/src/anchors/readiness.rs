@@ -53,6 +53,7 @@ impl Anchors {
             _ if self.budget.fair
                 && unsettled_until.is_none()
                 && !is_contradicted
+                && !self.panels.as_ref().is_some_and(Panels::are_hunting)
                 && unproven <= FAIR_DESPITE =>
             {
                 Readiness::Fair

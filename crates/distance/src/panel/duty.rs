@@ -243,6 +243,14 @@ impl Panels {
                 false
             }
             Reason::Vote if self.draw.is_tiny() && address != from => false,
+            Reason::Retry if self.duties.cast_for(address).is_some_and(|it| it.hints.has_gap) => {
+                // One hunt goes through the block, and hands on what it has found.
+                let is_ahead = |it: &Running| {
+                    it.reason == reason
+                        && (Block::of(from).first()..address).contains(it.inquiry.plan().target.ip())
+                };
+                self.status(id) < Status::Placed && !self.duties.running.iter().any(is_ahead)
+            }
             Reason::Retry => address == from && self.finding(id).is_none_or(|it| it.0.blind().is_none()),
             _ if self.awaited.contains(&id) => true,
             Reason::Vote => self.status(id) < Status::Placed && self.duties.cast_for(address).is_none(),
@@ -275,6 +283,7 @@ impl Panels {
         };
         self.duties.started += 1;
         let mut inquiry = Inquiry::new(plan, now);
+        inquiry.may_hunt = matches!(reason, Reason::Retry | Reason::Review);
         earlier.into_iter().for_each(|earlier| inquiry.inherit(earlier));
         self.duties.limits.forget_old(now);
         self.duties.running.push(Running { id: self.duties.started, reason, inquiry, wake: now });
@@ -324,7 +333,9 @@ impl Panels {
                 self.handle_vote(now, self.me, vote);
             }
         }
-        if matches!(claim.proof, Proof::Upstream(_) | Proof::Nothing)
+        if claim.hints.has_gap && self.duties.cast_for(first).is_some() {
+            self.duties.planned.insert((now + TIME_TO_REFILL, Reason::Retry, first));
+        } else if matches!(claim.proof, Proof::Upstream(_) | Proof::Nothing)
             && (!claim.is_close || self.draw.is_tiny())
         {
             let tries = self.duties.retries.entry(first).or_default();

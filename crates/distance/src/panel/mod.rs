@@ -65,6 +65,9 @@ pub(crate) struct Panels {
     tallies: FxHashMap<Block, Tally>,
     /// Blocks with a member that is not placed, and when to stop waiting for their panels.
     open: FxHashMap<Block, Instant>,
+    opened_at: Instant,
+    /// Members whose panels are hunting for replies in a flood.
+    hunted: FxHashSet<NodeId>,
     /// Members that go by this node's own survey, with the beacons that their panels have named.
     unsure: FxHashMap<NodeId, Option<Finding>>,
     /// Those of them that it has yet to survey.
@@ -79,6 +82,7 @@ pub(crate) struct Panels {
     rng: ChaCha8Rng,
     knows_something: bool,
     peers_up: usize,
+    blocks: usize,
     pub fair: bool,
     pub defences: Defences,
     pub events: VecDeque<Event>,
@@ -105,6 +109,8 @@ impl Panels {
             by_address: Vec::new(),
             tallies: FxHashMap::default(),
             open: FxHashMap::default(),
+            opened_at: now,
+            hunted: FxHashSet::default(),
             unsure: FxHashMap::default(),
             awaited: FxHashSet::default(),
             sittings: Vec::new(),
@@ -116,6 +122,7 @@ impl Panels {
             rng,
             knows_something: false,
             peers_up: 0,
+            blocks: 0,
             fair: false,
             defences: Defences::default(),
             events: VecDeque::new(),
@@ -141,6 +148,7 @@ impl Panels {
             self.seats[id.index()] = Seat::default();
             self.unsure.remove(&id);
             self.awaited.remove(&id);
+            self.hunted.remove(&id);
             // Other members of the block are asked for again if they need it.
             self.tallies.remove(&Block::of(address));
             self.duties.forget(address);
@@ -167,8 +175,10 @@ impl Panels {
             self.draw = Draw::new(&roster);
         }
         let blocks = self.by_address.chunk_by(|a, b| Block::of(a.0) == Block::of(b.0));
+        self.blocks = blocks.clone().count();
         let rank_in = |block| Some((block, self.draw.panel(block).rank(self.me)?));
         self.sittings = blocks.filter_map(|members| rank_in(Block::of(members[0].0))).collect();
+        self.opened_at = now;
         self.open_blocks(now, new_blocks);
     }
 
@@ -205,11 +215,12 @@ impl Panels {
 
     /// Surveys of many blocks are still under way, here and so probably everywhere.
     pub fn are_busy(&self) -> bool {
-        if self.draw.is_tiny() {
-            self.duties.is_surveying()
-        } else {
-            self.open.len() * 20 > self.by_address.len()
-        }
+        if self.draw.is_tiny() { self.duties.is_surveying() } else { self.open.len() * 8 > self.blocks }
+    }
+
+    /// So many members lie behind silent routers that the node cannot say that it is fair until their panels have done.
+    pub fn are_hunting(&self) -> bool {
+        self.hunted.len() * 200 > self.by_address.len()
     }
 
     /// Some members are not credited until this node has surveyed them itself.

@@ -19,6 +19,8 @@ pub(super) enum Decision {
     Placed(Finding),
     /// A quorum agrees on the blind address, and more votes may add a beacon.
     Proven(Finding),
+    /// It stands in while the panel hunts for replies in a flood.
+    Meanwhile(Finding),
     /// The beacons are too far from the member to stand in for it, unless a sender's own survey agrees.
     Far(Finding),
     /// Most of the panel has voted, and agrees on nothing.
@@ -86,31 +88,61 @@ impl Tally {
         panel: Panel,
         address: Ipv4Addr,
         is_over: bool,
+        spare: u8,
         is_quorum: impl Fn(Ranks) -> bool,
     ) -> Decision {
-        let count = self.count(panel, address);
+        let mut count = self.count(panel, address);
+        let (ruling, hunters) =
+            (count.rule(panel, is_over, spare, &is_quorum), count.ranks(|it| it.hints.has_gap));
+        if hunters == 0 || is_over {
+            return ruling;
+        }
+        count.claims.retain(|it| !it.0.hints.has_gap);
+        match (count.rule(panel, false, spare, &is_quorum), ruling) {
+            (placed @ Decision::Placed(_), _) => placed,
+            (_, Decision::Placed(it) | Decision::Proven(it)) if it.hints.has_gap => Decision::Meanwhile(it),
+            (_, Decision::Far(_) | Decision::Disputed) if is_quorum(hunters) => {
+                Decision::Meanwhile(Finding::bare(Proof::Nothing))
+            }
+            (_, ruling) => ruling,
+        }
+    }
+}
+
+impl Count<'_> {
+    fn rule(&self, panel: Panel, is_over: bool, spare: u8, is_quorum: impl Fn(Ranks) -> bool) -> Decision {
+        let count = self;
         let voted = count.ranks(|_| true).count_ones() as usize;
         let blind = |claim: &Claim| Some(claim.proof).filter(|it| matches!(it, Proof::Blind(_)));
         let proofs = count.by_support(blind);
-        // A neighbouring subnet cuts short only the ways that pass its router, and a forged route may fool the
-        // voters on one branch. So once any has seen hops past its cut, it takes most of them.
-        let seeing = count.ranks(|claim| !matches!(claim.proof, Proof::OnLink | Proof::Nothing)).count_ones();
-        let is_contested = count.ranks(|claim| blind(claim).is_some() && claim.hints.goes_on) != 0;
-        let holds_for_all = |&(_, ranks): &(Proof, Ranks)| {
-            is_quorum(ranks)
-                && (!is_contested
-                    || (ranks.count_ones() * 2 > seeing && (is_over || voted * 5 >= panel.size() * 2)))
+        // An honest voter can be fooled, by a neighbouring subnet on its way or a liar behind its own router. So a
+        // quorum holds at once only with `spare` voters more and nothing against it. Otherwise it takes most of them.
+        let seeing = count.ranks(|claim| !matches!(claim.proof, Proof::OnLink | Proof::Nothing));
+        let cut_short = count.ranks(|claim| claim.hints.goes_on);
+        let is_most = |ranks: Ranks| ranks.count_ones() * 2 > seeing.count_ones();
+        let holds = |ranks: Ranks| {
+            let has_spare = is_quorum((0..spare).fold(ranks, |ranks, _| ranks & ranks.wrapping_sub(1)));
+            let is_lopsided =
+                (seeing & !ranks).count_ones() * 4 <= ranks.count_ones() && (spare == 0 || ranks == seeing);
+            let heard_enough =
+                voted * 4 >= (panel.size() - 1) * if ranks & cut_short == ranks { 2 } else { 3 };
+            (has_spare && is_lopsided && cut_short & ranks == 0)
+                || (is_quorum(ranks) && is_most(ranks) && (is_over || heard_enough))
         };
-        if let Some(&(proof, ranks)) = proofs.iter().find(|it| holds_for_all(it)) {
+        if let Some(&(proof, ranks)) = proofs.iter().find(|it| holds(it.1)) {
             let agrees = |claim: &Claim| claim.proof == proof;
             let beacons = count.by_support(|claim| claim.beacon.filter(|_| agrees(claim) && claim.is_close));
             let beacon = beacons.iter().find(|it| is_quorum(it.1)).map(|it| it.0);
-            let may_agree = beacons.first().is_some_and(|it| it.1.count_ones() * 3 > ranks.count_ones() * 2);
-            let finding = count.finding(proof, beacon.into_iter().collect(), agrees);
-            return match beacon.is_none() && may_agree && voted * 4 < panel.size() * 3 && !is_over {
-                true => Decision::Proven(finding),
-                false => Decision::Placed(finding),
-            };
+            let named: u32 = beacons.iter().take(MOST_BEACONS).map(|it| it.1.count_ones()).sum();
+            let is_late = is_over || voted * 4 >= panel.size() * 3;
+            let cover = || count.beacons(true, &is_quorum).filter(|_| is_late);
+            let beacons = beacon.map(|it| smallvec![it]).or_else(cover).unwrap_or_default();
+            let may_agree = beacons.is_empty()
+                && !is_over
+                && voted + 1 < panel.size()
+                && named * 3 > ranks.count_ones() * 2;
+            let finding = count.finding(proof, beacons, agrees);
+            return if may_agree { Decision::Proven(finding) } else { Decision::Placed(finding) };
         }
         let is_upstream = |claim: &Claim| matches!(claim.proof, Proof::Upstream(_));
         let upstream = |beacons| {
@@ -119,23 +151,22 @@ impl Tally {
             count.finding(proof, beacons, |claim| claim.beacon.is_some())
         };
         let agreed = count.by_support(|claim| claim.beacon.filter(|_| is_upstream(claim) && claim.is_close));
-        if let Some(&(beacon, _)) = agreed.iter().find(|it| is_quorum(it.1)) {
+        if let Some(&(beacon, _)) = agreed.iter().find(|it| holds(it.1)) {
             return Decision::Placed(upstream(smallvec![beacon]));
         }
         let may_be_blind = proofs.first().is_some_and(|it| it.1.count_ones() as usize * 2 > voted);
         if !is_over && (voted * 4 < (panel.size() - 1) * 3 || (may_be_blind && voted + 1 < panel.size())) {
             return Decision::Open;
         }
-        match (count.beacons(true, &is_quorum), count.beacons(false, &is_quorum)) {
+        let covers = |ranks| is_quorum(ranks) && is_most(ranks);
+        match (count.beacons(true, covers), count.beacons(false, covers)) {
             (Some(beacons), _) => Decision::Placed(upstream(beacons)),
             (None, Some(beacons)) => Decision::Far(upstream(beacons)),
             (None, None) if is_over || voted + 1 >= panel.size() => Decision::Disputed,
             (None, None) => Decision::Open,
         }
     }
-}
 
-impl Count<'_> {
     fn ranks(&self, counts: impl Fn(&Claim) -> bool) -> Ranks {
         self.claims.iter().filter(|it| counts(it.0)).fold(0, |all, it| all | it.2)
     }
@@ -184,6 +215,7 @@ impl Count<'_> {
                 .first()
                 .map(|it| it.0),
             goes_on: self.ranks(|it| among(it) && it.hints.goes_on).count_ones() * 2 > all,
+            has_gap: self.ranks(|it| among(it) && it.hints.has_gap).count_ones() * 2 > all,
         };
         let voters = self.claims.iter().filter(|it| among(it.0)).flat_map(|it| it.1);
         let mut rests: SmallVec<[u16; 32]> = voters.filter_map(|it| it.1).collect();

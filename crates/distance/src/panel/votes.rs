@@ -14,6 +14,7 @@ use super::{Event, Panels, Status};
 use crate::defence::Defence;
 use crate::finding::Finding;
 use crate::note::{MAX_VOTES, Note, Vote};
+use crate::survey::HUNTING_TIME;
 use crate::{Claim, Proof};
 
 /// The ranks that send their votes to a newcomer unasked.
@@ -56,13 +57,27 @@ impl Panels {
         for &(address, id) in members {
             let is_quorum =
                 |ranks| ranks != 0 && (!self.defences.has(Defence::Quorum) || self.draw.is_quorum(ranks));
+            let is_pinned = self.roster.note_on(id).is_some_and(|note| note.pinned);
+            let spare = if self.draw.is_small() && !is_pinned { 2 } else { 0 };
             let tally = self.tallies.get(&block);
             let decision = match last.take() {
                 Some((other, decision)) if tally.is_none_or(|it| it.treats_alike(other, address)) => decision,
-                _ => tally.map(|it| it.decide(self.draw.panel(block), address, is_over, is_quorum)),
+                _ => tally.map(|it| it.decide(self.draw.panel(block), address, is_over, spare, is_quorum)),
             };
             last = Some((address, decision.clone()));
+            if !matches!(decision, Some(Decision::Open)) {
+                self.hunted.remove(&id);
+            }
             match (decision.unwrap_or(Decision::Disputed), self.status(id)) {
+                (Decision::Meanwhile(finding), status) if status < Status::Placed => {
+                    if let Some(until) = self.open.get_mut(&block) {
+                        self.hunted.insert(id);
+                        *until = (*until).max(self.opened_at + HUNTING_TIME);
+                    }
+                    if !self.unsure.contains_key(&id) {
+                        self.accept(id, finding, Status::Disputed);
+                    }
+                }
                 (_, Status::Given) | (Decision::Open, _) => {}
                 (Decision::Placed(finding), _) => {
                     // Where each can survey all, its own way makes a beacon safe for it however near it is.
@@ -83,7 +98,9 @@ impl Panels {
                 (Decision::Far(finding), status) if status < Status::Proven => {
                     self.dispute(now, address, id, Some(finding));
                 }
-                (Decision::Disputed, Status::Open) => self.dispute(now, address, id, None),
+                (Decision::Disputed, status) if status < Status::Proven && !self.unsure.contains_key(&id) => {
+                    self.dispute(now, address, id, None)
+                }
                 _ => {}
             }
         }
@@ -133,6 +150,7 @@ impl Panels {
                 _ => {
                     self.judge(now, block, &members, true);
                     self.open.remove(&block);
+                    members.iter().for_each(|it| _ = self.hunted.remove(&it.1));
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use super::cut::{Candidate, Cut, Role, Stop, WIDEST_LEN, around, offset};
 use super::evidence::{Known, all};
-use super::{Inquiry, Outcome};
+use super::{HUNTING_TIME, Inquiry, Outcome};
 use crate::probe::{Heard, Query};
 use crate::{Blind, Claim, Door, Hints, Micros, Proof, Shortfall, Ttl};
 
@@ -17,6 +17,23 @@ const FLOWS: u8 = 8;
 const REACH: u8 = 4;
 
 impl Inquiry {
+    /// Silence may be a flood. Where it hides more than the last router, the claim says so, or the survey hunts.
+    pub(super) fn survey(&mut self) -> Known<Outcome> {
+        let greetings = [Query::closed_port(*self.plan.target.ip(), 0), self.greeting()];
+        let place = greetings.into_iter().find_map(|it| self.evidence.peek(it).filter(Heard::arrived));
+        let last = place.map_or(Ttl::ZERO, |it| it.place() - 1).min(Ttl::DEEPEST);
+        let mut outcome = self.conclude()?;
+        let has_gap = (outcome.anchor + 1).to(last - 1).any(|it| self.evidence.is_silent(self.flow().at(it)));
+        if has_gap && self.may_hunt && self.evidence.hunts_to == Ttl::ZERO {
+            // A pin needs no proof of the last router.
+            self.evidence.hunts_to = last - u8::from(self.plan.pinned.is_some());
+            (self.deadline, self.is_hurried) = (self.deadline + HUNTING_TIME, false);
+            return self.conclude();
+        }
+        outcome.claim.hints.has_gap = has_gap && !self.may_hunt;
+        Ok(outcome)
+    }
+
     pub(super) fn conclude(&mut self) -> Known<Outcome> {
         let target = self.plan.target;
         if target.ip().is_loopback() {
@@ -44,7 +61,9 @@ impl Inquiry {
         }
         let real = if blind.is_some() { end } else { self.deepest_backed(end)? };
         // A host can hold a queue in its own router's uplink, so a hop that may be that router earns nothing.
+        // A public hop that has failed its checks is a sign of forgery, as a private or silent one is not.
         let leads_on = blind.is_none()
+            && self.hop(real + 1)?.is_none_or(|next| next.is_private())
             && self.has_long_link(real)?
             && self
                 .is_transit(real)
@@ -54,12 +73,13 @@ impl Inquiry {
         let beacon = self.beacon(depth)?;
         let is_close = beacon.map_or(Ok(false), |(_, heard)| self.is_close(heard.rtt, real))?;
 
-        let router = self.hop(end)?;
+        let is_silent = self.hop(end)?.is_none();
+        let router = self.hop(real)?.filter(|_| !leads_on);
         let proof = match blind {
             _ if cut.may_be_on_link => Proof::OnLink,
             Some((blind, _)) => Proof::Blind(blind),
             None if beacon.is_none() => Proof::Nothing,
-            None => Proof::Upstream(router.map_or(Shortfall::Silent, |_| Shortfall::Unbacked)),
+            None => Proof::Upstream(if is_silent { Shortfall::Silent } else { Shortfall::Unbacked }),
         };
         let own = self.evidence.peek(self.greeting()).filter(Heard::arrived).map(|heard| heard.rtt);
         let last = blind.and_then(|(_, reply)| reply.map(|it| it.rtt).or(self.round_trip(end)));
@@ -67,7 +87,8 @@ impl Inquiry {
         let far_end = if goes_on { own.or(last) } else { last.into_iter().chain(own).min() };
         let rest = far_end.zip(self.round_trip(depth)).map(|(far, near)| (far - near).max(Micros::ZERO));
         let (subnet, last) = self.subnet(&cut, end, blind.is_some())?;
-        let hints = Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, goes_on };
+        let hints =
+            Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, goes_on, has_gap: false };
         let claim = Claim { proof, beacon: beacon.map(|it| it.0), is_close, hints, rest };
         Ok(Outcome { claim, last, cut: end, real, anchor: depth })
     }
@@ -110,8 +131,9 @@ impl Inquiry {
         let may_be_gateway = hidden == 0 || (gap.is_some_and(|it| it < CLOSE[1]) && self.is_backed(end)?);
         let with = |role| cut.stops.iter().copied().filter(move |stop| stop.candidate.role == role);
         let top = with(Role::Broadcast).next().map(|stop| offset(stop.candidate.address, -1));
-        for stop in with(Role::Gateway).filter(|_| may_be_gateway) {
-            if let Some(found) = self.as_gateway(stop, cut, end)? {
+        for stop in with(Role::Gateway) {
+            // One that answers from the cut itself has no silent hop before it.
+            if let Some(found) = self.as_gateway(stop, cut, if may_be_gateway { end } else { cut.depth })? {
                 return Ok(Some(found));
             }
         }

@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use evencast_types::Instant;
+use rustc_hash::FxHashMap;
 
 use super::limits::{Limits, REFILL};
 use crate::Ttl;
@@ -20,10 +21,12 @@ const LONGEST_PATIENCE: Duration = Duration::from_secs(1);
 /// The next hop may be an ocean farther than any heard so far.
 const OCEAN: Duration = Duration::from_millis(350);
 /// Tries before silence is believed. Where the router is not known, others may have used up its limit.
-const TRIES_IF_KNOWN: u8 = 2;
-const TRIES: u8 = 3;
+const TRIES_IF_KNOWN: u16 = 2;
+const TRIES: u16 = 3;
 /// How often a silent probe is sent with a control behind it.
 const WITNESSED_TRIES: u8 = 3;
+/// A flood that lets one probe in a hundred through swallows this many once in 150 times.
+const HUNTING_TRIES: u16 = 500;
 /// Marks the repeats of a query that serve as controls, or go before one.
 const CONTROL: u8 = 128;
 
@@ -40,8 +43,12 @@ enum State {
     },
     /// With the router whose token was spent on it.
     Flying(Option<Ipv4Addr>),
+    /// It is sent again and again, without waiting for its replies.
+    Hunted,
     Done(Option<Heard>),
 }
+
+const WANTED: State = State::Wanted { not_before: Instant::ZERO };
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Role {
@@ -59,7 +66,7 @@ struct Entry {
     role: Role,
     state: State,
     sent: Instant,
-    tries: u8,
+    tries: u16,
     /// It went unanswered, and a probe sent just after it did not.
     is_overtaken: bool,
 }
@@ -67,10 +74,15 @@ struct Entry {
 pub(super) struct Evidence {
     target: SocketAddrV4,
     entries: Vec<Entry>,
+    places: FxHashMap<Query, usize>,
     sent: u32,
     longest_rtt: Option<Duration>,
     gap_ends: Instant,
-    is_mended: bool,
+    /// Up to this depth, silence is taken for a flood.
+    pub hunts_to: Ttl,
+    hunt_at: Instant,
+    /// There is something new to reason from.
+    pub has_news: bool,
 }
 
 impl Evidence {
@@ -78,10 +90,13 @@ impl Evidence {
         Self {
             target,
             entries: Vec::new(),
+            places: FxHashMap::default(),
             sent: 0,
             longest_rtt: None,
             gap_ends: Instant::ZERO,
-            is_mended: false,
+            hunts_to: Ttl::ZERO,
+            hunt_at: Instant::NEVER,
+            has_news: true,
         }
     }
 
@@ -89,6 +104,7 @@ impl Evidence {
     pub fn inherit(&mut self, earlier: Self) {
         let is_settled = |entry: &Entry| entry.role != Role::Control && matches!(entry.state, State::Done(_));
         self.entries = earlier.entries.into_iter().filter(is_settled).collect();
+        self.places = self.entries.iter().map(|entry| entry.query).zip(0..).collect();
     }
 
     /// The reply to `query`, or `None` for a silence that this node's own probes do not explain.
@@ -102,33 +118,49 @@ impl Evidence {
     }
 
     fn ask(&mut self, query: Query, role: Role) -> Known<Option<Heard>> {
-        let Some(entry) = self.entries.iter_mut().find(|entry| entry.query == query) else {
-            self.want(query, role, Instant::ZERO);
+        let flow = Query::udp(self.target).at(query.ttl);
+        let is_hunted = query.ttl <= self.hunts_to
+            && role != Role::Witnessed
+            && (query == flow || (self.get(flow)?.is_some() && self.is_flooded(query.ttl)));
+        let Some(entry) = self.places.get(&query).map(|&place| &mut self.entries[place]) else {
+            let state = if is_hunted && query != flow { State::Hunted } else { WANTED };
+            self.want(query, role, state);
             return Err(Pending);
         };
         if (entry.role, role) == (Role::Glanced, Role::Asked) {
             entry.role = role;
             if matches!(entry.state, State::Done(None)) {
-                entry.state = State::Wanted { not_before: Instant::ZERO };
+                entry.state = WANTED;
             }
+        }
+        if is_hunted && entry.tries < HUNTING_TRIES && matches!(entry.state, State::Done(None)) {
+            entry.state = State::Hunted;
         }
         if let State::Done(heard) = entry.state { Ok(heard) } else { Err(Pending) }
     }
 
-    fn want(&mut self, query: Query, role: Role, not_before: Instant) {
-        self.entries.push(Entry {
-            query,
-            role,
-            state: State::Wanted { not_before },
-            sent: Instant::ZERO,
-            tries: 0,
-            is_overtaken: false,
-        });
+    fn want(&mut self, query: Query, role: Role, state: State) {
+        self.places.insert(query, self.entries.len());
+        self.entries.push(Entry { query, role, state, sent: Instant::ZERO, tries: 0, is_overtaken: false });
+    }
+
+    fn entry(&self, query: Query) -> Option<&Entry> {
+        self.places.get(&query).map(|&place| &self.entries[place])
+    }
+
+    /// The target's hop at this depth had to be hunted.
+    fn is_flooded(&self, ttl: Ttl) -> bool {
+        self.entry(Query::udp(self.target).at(ttl)).is_some_and(|it| it.tries > TRIES * 2)
+    }
+
+    /// Whether `query` has been tried, and nothing has answered.
+    pub fn is_silent(&self, query: Query) -> bool {
+        self.entry(query).is_some_and(|it| matches!(it.state, State::Done(None)))
     }
 
     /// What has been heard for `query`, without asking.
     pub fn peek(&self, query: Query) -> Option<Heard> {
-        match self.entries.iter().find(|entry| entry.query == query)?.state {
+        match self.entry(query)?.state {
             State::Done(heard) => heard,
             _ => None,
         }
@@ -136,7 +168,7 @@ impl Evidence {
 
     /// `query` goes unanswered although the router at its TTL has the budget, so no flood can be the cause.
     pub fn is_swallowed(&mut self, query: Query) -> Known<bool> {
-        if self.peek(query).is_some() || self.known_hop(query.ttl).is_none() {
+        if self.peek(query).is_some() || self.known_hop(query.ttl).is_none() || self.is_flooded(query.ttl) {
             return Ok(false);
         }
         for repeat in (CONTROL..).take(WITNESSED_TRIES.into()).map(|repeat| query.repeated(repeat)) {
@@ -147,10 +179,10 @@ impl Evidence {
                     .iter_mut()
                     .find(|it| it.query == query && matches!(it.state, State::Done(None)));
                 let Some(lost) = lost else { break };
-                (lost.state, self.is_mended) = (State::Done(Some(heard)), true);
+                (lost.state, self.has_news) = (State::Done(Some(heard)), true);
                 return Err(Pending);
             }
-            if self.entries.iter().any(|it| it.query == repeat && it.is_overtaken) {
+            if self.entry(repeat).is_some_and(|it| it.is_overtaken) {
                 return Ok(true);
             }
         }
@@ -162,9 +194,7 @@ impl Evidence {
         let repeats = [CONTROL, CONTROL + 1].map(|repeat| query.repeated(repeat));
         Ok(self.is_swallowed(query)?
             && self.ask(repeats[1], Role::Witnessed)?.is_none()
-            && repeats
-                .iter()
-                .all(|repeat| self.entries.iter().any(|it| it.query == *repeat && it.is_overtaken)))
+            && repeats.iter().all(|repeat| self.entry(*repeat).is_some_and(|it| it.is_overtaken)))
     }
 
     pub fn known_hop(&self, ttl: Ttl) -> Option<Ipv4Addr> {
@@ -186,11 +216,29 @@ impl Evidence {
             .map(|(heard, entry)| (entry.state, entry.is_overtaken) = (State::Done(heard), heard.is_none()))
             .count()
             > 0
-            || std::mem::take(&mut self.is_mended)
+            || std::mem::take(&mut self.has_news)
     }
 
     /// The next probe to send, and how long to wait for its reply.
     pub fn poll_query(&mut self, now: Instant, limits: &mut Limits) -> Option<(Query, Duration)> {
+        let query = self.poll_wanted(now, limits).or_else(|| self.poll_hunted(now, limits))?;
+        Some((query, self.longest_rtt.map_or(LONGEST_PATIENCE, |rtt| (rtt + OCEAN).min(LONGEST_PATIENCE))))
+    }
+
+    fn poll_hunted(&mut self, now: Instant, limits: &mut Limits) -> Option<Query> {
+        let entry =
+            self.entries.iter_mut().filter(|it| matches!(it.state, State::Hunted)).min_by_key(|it| it.tries);
+        self.hunt_at = if entry.is_some() { limits.hunt_at } else { Instant::NEVER };
+        let entry = entry.filter(|_| now >= limits.hunt_at)?;
+        limits.hunt(now);
+        (entry.sent, entry.tries) = (now, entry.tries + 1);
+        if entry.tries >= HUNTING_TRIES {
+            entry.state = State::Flying(None);
+        }
+        Some(entry.query)
+    }
+
+    fn poll_wanted(&mut self, now: Instant, limits: &mut Limits) -> Option<Query> {
         let is_due = |it: &Entry| matches!(it.state, State::Wanted { not_before } if not_before <= now);
         let is_control = |it: &Entry| it.role == Role::Control && matches!(it.state, State::Wanted { .. });
         let control_at =
@@ -215,23 +263,33 @@ impl Evidence {
         let (query, role) = (entry.query, entry.role);
         if role == Role::Witnessed && router.is_some() {
             let control = Query::udp(self.target).at(query.ttl).repeated(CONTROL | self.sent as u8);
-            self.want(control, Role::Control, now + GAP * 10);
+            self.want(control, Role::Control, State::Wanted { not_before: now + GAP * 10 });
         }
-        Some((query, self.longest_rtt.map_or(LONGEST_PATIENCE, |rtt| (rtt + OCEAN).min(LONGEST_PATIENCE))))
+        Some(query)
     }
 
-    pub fn poll_timeout(&self) -> Option<Instant> {
+    pub fn poll_timeout(&self) -> Instant {
         let due = |entry: &Entry| {
             if let State::Wanted { not_before } = entry.state { Some(not_before) } else { None }
         };
-        self.entries.iter().filter_map(due).min().map(|at| at.max(self.gap_ends))
+        self.entries.iter().filter_map(due).map(|at| at.max(self.gap_ends)).fold(self.hunt_at, Instant::min)
     }
 
     pub fn record(&mut self, now: Instant, query: Query, heard: Option<Heard>, limits: &mut Limits) {
-        let is_its = |entry: &Entry| entry.query == query && matches!(entry.state, State::Flying(_));
+        let is_its =
+            |entry: &Entry| entry.query == query && matches!(entry.state, State::Flying(_) | State::Hunted);
         let Some(index) = self.entries.iter().position(is_its) else { return };
         let entry = &mut self.entries[index];
-        let State::Flying(expected) = entry.state else { return };
+        let expected = match entry.state {
+            State::Flying(expected) => expected,
+            _ if heard.is_none() => return,
+            _ => {
+                // A router that was only out of tokens answers within a second or two.
+                limits.has_met_a_flood |= entry.tries > TRIES * 4;
+                None
+            }
+        };
+        self.has_news = true;
         let spender = heard.filter(|it| it.kind != ReplyKind::Echo).map(|it| it.from);
         // A router that answers for one of its other addresses spends the same token.
         let is_expected =

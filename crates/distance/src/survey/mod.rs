@@ -27,6 +27,8 @@ use crate::{Claim, Proof, Ttl};
 
 /// A large venue's surveys spread their probes. A person, or a small venue's start, waits for a thorough one.
 const TIME_LIMITS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(38)];
+/// For one that hunts for replies in a flood.
+pub(crate) const HUNTING_TIME: Duration = Duration::from_secs(15 * 60);
 const LAST_STRETCH: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Debug)]
@@ -75,12 +77,20 @@ pub(crate) struct Inquiry {
     deadline: Instant,
     /// Its time is nearly up, so a hop whose checks are not done has failed them.
     is_hurried: bool,
+    /// Where a silence cuts it short, it keeps trying until a probe gets through.
+    pub may_hunt: bool,
 }
 
 impl Inquiry {
     pub fn new(plan: Plan, now: Instant) -> Self {
         let limit = TIME_LIMITS[usize::from(plan.is_thorough)];
-        Self { evidence: Evidence::new(plan.target), plan, deadline: now + limit, is_hurried: false }
+        Self {
+            evidence: Evidence::new(plan.target),
+            plan,
+            deadline: now + limit,
+            is_hurried: false,
+            may_hunt: false,
+        }
     }
 
     pub fn inherit(&mut self, earlier: Self) {
@@ -103,7 +113,7 @@ impl Inquiry {
         limits: &mut Limits,
         send: impl FnMut(Query, Duration),
     ) -> Option<Outcome> {
-        let outcome = self.reason(now, limits, Self::conclude, send);
+        let outcome = self.reason(now, limits, Self::survey, send);
         outcome.or((now >= self.deadline).then(|| Outcome::bare(Proof::Nothing, self.plan.target)))
     }
 
@@ -114,12 +124,12 @@ impl Inquiry {
         question: fn(&mut Self) -> Known<T>,
         mut send: impl FnMut(Query, Duration),
     ) -> Option<T> {
-        self.is_hurried = now + LAST_STRETCH >= self.deadline;
-        loop {
-            match question(self) {
-                Ok(answer) => return Some(answer),
-                Err(_) if self.evidence.recall(now, limits) => {}
-                Err(_) => break,
+        if !self.is_hurried && now + LAST_STRETCH >= self.deadline {
+            (self.is_hurried, self.evidence.has_news) = (true, true);
+        }
+        while self.evidence.recall(now, limits) {
+            if let Ok(answer) = question(self) {
+                return Some(answer);
             }
         }
         while let Some((query, patience)) = self.evidence.poll_query(now, limits) {
@@ -130,6 +140,6 @@ impl Inquiry {
 
     pub fn poll_timeout(&self) -> Instant {
         let due = if self.is_hurried { self.deadline } else { self.deadline - LAST_STRETCH };
-        self.evidence.poll_timeout().map_or(due, |at| at.min(due))
+        self.evidence.poll_timeout().min(due)
     }
 }

@@ -151,7 +151,7 @@ impl Tracker {
             _ => bounds.has_gap |= bounds.is_returning && heard.is_none(),
         }
         // Behind a flooded router, its beacon does better than the hop before, which every sender would probe.
-        let gives_up = bounds.has_gap && bounds.arrived.is_some() && has_beacon;
+        let gives_up = bounds.has_gap && has_beacon;
         if bounds.passed.is_none() && ttl > Ttl::FIRST && !gives_up {
             return self.hop(id, ttl - 1, Bounds { is_returning: true, ..bounds });
         }

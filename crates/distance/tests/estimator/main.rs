@@ -6,4 +6,5 @@ mod liars;
 mod oddities;
 mod parsers;
 mod path;
+mod unvouched;
 mod venues;

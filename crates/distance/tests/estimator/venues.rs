@@ -144,6 +144,11 @@ fn a_restart_is_quick_with_its_disk_and_safe_with_a_damaged_one() {
     assert!(venue.run_until(seconds(5), |venue| venue.all_fair()).is_some());
     assert_all_exact(&venue);
 
+    // What release 0.1.0 saved is of another version, and is found afresh.
+    let older = [&[3], &saved[1..]].concat();
+    let node = Anchors::new(NodeId(0), venue.roster.clone(), [1; 32], Some(&older), venue.now);
+    assert_eq!(node.verdict(NodeId(1)).gateway, None);
+
     let middle = saved.len() / 2;
     saved[middle] ^= 1;
     venue.start(0, Some(&saved));
