@@ -33,9 +33,9 @@ fn the_blind_address_stops_a_hop_from_the_liars_own_subnet() {
 }
 
 #[test]
-fn the_same_path_check_stops_forged_routers_where_nothing_is_blind() {
-    let without = &[Defence::SamePath];
-    assert_stopped_by_last_of(without, &playing(Trick::TownInOneBlock));
+fn the_same_path_check_stops_a_borrowed_router_where_nothing_is_blind() {
+    let without = &[Defence::LinkCap, Defence::SamePath];
+    assert_stopped_by_last_of(without, &playing(Trick::BorrowedInBlock));
 }
 
 #[test]

@@ -45,7 +45,7 @@ fn no_flood_gets_anyone_credited_too_much_whatever_it_leaks() {
 /// A hole that has closed fails, so that the docs cannot outlive it.
 #[test]
 fn a_member_that_plays_routers_from_several_prefixes_wins_until_the_venue_lists_its_sites() {
-    let twin = duel(&RunOptions { nodes: 12, ..playing(TownAtHome) }, Anchor);
+    let twin = duel(&playing(LongLinkFirst), Anchor);
     assert!(twin.best_colluder_us > 10_000.0, "it no longer pays, so take it off the list: {twin:?}");
     for &trick in Trick::forms_of(Tactic::OwnRouter) {
         assert_nobody_is_credited_too_much(&RunOptions { pin_subnets: true, ..playing(trick) });

@@ -73,20 +73,20 @@ impl Cause {
             }
             Self::LastLink => {
                 "its last link looks longer than the venue vouches for, as a slow or flooded router would make \
-                 it; if it really is that long, vouch for its subnet \
-                 (`evencast venue vouch`)"
+                 it; if it really is that long, the roster must \
+                 vouch for its subnet"
             }
             Self::Unbacked => {
-                "the hops past the anchor cannot be told from forged ones; vouch for its subnet \
-                 (`evencast venue vouch`), or name a landmark in the venue file"
+                "the hops past the anchor cannot be told from forged ones; the roster must \
+                 vouch for its subnet, or name a landmark"
             }
             Self::Filtered => {
                 "an address in its prefix stops before the end of its path, so the hops from there on earn no \
                  credit; pin the subnet's prefix, or name a landmark in the venue file"
             }
             Self::Silent => {
-                "no router answers past the anchor, so the rest of the path earns no credit; vouch for its subnet \
-                 (`evencast venue vouch`), or name a landmark in the venue file"
+                "no router answers past the anchor, so the rest of the path earns no credit; the roster must \
+                 vouch for its subnet, or name a landmark"
             }
             Self::Hidden => {
                 "its path hides every router near it; let ICMP through the firewall, or name a landmark in the \

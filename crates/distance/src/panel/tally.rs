@@ -11,7 +11,7 @@ use crate::note::Vote;
 use crate::{Claim, Hints, Micros, Proof, Shortfall};
 
 /// Every sender pings each of a finding's beacons.
-const MOST_BEACONS: usize = 4;
+const MOST_BEACONS: usize = 6;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Decision {
@@ -64,6 +64,10 @@ impl Tally {
             }
         }
         self.voted
+    }
+
+    pub fn voters(&self) -> usize {
+        self.voted.count_ones() as usize
     }
 
     pub fn treats_alike(&self, a: Ipv4Addr, b: Ipv4Addr) -> bool {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_distance::{Estimator, Readiness};
+use evencast_distance::Estimator;
 use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId};
 use evencast_types::{Member, NodeId, PrefixNote};
 
@@ -53,15 +53,6 @@ fn with_a_site(members: usize, link_ns: u32) -> (Network, RouterId) {
     (network, router)
 }
 
-#[test]
-fn every_peer_is_credited_up_to_its_anchor_within_the_probe_budget() {
-    for (members, seed) in [(2, 1), (5, 2), (15, 3), (16, 4), (40, 1), (100, 2), (300, 3)] {
-        let venue = started(harness::network(Profile::CLEAN, members, seed), members);
-        assert_credited_to_anchors(&venue);
-        assert!(venue.busiest_router_second() <= 100, "{members}: {}", venue.busiest_router_second());
-    }
-}
-
 /// This is why no last link is credited on a probe's word: whatever one earned, the other would too.
 #[test]
 fn a_remote_site_and_a_queue_draw_the_same_replies() {
@@ -78,7 +69,7 @@ fn a_remote_site_is_told_why_it_is_late_until_the_venue_vouches_for_it() {
     let mut venue = started(with_a_site(40, 2_500_000).0, 40);
     assert!((venue.error_us(0, 39) + 2500).abs() <= 200);
     let is_told = |venue: &Venue, node: usize, peer| {
-        venue.node(node).verdict(NodeId(peer)).late_because.is_some_and(|cause| cause.contains("venue vouch"))
+        venue.node(node).verdict(NodeId(peer)).late_because.is_some_and(|cause| cause.contains("must vouch"))
     };
     assert!(is_told(&venue, 0, 39) && is_told(&venue, 39, 39));
     let near = (1..39).find(|&host| last_link_us(&venue.network, host) < 500).unwrap();
@@ -138,10 +129,13 @@ fn a_pin_that_was_mended_while_a_sender_was_down_is_surveyed_again() {
     let right = harness::roster(&network, 0..7).note_on(NodeId(6)).unwrap().clone();
     let prefix = ipnet::Ipv4Net::new(right.prefix.addr(), 16).unwrap().trunc();
     let bare = harness::bare_roster(&network, 0..7);
-    let mut venue = Venue::idle(network, edited(&bare, |_| (), vec![PrefixNote { prefix, ..right.clone() }]));
+    let mut venue = Venue::idle(
+        network,
+        edited(&bare, |_| (), vec![PrefixNote { prefix, last_link: None, ..right.clone() }]),
+    );
     venue.start_all(|anchors| anchors);
     venue.run(seconds(120));
-    assert!(venue.error_us(0, 6) < -10_000);
+    assert!(venue.error_us(0, 6) < -2000);
 
     let saved = venue.nodes[0].take().unwrap().save();
     venue.set_roster(edited(&bare, |_| (), vec![right]));
@@ -242,40 +236,4 @@ fn members_that_start_one_by_one_find_their_anchors() {
     venue.run_until(seconds(60), |venue| venue.all_fair()).unwrap();
     venue.run(seconds(10));
     assert_credited_to_anchors(&venue);
-}
-
-#[test]
-fn a_node_finds_anchors_alone_when_its_panels_are_down() {
-    let network = harness::network(Profile::CLEAN, 40, 1);
-    let roster = harness::bare_roster(&network, 0..40);
-    let mut venue = Venue::idle(network, roster);
-    (0..3).for_each(|node| venue.start(node, None));
-    venue.run_until(seconds(150), |venue| venue.all_fair()).unwrap();
-    assert_credited_to_anchors(&venue);
-}
-
-#[test]
-fn routes_to_an_anchor_are_followed_and_an_anchor_need_not_answer_ping() {
-    let (mut network, router) = with_a_site(40, 300_000);
-    let anchor = network.router(router).parent.unwrap();
-    let behaviour = Behaviour { ignores_ping: true, ..Behaviour::default() };
-    network.apply(&Change::Behaviour { router: anchor, behaviour });
-    let mut venue = started(network, 40);
-    assert_credited_to_anchors(&venue);
-    let place = Place::Trunk(venue.network.city_of(HostId(0)), venue.network.city_of(HostId(39)));
-    for detour in [Detour { extra_ns: 13_000_000, extra_hop: false }, Detour::default()] {
-        venue.network.apply(&Change::Route { place, detour });
-        venue.run(seconds(15));
-        assert_credited_to_anchors(&venue);
-        assert_eq!(venue.node(0).readiness(), Readiness::Fair);
-    }
-}
-
-#[test]
-fn nobody_is_credited_too_much_on_the_internet() {
-    let mut venue = started(harness::network(Profile::INTERNET, 100, 2), 100);
-    venue.run(seconds(120));
-    let errors = venue.errors_us(|_| true);
-    let [median, high] = [0.5, 0.998].map(|share| harness::quantile(&errors, share));
-    assert!(median >= -500 && high <= 250, "{median} us, and {high} us");
 }

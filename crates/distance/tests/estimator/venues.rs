@@ -208,7 +208,7 @@ fn a_last_link_earns_only_what_is_vouched_for() {
         renote(&mut far, last_link, Vec::new());
         assert!((far.error_us(0, 29) + late_us).abs() <= 250);
         for node in [0, 29] {
-            assert!(far.node(node).verdict(NodeId(29)).late_because.unwrap().contains("venue vouch"));
+            assert!(far.node(node).verdict(NodeId(29)).late_because.unwrap().contains("must vouch"));
         }
     }
     // Too long a figure earns an honest member nothing more.
