@@ -349,6 +349,10 @@ impl Estimator for Anchors {
         self.tracker.is_lopsided(peer)
     }
 
+    fn is_rough(&self, peer: NodeId) -> bool {
+        self.tracker.standings.is_unsounded(peer)
+    }
+
     fn borrow(&mut self, now: Instant, probes_per_s: f64) {
         self.budget.borrowed = Some(probes_per_s);
         self.retime(now);

@@ -4,11 +4,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::Micros;
 
-/// With two branches each way, this many samples all land on one level once in 500 times at worst.
-const TO_RULE_OUT_BRANCHES: u8 = 9;
+/// With two branches each way, this many samples all land on one level once in 250 times at worst.
+const TO_RULE_OUT_BRANCHES: u8 = 8;
 /// And this many all miss the lowest level once in 300.
 const TO_SEE_ALL_BRANCHES: u8 = 20;
-const TO_TAKE_A_CENSUS: u32 = 24;
+const TO_TAKE_A_CENSUS: u32 = 20;
 
 /// What a sample has shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,14 +25,27 @@ pub(super) enum Shift {
 pub(super) struct Census {
     repeats: u32,
     deviant: u32,
-    /// The most that two samples of one way have differed by, where that was no accident.
-    pub widest: Micros,
+    /// How often a way has come back to a slower level, as no stall does.
+    recurrences: u8,
+    /// The most that two samples of one way have differed by, where that was no accident, and the most in
+    /// thousandths of its round trip.
+    widest: Micros,
+    widest_share: i32,
 }
 
 impl Census {
     /// So many samples agree that a way is taken to have one branch until it shows another.
     pub fn is_even(&self) -> bool {
-        self.is_taken() && self.deviant * 12 < self.repeats
+        self.is_taken() && self.deviant * 12 < self.repeats && self.recurrences < 4
+    }
+
+    /// The most that branches are taken to add to a way of this length.
+    fn widest(&self, floor: Micros) -> Micros {
+        self.widest.min(Micros(floor.0 / 800 + 1) * self.widest_share)
+    }
+
+    pub fn conclusion(&self) -> impl Eq {
+        (self.is_even(), self.widest, self.widest_share)
     }
 
     pub fn is_taken(&self) -> bool {
@@ -48,6 +61,10 @@ impl Census {
         }
         if after.is_uneven() && after.samples >= 3 {
             self.widest = self.widest.max(after.width);
+            self.widest_share = self.widest_share.max(after.width.0 / (after.floor.0 / 1000 + 1));
+            let recurs = before.second.is_some_and(|it| (sample - it).abs() * 2 < Micros::NOISE);
+            self.recurrences =
+                self.recurrences.saturating_add(u8::from(recurs && after.width > Micros::NOISE * 2));
         }
     }
 }
@@ -61,6 +78,9 @@ pub(super) struct Gauge {
     slow: u8,
     /// The greatest sample since the route last changed that a lower one has followed.
     top: Micros,
+    /// One that has differed from the floor, and whether a third level has been met.
+    second: Option<Micros>,
+    has_three_levels: bool,
     pub samples: u8,
     /// The latest samples that were all above it: how many, and the least of the last two.
     run: u8,
@@ -75,6 +95,8 @@ impl Gauge {
             width: Micros::ZERO,
             slow: 0,
             top: rtt,
+            second: None,
+            has_three_levels: false,
             samples: 1,
             run: 0,
             run_low: rtt,
@@ -84,7 +106,7 @@ impl Gauge {
 
     /// Stalls make a few samples slow. Unequal branches make half of them slow, or more.
     pub fn is_uneven(&self) -> bool {
-        self.slow >= 2 && u16::from(self.slow) * 4 >= self.samples.into()
+        self.slow >= 2 && u16::from(self.slow) * 4 >= (self.samples - self.run).into()
     }
 
     /// How much a branch can add.
@@ -92,36 +114,37 @@ impl Gauge {
         if self.is_uneven() { self.width } else { Micros::ZERO }
     }
 
+    /// Whether it is taken to have one branch. Samples that may be the start of a rise say nothing of that.
+    fn is_flat(&self, census: &Census) -> bool {
+        let agreeing = (self.samples - self.run).saturating_sub(self.slow.saturating_mul(6));
+        !self.is_uneven() && (census.is_even() || agreeing >= TO_RULE_OUT_BRANCHES)
+    }
+
     /// Whether it has met the quickest branch. `fewest` samples guard against a stall.
     pub fn is_sounded(&self, census: &Census, fewest: u8) -> bool {
-        // No way has shown a wider range, so both its ends have been met.
+        // Two branches each way make a range of three levels, and no way has shown a wider one.
         let spans_all =
-            self.is_uneven() && census.repeats > 100 && self.width + Micros::NOISE > census.widest;
-        spans_all
-            || self.samples
-                >= match self.is_uneven() || (self.slow + self.run > 0 && !census.is_even()) {
-                    true => TO_SEE_ALL_BRANCHES,
-                    false if census.is_even() => fewest,
-                    false => TO_RULE_OUT_BRANCHES,
-                }
+            self.has_three_levels || (census.repeats > 100 && self.width + Micros::NOISE > census.widest);
+        (spans_all && self.is_uneven())
+            || self.samples >= if self.is_flat(census) { fewest } else { TO_SEE_ALL_BRANCHES }
     }
 
     /// How much quicker than the floor a branch that has not been met may be.
     pub fn doubt(&self, census: &Census) -> Micros {
+        let widest = census.widest(self.floor);
         match self.is_sounded(census, 1) {
             true => Micros::ZERO,
-            false if self.width > Micros::ZERO => {
-                self.width.min(census.widest - self.width).max(Micros::ZERO)
-            }
-            false => census.widest,
+            false if self.width > Micros::ZERO => self.width.min(widest - self.width).max(Micros::ZERO),
+            false => widest,
         }
     }
 
     /// The most that a sample can be above the floor with no change of route.
     pub fn slack(&self, census: &Census) -> Micros {
         Micros::NOISE
-            + match self.is_sounded(census, 1) {
-                true => (self.width() * 2).min(census.widest.max(self.width)),
+            + match self.is_sounded(census, 1) && self.is_uneven() {
+                true => (self.width * 2).min(census.widest.max(self.width)),
+                false if self.is_flat(census) => Micros::ZERO,
                 false => self.width.max(census.widest),
             }
     }
@@ -138,6 +161,11 @@ impl Gauge {
             (self.samples, self.slow) = (100, self.slow / 2);
         }
         self.samples += 1;
+        let differs = |level: Micros| (rtt - level).abs() > Micros::NOISE;
+        if differs(old) {
+            self.has_three_levels |= self.second.is_some_and(differs);
+            self.second.get_or_insert(old.max(rtt));
+        }
         if rtt > old + Micros::NOISE {
             self.run_low = if self.run == 0 { rtt } else { self.run_low.min(rtt) };
             self.run += 1;
@@ -165,6 +193,16 @@ impl Gauge {
             self.width = self.width.max(self.top - self.floor);
         }
         Shift::None
+    }
+
+    pub fn learn_from(&mut self, twin: &Self) {
+        *self = Self {
+            floor: self.floor,
+            latest: self.latest,
+            samples: twin.samples - twin.run,
+            run: 0,
+            ..*twin
+        };
     }
 
     /// The new route is taken to have the old one's branches.

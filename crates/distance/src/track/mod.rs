@@ -12,6 +12,7 @@ mod scouts;
 mod standing;
 mod trace;
 mod turns;
+mod uplink;
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
@@ -40,7 +41,7 @@ use crate::{Micros, Proof, Ttl};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct AnchorId(u32);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct SubnetId(u32);
 
 /// A router that has missed this many probes in a row stands in for nobody, or twice as many if it has answered before.
@@ -81,7 +82,7 @@ enum Way {
     By(AnchorId, Ttl),
     /// The subnet hangs on this node's own router.
     Home,
-    /// No hop answers, or the one before the last router does not.
+    /// No hop answers, or the one before the last router does not, or there is no blind address to trace.
     Hidden,
 }
 
@@ -127,6 +128,7 @@ enum Task {
     Flow(NodeId),
     Greet(NodeId),
     Uplink,
+    NextDoor(SubnetId),
     Outrun(AnchorId),
 }
 
@@ -140,7 +142,7 @@ pub(crate) struct Tracker {
     peers: Vec<Peer>,
     issued: u32,
     census: Census,
-    uplink: replies::Uplink,
+    uplink: uplink::Uplink,
     scouts: Scouts,
     rng: ChaCha8Rng,
     pub turns: Turns,
@@ -177,7 +179,7 @@ impl Tracker {
             peers: Vec::new(),
             issued: 0,
             census: Census::default(),
-            uplink: replies::Uplink::default(),
+            uplink: uplink::Uplink::default(),
             scouts: Scouts::new(now),
             rng,
             turns: Turns::new(now),
@@ -260,8 +262,11 @@ impl Tracker {
         self.issued += 1;
         let id = SubnetId(self.issued);
         self.by_proof.entry(finding.proof).or_default().push(id);
-        let beacons: SmallVec<_> =
-            finding.beacons.iter().map(|&address| self.beacon_at(now, address)).collect();
+        let beacon = |&address: &Ipv4Addr| {
+            finding.beacons.iter().for_each(|&known| self.turns.alias(address, known));
+            self.beacon_at(now, address)
+        };
+        let beacons: SmallVec<_> = finding.beacons.iter().map(beacon).collect();
         beacons.iter().for_each(|&beacon| self.anchor_mut(beacon).subnets.push(id));
         let (peers, way) = (SmallVec::new(), Way::Untraced);
         let subnet = Subnet {
@@ -279,16 +284,13 @@ impl Tracker {
         for (station, job) in subnet.jobs(id, None) {
             self.turns.add(now, station, job, &mut self.rng);
         }
-        let is_near = self.awaits_trace(&subnet) && !subnet.beacons.is_empty();
         self.subnets.insert(id, subnet);
-        if is_near {
-            self.scouts.nearby.push_back(id);
-        }
+        self.look_nearby(now, id);
         id
     }
 
     fn beacon_at(&mut self, now: Instant, address: Ipv4Addr) -> AnchorId {
-        let known = self.turns.anchors_at(address).find(|id| self.anchors[id].is_beacon);
+        let known = self.anchors_at(address).find(|id| self.anchors[id].is_beacon);
         known.unwrap_or_else(|| self.add_anchor(now, address, true))
     }
 

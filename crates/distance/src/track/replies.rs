@@ -13,19 +13,6 @@ use crate::{Micros, Ttl};
 /// A probe that went unanswered, or showed a jump, is repeated within this time. Senders come to that a
 /// whole sweep apart, so it starts no rush.
 const FOLLOW_UP: Duration = Duration::from_secs(4);
-/// A queue that was seen longer ago says nothing of a reply.
-const QUEUE_LASTS: Duration = Duration::from_secs(10);
-
-/// The link out of this node's own router. A queue there delays every reply, and is no peer's distance.
-#[derive(Default)]
-pub(super) struct Uplink {
-    /// The second hop, and the least round trip that it has ever shown.
-    floor: Option<(Ipv4Addr, Micros)>,
-    queue: Micros,
-    asked_at: Option<Instant>,
-    /// The one flow that is used, so that it meets the same hop.
-    query: Option<Query>,
-}
 
 impl Tracker {
     pub fn handle_answer(&mut self, now: Instant, Errand(task): Errand, query: Query, heard: Option<Heard>) {
@@ -42,10 +29,9 @@ impl Tracker {
             Task::Flow(peer) => self.handle_flow(peer, heard),
             Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
             Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
-            Task::Uplink => {
-                heard.filter(Heard::expired).into_iter().for_each(|heard| self.uplink.sample(heard))
-            }
-            Task::Watch(_) | Task::Trace(..) | Task::Gateway(_) => {}
+            Task::Uplink => self.uplink.sample(now, query, heard),
+            Task::NextDoor(id) if self.subnets.contains_key(&id) => self.handle_next_door(now, id, heard),
+            Task::Watch(_) | Task::Trace(..) | Task::Gateway(_) | Task::NextDoor(_) => {}
         }
     }
 
@@ -92,9 +78,9 @@ impl Tracker {
 
     pub(super) fn sample_anchor(&mut self, now: Instant, id: AnchorId, heard: Heard) {
         self.compare_ways(id, heard);
-        let (mut census, queue) = (self.census, self.uplink.queue_at(now));
+        let (mut census, queue) = (self.census, self.uplink.queue(now));
         let anchor = self.anchor_mut(id);
-        let is_first = anchor.depth == Ttl::ZERO;
+        let is_first = anchor.depth != heard.place();
         (anchor.misses, anchor.depth, anchor.hops_back) = (0, heard.place(), heard.hops_back);
         let (address, hearsay) = (anchor.address, std::mem::take(&mut anchor.hearsay));
         let mut shift = Shift::None;
@@ -110,26 +96,22 @@ impl Tracker {
             self.peers[peer.index()].outruns = true;
         }
         if is_first {
-            // Few senders are so near a router, so they need not wait their turn to learn which subnets lie past it.
-            for subnet in self.anchors[&id].subnets.clone() {
-                if self.awaits_trace(&self.subnets[&subnet]) {
-                    self.scouts.nearby.push_back(subnet);
-                }
-            }
+            self.anchors[&id].subnets.clone().into_iter().for_each(|subnet| self.look_nearby(now, subnet));
         }
+        self.turns.count_watched(address, id);
+        self.share_soundings(id, floor);
         let old = std::mem::replace(&mut self.census, census);
+        self.check_uplink(now, id, shift == Shift::Suspected);
         match shift {
-            Shift::None if self.uplink.floor.is_none() || queue > Micros::ZERO => self.check_uplink(now, id),
             Shift::None => {}
             Shift::Suspected => {
-                self.check_uplink(now, id);
                 self.standings.count_moved(now, self.peers_if_foretold(now, id));
                 self.follow_up(now, address);
             }
             Shift::From(old) => {
                 self.forget_old_route(id, floor > old);
                 // Other ways that end at this router have likely moved too.
-                for other in self.turns.anchors_at(address).filter(|it| *it != id).collect::<Vec<_>>() {
+                for other in self.anchors_at(address).filter(|it| *it != id).collect::<Vec<_>>() {
                     self.anchor_mut(other).is_doubted = true;
                 }
                 if !was_told {
@@ -137,18 +119,28 @@ impl Tracker {
                 }
             }
         }
-        match (old.is_even(), old.widest) == (census.is_even(), census.widest) {
+        match old.conclusion() == census.conclusion() {
             true => self.refresh_anchor(now, id),
             false => self.refresh_all(),
         }
         self.rejoin(now, address);
     }
 
+    /// Another address of the same router, just as far away, has the same branches.
+    fn share_soundings(&mut self, id: AnchorId, floor: Micros) {
+        let twins = self.anchors_by(self.anchors[&id].address).map(|it| &self.anchors[&it]);
+        let mut gauges = twins.filter(|it| self.is_sounded(it)).filter_map(|it| it.gauge);
+        let twin = gauges.find(|it| (it.floor - floor).abs() < Micros::NOISE);
+        drop(gauges);
+        if let Some(twin) = twin.filter(|_| !self.is_sounded(&self.anchors[&id])) {
+            self.anchor_mut(id).gauge.iter_mut().for_each(|gauge| gauge.learn_from(&twin));
+        }
+    }
+
     /// A way that was traced in the middle of a change goes back to its router's beacon once the two agree.
     fn rejoin(&mut self, now: Instant, address: Ipv4Addr) {
-        let gauges = || {
-            self.turns.anchors_at(address).filter_map(|id| Some((id, self.anchors[&id].live_gauge()?.floor)))
-        };
+        let gauges =
+            || self.anchors_at(address).filter_map(|id| Some((id, self.anchors[&id].live_gauge()?.floor)));
         let Some((beacon, floor)) = gauges().find(|it| self.anchors[&it.0].is_beacon) else { return };
         let twin = gauges().find(|it| it.0 != beacon && (it.1 - floor).abs() < Micros::NOISE);
         for id in twin.map(|it| self.anchors[&it.0].subnets.clone()).unwrap_or_default() {
@@ -191,17 +183,20 @@ impl Tracker {
         if matches!(shift, Some(Shift::From(old)) if old < rtt) {
             self.subnets[&id].peers.iter().for_each(|peer| self.peers[peer.index()].own = None);
         }
-        let Some(anchor) = self.timed_at(id) else { return };
-        if shift == Some(Shift::Suspected) {
-            self.check_uplink(now, anchor);
+        // Hardly any other sender is as near, so this trace need not wait for its turn.
+        let subnet = &self.subnets[&id];
+        if subnet.depth <= Ttl(2) && self.awaits_trace(subnet) && !subnet.is_tracing {
+            self.start_trace(id);
         }
+        let Some(anchor) = self.timed_at(id) else { return };
+        self.check_uplink(now, anchor, shift == Some(Shift::Suspected));
         let anchor = &self.anchors[&anchor];
         let is_nearer = anchor.live_gauge().is_some_and(|it| rtt + it.slack(&census) < it.floor);
         let address = anchor.address;
         let subnet = self.subnet_mut(id);
         if !subnet.is_tracing && (has_moved || (is_nearer && shift.is_none())) {
-            subnet.doubts = subnet.doubts.max(1);
-            self.hasten(now, address);
+            subnet.doubts = 1;
+            self.turns.hasten(now, address, self.turns.urgency, &mut self.rng);
         }
     }
 
@@ -234,41 +229,15 @@ impl Tracker {
         self.refresh_peer(id);
     }
 
-    fn check_uplink(&mut self, now: Instant, id: AnchorId) {
-        // The hop answers once a second, with a few to spare for the first sign of a queue.
-        let rest = QUEUE_LASTS
-            / if self.uplink.queue > Micros::ZERO || self.uplink.floor.is_none() { 5 } else { 50 };
-        let is_rested = self.uplink.asked_at.is_none_or(|at| now >= at + rest);
-        if is_rested && (self.uplink.query.is_some() || self.anchors[&id].depth > Ttl(3)) {
-            let query = self.uplink.query.or(self.watch_query(id, 0).map(|query| query.at(Ttl(2))));
-            (self.uplink.asked_at, self.uplink.query) = (Some(now), query);
-            query.into_iter().for_each(|query| self.send(query, Task::Uplink));
-        }
-    }
-
     pub(super) fn follow_up(&mut self, now: Instant, address: Ipv4Addr) {
         let spread = self.turns.urgency.min(FOLLOW_UP).min(self.turns.period() / 2);
         self.turns.hasten(now, address, spread, &mut self.rng);
     }
 
     pub(super) fn hasten(&mut self, now: Instant, address: Ipv4Addr) {
-        for id in self.turns.anchors_at(address).collect::<Vec<_>>() {
+        for id in self.anchors_at(address).collect::<Vec<_>>() {
             self.anchor_mut(id).is_doubted = true;
         }
         self.turns.hasten(now, address, self.turns.urgency, &mut self.rng);
-    }
-}
-
-impl Uplink {
-    /// A link that has truly grown has another router at its end, or leaves every peer as late as the rest.
-    fn sample(&mut self, heard: Heard) {
-        let known = self.floor.filter(|&(hop, _)| hop == heard.from);
-        let floor = known.map_or(heard.rtt, |(_, floor)| floor.min(heard.rtt));
-        self.floor = Some((heard.from, floor));
-        self.queue = Some(heard.rtt - floor).filter(|&queue| queue > Micros::NOISE).unwrap_or_default();
-    }
-
-    pub fn queue_at(&self, now: Instant) -> Micros {
-        if self.asked_at.is_some_and(|at| now < at + QUEUE_LASTS) { self.queue } else { Micros::ZERO }
     }
 }

@@ -42,7 +42,7 @@ impl Tracker {
     pub fn restore(&mut self, now: Instant, saved: Measures) {
         self.census = saved.census;
         for SavedAnchor { address, is_beacon, gauge, ways } in saved.anchors {
-            let mut id = self.turns.anchors_at(address).find(|it| is_beacon && self.anchors[it].is_beacon);
+            let mut id = self.anchors_at(address).find(|it| is_beacon && self.anchors[it].is_beacon);
             for (peer, ttl) in ways {
                 let subnet = self.peers.get(peer.index()).and_then(|peer| peer.subnet);
                 if let Some(subnet) = subnet.filter(|it| self.subnets[it].finding.blind().is_some()) {

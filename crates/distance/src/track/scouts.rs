@@ -4,23 +4,25 @@
 //! those who share it, and they ping a few members behind that anchor. Two that answer sooner than the anchor
 //! did cap it until it answers again. A false prompt therefore moves nothing, and wears out its author's voice.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
-use rand::seq::IteratorRandom;
+use rand::Rng;
+use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 
-use super::{AnchorId, SubnetId, Task, Tracker};
-use crate::Micros;
+use super::{AnchorId, Gauge, MISSES_TO_LOSE, SubnetId, Task, Tracker, Way};
 use crate::defence::Defence;
 use crate::note::Note;
 use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
 
 /// Between two pings that nothing has prompted.
 const PATROL_GAP: Duration = Duration::from_millis(600);
-const SCOUTS: usize = 4;
+/// For an anchor that is said to have moved, and for each of the others once one has.
+const SCOUTS: [usize; 2] = [8, 2];
 /// Between two parties of scouts for one anchor.
 const SCOUTING_GAP: Duration = Duration::from_secs(1);
 /// A smaller fall is not worth anyone's probe.
@@ -36,10 +38,12 @@ pub(super) const MOST_GREETINGS: u8 = 2;
 
 pub(super) struct Scouts {
     pub greetings: VecDeque<NodeId>,
-    /// Subnets whose beacons are so near that they may lie before them. Their gateways are pinged, one with each patrol.
-    pub nearby: VecDeque<SubnetId>,
+    /// Subnets whose beacons are so near that they may lie before them, and when to ping their gateways.
+    nearby: BTreeSet<(Instant, SubnetId)>,
     patrol_at: Instant,
     patrolled: usize,
+    /// Until then, more news is taken for part of the same change.
+    searched_until: Instant,
     strikes: FxHashMap<NodeId, u8>,
     pardon_at: Instant,
 }
@@ -48,9 +52,10 @@ impl Scouts {
     pub fn new(now: Instant) -> Self {
         Self {
             greetings: VecDeque::new(),
-            nearby: VecDeque::new(),
+            nearby: BTreeSet::new(),
             patrol_at: now,
             patrolled: 0,
+            searched_until: now,
             strikes: FxHashMap::default(),
             pardon_at: now,
         }
@@ -59,26 +64,56 @@ impl Scouts {
     pub fn poll_timeout(&self, patrols: bool) -> Instant {
         match self.greetings.is_empty() {
             false => Instant::ZERO,
-            true if patrols => self.patrol_at,
+            true if patrols => self.nearby.first().map_or(self.patrol_at, |it| it.0.min(self.patrol_at)),
             true => Instant::NEVER,
         }
     }
 }
 
 impl Tracker {
+    /// Only the members behind a beacon are so near it, so they need not wait their turn to learn whether a
+    /// subnet lies past it.
+    pub(super) fn look_nearby(&mut self, now: Instant, id: SubnetId) {
+        let subnet = &self.subnets[&id];
+        let is_near = self.awaits_trace(subnet) || self.may_be_next_door(subnet);
+        let Some(beacon) = subnet.beacons.first().filter(|_| is_near) else { return };
+        let crowd = self.members_behind(*beacon).count() as u32;
+        let spread = (self.turns.period() / 8).max(Duration::from_millis(80) * crowd);
+        self.scouts.nearby.insert((now + spread.mul_f64(self.rng.random()), id));
+    }
+
+    /// The deepest router that is proven to lead to the subnet has been pinged with a TTL of one.
+    pub(super) fn handle_next_door(&mut self, now: Instant, id: SubnetId, heard: Option<Heard>) {
+        let subnet = self.subnet_mut(id);
+        subnet.gateway = heard.filter(Heard::arrived).map(|it| Gauge::new(it.rtt));
+        subnet.way = heard.map_or(Way::Untraced, |it| if it.arrived() { Way::Home } else { Way::Hidden });
+        subnet.doubts = subnet.doubts.saturating_add(1);
+        if subnet.doubts < MISSES_TO_LOSE {
+            self.look_nearby(now + PROMPT_LASTS / 4, id);
+        }
+        self.refresh_subnet(now, id);
+    }
+
+    fn members_behind(&self, id: AnchorId) -> impl Iterator<Item = NodeId> {
+        self.anchors[&id].subnets.iter().flat_map(|it| self.subnets[it].peers.iter().copied())
+    }
+
     /// Queues the next ping that is due. False if none is.
     pub(super) fn scout(&mut self, now: Instant) -> bool {
-        if now >= self.scouts.patrol_at && !self.anchors.is_empty() {
-            let awaits = |id: &SubnetId| self.subnets.get(id).is_some_and(|it| self.awaits_trace(it));
-            let nearby = self.scouts.nearby.iter().position(awaits);
-            match nearby.and_then(|place| self.scouts.nearby.drain(..=place).next_back()) {
-                Some(id) => self.ping_gateway(id),
-                None => self.scouts.nearby.clear(),
+        if let Some(&(at, id)) = self.scouts.nearby.first().filter(|it| it.0 <= now) {
+            self.scouts.nearby.remove(&(at, id));
+            match self.subnets.get(&id).map(|it| (it, it.finding.hints.router)) {
+                Some((subnet, _)) if self.awaits_trace(subnet) => self.ping_gateway(id),
+                Some((subnet, Some(router))) if self.may_be_next_door(subnet) => {
+                    self.send(Query::echo(router).at(Ttl::FIRST), Task::NextDoor(id));
+                }
+                _ => {}
             }
+            return true;
+        }
+        if now >= self.scouts.patrol_at && !self.anchors.is_empty() {
             let ids = self.roster.ids();
-            let is_pressed = !self.scouts.nearby.is_empty();
-            self.scouts.patrol_at =
-                now + if is_pressed { PATROL_GAP.min(self.turns.period() / 10) } else { PATROL_GAP };
+            self.scouts.patrol_at = now + PATROL_GAP;
             // A stride that shares no factor with any venue's size visits every member.
             self.scouts.patrolled = (self.scouts.patrolled + 65_537) % ids.len();
             let place = self.scouts.patrolled + self.me.map_or(0, NodeId::index);
@@ -111,10 +146,12 @@ impl Tracker {
         peer.least_own = peer.least_own.min(Some(rtt)).or(Some(rtt));
         let has_voice = !peer.outruns;
         let anchor = self.timed_at(subnet);
-        let floor = anchor.and_then(|it| Some(self.anchors[&it].live_gauge()?.floor));
+        let floor = anchor.and_then(|it| self.anchors[&it].live_gauge());
+        let floor = floor.map(|gauge| gauge.floor - gauge.doubt(&self.census));
         // A member that has always been nearer than its anchor brings no news of the route.
         let is_news = |floor| has_voice && rtt + NEWS < floor && earlier.is_none_or(|it| it + NEWS >= floor);
         if let Some((anchor, floor)) = anchor.zip(floor).filter(|it| is_news(it.1)) {
+            self.subnet_mut(subnet).doubts = 1;
             self.hear(now, anchor, id, rtt, floor);
         }
         self.refresh_subnet(now, subnet);
@@ -141,41 +178,48 @@ impl Tracker {
             return false;
         }
         self.anchor_mut(id).scouted_at = now;
-        let behind = self.anchors[&id].subnets.iter().flat_map(|it| self.subnets[it].peers.iter().copied());
-        self.scouts.greetings.extend(behind.choose_multiple(&mut self.rng, SCOUTS));
+        self.greet_some(id, SCOUTS[0]);
         true
+    }
+
+    fn greet_some(&mut self, id: AnchorId, count: usize) {
+        let behind: Vec<_> = self.members_behind(id).collect();
+        self.scouts.greetings.extend(behind.choose_multiple(&mut self.rng, count));
     }
 
     /// The anchor's round trip has gone from `old` to `new`.
     pub(super) fn spread_news(&mut self, now: Instant, id: AnchorId, old: Micros, new: Micros) {
         let is_recent = now < self.anchors[&id].scouted_at + PROMPT_LASTS;
         let prompter = self.anchor_mut(id).prompter.filter(|_| is_recent);
-        let is_beside = |gauge: &super::Gauge| (gauge.floor - old).abs() < NEIGHBOURHOOD[1];
-        let beside =
-            self.anchors.iter().filter(|(other, it)| **other != id && it.live_gauge().is_some_and(is_beside));
-        for (other, address) in beside.map(|(&other, it)| (other, it.address)).collect::<Vec<_>>() {
-            if new + NEWS < old && self.send_scouts(now, other) {
-                self.anchor_mut(other).prompter = prompter.or(self.me);
+        let has_fallen = new + NEWS < old;
+        let is_first = has_fallen && now >= self.scouts.searched_until;
+        // Any other way may share the stretch that has changed.
+        let others =
+            self.anchors.iter().filter_map(|(&id, it)| Some((id, it.address, it.live_gauge()?.floor)));
+        for (other, address, floor) in others.collect::<Vec<_>>() {
+            let is_beside = (floor - old).abs() < NEIGHBOURHOOD[1];
+            if is_beside && other != id {
+                self.hasten(now, address);
             }
-            self.hasten(now, address);
+            if is_first || (has_fallen && other == id) {
+                self.greet_some(other, SCOUTS[usize::from(!is_beside)]);
+            }
         }
-        match (prompter, self.me) {
-            _ if new + NEWS >= old => {}
-            (Some(prompter), _) => drop(self.scouts.strikes.remove(&prompter)),
-            (None, Some(me)) if self.standings.is_trusted => self.prompt(id, me),
-            (None, _) => {}
+        if is_first {
+            self.scouts.searched_until = now + PROMPT_LASTS / 2;
         }
-    }
-
-    /// This node's neighbours share its route to the anchor, and the members behind that share the route back.
-    fn prompt(&mut self, id: AnchorId, me: NodeId) {
-        let subnets = &self.anchors[&id].subnets;
-        let behind = subnets.iter().flat_map(|it| self.subnets[it].peers.iter().copied());
-        let Some(far) = behind.clone().next() else { return };
-        let is_near =
-            |peer: &NodeId| self.standings.one_way(*peer).is_some_and(|it| it <= NEIGHBOURHOOD[0].one_way());
-        let near = self.roster.ids().iter().copied().filter(is_near).map(|peer| (peer, Note::Prompt(far)));
-        self.notes.extend(near.chain(behind.map(|peer| (peer, Note::Prompt(me)))));
+        prompter.filter(|_| has_fallen).and_then(|it| self.scouts.strikes.remove(&it));
+        let Some(me) = self.me.filter(|_| has_fallen && self.standings.is_trusted) else { return };
+        // The members behind the anchor share the route back, and this node's neighbours the route there.
+        let behind: Vec<_> = self.members_behind(id).filter(|_| prompter.is_none()).collect();
+        if let Some(&far) = behind.first().filter(|_| is_first) {
+            let is_near = |peer: &NodeId| {
+                self.standings.one_way(*peer).is_some_and(|it| it <= NEIGHBOURHOOD[0].one_way())
+            };
+            let near = self.roster.ids().iter().copied().filter(is_near);
+            self.notes.extend(near.map(|peer| (peer, Note::Prompt(far))));
+        }
+        self.notes.extend(behind.into_iter().map(|peer| (peer, Note::Prompt(me))));
     }
 
     pub fn handle_prompt(&mut self, now: Instant, from: NodeId, about: NodeId) {
@@ -190,6 +234,7 @@ impl Tracker {
         {
             *self.scouts.strikes.entry(from).or_default() += 1;
             self.anchor_mut(id).prompter = Some(from);
+            self.scouts.greetings.push_back(about);
         }
     }
 
@@ -206,9 +251,7 @@ impl Tracker {
 
     /// A rise that an alarm foretold is news for the traders before it is confirmed.
     pub(super) fn peers_if_foretold(&self, now: Instant, id: AnchorId) -> usize {
-        let anchor = &self.anchors[&id];
-        let subnets = anchor.subnets.iter().filter(|_| now < anchor.scouted_at + SCOUTING_GAP * 3);
-        subnets.map(|it| self.subnets[it].peers.len()).sum()
+        self.members_behind(id).filter(|_| now < self.anchors[&id].scouted_at + SCOUTING_GAP * 3).count()
     }
 
     fn anchor_of(&self, peer: NodeId) -> Option<AnchorId> {

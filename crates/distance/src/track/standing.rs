@@ -74,6 +74,10 @@ impl Standings {
         Some(Duration::from_micros(credit_us.into()))
     }
 
+    pub fn is_unsounded(&self, id: NodeId) -> bool {
+        self.progress.get(id.index()) == Some(&Progress::Unsounded)
+    }
+
     pub fn count(&self, progress: Progress) -> usize {
         self.counts[progress as usize]
     }
@@ -116,6 +120,19 @@ impl Tracker {
         self.anchors_of(&self.subnets[&id]).min_by_key(|it| self.anchors[it].live_gauge().map(|it| it.floor))
     }
 
+    /// The anchor whose quickest branch must be found. A finding's beacons are mostly one router's addresses, so
+    /// the nearest will do for all, and for a traced way that is not sounded yet.
+    pub(super) fn sounded_for(&self, subnet: &Subnet) -> Option<AnchorId> {
+        self.anchors_of(subnet).min_by_key(|id| {
+            let anchor = &self.anchors[id];
+            // Noise must not pass the part from one to another.
+            (
+                !anchor.is_beacon,
+                anchor.live_gauge().map(|it| it.floor - Micros(40) * it.samples.min(10).into()),
+            )
+        })
+    }
+
     /// No beacon can stand in for the subnet until this node has traced its own way there.
     pub(super) fn awaits_trace(&self, subnet: &Subnet) -> bool {
         // A gateway that is deeper than the beacon lies past it.
@@ -125,6 +142,12 @@ impl Tracker {
         subnet.way == Way::Untraced
             && subnet.finding.blind().is_some()
             && !subnet.beacons.iter().any(stands_in)
+    }
+
+    /// With no blind address to trace, a subnet on this node's own router would be credited a beacon above it.
+    pub(super) fn may_be_next_door(&self, subnet: &Subnet) -> bool {
+        matches!((subnet.finding.proof, subnet.way), (Proof::Upstream(_), Way::Untraced))
+            && subnet.beacons.iter().any(|&it| self.is_within(it, OWN_SITE + 1))
     }
 
     fn is_within(&self, id: AnchorId, depth: Ttl) -> bool {
@@ -181,12 +204,11 @@ impl Tracker {
             return Err(Progress::Waiting);
         }
         let mut nearest = None;
-        let mut progress = Progress::Done;
+        let (mut progress, sounded) = (Progress::Done, self.sounded_for(subnet));
         for anchor_id in self.anchors_of(subnet) {
             let anchor = &self.anchors[&anchor_id];
             let gauge = anchor.live_gauge().ok_or(Progress::Waiting)?;
-            // A beacon caps a way that is still being sounded.
-            let is_capped = !anchor.is_beacon && subnet.beacons.iter().any(|it| !self.anchors[it].is_lost());
+            let is_capped = sounded != Some(anchor_id);
             let doubt = if is_capped { Micros::ZERO } else { gauge.doubt(&self.census) };
             if !self.is_sounded(anchor) && !is_capped {
                 progress = Progress::Unsounded;
@@ -200,9 +222,8 @@ impl Tracker {
         if subnet.own_anchor() == Some(anchor_id) && self.anchors[&anchor_id].hearsay.len() < 2 {
             evidence.branch = peer.flow.branch(gauge);
         }
-        let is_upstream = matches!(subnet.finding.proof, Proof::Upstream(_)) && !subnet.finding.is_own;
-        if is_upstream && self.is_within(anchor_id, OWN_SITE - 1) {
-            // Only the member's own answer could say whether it sits behind this node's router.
+        if self.may_be_next_door(subnet) && !subnet.finding.is_own && self.is_within(anchor_id, OWN_SITE - 1)
+        {
             (evidence.anchor, evidence.link) = (evidence.anchor.min(NEXT_DOOR), Link::Unvouched);
         }
         Ok((evidence, progress))

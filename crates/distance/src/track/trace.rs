@@ -2,12 +2,12 @@
 //!
 //! No host sees these probes, so no reply can be forged. A wrong guess of the depth only costs probes.
 
-use std::net::Ipv4Addr;
-
 use evencast_types::Instant;
+use rand::Rng;
 
 use super::gauge::Gauge;
 use super::{SubnetId, Task, Tracker, Way};
+use crate::finding::Finding;
 use crate::probe::{Heard, Query};
 use crate::{Door, Hints, Micros, Ttl};
 
@@ -21,8 +21,8 @@ pub(super) enum Search {
     /// The member is asked how many hops away it is.
     Guessing(Bounds),
     Hopping(Bounds),
-    /// The hop at this depth is silent, perhaps flooded. Any reply that names one of its addresses will do.
-    Hunting(Ttl),
+    /// The hop before the last router is silent, perhaps flooded.
+    Hunting,
     /// That address is pinged, with too little TTL to reach the last router.
     Confirming,
 }
@@ -38,7 +38,7 @@ pub(super) struct Bounds {
     is_retry: bool,
     /// Silent hops in a row, on the way up to a gateway.
     silences: u8,
-    /// Nothing has cast doubt on the way, so meeting the hop that the panel met is enough.
+    /// Nothing has cast doubt on the way, so meeting its anchor, or the hop that the panel met, is enough.
     is_routine: bool,
     /// The member has answered from just behind the first router.
     is_next_door: bool,
@@ -49,18 +49,16 @@ pub(super) struct Bounds {
 impl Tracker {
     /// A flood lets a few errors through, and no echo is rate-limited. So one that gets through is enough.
     pub(super) fn hunt(&mut self, id: SubnetId, depth: Ttl) {
-        let (subnet, task) = (&self.subnets[&id], Task::Trace(id, Search::Hunting(depth)));
-        let member = self.roster.member(subnet.peers[0]).map(|it| Query::udp(it.address).at(depth + 1));
-        // Each last router would yield another address, and each address takes a share of the budget.
-        let member = member.filter(|_| self.is_small());
-        for query in subnet.finding.blind().map(|it| it.query(0).at(depth)).into_iter().chain(member) {
-            self.send(query, task);
+        if let Some(blind) = self.subnets[&id].finding.blind() {
+            self.send(blind.query(0).at(depth), Task::Trace(id, Search::Hunting));
         }
     }
 
     pub(super) fn start_trace(&mut self, id: SubnetId) {
+        let is_thorough = self.rng.random_ratio(1, 8);
         let subnet = self.subnet_mut(id);
-        let bounds = Bounds { is_routine: subnet.doubts == 0, ..Bounds::default() };
+        let is_routine = subnet.doubts == 0 && (subnet.way == Way::Untraced || !is_thorough);
+        let bounds = Bounds { is_routine, ..Bounds::default() };
         (subnet.is_tracing, subnet.doubts) = (true, subnet.doubts.saturating_sub(1));
         let subnet = &self.subnets[&id];
 
@@ -91,13 +89,9 @@ impl Tracker {
     ) {
         match (search, heard.filter(Heard::arrived)) {
             (Search::Hopping(bounds), _) => self.handle_hop(now, id, bounds, query.ttl, heard),
-            (Search::Hunting(depth), _) => {
-                // The last router names its own end of the link, and the hop before has the other.
-                let link = |it: Heard| {
-                    Ipv4Addr::from_bits(it.from.to_bits() ^ if query.ttl > depth { 3 } else { 0 })
-                };
-                if let Some(address) = heard.filter(Heard::expired).map(link) {
-                    self.send(Query::echo(address).at(depth), Task::Trace(id, Search::Confirming));
+            (Search::Hunting, _) => {
+                if let Some(heard) = heard.filter(Heard::expired) {
+                    self.send(Query::echo(heard.from).at(query.ttl), Task::Trace(id, Search::Confirming));
                 }
             }
             (Search::Confirming, Some(heard)) if self.subnets[&id].gap == Some(query.ttl) => {
@@ -123,15 +117,18 @@ impl Tracker {
         let is_gateway = subnet.finding.blind().is_some_and(|blind| blind.door != Door::Swallowed);
         let (Hints { router, parent, .. }, has_beacon) =
             (subnet.finding.hints, subnet.beacons.iter().any(|it| !self.anchors[it].is_lost()));
+        let present = subnet.own_anchor().map(|it| &self.anchors[&it]);
+        let is_pinged = present.is_some_and(|it| it.is_beacon && !it.is_lost());
+        let expected = present.map(|it| it.address).or(parent.filter(|_| has_beacon));
         let was_retry = std::mem::take(&mut bounds.is_retry);
         match heard {
             Some(heard) if heard.expired() => {
                 if let Some((_, before)) =
-                    bounds.passed.replace((ttl, heard)).filter(|it| Some(it.1.from) != parent)
+                    bounds.passed.replace((ttl, heard)).filter(|it| Some(it.1.from) != expected.or(parent))
                 {
                     self.turns.charge(before.from);
                 }
-                let is_known = bounds.is_routine && parent == Some(heard.from) && has_beacon;
+                let is_known = bounds.is_routine && expected == Some(heard.from);
                 if !bounds.is_returning && !is_known && ttl < Ttl::DEEPEST {
                     return self.hop(id, ttl + 1, bounds);
                 }
@@ -141,6 +138,11 @@ impl Tracker {
                 self.sample_gateway(now, id, heard);
                 bounds.has_gap = bounds.passed.is_some_and(|(passed, _)| passed + 1 < ttl);
                 bounds.arrived = Some(ttl);
+            }
+            // A flood, since a way that had shortened would have led to the gateway.
+            None if bounds.is_routine && is_pinged && is_gateway && bounds.passed.is_none() => {
+                self.subnet_mut(id).is_tracing = false;
+                return;
             }
             None if !was_retry && (is_gateway || bounds.passed.is_none()) => {
                 return self.hop(id, ttl, Bounds { is_retry: true, ..bounds });
@@ -171,7 +173,7 @@ impl Tracker {
             .and_then(|(_, heard)| subnet.beacons.iter().find(|it| self.anchors[it].address == heard.from));
         let present = present.or(beacon.copied());
         let rival = present.and_then(|it| self.anchors[&it].live_gauge().copied());
-        let is_queued = !self.awaits_trace(subnet) && self.uplink.queue_at(now) > Micros::ZERO;
+        let is_queued = !self.awaits_trace(subnet) && self.uplink.queue(now) > Micros::ZERO;
         if (bounds.has_gap && live.is_some()) || is_queued {
             return;
         }
@@ -186,8 +188,7 @@ impl Tracker {
             return self.set_way(now, id, if is_home { Way::Home } else { Way::Hidden });
         };
         let fits = |gauge: &Gauge| (heard.rtt - gauge.floor).abs() <= gauge.slack(&self.census);
-        let known =
-            self.turns.anchors_at(heard.from).find(|it| self.anchors[it].live_gauge().is_some_and(fits));
+        let known = self.anchors_at(heard.from).find(|it| self.anchors[it].live_gauge().is_some_and(fits));
         let anchor = known.or(leads.filter(|it| self.anchors[it].address == heard.from));
         let is_borne_out = self.subnets[&id].gateway.is_some_and(|it| {
             it.latest + Micros::NOISE > heard.rtt && it.latest - heard.rtt < heard.rtt - it.floor
@@ -207,6 +208,13 @@ impl Tracker {
         if anchor.is_none() && rival.is_some() {
             self.hasten(now, heard.from);
         }
+        // Another way in to the router that the panel met.
+        let Finding { hints, beacons, .. } = &self.subnets[&id].finding;
+        hints
+            .parent
+            .filter(|it| beacons.contains(it))
+            .into_iter()
+            .for_each(|it| self.turns.alias(heard.from, it));
         let anchor = anchor.unwrap_or_else(|| self.add_anchor(now, heard.from, false));
         if std::mem::take(&mut self.subnet_mut(id).was_slower) {
             self.forget_caps(id);
@@ -215,5 +223,10 @@ impl Tracker {
         }
         self.set_way(now, id, Way::By(anchor, ttl));
         self.sample_anchor(now, anchor, heard);
+        if let Some(old) =
+            rival.filter(|it| Some(anchor) != present && heard.rtt + it.slack(&self.census) < it.floor)
+        {
+            self.spread_news(now, anchor, old.floor, heard.rtt);
+        }
     }
 }

@@ -34,10 +34,12 @@ enum Need {
     Routine,
     /// It may add to a credit, or cap one.
     Wanted,
-    /// An anchor that had not the last turn.
-    Due,
+    /// An anchor that the last turn did not time, that may have a quicker branch, or that an alarm has named.
+    Unsure,
     /// A credit waits for it.
     Blocking,
+    /// An anchor that has waited too long.
+    Due,
     Urgent,
 }
 
@@ -47,7 +49,6 @@ struct Station {
     /// Each with the turn that it last had.
     jobs: SmallVec<[(Job, u32); 2]>,
     turn: u32,
-    watched: u32,
     /// Probes that it has answered out of its turn.
     debt: u8,
     /// It has a turn booked out of order.
@@ -57,6 +58,8 @@ struct Station {
 
 pub(crate) struct Turns {
     stations: FxHashMap<Ipv4Addr, Station>,
+    /// Addresses that are likely to be one router's, each with the one that names their station.
+    aliases: FxHashMap<Ipv4Addr, Ipv4Addr>,
     sweep: Sweep,
     /// How many pings the budget allows in a turn, where Linux's limit on errors sets the pace.
     pings: u8,
@@ -77,9 +80,16 @@ impl Subnet {
     }
 }
 
+impl Station {
+    fn anchors(&self) -> impl Iterator<Item = AnchorId> {
+        self.jobs.iter().filter_map(|job| if let Job::Watch(id) = job.0 { Some(id) } else { None })
+    }
+}
+
 impl Turns {
     pub fn new(now: Instant) -> Self {
-        Self { stations: FxHashMap::default(), sweep: Sweep::new(now), pings: 1, urgency: Duration::MAX }
+        let (stations, aliases) = Default::default();
+        Self { stations, aliases, sweep: Sweep::new(now), pings: 1, urgency: Duration::MAX }
     }
 
     pub fn routers(&self) -> usize {
@@ -97,36 +107,59 @@ impl Turns {
         self.sweep.set_period(now, period.div_f64(share));
     }
 
+    fn name(&self, address: Ipv4Addr) -> Ipv4Addr {
+        self.aliases.get(&address).copied().unwrap_or(address)
+    }
+
+    /// Unless `address` has a station already, it will share that of `known`.
+    pub(super) fn alias(&mut self, address: Ipv4Addr, known: Ipv4Addr) {
+        let name = self.name(known);
+        if !self.stations.contains_key(&address) && self.stations.contains_key(&name) {
+            self.aliases.entry(address).or_insert(name);
+        }
+    }
+
+    fn station_mut(&mut self, address: Ipv4Addr) -> Option<&mut Station> {
+        self.stations.get_mut(&self.name(address))
+    }
+
     pub(super) fn add(&mut self, now: Instant, address: Ipv4Addr, job: Job, rng: &mut ChaCha8Rng) {
-        let station = self.stations.entry(address).or_insert_with(|| {
+        let station = self.stations.entry(self.name(address)).or_insert_with(|| {
             self.sweep.insert(now, rng.random(), address);
-            Station::default()
+            // Or all senders would leave out the same turns.
+            Station { turn: rng.random(), ..Station::default() }
         });
         station.jobs.push((job, station.turn));
     }
 
     pub(super) fn remove(&mut self, address: Ipv4Addr, job: Job) {
-        let station = self.stations.get_mut(&address).expect("every job has a station");
-        station.jobs.retain(|it| it.0 != job);
+        let name = self.name(address);
+        let station = self.stations.get_mut(&name).expect("every job has a station");
+        let place = station.jobs.iter().position(|it| it.0 == job).expect("a job is removed once");
+        station.jobs.remove(place);
         if station.jobs.is_empty() {
-            self.stations.remove(&address);
-            self.sweep.remove(address);
+            self.stations.remove(&name);
+            self.aliases.retain(|_, it| *it != name);
+            self.sweep.remove(name);
         }
     }
 
-    pub(super) fn anchors_at(&self, address: Ipv4Addr) -> impl Iterator<Item = AnchorId> {
-        let jobs = self.stations.get(&address).into_iter().flat_map(|station| &station.jobs);
-        jobs.filter_map(|job| if let Job::Watch(id) = job.0 { Some(id) } else { None })
+    /// Whatever probe has timed the anchor, it need not be timed again for that turn.
+    pub(super) fn count_watched(&mut self, address: Ipv4Addr, id: AnchorId) {
+        if let Some(Station { jobs, turn, .. }) = self.station_mut(address) {
+            jobs.iter_mut().filter(|it| it.0 == Job::Watch(id)).for_each(|it| it.1 = *turn);
+        }
     }
 
     /// The router has had a probe out of turn, and so loses its next.
     pub(super) fn charge(&mut self, address: Ipv4Addr) {
-        self.stations.entry(address).and_modify(|station| station.debt = (station.debt + 1).min(4));
+        self.station_mut(address).into_iter().for_each(|station| station.debt = (station.debt + 1).min(4));
     }
 
     /// Every sender may have the same reason at the same moment, so the probe leaves at a random time
     /// within `spread`, and no second one within that time.
     pub(super) fn hasten(&mut self, now: Instant, address: Ipv4Addr, spread: Duration, rng: &mut ChaCha8Rng) {
+        let address = self.name(address);
         let station = self.stations.get_mut(&address).filter(|it| !it.is_hastened);
         if let Some(station) = station.filter(|_| spread < self.sweep.period()) {
             let start = now.max(station.urgent_after);
@@ -142,6 +175,15 @@ impl Turns {
 }
 
 impl Tracker {
+    /// Those that are likely to be on the same router.
+    pub(super) fn anchors_by(&self, address: Ipv4Addr) -> impl Iterator<Item = AnchorId> {
+        self.turns.stations.get(&self.turns.name(address)).into_iter().flat_map(Station::anchors)
+    }
+
+    pub(super) fn anchors_at(&self, address: Ipv4Addr) -> impl Iterator<Item = AnchorId> {
+        self.anchors_by(address).filter(move |id| self.anchors[id].address == address)
+    }
+
     /// Queues the probes of the next turn that is due. False if none is.
     pub fn take_turn(&mut self, now: Instant) -> bool {
         if self.scout(now) {
@@ -149,72 +191,64 @@ impl Tracker {
         }
         let hastened = self.turns.sweep.poll_out_of_turn(now);
         let Some(address) = hastened.or_else(|| self.turns.sweep.poll_turn(now)) else { return false };
-        let Some(station) = self.turns.stations.get_mut(&address) else { return true };
-        if hastened.is_some() {
-            (station.is_hastened, station.watched) = (false, station.watched.wrapping_sub(1));
-        }
-        let station = &self.turns.stations[&address];
-        let rank = |&(_, &(job, last)): &(_, &(Job, u32))| {
-            (self.need(station, job, last), station.turn.wrapping_sub(last))
-        };
-        let (place, &(job, last)) = station.jobs.iter().enumerate().max_by_key(rank).expect("it has a job");
-        let need = self.need(station, job, last);
+        let Some(station) = self.turns.stations.get(&address) else { return true };
+        let ranks = station.jobs.iter().enumerate().map(|(place, &(job, last))| {
+            let age = station.turn.wrapping_sub(last);
+            (self.need(station, job, age, hastened.is_some()), age, place)
+        });
+        let (need, _, place) = ranks.max().expect("it has a job");
         let station = self.turns.stations.get_mut(&address).expect("it was just there");
         station.turn = station.turn.wrapping_add(1);
-        // An anchor is still watched now and then while its router is owed turns.
-        let is_owed = station.debt > 0
-            && hastened.is_none()
-            && need < Need::Urgent
-            && !(need == Need::Blocking && matches!(job, Job::Watch(_)));
+        station.is_hastened &= hastened.is_none();
+        let is_owed = station.debt > 0 && hastened.is_none() && need < Need::Due;
         station.debt -= u8::from(is_owed);
         if need > Need::Idle && !is_owed {
             station.jobs[place].1 = station.turn;
-            if matches!(job, Job::Watch(_)) {
-                station.watched = station.turn;
-            }
-            let turn = station.turn;
+            let (job, turn) = station.jobs[place];
             self.start(job, need, turn);
         }
         true
     }
 
-    fn need(&self, station: &Station, job: Job, last: u32) -> Need {
+    /// `age` is how many turns the job has waited.
+    fn need(&self, station: &Station, job: Job, age: u32, is_hastened: bool) -> Need {
         match job {
-            Job::Watch(id) => match &self.anchors[&id] {
-                anchor if anchor.is_lost() || !self.is_in_use(id) => Need::Routine,
-                anchor
-                    if anchor.is_doubted
-                        || anchor.live_gauge().is_none_or(|it| it.suspects_a_rise(&self.census)) =>
-                {
-                    Need::Urgent
+            Job::Watch(id) => {
+                let anchor = &self.anchors[&id];
+                let gauge = anchor.live_gauge().filter(|it| !it.suspects_a_rise(&self.census));
+                // Half the turns are left for traces, and most where its peers' own flows must be timed.
+                let has_branches = self.is_sounded(anchor) && gauge.is_some_and(|it| it.is_uneven());
+                let patience = 2 * station.anchors().count() as u32 - 1 + if has_branches { 5 } else { 0 };
+                // A trace keeps to one flow, and so would never meet another branch.
+                let is_unsure = !self.is_sounded(anchor) || (!has_branches && station.turn.is_multiple_of(6));
+                match gauge {
+                    _ if anchor.is_lost() || !self.is_in_use(id) => Need::Routine,
+                    _ if anchor.is_doubted || gauge.is_none() => Need::Urgent,
+                    _ if age >= patience + 2 => Need::Due,
+                    _ if age >= patience || is_hastened || is_unsure => Need::Unsure,
+                    _ => Need::Routine,
                 }
-                // Its peers' own flows have most turns.
-                anchor
-                    if self.is_sounded(anchor)
-                        && anchor.gauge.is_some_and(|it| it.is_uneven())
-                        && station.turn.wrapping_sub(last) < 6 =>
-                {
-                    Need::Routine
-                }
-                _ if station.turn.wrapping_sub(last) > 1 && station.watched != station.turn => Need::Blocking,
-                anchor if !self.is_sounded(anchor) || station.watched != station.turn => Need::Due,
-                _ => Need::Routine,
-            },
+            }
             Job::Trace(id) => match &self.subnets[&id] {
                 subnet if subnet.is_tracing => Need::Idle,
                 subnet if subnet.doubts > 0 || self.awaits_trace(subnet) => Need::Blocking,
                 subnet
                     if subnet.way == Way::Untraced
                         || subnet.gap.is_some()
-                        || self.untimed_flow(subnet).is_some() =>
+                        || self.untimed_flow(subnet).is_some()
+                        || age >= TURNS_TO_RETRACE * station.jobs.len() as u32 =>
                 {
                     Need::Wanted
                 }
-                _ if station.turn.wrapping_sub(last) >= TURNS_TO_RETRACE * station.jobs.len() as u32 => {
-                    Need::Wanted
-                }
-                _ => Need::Idle,
+                // Unlike a ping to the anchor, this shows that it is still on the way.
+                subnet => match subnet.own_anchor().map(|it| &self.anchors[&it]) {
+                    Some(anchor) if anchor.is_lost() => Need::Wanted,
+                    Some(anchor) if anchor.gauge.is_some_and(|it| !it.is_uneven()) => Need::Routine,
+                    _ => Need::Idle,
+                },
             },
+            // Traces end at the same router, which may also have a station for each way in.
+            Job::Gateway(_) if !self.is_small() && station.turn.is_multiple_of(2) => Need::Idle,
             Job::Gateway(id) => match self.subnets[&id].gateway {
                 Some(gauge) if !gauge.suspects_a_rise(&self.census) => Need::Routine,
                 _ => Need::Wanted,
@@ -223,7 +257,8 @@ impl Tracker {
     }
 
     fn is_in_use(&self, id: AnchorId) -> bool {
-        self.anchors[&id].subnets.iter().any(|it| self.subnets[it].own_anchor().is_none_or(|own| own == id))
+        let mut subnets = self.anchors[&id].subnets.iter().map(|it| &self.subnets[it]);
+        subnets.any(|it| it.own_anchor() == Some(id) || self.sounded_for(it) == Some(id))
     }
 
     /// Where a sweep takes long, the gateway's answer must guard against one that a stall has slowed.
@@ -247,8 +282,8 @@ impl Tracker {
                 self.anchor_mut(id).is_doubted = false;
                 let anchor = &self.anchors[&id];
                 // The first answers come in pairs, to learn early whether ECMP matters here.
-                let is_counted =
-                    !self.census.is_taken() && self.rng.random_ratio(1, if self.is_small() { 2 } else { 4 });
+                let one_in = if self.is_small() { 2 } else { 5 };
+                let is_counted = !self.census.is_taken() && self.rng.random_ratio(1, one_in);
                 let pings = match anchor.is_beacon
                     && !anchor.by_port
                     && !self.is_sounded(anchor)

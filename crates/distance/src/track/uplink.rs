@@ -1,0 +1,65 @@
+//! The link out of this node's own router. A queue there delays every reply, and is no peer's distance.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_types::Instant;
+use rand::Rng;
+
+use super::{AnchorId, Task, Tracker};
+use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
+
+/// A neighbour may turn its queue on and off, so the longest of this time is taken to be there still.
+const QUEUE_LASTS: Duration = Duration::from_secs(20);
+/// Between two checks, when a reply has just been slow and otherwise.
+const RESTS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
+
+#[derive(Default)]
+pub(super) struct Uplink {
+    /// The second hop, and the least round trip that it has ever shown.
+    floor: Option<(Ipv4Addr, Micros)>,
+    longest: (Micros, Instant),
+    rested_at: Option<Instant>,
+    /// The one flow that is used, so that it meets the same hop.
+    query: Option<Query>,
+    ignores_ping: bool,
+}
+
+impl Uplink {
+    /// A link that has truly grown has another router at its end, or leaves every peer as late as the rest.
+    pub fn sample(&mut self, now: Instant, query: Query, heard: Option<Heard>) {
+        self.ignores_ping = heard.is_none() && Some(query) != self.query;
+        let Some(Heard { from, rtt, .. }) = heard else { return };
+        let known = self.floor.filter(|&(hop, _)| hop == from);
+        let floor = known.map_or(rtt, |(_, floor)| floor.min(rtt));
+        self.floor = Some((from, floor));
+        if known.is_none() || rtt - floor + Micros::NOISE > self.queue(now) {
+            self.longest = (rtt - floor, now + QUEUE_LASTS);
+        }
+    }
+
+    pub fn queue(&self, now: Instant) -> Micros {
+        Some(self.longest.0).filter(|&it| it > Micros::NOISE && now < self.longest.1).unwrap_or_default()
+    }
+}
+
+impl Tracker {
+    /// A reply has come from the anchor or from behind it.
+    pub(super) fn check_uplink(&mut self, now: Instant, id: AnchorId, was_slow: bool) {
+        let is_watched = self.uplink.floor.is_none() || self.uplink.queue(now) > Micros::ZERO;
+        // Hundreds of senders may share the hop, and start together.
+        let (period, uplink) = (self.turns.period(), &mut self.uplink);
+        let rested_at = *uplink.rested_at.get_or_insert_with(|| now + period.mul_f64(self.rng.random()) / 2);
+        if (!is_watched && !was_slow) || now < rested_at {
+            return;
+        }
+        let (rest, uplink) = (if is_watched { RESTS[1].max(period / 12) } else { RESTS[0] }, &self.uplink);
+        let outward = || self.watch_query(id, 0).filter(|_| self.anchors[&id].depth > Ttl(3));
+        let Some(query) = uplink.query.or_else(outward).map(|it| it.at(Ttl(2))) else { return };
+        // A flood stops errors, but no echo.
+        let ping = uplink.floor.filter(|_| !uplink.ignores_ping).map(|it| Query::echo(it.0).at(Ttl(2)));
+        (self.uplink.rested_at, self.uplink.query) = (Some(now + rest), Some(query));
+        self.send(ping.unwrap_or(query), Task::Uplink);
+    }
+}
