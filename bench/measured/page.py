@@ -3,12 +3,12 @@
 import re
 from pathlib import Path
 
-from . import attacks, promises, real, simulated
+from . import attacks, promises, real, relays, simulated
 from .job import Results, select
 from .table import Table
 
-JOBS = [*simulated.JOBS, *attacks.JOBS, *real.JOBS, *promises.JOBS]
-TABLES = [*simulated.TABLES, attacks.CATALOGUE, *real.TABLES, *promises.TABLES]
+JOBS = [*simulated.JOBS, *relays.JOBS, *attacks.JOBS, *real.JOBS, *promises.JOBS]
+TABLES = [*simulated.TABLES, *relays.TABLES, attacks.CATALOGUE, *real.TABLES, *promises.TABLES]
 
 INTRODUCTION = """\
 # Figures

@@ -341,6 +341,9 @@ fn log_change(before: Option<Health>, health: Health) {
         Health { confirming: false, .. } => {
             (true, "taking orders, but their witnesses are not keeping up".into())
         }
+        Health { roster_agreed: false, .. } => {
+            (true, "taking orders, but many peers hold another roster".into())
+        }
         Health { caught_up: false, .. } => (true, "taking orders, but slow to read the venue's".into()),
         _ => (false, "taking orders, and fair".into()),
     };

@@ -91,8 +91,8 @@ class Publisher:
         self._open: dict[int, Pending] = {}
         self._health: Health | None = None
         self._is_closing = False
-        self._keeper = threading.Thread(target=self._keep, name="evencast-publisher", daemon=True)
-        self._keeper.start()
+        self._thread = threading.Thread(target=self._keep, name="evencast-publisher", daemon=True)
+        self._thread.start()
 
     @property
     def health(self) -> Health | None:
@@ -149,7 +149,7 @@ class Publisher:
         """Waits until every submitted order has its outcome."""
         with self._changed:
             self._is_closing = True
-        self._keeper.join()
+        self._thread.join()
 
     def __enter__(self) -> Self:
         return self

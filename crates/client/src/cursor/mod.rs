@@ -1,5 +1,6 @@
 //! A subscriber's place in every publisher's stream.
 
+mod mark;
 mod recent;
 mod saved;
 
@@ -9,7 +10,8 @@ use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 
 use crate::{Event, Order, Positions};
-use recent::{MAX_UNCONFIRMED, Mark, Recent};
+use mark::{Mark, mark};
+use recent::{MAX_UNCONFIRMED, Recent};
 pub use saved::CursorError;
 
 const MAX_JUMPS: usize = 16;
@@ -78,7 +80,7 @@ impl Stream {
             return false;
         }
         self.next = order.sequence.saturating_add(1);
-        let mark = recent::mark(order);
+        let mark = mark(order);
         // A repeat is remembered too, since it can be abandoned in its turn.
         self.recent.push(order, mark);
         !self.abandoned.remove(&mark)

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use super::saved::marks;
+use super::mark::{Mark, marks};
 use crate::Order;
 
 /// A retry comes within 90 s. The rest is for restarts and steps of the clock, which each begin a stretch.
@@ -13,16 +13,6 @@ const MAX_STRETCHES: usize = 100;
 pub const MAX_UNCONFIRMED: usize = 1 << 18;
 /// Lets the oldest go, whatever the publisher's clock says.
 const MAX_STRETCH_ORDERS: usize = MAX_UNCONFIRMED / 8;
-
-/// An order's id and the CRC-32 of its bytes. An id that the node has forgotten may be used for another order.
-pub type Mark = [u8; 20];
-
-pub fn mark(order: &Order) -> Mark {
-    let mut mark = Mark::default();
-    mark[..16].copy_from_slice(&order.id.0.to_be_bytes());
-    mark[16..].copy_from_slice(&crc32fast::hash(&order.bytes).to_be_bytes());
-    mark
-}
 
 /// Orders with consecutive numbers, whose instants are in one second.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::recent::{Mark, Recent};
+use super::mark::{Mark, marks};
+use super::recent::Recent;
 use super::{Cursor, Positions, Stream};
 
 const VERSION: u64 = 1;
@@ -76,25 +77,5 @@ impl Cursor {
             stream.abandoned = BTreeSet::from_iter(abandoned);
         }
         Ok(cursor)
-    }
-}
-
-/// Marks end to end, in base64.
-pub(super) mod marks {
-    use base64::prelude::{BASE64_STANDARD, Engine};
-    use serde::de::Error;
-    use serde::{Deserialize, Deserializer, Serializer};
-
-    use super::Mark;
-
-    pub fn serialize<S: Serializer>(marks: &[Mark], out: S) -> Result<S::Ok, S::Error> {
-        out.serialize_str(&BASE64_STANDARD.encode(marks.as_flattened()))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Mark>, D::Error> {
-        match BASE64_STANDARD.decode(String::deserialize(input)?).map_err(Error::custom)?.as_chunks() {
-            (marks, []) => Ok(marks.to_vec()),
-            _ => Err(Error::custom("a list of orders is cut short")),
-        }
     }
 }

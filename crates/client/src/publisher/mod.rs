@@ -71,8 +71,8 @@ impl Publisher {
         };
         let (entries, inbox) = mpsc::unbounded_channel();
         let (health_out, health) = watch::channel(Some(first_health));
-        let keeper = Keeper { target, welcome, inbox, health: health_out, ledger: Ledger::default() };
-        tokio::spawn(keeper.run(connection));
+        let submitter = Submitter { target, welcome, inbox, health: health_out, ledger: Ledger::default() };
+        tokio::spawn(submitter.run(connection));
         Ok(Self { entries, room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)), health })
     }
 
@@ -104,7 +104,7 @@ impl Publisher {
     }
 }
 
-struct Keeper {
+struct Submitter {
     target: Target,
     welcome: Welcome,
     inbox: mpsc::UnboundedReceiver<Entry>,
@@ -112,7 +112,7 @@ struct Keeper {
     ledger: Ledger,
 }
 
-impl Keeper {
+impl Submitter {
     async fn run(mut self, connection: Connection) {
         let mut connection = Some(connection);
         let mut reopening = Box::pin(reopen(self.target.clone(), self.welcome.clone()));

@@ -38,7 +38,7 @@ pub fn headline(
     let parts: Vec<_> =
         parts.iter().filter(|(count, _)| *count > 0).map(|(count, text)| format!("{count} {text}")).collect();
     let clocks = if wrong_clock > 0 {
-        format!("; a wrong clock makes {wrong_clock} look otherwise")
+        format!("; a wrong clock or a slow sender makes {wrong_clock} look otherwise")
     } else {
         String::new()
     };
