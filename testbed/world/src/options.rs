@@ -63,6 +63,9 @@ pub struct RunOptions {
     /// The most credit for the last link of a pinned subnet that is not vouched for [default: 0]
     #[arg(long, value_name = "MS")]
     pub max_last_link: Option<f64>,
+    /// The most orders a second that the venue's rules allow one member, and so all that `stuff` can add
+    #[arg(long, value_name = "ORDERS", value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_rate: Option<u32>,
     /// Have the venue file pin each member's true subnet, and credit nobody outside one
     #[arg(long)]
     pub pin_subnets: bool,

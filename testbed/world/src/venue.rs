@@ -91,6 +91,7 @@ impl Venue {
             venue.network.add_landmarks();
         }
         venue.rules.pinned_only = options.pin_subnets;
+        venue.rules.max_orders_per_s = options.max_rate.unwrap_or(venue.rules.max_orders_per_s);
         if let Some(ms) = options.max_last_link {
             venue.rules.max_last_link = Duration::from_secs_f64(ms / 1e3);
         }
@@ -250,6 +251,7 @@ impl Venue {
             ("attack", options.attack.clone()),
             ("estimator", Some(options.estimator.to_string())),
             ("flow", Some(flow)),
+            ("most from one member", options.max_rate.map(|rate| format!("{rate} orders/s"))),
             ("seconds", Some((self.duration_ns as f64 / 1e9).to_string())),
             ("last links vouched for", Some(options.vouch.to_string())),
             ("most credit for another last link", options.max_last_link.map(|ms| format!("{ms} ms"))),
