@@ -1,5 +1,7 @@
 //! How the machine's cores are shared between the hub and the nodes.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io;
 use std::panic::resume_unwind;
 use std::time::Duration;
@@ -37,6 +39,8 @@ pub(crate) struct Cores {
     pub crowded: bool,
     /// Nothing else was.
     alone: bool,
+    /// Logs and clients give way to the senders too. That is fairer, and slows the hand-over.
+    pub senders_only: bool,
 }
 
 impl Cores {
@@ -51,10 +55,11 @@ impl Cores {
         let taken = (pace == Pace::Exact).then(|| share_taken(&all));
         let (crowded, alone) = (taken > Some(MOST_TAKEN), taken.is_some_and(|it| it <= MOST_TAKEN_TO_PIN));
         let (pace, count) = (if crowded { Pace::Relaxed } else { pace }, all.len());
-        if pace == Pace::Exact && count > FEWEST_TO_RESERVE {
-            let interrupted =
-                interrupted_core(&std::fs::read_to_string("/proc/interrupts").unwrap_or_default());
-            all.retain(|&core| Some(core) != interrupted);
+        if pace == Pace::Exact {
+            order_by_quiet(
+                &mut all,
+                &interrupts(&std::fs::read_to_string("/proc/interrupts").unwrap_or_default()),
+            );
         }
         Ok(Self { crowded, alone, ..Self::of(all, count, pace, couriers) })
     }
@@ -63,27 +68,10 @@ impl Cores {
         // Handing over a frame takes about 4 us, most of it to wake the receiver, and all copies of a
         // batch fall due together. So the couriers' number sets the least head start that can be seen.
         let couriers = couriers.unwrap_or((count / 4).min(6)).min(count / 2).max(1);
-        if pace == Pace::Relaxed || all.len() < FEWEST_TO_RESERVE {
-            return Self {
-                nodes: all.clone(),
-                hub: all,
-                couriers,
-                spin: false,
-                crowded: false,
-                alone: false,
-                count,
-            };
-        }
-        let (nodes, hub) = all.split_at(all.len() - couriers - 1);
-        Self {
-            nodes: nodes.to_vec(),
-            hub: hub.to_vec(),
-            couriers,
-            spin: true,
-            crowded: false,
-            alone: false,
-            count,
-        }
+        let spin = pace == Pace::Exact && all.len() >= FEWEST_TO_RESERVE;
+        let (nodes, hub) = if spin { all.split_at(all.len() - couriers - 1) } else { (&all[..], &all[..]) };
+        let (nodes, hub) = (nodes.to_vec(), hub.to_vec());
+        Self { count, nodes, hub, couriers, spin, crowded: false, alone: false, senders_only: false }
     }
 
     /// Runs `work` on a thread that keeps off the hub's cores, as will the threads that it starts.
@@ -98,12 +86,31 @@ impl Cores {
         let _ = set_priority(thread, if self.spin { Priority::Idle } else { Priority::Batch });
     }
 
-    /// Holds back the core thread of the `place`th node. The kernel leaves such threads queued on one core
-    /// while others idle, so each keeps to a core of its own share if the lab has the machine to itself.
-    pub fn seat(&self, place: usize, thread: u32) {
-        self.hold_back(thread);
-        if self.spin && self.alone {
-            let _ = pin_thread(thread, &[self.nodes[place % self.nodes.len()]]);
+    /// Gives a thread of the `place`th node its rank and its cores, by its name.
+    ///
+    /// The kernel leaves threads queued on one core while others idle, so if the lab has the machine to itself
+    /// a node's core thread and each of its senders keep to different ones.
+    pub fn seat(&self, place: usize, thread: u32, name: &str) {
+        let sender = name.strip_prefix("evencast-send").and_then(|rank| rank.parse::<usize>().ok());
+        let turn = if name == "evencast-core" { Some(place) } else { sender.map(|rank| place + 1 + rank) };
+        // A thread starts on the cores of the one that made it.
+        let _ = match turn.filter(|_| self.spin && self.alone) {
+            Some(turn) => pin_thread(thread, &[self.nodes[turn % self.nodes.len()]]),
+            None => pin_thread(thread, &self.nodes),
+        };
+        match name {
+            "evencast-core" | "evencast-check" => self.hold_back(thread),
+            "evencast-plan" => {}
+            _ if sender.is_none() => self.clear_the_way(thread),
+            _ => {}
+        }
+    }
+
+    /// Holds back a thread that is on an order's path, if only the senders are to run ahead. A sender pays for
+    /// each wait that it causes an equal, by waiting itself, and then even behind threads that are held back.
+    pub fn clear_the_way(&self, thread: u32) {
+        if self.senders_only && self.spin && self.alone {
+            self.hold_back(thread);
         }
     }
 
@@ -113,20 +120,32 @@ impl Cores {
     }
 }
 
-/// The core that takes most of the devices' interrupts, if one does. A virtual machine's disk often has
-/// just one, and the nodes' logs then stall that core for a millisecond at a time.
-fn interrupted_core(proc_interrupts: &str) -> Option<usize> {
+/// How many interrupts each core has had from devices.
+fn interrupts(proc_interrupts: &str) -> BTreeMap<usize, u64> {
     let mut lines = proc_interrupts.lines().map(str::split_whitespace);
-    let cores: Vec<usize> = lines.next()?.filter_map(|name| name.strip_prefix("CPU")?.parse().ok()).collect();
-    let mut counts = vec![0u64; cores.len()];
+    let cores = lines.next().into_iter().flatten().filter_map(|name| name.strip_prefix("CPU")?.parse().ok());
+    let mut counts: BTreeMap<usize, u64> = cores.map(|core| (core, 0)).collect();
     for mut columns in lines {
         // Devices have numbers. The rest, such as timers, have names.
-        if columns.next()?.starts_with(|first: char| first.is_ascii_digit()) {
-            counts.iter_mut().zip(columns).for_each(|(count, column)| *count += column.parse().unwrap_or(0));
+        if columns.next().is_some_and(|name| name.starts_with(|first: char| first.is_ascii_digit())) {
+            counts
+                .values_mut()
+                .zip(columns)
+                .for_each(|(count, column)| *count += column.parse().unwrap_or(0));
         }
     }
-    let all: u64 = counts.iter().sum();
-    counts.iter().position(|count| 2 * count > all).map(|index| cores[index])
+    counts
+}
+
+/// Puts last the cores that devices disturb least, for the hub. A virtual machine's disk often has just one,
+/// and the nodes' logs then stall it for a millisecond at a time, so that one is left out if it can be spared.
+fn order_by_quiet(cores: &mut Vec<usize>, interrupts: &BTreeMap<usize, u64>) {
+    let (of, all) =
+        (|core: &usize| interrupts.get(core).copied().unwrap_or(0), interrupts.values().sum::<u64>());
+    cores.sort_by_key(|core| Reverse(of(core)));
+    if cores.len() > FEWEST_TO_RESERVE {
+        cores.retain(|core| 2 * of(core) <= all);
+    }
 }
 
 /// How much of `cores` is in use just now, from 0 to 1.
@@ -179,13 +198,19 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_core_with_most_of_the_devices_interrupts_is_avoided() {
+    fn the_hub_gets_quiet_cores_and_one_with_most_interrupts_is_spared() {
         let table = |disk: &str| {
             format!("  CPU0 CPU1 CPU4\n 24: {disk} virtio1-req.0\n 25: 9 9 9 eth0\nLOC: 900 1 1 timer\n")
         };
-        assert_eq!(interrupted_core(&table("0 0 500")), Some(4));
-        assert_eq!(interrupted_core(&table("200 200 200")), None);
-        assert_eq!(interrupted_core(""), None);
+        let ordered = |table: &str, count: usize| {
+            let mut cores = (0..count).collect();
+            order_by_quiet(&mut cores, &interrupts(table));
+            cores
+        };
+        assert_eq!(ordered(&table("0 0 500"), 9), [0, 1, 2, 3, 5, 6, 7, 8]);
+        assert_eq!(ordered(&table("0 0 500"), 8), [4, 0, 1, 2, 3, 5, 6, 7]);
+        assert_eq!(ordered(&table("200 200 200"), 9), [0, 1, 4, 2, 3, 5, 6, 7, 8]);
+        assert_eq!(ordered("", 3), [0, 1, 2]);
     }
 
     #[test]

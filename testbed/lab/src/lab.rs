@@ -135,7 +135,8 @@ impl Lab {
             "{nodes} nodes need {needed} open files, and `ulimit -Hn` allows {allowed}"
         );
 
-        let cores = Cores::share(setup.pace, machines.turn_on_computer(), setup.couriers)?;
+        let mut cores = Cores::share(setup.pace, machines.turn_on_computer(), setup.couriers)?;
+        cores.senders_only = machines.count() > 1;
         let files = Files::new(std::path::absolute(setup.directory.unwrap_or_else(fresh_directory))?);
         let (lock, kept_disks) = directory::claim(files.root(), returned_to.is_some())?;
         let spawner = cores.on_nodes(|| Spawner::start(files.root())).context("starting the lab's keeper")?;
@@ -375,17 +376,11 @@ impl Lab {
 
     /// Every node checks a batch's signature at the same instant, which here fills every core for a
     /// millisecond. In production that delays no sender, since each node has a machine to itself. So the
-    /// threads that do it are made to give way, in each daemon that has started since the last call.
+    /// threads that do it are made to give way. Each call sees to those that have started since the last.
     pub(crate) fn favour_senders(&mut self) {
         let daemons = self.members.values_mut().take(self.hosted.len()).filter(|_| self.peer.is_none());
         for (place, threads) in daemons.map(Member::take_threads).enumerate() {
-            for (thread, name) in threads.into_iter().flatten() {
-                match &*name {
-                    "evencast-core" => self.cores.seat(place, thread),
-                    "evencast-check" => self.cores.hold_back(thread),
-                    _ => {}
-                }
-            }
+            threads.iter().for_each(|(thread, name)| self.cores.seat(place, *thread, name));
         }
     }
 

@@ -2,6 +2,7 @@
 
 use std::fs::DirEntry;
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::process::{Child, ExitStatus};
 use std::time::Duration;
 
@@ -13,19 +14,20 @@ pub(crate) struct Member {
     pub namespace: Namespace,
     pub cue: Cue,
     process: Option<Child>,
-    is_ranked: bool,
+    /// Its directory of threads had this many links when they were last taken: one for each, and two.
+    ranked_links: u64,
     /// What its earlier processes used.
     cpu_before: Duration,
 }
 
 impl Member {
     pub fn new(namespace: Namespace, cue: Cue) -> Self {
-        Self { namespace, cue, process: None, is_ranked: false, cpu_before: Duration::ZERO }
+        Self { namespace, cue, process: None, ranked_links: 0, cpu_before: Duration::ZERO }
     }
 
     pub fn adopt(&mut self, process: Child) {
         self.process = Some(process);
-        self.is_ranked = false;
+        self.ranked_links = 0;
         self.tell();
     }
 
@@ -60,20 +62,21 @@ impl Member {
         Some(status)
     }
 
-    /// The daemon's threads and their names, at the first call after it has started, once for each process.
-    pub fn take_threads(&mut self) -> Option<Vec<(u32, String)>> {
-        let process = self.process.as_ref().filter(|_| !self.is_ranked)?;
-        let named = |thread: DirEntry| {
-            let name = std::fs::read_to_string(thread.path().join("comm")).ok()?;
-            Some((thread.file_name().to_str()?.parse().ok()?, name.trim().to_owned()))
+    /// The daemon's threads and their names, once it has started, and again whenever their number has changed.
+    pub fn take_threads(&mut self) -> Vec<(u32, String)> {
+        let Some(tasks) = self.process().map(|it| format!("/proc/{}/task", it.id())) else {
+            return Vec::new();
         };
-        let threads: Vec<_> = std::fs::read_dir(format!("/proc/{}/task", process.id()))
-            .ok()?
-            .flatten()
-            .filter_map(named)
-            .collect();
-        self.is_ranked = threads.iter().any(|(_, name)| name == "evencast-core");
-        self.is_ranked.then_some(threads)
+        let links = std::fs::metadata(&tasks).map_or(0, |tasks| tasks.nlink());
+        if links == self.ranked_links {
+            return Vec::new();
+        }
+        let threads = threads_in(&tasks);
+        if threads.iter().filter(|(_, name)| name == "evencast-core").count() != 1 {
+            return Vec::new();
+        }
+        self.ranked_links = links;
+        threads
     }
 
     pub fn cpu_time(&self) -> Duration {
@@ -86,4 +89,13 @@ impl Member {
         let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:"))?.trim().strip_suffix(" kB")?;
         Some(kib.parse::<u64>().ok()? * 1024)
     }
+}
+
+/// The ids and names in a process's `task` directory.
+pub(crate) fn threads_in(tasks: &str) -> Vec<(u32, String)> {
+    let named = |thread: DirEntry| {
+        let name = std::fs::read_to_string(thread.path().join("comm")).ok()?;
+        Some((thread.file_name().to_str()?.parse().ok()?, name.trim().to_owned()))
+    };
+    std::fs::read_dir(tasks).into_iter().flatten().flatten().filter_map(named).collect()
 }

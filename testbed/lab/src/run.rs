@@ -163,6 +163,7 @@ impl Run {
         if lab.returned_to.is_none() {
             started = await_ready(&mut lab, &traders.book, patience, progress)?;
             lab.favour_senders();
+            traders.threads().for_each(|thread| lab.cores.clear_the_way(thread));
             await_convergence(&mut lab, patience)?;
             let lead_ns = LEAD_NS[usize::from(lab.machines.count() > 1)];
             start_ns.store(lab.machines.agree((), |_| lab.clock().now_ns() + lead_ns)?, Ordering::Relaxed);
