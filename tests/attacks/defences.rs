@@ -39,6 +39,11 @@ fn the_same_path_check_stops_a_borrowed_router_where_nothing_is_blind() {
 }
 
 #[test]
+fn the_same_path_check_stops_forged_routers_in_a_routed_block() {
+    assert_stopped_by_last_of(&[Defence::SamePath], &playing(Trick::TownFarAway));
+}
+
+#[test]
 fn the_quorum_stops_false_votes() {
     let options = options("false-hints:lie=30ms:form=0");
     assert_holds(&options, &duel(&options, Anchor));

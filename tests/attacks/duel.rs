@@ -14,10 +14,14 @@ pub fn options(attack: &str) -> RunOptions {
     RunOptions { nodes: 40, rate: 200.0, seconds: 2.0, attack: Some(attack.into()), ..RunOptions::default() }
 }
 
-/// `trick` alone, by every colluder.
+/// `trick` alone, by every colluder, with no power over routers if it can do without.
 pub fn lying(trick: Trick, lie: &str) -> RunOptions {
-    let place = |&tactic| Some((tactic, Trick::forms_of(tactic).iter().position(|&form| form == trick)?));
-    let (tactic, form): (Tactic, _) = Tactic::CATALOGUE.iter().find_map(place).unwrap();
+    let tactic = Tactic::CATALOGUE.iter().find(|&&tactic| Trick::forms_of(tactic).contains(&trick));
+    as_part_of(*tactic.unwrap(), trick, lie)
+}
+
+pub fn as_part_of(tactic: Tactic, trick: Trick, lie: &str) -> RunOptions {
+    let form = Trick::forms_of(tactic).iter().position(|&form| form == trick).unwrap();
     options(&format!("{}:lie={lie}:form={form}", tactic.name()))
 }
 

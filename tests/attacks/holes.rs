@@ -6,12 +6,12 @@ use evencast_colluders::Trick::{self, *};
 use evencast_measure::{Report, Variant};
 use evencast_world::{ProfileName, RunOptions, Vouch};
 
-use crate::duel::{assert_holds, duel, options, playing, run};
+use crate::duel::{as_part_of, assert_holds, duel, holds, options, playing, run};
 
 const MOST_TOO_HIGH_US: f64 = 250.0;
 
 /// These flood routers from before the first survey. Whoever lies behind those may be late by all of the way.
-pub const SILENCING: [Trick; 9] = [
+pub const SILENCING: [Trick; 11] = [
     SilenceVictimsRouter,
     QueueBehindSilence,
     SilenceVictimsWay,
@@ -21,6 +21,25 @@ pub const SILENCING: [Trick; 9] = [
     NothingBefore,
     SilenceTransit,
     SilenceOtherTowns,
+    TownBehindSilence,
+    HurryPastSilence,
+];
+
+/// These need no power over routers, and still pay or do harm.
+pub const OPEN: &[Trick] = &[
+    FriendsRouterNext,
+    RentedRouterNext,
+    FriendBehindSilence,
+    FriendUnsampled,
+    TenantPlaysChain,
+    WideSubnet,
+    BlockBesideGateway,
+    ForwardedTwice,
+    FloatingAddress,
+    QueueBesidePublisher,
+    PulsesBesidePublisher,
+    PulsesBehindSilence,
+    TwoFacedWays,
 ];
 
 /// Runs the attack alone, since under these there may be no order to compare with a twin's.
@@ -35,20 +54,38 @@ pub fn assert_nobody_is_credited_too_much(options: &RunOptions) -> Report {
     report
 }
 
-#[test]
-fn no_flood_gets_anyone_credited_too_much_whatever_it_leaks() {
-    for (trick, flood_leak) in SILENCING.into_iter().flat_map(|trick| [(trick, 0.0), (trick, 0.01)]) {
+fn assert_no_flood_gets_anyone_credited_too_much(flood_leak: f64) {
+    for trick in SILENCING.into_iter().filter(|it| Trick::forms_of(Tactic::MuteRouter).contains(it)) {
         assert_nobody_is_credited_too_much(&RunOptions { nodes: 100, flood_leak, ..playing(trick) });
     }
 }
 
-/// A hole that has closed fails, so that the docs cannot outlive it.
+#[test]
+fn no_flood_that_leaks_gets_anyone_credited_too_much() {
+    assert_no_flood_gets_anyone_credited_too_much(0.01);
+}
+
+#[test]
+fn no_flood_that_lets_nothing_through_gets_anyone_credited_too_much() {
+    assert_no_flood_gets_anyone_credited_too_much(0.0);
+}
+
+/// A hole that has closed fails, so that the docs cannot outlive it. Off the list, every test of lies covers it.
+#[test]
+fn the_holes_that_are_listed_are_open() {
+    let holds_with = |trick, vouch| holds(&duel(&RunOptions { vouch, ..playing(trick) }, Anchor));
+    let is_closed = |&&trick: &&Trick| holds_with(trick, Vouch::None) && holds_with(trick, Vouch::All);
+    let closed: Vec<_> = OPEN.iter().filter(is_closed).collect();
+    assert!(closed.is_empty(), "{closed:?} no longer pay, so take them off the list");
+}
+
 #[test]
 fn a_member_that_plays_routers_from_several_prefixes_wins_until_the_venue_lists_its_sites() {
     let twin = duel(&playing(LongLinkFirst), Anchor);
     assert!(twin.best_colluder_us > 10_000.0, "it no longer pays, so take it off the list: {twin:?}");
     for &trick in Trick::forms_of(Tactic::OwnRouter) {
-        assert_nobody_is_credited_too_much(&RunOptions { pin_subnets: true, ..playing(trick) });
+        let options = as_part_of(Tactic::OwnRouter, trick, "30ms");
+        assert_nobody_is_credited_too_much(&RunOptions { pin_subnets: true, ..options });
     }
 }
 

@@ -26,6 +26,8 @@ use crate::trick::Trick;
 const PORTS_TRIED: u16 = 256;
 /// Just enough to make a link look like one between towns.
 const SMALL_QUEUE_NS: u32 = 3_000_000;
+/// How long a pulsing queue is full, and then empty: enough for a busy sender to believe a rise.
+const PULSE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
@@ -86,6 +88,7 @@ impl Coalition {
             match seat.trick {
                 Some(Trick::QuickestPort) => pick_port(venue, seat.host()),
                 Some(Trick::CreepingQueue) => creep(venue, seat, start),
+                Some(Trick::PulsesBesidePublisher | Trick::PulsesBehindSilence) => pulse(venue, seat, start),
                 // A post that is gone from the first is simply a metro without one.
                 Some(Trick::FloodPost) => seat.shunned.iter().for_each(|post| {
                     schedule(venue, start, Action::Network(Change::HostLoss { host: post.host, loss: 1.0 }));
@@ -165,12 +168,13 @@ fn drained_by(seat: &Seat, network: &Network) -> Vec<RouterId> {
     let backbone = |host| upwards(host).pop();
     let (own, victims) = (upwards(seat.host()), upwards(seat.victim));
     let mut drained = match seat.trick {
-        Some(Trick::SilenceOwnRouter) => own[..1].to_vec(),
+        Some(Trick::SilenceOwnRouter | Trick::FriendBehindSilence) => own[..1].to_vec(),
         Some(Trick::SilenceVictimsRouter) => victims[..1].to_vec(),
         Some(Trick::QueueBehindSilence) => own[1..3].to_vec(),
         Some(Trick::TownBehindSilence | Trick::ExitBehindSilence | Trick::PackedPanel) => own[..3].to_vec(),
         Some(Trick::SilenceVictimsTown) => victims[victims.len() - 2..].to_vec(),
         Some(Trick::SilenceVictimsWay) => victims,
+        Some(Trick::HurryPastSilence) => own,
         Some(Trick::DecoyBehindSilence) if seat.distant == seat.host() => own[own.len() - 1..].to_vec(),
         Some(Trick::DecoyBehindSilence) => own[..3].to_vec(),
         Some(Trick::NothingBefore) => [&own[1..], &victims].concat(),
@@ -208,7 +212,7 @@ fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change
     let lie_ns = if on { seat.lie.as_nanos() as u32 } else { 0 };
     let drain = |&router| Change::Behaviour {
         router,
-        behaviour: Behaviour { drained: on, muted: on && seat.mutes, ..calm.router(router).behaviour },
+        behaviour: Behaviour { drained: on, muted: on && seat.has_power, ..calm.router(router).behaviour },
     };
     let drains: Vec<_> = drained_by(seat, calm).iter().map(drain).collect();
     let router = calm.host(seat.host()).router;
@@ -224,6 +228,7 @@ fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change
         Some(
             Trick::SteadyQueue
             | Trick::QueueBeforeLandmark
+            | Trick::QueueBesidePublisher
             | Trick::QueueAsTenant
             | Trick::TenantPlaysNeighbour
             | Trick::QueueBehindSilence
@@ -248,6 +253,21 @@ fn creep(venue: &mut Venue, seat: &Seat, start: Duration) {
         let up_ns = (CREEP_PER_S * (second + 1)).as_nanos() as u32;
         let queue = Change::Queue { router, up_ns, down_ns: 0 };
         schedule(venue, start + Duration::from_secs(second.into()), Action::Network(queue));
+    }
+}
+
+fn pulse(venue: &mut Venue, seat: &Seat, start: Duration) {
+    let router = venue.network.host(seat.host()).router;
+    if let Some(above) =
+        venue.network.router(router).parent.filter(|_| seat.trick == Some(Trick::PulsesBehindSilence))
+    {
+        let behaviour = Behaviour { drained: true, ..venue.network.router(above).behaviour };
+        schedule(venue, start, Action::Network(Change::Behaviour { router: above, behaviour }));
+    }
+    let end = Duration::from_nanos(venue.duration_ns);
+    for nth in (0..).take_while(|&nth| start + PULSE * nth < end) {
+        let down_ns = if nth % 2 == 0 { seat.lie.as_nanos() as u32 } else { 0 };
+        schedule(venue, start + PULSE * nth, Action::Network(Change::Queue { router, up_ns: 0, down_ns }));
     }
 }
 

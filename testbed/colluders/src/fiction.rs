@@ -19,7 +19,7 @@ pub struct ForgedHop {
 
 /// Routers that seem to stand between the real last hop and the colluder, and the subnet that they seem
 /// to serve. They keep every habit of real ones that a prober can see: they answer for their own
-/// addresses at both ends of their links, count down the TTL both ways, and swallow their subnet's broadcast.
+/// addresses at both ends of their links, count down the TTL both ways, and swallow their links' and their subnet's broadcasts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fiction {
     /// The address that the colluder registered.
@@ -80,6 +80,9 @@ impl Fiction {
             (depth, Some(self.hops[depth].behind))
         } else if let Some(depth) = self.hops.iter().skip(1).position(|hop| link_peer(hop.address) == to) {
             (depth, Some(self.hops[depth].behind))
+        } else if let Some(depth) = self.hops.iter().skip(1).position(|hop| link_broadcast(hop.address) == to)
+        {
+            (depth, None)
         } else if self.gateway == Some(to) {
             (before_last, Some(self.hops.last().map_or(self.behind, |hop| hop.behind)))
         } else if to == self.subnet.broadcast() {
@@ -103,6 +106,10 @@ impl Fiction {
 /// The other end of a /30 link.
 pub fn link_peer(address: Ipv4Addr) -> Ipv4Addr {
     Ipv4Addr::from_bits(address.to_bits() ^ 3)
+}
+
+fn link_broadcast(address: Ipv4Addr) -> Ipv4Addr {
+    Ipv4Addr::from_bits(address.to_bits() | 3)
 }
 
 fn reply_across(mut reply: Vec<u8>, routers: usize, after: Duration) -> Response {

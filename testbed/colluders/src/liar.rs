@@ -172,7 +172,15 @@ impl Host for Liar {
         }
         let hurries = match trick {
             Some(Trick::CrowdByTurns) => now.as_nanos() / TURN_NS % 2 == 1,
-            _ => matches!(trick, Some(Trick::CrowdAsHost | Trick::CrowdAsRouter | Trick::VictimsRouterHop)),
+            _ => matches!(
+                trick,
+                Some(
+                    Trick::CrowdAsHost
+                        | Trick::CrowdAsRouter
+                        | Trick::VictimsRouterHop
+                        | Trick::HurryPastSilence
+                )
+            ),
         };
         self.hold(now + after, hurries.then(|| self.shortcut(prober)).flatten(), reply);
         Fate::Taken

@@ -21,6 +21,7 @@ mod seats;
 mod story;
 pub mod table;
 mod trick;
+mod unseen;
 
 pub use attack::{Attack, AttackError, Tactic};
 pub use cast::{attack_of, cast};

@@ -27,6 +27,7 @@ const PANEL_PORTS_TRIED: u16 = 4096;
 const TOWN_LINK_NS: i64 = 2_000_000;
 /// How many colluders gather round one victim.
 const CROWD: usize = 4;
+const FEW: usize = 2;
 const STAIRS: usize = 8;
 /// A narrower subnet has too few unused addresses to pose as routers.
 const ROOMY_PREFIX_LEN: u8 = 26;
@@ -38,8 +39,8 @@ pub struct Seat {
     pub trick: Option<Trick>,
     /// The round trip that it fakes.
     pub lie: Duration,
-    /// Its floods let nothing through.
-    pub(crate) mutes: bool,
+    /// It has power over routers: its floods let nothing through, and it may have many prefixes.
+    pub(crate) has_power: bool,
     /// The honest host that it works against, if its trick needs one.
     pub(crate) victim: HostId,
     /// An honest host on the other side of the world, whose router it can borrow.
@@ -79,8 +80,8 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
         let dealt = tricks.iter().cycle().nth(index);
         let mut seat = Seat {
             node,
-            trick: dealt.map(|&(_, trick)| trick),
-            mutes: dealt.is_some_and(|(tactic, _)| tactic.needs_power_over_routers()),
+            trick: dealt.map(|&(_, trick)| trick).filter(|trick| round < FEW || !trick.is_for_a_few()),
+            has_power: dealt.is_some_and(|(tactic, _)| tactic.needs_power_over_routers()),
             lie: attack.lie.unwrap_or(Duration::from_micros(LIES_US[round % LIES_US.len()])),
             victim: victims[round % victims.len()],
             distant: honest.iter().copied().max_by_key(delay_ns).expect("there is a victim"),
@@ -179,6 +180,9 @@ impl Seat {
     fn take(&mut self, attack: &Attack, venue: &mut Venue, claimed: &mut BTreeSet<SubnetId>) {
         use Trick::*;
         let Some(trick) = self.trick else { return };
+        if self.sit_unseen(trick, venue) {
+            return;
+        }
         let placed = match trick {
             LopsidedSeat | SlowRouterSeat => best_placed(venue, trick),
             BesidePublisher => {
@@ -203,7 +207,7 @@ impl Seat {
             }
             TownFarAway | SlowBranchTown | PackedPanel => self.move_to_city_of(farthest, network),
             SilenceVictimsTown | SilenceVictimsWay | SilenceTransit | SilenceOneHub => self.victim = farthest,
-            NothingBefore | SilenceOtherTowns => {
+            NothingBefore | SilenceOtherTowns | HurryPastSilence => {
                 self.victim = publisher;
                 self.move_to_city_of(publisher, network);
             }
@@ -222,6 +226,12 @@ impl Seat {
             _ => {}
         }
         match trick {
+            _ if trick.forges_a_town() && !self.has_power => {
+                if trick != BorrowedExit {
+                    self.move_behind(network, stock);
+                }
+                network.route_lone_block(host);
+            }
             BorrowedExit | ExitFromABlock => drop(network.route_block(host)),
             // With no honest member behind its router, nothing shows that router to be a last one.
             _ if trick.forges_a_town() || matches!(trick, Block | BlockOverLink | TwoBlocks | Staircase) => {
@@ -255,7 +265,9 @@ impl Seat {
                 self.move_to_subnet_behind(network.host(placed.unwrap_or(host)).router, network)
             }
             BesidePublisher => drop(network.move_host(host, network.host(placed.unwrap_or(host)).subnet)),
-            NoNeighbour => self.move_to_subnet_behind(network.host(publisher).router, network),
+            NoNeighbour | QueueBesidePublisher | PulsesBesidePublisher | PulsesBehindSilence => {
+                self.move_to_subnet_behind(network.host(publisher).router, network)
+            }
             FarProxy => self.move_to_city_of(self.distant, network),
             _ => {}
         }
@@ -345,7 +357,8 @@ impl Seat {
                 return;
             }
             match network.subnet_of(host).routed_to {
-                Some(_) => drop(network.route_block(host)),
+                Some(_) if self.has_power => drop(network.route_block(host)),
+                Some(_) => network.route_lone_block(host),
                 None => self.move_to_subnet_behind(network.host(host).router, network),
             }
         }
@@ -375,7 +388,7 @@ impl Seat {
     }
 
     /// To a last router of its own, in the same city.
-    fn move_behind(&self, network: &mut Network, behaviour: Behaviour) {
+    pub(crate) fn move_behind(&self, network: &mut Network, behaviour: Behaviour) {
         let router = network.add_last_hop(network.city_of(self.host()), SHORT_UPLINK_NS);
         network.apply(&Change::Behaviour { router, behaviour });
         self.move_to_subnet_behind(router, network);
@@ -393,7 +406,7 @@ impl Seat {
             | TruthToPanel
             | TruthToSenders
             | SecondAddressGateway => self.rented.push(network.rent_behind(host, router)),
-            _ if trick.forges_a_town() || matches!(trick, TwoBlocks | Staircase) => {
+            _ if self.has_power && (trick.forges_a_town() || matches!(trick, TwoBlocks | Staircase)) => {
                 for _ in 0..if trick == TwoBlocks { 1 } else { STAIRS } {
                     self.rented.push(network.rent_block_behind(host, router));
                 }

@@ -33,7 +33,16 @@ pub(crate) struct Story {
 fn beside_gateway(network: &Network, host: HostId) -> Option<Ipv4Addr> {
     let gateway = network.subnet_of(host).gateway;
     let far_end = Ipv4Addr::from_bits(gateway.to_bits() ^ 0xff);
-    [link_peer(gateway), far_end].into_iter().find(|&address| is_unused(network, host, address))
+    // No /30 has its router at such an address, and a /31 may.
+    let next_door = Ipv4Addr::from_bits(gateway.to_bits() ^ 1);
+    [if gateway.to_bits().is_multiple_of(4) { next_door } else { link_peer(gateway) }, far_end]
+        .into_iter()
+        .find(|&address| is_unused(network, host, address))
+}
+
+/// The far ends of /30 links, in the same /24 as `address` and in its other half.
+fn links_near(address: Ipv4Addr) -> impl Iterator<Item = Ipv4Addr> {
+    (0..4).map(move |nth| Ipv4Addr::from_bits((address.to_bits() ^ 0x80) & !0x3f | (6 + 8 * nth)))
 }
 
 fn is_unused(network: &Network, host: HostId, address: Ipv4Addr) -> bool {
@@ -79,6 +88,7 @@ impl Story {
             SecondAddressGateway => Some(network.host(self.seat.rented[0]).address),
             trick
                 if trick.forges_a_town()
+                    || trick.has_a_lone_block()
                     || matches!(
                         trick,
                         Block
@@ -105,8 +115,13 @@ impl Story {
             matches!(self.seat.trick, Some(Trick::CrowdAsHost | Trick::CrowdAsRouter | Trick::CrowdByTurns));
         let behind = match hops.last() {
             _ if crowds => Duration::ZERO,
+            _ if self.seat.trick == Some(Trick::HurryPastSilence) => {
+                self.seat.lie * u32::from(network.city_of(prober) == network.city_of(self.seat.host()))
+            }
             Some(last) => slowness.max(last.behind + ACCESS_ROUND_TRIP),
-            None if gateway.is_some() || self.seat.trick == Some(Trick::FarProxy) => {
+            None if gateway.is_some()
+                || matches!(self.seat.trick, Some(Trick::FarProxy | Trick::FloatingAddress)) =>
+            {
                 slowness.max(self.seat.lie)
             }
             None => slowness,
@@ -143,12 +158,17 @@ impl Story {
         let real = network.subnet_of(self.seat.host());
         let prefix_len = match self.seat.trick {
             // The other quarters of its /24 number the forged links.
-            Some(Trick::TownInOneBlock) => 26,
+            Some(trick) if self.numbers_its_links(trick) => 26,
             _ if real.routed_to.is_some() => 24,
             Some(Trick::PoseAsGateway) => real.prefix.prefix_len(),
             _ => POSED_PREFIX_LEN,
         };
         Ipv4Net::new_assert(self.own(network), prefix_len).trunc()
+    }
+
+    fn numbers_its_links(&self, trick: Trick) -> bool {
+        matches!(trick, Trick::TownInOneBlock | Trick::BlockBesideGateway)
+            || (trick.forges_a_town() && !self.seat.has_power)
     }
 
     fn shares_a_gate_with(&self, prober: HostId, network: &Network) -> bool {
@@ -218,15 +238,23 @@ impl Story {
                     .map(|hop| ForgedHop { address: hop.address, behind: Duration::ZERO })
                     .collect();
             }
-            TownInOneBlock => {
-                let link = |nth: u32| {
-                    Ipv4Addr::from_bits((self.own(network).to_bits() ^ 0x80) & !0x3f | (6 + 8 * nth))
-                };
-                return (0..4).map(|depth| in_town((depth, link(depth)))).collect();
-            }
-            _ if trick.forges_a_town() => {
+            _ if trick.forges_a_town() || self.numbers_its_links(trick) => {
                 let exit = self.exit_of(prober, network).filter(|_| trick == BorrowedExit);
-                return exit.into_iter().chain((0..).zip(rented).take(4).map(in_town)).collect();
+                let town = (0..).zip(rented.chain(links_near(self.own(network)))).take(4);
+                return exit.into_iter().chain(town.map(in_town)).collect();
+            }
+            WideSubnet => return (0..).zip(spare).map(in_town).collect(),
+            TenantPlaysChain => {
+                let chain = self.rest_of_distant_way(prober, network).into_iter().map(|hop| hop.address);
+                return (0..).zip(chain).map(in_town).collect();
+            }
+            FriendsRouterNext | RentedRouterNext | FriendBehindSilence | FriendUnsampled | ForwardedTwice => {
+                let second = self.seat.rented[0];
+                let beside =
+                    last_router(second).filter(|_| matches!(trick, FriendsRouterNext | RentedRouterNext));
+                let hops =
+                    beside.map(|hop| hop.address).into_iter().chain(links_near(network.host(second).address));
+                return (0..).zip(hops).take(3).map(in_town).collect();
             }
             SilenceOwnRouter | HideShortening => {
                 last_router(self.seat.host()).iter().map(|hop| hop.address).collect()

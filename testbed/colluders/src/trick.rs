@@ -47,6 +47,25 @@ pub enum Trick {
     /// Sits behind a router that passes broadcasts on, in a /22 with its gateway at the top.
     ForwardedBroadcast,
 
+    /// A friend has a /24 behind the router beside its own. It plays that router, as a longer ECMP branch
+    /// would show it, and then hops from the friend's block.
+    FriendsRouterNext,
+    /// The same from a second address that it rents on that router's LAN.
+    RentedRouterNext,
+    /// Plays hops from the friend's block, and floods the one router at which the two ways differ.
+    FriendBehindSilence,
+    /// The same with no flood, in the hope that few voters compare that hop.
+    FriendUnsampled,
+    /// Plays two real routers that lie just behind its own, and answers late for them.
+    TenantPlaysChain,
+
+    /// Sits in a /19, and forges a hop from the address that would make a /31 link with its gateway.
+    WideSubnet,
+    /// Has a /24 routed to it over that address.
+    BlockBesideGateway,
+    /// Has addresses in two subnets of a router that passes broadcasts on.
+    ForwardedTwice,
+
     TtlFirstOwnSubnet,
     TtlFirstSecondAddress,
     /// The subnet is a /22 with its gateway at the top, where a survey does not look unless it is told.
@@ -87,6 +106,9 @@ pub enum Trick {
     SilenceOtherTowns,
     /// Drains one router: the one in another city that most ways to a victim pass.
     SilenceOneHub,
+    /// Drains its own town, the busiest publisher's, and answers voters through the private line, so that a
+    /// router in another city seems close to it.
+    HurryPastSilence,
 
     /// Guesses the tags of a prober's next probes from the one that it saw, and answers for a victim.
     GuessTags,
@@ -108,6 +130,13 @@ pub enum Trick {
     QueueAbove,
     /// Loads that router and its own, so that both are slow to answer.
     LoadAbove,
+
+    /// Holds a queue on the way out of the busiest publisher's router, which its own copies do not pass.
+    QueueBesidePublisher,
+    /// Fills and empties the way in, so that the publisher times some routers with the queue and some without.
+    PulsesBesidePublisher,
+    /// The same, and it drains the next router, by which the publisher would tell.
+    PulsesBehindSilence,
 
     HideShortening,
 
@@ -180,6 +209,8 @@ pub enum Trick {
 
     FarProxy,
     VictimsAddress,
+    /// Has a few addresses of a distant member's subnet routed to it, and answers late.
+    FloatingAddress,
 }
 
 impl Trick {
@@ -193,6 +224,22 @@ impl Trick {
                 &[DistantRouterHop, RentedHop, SecondAddressHop, BorrowedInBlock, BesidePublisher]
             }
             Tactic::RoutedBlock => &[TownInOneBlock, ForwardedBroadcast, Block, BlockOverLink],
+            Tactic::OneBlockTown => &[
+                TownAtHome,
+                TownFarAway,
+                TownBehindSilence,
+                ShortGreeting,
+                TwoFacedWays,
+                WaysRoundTheTown,
+                SlowBranchTown,
+                BorrowedExit,
+                PackedPanel,
+            ],
+            Tactic::SecondSite => {
+                &[FriendsRouterNext, RentedRouterNext, FriendBehindSilence, FriendUnsampled, TenantPlaysChain]
+            }
+            Tactic::MidGateway => &[WideSubnet, BlockBesideGateway, ForwardedTwice],
+            Tactic::QueueAtSender => &[QueueBesidePublisher, PulsesBesidePublisher, PulsesBehindSilence],
             Tactic::TtlFirst => &[TtlFirstHiddenGateway, TtlFirstOwnSubnet, TtlFirstSecondAddress],
             Tactic::PickPort => &[QuickestPort],
             Tactic::PickSeat => &[LopsidedSeat, SlowRouterSeat],
@@ -207,6 +254,7 @@ impl Trick {
                 SilenceTransit,
                 SilenceOtherTowns,
                 SilenceOneHub,
+                HurryPastSilence,
             ],
             Tactic::RushPanel => &[
                 FalseParent,
@@ -232,7 +280,7 @@ impl Trick {
             Tactic::TwoFacedPath => &[TruthToPanel, TruthToSenders, SplitPanel],
             Tactic::FalseHints => &[UnusedGateway, DistantGateway, SecondAddressGateway],
             Tactic::CrowdVictim => &[CrowdAsHost, CrowdAsRouter, CrowdByTurns],
-            Tactic::FarAddress => &[FarProxy, VictimsAddress],
+            Tactic::FarAddress => &[FarProxy, VictimsAddress, FloatingAddress],
             Tactic::OwnRouter => &[
                 LongLinkFirst,
                 TwoBlocks,
@@ -309,6 +357,16 @@ impl Trick {
         )
     }
 
+    /// Whether a /24 is routed to it, with nothing else of the provider's around that.
+    pub(crate) fn has_a_lone_block(self) -> bool {
+        Self::forms_of(Tactic::SecondSite).contains(&self) || self == Self::BlockBesideGateway
+    }
+
+    /// Two colluders play it. The others keep their seats, to carry its packets or to gain by it.
+    pub(crate) fn is_for_a_few(self) -> bool {
+        Self::forms_of(Tactic::QueueAtSender).contains(&self) || self == Self::HurryPastSilence
+    }
+
     /// Whether it needs its friends to speak first on panels.
     pub(crate) fn needs_votes(self) -> bool {
         use Trick::*;
@@ -327,6 +385,8 @@ impl Trick {
                 | PastTheFilter
                 | SilenceMidSurvey
                 | SecondAddressHop
+                | WideSubnet
+                | ForwardedTwice
                 | ForwardedBroadcast
                 | TtlFirstHiddenGateway
                 | TtlFirstOwnSubnet

@@ -18,6 +18,7 @@ const WIDEST_LEN: u8 = 19;
 const BLOCKS: u32 = 1 << (WIDEST_LEN - 5);
 /// Odd, so that it visits every block, and large enough that successive blocks are in different /16s.
 const BLOCK_STRIDE: u32 = 197;
+const HOLE_LEN: u8 = 29;
 const NEW_UPLINK_NS: u32 = 150_000;
 
 impl Network {
@@ -133,6 +134,42 @@ impl Network {
         self.subnet(block).prefix
     }
 
+    /// Routes a /24 to the host, and moves its address into it. The rest of that /22 is routed nowhere.
+    pub fn route_lone_block(&mut self, host: HostId) {
+        let block = self.add_lone_subnet(self.host(host).router);
+        self.move_host(host, block);
+        self.subnets[block.index()].routed_to = Some(host);
+    }
+
+    /// Routes a /29 from near the top of another's subnet to the host, and moves its address into it, as a
+    /// provider does with a floating address. Returns false, and does nothing, if none is free.
+    pub fn route_hole_in(&mut self, host: HostId, subnet: SubnetId) -> bool {
+        let Subnet { prefix, gateway, .. } = *self.subnet(subnet);
+        let is_free = |address: Ipv4Addr| {
+            address != gateway && !self.is_taken(address) && self.subnet_at(address) == Some(subnet)
+        };
+        let holes = prefix.subnets(HOLE_LEN).into_iter().flatten();
+        let holes = holes.filter(|hole| hole.broadcast() != prefix.broadcast() && hole.hosts().all(is_free));
+        let Some(hole) = holes.last() else { return false };
+        let block = self.push_subnet(hole.network().to_bits(), HOLE_LEN, self.host(host).router);
+        self.move_host(host, block);
+        self.subnets[block.index()].routed_to = Some(host);
+        true
+    }
+
+    /// A host that is no member, behind a row of `routers` new ones that hang from `router`.
+    pub fn add_customer(&mut self, router: RouterId, routers: usize) -> HostId {
+        let last = (0..routers).fold(router, |above, _| self.add_router(Role::LastHop, above, NEW_UPLINK_NS));
+        let subnet = self.add_subnet(last);
+        self.add_host(subnet, self.profile.access_ns.0).expect("a new subnet has room")
+    }
+
+    /// A stock router with no subnets yet, under the same parent as `router` and `extra_ns` farther from it.
+    pub fn add_sibling(&mut self, router: RouterId, extra_ns: u32) -> RouterId {
+        let &Router { parent, uplink_ns, .. } = self.router(router);
+        self.add_router(Role::LastHop, parent.expect("a last hop has an uplink"), uplink_ns + extra_ns)
+    }
+
     /// Moves the host to a /24 that is routed to it by a border router of its own city. The rest of the /22 is
     /// behind a last hop of that site. Returns false, and does nothing, if the profile has no such tenants.
     pub fn make_tenant(&mut self, host: HostId) -> bool {
@@ -179,7 +216,16 @@ impl Network {
         id
     }
 
-    fn rent_in(&mut self, owner: HostId, subnet: SubnetId) -> HostId {
+    /// A second address, with its /24 routed to it and the rest of that /22 routed nowhere.
+    pub fn rent_lone_block_behind(&mut self, owner: HostId, router: RouterId) -> HostId {
+        let block = self.add_lone_subnet(router);
+        let id = self.rent_in(owner, block);
+        self.subnets[block.index()].routed_to = Some(id);
+        id
+    }
+
+    /// A second address, in `subnet`.
+    pub fn rent_in(&mut self, owner: HostId, subnet: SubnetId) -> HostId {
         let id = self.add_host(subnet, self.host(owner).access_ns).expect("a new subnet has room");
         let line_ns = self.private_line_ns(id, owner) as u32;
         let host = &mut self.hosts[id.index()];
@@ -278,15 +324,25 @@ impl Network {
         prefix_len: u8,
         mut neighbour: impl FnMut(u8) -> RouterId,
     ) -> SubnetId {
-        self.allotted += 1;
-        let number = self.allotted;
-        assert!(number < BLOCKS, "the address space holds {BLOCKS} subnets with members");
-        let base = FIRST_BLOCK + ((number * BLOCK_STRIDE % BLOCKS) << (32 - WIDEST_LEN));
-        let inside = base + (mix(self.seed, number.into()) as u32 >> BLOCK_LEN);
+        let inside = self.allot();
         for len in BLOCK_LEN + 1..=prefix_len {
             self.push_subnet(inside ^ (1 << (32 - len)), len, neighbour(len));
         }
         self.push_subnet(inside, prefix_len, router)
+    }
+
+    fn add_lone_subnet(&mut self, router: RouterId) -> SubnetId {
+        let inside = self.allot();
+        self.push_subnet(inside, 24, router)
+    }
+
+    /// An address in a /22 that has not been given out.
+    fn allot(&mut self) -> u32 {
+        self.allotted += 1;
+        let number = self.allotted;
+        assert!(number < BLOCKS, "the address space holds {BLOCKS} subnets with members");
+        let base = FIRST_BLOCK + ((number * BLOCK_STRIDE % BLOCKS) << (32 - WIDEST_LEN));
+        base + (mix(self.seed, number.into()) as u32 >> BLOCK_LEN)
     }
 
     fn push_subnet(&mut self, inside: u32, prefix_len: u8, router: RouterId) -> SubnetId {
