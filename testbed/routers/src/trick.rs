@@ -25,6 +25,14 @@ pub enum Move {
     RentedHops,
     /// The same, in the names of real far routers that lie behind its own. Its gateway is in mid-subnet
     BorrowedRouters,
+    /// The same, in the names of real routers that lie just behind its own, and late
+    NearRouters,
+    /// The same, from the address that would make a /31 link with a gateway in mid-subnet
+    BesideGateway,
+    /// The same, from a /24 that is routed to a friend behind another router
+    SecondSite,
+    /// The same, after that router, as a longer ECMP branch would show it
+    FriendsRouter,
     /// The same, from a second block that is routed to it. This is power over routers, and is never drawn
     OwnRouter,
 
@@ -43,7 +51,7 @@ pub enum Move {
 
 /// One liar's moves, written with `+` between them.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Trick(Vec<Move>);
+pub struct Trick(pub(crate) Vec<Move>);
 
 impl Trick {
     /// A seat, a story and some pressure on routers. Any two of them may be missing.

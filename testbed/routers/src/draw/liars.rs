@@ -20,8 +20,18 @@ const FORGED_LINK: Duration = Duration::from_micros(200);
 /// Lets about 1% of each member's probes through.
 const FLOOD_GAP: Duration = Duration::from_millis(10);
 const THIN_FLOOD_GAP: Duration = Duration::from_millis(300);
-const STORIES: &[Move] =
-    &[Move::WholeSubnet, Move::ForgedHops, Move::RentedHops, Move::BorrowedRouters, Move::OwnRouter];
+const STORIES: &[Move] = &[
+    Move::WholeSubnet,
+    Move::ForgedHops,
+    Move::RentedHops,
+    Move::BorrowedRouters,
+    Move::NearRouters,
+    Move::BesideGateway,
+    Move::SecondSite,
+    Move::FriendsRouter,
+    Move::OwnRouter,
+];
+const BEHIND_REAL_ROUTERS: &[Move] = &[Move::BorrowedRouters, Move::NearRouters];
 
 /// Where a liar sits.
 struct Seat {
@@ -48,11 +58,16 @@ impl Draw {
 
         let mut claimed = self.world.plan[lan].gateway();
         if trick.has_any(STORIES) {
-            let hops = self.story(&trick, &seat);
+            let friend =
+                trick.has_any(&[Move::SecondSite, Move::FriendsRouter]).then(|| self.seat_friend(seat.city));
+            let hops = self.story(&trick, &seat, friend.as_ref());
             let behind = hops.last().map_or(LIE, |hop| hop.behind + FORGED_LINK);
             let (subnet, has_neighbours) = (seat.subnet, true);
             let fiction =
                 Fiction { address, port: PORT, behind, hops, subnet, gateway: Some(gateway), has_neighbours };
+            if let Some(friend) = friend {
+                self.world.plan[friend.lan].ports[1].liar = Some(fiction.clone());
+            }
             // Its daemon answers late too, or its own round trip would give it away.
             let port = self.world.plan[lan].ports.last_mut().expect("the liar has just joined");
             (port.queue, port.liar, claimed) = (behind, Some(fiction), gateway);
@@ -61,11 +76,22 @@ impl Draw {
         self.world.members.push(Member { host, address, gateway: Some(claimed), trick: Some(trick) });
     }
 
+    /// A host behind a router of its own, with a /24 routed to it.
+    fn seat_friend(&mut self, city: usize) -> Seat {
+        let router = self.new_last_router(city);
+        let (lan, prefix) = (self.lan(city, router, 29, None), self.allot_apart());
+        let via = self.free_address(lan, self.world.plan[lan].prefix);
+        self.host(format!("friend{}", self.world.members.len()), lan, vec![via]);
+        self.world.plan.blocks.push(Block::Routed { prefix, router, via });
+        Seat { city, lan, domain: prefix, subnet: prefix }
+    }
+
     fn seat_for(&mut self, trick: &Trick) -> Seat {
         let city = self.city_for(usize::MAX);
-        let needs_own_router = trick.has_any(&[Move::HeldQueue, Move::SlowRouter, Move::BorrowedRouters]);
-        let needs_own_lan =
-            needs_own_router || trick.has_any(&[Move::WideSubnet, Move::NextDoor, Move::RentedHops]);
+        let needs_own_router =
+            trick.has_any(&[Move::HeldQueue, Move::SlowRouter]) || trick.has_any(BEHIND_REAL_ROUTERS);
+        let needs_own_lan = needs_own_router
+            || trick.has_any(&[Move::WideSubnet, Move::NextDoor, Move::RentedHops, Move::BesideGateway]);
         let shares = !needs_own_lan && (self.layout == Layout::OneLan || self.lots.random_bool(0.3));
         let lan = self.lan_with_room(city, 100).filter(|_| shares).unwrap_or_else(|| {
             let router = match needs_own_router {
@@ -76,7 +102,8 @@ impl Draw {
                 false => self.last_router(city),
             };
             let length = if trick.has(Move::WideSubnet) { 19 } else { self.pick(&[22, 24, 24, 26]) };
-            self.lan(city, router, length, trick.has(Move::BorrowedRouters).then_some(Gateway::Middle))
+            let hides_gateway = trick.has_any(BEHIND_REAL_ROUTERS) || trick.has(Move::BesideGateway);
+            self.lan(city, router, length, hides_gateway.then_some(Gateway::Middle))
         });
         let domain = match trick.has(Move::RoutedBlock) {
             // At the top of a /22, every broadcast address that a surveyor tries is the liar's.
@@ -95,10 +122,18 @@ impl Draw {
     }
 
     /// The routers that it plays.
-    fn story(&mut self, trick: &Trick, seat: &Seat) -> Vec<ForgedHop> {
+    fn story(&mut self, trick: &Trick, seat: &Seat, friend: Option<&Seat>) -> Vec<ForgedHop> {
         let count = if trick.has(Move::RoutedBlock) { 4 } else { self.lots.random_range(1..=4) };
-        let addresses = if trick.has(Move::BorrowedRouters) {
-            self.far_routers(seat)
+        let addresses = if trick.has_any(BEHIND_REAL_ROUTERS) {
+            self.routers_behind(seat, if trick.has(Move::NearRouters) { FORGED_LINK } else { LIE })
+        } else if let Some(friend) = friend {
+            let plan = &self.world.plan;
+            let way_in = plan.ports_of(plan[friend.lan].router()).map(|(_, port)| port.addresses[0]).next();
+            let way_in = way_in.filter(|_| trick.has(Move::FriendsRouter));
+            way_in.into_iter().chain(self.unused_addresses(seat, friend.domain, 3)).collect()
+        } else if trick.has(Move::BesideGateway) {
+            let beside = Ipv4Addr::from_bits(self.world.plan[seat.lan].gateway().to_bits() ^ 1);
+            [vec![beside], self.unused_addresses(seat, seat.domain, 2)].concat()
         } else if trick.has(Move::RentedHops) {
             let rented = self.allot_apart();
             let gateway = rented.hosts().next().expect("a /24 has hosts");
@@ -137,14 +172,14 @@ impl Draw {
         within.hosts().filter(fits).choose_multiple(&mut self.lots, count)
     }
 
-    /// Builds three real routers behind the liar's, as far away as it would like to seem.
-    fn far_routers(&mut self, seat: &Seat) -> Vec<Ipv4Addr> {
+    /// Builds three real routers behind the liar's.
+    fn routers_behind(&mut self, seat: &Seat, first_round_trip: Duration) -> Vec<Ipv4Addr> {
         let mut above = self.world.plan[seat.lan].router();
         let build = |round_trip| {
             let router = self.router(seat.city, "far");
             self.backbone_link([std::mem::replace(&mut above, router), router], round_trip / 2)
         };
-        [LIE, FORGED_LINK, FORGED_LINK].map(build).to_vec()
+        [first_round_trip, FORGED_LINK, FORGED_LINK].map(build).to_vec()
     }
 
     fn press(&mut self, trick: &Trick, router: MachineId) {

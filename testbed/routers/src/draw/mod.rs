@@ -140,7 +140,9 @@ mod tests {
         let played: Vec<_> =
             worlds.iter().flat_map(|world| &world.members).flat_map(|it| &it.trick).collect();
         let unplayed = Move::value_variants().iter().filter(|&&it| !played.iter().any(|trick| trick.has(it)));
-        assert_eq!(unplayed.collect::<Vec<_>>(), [&Move::NextDoor, &Move::OwnRouter, &Move::ThinFlood]);
+        let by_name_only =
+            "next-door+near-routers+beside-gateway+second-site+friends-router+own-router+thin-flood";
+        assert_eq!(Ok(Trick(unplayed.copied().collect())), by_name_only.parse());
         assert_eq!(played.len(), 30 * 3);
         assert_eq!(recipe(7).draw().to_string(), worlds[6].to_string());
     }
