@@ -1,15 +1,15 @@
 """Gain and harm under each attack, and under those that need power over routers."""
 
 from .job import Job, Json
-from .simulated import fairness, runs
-from .table import Cell, Field, Row, Table, whole
+from .simulated import SEEDS, fairness, runs
+from .table import Cell, Field, Row, Table, seconds, whole
 
 THREAT_MODEL = [
     *("slow-replies", "creep", "slow-neighbours", "phantom-hops", "borrowed-hops", "routed-block"),
-    *("ttl-first", "pick-port", "pick-seat", "silence-router", "silence-town", "false-icmp"),
-    *("flood-router", "hide-shortening", "two-faced-path", "false-hints", "rush-panel", "crowd-victim"),
-    *("false-alarms", "far-address", "early-repair", "withhold", "crowd-city", "equivocate", "stuff"),
-    *("skip-hold", "all"),
+    *("one-block-town", "second-site", "mid-gateway", "ttl-first", "pick-port", "pick-seat"),
+    *("silence-router", "silence-town", "false-icmp", "flood-router", "queue-at-sender", "hide-shortening"),
+    *("two-faced-path", "false-hints", "rush-panel", "crowd-victim", "false-alarms", "far-address"),
+    *("early-repair", "withhold", "crowd-city", "equivocate", "stuff", "skip-hold", "all"),
 ]
 POWER_OVER_ROUTERS = ["own-router", "jam-router", "mute-router"]
 
@@ -18,59 +18,75 @@ TARGETS_US = {"clean": (50, 250), "internet": (250, 1000), "routed": (250, 1000)
 
 DEFENCES = {
     "default": ("None", ""),
-    "listed": ("Sites listed, `pinned_only`", "--vouch all --pin-subnets --landmarks"),
+    "pinned": ("`pinned_only`", "--vouch all --pin-subnets"),
+    "listed": ("And landmarks", "--vouch all --pin-subnets --landmarks"),
 }
+ANY = float("inf")
 
 
-def twins(name: str, attack: str, options: str, minutes: float) -> Job:
-    command = "evencast sim attacks --estimator anchor --nodes 500 --warm-up-limit 900 --seeds 3 --jobs 3"
-    return Job(name, f"{command} --attack {attack} {options} --out $out", 3, minutes, "attacks.json")
+def twins(name: str, attack: str, options: str, minutes: float) -> list[Job]:
+    command = f"evencast sim attacks --estimator anchor --nodes 500 --warm-up-limit 600 --attack {attack}"
+    return [
+        Job(f"{name}-{seed}", f"{command} {options} --seed {seed} --out $out", 1, minutes, "attacks.json")
+        for seed in SEEDS
+    ]
+
+
+def score(table: Json) -> Json:
+    only: Json = table["rows"][0]["scores"][0]
+    return only
 
 
 def worst(*fields: str) -> Field:
-    def over_seeds(table: Json) -> float | None:
-        figures = [score[field] for score in table["rows"][0]["scores"] for field in fields]
+    def figure(table: Json) -> float | None:
+        figures = [score(table)[field] for field in fields]
         return None if None in figures else float(max(figures))
 
-    return over_seeds
+    return figure
 
 
 def took_nothing(table: Json) -> str | None:
-    return "no start" if any(score["orders"] == 0 for score in table["rows"][0]["scores"]) else None
+    return "no start" if score(table)["orders"] == 0 else None
 
 
 def refused_few(table: Json) -> bool:
-    return all(score["refused"] * 1000 < score["orders"] for score in table["rows"][0]["scores"])
+    return bool(score(table)["refused"] * 1000 < score(table)["orders"])
 
 
-def micros(job: str, field: Field, most: float = float("inf")) -> Cell:
-    return Cell(job, field, whole, most, void=took_nothing, counts=refused_few)
+def micros(name: str, field: Field, most: float = ANY) -> Cell:
+    return Cell(f"{name}-?", field, whole, most, void=took_nothing, counts=refused_few)
 
 
 GAIN = worst("gain_us", "coalition_us")
+QUIET = "--rate 200 --no-stalls --no-noise"
 
 JOBS = [
-    *(
-        twins(f"attack-{profile}-{attack}", attack, f"--profile {profile} --seconds 20", 3)
-        for profile in TARGETS_US
-        for attack in THREAT_MODEL
-    ),
-    *(
-        twins(f"attack-{profile}-noise", "pick-seat", f"--profile {profile} --seconds 20 --noise", 4)
-        for profile in TARGETS_US
-    ),
-    *(
-        twins(f"power-{attack}-{defence}", attack, f"--seconds 10 {options}", 5)
-        for attack in POWER_OVER_ROUTERS
-        for defence, (_, options) in DEFENCES.items()
-    ),
-    *(
-        job
-        for attack in POWER_OVER_ROUTERS
-        for job in runs(
-            f"power-{attack}-posts", f"--attack {attack} --posts 60 --rate 200 --no-stalls --no-noise", 6, 500
-        )
-    ),
+    job
+    for jobs in [
+        *(
+            twins(f"attack-{profile}-{attack}", attack, f"--profile {profile} --seconds 20", 3)
+            for profile in TARGETS_US
+            for attack in THREAT_MODEL
+        ),
+        *(
+            twins(f"attack-{profile}-noise", "pick-seat", f"--profile {profile} --seconds 20 --noise", 4)
+            for profile in TARGETS_US
+        ),
+        *(
+            twins(f"power-{attack}-{defence}", attack, f"--seconds 10 {options}", 5)
+            for attack in POWER_OVER_ROUTERS
+            for defence, (_, options) in DEFENCES.items()
+        ),
+        *(
+            runs(f"power-{attack}-posts", f"--attack {attack} --posts 60 {QUIET}", 6, 500)
+            for attack in POWER_OVER_ROUTERS
+        ),
+        *(
+            runs(f"power-{attack}-suggested", f"--attack {attack} --follow-suggest {QUIET}", 6, 500)
+            for attack in ("own-router", "all")
+        ),
+    ]
+    for job in jobs
 ]
 
 
@@ -98,20 +114,39 @@ CATALOGUE = Table(
 )
 
 
+def by_report(attack: str, label: str, defence: str, fields: list[str]) -> Row:
+    jobs = f"power-{attack}-{defence}-?"
+    start = Cell(jobs, "extra.cold_start.all_fair_s", seconds)
+    return [f"`{attack}`", label, *(fairness(jobs, it, unit=whole) for it in fields), start]
+
+
+def suggested(attack: str) -> Row:
+    fields = ["gain_us.best_colluder", "bias_us.best_colluder", "harm_us"]
+    return by_report(attack, "`venue suggest`", "suggested", fields)
+
+
 def defences(attack: str) -> list[Row]:
     rows: list[Row] = []
     for defence, (label, _) in DEFENCES.items():
-        fields = [GAIN, worst("lead_us"), worst("harm_us")]
-        rows.append([f"`{attack}`", label, *(micros(f"power-{attack}-{defence}", it) for it in fields)])
+        name = f"power-{attack}-{defence}"
+        most_gain = 100 if (attack, defence) == ("mute-router", "default") else ANY
+        most_lead = 400 if attack != "jam-router" and defence == "listed" else ANY
+        figures = [(GAIN, most_gain), (worst("lead_us"), most_lead), (worst("harm_us"), ANY)]
+        start = Cell(f"{name}-?", worst("all_fair_s"), seconds)
+        rows.append([f"`{attack}`", label, *(micros(name, *it) for it in figures), start])
     fields = ["posts.gain_us.best_colluder", "posts.best_seat_us", "posts.harm_us"]
-    by_posts = (fairness(f"power-{attack}-posts-*", it, unit=whole) for it in fields)
-    return [*rows, [f"`{attack}`", "60 posts", *by_posts]]
+    return [*rows, by_report(attack, "60 posts", "posts", fields)]
 
 
 POWER = Table(
     "A member with power over routers",
     "power-*",
-    "In microseconds, the worst of three seeds, with 500 `clean` nodes and lies of up to 100 ms.",
-    ["Attack", "Defence", "Gain", "Lead", "Harm"],
-    [row for attack in POWER_OVER_ROUTERS for row in defences(attack)],
+    "In microseconds, the worst of three seeds, with 500 `clean` nodes and up to 100 ms of round trip faked. "
+    '"Never" means not within ten minutes.',
+    ["Attack", "Defence", "Gain", "Lead", "Harm", "All fair after"],
+    [
+        *(row for attack in POWER_OVER_ROUTERS for row in defences(attack)),
+        suggested("own-router"),
+        suggested("all"),
+    ],
 )

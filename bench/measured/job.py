@@ -19,7 +19,7 @@ class Job:
     minutes: float
     """Roughly. It only serves to share the jobs out."""
     output: str | None = "report.json"
-    """The JSON file that it leaves in `$out`. With none, it prints lines of JSON."""
+    """The JSON file or picture that it leaves in `$out`. With none, it prints lines of JSON."""
     real: bool = False
     """It runs in real time, so it gets the machine to itself."""
 

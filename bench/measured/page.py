@@ -1,4 +1,4 @@
-"""Writes the figures page, and the one table that stands in the threat model."""
+"""Writes the figures page, the README's picture, and the one table that stands in the threat model."""
 
 import re
 from pathlib import Path
@@ -14,7 +14,8 @@ INTRODUCTION = """\
 # Figures
 
 `bench/figures.py` runs the commands behind this page and writes it. `bench/figures.py list 'JOBS'` prints a
-table's commands, and `run` repeats them. Each cell is the **worst** of its runs. Bold misses its target.
+table's commands, and `run` repeats them. Each cell is the **worst** of its runs. Bold misses its target,
+and (1/3) means that only one of three runs was made.
 A figure with † does not count, since a run refused 0.1% of its orders or added too much delay.
 [The test network](test-network.md) defines the measures and profiles, and [the threat model](threat-model.md)
 has the figures of a member with power over routers.
@@ -34,5 +35,7 @@ def section(table: Table, results: Results) -> str:
 def write(results: Results, docs: Path) -> None:
     sections = [f"## {table.title}\n\n{section(table, results)}" for table in TABLES]
     (docs / "figures.md").write_text("\n".join([INTRODUCTION, *sections]))
+    for picture in results.outputs(simulated.PICTURE.name):
+        (docs / "head-start.svg").write_text(picture["svg"])
     threats = docs / "threat-model.md"
     threats.write_text(GENERATED.sub(lambda _: section(attacks.POWER, results), threats.read_text()))

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from pathlib import Path
 
-from .job import Job
+from .job import Job, Json
 
 BULKY = ("by_node", "arrivals", "series", "by_city")
 """Parts of a report that no figure needs."""
@@ -60,8 +60,12 @@ def run_one(job: Job, folder: Path, evencast: Path, root: Path) -> bool:
 
 
 def keep(job: Job, text: str, machine: str, folder: Path, seconds: int | None = None) -> None:
-    """Stores what a job's command wrote. A list goes under `items`."""
-    output = json.loads(text) if job.output else [json.loads(line) for line in text.splitlines()]
+    """Stores what a job's command wrote. A list goes under `items`, and a picture under `svg`."""
+    output: Json | list[Json]
+    if job.output is None:
+        output = [json.loads(line) for line in text.splitlines()]
+    else:
+        output = {"svg": text} if text and job.output.endswith(".svg") else json.loads(text)
     if not output:
         raise ValueError("it wrote nothing")
     if isinstance(output, list):
@@ -70,7 +74,7 @@ def keep(job: Job, text: str, machine: str, folder: Path, seconds: int | None = 
     result = {"command": job.command, "machine": machine, "seconds": seconds, "output": output}
     folder.mkdir(parents=True, exist_ok=True)
     unfinished = folder / f"{job.name}.part"
-    unfinished.write_text(json.dumps(result))
+    unfinished.write_text(json.dumps(result, separators=(",", ":")))
     unfinished.replace(folder / f"{job.name}.json")
 
 

@@ -43,7 +43,18 @@ def fairness(jobs: str, field: Field, most: float = float("inf"), unit: Unit = s
     return Cell(jobs, field, unit, most, void=took_nothing, counts=lambda report: bool(report["counts"]))
 
 
+PICTURE = Job(
+    "picture",
+    "for estimator in none anchor; do evencast sim run --nodes 500 --rate 1000 --seconds 3 --vouch remote "
+    f"{LIES} --threads 1 --estimator $estimator --out $out/$estimator; done; "
+    "evencast world picture $out/none $out/anchor > $out/picture.svg",
+    1,
+    2,
+    "picture.svg",
+)
+
 JOBS = [
+    PICTURE,
     *(
         job
         for vouch in VOUCHING

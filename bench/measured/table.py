@@ -7,7 +7,7 @@ from typing import Any
 
 from .job import Json, Results
 
-NOT_MEASURED = "not measured"
+NOT_MEASURED = "not run"
 
 Field = str | Callable[[Json], float | None]
 """Keys joined by dots, or a function of a job's output. Null means never, or infinitely late."""
@@ -74,7 +74,7 @@ class Cell:
         text = "never" if worst == math.inf else self.unit(worst)
         misses = worst > self.most if self.least is None else worst < self.least
         planned = results.planned(self.pattern)
-        partial = f" ({len(outputs)} of {planned} runs)" if len(outputs) < planned else ""
+        partial = f" ({len(outputs)}/{planned})" if len(outputs) < planned else ""
         caveat = "" if all(map(self.counts, outputs)) else "†"
         return (f"**{text}**" if misses else text) + caveat + partial
 
@@ -93,6 +93,6 @@ class Table:
 
     def body(self, results: Results) -> str:
         def line(cells: Row) -> str:
-            return "| " + " | ".join(it if isinstance(it, str) else it.show(results) for it in cells) + " |"
+            return " ".join(f"|{it if isinstance(it, str) else it.show(results)}" for it in cells) + "|"
 
         return "\n".join([line(self.header), "|---" * len(self.header) + "|", *map(line, self.rows)])
