@@ -60,7 +60,8 @@ impl Keeper {
         Ok(())
     }
 
-    /// A signed change is written for its subject and one other running node. The rest must hear of it from those.
+    /// A member's own change is written for it alone, and the signers' for one other running node too. The rest must
+    /// hear of it from those.
     pub fn change(&mut self, lab: &Lab, node: NodeId, change: RosterChange) -> anyhow::Result<()> {
         if self.has_signers && self.chain.is_none() && change != RosterChange::Omit {
             self.found()?;
@@ -90,6 +91,9 @@ impl Keeper {
             _ => amend(chain, &roster)?,
         }
         write_chain(&self.shared_file, chain)?;
+        if matches!(change, RosterChange::Rotate | RosterChange::FinishRotation) {
+            return self.give_newest(node);
+        }
         self.submissions += 1;
         let others = || lab.venue().ids().filter(|&it| it != node);
         let in_turn = others().cycle().skip(self.submissions).take(others().count());
