@@ -28,14 +28,18 @@ def describe(event: evencast.Event) -> dict[str, Any]:
         value = getattr(event, field.name)
         if isinstance(value, bytes):
             value = b64encode(value).decode()
-        fields[NAMES.get(field.name, field.name)] = f"{value:x}" if field.name == "id" else value
+        fields[NAMES.get(field.name, field.name)] = (
+            f"{value:x}" if field.name == "id" else value
+        )
     return fields
 
 
 def subscribe(endpoint: str, credential: str | None) -> None:
     """Reads where to start, and writes each event. When its input ends, it writes the saved cursor."""
     try:
-        subscriber = evencast.Subscriber(endpoint, start=json.loads(input()), credential=credential)
+        subscriber = evencast.Subscriber(
+            endpoint, start=json.loads(input()), credential=credential
+        )
     except OSError:
         return
     say({"type": "subscribed", "cursor": subscriber.cursor})
@@ -79,4 +83,6 @@ def publish(endpoint: str, credential: str | None) -> None:
         submitted.put((turn, publisher.submit(b64decode(data), **naming)))
 
 
-{"publish": publish, "subscribe": subscribe}[sys.argv[1]](sys.argv[2], os.environ.get("CREDENTIAL"))
+{"publish": publish, "subscribe": subscribe}[sys.argv[1]](
+    sys.argv[2], os.environ.get("CREDENTIAL")
+)
