@@ -12,6 +12,11 @@ use crate::field::{Tight, encode};
 use crate::lanes;
 use crate::plain;
 
+/// These take up to milliseconds to make, so they come with the first key's table, and not with its first check.
+#[cfg(target_arch = "x86_64")]
+static LANE_BASE: LazyLock<lanes::LaneComb> = LazyLock::new(|| Comb::new(ED25519_BASEPOINT_POINT));
+static PLAIN_BASE: LazyLock<plain::BaseComb> = LazyLock::new(|| Comb::new(ED25519_BASEPOINT_POINT));
+
 /// Whether this processor multiplies in eight lanes: Intel's since Ice Lake, and AMD's since Zen 4.
 pub fn has_lanes() -> bool {
     #[cfg(target_arch = "x86_64")]
@@ -33,8 +38,10 @@ impl Multiples {
     pub fn new(point: EdwardsPoint) -> Self {
         #[cfg(target_arch = "x86_64")]
         if has_lanes() {
+            LazyLock::force(&LANE_BASE);
             return Self(Form::Lanes(Comb::new(point)));
         }
+        LazyLock::force(&PLAIN_BASE);
         Self(Form::Plain(Comb::new(point)))
     }
 
@@ -44,9 +51,8 @@ impl Multiples {
         encode(match &self.0 {
             #[cfg(target_arch = "x86_64")]
             Form::Lanes(key) => {
-                static BASE: LazyLock<lanes::LaneComb> = LazyLock::new(|| Comb::new(ED25519_BASEPOINT_POINT));
                 // SAFETY: `new` makes this form only where the processor has the features.
-                unsafe { lanes::sum_of(key, k, &BASE, s) }
+                unsafe { lanes::sum_of(key, k, &LANE_BASE, s) }
             }
             Form::Plain(key) => plain_sum(key, k, s),
         })
@@ -54,17 +60,16 @@ impl Multiples {
 }
 
 fn plain_sum(key: &plain::KeyComb, k: &Scalar, s: &Scalar) -> [Tight; 3] {
-    static BASE: LazyLock<plain::BaseComb> = LazyLock::new(|| Comb::new(ED25519_BASEPOINT_POINT));
     #[cfg(target_arch = "x86_64")]
     if is_x86_feature_detected!("bmi2") {
         #[target_feature(enable = "bmi2")]
         fn with_mulx(key: &plain::KeyComb, k: &Scalar, s: &Scalar) -> [Tight; 3] {
-            plain::sum_of(key, k, &BASE, s)
+            plain::sum_of(key, k, &PLAIN_BASE, s)
         }
         // SAFETY: the processor has the feature that this is compiled for.
         return unsafe { with_mulx(key, k, s) };
     }
-    plain::sum_of(key, k, &BASE, s)
+    plain::sum_of(key, k, &PLAIN_BASE, s)
 }
 
 #[cfg(test)]
