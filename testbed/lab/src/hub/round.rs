@@ -21,6 +21,8 @@ const QUEUE_FRAMES: usize = 1 << 15;
 const QUEUE_CAPTURES: usize = 2048;
 const CAPTURE_AGE_NS: u64 = 50_000_000;
 const FAR_BEHIND_NS: u64 = 50_000_000;
+/// Choosing a round costs as much as a frame, since every courier watches them all.
+const FRAMES_PER_TURN: usize = 8;
 const MOST_BACKLOG: usize = 1 << 15;
 const ETHERTYPE_IPV4: [u8; 2] = [0x08, 0x00];
 
@@ -142,7 +144,7 @@ impl Round {
         if self.bag.is_locked() { u64::MAX } else { self.due_ns.load(Ordering::Relaxed) }
     }
 
-    /// Hands over one frame, if one is due and no other courier has come first.
+    /// Hands over a few frames that are due, if no other courier has come first.
     pub fn take_turn(&self, now_ns: u64) {
         if let Some(mut bag) = self.bag.try_lock() {
             // Either this turn sees a parcel, or its posting lowers the time again.
@@ -168,7 +170,9 @@ impl Bag {
         if self.backlog.is_empty() && self.agenda.next_ns() < now_ns.saturating_sub(FAR_BEHIND_NS) {
             self.gather_backlog(now_ns);
         }
-        if let Some((due_ns, parcel)) = self.backlog.pop_front().or_else(|| self.agenda.take_due(now_ns)) {
+        for _ in 0..FRAMES_PER_TURN {
+            let next = self.backlog.pop_front().or_else(|| self.agenda.take_due(now_ns));
+            let Some((due_ns, parcel)) = next else { break };
             self.hand_over(due_ns, parcel);
         }
         if self.capture.oldest_ns().is_some_and(|oldest_ns| now_ns > oldest_ns + CAPTURE_AGE_NS) {
