@@ -32,6 +32,8 @@ pub struct Network<'a> {
     routes: Vec<Route>,
     /// When each router's bucket for each prober is full again.
     buckets: HashMap<(MachineId, Ipv4Addr), Instant>,
+    /// The IP id that each address last sent to each prober.
+    serials: HashMap<(Ipv4Addr, MachineId), u16>,
     seconds: HashMap<(MachineId, u64), u32>,
 }
 
@@ -41,7 +43,7 @@ fn lot(of: impl Hash) -> usize {
     hasher.finish() as usize
 }
 
-fn address_at(packet: &[u8], at: usize) -> Ipv4Addr {
+pub fn address_at(packet: &[u8], at: usize) -> Ipv4Addr {
     Ipv4Addr::new(packet[at], packet[at + 1], packet[at + 2], packet[at + 3])
 }
 
@@ -67,11 +69,13 @@ impl<'a> Network<'a> {
             routes.push(route(prefix, vec![router], Some(block)));
         }
         routes.sort_by_key(|it| std::cmp::Reverse(it.prefix.prefix_len()));
-        Self { world, routes, buckets: HashMap::new(), seconds: HashMap::new() }
+        Self { world, routes, buckets: HashMap::new(), serials: HashMap::new(), seconds: HashMap::new() }
     }
 
+    /// The most probes that ended at one router in a second. A flooded one has thousands of packets besides.
     pub fn busiest_second(&self) -> u32 {
-        self.seconds.values().copied().max().unwrap_or(0)
+        let calm = self.seconds.iter().filter(|it| !self.world.plan.is_flooded(it.0.0));
+        calm.map(|it| *it.1).max().unwrap_or(0)
     }
 
     /// The reply to a host's probe, and how much later it comes.
@@ -88,14 +92,19 @@ impl<'a> Network<'a> {
             }
             End::Router(router, inbound, error) => {
                 *self.seconds.entry((router, (now + out).as_nanos() / 1_000_000_000)).or_default() += 1;
-                let reply = error.map_or(packet::host_reply(&probe), |it| {
+                let mut reply = error.map_or(packet::host_reply(&probe), |it| {
                     packet::error(it, inbound, &probe, Quote::Full)
                 })?;
                 let is_echo = reply[20] == 0;
                 let is_mute = plan[router].is_silent || (is_echo && plan[router].ignores_ping);
-                if is_mute || !(is_echo || self.spend(now + out, router, &probe)) {
+                // Linux counts an error for want of a route twice.
+                let tokens = usize::from(!is_echo) + usize::from(reply[20] == 3 && reply[21] < 2);
+                if is_mute || !(0..tokens).all(|_| self.spend(now + out, router, &probe)) {
                     return None;
                 }
+                let serial = self.serials.entry((address_at(&reply, 12), host)).or_insert(lot(router) as u16);
+                *serial = serial.wrapping_add(1);
+                reply[4..6].copy_from_slice(&serial.to_be_bytes());
                 (router, reply, plan[router].icmp_delay)
             }
         };
