@@ -65,6 +65,8 @@ pub(crate) struct Heard {
     pub rtt: Micros,
     /// How many routers passed the reply on, if its TTL began at 64, 128 or 255.
     pub hops_back: u8,
+    /// Its IP id, if it has one and its TTL began at Linux's.
+    pub serial: Option<u16>,
     /// The replier's place on the way out, if it quoted the probe.
     pub depth: Option<Ttl>,
 }
@@ -185,6 +187,7 @@ impl<P> Prober<P> {
             kind: reply.kind,
             rtt: Micros::of(arrived - left),
             hops_back: first_ttl - reply.ttl,
+            serial: Some(reply.id).filter(|&id| id != 0 && first_ttl == 64),
             depth: reply.quoted_ttl.and_then(|rest| query.ttl.0.checked_sub(rest.saturating_sub(1))).map(Ttl),
         };
         Some(Answer { purpose, query, heard: Some(heard) })

@@ -67,7 +67,7 @@ pub(super) fn offset(address: Ipv4Addr, by: i32) -> Ipv4Addr {
 }
 
 impl Inquiry {
-    /// Widest mask first: a router that answers for a later one was not out of budget for an earlier.
+    /// Nearest to the target first.
     fn candidates(&self, top_gateways: bool) -> Vec<Candidate> {
         let target = *self.plan.target.ip();
         let subnets: Vec<_> = match self.plan.pinned {
@@ -93,6 +93,7 @@ impl Inquiry {
                 candidates.push(candidate);
             }
         }
+        candidates.sort_by_key(|it| it.address.to_bits() ^ target.to_bits());
         candidates
     }
 
@@ -107,8 +108,10 @@ impl Inquiry {
             let at_home = stops.extract_if(.., |it| it.0 == Ttl::FIRST && start > Ttl::FIRST).count();
             let may_be_on_link = at_home > 0 && could_share_a_link(self.plan.source, *self.plan.target.ip());
             let depth = stops.iter().map(|&(depth, _)| depth).min().unwrap_or(level);
-            if !stops.is_empty() || level >= Ttl::DEEPEST {
-                let stops = stops.iter().rev().filter(|it| it.0 == depth).map(|it| it.1).collect();
+            let is_past_end = level > start + 1
+                && self.evidence.peek(self.flow().at(level)).is_some_and(|it| !it.expired());
+            if !stops.is_empty() || is_past_end || level >= Ttl::DEEPEST {
+                let stops = stops.iter().filter(|it| it.0 == depth).map(|it| it.1).collect();
                 return Ok(Cut { depth, stops, may_be_on_link });
             }
             level = self.climb(level)?.max(level + 1);
@@ -123,15 +126,45 @@ impl Inquiry {
         Ok(depth)
     }
 
-    /// The candidates that stop on the target's own path by `level`, each with the cut that it sets.
-    fn stops_on_path(&mut self, candidates: &[Candidate], level: Ttl) -> Known<Vec<(Ttl, Stop)>> {
-        let hops = all([self.hop(level), self.hop(level - 1)]);
-        let stops =
-            all(candidates.iter().map(|&candidate| self.follow(candidate, self.flow_to(candidate), level)));
-        hops?;
-        let placed =
-            stops?.into_iter().flatten().map(|stop| Ok(self.place(stop, level)?.map(|at| (at, stop))));
-        Ok(all(placed)?.into_iter().flatten().collect())
+    /// The candidates that stop on the target's own path by `end`, each with the cut that it sets.
+    ///
+    /// Subnets nest. Once an address near the target has come to a dead end, no wider subnet lies at that router
+    /// or past it. Only a host that plays that router could hide one, so from there on few are tried, by one probe each.
+    fn stops_on_path(&mut self, candidates: &[Candidate], end: Ttl) -> Known<Vec<(Ttl, Stop)>> {
+        let (mut level, mut stops, mut has_ended) = (end, Vec::new(), false);
+        let usual = around(*self.plan.target.ip(), WIDEST_LEN);
+        for (place, &candidate) in candidates.iter().enumerate() {
+            if has_ended && (candidate.role == Role::Gateway || !usual.contains(&candidate.address)) {
+                continue;
+            }
+            let hops = all([self.hop(level), self.hop(level - 1)]);
+            // A thorough survey has more time than tokens.
+            for &later in candidates[place..].iter().filter(|_| !self.plan.is_thorough && !has_ended) {
+                _ = self.evidence.glance(self.flow_to(later).at(level));
+            }
+            hops?;
+            let Some(stop) = self.follow(candidate, self.flow_to(candidate), level)? else { continue };
+            // Past a router that answers, a host could say the same.
+            let within = if self.hop(stop.reach())?.is_some() { stop.reach() } else { level };
+            match if self.has_no_route(candidate, within) { None } else { self.place(stop, end)? } {
+                Some(depth) => {
+                    stops.push((depth, stop));
+                    level = level.min(depth.max(Ttl(2)));
+                }
+                None if stop.reach() <= level => {
+                    (level, has_ended) = ((stop.reach() - 1).max(Ttl::FIRST), true)
+                }
+                None => {}
+            }
+        }
+        Ok(stops)
+    }
+
+    /// Whether a probe for the candidate has met a router with no route for it, within `depth`.
+    pub(super) fn has_no_route(&self, candidate: Candidate, depth: Ttl) -> bool {
+        let replies =
+            Ttl::FIRST.to(depth).filter_map(|it| self.evidence.peek(self.flow_to(candidate).at(it)));
+        replies.into_iter().any(|it| it.has_no_route())
     }
 
     /// Broadcast addresses get UDP, since a ping to one looks like an attack.
@@ -142,7 +175,7 @@ impl Inquiry {
         }
     }
 
-    /// `None` if the flow gets past the hop at `level`, or has no route.
+    /// `None` if the flow gets past the hop at `level`.
     pub(super) fn follow(&mut self, candidate: Candidate, flow: Query, level: Ttl) -> Known<Option<Stop>> {
         let mut ttl = level;
         while let Some(heard) = self.evidence.glance(flow.at(ttl))?.filter(Heard::expired) {
@@ -159,7 +192,7 @@ impl Inquiry {
             }
             ttl = ttl + 1;
         }
-        self.stop(candidate, flow.at(ttl))
+        self.stop(candidate, flow.at(ttl)).map(Some)
     }
 
     /// The cut that `stop` sets, unless it was routed elsewhere or got past the hop at `level`.
@@ -188,18 +221,18 @@ impl Inquiry {
 
     /// Whether `query` expires at the target's own hop at its TTL.
     pub(super) fn meets(&mut self, query: Query) -> Known<bool> {
-        self.meets_at(query, query.ttl)
+        self.meets_at(query, query.ttl, self.plan.is_thorough)
     }
 
     /// A router has another address on each way in, and a flow may pass one beside it. So other flows are
-    /// tried, and a thorough survey also takes a hop that is just as far away, as no host can make a real one.
-    pub(super) fn meets_at(&mut self, query: Query, depth: Ttl) -> Known<bool> {
+    /// tried, and if `is_loose` a hop that is just as far away will do.
+    pub(super) fn meets_at(&mut self, query: Query, depth: Ttl, is_loose: bool) -> Known<bool> {
         let [seen, hop] = [query, self.flow().at(depth)].map(|it| self.evidence.get(it));
         let (Some(seen), Some(hop)) = (seen?.filter(Heard::expired), hop?.filter(Heard::expired)) else {
             return Ok(false);
         };
         let is_as_far = (seen.rtt - hop.rtt).abs() < Micros::NOISE;
-        if seen.from == hop.from || (self.plan.is_thorough && is_as_far) {
+        if seen.from == hop.from || (is_loose && is_as_far) {
             return Ok(true);
         }
         for flows in [1..2, 2..4, 4..8] {
@@ -217,17 +250,20 @@ impl Inquiry {
     /// their branch. Only replies that no host can have made say no: in doubt, the early cut wins.
     fn shares_next_hop(&mut self, stop: Stop, depth: Ttl) -> Known<bool> {
         let beside = self.beside(stop.candidate, *self.plan.target.ip()).at(stop.reach());
+        let is_loose = self.plan.is_thorough;
         let [further, next] =
             [beside.at(beside.ttl + 1), self.flow().at(depth + 1)].map(|it| self.evidence.get(it));
         let Some(hop) = self.evidence.get(self.flow().at(depth))? else {
             // Behind silent hops, the two ways must at least have come as far together.
             let passed = self.flow_to(stop.candidate).at(stop.reach() - 1);
             let goes_on = next?.is_none() || further?.is_some() || self.evidence.get(beside)?.is_some();
-            return Ok(goes_on && (self.hop(depth - 1)?.is_none() || self.meets_at(passed, depth - 1)?));
+            return Ok(
+                goes_on && (self.hop(depth - 1)?.is_none() || self.meets_at(passed, depth - 1, is_loose)?)
+            );
         };
-        if self.evidence.is_swallowed(beside)? {
+        if self.evidence.is_surely_swallowed(beside)? {
             return Ok(further?.is_some_and(|it| it.expired())
-                && self.meets_at(beside.at(beside.ttl + 1), depth + 1)?);
+                && self.meets_at(beside.at(beside.ttl + 1), depth + 1, is_loose)?);
         }
         let Some(seen) = self.evidence.get(beside)? else { return Ok(true) };
         let hops = [Some(hop), next?].map(|it| it.map(|it| it.from));
@@ -238,7 +274,7 @@ impl Inquiry {
             return Ok(seen.expired());
         }
         if stop.passed.map(|it| it.1) != self.evidence.known_hop(depth - 1) {
-            return self.meets_at(beside, depth);
+            return self.meets_at(beside, depth, is_loose);
         }
         // From one router, the same next one has the same address, unless the target's branch makes a detour.
         let is_near = next?.is_some_and(|it| (it.rtt - seen.rtt).abs() < Micros::NOISE);

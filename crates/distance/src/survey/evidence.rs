@@ -20,6 +20,8 @@ const JUST_AFTER: RangeInclusive<Duration> = Duration::from_millis(8)..=Duration
 const LONGEST_PATIENCE: Duration = Duration::from_secs(1);
 /// The next hop may be an ocean farther than any heard so far.
 const OCEAN: Duration = Duration::from_millis(350);
+/// Once the target has answered, no hop is farther, but one may be slow.
+const SLOW_ROUTER: Duration = Duration::from_millis(130);
 /// Tries before silence is believed. Where the router is not known, others may have used up its limit.
 const TRIES_IF_KNOWN: u16 = 2;
 const TRIES: u16 = 3;
@@ -29,6 +31,8 @@ const WITNESSED_TRIES: u8 = 3;
 const HUNTING_TRIES: u16 = 500;
 /// Marks the repeats of a query that serve as controls, or go before one.
 const CONTROL: u8 = 128;
+/// Marks those whose replies no other survey may use.
+pub(super) const FRESH: u8 = 64;
 
 /// The answer is not in yet. Its probe has been asked for.
 #[derive(Clone, Copy, Debug)]
@@ -71,6 +75,12 @@ struct Entry {
     is_overtaken: bool,
 }
 
+impl Entry {
+    fn is_shared(&self) -> bool {
+        self.role != Role::Control && !(FRESH..CONTROL).contains(&self.query.repeat)
+    }
+}
+
 pub(super) struct Evidence {
     target: SocketAddrV4,
     entries: Vec<Entry>,
@@ -102,7 +112,7 @@ impl Evidence {
 
     /// Keeps what a survey of a neighbouring address has just learned, silences and all.
     pub fn inherit(&mut self, earlier: Self) {
-        let is_settled = |entry: &Entry| entry.role != Role::Control && matches!(entry.state, State::Done(_));
+        let is_settled = |entry: &Entry| entry.is_shared() && matches!(entry.state, State::Done(_));
         self.entries = earlier.entries.into_iter().filter(is_settled).collect();
         self.places = self.entries.iter().map(|entry| entry.query).zip(0..).collect();
     }
@@ -207,10 +217,8 @@ impl Evidence {
 
     /// Fills in what other surveys have heard. True if there is anything new to reason from.
     pub fn recall(&mut self, now: Instant, limits: &Limits) -> bool {
-        let wanted = self
-            .entries
-            .iter_mut()
-            .filter(|it| it.role != Role::Control && matches!(it.state, State::Wanted { .. }));
+        let wanted =
+            self.entries.iter_mut().filter(|it| it.is_shared() && matches!(it.state, State::Wanted { .. }));
         let known = wanted.filter_map(|entry| Some((limits.recall(now, entry.query)?, entry)));
         known
             .map(|(heard, entry)| (entry.state, entry.is_overtaken) = (State::Done(heard), heard.is_none()))
@@ -222,7 +230,8 @@ impl Evidence {
     /// The next probe to send, and how long to wait for its reply.
     pub fn poll_query(&mut self, now: Instant, limits: &mut Limits) -> Option<(Query, Duration)> {
         let query = self.poll_wanted(now, limits).or_else(|| self.poll_hunted(now, limits))?;
-        Some((query, self.longest_rtt.map_or(LONGEST_PATIENCE, |rtt| (rtt + OCEAN).min(LONGEST_PATIENCE))))
+        let slack = if self.peek(Query::echo(*self.target.ip())).is_some() { SLOW_ROUTER } else { OCEAN };
+        Some((query, self.longest_rtt.map_or(LONGEST_PATIENCE, |rtt| (rtt + slack).min(LONGEST_PATIENCE))))
     }
 
     fn poll_hunted(&mut self, now: Instant, limits: &mut Limits) -> Option<Query> {
@@ -279,6 +288,7 @@ impl Evidence {
         let is_its =
             |entry: &Entry| entry.query == query && matches!(entry.state, State::Flying(_) | State::Hunted);
         let Some(index) = self.entries.iter().position(is_its) else { return };
+        let is_mute = self.is_silent(Query::udp(self.target).at(query.ttl));
         let entry = &mut self.entries[index];
         let expected = match entry.state {
             State::Flying(expected) => expected,
@@ -300,9 +310,11 @@ impl Evidence {
             expected.into_iter().for_each(|router| limits.refund(router));
             spender.into_iter().for_each(|router| limits.spend(router, entry.sent));
         }
+        // Linux counts this error twice.
+        heard.filter(Heard::has_no_route).into_iter().for_each(|it| limits.spend(it.from, entry.sent));
         let tries = if expected.is_some() { TRIES_IF_KNOWN } else { TRIES };
         entry.state = match heard {
-            None if entry.role == Role::Asked && entry.tries < tries => {
+            None if entry.role == Role::Asked && entry.tries < tries && !is_mute => {
                 State::Wanted { not_before: entry.sent + if expected.is_some() { GAP } else { REFILL } }
             }
             heard => State::Done(heard),

@@ -9,8 +9,9 @@ use rustc_hash::FxHashMap;
 
 use crate::probe::{Heard, Query};
 
-/// A Linux router earns one more error for each prober in a second, and keeps up to six.
-pub(super) const REFILL: Duration = Duration::from_millis(1020);
+/// A Linux router earns one more error for each prober in a second, and keeps up to six. The excess is
+/// more than a control's delay, so two witnessed probes in a row never both fall just before a new token.
+pub(super) const REFILL: Duration = Duration::from_millis(1040);
 /// Some are left for the first probe to a hop, whose router is not known yet.
 const BURSTS: [u32; 2] = [4, 2];
 const REMEMBERED: Duration = Duration::from_secs(90);

@@ -25,8 +25,8 @@ use crate::defence::Defences;
 use crate::probe::{Heard, Query};
 use crate::{Claim, Proof, Ttl};
 
-/// A large venue's surveys spread their probes. A person, or a small venue's start, waits for a thorough one.
-const TIME_LIMITS: [Duration; 2] = [Duration::from_secs(120), Duration::from_secs(38)];
+/// A node's surveys wait for each other at the routers that they share.
+const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// For one that hunts for replies in a flood.
 pub(crate) const HUNTING_TIME: Duration = Duration::from_secs(15 * 60);
 const LAST_STRETCH: Duration = Duration::from_secs(6);
@@ -83,11 +83,10 @@ pub(crate) struct Inquiry {
 
 impl Inquiry {
     pub fn new(plan: Plan, now: Instant) -> Self {
-        let limit = TIME_LIMITS[usize::from(plan.is_thorough)];
         Self {
             evidence: Evidence::new(plan.target),
             plan,
-            deadline: now + limit,
+            deadline: now + TIME_LIMIT,
             is_hurried: false,
             may_hunt: false,
         }

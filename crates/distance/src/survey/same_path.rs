@@ -6,15 +6,17 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use super::Inquiry;
 use super::cut::{Candidate, Role, WIDEST_LAN, WIDEST_LEN, around, offset};
-use super::evidence::{Known, all};
+use super::evidence::{FRESH, Known, all};
 use crate::Ttl;
 use crate::defence::Defence;
-use crate::probe::Query;
+use crate::probe::{Heard, Query};
 
 /// A thorough survey compares every hop past the first of these, and any other every fourth past the second.
 /// The hops before lead everywhere, so comparing them shows nothing.
 const OWN_HOPS: [Ttl; 2] = [Ttl(2), Ttl(4)];
 const STRIDE: usize = 4;
+/// Linux adds at most one to its replies' serial number in each millisecond.
+const LONGEST_SPAN: u16 = 8192;
 
 impl Inquiry {
     pub(super) fn is_backed(&mut self, depth: Ttl) -> Known<bool> {
@@ -29,45 +31,80 @@ impl Inquiry {
         let target = *self.plan.target.ip();
         let is_repeated =
             Ttl::FIRST.to(depth - 1).any(|before| self.evidence.known_hop(before) == Some(address));
-        // From elsewhere, a private address is somebody else's.
-        if is_repeated || (address.is_private() && !target.is_private()) {
-            return Ok(false);
-        }
-        let start = if self.plan.is_thorough { self.start_of_chain(depth) } else { Ok(depth) };
-        if !self.takes_same_path(address, depth)? {
+        if is_repeated || !self.is_in_reach(address, depth)? || self.is_borrowed(address, depth)? {
             return Ok(false);
         }
         // The first forged hop has no link from the one before, so a chain of links is as real as its start.
-        if start? < depth && self.is_backed(start?)? {
-            return Ok(true);
+        match if self.plan.is_thorough { self.start_of_chain(depth)? } else { Some(depth) } {
+            None => return self.takes_same_path(address, depth, true),
+            Some(start) if start < depth => {
+                return Ok(self.is_backed(start)? && self.takes_same_path(address, depth, true)?);
+            }
+            // A silent router may serve any subnet.
+            Some(_) if self.plan.is_thorough && self.hop(depth - 1)?.is_none() => return Ok(false),
+            Some(_) if !self.takes_same_path(address, depth, false)? => return Ok(false),
+            Some(_) => {}
         }
         // It could lie in a block that is routed whole to the target, where only its link can vouch for it.
         let is_sampled = !self.plan.is_thorough && !is_local_use(target);
         if around(target, if is_sampled { WIDEST_LAN } else { WIDEST_LEN }).contains(&address) {
-            return Ok(self.is_link_end(address, depth)? && self.is_backed(depth - 1)?);
+            let is_linked = self.is_link_end(address, depth)? && self.is_backed(depth - 1)?;
+            if !is_linked || !self.plan.is_thorough || is_local_use(address) {
+                return Ok(is_linked);
+            }
         }
         let lot = (self.plan.dice >> 8) as u8 % 14 + WIDEST_LAN;
         let lens = (WIDEST_LAN..=29).filter(|&len| self.plan.is_thorough || len == 24 || len == lot);
-        match self.lan_router(address, lens.collect(), depth)? {
-            // A link can be a subnet of its own.
-            Some(router) => Ok(router + 1 == depth && self.is_link_end(address, depth)?),
-            None => Ok(true),
+        Ok(self.lan_router(address, lens.collect(), depth)?.is_none())
+    }
+
+    /// A private address is somebody else's, unless this node is in the same network as the hop.
+    fn is_in_reach(&mut self, address: Ipv4Addr, depth: Ttl) -> Known<bool> {
+        let is_private = |hop: Option<Ipv4Addr>| hop.is_none_or(|it| it.is_private());
+        if !address.is_private() || self.plan.target.ip().is_private() {
+            return Ok(true);
         }
+        for before in Ttl(2).to(depth - 1).rev() {
+            if !is_private(self.hop(before)?) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
-    /// The earliest hop from which each up to `depth` is joined to the next by a /30 link.
-    fn start_of_chain(&mut self, depth: Ttl) -> Known<Ttl> {
-        let is_linked = |at: Ttl| {
-            let [Some(before), Some(hop)] = [self.hop(at - 1)?, self.hop(at)?] else { return Ok(false) };
-            let is_public = self.plan.target.ip().is_private() || !(hop.is_private() || before.is_private());
-            Ok(is_public && matches!(hop.octets()[3] % 4, 1 | 2) && self.is_link_of_four(hop, at)?)
-        };
-        let links: Vec<_> = Ttl(2).to(depth).rev().map(is_linked).collect();
-        let unbroken = links.into_iter().take_while(|it| !matches!(it, Ok(false)));
-        Ok(depth - all(unbroken)?.len() as u8)
+    /// Linux numbers all the ICMP that one address sends to another from one secret counter. So a reply that does
+    /// not fall between two of the real router's was forged in its name. Other makes show nothing either way.
+    fn is_borrowed(&mut self, address: Ipv4Addr, depth: Ttl) -> Known<bool> {
+        let ping = |nth| Query::echo(address).at(depth).repeated(FRESH + nth);
+        let Some(first) = self.arrival(ping(0))?.and_then(|it| it.serial) else { return Ok(false) };
+        let [own, last] = [self.evidence.get(self.flow().at(depth).repeated(FRESH))?, self.arrival(ping(1))?];
+        let since = |heard: Option<Heard>| Some(heard?.serial?.wrapping_sub(first));
+        let span = since(last).filter(|span| (1..LONGEST_SPAN).contains(span));
+        Ok(span.is_some_and(|span| since(own).is_none_or(|it| !(1..span).contains(&it))))
     }
 
-    fn takes_same_path(&mut self, address: Ipv4Addr, depth: Ttl) -> Known<bool> {
+    /// The earliest hop from which /30 links lead to the one at `depth`, unless that is surely a router's.
+    fn start_of_chain(&mut self, depth: Ttl) -> Known<Option<Ttl>> {
+        // No host sees a probe to this: it is outside the target's block, and the broadcast of any LAN that holds it.
+        let target = *self.plan.target.ip();
+        let outside = around(Ipv4Addr::from_bits(target.to_bits() ^ 1 << 15), 17).broadcast();
+        let outside = self.flow_to(Candidate { address: outside, role: Role::Broadcast });
+        for at in Ttl(2).to(depth).rev() {
+            let [before, hop] = [self.hop(at - 1), self.hop(at)];
+            let Some(hop) = hop? else { return Ok(Some(at)) };
+            if self.evidence.glance(outside.at(at))?.is_some_and(|it| it.from == hop) {
+                break;
+            }
+            let may_be_linked = before?.is_some() && matches!(hop.octets()[3] % 4, 1 | 2);
+            if !(may_be_linked && self.is_in_reach(hop, at)? && self.is_link_of_four(hop, at)?) {
+                return Ok(Some(at));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Where links lead to the hop, the two ways may take branches that no port can match.
+    fn takes_same_path(&mut self, address: Ipv4Addr, depth: Ttl, is_linked: bool) -> Known<bool> {
         let Some((parent, _)) = self.last_expiry(self.flow().at(depth - 1))? else { return Ok(true) };
         // Silent hops hide where the two ways part, so the address must at least be as many hops away.
         if parent + 1 < depth {
@@ -78,7 +115,7 @@ impl Inquiry {
             }
         }
         // The hops upstream serve many surveys, so they are asked last.
-        if !self.plan.is_thorough && !self.passes_hop(address, parent)? {
+        if !self.plan.is_thorough && !self.passes_hop(address, parent, is_linked)? {
             return Ok(false);
         }
         let checked: Vec<_> = match self.plan.is_thorough {
@@ -90,58 +127,66 @@ impl Inquiry {
                 .step_by(STRIDE)
                 .collect(),
         };
-        let checks: Vec<_> = checked.into_iter().map(|before| self.passes_hop(address, before)).collect();
+        all(checked.iter().map(|&before| self.hop(before)))?;
+        let checks: Vec<_> =
+            checked.into_iter().map(|before| self.passes_hop(address, before, is_linked)).collect();
         Ok(!checks.iter().any(|it| matches!(it, Ok(false))) && all(checks).map(|_| true)?)
     }
 
-    /// Whether some flow to `address` meets the target's hop at `depth`.
-    fn passes_hop(&mut self, address: Ipv4Addr, depth: Ttl) -> Known<bool> {
+    /// Whether some flow to `address` meets the target's hop at `depth`. Its branch may be a hop longer or shorter.
+    fn passes_hop(&mut self, address: Ipv4Addr, depth: Ttl, is_linked: bool) -> Known<bool> {
         let query = Query::closed_port(address, 0).at(depth);
-        let first = self.evidence.get(query);
         if self.hop(depth)?.is_none() {
             return Ok(true);
         }
-        match first? {
-            // Its branch may be a hop longer or shorter.
-            Some(heard) if !heard.expired() => {
-                Ok(heard.arrived() && self.meets_at(query.at(depth - 1), depth)?)
-            }
-            Some(heard) if self.evidence.known_hop(depth + 1) == Some(heard.from) => Ok(true),
+        let seen = self.evidence.get(query)?;
+        let is_hop = |at| seen.is_some_and(|it| Some(it.from) == self.evidence.known_hop(at));
+        match seen {
             // A silent router beside the hop, on another branch.
             None if self.plan.is_thorough => {
-                Ok(self.expiry(query.at(depth + 1))?.is_some() || self.is_there(address, depth + 1)?)
+                Ok(self.evidence.get(query.at(depth + 1))?.is_some_and(|it| !it.has_no_route()))
             }
-            _ => self.meets(query),
+            Some(heard) if heard.arrived() => self.meets_at(query.at(depth - 1), depth, is_linked),
+            _ if is_hop(depth) || (is_linked && is_hop(depth + 1)) => Ok(true),
+            _ if is_hop(depth - 1) => self.meets_at(query.at(depth + 1), depth, is_linked),
+            _ => self.meets_at(query, depth, is_linked),
         }
     }
 
-    /// Whether `address` answers from exactly `depth`.
-    fn is_there(&mut self, address: Ipv4Addr, depth: Ttl) -> Known<bool> {
-        Ok(self.arrival(Query::closed_port(address, 0).at(depth))?.is_some_and(|it| it.place() == depth))
-    }
-
-    /// The depth of a router before `depth`, on the target's path, that serves a subnet which holds `address`.
+    /// The depth of a router before `depth` that may serve a LAN which holds `address`.
     fn lan_router(&mut self, address: Ipv4Addr, lens: Vec<u8>, depth: Ttl) -> Known<Option<Ttl>> {
         let broadcasts = lens.into_iter().map(|len| around(address, len).broadcast());
         let broadcasts = broadcasts.map(|address| Candidate { address, role: Role::Broadcast });
         let gateway = Candidate { address: offset(around(address, 24).network(), 1), role: Role::Gateway };
-        let routers = broadcasts.chain([gateway]).filter(|it| it.address != address).map(|candidate| {
-            let stop = self.stop(candidate, self.flow_to(candidate).at(depth - 1))?;
-            let Some(stop) = stop.filter(|it| it.reach() < depth) else { return Ok(None) };
-            // Unrouted space is dropped whole, and a link's other address arrives. A subnet's go on.
+        let mut candidates: Vec<_> = broadcasts.chain([gateway]).filter(|it| it.address != address).collect();
+        candidates.sort_by_key(|it| it.address.to_bits() ^ address.to_bits());
+        let mut level = depth - 1;
+        for candidate in candidates {
+            self.hop(level)?;
+            let stop = self.stop(candidate, self.flow_to(candidate).at(level))?;
+            if stop.reach() > level {
+                continue;
+            }
             let beside = self.beside(candidate, address).at(stop.reach());
-            let is_hidden = self.hop(beside.ttl)?.is_none();
-            // In doubt it is a subnet, since a flood can silence its router.
-            let is_subnet = !self.evidence.is_swallowed(beside)?
+            self.hop(beside.ttl)?;
+            if self.has_no_route(candidate, beside.ttl)
+                || (self.evidence.glance(beside)?.is_none() && self.evidence.is_surely_swallowed(beside)?)
+            {
+                // Only a forged hop could hide a wider subnet.
+                if self.plan.is_thorough && self.start_of_chain(stop.reach())?.is_none() {
+                    return Ok(None);
+                }
+                level = (stop.reach() - 1).max(Ttl::FIRST);
+                continue;
+            }
+            // A link's other address arrives, and a subnet's go on. In doubt it is one, as a flood can silence its router.
+            if !self.has_no_route(candidate, level)
                 && self.evidence.get(beside)?.is_none_or(|it| it.expired())
-                && (is_hidden || self.evidence.peek(beside).is_none() || self.meets(beside)?);
-            let is_luck = !is_subnet
-                && candidate.role == Role::Gateway
-                && self.evidence.is_swallowed(beside)?
-                && !self.evidence.is_surely_swallowed(beside)?;
-            Ok((is_subnet || is_luck).then_some(stop.reach()))
-        });
-        Ok(all(routers)?.into_iter().flatten().min())
+            {
+                return Ok(Some(stop.reach()));
+            }
+        }
+        Ok(None)
     }
 
     /// Whether the hop before owns the other end of the address's link, which is a /31 or a /30.
@@ -170,7 +215,9 @@ impl Inquiry {
             None => self.evidence.get(Query::closed_port(end, 0).at(depth - 1))?,
             reply => reply,
         };
-        Ok(reply.is_some_and(|it| it.arrived()))
+        // A router that lies further up is not the hop before.
+        let before = self.evidence.peek(self.flow().at(depth - 1)).map_or(0, |it| it.hops_back);
+        Ok(reply.is_some_and(|it| it.arrived() && it.hops_back >= before))
     }
 
     /// Whether the real hop at `depth` leads to a router on the way to a member in another /24.

@@ -1,6 +1,7 @@
 //! One survey by itself, with no venue, for a person to read.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::time::Duration;
 
 use evencast_types::Instant;
 use ipnet::Ipv4Net;
@@ -14,6 +15,8 @@ use crate::{Cause, Door, Micros, Probe, ProbeId, Proof, Ttl};
 
 /// How many flows time a router that answers ping, and one whose errors are rate-limited.
 const FLOWS: [u8; 2] = [8, 3];
+/// A person waits for it.
+const TIME_LIMIT: Duration = Duration::from_secs(38);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Report {
@@ -27,6 +30,10 @@ pub struct Report {
     /// What a sender here credits unless the venue vouches for that link, and the router that it times.
     pub credit_us: Option<u32>,
     pub credited_hop: Option<Ipv4Addr>,
+    /// Half the round trip of the target's own answer to ping, which can be late and never early.
+    pub own_us: Option<u32>,
+    /// A router has said that it has no route to the target.
+    pub is_unrouted: bool,
     /// The broadcast address that the last router swallowed.
     pub blind_address: Option<Ipv4Addr>,
     pub evidence: String,
@@ -85,7 +92,7 @@ impl Survey {
             dice: seed[0].into(),
             defences: Default::default(),
         };
-        let inquiry = Inquiry::new(plan, now);
+        let inquiry = Inquiry { deadline: now + TIME_LIMIT, ..Inquiry::new(plan, now) };
         let prober = Prober::new(source, &seed);
         let mut survey = Self { inquiry, prober, limits: Limits::default(), report: None };
         survey.handle_timeout(now);
@@ -164,7 +171,7 @@ impl Inquiry {
 
     fn report(&self, outcome: Outcome, [real, anchor]: [Option<Micros>; 2]) -> Report {
         let Outcome { claim, .. } = outcome;
-        let target = *self.plan.target.ip();
+        let (target, greeting) = (*self.plan.target.ip(), self.evidence.peek(self.greeting()));
         let one_way = |rtt: Micros| rtt.one_way().as_micros() as u32;
         let on_link = (claim.proof == Proof::OnLink).then_some(0);
         let credit = anchor.map(|anchor| real.into_iter().fold(anchor, Micros::min));
@@ -179,6 +186,8 @@ impl Inquiry {
             anchor: self.evidence.known_hop(deepest).or(gateway),
             last_link_us: link.map(one_way),
             credit_us: credit.map(one_way).or(on_link),
+            own_us: greeting.filter(Heard::arrived).map(|it| one_way(it.rtt)),
+            is_unrouted: greeting.is_some_and(|it| it.has_no_route()),
             credited_hop: self.evidence.known_hop(outcome.anchor),
             blind_address: claim.hints.prefix_len.map(|len| around(target, len).broadcast()),
             evidence: claim.proof.evidence(),

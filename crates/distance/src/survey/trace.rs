@@ -74,19 +74,14 @@ impl Inquiry {
         Ok(deepest)
     }
 
-    /// Where `query` ends, unless a router has no route for it.
-    pub(super) fn stop(&mut self, candidate: Candidate, query: Query) -> Known<Option<Stop>> {
-        let passed = self.last_expiry(query)?;
-        let is_unrouted = Ttl::FIRST
-            .to(query.ttl)
-            .any(|it| self.evidence.peek(query.at(it)).is_some_and(|it| it.has_no_route()));
-        Ok((!is_unrouted).then_some(Stop { candidate, passed }))
+    pub(super) fn stop(&mut self, candidate: Candidate, query: Query) -> Known<Stop> {
+        Ok(Stop { candidate, passed: self.last_expiry(query)? })
     }
 
     /// The deepest hop, up to the query's own TTL, at which it expires. It is sought from the far end,
     /// since probes that go too deep cost no router anything.
     pub(super) fn last_expiry(&mut self, query: Query) -> Known<Option<(Ttl, Ipv4Addr)>> {
-        let (mut deepest, mut has_ended) = (query.ttl, false);
+        let mut deepest = query.ttl;
         for width in [1, 1, 1, 1, 2, 4, 8, Ttl::DEEPEST.0] {
             let depths = (deepest - width + 1).to(deepest).rev();
             let replies: Vec<_> =
@@ -94,15 +89,14 @@ impl Inquiry {
             deepest = deepest - width;
             for (depth, reply) in replies {
                 match reply? {
-                    // One lost probe must not end the way early.
+                    // Neither a lost probe nor a host's false quote may end the way early.
                     Some(heard) if heard.expired() => {
-                        if depth < query.ttl && !has_ended {
-                            self.evidence.get(query.at(depth + 1))?;
-                        }
-                        return Ok(Some((depth, heard.from)));
+                        let next = (depth < query.ttl).then(|| self.expiry(query.at(depth + 1)));
+                        let next = next.transpose()?.flatten().map(|hop| (depth + 1, hop));
+                        return Ok(next.or(Some((depth, heard.from))));
                     }
                     Some(Heard { depth: Some(end), .. }) if end <= deepest => {
-                        (deepest, has_ended) = (end - 1, true);
+                        deepest = end - 1;
                         break;
                     }
                     _ => {}

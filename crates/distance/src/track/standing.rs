@@ -225,6 +225,8 @@ impl Tracker {
         if self.may_be_next_door(subnet) && !subnet.finding.is_own && self.is_within(anchor_id, OWN_SITE - 1)
         {
             (evidence.anchor, evidence.link) = (evidence.anchor.min(NEXT_DOOR), Link::Unvouched);
+        } else if self.is_within(anchor_id, Ttl::FIRST) {
+            evidence.anchor = evidence.anchor.min(NEXT_DOOR);
         }
         Ok((evidence, progress))
     }
