@@ -5,6 +5,7 @@ mod drawn;
 mod hold;
 mod probe;
 mod pry;
+mod review;
 mod rig;
 mod suggest;
 mod uplinks;

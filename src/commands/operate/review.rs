@@ -3,15 +3,18 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use evencast_distance::Report;
+use evencast_distance::{HopReport, Report, Standing};
 use evencast_roster::{Amendment, Change};
 use evencast_types::{Member, NodeId, PrefixNote, Roster};
 use ipnet::Ipv4Net;
 
+use super::text::counted;
 use crate::commands::probe::survey;
 
 /// How far one survey's figures may be off.
 const SLACK_US: u32 = 500;
+/// No two routers of one town are farther apart.
+const TOWN_US: u32 = 2000;
 const SURVEYS_AT_ONCE: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +75,8 @@ fn check_member(member: &Member, roster: &Roster) -> anyhow::Result<Vec<Finding>
     let mut findings = vec![address(&found)];
     let Some(PrefixNote { prefix, pinned, last_link, landmarks }) = note else { return Ok(findings) };
     findings.extend(pinned.then(|| subnet(*prefix, &found)));
+    // From here on it is timed as senders would time it.
+    let found = if *pinned { survey(member.address, Some(*prefix))? } else { found };
     findings.extend(last_link.map(|link| vouched_link(link.as_micros() as u32, &found)));
     for &at in landmarks {
         findings.push(landmark(at, &survey(SocketAddrV4::new(at, member.address.port()), None)?, &found));
@@ -80,11 +85,23 @@ fn check_member(member: &Member, roster: &Roster) -> anyhow::Result<Vec<Finding>
 }
 
 fn address(found: &Report) -> Finding {
-    match found.anchor.zip(found.one_way_us) {
-        Some((router, us)) => {
-            Outcome::Agrees.because(format!("its address lies behind {router}, {us} us from here"))
+    let doubted =
+        found.hops.iter().filter(|hop| matches!(hop.standing, Standing::Unbacked | Standing::Unproven));
+    match (found.anchor.zip(found.one_way_us), doubted.count()) {
+        _ if found.is_unrouted => {
+            Outcome::Contradicted.because("a router has no route to its address".into())
         }
-        None => {
+        _ if found.own_us.is_none() => {
+            Outcome::Unsettled.because("nothing answers ping at its address, so it may be mistyped".into())
+        }
+        (Some((router, us)), 0) => {
+            Outcome::Agrees.because(format!("a host answers there, behind {router}, {us} us from here"))
+        }
+        (Some((router, us)), doubted) => Outcome::Unsettled.because(format!(
+            "it lies behind {router}, {us} us from here; {} past that may be forged",
+            counted(doubted, "hop")
+        )),
+        (None, _) => {
             Outcome::Unsettled.because(format!("no router on its path can be proven: {}", found.evidence))
         }
     }
@@ -114,25 +131,32 @@ fn vouched_link(vouched_us: u32, found: &Report) -> Finding {
     }
 }
 
-/// A landmark is credited in full, so it must be no farther than the member's last proven router.
+/// A landmark is credited in full, so it must be no farther than the member, and on the way there or beside it.
 fn landmark(at: Ipv4Addr, of_landmark: &Report, of_member: &Report) -> Finding {
-    let round_trip_us = |report: &Report| report.hops.iter().rev().find_map(|hop| hop.round_trip_us);
-    let answered = |report: &Report| report.hops.last().is_some_and(|hop| hop.address == Some(report.target));
-    match round_trip_us(of_landmark).zip(round_trip_us(of_member)) {
-        Some((there, member)) if answered(of_member) && there > member + 2 * SLACK_US => {
-            Outcome::Contradicted.because(format!(
-                "the landmark {at} is {} us farther than the member itself",
-                (there - member) / 2
-            ))
-        }
-        Some((there, member)) => Outcome::Unsettled.because(format!(
-            "the landmark {at} is {} us away and the member's path ends at {} us; a member can answer late, \
-             so only the provider can say that the two are side by side",
-            there / 2,
-            member / 2
-        )),
-        None => {
-            Outcome::Unsettled.because(format!("the landmark {at} or the member cannot be timed from here"))
-        }
+    let Some(there) = of_landmark.own_us else {
+        return Outcome::Contradicted.because(format!("the landmark {at} does not answer ping"));
+    };
+    // A member can answer late, but not in the name of the router that swallows its broadcast address.
+    let router = of_member.one_way_us.filter(|_| of_member.blind_address.is_some());
+    let Some(member) = router.into_iter().chain(of_member.own_us).min() else {
+        return Outcome::Unsettled
+            .because(format!("the member cannot be timed from here, so nor can {at} be judged"));
+    };
+    let is_shared = |hop: &&HopReport| {
+        hop.address == Some(at) || of_landmark.hops.iter().any(|it| it.address == hop.address)
+    };
+    let fork =
+        of_member.hops.iter().filter(is_shared).filter_map(|hop| hop.round_trip_us).max().unwrap_or(0) / 2;
+    if there > member + SLACK_US {
+        Outcome::Contradicted
+            .because(format!("the landmark {at} is {} us farther than the member", there - member))
+    } else if there + SLACK_US < member && there > fork + TOWN_US {
+        Outcome::Contradicted
+            .because(format!("the landmark {at} lies {} us off the way to the member", there - fork))
+    } else {
+        Outcome::Unsettled.because(format!(
+            "the landmark {at} is {there} us away and the member at most {member} us; a member can answer late, \
+             so only the provider can say that the two are side by side"
+        ))
     }
 }
