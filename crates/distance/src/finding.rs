@@ -100,6 +100,8 @@ pub(crate) struct Finding {
     pub proof: Proof,
     /// An honest surveyor has named one of them, so the nearest is safe to credit.
     pub beacons: SmallVec<[Ipv4Addr; 4]>,
+    /// One bit for each that the others would still hold without. A sender may pass over one of these.
+    pub spares: u8,
     /// The sender's own survey found one of the beacons.
     pub is_own: bool,
     pub hints: Hints,
@@ -108,7 +110,14 @@ pub(crate) struct Finding {
 
 impl Finding {
     pub fn bare(proof: Proof) -> Self {
-        Self { proof, beacons: SmallVec::new(), is_own: false, hints: Hints::default(), rest: None }
+        Self {
+            proof,
+            beacons: SmallVec::new(),
+            spares: 0,
+            is_own: false,
+            hints: Hints::default(),
+            rest: None,
+        }
     }
 
     /// From a survey of the sender's own.
@@ -117,6 +126,7 @@ impl Finding {
         Self {
             proof,
             beacons: beacon.into_iter().filter(|_| proof != Proof::OnLink).collect(),
+            spares: 0,
             is_own: true,
             hints,
             rest,

@@ -210,7 +210,13 @@ impl Panels {
         {
             self.start(now, reason, from, None);
         }
-        while let Some(index) = self.duties.running.iter().position(|running| running.wake <= now) {
+        // Hunts share one pace, and a liar can make its own endless. So the survey that has had least goes first.
+        let next = |running: &[Running]| {
+            (0..running.len())
+                .filter(|&it| running[it].wake <= now)
+                .min_by_key(|&it| running[it].inquiry.probes_sent())
+        };
+        while let Some(index) = next(&self.duties.running) {
             self.advance(now, index);
         }
         let duties = &mut self.duties;

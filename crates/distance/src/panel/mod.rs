@@ -1,5 +1,6 @@
 //! Gets a finding for every member: from its panel where it can, and by a survey of its own where not.
 
+mod cover;
 mod draw;
 mod duty;
 mod tally;

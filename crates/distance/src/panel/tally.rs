@@ -5,19 +5,17 @@ use std::net::Ipv4Addr;
 use evencast_types::NodeId;
 use smallvec::{SmallVec, smallvec};
 
+use super::cover::{Cover, MOST_BEACONS};
 use super::draw::{Panel, Ranks};
 use crate::finding::Finding;
 use crate::note::Vote;
 use crate::{Claim, Hints, Micros, Proof, Shortfall};
 
-/// Every sender pings each of a finding's beacons.
-const MOST_BEACONS: usize = 6;
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Decision {
     /// Nothing more is to be learned.
     Placed(Finding),
-    /// A quorum agrees on the blind address, and more votes may add a beacon.
+    /// It is safe to credit, and more votes may name better beacons.
     Proven(Finding),
     /// It stands in while the panel hunts for replies in a flood.
     Meanwhile(Finding),
@@ -45,8 +43,13 @@ struct Count<'a> {
 
 impl Tally {
     /// A vote replaces the voter's earlier ones for the same addresses, which bounds the list.
-    /// Returns the ranks that have voted on any address of the block.
-    pub fn add(&mut self, voter: NodeId, rank: usize, mut vote: Vote) -> Ranks {
+    /// Returns the ranks that have voted on any address of the block, unless the vote is a repeat.
+    pub fn add(&mut self, voter: NodeId, rank: usize, mut vote: Vote) -> Option<Ranks> {
+        vote.claim.beacon.take_if(|_| vote.claim.proof == Proof::OnLink);
+        let rest = vote.claim.rest.take().map(|rest| (rest.0 / REST_UNIT).clamp(0, u16::MAX.into()) as u16);
+        if self.votes.iter().any(|it| it.0 == vote && it.1.contains(&(voter, rest))) {
+            return None;
+        }
         self.voted |= 1 << rank;
         self.votes.retain_mut(|(earlier, voters)| {
             if earlier.first <= vote.last && vote.first <= earlier.last {
@@ -54,8 +57,6 @@ impl Tally {
             }
             !voters.is_empty()
         });
-        vote.claim.beacon.take_if(|_| vote.claim.proof == Proof::OnLink);
-        let rest = vote.claim.rest.take().map(|rest| (rest.0 / REST_UNIT).clamp(0, u16::MAX.into()) as u16);
         match self.votes.iter_mut().find(|(earlier, _)| *earlier == vote) {
             Some((_, voters)) => voters.push((voter, rest)),
             None => {
@@ -63,7 +64,7 @@ impl Tally {
                 self.votes.push((vote, smallvec![(voter, rest)]));
             }
         }
-        self.voted
+        Some(self.voted)
     }
 
     pub fn voters(&self) -> usize {
@@ -96,77 +97,67 @@ impl Tally {
         is_quorum: impl Fn(Ranks) -> bool,
     ) -> Decision {
         let mut count = self.count(panel, address);
-        let (ruling, hunters) =
-            (count.rule(panel, is_over, spare, &is_quorum), count.ranks(|it| it.hints.has_gap));
-        if hunters == 0 || is_over {
-            return ruling;
-        }
-        count.claims.retain(|it| !it.0.hints.has_gap);
-        match (count.rule(panel, false, spare, &is_quorum), ruling) {
-            (placed @ Decision::Placed(_), _) => placed,
-            (_, Decision::Placed(it) | Decision::Proven(it)) if it.hints.has_gap => Decision::Meanwhile(it),
-            (_, Decision::Far(_) | Decision::Disputed) if is_quorum(hunters) => {
+        let hunters = if is_over { 0 } else { count.ranks(|it| it.hints.has_gap) };
+        // A vote with a gap is not final, and counts only towards what stands in.
+        let early = (hunters != 0).then(|| count.rule(panel, false, spare, &is_quorum));
+        count.claims.retain(|it| it.2 & hunters == 0);
+        match (count.rule(panel, is_over, spare, &is_quorum), early) {
+            (Decision::Open, Some(Decision::Placed(it) | Decision::Proven(it))) => Decision::Meanwhile(it),
+            (Decision::Open, Some(Decision::Far(_) | Decision::Disputed)) if is_quorum(hunters) => {
                 Decision::Meanwhile(Finding::bare(Proof::Nothing))
             }
-            (_, ruling) => ruling,
+            (ruling, _) => ruling,
         }
     }
 }
 
 impl Count<'_> {
     fn rule(&self, panel: Panel, is_over: bool, spare: u8, is_quorum: impl Fn(Ranks) -> bool) -> Decision {
-        let count = self;
-        let voted = count.ranks(|_| true).count_ones() as usize;
-        let blind = |claim: &Claim| Some(claim.proof).filter(|it| matches!(it, Proof::Blind(_)));
-        let proofs = count.by_support(blind);
+        let voted = self.ranks(|_| true).count_ones() as usize;
+        let is_last = is_over || voted + 1 >= panel.size();
+        let is_late = is_over || voted * 4 >= (panel.size() - 1) * 3;
+        let proofs = self.by_support(|claim| Some(claim.proof).filter(|it| matches!(it, Proof::Blind(_))));
         // An honest voter can be fooled, by a neighbouring subnet on its way or a liar behind its own router. So a
         // quorum holds at once only with `spare` voters more and nothing against it. Otherwise it takes most of them.
-        let seeing = count.ranks(|claim| !matches!(claim.proof, Proof::OnLink | Proof::Nothing));
-        let cut_short = count.ranks(|claim| claim.hints.goes_on);
-        let is_most = |ranks: Ranks| ranks.count_ones() * 2 > seeing.count_ones();
+        let seeing = self.ranks(|claim| !matches!(claim.proof, Proof::OnLink | Proof::Nothing));
+        let cut_short = self.ranks(|claim| claim.hints.goes_on);
+        let covers = |ranks: Ranks| is_quorum(ranks) && ranks.count_ones() * 2 > seeing.count_ones();
         let holds = |ranks: Ranks| {
             let has_spare = is_quorum((0..spare).fold(ranks, |ranks, _| ranks & ranks.wrapping_sub(1)));
             let is_lopsided =
                 (seeing & !ranks).count_ones() * 4 <= ranks.count_ones() && (spare == 0 || ranks == seeing);
-            let heard_enough =
-                voted * 4 >= (panel.size() - 1) * if ranks & cut_short == ranks { 2 } else { 3 };
-            (has_spare && is_lopsided && cut_short & ranks == 0)
-                || (is_quorum(ranks) && is_most(ranks) && (is_over || heard_enough))
+            let heard_enough = is_late || (ranks & cut_short == ranks && voted * 2 >= panel.size() - 1);
+            (has_spare && is_lopsided && cut_short & ranks == 0) || (covers(ranks) && heard_enough)
+        };
+        let ruling = |cover: Cover, proof, among: &dyn Fn(&Claim) -> bool| match cover.is_sturdy || is_last {
+            true => Decision::Placed(self.finding(proof, cover, among)),
+            false => Decision::Proven(self.finding(proof, cover, among)),
         };
         if let Some(&(proof, ranks)) = proofs.iter().find(|it| holds(it.1)) {
             let agrees = |claim: &Claim| claim.proof == proof;
-            let beacons = count.by_support(|claim| claim.beacon.filter(|_| agrees(claim) && claim.is_close));
-            let beacon = beacons.iter().find(|it| is_quorum(it.1)).map(|it| it.0);
-            let named: u32 = beacons.iter().take(MOST_BEACONS).map(|it| it.1.count_ones()).sum();
-            let is_late = is_over || voted * 4 >= panel.size() * 3;
-            let cover = || count.beacons(true, &is_quorum).filter(|_| is_late);
-            let beacons = beacon.map(|it| smallvec![it]).or_else(cover).unwrap_or_default();
-            let may_agree = beacons.is_empty()
-                && !is_over
-                && voted + 1 < panel.size()
-                && named * 3 > ranks.count_ones() * 2;
-            let finding = count.finding(proof, beacons, agrees);
-            return if may_agree { Decision::Proven(finding) } else { Decision::Placed(finding) };
+            let named = self.by_support(|claim| claim.beacon.filter(|_| claim.is_close));
+            let naming: u32 = named.iter().take(MOST_BEACONS).map(|it| it.1.count_ones()).sum();
+            let none = Cover { is_sturdy: naming * 3 <= ranks.count_ones() * 2, ..Cover::default() };
+            let cover = Cover::of(&named, &is_quorum).filter(|it| is_late || it.beacons.len() == 1);
+            return ruling(cover.unwrap_or(none), proof, &agrees);
         }
         let is_upstream = |claim: &Claim| matches!(claim.proof, Proof::Upstream(_));
-        let upstream = |beacons| {
-            let shortfalls = count.by_support(|claim| is_upstream(claim).then_some(claim.proof));
-            let proof = shortfalls.first().map_or(Proof::Upstream(Shortfall::Unbacked), |it| it.0);
-            count.finding(proof, beacons, |claim| claim.beacon.is_some())
-        };
-        let agreed = count.by_support(|claim| claim.beacon.filter(|_| is_upstream(claim) && claim.is_close));
-        if let Some(&(beacon, _)) = agreed.iter().find(|it| holds(it.1)) {
-            return Decision::Placed(upstream(smallvec![beacon]));
+        let shortfalls = self.by_support(|claim| is_upstream(claim).then_some(claim.proof));
+        let proof = shortfalls.first().map_or(Proof::Upstream(Shortfall::Unbacked), |it| it.0);
+        let names_one = |claim: &Claim| claim.beacon.is_some();
+        let agreed = self.by_support(|claim| claim.beacon.filter(|_| is_upstream(claim) && claim.is_close));
+        if let Some(cover) = Cover::of(&agreed[..agreed.len().min(1)], holds) {
+            return ruling(cover, proof, &names_one);
         }
         let may_be_blind = proofs.first().is_some_and(|it| it.1.count_ones() as usize * 2 > voted);
-        if !is_over && (voted * 4 < (panel.size() - 1) * 3 || (may_be_blind && voted + 1 < panel.size())) {
+        if !is_late || (may_be_blind && !is_last) {
             return Decision::Open;
         }
-        let covers = |ranks| is_quorum(ranks) && is_most(ranks);
-        match (count.beacons(true, covers), count.beacons(false, covers)) {
-            (Some(beacons), _) => Decision::Placed(upstream(beacons)),
-            (None, Some(beacons)) => Decision::Far(upstream(beacons)),
-            (None, None) if is_over || voted + 1 >= panel.size() => Decision::Disputed,
+        let close = self.by_support(|claim| claim.beacon.filter(|_| claim.is_close));
+        match (Cover::of(&close, covers), Cover::of(&self.by_support(|claim| claim.beacon), covers)) {
+            (Some(cover), _) => ruling(cover, proof, &names_one),
+            (None, Some(cover)) => Decision::Far(self.finding(proof, cover, names_one)),
+            (None, None) if is_last => Decision::Disputed,
             (None, None) => Decision::Open,
         }
     }
@@ -188,25 +179,7 @@ impl Count<'_> {
         values
     }
 
-    /// A router has another address on each way in, so honest voters differ. These are the fewest addresses
-    /// whose voters make a quorum between them.
-    fn beacons(
-        &self,
-        must_be_close: bool,
-        is_quorum: impl Fn(Ranks) -> bool,
-    ) -> Option<SmallVec<[Ipv4Addr; 4]>> {
-        let named = self.by_support(|claim| claim.beacon.filter(|_| claim.is_close || !must_be_close));
-        let voters = |count: usize| named[..count].iter().fold(0, |all, it| all | it.1);
-        let count = (1..=named.len().min(MOST_BEACONS)).find(|&count| is_quorum(voters(count)))?;
-        Some(named[..count].iter().map(|it| it.0).collect())
-    }
-
-    fn finding(
-        &self,
-        proof: Proof,
-        beacons: SmallVec<[Ipv4Addr; 4]>,
-        among: impl Fn(&Claim) -> bool,
-    ) -> Finding {
+    fn finding(&self, proof: Proof, cover: Cover, among: impl Fn(&Claim) -> bool) -> Finding {
         let all = self.ranks(&among).count_ones();
         let commonest = |hint: fn(&Hints) -> Option<Ipv4Addr>| {
             self.by_support(|claim| hint(&claim.hints).filter(|_| among(claim))).first().copied()
@@ -219,12 +192,12 @@ impl Count<'_> {
                 .first()
                 .map(|it| it.0),
             goes_on: self.ranks(|it| among(it) && it.hints.goes_on).count_ones() * 2 > all,
-            has_gap: self.ranks(|it| among(it) && it.hints.has_gap).count_ones() * 2 > all,
+            has_gap: self.ranks(|it| among(it) && it.hints.has_gap).count_ones() * 3 > all,
         };
         let voters = self.claims.iter().filter(|it| among(it.0)).flat_map(|it| it.1);
         let mut rests: SmallVec<[u16; 32]> = voters.filter_map(|it| it.1).collect();
         rests.sort_unstable();
         let rest = rests.get(rests.len() / 2).map(|&rest| Micros(i32::from(rest) * REST_UNIT));
-        Finding { proof, beacons, is_own: false, hints, rest }
+        Finding { proof, beacons: cover.beacons, spares: cover.spares, is_own: false, hints, rest }
     }
 }

@@ -34,7 +34,7 @@ impl Panels {
             return;
         }
         let Some(rank) = self.draw.panel(block).rank(voter) else { return };
-        let voted = self.tallies.entry(block).or_default().add(voter, rank, vote);
+        let Some(voted) = self.tallies.entry(block).or_default().add(voter, rank, vote) else { return };
         // Until a quorum has spoken at all, it can agree on nothing.
         if self.draw.is_tiny() || self.draw.is_quorum(voted) || !self.defences.has(Defence::Quorum) {
             self.judge(now, block, &covered, false);
@@ -65,12 +65,16 @@ impl Panels {
                 _ => tally.map(|it| it.decide(self.draw.panel(block), address, is_over, spare, is_quorum)),
             };
             last = Some((address, decision.clone()));
-            if !matches!(decision, Some(Decision::Open)) {
+            if !matches!(decision, Some(Decision::Open | Decision::Proven(_))) {
                 self.hunted.remove(&id);
             }
             match (decision.unwrap_or(Decision::Disputed), self.status(id)) {
                 (Decision::Meanwhile(finding), status) if status < Status::Placed => {
-                    if let Some(until) = self.open.get_mut(&block) {
+                    if let Some(until) = self
+                        .open
+                        .get_mut(&block)
+                        .filter(|_| finding.hints.has_gap || finding.proves_nothing())
+                    {
                         self.hunted.insert(id);
                         *until = (*until).max(self.opened_at + HUNTING_TIME);
                     }

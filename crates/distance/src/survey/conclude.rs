@@ -17,6 +17,10 @@ const FLOWS: u8 = 8;
 const REACH: u8 = 4;
 
 impl Inquiry {
+    pub fn probes_sent(&self) -> u32 {
+        self.evidence.probes_sent()
+    }
+
     /// Silence may be a flood. Where it hides more than the last router, the claim says so, or the survey hunts.
     pub(super) fn survey(&mut self) -> Known<Outcome> {
         let greetings = [Query::closed_port(*self.plan.target.ip(), 0), self.greeting()];

@@ -240,6 +240,7 @@ impl Evidence {
         self.hunt_at = if entry.is_some() { limits.hunt_at } else { Instant::NEVER };
         let entry = entry.filter(|_| now >= limits.hunt_at)?;
         limits.hunt(now);
+        self.sent += 1;
         (entry.sent, entry.tries) = (now, entry.tries + 1);
         if entry.tries >= HUNTING_TRIES {
             entry.state = State::Flying(None);

@@ -112,8 +112,18 @@ impl Tracker {
         let own = subnet.own_anchor().filter(|it| !self.anchors[it].is_lost());
         let needs_beacons =
             subnet.way != Way::Home && own.is_none_or(|it| !self.is_sounded(&self.anchors[&it]));
-        let beacons = subnet.beacons.iter().filter(move |it| needs_beacons && !self.anchors[it].is_lost());
-        own.into_iter().chain(beacons.copied())
+        let odd = needs_beacons.then(|| self.odd_beacon(subnet)).flatten();
+        let counts = move |id: &AnchorId| needs_beacons && !self.anchors[id].is_lost() && Some(*id) != odd;
+        own.into_iter().chain(subnet.beacons.iter().copied().filter(counts))
+    }
+
+    /// A spare beacon that is far nearer than all the others, as one that colluders have named would be.
+    fn odd_beacon(&self, subnet: &Subnet) -> Option<AnchorId> {
+        let floor = |(place, id)| Some((self.anchors[id].live_gauge()?.floor, place));
+        let floors = subnet.beacons.iter().enumerate().filter_map(floor);
+        let (least, place) = floors.clone().min().filter(|it| subnet.finding.spares >> it.1 & 1 == 1)?;
+        let next = floors.filter(|it| it.1 != place).min()?;
+        (next.0 > least + Micros::NOISE * 4).then(|| subnet.beacons[place])
     }
 
     pub(super) fn timed_at(&self, id: SubnetId) -> Option<AnchorId> {
