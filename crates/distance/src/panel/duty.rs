@@ -281,7 +281,8 @@ impl Panels {
         strangers.sort_by_key(|it| it.to_bits() ^ address.to_bits());
         let plan = Plan {
             target: member.address,
-            is_thorough: reason == Reason::Alone || self.draw.is_tiny(),
+            // A lone survey may sample its checks if the panel's beacons cap it.
+            is_thorough: self.draw.is_tiny() || self.unsure.get(&id).is_some_and(Option::is_none),
             source: *me.address.ip(),
             claimed_gateway: member.gateway,
             pinned: self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.trunc()),
@@ -332,7 +333,8 @@ impl Panels {
     fn finish(&mut self, now: Instant, first: Ipv4Addr, Outcome { claim, last, .. }: Outcome) {
         let (vote, block) = (Vote { first, last, claim }, Block::of(first));
         let covered = self.by_address[self.members_in(first, last)].to_vec();
-        if self.draw.panel(block).rank(self.me).is_some() {
+        let is_voter = self.draw.panel(block).rank(self.me).is_some();
+        if is_voter {
             self.duties.cast.retain(|earlier| earlier.first != first);
             self.duties.cast.push(vote);
             if covered.iter().any(|it| self.is_news(it.1, &claim)) {
@@ -342,9 +344,9 @@ impl Panels {
                 self.handle_vote(now, self.me, vote);
             }
         }
-        if claim.hints.has_gap && self.duties.cast_for(first).is_some() {
+        if claim.hints.has_gap && is_voter {
             self.duties.planned.insert((now + TIME_TO_REFILL, Reason::Retry, first));
-        } else if matches!(claim.proof, Proof::Upstream(_) | Proof::Nothing)
+        } else if matches!(claim.proof, Proof::Upstream(_) | Proof::Nothing) && is_voter
             && (!claim.is_close || self.draw.is_tiny())
         {
             let tries = self.duties.retries.entry(first).or_default();
