@@ -71,8 +71,10 @@ pub struct Hints {
     pub prefix_len: Option<u8>,
     /// Hops answer past the router that swallows the blind address.
     pub goes_on: bool,
-    /// A silence has cut the survey short, and the surveyor will hunt for replies.
+    /// Silent hops have cut the survey short, and it has not hunted for their replies.
     pub has_gap: bool,
+    /// One of them has answered after all, so the panel should hunt.
+    pub is_flooded: bool,
 }
 
 /// One surveyor's result.

@@ -37,4 +37,15 @@ impl Cover {
         };
         (1..=named.len().min(MOST_BEACONS)).filter_map(cover).min_by_key(|it| !it.is_sturdy)
     }
+
+    /// To cap a sender's own survey. In a wide fabric no few beacons have a quorum, and `at_last` the commonest do.
+    pub fn cap(
+        named: &[(Ipv4Addr, Ranks)],
+        is_quorum: impl Fn(Ranks) -> bool,
+        at_last: bool,
+    ) -> Option<Self> {
+        let beacons = named.iter().take(MOST_BEACONS).map(|it| it.0).collect();
+        let are_enough = at_last && is_quorum(named.iter().fold(0, |all, it| all | it.1));
+        Self::of(named, is_quorum).or(are_enough.then_some(Self { beacons, spares: 0x3f, is_sturdy: false }))
+    }
 }

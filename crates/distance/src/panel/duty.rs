@@ -14,7 +14,7 @@ use super::{Event, Panels, Status};
 use crate::finding::Finding;
 use crate::note::Vote;
 use crate::probe::{Heard, Query};
-use crate::survey::{Inquiry, Limits, Outcome, Plan};
+use crate::survey::{Inquiry, Limits, OnGap, Outcome, Plan};
 use crate::{Claim, Proof};
 
 const SURVEY_TIME: Duration = Duration::from_secs(1);
@@ -49,6 +49,8 @@ enum Reason {
     Alone,
     /// Silence may have been a flood, or this node's own surveys using up a router's limit.
     Retry,
+    /// A voter has met a flood.
+    Hunt,
 }
 
 struct Running {
@@ -98,6 +100,10 @@ impl Duties {
     /// The member at `address` has left, or the venue file says something new of it.
     pub fn forget(&mut self, address: Ipv4Addr) {
         self.cast.retain(|vote| !vote.covers(address));
+    }
+
+    pub fn plan_hunt(&mut self, now: Instant, from: Ipv4Addr) {
+        self.planned.insert((now, Reason::Hunt, from));
     }
 
     fn next_start(&self) -> Instant {
@@ -252,15 +258,22 @@ impl Panels {
                 false
             }
             Reason::Vote if self.draw.is_tiny() && address != from => false,
-            Reason::Retry if self.duties.cast_for(address).is_some_and(|it| it.hints.has_gap) => {
+            Reason::Hunt => {
                 // One hunt goes through the block, and hands on what it has found.
                 let is_ahead = |it: &Running| {
                     it.reason == reason
                         && (Block::of(from).first()..address).contains(it.inquiry.plan().target.ip())
                 };
-                self.status(id) < Status::Placed && !self.duties.running.iter().any(is_ahead)
+                let is_short =
+                    self.status(id) < Status::Placed || self.finding(id).is_some_and(|it| it.0.hints.has_gap);
+                self.duties.cast_for(address).is_some_and(|it| it.hints.has_gap)
+                    && is_short
+                    && !self.duties.running.iter().any(is_ahead)
             }
-            Reason::Retry => address == from && self.finding(id).is_none_or(|it| it.0.blind().is_none()),
+            Reason::Retry => {
+                address == from
+                    && self.finding(id).is_none_or(|it| it.0.blind().is_none() || it.0.hints.has_gap)
+            }
             _ if self.awaited.contains(&id) => true,
             Reason::Vote => self.status(id) < Status::Placed && self.duties.cast_for(address).is_none(),
             Reason::Review => self.status(id) < Status::Given,
@@ -293,7 +306,11 @@ impl Panels {
         };
         self.duties.started += 1;
         let mut inquiry = Inquiry::new(plan, now);
-        inquiry.may_hunt = matches!(reason, Reason::Retry | Reason::Review);
+        inquiry.on_gap = match reason {
+            Reason::Hunt => OnGap::Hunt,
+            Reason::Alone => OnGap::Stop,
+            _ => OnGap::Test,
+        };
         earlier.into_iter().for_each(|earlier| inquiry.inherit(earlier));
         self.duties.limits.forget_old(now);
         self.duties.running.push(Running { id: self.duties.started, reason, inquiry, wake: now });
@@ -344,11 +361,10 @@ impl Panels {
                 self.handle_vote(now, self.me, vote);
             }
         }
-        if claim.hints.has_gap && is_voter {
-            self.duties.planned.insert((now + TIME_TO_REFILL, Reason::Retry, first));
-        } else if matches!(claim.proof, Proof::Upstream(_) | Proof::Nothing) && is_voter
-            && (!claim.is_close || self.draw.is_tiny())
-        {
+        let is_short = claim.hints.has_gap || matches!(claim.proof, Proof::Upstream(_) | Proof::Nothing);
+        if claim.hints.has_gap && self.tallies.get(&block).is_some_and(|it| it.is_flooded) {
+            self.duties.plan_hunt(now, first);
+        } else if is_short && is_voter && (!claim.is_close || self.draw.is_tiny()) {
             let tries = self.duties.retries.entry(first).or_default();
             *tries = tries.saturating_add(1);
             let wait =

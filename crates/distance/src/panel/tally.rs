@@ -34,6 +34,8 @@ const REST_UNIT: i32 = 10;
 pub(super) struct Tally {
     votes: Vec<(Vote, Voters)>,
     voted: Ranks,
+    /// A voter has met a flood on the way to the block.
+    pub is_flooded: bool,
 }
 
 /// The votes on one address.
@@ -97,8 +99,8 @@ impl Tally {
         is_quorum: impl Fn(Ranks) -> bool,
     ) -> Decision {
         let mut count = self.count(panel, address);
-        let hunters = if is_over { 0 } else { count.ranks(|it| it.hints.has_gap) };
-        // A vote with a gap is not final, and counts only towards what stands in.
+        let hunters = if is_over || !self.is_flooded { 0 } else { count.ranks(|it| it.hints.has_gap) };
+        // In a flood a vote with a gap is not final, and counts only towards what stands in.
         let early = (hunters != 0).then(|| count.rule(panel, false, spare, &is_quorum));
         count.claims.retain(|it| it.2 & hunters == 0);
         match (count.rule(panel, is_over, spare, &is_quorum), early) {
@@ -129,9 +131,11 @@ impl Count<'_> {
             let heard_enough = is_late || (ranks & cut_short == ranks && voted * 2 >= panel.size() - 1);
             (has_spare && is_lopsided && cut_short & ranks == 0) || (covers(ranks) && heard_enough)
         };
-        let ruling = |cover: Cover, proof, among: &dyn Fn(&Claim) -> bool| match cover.is_sturdy || is_last {
-            true => Decision::Placed(self.finding(proof, cover, among)),
-            false => Decision::Proven(self.finding(proof, cover, among)),
+        let ruling = |cover: Cover, proof, among: &dyn Fn(&Claim) -> bool| {
+            let (is_sturdy, finding) = (cover.is_sturdy, self.finding(proof, cover, among));
+            // It takes the whole panel to test a gap.
+            let is_final = is_last || (is_sturdy && !finding.hints.has_gap);
+            if is_final { Decision::Placed(finding) } else { Decision::Proven(finding) }
         };
         if let Some(&(proof, ranks)) = proofs.iter().find(|it| holds(it.1)) {
             let agrees = |claim: &Claim| claim.proof == proof;
@@ -154,7 +158,8 @@ impl Count<'_> {
             return Decision::Open;
         }
         let close = self.by_support(|claim| claim.beacon.filter(|_| claim.is_close));
-        match (Cover::of(&close, covers), Cover::of(&self.by_support(|claim| claim.beacon), covers)) {
+        let far = || Cover::cap(&self.by_support(|claim| claim.beacon), covers, is_last);
+        match (Cover::of(&close, covers), far()) {
             (Some(cover), _) => ruling(cover, proof, &names_one),
             (None, Some(cover)) => Decision::Far(self.finding(proof, cover, names_one)),
             (None, None) if is_last => Decision::Disputed,
@@ -193,6 +198,7 @@ impl Count<'_> {
                 .map(|it| it.0),
             goes_on: self.ranks(|it| among(it) && it.hints.goes_on).count_ones() * 2 > all,
             has_gap: self.ranks(|it| among(it) && it.hints.has_gap).count_ones() * 3 > all,
+            is_flooded: false,
         };
         let voters = self.claims.iter().filter(|it| among(it.0)).flat_map(|it| it.1);
         let mut rests: SmallVec<[u16; 32]> = voters.filter_map(|it| it.1).collect();

@@ -34,7 +34,11 @@ impl Panels {
             return;
         }
         let Some(rank) = self.draw.panel(block).rank(voter) else { return };
-        let Some(voted) = self.tallies.entry(block).or_default().add(voter, rank, vote) else { return };
+        let tally = self.tallies.entry(block).or_default();
+        if vote.claim.hints.is_flooded && !std::mem::replace(&mut tally.is_flooded, true) {
+            self.duties.plan_hunt(now, block.first());
+        }
+        let Some(voted) = tally.add(voter, rank, vote) else { return };
         // Until a quorum has spoken at all, it can agree on nothing.
         if self.draw.is_tiny() || self.draw.is_quorum(voted) || !self.defences.has(Defence::Quorum) {
             self.judge(now, block, &covered, false);
@@ -44,7 +48,7 @@ impl Panels {
     pub(super) fn is_news(&self, id: NodeId, claim: &Claim) -> bool {
         match self.finding(id) {
             Some((_, Status::Given)) => false,
-            Some((held, Status::Placed)) if held.proof == claim.proof => {
+            Some((held, Status::Placed)) if held.proof == claim.proof && !held.hints.has_gap => {
                 let is_named = claim.beacon.is_none_or(|it| held.beacons.contains(&it));
                 !is_named && (held.blind().is_none() || !held.beacons.is_empty())
             }

@@ -4,7 +4,7 @@ use std::net::Ipv4Addr;
 
 use super::cut::{Candidate, Cut, Role, Stop, WIDEST_LEN, around, offset};
 use super::evidence::{Known, all};
-use super::{HUNTING_TIME, Inquiry, Outcome};
+use super::{HUNTING_TIME, Inquiry, OnGap, Outcome};
 use crate::probe::{Heard, Query};
 use crate::{Blind, Claim, Door, Hints, Micros, Proof, Shortfall, Ttl};
 
@@ -15,6 +15,8 @@ const CLOSE: [Micros; 2] = [Micros(2500), Micros(8000)];
 const FLOWS: u8 = 8;
 /// How many hops before the anchor are tried for a beacon, and after the cut for one that answers.
 const REACH: u8 = 4;
+/// The repeats that test a gap. A whole panel's miss a flood that leaks one probe in a hundred once in 130 times.
+const TESTS: std::ops::Range<u8> = 32..50;
 
 impl Inquiry {
     pub fn probes_sent(&self) -> u32 {
@@ -23,18 +25,30 @@ impl Inquiry {
 
     /// Silence may be a flood. Where it hides more than the last router, the claim says so, or the survey hunts.
     pub(super) fn survey(&mut self) -> Known<Outcome> {
+        let (mut outcome, flow) = (self.conclude()?, self.flow());
         let greetings = [Query::closed_port(*self.plan.target.ip(), 0), self.greeting()];
         let place = greetings.into_iter().find_map(|it| self.evidence.peek(it).filter(Heard::arrived));
         let last = place.map_or(Ttl::ZERO, |it| it.place() - 1).min(Ttl::DEEPEST);
-        let mut outcome = self.conclude()?;
-        let has_gap = (outcome.anchor + 1).to(last - 1).any(|it| self.evidence.is_silent(self.flow().at(it)));
-        if has_gap && self.may_hunt && self.evidence.hunts_to == Ttl::ZERO {
-            // A pin needs no proof of the last router.
-            self.evidence.hunts_to = last - u8::from(self.plan.pinned.is_some());
-            (self.deadline, self.is_hurried) = (self.deadline + HUNTING_TIME, false);
-            return self.conclude();
+        let hops = (outcome.anchor + 1).to(last - 1).rev().map(|depth| flow.at(depth));
+        let gap: Vec<_> = hops.filter(|&hop| self.evidence.is_silent(hop)).take(2).collect();
+        match self.on_gap {
+            _ if gap.is_empty() || self.evidence.hunts_to > Ttl::ZERO => return Ok(outcome),
+            OnGap::Stop => {}
+            OnGap::Test => {
+                for repeats in TESTS.collect::<Vec<_>>().chunks(3).filter(|_| !self.is_hurried) {
+                    let tests = repeats.iter().map(|&it| gap[usize::from(it) % gap.len()].repeated(it));
+                    let replies = all(tests.map(|it| self.evidence.get(it)))?;
+                    outcome.claim.hints.is_flooded |= replies.iter().flatten().any(Heard::expired);
+                }
+            }
+            OnGap::Hunt => {
+                // A pin needs no proof of the last router.
+                self.evidence.hunts_to = last - u8::from(self.plan.pinned.is_some());
+                (self.deadline, self.is_hurried) = (self.deadline + HUNTING_TIME, false);
+                return self.conclude();
+            }
         }
-        outcome.claim.hints.has_gap = has_gap && !self.may_hunt;
+        outcome.claim.hints.has_gap = true;
         Ok(outcome)
     }
 
@@ -92,7 +106,7 @@ impl Inquiry {
         let rest = far_end.zip(self.round_trip(depth)).map(|(far, near)| (far - near).max(Micros::ZERO));
         let (subnet, last) = self.subnet(&cut, end, blind.is_some())?;
         let hints =
-            Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, goes_on, has_gap: false };
+            Hints { router, parent: anchor.map(|it| it.1), prefix_len: subnet, goes_on, ..Hints::default() };
         let claim = Claim { proof, beacon: beacon.map(|it| it.0), is_close, hints, rest };
         Ok(Outcome { claim, last, cut: end, real, anchor: depth })
     }

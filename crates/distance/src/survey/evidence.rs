@@ -7,7 +7,7 @@ use std::time::Duration;
 use evencast_types::Instant;
 use rustc_hash::FxHashMap;
 
-use super::limits::{Limits, REFILL};
+use super::limits::{HUNTING_GAP, Limits, REFILL};
 use crate::Ttl;
 use crate::probe::packet::ReplyKind;
 use crate::probe::{Heard, Query};
@@ -239,8 +239,7 @@ impl Evidence {
             self.entries.iter_mut().filter(|it| matches!(it.state, State::Hunted)).min_by_key(|it| it.tries);
         self.hunt_at = if entry.is_some() { limits.hunt_at } else { Instant::NEVER };
         let entry = entry.filter(|_| now >= limits.hunt_at)?;
-        limits.hunt(now);
-        self.sent += 1;
+        (limits.hunt_at, self.sent) = (now + HUNTING_GAP, self.sent + 1);
         (entry.sent, entry.tries) = (now, entry.tries + 1);
         if entry.tries >= HUNTING_TRIES {
             entry.state = State::Flying(None);
@@ -294,11 +293,7 @@ impl Evidence {
         let expected = match entry.state {
             State::Flying(expected) => expected,
             _ if heard.is_none() => return,
-            _ => {
-                // A router that was only out of tokens answers within a second or two.
-                limits.has_met_a_flood |= entry.tries > TRIES * 4;
-                None
-            }
+            _ => None,
         };
         self.has_news = true;
         let spender = heard.filter(|it| it.kind != ReplyKind::Echo).map(|it| it.from);

@@ -15,15 +15,13 @@ pub(super) const REFILL: Duration = Duration::from_millis(1040);
 /// Some are left for the first probe to a hop, whose router is not known yet.
 const BURSTS: [u32; 2] = [4, 2];
 const REMEMBERED: Duration = Duration::from_secs(90);
-/// Between two probes that hunt, of all surveys together. A whole panel may hunt at one router, so it goes
-/// slowly until a reply has shown that the silence is a flood, beside which these probes are nothing.
-const HUNTING_GAPS: [Duration; 2] = [Duration::from_millis(330), Duration::from_millis(25)];
+/// Between two probes that hunt, of all surveys together. Beside a flood they are nothing.
+pub(super) const HUNTING_GAP: Duration = Duration::from_millis(25);
 
 #[derive(Default)]
 pub(crate) struct Limits {
     /// Many surveys are under way in the venue, so each spreads its probes.
     pub is_crowded: bool,
-    pub(super) has_met_a_flood: bool,
     pub(super) hunt_at: Instant,
     /// When each router's bucket is full again.
     full_at: FxHashMap<Ipv4Addr, Instant>,
@@ -35,10 +33,6 @@ impl Limits {
     pub fn spend(&mut self, router: Ipv4Addr, at: Instant) {
         let full_at = self.full_at.entry(router).or_default();
         *full_at = at.max(*full_at) + REFILL;
-    }
-
-    pub(super) fn hunt(&mut self, now: Instant) {
-        self.hunt_at = now + HUNTING_GAPS[usize::from(self.has_met_a_flood)];
     }
 
     /// A probe that was expected at `router` has ended elsewhere.
@@ -67,6 +61,6 @@ impl Limits {
 
     /// No survey is running or due.
     pub fn rest(&mut self) {
-        (self.replies, self.has_met_a_flood) = (FxHashMap::default(), false);
+        self.replies = FxHashMap::default();
     }
 }

@@ -71,14 +71,22 @@ pub(crate) fn could_share_a_link(a: Ipv4Addr, b: Ipv4Addr) -> bool {
     cut::around(a, 16).contains(&b)
 }
 
+/// What a survey does about silent hops that cut it short.
+pub(crate) enum OnGap {
+    Stop,
+    /// Tries them a few more times, to tell a flood from a router that never answers.
+    Test,
+    /// Keeps trying until each probe gets through.
+    Hunt,
+}
+
 pub(crate) struct Inquiry {
     plan: Plan,
     evidence: Evidence,
     deadline: Instant,
     /// Its time is nearly up, so a hop whose checks are not done has failed them.
     is_hurried: bool,
-    /// Where a silence cuts it short, it keeps trying until a probe gets through.
-    pub may_hunt: bool,
+    pub on_gap: OnGap,
 }
 
 impl Inquiry {
@@ -88,7 +96,7 @@ impl Inquiry {
             plan,
             deadline: now + TIME_LIMIT,
             is_hurried: false,
-            may_hunt: false,
+            on_gap: OnGap::Stop,
         }
     }
 

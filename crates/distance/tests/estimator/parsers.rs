@@ -35,7 +35,7 @@ fn votes(addresses: impl Strategy<Value = Ipv4Addr> + Clone) -> impl Strategy<Va
             Proof::OnLink,
             Proof::Nothing,
         ];
-        let hints = Hints { router, parent, prefix_len, goes_on: flag, has_gap: flag };
+        let hints = Hints { router, parent, prefix_len, goes_on: flag, has_gap: flag, is_flooded: flag };
         let claim =
             Claim { proof: proofs[kind as usize], beacon, is_close: flag, hints, rest: rest.map(Micros) };
         Vote { first, last: if flag { first } else { other }, claim }
