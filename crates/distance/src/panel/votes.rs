@@ -202,12 +202,15 @@ impl Panels {
         for &(block, _) in self.sittings.iter().filter(|&&(_, rank)| rank < ranks) {
             let mut previous = None;
             for &(address, id) in self.members_of(block) {
-                // Of several beacons only one is sure to be honest, so such a finding is not passed on.
-                let is_sure =
-                    |it: &Finding| self.status(id) == Status::Placed && !it.is_own && it.beacons.len() < 2;
+                // Of several beacons only one is sure to be honest, so they are not passed on.
+                let is_sure = |it: &Finding| {
+                    self.status(id) == Status::Placed
+                        && !it.is_own
+                        && (it.beacons.len() < 2 || it.blind().is_some())
+                };
                 let passed_on = self.finding(id).map(|it| it.0).filter(|it| is_sure(it)).map(|it| Claim {
                     proof: it.proof,
-                    beacon: it.beacons.first().copied(),
+                    beacon: it.beacons.first().copied().filter(|_| it.beacons.len() == 1),
                     is_close: true,
                     hints: it.hints,
                     rest: it.rest,
