@@ -124,6 +124,6 @@ impl Proposal {
     }
 
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        file::replace(path, &toml::to_string(self).expect("every field is a TOML value"))
+        file::replace_durably(path, &toml::to_string(self).expect("every field is a TOML value"))
     }
 }

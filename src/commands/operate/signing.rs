@@ -1,7 +1,8 @@
 //! The commands by which a venue that names signers changes: propose, review, sign, submit, and a member's rekey.
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use evencast_config::{
@@ -156,16 +157,20 @@ fn remember_signing(
 ) -> anyhow::Result<()> {
     let path = key_file.with_added_extension("signed");
     let context = || path.display().to_string();
-    let mut signed =
-        if path.exists() { fs::read_to_string(&path).with_context(context)? } else { String::new() };
+    let mut file = File::options().read(true).append(true).create(true).open(&path).with_context(context)?;
+    let signed = io::read_to_string(&file).with_context(context)?;
     let (place, number) = (format!("{} {} ", chain.founding_digest(), amendment.number), amendment.number);
     let line = format!("{place}{}", amendment.digest());
     ensure!(
         instead || signed.lines().rfind(|it| it.starts_with(&place)).is_none_or(|last| last == line),
         "this key has signed another roster {number}; only if that one can never be submitted, pass --instead"
     );
-    signed += &format!("{line}\n");
-    fs::write(&path, signed).with_context(context)
+    let mut append = || {
+        writeln!(file, "{line}")?;
+        file.sync_all()?;
+        File::open(path::absolute(&path)?.with_file_name("."))?.sync_all()
+    };
+    append().with_context(context)
 }
 
 pub fn describe(chain: &Chain, amendment: &Amendment) -> String {

@@ -76,9 +76,9 @@ impl VerifyArgs {
                 let name = roster.member(verified.publisher).map(|it| it.name.clone()).unwrap_or_default();
                 Ok::<_, EvidenceError>((name, Judged { verified, withdrawn_by_roster }))
             };
-            let mut earlier = chain.iter().flat_map(Chain::before_withdrawals);
+            let earlier = chain.iter().flat_map(Chain::before_withdrawals);
             Ok(judge(&roster, None).or_else(|error| {
-                earlier.find_map(|(number, roster)| judge(&roster, Some(number)).ok()).ok_or(error)
+                earlier.filter_map(|(number, roster)| judge(&roster, Some(number)).ok()).last().ok_or(error)
             })?)
         };
         let (name, judged) = check().with_context(|| self.file.display().to_string())?;
