@@ -92,6 +92,7 @@ impl Anchors {
             wake: now,
         };
         anchors.resize();
+        anchors.retime(now);
         anchors
     }
 
@@ -111,8 +112,9 @@ impl Anchors {
     fn retime(&mut self, now: Instant) {
         let left =
             if self.panels.as_ref().is_some_and(Panels::are_busy) { SHARE_BESIDE_SURVEYS } else { 1.0 };
+        let gap = self.budget.gap(self.tracker.turns.routers()).mul_f64(self.tracker.probes_per_turn());
         let turns = &mut self.tracker.turns;
-        turns.set_gap(now, self.budget.gap(turns.routers()), left);
+        turns.set_gap(now, gap, left);
         turns.urgency = self.budget.urgent_spread();
     }
 

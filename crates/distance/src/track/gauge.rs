@@ -40,7 +40,7 @@ impl Census {
     }
 
     /// The most that branches are taken to add to a way of this length.
-    fn widest(&self, floor: Micros) -> Micros {
+    pub fn widest(&self, floor: Micros) -> Micros {
         self.widest.min(Micros(floor.0 / 800 + 1) * self.widest_share)
     }
 

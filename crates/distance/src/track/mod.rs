@@ -128,7 +128,6 @@ enum Task {
     Flow(NodeId),
     Greet(NodeId),
     Uplink,
-    NextDoor(SubnetId),
     Outrun(AnchorId),
 }
 
@@ -182,7 +181,7 @@ impl Tracker {
             uplink: uplink::Uplink::default(),
             scouts: Scouts::new(now),
             rng,
-            turns: Turns::new(now),
+            turns: Turns::default(),
             standings: Standings::new(now),
             defences: Defences::default(),
             probes: VecDeque::new(),
@@ -213,6 +212,15 @@ impl Tracker {
         }
         let subnet = finding.map(|finding| self.subnet_for(now, finding));
         let old = self.peers[id.index()].subnet;
+        if let Some((old, new)) = old.zip(subnet) {
+            // Late votes may add a beacon, which is no reason to trace the way again.
+            let (old, fresh) = (&self.subnets[&old], &self.subnets[&new]);
+            if fresh.way == Way::Untraced
+                && old.finding.blind().is_some_and(|it| fresh.finding.blind() == Some(it))
+            {
+                self.set_way(now, new, old.way);
+            }
+        }
         if old != subnet {
             self.peers[id.index()] = Peer { subnet, ..Peer::default() };
             subnet.into_iter().for_each(|subnet| self.subnet_mut(subnet).peers.push(id));

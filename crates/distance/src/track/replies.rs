@@ -30,21 +30,19 @@ impl Tracker {
             Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
             Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
             Task::Uplink => self.uplink.sample(now, query, heard),
-            Task::NextDoor(id) if self.subnets.contains_key(&id) => self.handle_next_door(now, id, heard),
-            Task::Watch(_) | Task::Trace(..) | Task::Gateway(_) | Task::NextDoor(_) => {}
+            Task::Watch(_) | Task::Trace(..) | Task::Gateway(_) => {}
         }
     }
 
     fn handle_watch(&mut self, now: Instant, id: AnchorId, query: Query, heard: Option<Heard>) {
         // The anchor's subnet may have gone, and its blind address with it.
-        if self.watch_query(id, query.repeat) != Some(query) {
-            return;
-        }
-        let is_even = self.census.is_even();
+        let Some(usual) = self.watch_query(id, query.repeat).filter(|it| it.to == query.to) else { return };
+        let (census, is_even) = (self.census, self.census.is_even());
         let anchor = self.anchor_mut(id);
-        // A spine beside it, on another flow, is as far away.
+        // Another flow may meet a spine beside it, or meet it by another branch and so another address.
         let is_alike = |heard: &Heard| {
-            query.repeat != 0 && anchor.gauge.is_some_and(|it| (heard.rtt - it.floor).abs() < Micros::NOISE)
+            let fits = |it: Gauge| (heard.rtt - it.floor).abs() < Micros::NOISE + census.widest(it.floor);
+            query.repeat != 0 && anchor.gauge.is_some_and(fits)
         };
         let is_its = |heard: &Heard| match anchor.is_beacon {
             true => heard.arrived(),
@@ -53,6 +51,10 @@ impl Tracker {
         if let Some(heard) = heard.filter(is_its) {
             anchor.has_strayed = false;
             return self.sample_anchor(now, id, heard);
+        }
+        let may_be_shorter = query.repeat != 0 && !anchor.is_beacon && !is_even && anchor.misses == 0;
+        if may_be_shorter && query == usual && !heard.is_some_and(|it| it.expired()) {
+            return self.send(query.at(query.ttl - 1), Task::Watch(id));
         }
         let (address, first, is_traced) = (anchor.address, anchor.subnets[0], !anchor.is_beacon);
         let is_certain = anchor.is_beacon || query.repeat == 0;
@@ -89,7 +91,7 @@ impl Tracker {
             shift = gauge.sample(rtt, &census);
             census.count(&before, rtt, shift, gauge);
         }
-        let floor = anchor.gauge.get_or_insert(Gauge::new(heard.rtt)).floor;
+        let floor = anchor.gauge.get_or_insert(Gauge::new((heard.rtt - queue).max(Micros::ZERO))).floor;
         anchor.is_stale &= shift == Shift::Suspected;
         let was_told = hearsay.len() == 2;
         for (_, peer) in hearsay.into_iter().filter(|&(rtt, _)| rtt + Micros::NOISE < floor) {
@@ -176,6 +178,9 @@ impl Tracker {
         let (census, rtt) = (self.census, heard.rtt);
         let subnet = self.subnet_mut(id);
         subnet.depth = heard.place();
+        if subnet.finding.blind().is_none() {
+            subnet.way = if subnet.depth == Ttl::FIRST { Way::Home } else { Way::Hidden };
+        }
         let shift = subnet.gateway.as_mut().map(|gauge| gauge.sample(rtt, &census));
         subnet.gateway.get_or_insert(Gauge::new(rtt));
         let has_moved = shift.is_some_and(|it| it != Shift::None);

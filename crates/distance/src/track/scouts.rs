@@ -13,11 +13,12 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 
-use super::{AnchorId, Gauge, MISSES_TO_LOSE, SubnetId, Task, Tracker, Way};
+use super::standing::OWN_SITE;
+use super::{AnchorId, Subnet, SubnetId, Task, Tracker};
+use crate::Micros;
 use crate::defence::Defence;
 use crate::note::Note;
 use crate::probe::{Heard, Query};
-use crate::{Micros, Ttl};
 
 /// Between two pings that nothing has prompted.
 const PATROL_GAP: Duration = Duration::from_millis(600);
@@ -75,23 +76,14 @@ impl Tracker {
     /// subnet lies past it.
     pub(super) fn look_nearby(&mut self, now: Instant, id: SubnetId) {
         let subnet = &self.subnets[&id];
-        let is_near = self.awaits_trace(subnet) || self.may_be_next_door(subnet);
-        let Some(beacon) = subnet.beacons.first().filter(|_| is_near) else { return };
+        let Some(beacon) = subnet.beacons.first().filter(|_| self.is_near(subnet)) else { return };
         let crowd = self.members_behind(*beacon).count() as u32;
         let spread = (self.turns.period() / 8).max(Duration::from_millis(80) * crowd);
         self.scouts.nearby.insert((now + spread.mul_f64(self.rng.random()), id));
     }
 
-    /// The deepest router that is proven to lead to the subnet has been pinged with a TTL of one.
-    pub(super) fn handle_next_door(&mut self, now: Instant, id: SubnetId, heard: Option<Heard>) {
-        let subnet = self.subnet_mut(id);
-        subnet.gateway = heard.filter(Heard::arrived).map(|it| Gauge::new(it.rtt));
-        subnet.way = heard.map_or(Way::Untraced, |it| if it.arrived() { Way::Home } else { Way::Hidden });
-        subnet.doubts = subnet.doubts.saturating_add(1);
-        if subnet.doubts < MISSES_TO_LOSE {
-            self.look_nearby(now + PROMPT_LASTS / 4, id);
-        }
-        self.refresh_subnet(now, id);
+    fn is_near(&self, subnet: &Subnet) -> bool {
+        self.awaits_trace(subnet) || self.may_turn_early(subnet, OWN_SITE - 1)
     }
 
     fn members_behind(&self, id: AnchorId) -> impl Iterator<Item = NodeId> {
@@ -102,12 +94,8 @@ impl Tracker {
     pub(super) fn scout(&mut self, now: Instant) -> bool {
         if let Some(&(at, id)) = self.scouts.nearby.first().filter(|it| it.0 <= now) {
             self.scouts.nearby.remove(&(at, id));
-            match self.subnets.get(&id).map(|it| (it, it.finding.hints.router)) {
-                Some((subnet, _)) if self.awaits_trace(subnet) => self.ping_gateway(id),
-                Some((subnet, Some(router))) if self.may_be_next_door(subnet) => {
-                    self.send(Query::echo(router).at(Ttl::FIRST), Task::NextDoor(id));
-                }
-                _ => {}
+            if self.subnets.get(&id).is_some_and(|it| self.is_near(it)) {
+                self.ping_gateway(id);
             }
             return true;
         }

@@ -17,7 +17,7 @@ const ONE_CHANGE: Duration = Duration::from_secs(3);
 /// The most that a member behind this node's own router is credited, since it can load that router.
 const NEXT_DOOR: Micros = Micros(400);
 /// The way to a member may turn before a beacon that is no deeper than this.
-const OWN_SITE: Ttl = Ttl(3);
+pub(super) const OWN_SITE: Ttl = Ttl(3);
 /// More than a member's own answer is slowed by on a busy host.
 const SHORTFALL: Micros = Micros(20_000);
 const NONE: u32 = u32::MAX;
@@ -154,10 +154,11 @@ impl Tracker {
             && !subnet.beacons.iter().any(stands_in)
     }
 
-    /// With no blind address to trace, a subnet on this node's own router would be credited a beacon above it.
-    pub(super) fn may_be_next_door(&self, subnet: &Subnet) -> bool {
+    /// With no blind address to trace, only a ping to its deepest proven router can show that the way to a subnet
+    /// turns before a beacon that is `within` this depth.
+    pub(super) fn may_turn_early(&self, subnet: &Subnet, within: Ttl) -> bool {
         matches!((subnet.finding.proof, subnet.way), (Proof::Upstream(_), Way::Untraced))
-            && subnet.beacons.iter().any(|&it| self.is_within(it, OWN_SITE + 1))
+            && subnet.beacons.iter().any(|&it| self.is_within(it, within))
     }
 
     fn is_within(&self, id: AnchorId, depth: Ttl) -> bool {
@@ -232,8 +233,7 @@ impl Tracker {
         if subnet.own_anchor() == Some(anchor_id) && self.anchors[&anchor_id].hearsay.len() < 2 {
             evidence.branch = peer.flow.branch(gauge);
         }
-        if self.may_be_next_door(subnet) && !subnet.finding.is_own && self.is_within(anchor_id, OWN_SITE - 1)
-        {
+        if self.may_turn_early(subnet, OWN_SITE - 1) && !subnet.finding.is_own {
             (evidence.anchor, evidence.link) = (evidence.anchor.min(NEXT_DOOR), Link::Unvouched);
         } else if self.is_within(anchor_id, Ttl::FIRST) {
             evidence.anchor = evidence.anchor.min(NEXT_DOOR);
@@ -313,7 +313,7 @@ impl Tracker {
         };
         let Credit { round_trip, contradicts_the_file } = credit(evidence);
         let (flow, goes_on) = (self.peers[id.index()].flow, subnet.finding.hints.goes_on);
-        let far_end = evidence.gateway.filter(|_| !goes_on);
+        let far_end = evidence.gateway.filter(|_| !goes_on && subnet.finding.blind().is_some());
         if let Some(link) = far_end.filter(|_| anchor.is_some()).map(|it| it - evidence.anchor) {
             verdict.last_link_us = Some(link.one_way().as_micros() as u64);
         }

@@ -31,8 +31,8 @@ pub(super) enum Search {
 pub(super) struct Bounds {
     /// The deepest hop at which the probe has expired.
     passed: Option<(Ttl, Heard)>,
-    /// A deeper probe has not expired, so the search is on its way back.
-    is_returning: bool,
+    /// The least TTL at which it has not, once the search is on its way back.
+    failed: Option<Ttl>,
     /// The least TTL with which the gateway has answered.
     arrived: Option<Ttl>,
     is_retry: bool,
@@ -64,6 +64,7 @@ impl Tracker {
 
         match (subnet.way, self.roster.member(subnet.peers[0])) {
             (Way::By(_, depth), _) => self.hop(id, depth, bounds),
+            _ if subnet.depth > Ttl(2) => self.hop(id, subnet.depth - 1, bounds),
             (_, Some(member)) => {
                 self.send(
                     Query::closed_port(*member.address.ip(), 0),
@@ -129,7 +130,7 @@ impl Tracker {
                     self.turns.charge(before.from);
                 }
                 let is_known = bounds.is_routine && expected == Some(heard.from);
-                if !bounds.is_returning && !is_known && ttl < Ttl::DEEPEST {
+                if !is_known && ttl + 1 < bounds.failed.unwrap_or(Ttl::DEEPEST + 1) {
                     return self.hop(id, ttl + 1, bounds);
                 }
             }
@@ -147,15 +148,17 @@ impl Tracker {
             None if !was_retry && (is_gateway || bounds.passed.is_none()) => {
                 return self.hop(id, ttl, Bounds { is_retry: true, ..bounds });
             }
-            None if is_gateway && !bounds.is_returning && bounds.silences < LONGEST_SILENCE => {
+            None if is_gateway && bounds.failed.is_none() && bounds.silences < LONGEST_SILENCE => {
                 return self.hop(id, ttl + 1, Bounds { silences: bounds.silences + 1, ..bounds });
             }
-            _ => bounds.has_gap |= bounds.is_returning && heard.is_none(),
+            _ => bounds.has_gap |= bounds.failed.is_some() && heard.is_none(),
         }
         // Behind a flooded router, its beacon does better than the hop before, which every sender would probe.
         let gives_up = bounds.has_gap && has_beacon;
         if bounds.passed.is_none() && ttl > Ttl::FIRST && !gives_up {
-            return self.hop(id, ttl - 1, Bounds { is_returning: true, ..bounds });
+            // The member may have lied about its depth, but the gateway's reply says where to look.
+            let next = heard.filter(Heard::arrived).map_or(ttl, |it| it.place().clamp(Ttl(2), ttl)) - 1;
+            return self.hop(id, next, Bounds { failed: Some(ttl), ..bounds });
         }
         self.subnet_mut(id).is_tracing = false;
         self.end_trace(now, id, Bounds { passed: bounds.passed.filter(|_| !gives_up), ..bounds });
@@ -168,10 +171,7 @@ impl Tracker {
         let live = present.and_then(|(_, anchor)| anchor.live_gauge().copied());
         let leads = present.filter(|(_, anchor)| !anchor.is_beacon && anchor.subnets[0] == id).map(|it| it.0);
         let present = present.map(|it| it.0);
-        let beacon = bounds
-            .passed
-            .and_then(|(_, heard)| subnet.beacons.iter().find(|it| self.anchors[it].address == heard.from));
-        let present = present.or(beacon.copied());
+        let present = present.or(self.timed_at(id));
         let rival = present.and_then(|it| self.anchors[&it].live_gauge().copied());
         let is_queued = !self.awaits_trace(subnet) && self.uplink.queue(now) > Micros::ZERO;
         if (bounds.has_gap && live.is_some()) || is_queued {
@@ -190,15 +190,14 @@ impl Tracker {
         let fits = |gauge: &Gauge| (heard.rtt - gauge.floor).abs() <= gauge.slack(&self.census);
         let known = self.anchors_at(heard.from).find(|it| self.anchors[it].live_gauge().is_some_and(fits));
         let anchor = known.or(leads.filter(|it| self.anchors[it].address == heard.from));
-        let is_borne_out = self.subnets[&id].gateway.is_some_and(|it| {
-            it.latest + Micros::NOISE > heard.rtt && it.latest - heard.rtt < heard.rtt - it.floor
-        });
-        let is_borne_out = is_borne_out && present.is_none_or(|it| self.anchors[&it].address != heard.from);
-        self.subnet_mut(id).was_slower |= is_borne_out;
         // A stall is no reason to leave an anchor, so a slower one must be met twice.
-        if anchor.is_none() && rival.is_some_and(|it| heard.rtt > it.floor) && !self.subnets[&id].was_slower {
+        if anchor.is_none()
+            && rival.is_some_and(|it| heard.rtt > it.floor + it.slack(&self.census))
+            && !self.subnets[&id].was_slower
+        {
             let subnet = self.subnet_mut(id);
             (subnet.was_slower, subnet.doubts) = (true, 1);
+            present.into_iter().for_each(|present| self.check_uplink(now, present, true));
             if let Some(present) = present.filter(|it| self.anchors[it].address == heard.from) {
                 self.sample_anchor(now, present, heard);
             }
@@ -224,7 +223,7 @@ impl Tracker {
         self.set_way(now, id, Way::By(anchor, ttl));
         self.sample_anchor(now, anchor, heard);
         if let Some(old) =
-            rival.filter(|it| Some(anchor) != present && heard.rtt + it.slack(&self.census) < it.floor)
+            live.filter(|it| Some(anchor) != present && heard.rtt + it.slack(&self.census) < it.floor)
         {
             self.spread_news(now, anchor, old.floor, heard.rtt);
         }

@@ -9,16 +9,19 @@ use rand_chacha::ChaCha8Rng;
 use rustc_hash::FxHashMap;
 use smallvec::{SmallVec, smallvec};
 
+use super::standing::OWN_SITE;
 use super::{Anchor, AnchorId, Subnet, SubnetId, Task, Tracker, Way};
-use crate::Door;
 use crate::defence::Defence;
 use crate::probe::{Query, Sweep};
+use crate::{Blind, Door};
 
 /// A way that is not in doubt is traced again after this many turns for each job at its router.
 const TURNS_TO_RETRACE: u32 = 8;
 /// Only a sender with a thirtieth of the flow has so short a spread, and there are too few to make a rush.
 const FEW_SENDERS_SPREAD: Duration = Duration::from_millis(2500);
 const AT_ONCE: Duration = Duration::from_millis(50);
+/// Routine checks leave most of a router's errors to this node's surveys.
+const CHECK_GAP: Duration = Duration::from_secs(2);
 const FLOWS: u8 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +59,7 @@ struct Station {
     urgent_after: Instant,
 }
 
+#[derive(Default)]
 pub(crate) struct Turns {
     stations: FxHashMap<Ipv4Addr, Station>,
     /// Addresses that are likely to be one router's, each with the one that names their station.
@@ -70,7 +74,9 @@ pub(crate) struct Turns {
 impl Subnet {
     /// Gateways whose router has no one address may all be one router's, so they share a station.
     pub(super) fn jobs(&self, id: SubnetId, anchor: Option<Ipv4Addr>) -> SmallVec<[(Ipv4Addr, Job); 2]> {
-        let Some(blind) = self.finding.blind() else { return SmallVec::new() };
+        let Some(blind) = self.finding.blind() else {
+            return self.finding.hints.router.map(|it| (it, Job::Gateway(id))).into_iter().collect();
+        };
         let parent = anchor.or(self.finding.hints.parent).unwrap_or(blind.address);
         let mut jobs = smallvec![(parent, Job::Trace(id))];
         if blind.door != Door::Swallowed {
@@ -87,17 +93,12 @@ impl Station {
 }
 
 impl Turns {
-    pub fn new(now: Instant) -> Self {
-        let (stations, aliases) = Default::default();
-        Self { stations, aliases, sweep: Sweep::new(now), pings: 1, urgency: Duration::MAX }
-    }
-
     pub fn routers(&self) -> usize {
-        self.sweep.len()
+        self.stations.len()
     }
 
     pub fn period(&self) -> Duration {
-        self.sweep.period()
+        self.sweep.period
     }
 
     /// Each router may be sent one probe in `gap`, of which surveys leave only a `share`.
@@ -161,10 +162,10 @@ impl Turns {
     pub(super) fn hasten(&mut self, now: Instant, address: Ipv4Addr, spread: Duration, rng: &mut ChaCha8Rng) {
         let address = self.name(address);
         let station = self.stations.get_mut(&address).filter(|it| !it.is_hastened);
-        if let Some(station) = station.filter(|_| spread < self.sweep.period()) {
+        if let Some(station) = station.filter(|_| spread < self.sweep.period) {
             let start = now.max(station.urgent_after);
             let window = if spread < FEW_SENDERS_SPREAD { spread.min(AT_ONCE) } else { spread };
-            self.sweep.bring_forward(start + window.mul_f64(rng.random()), address);
+            self.sweep.out_of_turn.insert((start + window.mul_f64(rng.random()), address));
             (station.urgent_after, station.is_hastened) = (start + spread, true);
         }
     }
@@ -189,18 +190,17 @@ impl Tracker {
         if self.scout(now) {
             return true;
         }
-        let hastened = self.turns.sweep.poll_out_of_turn(now);
-        let Some(address) = hastened.or_else(|| self.turns.sweep.poll_turn(now)) else { return false };
+        let Some((address, is_hastened)) = self.turns.sweep.poll(now) else { return false };
         let Some(station) = self.turns.stations.get(&address) else { return true };
         let ranks = station.jobs.iter().enumerate().map(|(place, &(job, last))| {
             let age = station.turn.wrapping_sub(last);
-            (self.need(station, job, age, hastened.is_some()), age, place)
+            (self.need(station, job, age, is_hastened), age, place)
         });
         let (need, _, place) = ranks.max().expect("it has a job");
         let station = self.turns.stations.get_mut(&address).expect("it was just there");
         station.turn = station.turn.wrapping_add(1);
-        station.is_hastened &= hastened.is_none();
-        let is_owed = station.debt > 0 && hastened.is_none() && need < Need::Due;
+        station.is_hastened &= !is_hastened;
+        let is_owed = station.debt > 0 && !is_hastened && need < Need::Due;
         station.debt -= u8::from(is_owed);
         if need > Need::Idle && !is_owed {
             station.jobs[place].1 = station.turn;
@@ -220,7 +220,9 @@ impl Tracker {
                 let has_branches = self.is_sounded(anchor) && gauge.is_some_and(|it| it.is_uneven());
                 let patience = 2 * station.anchors().count() as u32 - 1 + if has_branches { 5 } else { 0 };
                 // A trace keeps to one flow, and so would never meet another branch.
-                let is_unsure = !self.is_sounded(anchor) || (!has_branches && station.turn.is_multiple_of(6));
+                let is_unsure = anchor.has_strayed
+                    || !self.is_sounded(anchor)
+                    || (!has_branches && station.turn.is_multiple_of(6));
                 match gauge {
                     _ if anchor.is_lost() || !self.is_in_use(id) => Need::Routine,
                     _ if anchor.is_doubted || gauge.is_none() => Need::Urgent,
@@ -231,6 +233,7 @@ impl Tracker {
             }
             Job::Trace(id) => match &self.subnets[&id] {
                 subnet if subnet.is_tracing => Need::Idle,
+                subnet if subnet.own_anchor().is_some_and(|it| self.anchors[&it].is_lost()) => Need::Blocking,
                 subnet if subnet.doubts > 0 || self.awaits_trace(subnet) => Need::Blocking,
                 subnet
                     if subnet.way == Way::Untraced
@@ -242,7 +245,7 @@ impl Tracker {
                 }
                 // Unlike a ping to the anchor, this shows that it is still on the way.
                 subnet => match subnet.own_anchor().map(|it| &self.anchors[&it]) {
-                    Some(anchor) if anchor.is_lost() => Need::Wanted,
+                    _ if self.turns.period() * age < CHECK_GAP * station.jobs.len() as u32 => Need::Idle,
                     Some(anchor) if anchor.gauge.is_some_and(|it| !it.is_uneven()) => Need::Routine,
                     _ => Need::Idle,
                 },
@@ -250,9 +253,26 @@ impl Tracker {
             // Traces end at the same router, which may also have a station for each way in.
             Job::Gateway(_) if !self.is_small() && station.turn.is_multiple_of(2) => Need::Idle,
             Job::Gateway(id) => match self.subnets[&id].gateway {
+                _ if self.subnets[&id].finding.blind().is_none() => {
+                    match age > 1 && self.may_turn_early(&self.subnets[&id], OWN_SITE + 1) {
+                        true => Need::Unsure,
+                        false => Need::Idle,
+                    }
+                }
                 Some(gauge) if !gauge.suspects_a_rise(&self.census) => Need::Routine,
                 _ => Need::Wanted,
             },
+        }
+    }
+
+    /// The first answers come in pairs, to learn early whether ECMP matters here.
+    pub fn probes_per_turn(&self) -> f64 {
+        if self.census.is_taken() {
+            1.0
+        } else if self.is_small() {
+            1.5
+        } else {
+            1.2
         }
     }
 
@@ -281,9 +301,7 @@ impl Tracker {
             Job::Watch(id) => {
                 self.anchor_mut(id).is_doubted = false;
                 let anchor = &self.anchors[&id];
-                // The first answers come in pairs, to learn early whether ECMP matters here.
-                let one_in = if self.is_small() { 2 } else { 5 };
-                let is_counted = !self.census.is_taken() && self.rng.random_ratio(1, one_in);
+                let is_counted = self.rng.random_bool(self.probes_per_turn() - 1.0);
                 let pings = match anchor.is_beacon
                     && !anchor.by_port
                     && !self.is_sounded(anchor)
@@ -316,10 +334,16 @@ impl Tracker {
     }
 
     pub(super) fn ping_gateway(&mut self, id: SubnetId) {
-        if let Some(blind) = self.subnets[&id].finding.blind().filter(|it| it.door != Door::Swallowed) {
-            let flow = self.rng.random_range(0..FLOWS);
-            self.send(blind.query(flow), Task::Gateway(id));
-        }
+        let (finding, flow) = (&self.subnets[&id].finding, self.rng.random_range(0..FLOWS));
+        let query = match finding.blind() {
+            Some(blind) => (blind.door != Door::Swallowed).then(|| blind.query(flow)),
+            // It may answer only one of the two.
+            None => finding
+                .hints
+                .router
+                .map(|it| if flow % 4 > 0 { Query::echo(it) } else { Query::closed_port(it, 0) }),
+        };
+        query.into_iter().for_each(|query| self.send(query, Task::Gateway(id)));
     }
 
     pub(super) fn watch_query(&self, id: AnchorId, flow: u8) -> Option<Query> {
@@ -334,7 +358,9 @@ impl Tracker {
         }
         let subnet = &self.subnets[anchor.subnets.first()?];
         let Way::By(_, ttl) = subnet.way else { return None };
-        Some(subnet.finding.blind()?.query(flow).at(ttl))
+        // Every report of an expired echo has one checksum, and so would come back by one branch.
+        let blind = subnet.finding.blind()?;
+        Some(if flow == 0 { blind } else { Blind { door: Door::ClosedPort, ..blind } }.query(flow).at(ttl))
     }
 
     /// The peer's branch may be a hop shorter or longer than the traced one.
