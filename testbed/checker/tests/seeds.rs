@@ -75,3 +75,12 @@ fn joins_removals_and_new_keys_break_no_promise() {
         }
     }
 }
+
+#[test]
+fn failing_relays_and_posts_break_no_promise() {
+    let relays = Setup { nodes: Some(16), has_relays: true, ..Setup::default() };
+    for setup in [relays, Setup { nodes: Some(7), posts: 3, ..Setup::default() }] {
+        let verdict = judge(&virtual_time::run(1, &Setup { has_roster_changes: true, ..setup }).unwrap());
+        assert!(verdict.is_clean() && verdict.tally.confirmed > 0, "{}{verdict}", verdict.tally);
+    }
+}

@@ -34,7 +34,7 @@ pub enum Check {
         /// The first of them
         #[arg(long, default_value_t = 1)]
         seed: u32,
-        /// The size of every venue [default: drawn, from 4 to 16]
+        /// The size of every venue [default: drawn, from 4 to 16, or to 31 with relays]
         #[arg(long, value_parser = clap::value_parser!(u16).range(4..=300))]
         nodes: Option<u16>,
         /// Orders a second, over the whole venue [default: drawn, from 20 to 500]
@@ -52,6 +52,8 @@ pub enum Check {
         /// Have members join and leave, and rotate and revoke their keys
         #[arg(long, conflicts_with = "revival")]
         rosters: bool,
+        #[command(flatten)]
+        ways: Ways,
         /// Save the verdict, and the record and the faults of each seed that breaks a promise
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
@@ -131,12 +133,22 @@ pub struct LabVenue {
     /// Have signers sign each roster, and nodes pass it on
     #[arg(long)]
     signers: bool,
-    /// Give the busiest publishers posts in this many metros, which fail too
-    #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=12))]
-    posts: u8,
+    #[command(flatten)]
+    ways: Ways,
     /// Save the record, the verdict, and each daemon's memory in every second
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
+}
+
+/// How orders travel, if not straight from their publishers.
+#[derive(clap::Args)]
+pub struct Ways {
+    /// Put half of the venue in one city, and have relays carry the orders there
+    #[arg(long)]
+    relays: bool,
+    /// Give the busiest publishers posts in this many metros, which fail too
+    #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=12))]
+    posts: u8,
 }
 
 fn rate() -> impl clap::builder::TypedValueParser<Value = u32> {
@@ -148,7 +160,7 @@ impl Command {
         let Self::Check(check) = self;
         let is_clean = match check {
             Check::Record { file } => report(&record::read(&file)?, &[], None)?,
-            Check::Sim { seeds, seed, nodes, rate, attack, gaps, revival, rosters, out } => {
+            Check::Sim { seeds, seed, nodes, rate, attack, gaps, revival, rosters, ways, out } => {
                 let setup = virtual_time::Setup {
                     nodes: nodes.map(usize::from),
                     rate_per_s: rate.map(f64::from),
@@ -156,6 +168,8 @@ impl Command {
                     has_gaps: gaps,
                     has_revival: revival,
                     has_roster_changes: rosters,
+                    has_relays: ways.relays,
+                    posts: ways.posts,
                     ..Default::default()
                 };
                 simulate(seed.into(), seeds.into(), &setup, make(&out)?)?
@@ -248,11 +262,12 @@ impl LabVenue {
         campaign: impl FnOnce(Entered, lab::Setup, &dyn Fn(u64, u64)) -> anyhow::Result<lab::Outcome>,
     ) -> anyhow::Result<bool> {
         let (out, entered) = (make(&self.out)?, evencast_lab::enter()?);
-        let Self { nodes, seed, estimator, vouch, retention_mib, clients, signers, posts, .. } = self;
+        let Self { nodes, seed, estimator, vouch, retention_mib, clients, signers, ways, .. } = self;
         let setup = lab::Setup {
             interfaces: clients,
             has_signers: signers,
-            posts,
+            has_relays: ways.relays,
+            posts: ways.posts,
             nodes: nodes.into(),
             rate_per_s: rate.into(),
             seed,

@@ -9,8 +9,12 @@ use evencast_proto::SecretKey;
 use evencast_roster::{Chain, Rotation, Signers, Terms};
 use evencast_types::{NodeId, Roster};
 
+use super::lab::Setup;
 use super::plan::RosterChange;
 use super::rosters::Registrar;
+
+/// A node turns to relays once direct copies take a tenth of its link.
+const THIN_LINK_MBIT_S: u32 = 100;
 
 pub struct Keeper {
     registrar: Registrar,
@@ -29,12 +33,16 @@ fn signers() -> [SecretKey; 3] {
 
 impl Keeper {
     /// With signers, each node reads a copy of the venue file from its next start.
-    pub fn new(lab: &Lab, retention_mib: Option<u32>, has_signers: bool) -> anyhow::Result<Self> {
+    pub fn new(lab: &Lab, setup: &Setup) -> anyhow::Result<Self> {
+        let Setup { retention_mib, has_signers, has_relays, .. } = *setup;
         let (mut configs, listing) = (Vec::new(), lab.publish_listing()?);
         let shared_file = NodeConfig::read(&listing.nodes[0].config)?.venue_file;
         for node in listing.nodes {
             let mut config = NodeConfig::read(&node.config)?;
             config.log.retention_mib = retention_mib.unwrap_or(config.log.retention_mib);
+            if has_relays {
+                config.sender.link_mbit_s = THIN_LINK_MBIT_S;
+            }
             if has_signers {
                 config.venue_file = node.config.with_file_name("venue.toml");
                 std::fs::copy(&shared_file, &config.venue_file)?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_lab::{Entered, Lab, Pace, Script};
 use evencast_netmodel::{Change, CityId, Detour, Place};
 use evencast_types::NodeId;
-use evencast_world::{Action, Disk, EstimatorName, RunOptions, Vouch};
+use evencast_world::{Action, Disk, EstimatorName, ProfileName, RunOptions, Vouch};
 
 use super::clients::{self, Clients};
 use super::keeper::Keeper;
@@ -33,6 +33,8 @@ pub struct Setup {
     pub retention_mib: Option<u32>,
     /// Rosters are signed, and nodes pass them to each other.
     pub has_signers: bool,
+    /// Half of the venue is in one city, and links are so thin that busy publishers need relays.
+    pub has_relays: bool,
     /// Each of the busiest publishers has posts in this many metros.
     pub posts: u8,
 }
@@ -152,15 +154,16 @@ fn start(
 ) -> anyhow::Result<(Lab, Keeper, Vec<NodeId>)> {
     let Setup { nodes, seed, estimator, vouch, posts, .. } = *setup;
     anyhow::ensure!(nodes > SPARED + 1, "a campaign needs at least {} nodes", SPARED + 2);
+    let profile = if setup.has_relays { ProfileName::Crowded } else { ProfileName::Clean };
     let options =
-        RunOptions { nodes, seed, estimator, vouch, posts, colluders: 0.0, ..RunOptions::default() };
+        RunOptions { nodes, seed, profile, estimator, vouch, posts, colluders: 0.0, ..RunOptions::default() };
     let lab_setup =
         evencast_lab::Setup { pace: Pace::Relaxed, ..evencast_lab::Setup::new(Script::single(options)) };
     let mut lab = Lab::start(entered, lab_setup)?;
     first(&lab).iter().try_for_each(|action| lab.apply(action))?;
-    let keeper = Keeper::new(&lab, setup.retention_mib, setup.has_signers)?;
+    let keeper = Keeper::new(&lab, setup)?;
     let nodes: Vec<_> = lab.venue().ids().collect();
-    if setup.retention_mib.is_some() || setup.has_signers {
+    if setup.retention_mib.is_some() || setup.has_signers || setup.has_relays {
         nodes.iter().try_for_each(|&node| lab.apply(&Action::Restart { node, disk: Disk::Kept }))?;
     }
     lab.await_ready(READY_LIMIT, &|_| ())?;

@@ -11,10 +11,10 @@ use std::sync::Mutex;
 
 use evencast_baselines::EstimatorKind;
 use evencast_measure::Variant;
-use evencast_proto::ID_MEMORY;
+use evencast_proto::{ID_MEMORY, RoutePolicy};
 use evencast_sim::{Config, News, Simulation, StandIn};
 use evencast_types::{NodeId, Roster};
-use evencast_world::{Action, RunOptions};
+use evencast_world::{Action, ProfileName, RunOptions};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -38,6 +38,8 @@ const ROAMERS: usize = 2;
 /// Subscribers whose programs end now and then, and start again from a saved cursor, are numbered from here.
 const FIRST_RESTARTER: u32 = 1 << 20;
 const SIZES: [usize; 8] = [4, 5, 7, 7, 10, 10, 13, 16];
+/// Half of these venues is one city, which must be enough for a group of relays.
+const RELAYING_SIZES: [usize; 3] = [16, 22, 31];
 const RATES_PER_S: [f64; 4] = [20.0, 100.0, 200.0, 500.0];
 
 type Nodes = Simulation<StandIn>;
@@ -56,6 +58,10 @@ pub struct Setup {
     pub has_revival: bool,
     /// Members join, leave, and have their keys rotated and revoked.
     pub has_roster_changes: bool,
+    /// Half of the venue is in one city, and every body goes through relays, as a large venue's do.
+    pub has_relays: bool,
+    /// Each of the busiest publishers has posts in this many metros, which fail too.
+    pub posts: u8,
     /// Subscribers save their positions and nothing else, which breaks promises. It tests the campaign.
     pub saves_bare_positions: bool,
 }
@@ -151,12 +157,21 @@ struct Run {
 impl Run {
     fn new(seed: u64, setup: &Setup) -> anyhow::Result<Self> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let size = setup.nodes.unwrap_or(SIZES[rng.random_range(0..SIZES.len())]);
+        let sizes = if setup.has_relays { &RELAYING_SIZES[..] } else { &SIZES };
+        let size = setup.nodes.unwrap_or(sizes[rng.random_range(0..sizes.len())]);
         let rate_per_s = setup.rate_per_s.unwrap_or(RATES_PER_S[rng.random_range(0..RATES_PER_S.len())]);
-        let mut options =
-            RunOptions { nodes: size, seed, attack: setup.attack.clone(), ..RunOptions::default() };
+        let mut options = RunOptions {
+            nodes: size,
+            seed,
+            attack: setup.attack.clone(),
+            posts: setup.posts,
+            ..RunOptions::default()
+        };
         if setup.attack.is_none() {
             options.colluders = 0.0;
+        }
+        if setup.has_relays {
+            options.profile = ProfileName::Crowded;
         }
         let (venue, coalition) = evencast_colluders::cast(&options, Variant::Attacked)?;
         let (mut spared, nodes): (Vec<_>, Vec<_>) =
@@ -165,10 +180,14 @@ impl Run {
         let room = if setup.has_roster_changes { plan::most_fragile(&venue) - 1 } else { 0 };
         let turnover = Turnover::draw(seed, &nodes, room);
         let mut cues = plan::draw(&venue, &spared, turnover.nodes().count(), 1);
+        plan::weave_posts(&mut cues, &venue, 1);
         // A wiped node has to survey again, which with the production estimator would keep it from
         // publishing for most of so short a run.
         let mut config =
             Config { estimator: EstimatorKind::DirectPing, keeps_records: true, ..Config::new(&venue) };
+        if setup.has_relays {
+            config.route = RoutePolicy::Relayed;
+        }
         let (mut log, mut round_ms) = (Log::default(), 0);
         if setup.has_gaps {
             config.retention = ID_MEMORY;
