@@ -1,8 +1,11 @@
 //! Keeps the lab's venue files and key files through a campaign. The nodes notice changes in their own time.
 
 use std::collections::BTreeSet;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
+use evencast_client::Endpoint;
 use evencast_config::{NodeConfig, read_key, read_venue, write_chain, write_key, write_venue};
 use evencast_lab::Lab;
 use evencast_proto::SecretKey;
@@ -15,6 +18,7 @@ use super::rosters::Registrar;
 
 /// A node turns to relays once direct copies take a tenth of its link.
 const THIN_LINK_MBIT_S: u32 = 100;
+const LONGEST_START: Duration = Duration::from_millis(500);
 
 pub struct Keeper {
     registrar: Registrar,
@@ -77,7 +81,7 @@ impl Keeper {
         let key_file = self.configs[node.index()].key_file.clone();
         let (held, (roster, new)) = (read_key(&key_file)?, self.registrar.apply(node, change));
         if let Some(new) = &new {
-            // In one step, since the node may be starting.
+            await_start(lab, node);
             let draft = key_file.with_extension("new");
             write_key(&draft, new)?;
             std::fs::rename(draft, &key_file)?;
@@ -115,6 +119,15 @@ impl Keeper {
             .chain
             .iter()
             .try_for_each(|chain| write_chain(&self.configs[node.index()].venue_file, chain))?)
+    }
+}
+
+/// The key file and the venue file cannot change in one step, so a node that is reading them must finish first.
+fn await_start(lab: &Lab, node: NodeId) {
+    let Endpoint::Unix(socket) = lab.target(node).endpoint else { return };
+    let deadline = Instant::now() + LONGEST_START;
+    while lab.is_running(node) && UnixStream::connect(&socket).is_err() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(2));
     }
 }
 
