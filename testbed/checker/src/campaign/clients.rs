@@ -170,6 +170,7 @@ async fn roam(recorder: Arc<Recorder>, seats: Vec<Seat>, mut cursor: Cursor) {
         }
         let _ = timeout(ROAM_EVERY, read(&recorder, number, &mut reader)).await;
         cursor = reader.stop(|event| recorder.see(number, event)).await;
+        recorder.add(Fact::Subscriber(number, Sight::Disconnected));
     }
 }
 

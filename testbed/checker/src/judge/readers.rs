@@ -105,7 +105,8 @@ impl Follower<'_> {
                 if reader.node.replace(node).is_none() {
                     let start = |(&publisher, &next)| (publisher, Stream { next, ..Stream::default() });
                     reader.streams = cursor.iter().map(start).collect();
-                } else {
+                } else if reader.steady_since_us != u64::MAX {
+                    // A disconnection has been counted.
                     self.verdict.tally.resumptions += 1;
                 }
                 reader.steady_since_us = at_us;
