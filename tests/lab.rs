@@ -106,13 +106,19 @@ fn processes_naming(path: &Path) -> impl Iterator<Item = String> {
 
 #[test]
 fn a_run_delivers_every_order_and_reads_it_off_the_wire() {
-    let report = run("--nodes 8 --rate 50 --seconds 2", &tempfile::tempdir().unwrap());
+    let scratch = tempfile::tempdir().unwrap();
+    let arguments = format!("--nodes 8 --rate 50 --seconds 2 --state {}/state", scratch.path().display());
+    let report = run(&arguments, &scratch);
     assert_all_delivered(&report);
     assert_eq!((&report["driver"], &report["nodes"]), (&"lab".into(), &8.into()));
     assert_eq!(report["head_start_us"]["count"], report["orders"]);
     assert_eq!(report["extra"]["lab"]["copies_timed_at_subscriber"], 0);
     assert!(report["probes_per_s"]["router_max"].as_u64().unwrap() > 0);
     assert!(report["gain_us"].is_null());
+
+    let again = run(&arguments, &scratch);
+    assert_all_delivered(&again);
+    assert_eq!([&report, &again].map(|it| &it["extra"]["lab"]["from_saved_estimates"]), [false, true]);
 }
 
 #[test]

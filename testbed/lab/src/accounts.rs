@@ -145,6 +145,7 @@ impl Accounts<'_> {
             "cores_kept_by_hub": self.sum(|machine| machine.cores_kept_by_hub as u64),
             "greeted_after_s": self.started.greeted.map(|after| after.as_secs_f64()),
             "ready_after_s": self.started.ready.as_secs_f64(),
+            "from_saved_estimates": self.started.was_warm,
             "unready": self.started.unready,
             "measured_from_s": self.seen.start_ns as f64 / 1e9,
             "packets_per_s": (lag.count() as f64 / seconds).round(),

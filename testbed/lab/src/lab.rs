@@ -59,6 +59,8 @@ pub struct Setup {
     pub peer: Option<Vec<OsString>>,
     /// With none, the lab makes one of its own. Either way it is removed at the end.
     pub directory: Option<PathBuf>,
+    /// Where a run keeps its converged estimates, and finds those of the last.
+    pub state: Option<PathBuf>,
     /// The script's options must seat the hosts in as many districts.
     pub machines: Arc<Machines>,
     /// Threads that hand packets to hosts. With none, the number follows the cores.
@@ -76,6 +78,7 @@ impl Setup {
             pace: Pace::Exact,
             peer: None,
             directory: None,
+            state: None,
             machines,
             couriers: None,
             recording: None,

@@ -28,6 +28,7 @@ mod run;
 mod script;
 mod sheet;
 mod spans;
+mod state;
 mod taps;
 mod timeline;
 mod times;

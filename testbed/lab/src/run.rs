@@ -18,11 +18,12 @@ use crate::lab::{Entered, Lab, Setup};
 use crate::machines::Underway;
 use crate::nodes::Costs;
 use crate::script::Script;
+use crate::state::State;
 use crate::taps::{Readings, Taps};
 use crate::timeline::Timeline;
 use crate::times::Times;
 use crate::traders::{Book, Scribe, Traders};
-use crate::warm_up::{await_convergence, await_ready};
+use crate::warm_up::{Started, await_convergence, await_ready};
 
 /// On one machine. Each takes 12 bytes until the run is over.
 const MOST_COPIES: usize = 500_000_000;
@@ -107,12 +108,17 @@ pub struct Run {
     readings: Readings,
     /// When the first order is due, once that is known.
     start_ns: Arc<AtomicU64>,
+    state: Option<State>,
+    is_warm: bool,
 }
 
 impl Run {
     pub fn start(entered: Entered, setup: Setup) -> anyhow::Result<Self> {
         let recording = setup.recording;
+        let state = setup.state.as_deref().map(|dir| State::new(dir, setup.script.variant)).transpose()?;
         let mut lab = Lab::build(entered, setup)?;
+        let state = state.filter(|_| lab.returned_to.is_none());
+        let is_warm = state.as_ref().map_or(Ok(false), |state| state.give(&lab))?;
         let (clock, orders) = (lab.clock(), Arc::<[Order]>::from(&lab.venue().orders[..]));
         let nodes = lab.hosted.len();
         ensure!(
@@ -142,7 +148,7 @@ impl Run {
             let scribe = recording.filter(|_| recorded.contains(&node)).map(|recording| recording.scribe);
             traders.attend(node, lab.target(node), publishers.contains(&node), scribe);
         }
-        Ok(Self { lab, traders, taps, readings, start_ns })
+        Ok(Self { lab, traders, taps, readings, start_ns, state, is_warm })
     }
 
     /// `None` on all but the first machine.
@@ -158,13 +164,15 @@ impl Run {
     }
 
     fn play(self, patience: Patience, progress: &dyn Fn(Progress)) -> anyhow::Result<Ending> {
-        let Self { mut lab, traders, taps, readings, start_ns } = self;
+        let Self { mut lab, traders, taps, readings, start_ns, state, is_warm } = self;
         let mut started = Default::default();
         if lab.returned_to.is_none() {
-            started = await_ready(&mut lab, &traders.book, patience, progress)?;
+            started =
+                Started { was_warm: is_warm, ..await_ready(&mut lab, &traders.book, patience, progress)? };
             lab.favour_senders();
             traders.threads().for_each(|thread| lab.cores.clear_the_way(thread));
             await_convergence(&mut lab, patience)?;
+            state.iter().try_for_each(|state| state.take(&lab))?;
             let lead_ns = LEAD_NS[usize::from(lab.machines.count() > 1)];
             start_ns.store(lab.machines.agree((), |_| lab.clock().now_ns() + lead_ns)?, Ordering::Relaxed);
         }

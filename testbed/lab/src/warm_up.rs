@@ -28,6 +28,8 @@ pub(crate) struct Started {
     pub ready: Duration,
     /// Honest founders that were not ready at the limit.
     pub unready: usize,
+    /// The nodes had an earlier run's estimates.
+    pub was_warm: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -70,7 +72,7 @@ pub(crate) fn await_ready(
         progress(Progress::Joining { ready: roll.honest - roll.unready, of: roll.honest });
         let now = Duration::from_nanos(lab.clock().now_ns());
         greeted = greeted.or((roll.strangers == 0).then_some(now));
-        let started = Started { greeted, ready: now, unready: roll.unready };
+        let started = Started { greeted, ready: now, unready: roll.unready, was_warm: false };
         if let Some(complaint) = roll.complaint {
             let Patience { start_limit, start_anyway, .. } = patience;
             ensure!(

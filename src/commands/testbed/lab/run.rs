@@ -52,6 +52,9 @@ pub struct Args {
     /// A new directory for the nodes' disks, removed at the end. A machine that lost power finds them there
     #[arg(long, value_name = "DIR")]
     dir: Option<PathBuf>,
+    /// Keep converged estimates here, and start from them in a later run of the same venue
+    #[arg(long, value_name = "DIR")]
+    state: Option<PathBuf>,
     /// Threads that hand packets to the hosts [default: a quarter of the cores, at most 6]
     #[arg(long, value_name = "THREADS")]
     couriers: Option<usize>,
@@ -83,6 +86,7 @@ impl Args {
             machines,
             place,
             dir,
+            state,
             couriers,
             peer,
         } = self;
@@ -93,6 +97,7 @@ impl Args {
         let mut setup = Setup {
             peer: Some(peer).filter(|peer| !peer.is_empty()),
             directory: dir,
+            state,
             couriers,
             recording: check.map(|count| Recording { scribe: lab_run::scribe, subscribers: count.into() }),
             ..Setup::new(Script::single(options))
