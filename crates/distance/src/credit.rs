@@ -64,7 +64,10 @@ pub(crate) fn credit(evidence: Evidence) -> Credit {
     let capped = gateway.into_iter().chain(own).fold(claimed, Micros::min);
     // One sender's anchor may be slow, or answer by a long way round, which is no fault of the file's.
     let excess = match link {
-        Link::Vouched(link) => (claimed - capped).min(seen_link.map_or(Micros::ZERO, |seen| link - seen)),
+        // Nor is a member's answer by a private line, where its gateway has answered.
+        Link::Vouched(link) => {
+            (claimed - gateway.unwrap_or(capped)).min(seen_link.map_or(Micros::ZERO, |seen| link - seen))
+        }
         Link::Landmark => claimed - capped,
         _ => Micros::ZERO,
     };

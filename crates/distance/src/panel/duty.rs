@@ -216,11 +216,11 @@ impl Panels {
         {
             self.start(now, reason, from, None);
         }
-        // Hunts share one pace, and a liar can make its own endless. So the survey that has had least goes first.
+        // Hunts share one pace, and a liar can make its own endless. So the one that has had least goes first.
         let next = |running: &[Running]| {
-            (0..running.len())
-                .filter(|&it| running[it].wake <= now)
-                .min_by_key(|&it| running[it].inquiry.probes_sent())
+            (0..running.len()).filter(|&it| running[it].wake <= now).min_by_key(|&it| {
+                (running[it].reason == Reason::Hunt).then(|| running[it].inquiry.probes_sent())
+            })
         };
         while let Some(index) = next(&self.duties.running) {
             self.advance(now, index);
@@ -299,7 +299,7 @@ impl Panels {
             source: *me.address.ip(),
             claimed_gateway: member.gateway,
             pinned: self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.trunc()),
-            neighbour: members.iter().map(|it| it.0).find(|&other| other > address),
+            neighbours: members.iter().map(|it| it.0).filter(|&other| other > address).collect(),
             strangers,
             dice: self.rng.random(),
             defences: self.defences,
@@ -338,7 +338,7 @@ impl Panels {
         match running.inquiry.advance(now, &mut self.duties.limits, send) {
             None => running.wake = running.inquiry.poll_timeout(),
             Some(outcome) => {
-                let Running { reason, inquiry, .. } = self.duties.running.swap_remove(index);
+                let Running { reason, inquiry, .. } = self.duties.running.remove(index);
                 self.finish(now, *inquiry.plan().target.ip(), outcome);
                 if outcome.last < Block::of(outcome.last).last() {
                     self.start(now, reason, Ipv4Addr::from_bits(outcome.last.to_bits() + 1), Some(inquiry));

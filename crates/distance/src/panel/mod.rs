@@ -167,6 +167,9 @@ impl Panels {
                 (Some(finding), _) => self.accept(id, finding, Status::Given),
                 (None, Some(finding)) => self.accept(id, finding, Status::Placed),
                 (None, None) => {
+                    // An earlier vote may span its address, and did not check it.
+                    self.tallies.remove(&Block::of(address));
+                    self.duties.forget(address);
                     self.events.push_back(Event::Finding(id));
                     new_blocks.insert(Block::of(address));
                 }

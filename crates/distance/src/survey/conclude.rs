@@ -1,6 +1,6 @@
 //! From the cut to a claim.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use super::cut::{Candidate, Cut, Role, Stop, WIDEST_LEN, around, offset};
 use super::evidence::{Known, all};
@@ -102,6 +102,8 @@ impl Inquiry {
         let own = self.evidence.peek(self.greeting()).filter(Heard::arrived).map(|heard| heard.rtt);
         let last = blind.and_then(|(_, reply)| reply.map(|it| it.rtt).or(self.round_trip(end)));
         let goes_on = start > end;
+        // An answer that beats the anchor's has come by another way.
+        let own = own.filter(|&own| last.is_none() || Some(own + Micros::NOISE) > self.round_trip(depth));
         let far_end = if goes_on { own.or(last) } else { last.into_iter().chain(own).min() };
         let rest = far_end.zip(self.round_trip(depth)).map(|(far, near)| (far - near).max(Micros::ZERO));
         let (subnet, last) = self.subnet(&cut, end, blind.is_some())?;
@@ -262,13 +264,11 @@ impl Inquiry {
             || self.answer_within(greeting.at(real + 2), beacon + CLOSE[1])?.is_some())
     }
 
-    /// The length of the target's prefix, and the last address that the claim holds for. Every address from
-    /// the target up to its own broadcast address is in its subnet.
+    /// The length of the target's prefix, and the last address that the claim holds for.
     fn subnet(&mut self, cut: &Cut, end: Ttl, is_blind: bool) -> Known<(Option<u8>, Ipv4Addr)> {
         let target = *self.plan.target.ip();
-        let last_of = |broadcast: Ipv4Addr| broadcast.min(around(target, 24).broadcast());
         if let Some(pinned) = self.plan.pinned {
-            return Ok((Some(pinned.prefix_len()), last_of(pinned.broadcast())));
+            return Ok((Some(pinned.prefix_len()), pinned.broadcast().min(around(target, 24).broadcast())));
         }
         let Some(&stop) = cut.stops.iter().find(|it| it.candidate.role == Role::Broadcast && is_blind) else {
             return Ok((None, target));
@@ -277,11 +277,20 @@ impl Inquiry {
         let masks =
             || (WIDEST_LEN..=30).filter(|&len| around(target, len).broadcast() == stop.candidate.address);
         let len = masks().rfind(|&len| stops(offset(around(target, len).network(), 1)));
-        let covers = self.plan.neighbour.is_some_and(|it| it <= stop.candidate.address)
-            && self.is_behind(stop, end)?;
-        Ok((
-            len.or(masks().find(|&len| len >= 24)),
-            if covers { last_of(stop.candidate.address) } else { target },
-        ))
+        let inside = self.plan.neighbours.iter().copied().take_while(|&it| it <= stop.candidate.address);
+        let (inside, mut last): (Vec<_>, _) = (inside.collect(), target);
+        if !inside.is_empty() && self.is_behind(stop, end)? {
+            let checks = all(inside.iter().map(|&it| self.shares_the_way(it, end)))?;
+            last = inside.into_iter().zip(checks).take_while(|it| it.1).last().map_or(target, |it| it.0);
+        }
+        Ok((len.or(masks().find(|&len| len >= 24)), last))
+    }
+
+    /// A few of a subnet's addresses may be routed elsewhere. A host there can forge the last hops, but not all.
+    fn shares_the_way(&mut self, member: Ipv4Addr, end: Ttl) -> Known<bool> {
+        let flow = Query::udp(SocketAddrV4::new(member, self.plan.target.port()));
+        let depths = [end, end - 3 - (self.plan.dice % 4) as u8].into_iter().filter(|&it| it > Ttl::FIRST);
+        let checks = depths.map(|depth| Ok(self.hop(depth)?.is_none() || self.meets(flow.at(depth))?));
+        Ok(all(checks)?.into_iter().all(|it| it))
     }
 }

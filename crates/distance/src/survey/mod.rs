@@ -39,8 +39,8 @@ pub(crate) struct Plan {
     pub source: Ipv4Addr,
     pub claimed_gateway: Option<Ipv4Addr>,
     pub pinned: Option<Ipv4Net>,
-    /// The next member's address in the target's /24, which the claim may turn out to cover.
-    pub neighbour: Option<Ipv4Addr>,
+    /// The members that follow in the target's /24, whom the claim may turn out to cover.
+    pub neighbours: Vec<Ipv4Addr>,
     /// The nearest members' addresses in other /24s, which may lie behind the same routers.
     pub strangers: Vec<Ipv4Addr>,
     /// Secret, so that a liar cannot know which checks are sampled.

@@ -87,7 +87,7 @@ impl Survey {
             source: *source.ip(),
             claimed_gateway: None,
             pinned,
-            neighbour: None,
+            neighbours: Vec::new(),
             strangers: Vec::new(),
             dice: seed[0].into(),
             defences: Default::default(),
