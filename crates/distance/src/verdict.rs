@@ -69,7 +69,7 @@ impl Cause {
         match self {
             Self::Waiting => "its distance is not known yet; wait",
             Self::NotPinned => {
-                "the venue credits only pinned prefixes; have its subnet pinned in the venue file"
+                "the venue goes by the subnets that it lists, and this one is not listed; the roster must pin it"
             }
             Self::LastLink => {
                 "its last link looks longer than the venue vouches for, as a slow or flooded router would make \

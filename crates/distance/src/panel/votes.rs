@@ -63,7 +63,7 @@ impl Panels {
                 |ranks| ranks != 0 && (!self.defences.has(Defence::Quorum) || self.draw.is_quorum(ranks));
             let is_pinned = self.roster.note_on(id).is_some_and(|note| note.pinned);
             let spare = if self.draw.is_small() && !is_pinned { 2 } else { 0 };
-            let tally = self.tallies.get(&block);
+            let (tally, is_left_out) = (self.tallies.get(&block), self.is_left_out(id));
             let decision = match last.take() {
                 Some((other, decision)) if tally.is_none_or(|it| it.treats_alike(other, address)) => decision,
                 _ => tally.map(|it| it.decide(self.draw.panel(block), address, is_over, spare, is_quorum)),
@@ -77,7 +77,7 @@ impl Panels {
                     if let Some(until) = self
                         .open
                         .get_mut(&block)
-                        .filter(|_| finding.hints.has_gap || finding.proves_nothing())
+                        .filter(|_| !is_left_out && (finding.hints.has_gap || finding.proves_nothing()))
                     {
                         self.hunted.insert(id);
                         *until = (*until).max(self.opened_at + HUNTING_TIME);
@@ -204,7 +204,7 @@ impl Panels {
             for &(address, id) in self.members_of(block) {
                 // Of several beacons only one is sure to be honest, so they are not passed on.
                 let is_sure = |it: &Finding| {
-                    self.status(id) == Status::Placed
+                    (self.status(id) == Status::Placed || it.blind().is_some())
                         && !it.is_own
                         && (it.beacons.len() < 2 || it.blind().is_some())
                 };

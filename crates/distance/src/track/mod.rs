@@ -13,6 +13,7 @@ mod standing;
 mod trace;
 mod turns;
 mod uplink;
+pub(crate) mod witness;
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
@@ -139,6 +140,7 @@ pub(crate) struct Tracker {
     subnets: FxHashMap<SubnetId, Subnet>,
     by_proof: FxHashMap<Proof, SmallVec<[SubnetId; 1]>>,
     peers: Vec<Peer>,
+    needs_witnesses: bool,
     issued: u32,
     census: Census,
     uplink: uplink::Uplink,
@@ -176,6 +178,7 @@ impl Tracker {
             subnets: FxHashMap::default(),
             by_proof: FxHashMap::default(),
             peers: Vec::new(),
+            needs_witnesses: false,
             issued: 0,
             census: Census::default(),
             uplink: uplink::Uplink::default(),
@@ -198,11 +201,12 @@ impl Tracker {
         let address_in = |roster: &Roster, id| roster.member(id).map(|member| member.address);
         let has_moved = |id| address_in(&old, id) != address_in(&roster, id);
         let is_all_new = self.me.is_some_and(has_moved) || old.rules() != roster.rules();
+        self.needs_witnesses = self.me.is_some() && witness::lists_most(&roster);
         for &id in roster.ids().iter().filter(|&&id| is_all_new || has_moved(id)) {
             // Another port may be another branch.
             self.peers[id.index()].flow = Flow::default();
-            self.refresh_peer(id);
         }
+        self.refresh_all();
     }
 
     /// With no finding the member is waited for, if `is_awaited`, and else forgotten.

@@ -198,8 +198,7 @@ impl Tracker {
         }
     }
 
-    /// What is known of a peer, or else how it stands.
-    fn evidence(&self, id: NodeId, subnet: &Subnet) -> Result<(Evidence, Progress), Progress> {
+    pub(super) fn measured(&self, id: NodeId, subnet: &Subnet) -> Result<(Evidence, Progress), Progress> {
         let (peer, link) = (&self.peers[id.index()], self.link(id));
         let gateway = subnet.gateway.map(|gauge| gauge.floor);
         let mut evidence =
