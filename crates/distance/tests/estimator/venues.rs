@@ -252,7 +252,7 @@ fn a_venue_can_credit_pinned_prefixes_alone() {
     assert_eq!(venue.node(0).one_way(other).unwrap_or_default(), Duration::ZERO);
     venue.run(seconds(30));
     assert_eq!(venue.node(0).one_way(other), Some(Duration::ZERO));
-    assert!(venue.node(0).verdict(other).late_because.unwrap().contains("only pinned"));
+    assert!(venue.node(0).verdict(other).late_because.unwrap().contains("must pin"));
     assert!(venue.error_us(0, pinned).abs() <= 250);
 }
 
