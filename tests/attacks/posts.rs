@@ -51,6 +51,17 @@ fn no_fault_of_a_post_makes_anyone_early_or_loses_an_order() {
 }
 
 #[test]
+fn borrowed_posts_make_every_order_fair_and_a_minority_of_lenders_gains_nothing() {
+    let options = RunOptions { borrow: true, ..with_posts("post-seat", 60, Vouch::All) };
+    let with_traitors = |count| run(&options, Variant::Attacked, |config| config.traitors = count).0.report;
+    let (few, most) = (with_traitors(2), with_traitors(3));
+    assert!(few.early_side_us.max < Some(1000.0), "{:?}", few.early_side_us);
+    assert!(few.head_start_us.p90 < Some(2000.0), "{:?}", few.head_start_us);
+    assert!(most.early_side_us.max > Some(50_000.0), "{:?}", most.early_side_us);
+    assert_eq!(few.deliveries.missing + most.deliveries.missing, 0);
+}
+
+#[test]
 fn a_last_leg_whose_way_back_is_a_detour_is_not_halved() {
     let venue =
         RunOptions { profile: ProfileName::Routed, nodes: 100, seed: 4, ..with_posts("", 60, Vouch::All) };

@@ -46,6 +46,9 @@ fn mistakes_in_setting_up_a_post_are_named() {
     assert!(venue.fails("posts revoke two --config a.toml").contains("no post is called \"two\""));
     venue.ok("posts renew --days 1 --config a.toml");
 
+    assert!(venue.fails("posts borrow nobody --config a.toml").contains("no member is called \"nobody\""));
+    assert!(venue.fails("posts borrow a --config a.toml").contains("posts of its own"));
+
     let text = std::fs::read_to_string(venue.path("posts.toml")).unwrap();
     std::fs::write(venue.path("posts.toml"), format!("\u{feff}{}", text.replace('\n', "\r\n"))).unwrap();
     venue.ok("validate --config a.toml");
@@ -54,6 +57,20 @@ fn mistakes_in_setting_up_a_post_are_named() {
 
     venue.ok("post init 127.0.0.1:7100 --owner nobody");
     assert!(venue.fails("post").contains("owner \"nobody\" is no member"));
+}
+
+#[test]
+fn a_borrower_names_the_lenders_that_do_not_lend_and_trades_without_them() {
+    let venue = Venue::started(&["a", "b", "c", "d"]);
+    assert!(venue.fails("posts borrow b c c --config a.toml").contains("from 3 to 16 lenders, each once"));
+    assert!(venue.ok("posts borrow b c d --config a.toml").contains("any 2 of these"));
+    venue.ok("posts lend --config b.toml");
+    wait_until(|| venue.status("a")["health"]["fairness"] == "degraded");
+    assert_eq!(venue.fails("posts --api unix:a.sock").matches("does not lend").count(), 3);
+    venue.publish("a", "alone");
+    venue.wait_for_orders("d", &["alone"]);
+    venue.ok("posts borrow --config a.toml");
+    wait_until(|| venue.status("a")["fleet"]["lenders"] == Value::Array(Vec::new()));
 }
 
 #[test]

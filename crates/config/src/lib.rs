@@ -15,7 +15,7 @@ pub use file::{FileError, lock_directory_of};
 pub use key::{generate_key, read_key, write_key};
 pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_new_credential};
 pub use post::PostConfig;
-pub use posts::{add_post, day_of, read_posts, renew_posts, revoke_post};
+pub use posts::{add_post, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders};
 pub use signed::{
     Proposal, check_terms, history_for, keep_chain, read_newest_venue, write_chain, write_draft,
 };

@@ -1,18 +1,19 @@
 //! The posts file, in which a node's operator delegates to its posts.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
 use std::path::Path;
 use std::time::Duration;
 
 use evencast_proto::crypto::is_usable;
-use evencast_proto::post::{Delegation, Fallback, FleetPlan, MOST_POSTS};
+use evencast_proto::post::{Delegation, Fallback, FleetPlan, LEAST_LENDERS, MOST_LENDERS, MOST_POSTS};
 use evencast_types::{PublicKey, WallTime};
 use jiff::civil::Date;
 use jiff::tz::TimeZone;
 use serde::Deserialize;
 use toml::Spanned;
 use toml::value::Datetime;
-use toml_edit::{ArrayOfTables, DocumentMut, Table, value};
+use toml_edit::{Array, ArrayOfTables, DocumentMut, Table, value};
 
 use crate::file::{self, FileError, Source, VERSION};
 
@@ -23,6 +24,9 @@ struct Written {
     unlisted_credit_us: Option<Spanned<u32>>,
     #[serde(default)]
     fallback: Fallback,
+    #[serde(default)]
+    lend: bool,
+    lenders: Option<Spanned<Vec<String>>>,
     #[serde(default)]
     post: Vec<Spanned<WrittenPost>>,
 }
@@ -72,14 +76,30 @@ fn parse(path: &Path, text: &str) -> Result<FleetPlan, FileError> {
     let source = Source { path, text };
     let written: Written = source.parse()?;
     source.check_version(&written.version)?;
-    let mut plan = FleetPlan { fallback: written.fallback, ..FleetPlan::default() };
+    let mut plan = FleetPlan { fallback: written.fallback, lends: written.lend, ..FleetPlan::default() };
     if let Some(us) = source.within(&written.unlisted_credit_us, "unlisted_credit_us", 0..=1_000_000)? {
         plan.unlisted_credit = Duration::from_micros(us.into());
     }
     for post in &written.post {
         plan.posts.push(post.get_ref().check(&plan.posts).map_err(|cause| source.error(post.span(), cause))?);
     }
+    if let Some(lenders) = written.lenders {
+        check_lenders(lenders.get_ref(), &plan).map_err(|cause| source.error(lenders.span(), cause))?;
+        plan.lenders = lenders.into_inner();
+    }
     Ok(plan)
+}
+
+fn check_lenders(names: &[String], plan: &FleetPlan) -> Result<(), String> {
+    if names.is_empty() {
+        return Ok(());
+    }
+    if !plan.posts.is_empty() {
+        return Err("a node with posts of its own cannot borrow".into());
+    }
+    let is_fit = (LEAST_LENDERS..=MOST_LENDERS).contains(&names.len())
+        && names.iter().collect::<BTreeSet<_>>().len() == names.len();
+    is_fit.then_some(()).ok_or(format!("name from {LEAST_LENDERS} to {MOST_LENDERS} lenders, each once"))
 }
 
 fn text_of(path: &Path) -> Result<String, FileError> {
@@ -139,15 +159,40 @@ fn place_of(posts: &ArrayOfTables, name: &str) -> Result<usize, String> {
     posts.iter().position(is_named).ok_or_else(|| format!("no post is called {name:?}"))
 }
 
-/// Keeps the file's comments, and writes nothing that a node would refuse.
+pub fn lend_posts(path: &Path, lends: bool) -> Result<(), FileError> {
+    edit_document(path, |document| {
+        document["lend"] = value(lends);
+        Ok(())
+    })
+}
+
+/// With none, the node stops borrowing.
+pub fn set_lenders(path: &Path, names: &[String]) -> Result<(), FileError> {
+    edit_document(path, |document| {
+        document["lenders"] = value(names.iter().collect::<Array>());
+        Ok(())
+    })
+}
+
 fn edit(path: &Path, change: impl FnOnce(&mut ArrayOfTables) -> Result<(), String>) -> Result<(), FileError> {
+    edit_document(path, |document| {
+        let mut posts = std::mem::take(&mut document["post"]).into_array_of_tables().unwrap_or_default();
+        change(&mut posts)?;
+        document["post"] = posts.into();
+        Ok(())
+    })
+}
+
+/// Keeps the file's comments, and writes nothing that a node would refuse.
+fn edit_document(
+    path: &Path,
+    change: impl FnOnce(&mut DocumentMut) -> Result<(), String>,
+) -> Result<(), FileError> {
     let _lock = path.exists().then(|| file::lock_directory_of(path)).transpose()?;
     let text = text_of(path)?;
     parse(path, &text)?;
     let mut document: DocumentMut = text.parse().map_err(|error| FileError::new(path, error))?;
-    let mut posts = std::mem::take(&mut document["post"]).into_array_of_tables().unwrap_or_default();
-    change(&mut posts).map_err(|cause| FileError::new(path, cause))?;
-    document["post"] = posts.into();
+    change(&mut document).map_err(|cause| FileError::new(path, cause))?;
     let text = document.to_string();
     parse(path, &text).map_err(|error| FileError::new(path, format!("left unchanged: {}", error.cause)))?;
     file::replace(path, &text)

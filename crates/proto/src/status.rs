@@ -39,6 +39,8 @@ pub struct Counters {
     pub orders_refused: u64,
     pub batches_direct: u64,
     pub batches_relayed: u64,
+    /// Batches whose key went through borrowed posts.
+    pub batches_split: u64,
     /// Batches whose instant moved by over a millisecond, for the disk or the calendar.
     pub batches_moved: u64,
     pub orders_on_time: u64,

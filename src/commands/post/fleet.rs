@@ -4,8 +4,10 @@ use std::net::SocketAddrV4;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use evencast_config::{NodeConfig, add_post, day_of, renew_posts, revoke_post};
-use evencast_proto::post::{Delegation, FleetStatus, PostStatus, Standing};
+use evencast_config::{
+    NodeConfig, add_post, day_of, lend_posts, read_venue, renew_posts, revoke_post, set_lenders,
+};
+use evencast_proto::post::{Delegation, FleetStatus, LenderStatus, PostStatus, Standing, needed_lenders};
 use evencast_sys::host::clock;
 use evencast_types::{PublicKey, WallTime};
 
@@ -20,9 +22,11 @@ Examples:
   evencast posts add tokyo 192.0.2.9:7400 KEY
   evencast posts renew
   evencast posts revoke tokyo
+  evencast posts lend
+  evencast posts borrow acme bolt crane delta echo
 
 A running node takes up a change within a second or two. With no subcommand, the exit status is 1 if a
-post cannot serve.";
+post cannot serve, or too few lenders lend.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP, args_conflicts_with_subcommands = true)]
@@ -60,6 +64,21 @@ enum Action {
         #[command(flatten)]
         node: ConfigArg,
     },
+    /// Let any member borrow this node's posts
+    Lend {
+        /// Lend them no longer
+        #[arg(long)]
+        stop: bool,
+        #[command(flatten)]
+        node: ConfigArg,
+    },
+    /// Split each key among these members' posts. Most of them together could read early
+    Borrow {
+        /// Their names in the venue file. With none, this node stops borrowing
+        lenders: Vec<String>,
+        #[command(flatten)]
+        node: ConfigArg,
+    },
 }
 
 #[derive(clap::Args)]
@@ -93,6 +112,11 @@ impl Args {
                 revoke_post(&file(&node)?, &name)?;
                 "revoked".into()
             }
+            Some(Action::Lend { stop, node }) => {
+                lend_posts(&file(&node)?, !stop)?;
+                if stop { "no longer lending" } else { "lending" }.into()
+            }
+            Some(Action::Borrow { lenders, node }) => borrow(&NodeConfig::read(&node.config)?, &lenders)?,
             None => return self.show(),
         };
         print(&done)?;
@@ -106,15 +130,41 @@ impl Args {
             status.posts_error.iter().map(|error| format!("The node keeps its old posts: {}", plain(error)));
         let lines: Vec<_> = error.chain(describe(fleet)).collect();
         print(&if self.json { serde_json::to_string(fleet)? } else { lines.join("\n") })?;
-        let is_well =
-            status.posts_error.is_none() && fleet.posts.iter().all(|it| it.standing == Standing::Fit);
+        let is_well = status.posts_error.is_none()
+            && fleet.posts.iter().all(|it| it.standing == Standing::Fit)
+            && (fleet.lenders.is_empty() || fleet.is_borrowing);
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
+fn borrow(config: &NodeConfig, lenders: &[String]) -> anyhow::Result<String> {
+    let roster = read_venue(&config.venue_file)?;
+    if let Some(name) = lenders.iter().find(|name| roster.members().all(|member| member.name != **name)) {
+        anyhow::bail!("no member is called {name:?}");
+    }
+    set_lenders(&config.posts_file(), lenders)?;
+    Ok(match lenders.len() {
+        0 => "no longer borrowing".into(),
+        count => format!("borrowing; any {} of these together could read early", needed_lenders(count)),
+    })
+}
+
 fn describe(fleet: &FleetStatus) -> Vec<String> {
     let mut lines = Vec::new();
-    if fleet.posts.is_empty() {
+    if !fleet.lenders.is_empty() {
+        let row = |it: &LenderStatus| {
+            [it.name.clone(), it.lead_us.map_or("does not lend".into(), |us| millis(us.into()))]
+        };
+        lines.push(table(
+            [["LENDER", "LEAD"].map(String::from)].into_iter().chain(fleet.lenders.iter().map(row)),
+        ));
+        let state = if fleet.is_borrowing {
+            "splits its keys among them"
+        } else {
+            "cannot borrow, so it halves its round trips"
+        };
+        lines.push(format!("\nThis node {state}. Its clock: {}.", fleet.clock));
+    } else if fleet.posts.is_empty() {
         lines.push("This node has no posts, so it halves its round trips.".into());
     } else {
         let heading = ["NAME", "ADDRESS", "STATE", "CLOCK", "HAUL", "PEERS", "LONGEST LEG", "EXPIRES"]

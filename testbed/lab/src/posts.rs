@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use evencast_config::{PostConfig, add_post, revoke_post, write_key};
+use evencast_config::{PostConfig, add_post, lend_posts, revoke_post, set_lenders, write_key};
 use evencast_netns as sys;
 use evencast_types::NodeId;
 use evencast_world::{PostFault, Venue};
@@ -35,6 +35,10 @@ impl Files {
                 &file,
                 format!("version = 1\nunlisted_credit_us = {}\n", plan.unlisted_credit.as_micros()),
             )?;
+            lend_posts(&file, plan.lends)?;
+        }
+        if !plan.lenders.is_empty() {
+            set_lenders(&file, &plan.lenders)?;
         }
         Ok(plan.posts.iter().try_for_each(|post| add_post(&file, post))?)
     }

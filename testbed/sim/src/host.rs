@@ -196,6 +196,10 @@ impl<S: Suite> Host<S> {
         };
         match letter.content {
             Content::Copy { burst, payload } => {
+                if machine.colludes && burst.0.id == evencast_proto::BurstId::SHARES {
+                    let frames = &burst.0.payloads[usize::from(payload)].frames;
+                    step.world.treachery.pool(at_ns, frames, machine, step);
+                }
                 let departure = Departure { at: Instant::ZERO, peer: machine.id(), payload, timed: true };
                 let mut datagram = [0; MAX_DATAGRAM_BYTES];
                 let (_, length) = burst.0.seal(&departure, &mut datagram);
@@ -214,6 +218,10 @@ impl<S: Suite> Host<S> {
                 let taken = process.core.submit(machine.core_now(), order.id(), &order.payload());
                 step.outbox.notes.submissions.push((index, taken.err()));
                 process.drain(machine, machine.now_ns, step);
+            }
+            Content::Shares(shares) => {
+                process.core.handle_shares(machine.clock.read(at_ns), &shares);
+                process.drain(machine, at_ns, step);
             }
             Content::Whisper(_) | Content::Visit(_) => {}
         }

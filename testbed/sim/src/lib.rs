@@ -28,6 +28,7 @@ mod spending;
 mod stand_in;
 mod state;
 mod suggested;
+mod treachery;
 mod twins;
 mod warm_up;
 mod world;

@@ -74,6 +74,9 @@ pub struct SimOptions {
     /// Give every thread a core of its own that never stalls
     #[arg(long)]
     pub no_stalls: bool,
+    /// With --borrow and --attack, this many lenders give their shares to the colluders at once, and to nobody else
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub traitors: usize,
 }
 
 impl Default for SimOptions {
@@ -91,6 +94,7 @@ impl Default for SimOptions {
             send_threads: None,
             copy_ns: None,
             no_stalls: false,
+            traitors: 0,
         }
     }
 }
@@ -105,6 +109,8 @@ pub struct Config {
     pub retention: Duration,
     /// Keep each node's log records and acknowledgements, for a checker. Only for a small venue.
     pub keeps_records: bool,
+    /// Lenders that are on the colluders' side, in a run that is attacked.
+    pub traitors: usize,
     /// Shows that an attack pays once a defence is gone. No option names it.
     pub without: Option<evencast_proto::Defence>,
 }
@@ -119,6 +125,7 @@ impl Config {
             threads: 1,
             retention: Duration::from_secs(600),
             keeps_records: false,
+            traitors: 0,
             without: None,
         }
     }
@@ -131,6 +138,7 @@ impl SimOptions {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut config = Config {
             estimator,
+            traitors: self.traitors,
             route: match self.route {
                 Route::Auto => RoutePolicy::Auto,
                 Route::Direct => RoutePolicy::Direct,

@@ -70,8 +70,11 @@ impl<S: Suite> Outpost<S> {
                 PostOutput::Datagram { to, bytes } => {
                     self.sender.send_now(machine, step.world.network.host_at(*to.ip()), to, &bytes, step);
                 }
+                PostOutput::Burst(burst) if step.world.treachery.withholds(burst.from, burst.id) => {}
                 PostOutput::Burst(burst) => {
-                    machine.work(step.world.costs.check_batch_ns);
+                    if burst.id != evencast_proto::BurstId::SHARES {
+                        machine.work(step.world.costs.check_batch_ns);
+                    }
                     machine.plan(&step.world.costs, burst.departures.len());
                     let batch = self.archive.shelves().named(burst.from, burst.id.0.0);
                     self.sender.take(burst, batch, machine);

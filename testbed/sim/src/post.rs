@@ -29,6 +29,8 @@ pub(crate) enum Content<S: Suite> {
     Packet(Box<[u8]>),
     /// Over the colluders' private line.
     Whisper(Box<[u8]>),
+    /// The same, for the colluder's node.
+    Shares(Box<[evencast_proto::wire::Share]>),
     /// For a router.
     Visit(Box<Visiting>),
     /// A trader submits the venue's order with this index.

@@ -150,11 +150,13 @@ impl<S: Suite> Process<S> {
                 self.sender.send_now(machine, world.network.host_at(*to.ip()), to, &bytes, step)
             }
             Output::Frames { to, frames } => {
+                world.treachery.leak(to, &frames, machine, step);
                 let mut datagram = [0; MAX_DATAGRAM_BYTES];
                 if let Some((address, length)) = self.core.seal(to, &frames, &mut datagram) {
                     self.sender.send_now(machine, Some(to.into()), address, &datagram[..length], step);
                 }
             }
+            Output::Burst(burst) if world.treachery.withholds(burst.from, burst.id) => {}
             Output::Burst(burst) => {
                 machine.plan(&world.costs, burst.departures.len());
                 let signed = self.core.store().signed_batch(burst.id.0);

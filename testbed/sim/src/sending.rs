@@ -56,7 +56,7 @@ impl<S: Suite> Sender<S> {
         let sending = Sending {
             departures: std::mem::take(&mut burst.departures).into(),
             batch: signed.map(|(id, _)| id),
-            key: first_order.unwrap_or(if burst.id == BurstId::HAUL {
+            key: first_order.unwrap_or(if burst.id >= BurstId::SHARES {
                 machine.core_ns()
             } else {
                 burst.id.0.0
@@ -142,5 +142,6 @@ fn send_copy<S: Suite>(
 /// Whether its receiver cannot read the batch without it. A shard for relaying has spares.
 fn is_own_copy<S: Suite>(burst: &Burst<S>, departure: &Departure) -> bool {
     let frames = &burst.payloads[usize::from(departure.payload)].frames;
-    departure.timed || matches!(Frame::decode(&mut &frames[..]), Some(Frame::Shard { .. }))
+    departure.timed
+        || matches!(Frame::decode(&mut &frames[..]), Some(Frame::Shard { .. } | Frame::Sealed { .. }))
 }

@@ -21,6 +21,7 @@ use crate::options::Config;
 use crate::outbox::{Happening, Step};
 use crate::post::{Content, Letter, Post, TICK_NS};
 use crate::shard::Shard;
+use crate::treachery::Treachery;
 use crate::world::World;
 
 /// More shards than threads, so that a thread that loses its core holds up little.
@@ -111,6 +112,7 @@ impl<S: Suite> Simulation<S> {
         let shards = hosts.chunks(post.nodes_per_shard as usize).enumerate().map(make_shard).collect();
 
         let world = World {
+            treachery: Treachery::new(&venue, &config, coalition.is_some()),
             at_home: everyone
                 .iter()
                 .map(|member| member.address == venue.network.host(member.id.into()).socket())

@@ -4,10 +4,12 @@ use evencast_netmodel::Network;
 use evencast_world::Order;
 
 use crate::costs::Costs;
+use crate::treachery::Treachery;
 
 pub(crate) struct World {
     pub network: Network,
     pub costs: Costs,
+    pub treachery: Treachery,
     pub orders: Vec<Order>,
     /// Whether each member is registered at its host's own socket, as every honest one is.
     pub at_home: Vec<bool>,

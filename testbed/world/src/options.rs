@@ -78,6 +78,9 @@ pub struct RunOptions {
     /// Give each fleet a second post in this many of its metros, the first chosen first
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=27))]
     pub spare_posts: u8,
+    /// Every other honest node splits its keys among those five fleets
+    #[arg(long, requires = "posts")]
+    pub borrow: bool,
     /// The most that a fleet credits a peer whose subnet is not pinned [default: 2]
     #[arg(long, value_name = "MS")]
     pub unlisted_credit: Option<f64>,

@@ -57,7 +57,7 @@ impl Venue {
         SecretKey::from_bytes(derive(self.seed, &format!("post key {post}")))
     }
 
-    /// `owner`'s posts, but for those whose places in [`Self::posts`] are `revoked`.
+    /// `owner`'s lenders, or its posts but for those whose places in [`Self::posts`] are `revoked`.
     pub fn fleet_of(&self, owner: NodeId, revoked: &[usize]) -> FleetPlan {
         let own =
             self.posts.iter().enumerate().filter(|(place, it)| it.owner == owner && !revoked.contains(place));
@@ -67,14 +67,22 @@ impl Venue {
             address: self.network.host(post.host).socket(),
             expires: WallTime::NEVER,
         };
-        let plan = FleetPlan { posts: own.map(delegation).collect(), ..FleetPlan::default() };
+        let (owners, borrow) = (self.owners(), self.options.borrow);
+        let borrows = borrow && !owners.contains(&owner) && !self.colludes[owner.index()];
+        let plan = FleetPlan {
+            posts: own.map(delegation).collect(),
+            lends: borrow,
+            lenders: owners.iter().filter(|_| borrows).map(|it| self.names[it.index()].clone()).collect(),
+            ..FleetPlan::default()
+        };
         let unlisted_credit = self.options.unlisted_credit.map(|ms| Duration::from_secs_f64(ms / 1e3));
         FleetPlan { unlisted_credit: unlisted_credit.unwrap_or(plan.unlisted_credit), ..plan }
     }
 
-    /// How far ahead the wall clock of a post or an owner runs. None for any other host.
+    /// How far ahead the wall clock of a post, an owner or a borrower runs. None for any other host.
     pub fn kept_clock_error_ns(&self, host: HostId) -> Option<i64> {
-        self.posts.iter().any(|post| post.host == host || HostId::from(post.owner) == host).then(|| {
+        let is_of_fleet = |post: &PostSeat| post.host == host || HostId::from(post.owner) == host;
+        (self.options.borrow || self.posts.iter().any(is_of_fleet)).then(|| {
             let mut rng = rng_for(self.seed, &format!("clock {}", host.0));
             let (radius, angle) = (1.0 - rng.random::<f64>(), std::f64::consts::TAU * rng.random::<f64>());
             let (deviation_ns, most_ns) = CLOCK_ERROR_NS;

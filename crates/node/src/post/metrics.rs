@@ -19,6 +19,11 @@ impl Page {
     pub(crate) fn fleet(&mut self, fleet: &FleetStatus, is_stale: bool) {
         self.gauge("posts", "In the posts file", fleet.posts.len());
         self.gauge("posts_stale", "1 while the posts file on disk cannot be used", u8::from(is_stale));
+        if !fleet.lenders.is_empty() {
+            let out = fleet.lenders.iter().filter(|lender| lender.lead_us.is_none()).count();
+            self.gauge("lenders_out", "Lenders whose posts cannot be borrowed", out);
+            self.gauge("borrowing", "1 while keys go through borrowed posts", u8::from(fleet.is_borrowing));
+        }
         if fleet.posts.is_empty() {
             return;
         }

@@ -32,6 +32,9 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
     use Account::{Proofs, Relaying, Requests};
     match frame {
         Frame::Copy { .. } | Frame::Repair { .. } | Frame::Shard { .. } => Requests.pays(450),
+        Frame::Sealed { .. } | Frame::Hold { .. } | Frame::Borrow {} => Requests.pays(2_000),
+        Frame::Shares { shares } => Requests.pays(shares.len() * 70),
+        Frame::Lent { posts, .. } => Requests.pays(2_000 + posts.len() * 30),
         Frame::Key { .. } => Relaying.pays(2_000),
         Frame::Relay { .. } | Frame::Spare { .. } => Relaying.pays(6_000),
         Frame::Ack { .. }

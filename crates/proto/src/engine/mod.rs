@@ -13,6 +13,7 @@ mod posts;
 mod receive;
 mod relayed;
 mod rosters;
+mod split;
 mod standing;
 
 pub use ahead::{Proven, Unchecked};
@@ -38,6 +39,9 @@ use crate::fairness::Fairness;
 use crate::hooks::conduct::Conduct;
 use crate::post::fleet::Fleet;
 use crate::post::lease::Leases;
+use crate::post::split::borrower::Borrower;
+use crate::post::split::desk::Desk;
+use crate::post::split::gather::Gathering;
 use crate::publish::burst::{Burst, BurstId};
 use crate::publish::calendar::WireCosts;
 use crate::publish::planner::{Planner, RoutePolicy};
@@ -49,6 +53,7 @@ use crate::repair::anti_entropy::AntiEntropy;
 use crate::repair::neighbours::Neighbours;
 use crate::repair::{Repair, Server};
 use crate::session::Sessions;
+use crate::session::seal::first_word;
 use crate::status::{Counters, Health, PeerInfo};
 use crate::store::{Mark, Store};
 use crate::stream::Streams;
@@ -125,6 +130,9 @@ pub struct Core<S: Suite, L> {
     publisher: Publisher,
     fleet: Fleet<S>,
     leases: Leases<S>,
+    borrower: Borrower<S>,
+    desk: Desk,
+    gathering: Gathering<S>,
     supplies: Supplies,
     spares: Spares,
     fairness: Fairness,
@@ -157,6 +165,9 @@ impl<S: Suite, L: Store> Core<S, L> {
             sessions: Sessions::new(now, secret.clone(), &seed),
             fleet: Fleet::new(now, secret.clone(), blake3::derive_key("evencast fleet", &seed)),
             leases: Leases::new(),
+            borrower: Borrower::new(first_word(&blake3::keyed_hash(&seed, b"loans"))),
+            desk: Desk::default(),
+            gathering: Gathering::new(),
             publisher: Publisher::new(
                 secret,
                 Planner::new(costs, route, context.rng.random()),
@@ -236,6 +247,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     fn signing(&mut self, now: Now) -> (&mut Publisher, Signing<'_, L>) {
+        self.check_borrowers_clock(now);
         let Self { publisher, context, streams, estimator, .. } = self;
         (publisher, Signing { now, context, streams, estimator: &**estimator })
     }
@@ -266,6 +278,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.contests.timeout(),
             self.publisher.timeout(),
             self.fleet.timeout(),
+            self.borrower.timeout(),
+            self.shares_timeout(),
             if self.has_started { self.attester.timeout() } else { Instant::NEVER },
         ];
         timeouts.into_iter().fold(Instant::NEVER, Instant::min)
@@ -284,6 +298,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         self.fleet.handle_timeout(now, &mut self.context, self.estimator.as_mut());
         self.publisher.planner.posts_lead = self.fleet.lead();
+        self.tend_loans(now);
         let Self { context, streams, neighbours, .. } = self;
         context.leavers.retain(|(_, until)| now.mono < *until);
         self.sessions.handle_timeout(now.mono, context);
@@ -347,7 +362,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     fn poll_honest(&mut self, now: Now) -> Option<Output<S>> {
-        if let Some(haul) = self.fleet.haul.take() {
+        if let Some(haul) = self.fleet.haul.take().or_else(|| self.book_shares(now)) {
             return Some(Output::Burst(haul));
         }
         if let Some(booking) = self.next_booking(now) {
@@ -413,7 +428,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         Health {
             refusal: self.refusal(),
             fairness: match self.estimator.readiness() {
-                Readiness::Fair if self.fleet.is_degraded(&self.context) => Readiness::Degraded,
+                Readiness::Fair if self.fleet.is_degraded(&self.context) || self.lacks_loans() => {
+                    Readiness::Degraded
+                }
                 readiness => readiness,
             },
             caught_up: self.has_started

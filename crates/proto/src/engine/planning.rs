@@ -4,6 +4,7 @@ use evencast_types::Now;
 
 use super::Core;
 use crate::crypto::Suite;
+use crate::post::split::tick_of;
 use crate::publish::booking::{Booked, Booking};
 use crate::store::Store;
 
@@ -20,6 +21,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn next_booking(&mut self, now: Now) -> Option<Booking<S>> {
+        self.check_borrowers_clock(now);
         let Self { context, sessions, estimator, .. } = self;
         // The last batch's way to the posts has to be taken first.
         self.fleet.haul.is_none().then_some(())?;
@@ -29,5 +31,10 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn handle_booked(&mut self, now: Now, booked: Booked) {
         let (batch, instant) = self.publisher.handle_booked(booked);
         self.fleet.load(now, self.context.me, &mut self.publisher.planner, &batch, instant);
+        self.borrower.handle_batch();
+        if let Some(shares) = self.publisher.planner.shares.take() {
+            let (planner, tick) = (&mut self.publisher.planner, tick_of(now.wall_at(instant)));
+            self.fleet.haul = self.borrower.load(now.mono, &mut self.context, planner, tick, shares);
+        }
     }
 }

@@ -14,6 +14,7 @@ use crate::wire::{Datagram, Frame};
 impl<S: Suite, L: Store> Core<S, L> {
     /// Replaces this node's posts.
     pub fn set_fleet(&mut self, now: Now, plan: FleetPlan) {
+        self.borrower.set_lenders(now.mono, if plan.posts.is_empty() { &plan.lenders } else { &[] });
         self.fleet.set_plan(now.mono, &self.context, plan, self.publisher.is_open());
     }
 
@@ -23,7 +24,8 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub fn fleet(&self) -> FleetStatus {
-        self.fleet.status(&self.context, self.estimator.as_ref())
+        let (lenders, is_borrowing) = (self.borrower.status(), self.publisher.planner.borrowing.is_some());
+        FleetStatus { lenders, is_borrowing, ..self.fleet.status(&self.context, self.estimator.as_ref()) }
     }
 
     /// The post that sends `peer` its copies, and what it credits.
@@ -59,6 +61,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                     | Frame::Shard { .. }
                     | Frame::Relay { .. }
                     | Frame::Spare { .. }
+                    | Frame::Shares { .. }
                     | Frame::Knock {}
             )
         });

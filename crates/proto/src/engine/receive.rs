@@ -8,6 +8,7 @@ use crate::admission::{Account, Asker, cost};
 use crate::context::Guest;
 use crate::crypto::Suite;
 use crate::post::PostNumber;
+use crate::post::siblings::is_hail;
 use crate::repair::Grounds;
 use crate::repair::anti_entropy::answer_ping;
 use crate::session::HELLO_STAMP;
@@ -27,6 +28,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         if let Some(post) = PostNumber::unmark(datagram) {
             return self.handle_post_datagram(arrived, post, datagram);
+        }
+        if is_hail(datagram) {
+            return self.handle_lenders_post(arrived.mono, datagram);
         }
         let envelope = match Datagram::decode(datagram) {
             Some(Datagram::Sealed(envelope)) => envelope,
@@ -101,6 +105,16 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.leases.handle_delegate(now, from, serial, &posts);
                 self.send_lease_receipt(from);
             }
+            Frame::Borrow {} => self.lend(from),
+            Frame::Lent { key, posts } => self.handle_lent(arrived, from, key, &posts),
+            Frame::Hold { tick, share } if self.fleet.lends() => self.handle_hold(arrived, from, tick, share),
+            Frame::Sealed { split, prints, shard }
+                if shard.publisher == from && self.allows(now, from, Account::Timed) =>
+            {
+                let gathered = self.gathering.handle_body(now, split, &prints, &shard);
+                self.take_gathered(arrived, from, gathered);
+            }
+            Frame::Shares { shares } => self.handle_shares(arrived, &shares),
             Frame::Knock {} => self.send_lease_receipt(from),
             Frame::Leased { serial, heard } => self.fleet.handle_leased(now, from, serial, &heard),
             Frame::Unserved {} => self.fleet.handle_unserved(now, from),
@@ -220,7 +234,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     /// Checks a batch's signature, unless something cheaper rules it out. `from` answers for a bad one.
-    fn take_in(&mut self, arrived: Now, batch: Option<Batch>, from: NodeId, timed: bool) {
+    pub(super) fn take_in(&mut self, arrived: Now, batch: Option<Batch>, from: NodeId, timed: bool) {
         let Some(batch) = batch else { return };
         let header = *batch.header();
         let publisher = header.publisher;

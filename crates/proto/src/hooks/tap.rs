@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::crypto::{Parties, SecretKey, Suite};
 use crate::post::PostNumber;
 use crate::post::lease::Leases;
+use crate::post::split::gather::Gathering;
 use crate::session::keys::{Ephemerals, prologue};
 use crate::session::seal;
 use crate::stream::assembly::Assembly;
@@ -42,6 +43,7 @@ pub struct Tap<S: Suite> {
     candidates: FxHashMap<NodeId, Vec<Candidate<S>>>,
     leases: Leases<S>,
     assembly: Assembly<S>,
+    gathering: Gathering<S>,
     chains: FxHashMap<NodeId, Chain>,
 }
 
@@ -54,6 +56,7 @@ impl<S: Suite> Tap<S> {
             candidates: FxHashMap::default(),
             leases: Leases::new(),
             assembly: Assembly::new(),
+            gathering: Gathering::new(),
             chains: FxHashMap::default(),
         }
     }
@@ -90,6 +93,17 @@ impl<S: Suite> Tap<S> {
                     self.assembly.handle_shard(now, &shard)
                 }
                 Frame::Key { key } => self.assembly.handle_key(now, from, &key).map(|it| it.batch),
+                Frame::Sealed { split, prints, shard } => {
+                    self.gathering.handle_body(now, split, &prints, &shard).batch()
+                }
+                Frame::Shares { shares } => {
+                    for batch in
+                        shares.into_iter().filter_map(|it| self.gathering.handle_share(now, it).batch())
+                    {
+                        self.chains.entry(batch.header().publisher).or_default().extend(batch, &mut on_read);
+                    }
+                    None
+                }
                 Frame::Delegate { serial, posts } => {
                     self.leases.handle_delegate(now, from, serial, &posts);
                     None

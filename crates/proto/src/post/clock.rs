@@ -14,6 +14,10 @@ const DRIFT_PARTS: u64 = 5000;
 /// Time daemons poll at least this often by default, so by then the source has seen the step.
 const STEP_HOLD: Duration = Duration::from_secs(65);
 
+pub(crate) fn micros(span: Duration) -> u32 {
+    span.as_micros().try_into().unwrap_or(u32::MAX)
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockState {
     /// The time source's bound on its error. None if nothing keeps the clock.
@@ -60,9 +64,6 @@ impl ClockWatch {
     }
 
     pub fn state(&self) -> ClockState {
-        ClockState {
-            error_us: self.error.map(super::message::micros),
-            stepped: self.last.mono < self.held_until,
-        }
+        ClockState { error_us: self.error.map(micros), stepped: self.last.mono < self.held_until }
     }
 }

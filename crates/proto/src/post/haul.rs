@@ -2,15 +2,22 @@
 //! whole metro late, and there is no time to ask again.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::WallTime;
+use evencast_types::{Instant, NodeId, WallTime};
 
 use crate::crypto::Suite;
+use crate::publish::burst::{Burst, BurstId, Departure, Links, Payload};
+use crate::publish::calendar::{slot_at_or_after, slot_start};
+use crate::publish::planner::Planner;
+use crate::session::seal::sealed_bytes;
 use crate::wire::batch::Batch;
 use crate::wire::body::{Opening, Shape, body_name, seal_shards};
 use crate::wire::{BodyKey, Field};
 
+/// For a haul to reach the sending threads.
+const NOTICE: Duration = Duration::from_micros(100);
 /// One spare shard, and another for each this many.
 const SHARDS_PER_SPARE: usize = 6;
 /// Batches come in order, so few are ever half here.
@@ -36,6 +43,26 @@ pub(crate) fn load<S: Suite>(batch: &Batch, instant: WallTime, key: u128) -> Vec
         out.into()
     };
     seal_shards::<S>(bytes, shape, key).into_iter().zip(0..).map(part).collect()
+}
+
+/// Books each of `ways`, a place in `links` and one in `payloads`, to leave at once and in that order.
+pub(crate) fn book<S: Suite>(
+    now: Instant,
+    me: NodeId,
+    planner: &mut Planner,
+    links: Links<S>,
+    payloads: Vec<Payload>,
+    ways: Vec<(usize, usize)>,
+) -> Option<Burst<S>> {
+    let load = planner.costs.load(sealed_bytes(payloads.first()?.frames.len()));
+    let mut slot = slot_at_or_after(now + NOTICE);
+    let departure = |(post, payload)| {
+        slot = planner.calendar.book_body(slot, load);
+        Departure { at: slot_start(slot), peer: NodeId(post as u16), payload: payload as u16, timed: false }
+    };
+    let departures: Vec<_> = ways.into_iter().map(departure).collect();
+    let instant = departures.last()?.at;
+    Some(Burst { departures, payloads, ..Burst::empty(BurstId::HAUL, instant, me, links) })
 }
 
 pub(crate) struct Unloading<S: Suite> {

@@ -20,7 +20,7 @@ use crate::crypto::{SecretKey, Suite};
 use crate::publish::burst::Burst;
 use crate::publish::calendar::{Calendar, WireCosts};
 use crate::publish::planner::{Planner, RoutePolicy};
-use crate::wire::Datagram;
+use crate::wire::{Datagram, Lane};
 
 pub struct PostSetup {
     pub secret: SecretKey,
@@ -91,6 +91,13 @@ impl<S: Suite> Post<S> {
     pub fn handle_datagram(&mut self, arrived: Now, datagram: &mut [u8]) {
         let number = PostNumber::unmark(datagram);
         let Some(owner) = owner_of(datagram) else { return };
+        let is_share =
+            matches!(Datagram::decode(datagram), Some(Datagram::Sealed(it)) if it.lane == Lane::Share);
+        let clock = self.clock.state();
+        let lend = |service: &mut Service<S>| service.handle_borrower(arrived, clock, owner, datagram);
+        if (is_share || is_hail(datagram)) && self.services.iter_mut().find_map(lend).is_some() {
+            return;
+        }
         let Some(service) = self.services.iter_mut().find(|service| service.context.me == owner) else {
             return;
         };
@@ -125,7 +132,7 @@ impl<S: Suite> Post<S> {
 
     /// Drain it after each group of inputs.
     pub fn poll_output(&mut self, now: Now) -> Option<PostOutput<S>> {
-        while let Some(service) = self.services.iter_mut().find(|service| service.has_batch()) {
+        while let Some(service) = self.services.iter_mut().find(|service| service.has_batch(now.mono)) {
             std::mem::swap(&mut service.planner.calendar, &mut self.calendar);
             let burst = service.book(now, self.clock.observe(now));
             std::mem::swap(&mut service.planner.calendar, &mut self.calendar);

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use super::PostNumber;
 use crate::crypto::Suite;
 use crate::session::seal::{self, ReplayWindow};
-use crate::wire::{Envelope, Frame, PostKey};
+use crate::wire::{Envelope, Frame, LANES, PostKey};
 
 /// A peer's server, the one that stands by, and one that is handing over. However large a fleet, a
 /// receiver keeps no more for it.
@@ -22,7 +22,7 @@ const UNSERVED_FOR: Duration = Duration::from_millis(250);
 struct Lease<S: Suite> {
     named: PostKey,
     cipher: S::Cipher,
-    windows: [ReplayWindow; 3],
+    windows: [ReplayWindow; LANES],
     is_heard: bool,
 }
 

@@ -11,7 +11,7 @@ use super::message::Message;
 use super::mirror::{Mirror, Reflection};
 use crate::crypto::Suite;
 use crate::session::seal::{self, ReplayWindow};
-use crate::wire::{Envelope, Lane, MAX_DATAGRAM_BYTES};
+use crate::wire::{Envelope, LANES, Lane, MAX_DATAGRAM_BYTES};
 
 /// What came over a link.
 pub(crate) enum Heard<'a, Sign, Entry> {
@@ -29,7 +29,7 @@ pub(crate) struct Link<S: Suite, Entry> {
     pub send: S::Cipher,
     receive: S::Cipher,
     sent: u64,
-    windows: [ReplayWindow; 3],
+    windows: [ReplayWindow; LANES],
     pub table: Mirror<Entry>,
     theirs: Reflection,
     waiting: VecDeque<Vec<u8>>,

@@ -6,7 +6,7 @@ use evencast_distance::Estimator;
 use evencast_types::{NodeId, WallTime};
 use serde::{Deserialize, Serialize};
 
-use super::clock::ClockState;
+use super::clock::{ClockState, micros};
 use super::siblings::Introduction;
 
 /// Each side gives a sign of life this often.
@@ -89,7 +89,3 @@ impl Leg {
 
 /// None while the post has no estimate.
 pub(crate) type Figure = Option<Leg>;
-
-pub(crate) fn micros(span: Duration) -> u32 {
-    span.as_micros().try_into().unwrap_or(u32::MAX)
-}

@@ -3,6 +3,7 @@
 //! The owner keeps a `link` with each post, and `haul`s every batch to it at once. Its `fleet` decides who
 //! serves which peer, and gives each such pair a key. The peer holds that as a `lease`, and the post as a
 //! duty of its `service`. So a post never shakes hands with a member, and is nothing without its owner.
+//! A publisher with no posts can `split` its keys among those of others.
 
 mod clock;
 pub(crate) mod fleet;
@@ -14,13 +15,15 @@ mod link;
 mod message;
 mod mirror;
 mod service;
-mod siblings;
+pub(crate) mod siblings;
+pub(crate) mod split;
 mod status;
 
 pub use clock::{ClockState, MOST_CLOCK_ERROR};
 pub use fleet::{Delegation, Fallback, FleetPlan};
 pub use host::{Post, PostOutput, PostSetup};
-pub use status::{FleetStatus, Gap, PostCounters, PostStatus, ServiceStatus, Standing};
+pub use split::{LEAST_LENDERS, MOST_LENDERS, needed as needed_lenders};
+pub use status::{FleetStatus, Gap, LenderStatus, PostCounters, PostStatus, ServiceStatus, Standing};
 
 use evencast_types::NodeId;
 

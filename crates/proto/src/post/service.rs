@@ -8,12 +8,14 @@ use std::time::Duration;
 use evencast_distance::Estimator;
 use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 
-use super::clock::ClockState;
+use super::clock::{ClockState, micros};
 use super::handshake::Pair;
 use super::haul::Unloading;
 use super::link::{Heard, Link};
-use super::message::{BEAT, Beat, Duty, Figure, Leg, Pulse, Serve, micros};
+use super::message::{BEAT, Beat, Duty, Figure, Leg, Pulse, Serve};
 use super::siblings::{self, Introduction};
+use super::split::LoanKey;
+use super::split::desk::{self, Desk};
 use super::{PostCounters, PostNumber, ServiceStatus};
 use crate::admission::pace::Pace;
 use crate::context::{Context, Guest};
@@ -22,7 +24,7 @@ use crate::publish::burst::{self, Burst, Links};
 use crate::publish::planner::{Planner, Route};
 use crate::session::seal;
 use crate::wire::batch::Batch;
-use crate::wire::{Envelope, Frame, Lane, MAX_DATAGRAM_BYTES};
+use crate::wire::{Datagram, Envelope, Frame, Lane, MAX_DATAGRAM_BYTES};
 
 /// The haul is taken to be as long as the slowest of this many beats.
 const BEATS_KEPT: usize = 10;
@@ -76,6 +78,7 @@ pub(super) struct Service<S: Suite> {
     unbooked: VecDeque<(Batch, WallTime)>,
     pulse_at: Instant,
     pulses: usize,
+    desk: Desk,
 }
 
 fn pairs<S: Suite>(secret: &SecretKey, context: &Context) -> Vec<Pair> {
@@ -115,6 +118,7 @@ impl<S: Suite> Service<S> {
             unbooked: VecDeque::new(),
             pulse_at: Instant::NEVER,
             pulses: 0,
+            desk: Desk::default(),
         }
     }
 
@@ -201,6 +205,33 @@ impl<S: Suite> Service<S> {
         Some(())
     }
 
+    /// None if it is no borrower's. Only a member that the owner has lent to knows its key.
+    pub fn handle_borrower(
+        &mut self,
+        arrived: Now,
+        clock: ClockState,
+        borrower: NodeId,
+        datagram: &[u8],
+    ) -> Option<()> {
+        let (key, &(number, _)) = (LoanKey::of(&self.introduction?.fleet_key, borrower), self.link.as_ref()?);
+        let member = self.context.roster.member(borrower).filter(|_| clock.is_trusted())?;
+        if siblings::is_hail(datagram) {
+            siblings::read_hail(&key.for_hails(), datagram)?;
+            let first = arrived.wall + desk::lead(&self.planner);
+            let answer = siblings::hail(&key.for_hails(), self.context.me, number, first);
+            self.datagrams.push_back((member.address, answer));
+            return Some(());
+        }
+        let (Datagram::Sealed(envelope), mut datagram) = (Datagram::decode(datagram)?, datagram.to_vec())
+        else {
+            return None;
+        };
+        let mut frames = seal::open::<S>(&key.cipher::<S>(), envelope, &mut datagram)?;
+        let Frame::Hold { tick, share } = Frame::decode(&mut frames)? else { return None };
+        self.desk.handle_share(arrived, borrower, tick, share);
+        Some(())
+    }
+
     fn take_duty(&mut self, now: Instant, peer: NodeId, duty: Duty) {
         let old = self.charges.remove(&peer).map(|charge| charge.duty).unwrap_or_default();
         let is_member = peer != self.context.me && self.context.roster.member(peer).is_some();
@@ -252,7 +283,10 @@ impl<S: Suite> Service<S> {
     }
 
     pub fn timeout(&self) -> Instant {
-        self.pulse_at.min(self.tidy_at).min(self.estimator.poll_timeout().unwrap_or(Instant::NEVER))
+        self.pulse_at
+            .min(self.tidy_at)
+            .min(self.desk.timeout(&self.planner))
+            .min(self.estimator.poll_timeout().unwrap_or(Instant::NEVER))
     }
 
     pub fn handle_timeout(&mut self, now: Now, clock: ClockState) {
@@ -339,12 +373,15 @@ impl<S: Suite> Service<S> {
         }
     }
 
-    pub fn has_batch(&self) -> bool {
-        !self.unbooked.is_empty()
+    pub fn has_batch(&self, now: Instant) -> bool {
+        !self.unbooked.is_empty() || self.desk.timeout(&self.planner) <= now
     }
 
     /// Books the oldest batch that has come, unless it must not be sent.
     pub fn book(&mut self, now: Now, clock: ClockState) -> Option<Burst<S>> {
+        if self.desk.timeout(&self.planner) <= now.mono {
+            return self.book_shares(now.mono, clock);
+        }
         let ((batch, instant), &(number, _)) = (self.unbooked.pop_front()?, self.link.as_ref()?);
         let (counters, roster) = (&mut self.counters, &self.context.roster);
         let refused = if !clock.is_trusted() {
@@ -368,6 +405,16 @@ impl<S: Suite> Service<S> {
         };
         *refused += 1;
         None
+    }
+
+    fn book_shares(&mut self, now: Instant, clock: ClockState) -> Option<Burst<S>> {
+        let post = self.link.as_ref().filter(|_| clock.is_trusted()).map(|(number, _)| *number);
+        if post.is_none() {
+            self.desk.clear();
+        }
+        let links = self.links();
+        self.planner.refresh(&self.context, self.estimator.as_ref());
+        Some(Burst { post, ..self.desk.book(now, &self.context, &mut self.planner, links)? })
     }
 
     fn links(&mut self) -> Links<S> {

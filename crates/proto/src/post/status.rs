@@ -95,6 +95,17 @@ pub struct FleetStatus {
     pub late_as_rough: usize,
     /// Where another post would help most, the best first.
     pub gaps: Vec<Gap>,
+    /// The members whose posts this node borrows.
+    pub lenders: Vec<LenderStatus>,
+    /// Enough of them lend, and this node's clock is good.
+    pub is_borrowing: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LenderStatus {
+    pub name: String,
+    /// How long before its instant a share must leave for its posts. None while it does not lend.
+    pub lead_us: Option<u32>,
 }
 
 impl FleetStatus {

@@ -70,6 +70,11 @@ impl Audience {
         self.peers.first().map_or(Duration::ZERO, |&id| self.delay(id))
     }
 
+    /// But for one peer in a hundred.
+    pub fn nearly_farthest(&self) -> Duration {
+        self.peers.get(self.peers.len() / 100).map_or(Duration::ZERO, |&id| self.delay(id))
+    }
+
     pub fn nearest(&self) -> Duration {
         self.peers.last().map_or(Duration::ZERO, |&id| self.delay(id))
     }

@@ -42,7 +42,8 @@ pub(crate) struct Timed {
     /// Of all the payloads, once.
     pub load: Load,
     pub repeats: u32,
-    pub layout: Arc<Layout>,
+    /// With none they are sealed, and leave at once.
+    pub layout: Option<Arc<Layout>>,
 }
 
 /// A burst whose departures are yet to be worked out.
@@ -74,7 +75,10 @@ impl<S: Suite> Booking<S> {
         if let Some(body) = self.body.take() {
             self.book_body(&body);
         }
-        self.book_timed();
+        match self.timed.layout.take() {
+            Some(layout) => self.book_timed(&layout),
+            None => self.book_at_once(),
+        }
         let Self { mut burst, booked, .. } = self;
         burst.departures.sort_by_key(|departure| departure.at);
         let (instant, is_empty) = (burst.instant, burst.departures.is_empty());
@@ -99,9 +103,20 @@ impl<S: Suite> Booking<S> {
         burst.instant += Duration::from_nanos(longest_wait.saturating_sub(slots(BODY_SLACK)) * SLOT_NS);
     }
 
-    fn book_timed(&mut self) {
-        let Self { burst, audience, rng, booked, timed: Timed { payloads, load, repeats, layout }, .. } =
-            self;
+    fn book_at_once(&mut self) {
+        let Self { burst, audience, booked, timed: Timed { payloads, load, .. }, .. } = self;
+        burst.payloads.append(payloads);
+        booked.timed_load = load.times(audience.peers.len() as u32);
+        let mut slot = slot_at_or_after(booked.began + margin(audience));
+        for &peer in &audience.peers {
+            slot = booked.calendar.book_body(slot, *load);
+            let copy = |payload| Departure { at: slot_start(slot), peer, payload, timed: false };
+            burst.departures.extend((0..burst.payloads.len() as u16).map(copy));
+        }
+    }
+
+    fn book_timed(&mut self, layout: &Layout) {
+        let Self { burst, audience, rng, booked, timed: Timed { payloads, load, repeats, .. }, .. } = self;
         let (first_payload, datagrams, repeats) = (burst.payloads.len(), payloads.len(), *repeats);
         burst.payloads.append(payloads);
         booked.timed_load = load.times(repeats * audience.peers.len() as u32);

@@ -19,6 +19,8 @@ impl BurstId {
     /// Of every burst that takes a batch to its publisher's posts. Its departures' peers are not
     /// members, but places in its own list of posts.
     pub const HAUL: Self = Self(Sequence::MAX);
+    /// Of every burst of borrowers' shares.
+    pub const SHARES: Self = Self(Sequence(u64::MAX - 1));
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -63,6 +65,11 @@ pub struct Burst<S: Suite> {
 }
 
 impl<S: Suite> Burst<S> {
+    pub(crate) fn empty(id: BurstId, instant: Instant, from: NodeId, links: Links<S>) -> Self {
+        let (departures, payloads, relay_prefixes) = Default::default();
+        Self { id, instant, departures, payloads, relay_prefixes, from, post: None, links }
+    }
+
     /// Writes the datagram into `out`, and returns where it goes and its length.
     pub fn seal(&self, departure: &Departure, out: &mut [u8; MAX_DATAGRAM_BYTES]) -> (SocketAddrV4, usize) {
         let link =

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::admission::pace::Pace;
 use crate::context::Context;
 use crate::crypto::Suite;
+use crate::post::split::{self, TICK, shamir};
 use crate::publish::audience::Audience;
 use crate::publish::booking::{Body, Booked, Booking, Timed, margin};
 use crate::publish::burst::{Burst, BurstId, Links, Payload};
@@ -20,8 +21,8 @@ use crate::relay::deal::{BODY_LEAD, Dealer};
 use crate::relay::groups::Groups;
 use crate::session::seal::sealed_bytes;
 use crate::wire::batch::Batch;
-use crate::wire::body::body_name;
-use crate::wire::{BodyKey, Frame, Lane, PIECE_BYTES, Piece};
+use crate::wire::body::{Shape, body_name, seal_shards};
+use crate::wire::{BodyKey, Frame, Lane, PIECE_BYTES, Piece, Shard, Split};
 
 /// The least time between batches, unless one is full. A lone order does not wait.
 pub const BATCH_EVERY: Duration = Duration::from_millis(3);
@@ -45,6 +46,8 @@ const SPARES_WIRE_PERCENT: u32 = 75;
 const SPARES_BURST: Duration = Duration::from_millis(8);
 /// Up to this many datagrams a second round costs microseconds, and one loss is 1% of the audience.
 const TWICE_UP_TO: usize = 128;
+/// A sealed body's way to a far peer may be longer than a share's way to that peer's posts, and than half its round trip.
+const BODY_DETOUR: Duration = Duration::from_millis(8);
 const COPY_FRAME_BYTES: usize = 16;
 const KEY_FRAME_BYTES: usize = 35;
 
@@ -62,9 +65,24 @@ pub enum RoutePolicy {
 pub(crate) enum Route {
     Direct,
     Relayed,
+    /// The body at once, and its key through borrowed posts.
+    Split,
+}
+
+/// What borrowed posts ask of a batch.
+#[derive(Clone, Copy)]
+pub(crate) struct Borrowing {
+    pub lead: Duration,
+    pub lenders: usize,
+    /// Any instant that is a tick.
+    pub tick: Instant,
 }
 
 pub(crate) struct Planner {
+    pub borrowing: Option<Borrowing>,
+    /// Of the key of the batch that is being booked.
+    pub shares: Option<Vec<u128>>,
+    share_counter: u64,
     /// Refresh it before choosing or booking.
     pub audience: Arc<Audience>,
     pub costs: WireCosts,
@@ -91,6 +109,9 @@ pub(crate) struct Planner {
 impl Planner {
     pub fn new(costs: WireCosts, policy: RoutePolicy, seed: [u8; 32]) -> Self {
         Self {
+            borrowing: None,
+            shares: None,
+            share_counter: 0,
             audience: Arc::default(),
             costs,
             posts_lead: Duration::ZERO,
@@ -124,17 +145,33 @@ impl Planner {
 
     /// The instant of a batch that is booked at `booked`, when the calendar is free.
     pub fn forecast(&self, booked: Instant, route: Route) -> Instant {
-        (booked + self.lead(route)).max(self.last_instant)
+        let soonest = (booked + self.lead(route)).max(self.last_instant);
+        let Some(Borrowing { tick, .. }) = self.borrowing.filter(|_| route == Route::Split) else {
+            return soonest;
+        };
+        tick + Duration::from_nanos(
+            ((soonest - tick).as_nanos() as u64).next_multiple_of(TICK.as_nanos() as u64),
+        )
+    }
+
+    /// How long before its instant this host must book a timed copy.
+    pub fn own_lead(&self) -> Duration {
+        margin(&self.audience) + self.audience.farthest()
     }
 
     pub fn lead(&self, route: Route) -> Duration {
+        if let Some(borrowing) = self.borrowing.filter(|_| route == Route::Split) {
+            return borrowing.lead.max(self.audience.nearly_farthest() + BODY_DETOUR)
+                + margin(&self.audience);
+        }
         let body_lead = if route == Route::Relayed { BODY_LEAD } else { Duration::ZERO };
-        self.posts_lead.max(margin(&self.audience) + self.audience.farthest() + body_lead)
+        self.posts_lead.max(self.own_lead() + body_lead)
     }
 
     /// Direct copies cost receivers least and show nothing early. They go unless they would crowd the wire.
     pub fn choose_route(&mut self, now: Instant, batch_bytes: usize) -> Route {
         match self.policy {
+            _ if self.borrowing.is_some() => return Route::Split,
             RoutePolicy::Direct => return Route::Direct,
             RoutePolicy::Relayed => return Route::Relayed,
             RoutePolicy::Auto => {}
@@ -199,22 +236,51 @@ impl Planner {
     ) -> Booking<S> {
         self.rng.set_stream(self.rng.get_stream() + 1);
         self.rng.set_word_pos(0);
-        let burst = Burst {
-            id: BurstId(batch.header().end()),
-            instant: wanted.max(self.forecast(now, route)),
-            departures: Vec::new(),
-            payloads: Vec::new(),
-            relay_prefixes: Vec::new(),
-            from: context.me,
-            post: None,
-            links,
+        let instant = if wanted >= (now + self.lead(route)).max(self.last_instant) {
+            wanted
+        } else {
+            self.forecast(now, route)
         };
+        let burst = Burst::empty(BurstId(batch.header().end()), instant, context.me, links);
+        if let Some(borrowing) = self.borrowing.filter(|_| route == Route::Split) {
+            let timed = self.prepare_split::<S>(batch, borrowing.lenders);
+            return self.booking(now, burst, None, timed);
+        }
         let body = (route == Route::Relayed).then(|| self.prepare_body(now, context, batch));
         let frames = match &body {
             None => Piece::cut(batch).map(|piece| Frame::Copy { piece }).collect(),
             Some(body) => vec![Frame::Key { key: body.key }],
         };
         let timed = self.prepare_timed(&frames);
+        self.booking(now, burst, body, timed)
+    }
+
+    /// Books borrowers' shares. They are none of this publisher's batches, and do not change its pace.
+    pub fn book_shares<S: Suite>(
+        &mut self,
+        now: Instant,
+        context: &Context,
+        links: Links<S>,
+        frames: &[Frame<'_>],
+        instant: Instant,
+    ) -> Burst<S> {
+        let (payloads, load) = payloads(frames, Lane::Share, &mut self.share_counter, self.costs);
+        let repeats = self.repeats(1);
+        let layout = Some(Arc::make_mut(&mut self.audience).layout(load.times(repeats)));
+        let burst = Burst::empty(BurstId::SHARES, instant, context.me, links);
+        self.rng.set_stream(self.rng.get_stream() + 1);
+        let (burst, booked) = self.booking(now, burst, None, Timed { payloads, load, repeats, layout }).run();
+        (self.calendar, self.dealer) = (booked.calendar, booked.dealer);
+        burst
+    }
+
+    fn booking<S: Suite>(
+        &mut self,
+        now: Instant,
+        burst: Burst<S>,
+        body: Option<Body>,
+        timed: Timed,
+    ) -> Booking<S> {
         let (calendar, dealer) = (std::mem::take(&mut self.calendar), std::mem::take(&mut self.dealer));
         let booked = Booked { calendar, dealer, began: now, ..Booked::default() };
         let (audience, costs, rng) = (Arc::clone(&self.audience), self.costs, self.rng.clone());
@@ -233,7 +299,7 @@ impl Planner {
             self.bodies.charge(began, on_wire * 100 / SPARES_WIRE_PERCENT);
             self.bodies.cap(began, 2 * SPARES_BURST);
         }
-        self.unmoved = self.unmoved.max(began + self.lead(Route::Relayed));
+        self.unmoved = self.unmoved.max(began + self.lead(Route::Relayed).max(self.lead(Route::Split)));
         self.full_until = began + (instant - self.unmoved).saturating_sub(LONGEST_MOVE);
         self.last_instant = instant;
     }
@@ -252,20 +318,46 @@ impl Planner {
     }
 
     fn prepare_timed(&mut self, frames: &[Frame<'_>]) -> Timed {
-        let (mut payloads, mut load) = (Vec::new(), Load::default());
-        for frames in frames.iter().map(Frame::to_bytes) {
-            self.timed_counter += 1;
-            load = load.plus(self.costs.load(sealed_bytes(frames.len())));
-            payloads.push(Payload { lane: Lane::Timed, counter: self.timed_counter, frames });
-        }
+        let (payloads, load) = payloads(frames, Lane::Timed, &mut self.timed_counter, self.costs);
         let repeats = self.repeats(frames.len());
         Timed {
             payloads,
             load,
             repeats,
-            layout: Arc::make_mut(&mut self.audience).layout(load.times(repeats)),
+            layout: Some(Arc::make_mut(&mut self.audience).layout(load.times(repeats))),
         }
     }
+
+    fn prepare_split<S: Suite>(&mut self, batch: &Batch, lenders: usize) -> Timed {
+        let (bytes, key) = (batch.bytes(), self.rng.random());
+        let shares = shamir::split(key, split::needed(lenders), lenders, &mut self.rng);
+        let mut shape = Shape::of(bytes.len()).expect("a batch is never empty or oversized");
+        shape.total = shape.needed + 1;
+        let sealed = seal_shards::<S>(bytes, shape, key);
+        let (publisher, body) = (batch.header().publisher, body_name(bytes, key));
+        let frame = |(sealed, index)| Frame::Sealed {
+            split: Split { end: batch.header().end(), batch_bytes: bytes.len() as u16 },
+            prints: shares.iter().copied().map(split::print).collect(),
+            shard: Shard { publisher, body, index, sealed },
+        };
+        // It has a spare shard wherever a copy would be sent twice, or be more likely lost than one datagram.
+        let sent = if shape.needed == 1 { self.repeats(1) as usize } else { shape.total };
+        let frames: Vec<_> = sealed[..sent].iter().map(Vec::as_slice).zip(0..).map(frame).collect();
+        let (payloads, load) = payloads(&frames, Lane::Timed, &mut self.timed_counter, self.costs);
+        self.shares = Some(shares);
+        Timed { payloads, load, repeats: 1, layout: None }
+    }
+}
+
+/// One for each frame, and what they cost together.
+fn payloads(frames: &[Frame<'_>], lane: Lane, counter: &mut u64, costs: WireCosts) -> (Vec<Payload>, Load) {
+    let (mut payloads, mut load) = (Vec::new(), Load::default());
+    for frames in frames.iter().map(Frame::to_bytes) {
+        *counter += 1;
+        load = load.plus(costs.load(sealed_bytes(frames.len())));
+        payloads.push(Payload { lane, counter: *counter, frames });
+    }
+    (payloads, load)
 }
 
 #[cfg(test)]

@@ -100,6 +100,11 @@ impl Publisher {
         }
     }
 
+    /// The planner has its calendar.
+    pub fn is_between_bookings(&self) -> bool {
+        self.booking.is_none()
+    }
+
     pub fn is_open(&self) -> bool {
         self.first.is_some()
     }
@@ -237,10 +242,10 @@ impl Publisher {
             let counters = &mut signing.context.counters;
             counters.orders_published += u64::from(batch.header().count);
             counters.batches_moved += u64::from(now.wall_at(instant) - batch.header().instant > MOVED_AFTER);
-            *if route == Route::Direct {
-                &mut counters.batches_direct
-            } else {
-                &mut counters.batches_relayed
+            *match route {
+                Route::Direct => &mut counters.batches_direct,
+                Route::Relayed => &mut counters.batches_relayed,
+                Route::Split => &mut counters.batches_split,
             } += 1;
             // It is stamped with the instant that it was sent for, as it would be at a peer.
             let arrived = Now { mono: now.mono, wall: now.wall_at(instant) };

@@ -22,13 +22,13 @@ use crate::session::handshake::Opening;
 use crate::session::keys::{Ephemerals, HelloKey};
 use crate::session::seal::ReplayWindow;
 use crate::wire::hello::KeyHint;
-use crate::wire::{Envelope, Lane, MAX_DATAGRAM_BYTES, MAX_FRAMES_BYTES};
+use crate::wire::{Envelope, LANES, Lane, MAX_DATAGRAM_BYTES, MAX_FRAMES_BYTES};
 
 pub(crate) use handshake::HELLO_STAMP;
 
 struct Session<S: Suite> {
     cipher: S::Cipher,
-    windows: [ReplayWindow; 3],
+    windows: [ReplayWindow; LANES],
     sent: u64,
     /// The peer's key, and a print of its hello that made this session.
     key: KeyHint,

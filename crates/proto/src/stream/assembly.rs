@@ -16,8 +16,8 @@ use crate::wire::{BodyKey, PIECE_BYTES, Piece, Shard};
 const SHELF_BYTES: usize = 32 << 20;
 /// Counted for each entry and each part, so that small ones are bounded too.
 const ENTRY_BYTES: usize = 128;
-const PART_BYTES: usize = 48;
-const OPENING_BYTES: usize = 2048;
+pub(crate) const PART_BYTES: usize = 48;
+pub(crate) const OPENING_BYTES: usize = 2048;
 /// Long enough for a repeated fetch to fill in lost pieces.
 const PIECES_LIFE: Duration = Duration::from_secs(2);
 /// A key may wait this long in the intake, behind shards that came after it.
@@ -25,7 +25,7 @@ const BODY_LIFE: Duration = Duration::from_millis(400);
 
 /// Holds things for a short while. When it is full the oldest go, so a flood cannot keep new ones out.
 /// Peers choose the keys, hence the standard hasher; nothing depends on its order.
-struct Shelf<K, V> {
+pub(crate) struct Shelf<K, V> {
     life: Duration,
     items: HashMap<K, (V, Instant, usize)>,
     ages: VecDeque<(Instant, K)>,
@@ -33,12 +33,12 @@ struct Shelf<K, V> {
 }
 
 impl<K: Copy + Eq + Hash, V> Shelf<K, V> {
-    fn new(life: Duration) -> Self {
+    pub fn new(life: Duration) -> Self {
         Self { life, items: HashMap::new(), ages: VecDeque::new(), bytes: 0 }
     }
 
     /// The entry for `key`, which is about to grow by `bytes`.
-    fn grow(&mut self, now: Instant, key: K, bytes: usize, new: impl FnOnce() -> V) -> &mut V {
+    pub fn grow(&mut self, now: Instant, key: K, bytes: usize, new: impl FnOnce() -> V) -> &mut V {
         while let Some(&(born, oldest)) = self.ages.front()
             && (now - born > self.life || self.bytes + self.ages.len() * ENTRY_BYTES > SHELF_BYTES)
         {
@@ -56,7 +56,11 @@ impl<K: Copy + Eq + Hash, V> Shelf<K, V> {
         &mut entry.0
     }
 
-    fn remove(&mut self, key: &K) -> Option<V> {
+    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.items.get_mut(key).map(|entry| &mut entry.0)
+    }
+
+    pub fn remove(&mut self, key: &K) -> Option<V> {
         let (value, _, bytes) = self.items.remove(key)?;
         self.bytes -= bytes;
         Some(value)
@@ -139,6 +143,6 @@ impl<S: Suite> Assembly<S> {
 }
 
 /// The batch in `bytes`, if it is the one that it was said to be.
-fn named(bytes: Bytes, publisher: NodeId, end: Sequence) -> Option<Batch> {
+pub(crate) fn named(bytes: Bytes, publisher: NodeId, end: Sequence) -> Option<Batch> {
     Batch::decode(bytes).filter(|batch| batch.header().publisher == publisher && batch.header().end() == end)
 }

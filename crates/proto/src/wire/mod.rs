@@ -36,7 +36,10 @@ pub enum Lane {
     Control = 1,
     Timed = 2,
     Body = 3,
+    Share = 4,
 }
+
+pub(crate) const LANES: usize = 4;
 
 /// The clear header of a sealed datagram. It is authenticated with the frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,6 +84,7 @@ impl Datagram {
             1 => Lane::Control,
             2 => Lane::Timed,
             3 => Lane::Body,
+            4 => Lane::Share,
             _ => return None,
         };
         Some(Self::Sealed(Envelope { lane, from, counter: Field::get(bytes)? }))
@@ -311,6 +315,20 @@ record! {
 }
 
 record! {
+    PostAddress { ip: u32, port: u16 }
+}
+
+record! {
+    /// With its key, what opens a body whose key is split.
+    Split { end: Sequence, batch_bytes: u16 }
+}
+
+record! {
+    /// One lender's part of the key to one of `publisher`'s bodies.
+    Share { publisher: NodeId, share: u128 }
+}
+
+record! {
     /// A witness's word on the opening of `publisher` that ends at `end`.
     Stance { publisher: NodeId, end: Sequence, objects: bool }
 }
@@ -407,6 +425,14 @@ frames! {
     42 Knock {}
     /// The receiver's batches come only by repair, though it has named posts.
     43 Unserved {}
+    /// Asks for the loan of the receiver's posts.
+    44 Borrow {}
+    45 Lent { key: u128, posts: Vec<PostAddress> }
+    /// A share of one of the sender's keys, to be sent to every peer at this tick.
+    46 Hold { tick: u64, share: u128 }
+    /// Part of the sender's own body, whose key is split into the shares with these prints.
+    47 Sealed { split: Split, prints: Vec<u64>, shard: Shard<'a> }
+    48 Shares { shares: Vec<Share> }
     /// Ends a handshake, and times the round trip each way. A `stamp` of zero asks for no reply.
     59 Greeted { stamp_echo: u64, stamp: u64 }
     60 Echo { echo: Echo }

@@ -18,7 +18,7 @@ fn fleet(posts: &[usize]) -> Line {
 }
 
 #[track_caller]
-fn assert_fair((early_us, late_us): (i64, i64)) {
+pub fn assert_fair((early_us, late_us): (i64, i64)) {
     assert!(early_us <= FAIR_US && late_us <= FAIR_US, "{early_us} us early, {late_us} us late");
 }
 

@@ -22,8 +22,9 @@ pub const NODES: usize = 6;
 pub const MIDDLE_POST: usize = 6;
 pub const FAR_POST: usize = 7;
 pub const SPARE_POST: usize = 8;
+pub const NEAR_POST: usize = 9;
 pub const FAR_PEERS: [usize; 2] = [4, 5];
-const PLACES_MS: [u32; 9] = [0, 0, 40, 40, 100, 100, 40, 100, 100];
+const PLACES_MS: [u32; 10] = [0, 0, 40, 40, 100, 100, 40, 100, 100, 0];
 const COSTS: WireCosts = WireCosts { copy_ns: 1000, threads: 1, link_mbit_s: 25_000 };
 const TICK: Duration = Duration::from_micros(100);
 
@@ -89,6 +90,8 @@ pub struct Line {
     pub hidden: Option<usize>,
     /// The far post cannot rule out a quicker branch to any peer.
     pub is_rough: bool,
+    /// So many nodes, the first, own every post.
+    pub owners: usize,
     pub passes: Filter,
     roster: Arc<Roster>,
     rng: ChaCha8Rng,
@@ -97,6 +100,7 @@ pub struct Line {
     sent: u64,
     /// When each node first had each order.
     reads: BTreeMap<(u128, usize), Instant>,
+    submitted: BTreeMap<u128, Instant>,
     seen: [usize; NODES],
 }
 
@@ -129,6 +133,7 @@ impl Line {
             paused: None,
             clock_steps: BTreeMap::new(),
             hidden: None,
+            owners: 2,
             is_rough: false,
             passes: Box::new(|_, _, _| true),
             roster: Arc::new(roster.unwrap()),
@@ -136,6 +141,7 @@ impl Line {
             flights: BTreeMap::new(),
             sent: 0,
             reads: BTreeMap::new(),
+            submitted: BTreeMap::new(),
             seen: [0; NODES],
         };
         (0..NODES).for_each(|node| line.start_node(node));
@@ -143,9 +149,9 @@ impl Line {
         line
     }
 
-    /// Starts all three posts, and runs until the owner takes orders.
+    /// Starts every post, and runs until the owner takes orders.
     pub fn started(mut self) -> Self {
-        [MIDDLE_POST, FAR_POST, SPARE_POST].into_iter().for_each(|post| self.start_post(post));
+        (NODES..PLACES_MS.len()).for_each(|post| self.start_post(post));
         self.run(ms(5000));
         assert_eq!(self.nodes[OWNER].health().refusal, None);
         self
@@ -176,7 +182,7 @@ impl Line {
 
     pub fn start_post(&mut self, post: usize) {
         let (roster, seed) = (self.roster.clone(), self.rng.random());
-        let owners = [0, 1].map(|owner| (id(owner), self.estimator(post))).into();
+        let owners = (0..self.owners).map(|owner| (id(owner), self.estimator(post))).collect();
         let setup =
             PostSetup { secret: key(post), roster, owners, seed, costs: COSTS, route: RoutePolicy::Auto };
         let mut running = Post::new(setup, self.clock(post));
@@ -280,6 +286,7 @@ impl Line {
         let one = |_| {
             let (order, now) = (self.rng.random(), self.clock(publisher));
             self.nodes[publisher].submit(now, OrderId(order), &[1; 3000]).unwrap();
+            self.submitted.insert(order, self.now);
             self.run(ms(20));
             order
         };
@@ -296,6 +303,13 @@ impl Line {
         let all: Vec<_> =
             orders.iter().flat_map(|order| (2..NODES).map(move |peer| (order, peer))).map(after_us).collect();
         (-all.iter().min().unwrap(), *all.iter().max().unwrap())
+    }
+
+    /// Waits for `orders`, and returns the least time that any took to reach any of `peers`. It panics if one lacks any.
+    pub fn soonest_read(&mut self, peers: &[usize], orders: &[u128]) -> Duration {
+        self.run(ms(1500));
+        let pairs = peers.iter().flat_map(|&peer| orders.iter().map(move |&order| (order, peer)));
+        pairs.map(|pair| self.reads[&pair] - self.submitted[&pair.0]).min().unwrap()
     }
 
     pub fn try_out(&mut self, publisher: usize) -> (i64, i64) {

@@ -99,10 +99,21 @@ fn icmp(status: &Status) -> Finding {
     }
 }
 
-/// None for a node with no posts.
+fn loans(fleet: &FleetStatus) -> Finding {
+    let out: Vec<_> = fleet.lenders.iter().filter(|it| it.lead_us.is_none()).map(|it| &it.name).collect();
+    if out.is_empty() && fleet.is_borrowing {
+        return Grade::Good.seen(format!("borrowed from {}", counted(fleet.lenders.len(), "lender")));
+    }
+    let grade = if fleet.is_borrowing { Grade::Warning } else { Grade::Failure };
+    grade
+        .seen(format!("these do not lend: {out:?}"))
+        .fix("have each run `evencast posts lend`, or name others")
+}
+
+/// None for a node that neither has posts nor borrows them.
 pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
     let plan = match read_posts(file) {
-        Ok(plan) => Some(plan).filter(|plan| !plan.posts.is_empty())?,
+        Ok(plan) => Some(plan).filter(|plan| plan.posts.len() + plan.lenders.len() > 0)?,
         Err(error) => return Some(Grade::Failure.seen(error.to_string()).fix("mend the file")),
     };
     let Some(fleet) = running else {
@@ -113,6 +124,8 @@ pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
     let soon_s = clock::now().wall.as_nanos() / 1_000_000_000 + RENEW_WITHIN_S;
     Some(if !fleet.clock.is_trusted() {
         judge_clock(fleet.clock)
+    } else if !fleet.lenders.is_empty() {
+        loans(fleet)
     } else if let Some(post) = fleet.posts.iter().find(|post| post.standing != Standing::Fit) {
         Grade::Failure
             .seen(format!("the post {:?}: {}", post.name, post.standing))

@@ -26,15 +26,14 @@ use super::handshake::{Pair, is_handshake};
 use super::link::Heard;
 use super::message::{BEAT, Beat, Figure, Pulse};
 use super::siblings::{Geometry, Introduction};
+use super::split::LoanKey;
 use super::{MOST_POSTS, PostNumber, Standing, haul};
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
-use crate::publish::burst::{self, Burst, BurstId, Departure, Payload};
-use crate::publish::calendar::{slot_at_or_after, slot_start};
+use crate::publish::burst::{self, Burst, Payload};
 use crate::publish::planner::Planner;
-use crate::session::seal::sealed_bytes;
 use crate::wire::batch::Batch;
-use crate::wire::{Datagram, Lane};
+use crate::wire::{Datagram, Frame, Lane, PostAddress};
 
 const TICK: Duration = Duration::from_millis(25);
 /// While peers wait to be looked at, turns come this often. They are short, to spare the hand-over.
@@ -43,8 +42,6 @@ const BUSY_TICK: Duration = Duration::from_millis(1);
 const LENT_SHARE: f64 = 0.6;
 /// For the haul to leave its owner, for its jitter, and for the post to check and book the batch.
 const HAUL_SLACK: Duration = Duration::from_millis(2);
-/// For a haul to reach the sending threads.
-const HAUL_NOTICE: Duration = Duration::from_micros(100);
 /// A peer's word that its copies do not come is about an earlier server, until this long after a change.
 const UNSERVED_GRACE: Duration = Duration::from_millis(600);
 
@@ -76,11 +73,21 @@ pub struct FleetPlan {
     /// it can win with a router of its own.
     pub unlisted_credit: Duration,
     pub fallback: Fallback,
+    /// Any member may borrow these posts.
+    pub lends: bool,
+    /// The members among whose posts this node splits its keys. Most of them together could read early.
+    pub lenders: Vec<String>,
 }
 
 impl Default for FleetPlan {
     fn default() -> Self {
-        Self { posts: Vec::new(), unlisted_credit: Duration::from_millis(2), fallback: Fallback::Late }
+        Self {
+            posts: Vec::new(),
+            unlisted_credit: Duration::from_millis(2),
+            fallback: Fallback::Late,
+            lends: false,
+            lenders: Vec::new(),
+        }
     }
 }
 
@@ -320,8 +327,12 @@ impl<S: Suite> Fleet<S> {
 
     /// How long before its instant a batch must be booked, for every post to have it in time.
     pub fn lead(&self) -> Duration {
-        let fit = self.posts.iter().filter(|post| post.standing == Standing::Fit && !post.is_joining);
-        fit.map(|post| post.lead() + HAUL_SLACK).max().unwrap_or_default()
+        self.posts
+            .iter()
+            .filter(|post| post.serves())
+            .map(|post| post.lead() + HAUL_SLACK)
+            .max()
+            .unwrap_or_default()
     }
 
     /// Books the way of `batch` to each post that serves a peer, the one that needs it soonest first.
@@ -329,8 +340,7 @@ impl<S: Suite> Fleet<S> {
         if self.posts.is_empty() || !self.clock.observe(now).is_trusted() {
             return;
         }
-        let serves = |post: &&Outpost<S>| post.standing == Standing::Fit && post.peers > 0;
-        let mut serving: Vec<_> = self.posts.iter().filter(serves).collect();
+        let mut serving: Vec<_> = self.posts.iter().filter(|post| post.serves()).collect();
         serving.sort_by_key(|post| std::cmp::Reverse(post.lead()));
         let link = |post: &&Outpost<S>| {
             Some(burst::Link { address: post.delegation.address, cipher: post.link.as_ref()?.send.clone() })
@@ -344,23 +354,24 @@ impl<S: Suite> Fleet<S> {
             .into_iter()
             .map(payload)
             .collect();
-        let load = planner.costs.load(sealed_bytes(payloads[0].frames.len()));
-        let (mut slot, mut departures) = (slot_at_or_after(now.mono + HAUL_NOTICE), Vec::new());
-        for (peer, payload) in (0..links.len()).flat_map(|it| (0..payloads.len()).map(move |part| (it, part)))
-        {
-            slot = planner.calendar.book_body(slot, load);
-            let (peer, payload) = (NodeId(peer as u16), payload as u16);
-            departures.push(Departure { at: slot_start(slot), peer, payload, timed: false });
-        }
-        self.haul = (!departures.is_empty()).then(|| Burst {
-            id: BurstId::HAUL,
-            instant,
-            departures,
-            payloads,
-            relay_prefixes: Vec::new(),
-            from: me,
-            post: None,
-            links,
-        });
+        let ways =
+            (0..links.len()).flat_map(|post| (0..payloads.len()).map(move |part| (post, part))).collect();
+        self.haul = haul::book(now.mono, me, planner, links, payloads, ways);
+    }
+
+    /// What a member needs in order to borrow this fleet. None unless it is for lending.
+    pub fn loan(&self, borrower: NodeId) -> Option<Frame<'static>> {
+        let fit = self.posts.iter().filter(|post| post.standing == Standing::Fit);
+        let address = |post: &Outpost<S>| PostAddress {
+            ip: post.delegation.address.ip().to_bits(),
+            port: post.delegation.address.port(),
+        };
+        let posts: Vec<_> = fit.map(address).collect();
+        let key = LoanKey::of(&self.fleet_key, borrower).0;
+        (self.plan.lends && !posts.is_empty()).then_some(Frame::Lent { key, posts })
+    }
+
+    pub fn lends(&self) -> bool {
+        self.plan.lends && !self.posts.is_empty()
     }
 }

@@ -9,10 +9,10 @@ use super::Delegation;
 use super::search::Prospect;
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::post::clock::{ClockState, MOST_CLOCK_ERROR};
+use crate::post::clock::{ClockState, MOST_CLOCK_ERROR, micros};
 use crate::post::handshake::{Call, Pair};
 use crate::post::link::Link;
-use crate::post::message::{Duty, Pulse, micros};
+use crate::post::message::{Duty, Pulse};
 use crate::post::{PostNumber, Standing};
 
 /// Three pulses in a row are not lost by chance.
@@ -70,6 +70,10 @@ impl<S: Suite> Outpost<S> {
         let Self { number, is_joining, distance_us, .. } = *self;
         let is_linked = !matches!(self.standing, Standing::Silent | Standing::Expired);
         Prospect { number, is_linked, is_fit: self.standing == Standing::Fit, is_joining, distance_us }
+    }
+
+    pub fn serves(&self) -> bool {
+        self.standing == Standing::Fit && self.peers > 0
     }
 
     /// How long before its instant a batch must leave for this post.

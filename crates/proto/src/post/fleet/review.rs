@@ -6,13 +6,14 @@ use std::time::Duration;
 use evencast_distance::Estimator;
 use evencast_types::{Instant, NodeId};
 
-use super::search::{Keepers, Search};
+use super::search::{Nearest, Search};
 use super::seat::{Placing, Seat, Terms};
 use super::{Fleet, TICK};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::post::Standing;
-use crate::post::message::{Duty, Leg, Serve, micros};
+use crate::post::clock::micros;
+use crate::post::message::{Duty, Leg, Serve};
 use crate::post::status::is_many;
 
 const LAP: Duration = Duration::from_secs(1);
@@ -96,7 +97,7 @@ impl<S: Suite> Fleet<S> {
         let lead = is_up.then(|| estimator.lead(peer)).flatten();
         let own_us = estimator.one_way(peer).map(micros).filter(|&us| us > 0 && lead.is_some());
         let neighbours =
-            if own_us.is_none() && is_up { self.neighbours(context, peer) } else { Keepers::new() };
+            if own_us.is_none() && is_up { self.neighbours(context, peer) } else { Nearest::new() };
         let seat = &mut self.seats[peer.index()];
         if lead.is_some() && seat.lead != lead {
             seat.search.begin_again();
@@ -123,12 +124,12 @@ impl<S: Suite> Fleet<S> {
     }
 
     /// The posts of most of those who name the same locality as `peer`, and are about as far from here.
-    fn neighbours(&self, context: &Context, peer: NodeId) -> Keepers {
+    fn neighbours(&self, context: &Context, peer: NodeId) -> Nearest {
         let known = &context.peers[peer.index()];
         let near = if known.guest.reach_us > 0 { known.guest.host } else { peer };
         let locality = context.peers.get(near.index()).and_then(|it| it.locality);
         let distance_us = micros(context.rtt(peer) / 2);
-        let mut votes = BTreeMap::<&Keepers, usize>::new();
+        let mut votes = BTreeMap::<&Nearest, usize>::new();
         for (seat, other) in self.seats.iter().zip(&context.peers) {
             let fits = |own_us: u32| own_us.abs_diff(distance_us) <= distance_us / 4 + 5000;
             if locality.is_some() && other.locality == locality && seat.own_us.is_some_and(fits) {

@@ -13,7 +13,7 @@ use crate::post::message::{Figure, Leg};
 use crate::post::siblings::Geometry;
 
 /// The nearest post, and one to stand by.
-const KEEPERS: usize = 2;
+const NEAREST: usize = 2;
 /// While many peers are still to be placed. After that one will do, and those that serve have the budget.
 const SCOUTS: usize = 3;
 /// After so many, a post is taken to be unable to time the peer, and tries at its leisure.
@@ -29,10 +29,10 @@ const LOYALTY_US: u32 = 300;
 
 /// So many posts share the budget at a peer's anchor.
 pub(super) fn timers(is_searching: bool) -> usize {
-    KEEPERS + if is_searching { SCOUTS } else { 1 }
+    NEAREST + if is_searching { SCOUTS } else { 1 }
 }
 
-pub(super) type Keepers = SmallVec<[PostNumber; KEEPERS]>;
+pub(super) type Nearest = SmallVec<[PostNumber; NEAREST]>;
 
 /// What the search knows of a post.
 #[derive(Clone, Copy)]
@@ -61,12 +61,12 @@ pub(super) struct Search {
     sightings: Vec<Sighting>,
     /// Each with the time at which it gives way to another.
     scouts: SmallVec<[(PostNumber, Instant); SCOUTS]>,
-    keepers: Keepers,
+    nearest: Nearest,
 }
 
 pub(super) struct Found {
     /// The nearest posts that are fit and have a figure, the best first.
-    pub ready: Keepers,
+    pub ready: Nearest,
     /// No post, fit or not, is likely to be nearer than this.
     pub nearest_us: u32,
 }
@@ -116,11 +116,11 @@ impl Search {
 
     pub fn stop(&mut self) {
         self.scouts.clear();
-        self.keepers.clear();
+        self.nearest.clear();
     }
 
     pub fn timers(&self) -> impl Iterator<Item = PostNumber> {
-        self.keepers.iter().copied().chain(self.scouts.iter().map(|(post, _)| *post))
+        self.nearest.iter().copied().chain(self.scouts.iter().map(|(post, _)| *post))
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -128,7 +128,7 @@ impl Search {
     }
 
     pub fn is_sounding(&self) -> bool {
-        self.keepers.iter().any(|&post| self.is_rough(post))
+        self.nearest.iter().any(|&post| self.is_rough(post))
     }
 
     /// Whether `post` has yet to try the peer, though it may be nearer than `served_us`.
@@ -152,7 +152,7 @@ impl Search {
     /// `own_us` is the owner's own figure, if that can place the peer.
     pub fn advance(&mut self, terms: &Terms<'_>, own_us: Option<u32>) -> Found {
         let Terms { posts, geometry, .. } = *terms;
-        let loyalty_us = |post: PostNumber| match self.keepers.iter().position(|&keeper| keeper == post) {
+        let loyalty_us = |post: PostNumber| match self.nearest.iter().position(|&near| near == post) {
             Some(place) => LOYALTY_US * place as u32 / 2,
             None => LOYALTY_US,
         };
@@ -162,15 +162,15 @@ impl Search {
         let mut ranked: SmallVec<[_; 64]> = posts.iter().filter(|it| it.is_fit).filter_map(rank).collect();
         ranked.sort_unstable();
         let ranked = ranked.into_iter().map(|(_, post)| post);
-        let ready = ranked.clone().filter(|&post| self.figure_us(post).is_some()).take(KEEPERS).collect();
-        self.keepers = ranked.take(KEEPERS).collect();
+        let ready = ranked.clone().filter(|&post| self.figure_us(post).is_some()).take(NEAREST).collect();
+        self.nearest = ranked.take(NEAREST).collect();
 
         let bearings = self.bearings();
         let unseen = posts.iter().filter(|post| self.sighting(post.number).last_us.is_none());
         let guesses: SmallVec<[_; 64]> =
             unseen.map(|post| (guess_us(post, geometry, own_us, &bearings), post)).collect();
         let best_us =
-            self.keepers.last().and_then(|&post| self.sighting(post).last_us).or(own_us).unwrap_or(0);
+            self.nearest.last().and_then(|&post| self.sighting(post).last_us).or(own_us).unwrap_or(0);
         let worth_trying = guesses
             .iter()
             .filter(|(us, post)| post.is_linked && *us <= best_us.saturating_add(WIDEST_MISS_US));
@@ -187,7 +187,7 @@ impl Search {
         terms: &Terms<'_>,
         candidates: impl Iterator<Item = (u32, PostNumber)> + Clone,
     ) {
-        let (&Terms { now, patience, .. }, scouts) = (terms, timers(terms.is_searching) - KEEPERS);
+        let (&Terms { now, patience, .. }, scouts) = (terms, timers(terms.is_searching) - NEAREST);
         self.scouts
             .retain(|(post, until)| now < *until && candidates.clone().any(|(_, other)| other == *post));
         self.scouts.truncate(scouts);

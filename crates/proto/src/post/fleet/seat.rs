@@ -12,10 +12,11 @@ use rand::Rng;
 use smallvec::SmallVec;
 
 use super::grants::Grants;
-use super::search::{Found, Keepers, Prospect, Search};
+use super::search::{Found, Nearest, Prospect, Search};
 use super::{Fallback, FleetPlan};
 use crate::post::PostNumber;
-use crate::post::message::{Leg, micros};
+use crate::post::clock::micros;
+use crate::post::message::Leg;
 use crate::post::siblings::Geometry;
 
 /// Hosts that differ by less than this are equally near.
@@ -73,7 +74,7 @@ pub(super) struct Seat {
     pub falls_short: bool,
     pub search: Search,
     pub grants: Grants,
-    pub ready: Keepers,
+    pub ready: Nearest,
     pub placing: Placing,
     /// When its server last changed.
     pub since: Instant,
@@ -126,13 +127,13 @@ impl Seat {
 
     /// Serves a peer with no proven distance from where its neighbours are served. It is credited nothing,
     /// so it cannot gain by naming false ones.
-    pub fn place_beside(&mut self, terms: &Terms<'_>, neighbours: Keepers, rng: &mut impl Rng) -> Placing {
+    pub fn place_beside(&mut self, terms: &Terms<'_>, neighbours: Nearest, rng: &mut impl Rng) -> Placing {
         self.search.stop();
         Placing { server: self.choose(terms, neighbours, rng), ..Placing::default() }
     }
 
     /// Introduces the `ready` posts to the peer, and returns the best that it hears.
-    fn choose(&mut self, terms: &Terms<'_>, ready: Keepers, rng: &mut impl Rng) -> Option<PostNumber> {
+    fn choose(&mut self, terms: &Terms<'_>, ready: Nearest, rng: &mut impl Rng) -> Option<PostNumber> {
         let may_serve =
             |post: PostNumber| terms.posts.iter().any(|it| it.number == post && it.is_fit && !it.is_joining);
         let candidates = ready.iter().copied().chain(self.placing.server.filter(|_| !ready.is_empty()));

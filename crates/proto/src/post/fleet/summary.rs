@@ -11,7 +11,7 @@ use super::search::METRO_US;
 use super::seat::Lateness;
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::post::message::micros;
+use crate::post::clock::micros;
 use crate::post::status::is_many;
 use crate::post::{FleetStatus, Gap, PostStatus};
 
@@ -68,6 +68,7 @@ impl<S: Suite> Fleet<S> {
             late_as_lopsided: self.late[Lateness::Lopsided as usize],
             late_as_rough: self.late[Lateness::Rough as usize],
             gaps: gaps(context, context.roster.ids().iter().map(|&peer| (peer, leg_us(peer)))),
+            ..FleetStatus::default()
         }
     }
 }

@@ -1,0 +1,57 @@
+//! Borrowed posts: a publisher with no fleet splits each batch's key among the fleets of several lenders.
+//!
+//! The `borrower` sends every peer the sealed body at once, and each lender's hosts one share of its key. Each
+//! host's `desk` holds all borrowers' shares until their tick, and sends them together. A peer can `gather`
+//! the key from the shares of most lenders, so no minority of them reads early, or holds anyone back.
+
+pub(crate) mod borrower;
+pub(crate) mod desk;
+pub(crate) mod gather;
+pub(crate) mod shamir;
+
+use std::time::Duration;
+
+use evencast_types::{NodeId, WallTime};
+
+use crate::crypto::Suite;
+use crate::session::seal::first_word;
+
+/// Shares leave only at multiples of this on the wall clock, so that one datagram carries many.
+pub(crate) const TICK: Duration = Duration::from_millis(3);
+/// With fewer, either one lender could read early or none could be spared.
+pub const LEAST_LENDERS: usize = 3;
+pub const MOST_LENDERS: usize = 16;
+
+/// How many shares give the key.
+pub fn needed(lenders: usize) -> usize {
+    lenders / 2 + 1
+}
+
+/// What a body calls a share, so that a false one is simply never used.
+pub(crate) fn print(share: u128) -> u64 {
+    first_word(&blake3::hash(&share.to_le_bytes()))
+}
+
+/// The nearest tick's number.
+pub(crate) fn tick_of(instant: WallTime) -> u64 {
+    (instant + TICK / 2).as_nanos() / TICK.as_nanos() as u64
+}
+
+/// What one borrower shares with all of a fleet.
+#[derive(Clone, Copy)]
+pub(crate) struct LoanKey(pub u128);
+
+impl LoanKey {
+    pub fn of(fleet_key: &[u8; 32], borrower: NodeId) -> Self {
+        let hash = blake3::keyed_hash(fleet_key, &borrower.0.to_le_bytes());
+        Self(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes")))
+    }
+
+    pub fn cipher<S: Suite>(self) -> S::Cipher {
+        S::cipher(&self.0.to_le_bytes())
+    }
+
+    pub fn for_hails(self) -> [u8; 32] {
+        blake3::derive_key("evencast hail of a borrower", &self.0.to_le_bytes())
+    }
+}
