@@ -12,7 +12,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_distance::Estimator;
+use evencast_distance::{Estimator, Readiness};
 use evencast_types::{Instant, NodeId, Now, PublicKey, WallTime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -299,7 +299,9 @@ impl<S: Suite> Fleet<S> {
         let is_beat = now.mono >= self.beat_at;
         if is_beat {
             self.beat_at = now.mono + BEAT - TICK / 2;
-            let share = if self.posts.is_empty() { 0.0 } else { LENT_SHARE };
+            // Posts go by their owner's findings, so it comes first.
+            let is_lending = !self.posts.is_empty() && estimator.readiness() != Readiness::Surveying;
+            let share = if is_lending { LENT_SHARE } else { 0.0 };
             let timers = timers(self.is_searching).min(self.posts.len().max(1));
             self.probes_per_s = estimator.lend(share, self.is_searching || self.is_sounding) / timers as f64;
         }
