@@ -5,8 +5,9 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::{Instant, NodeId, WallTime};
+use evencast_types::{Instant, NodeId, Now, WallTime};
 
+use super::message::BEAT;
 use crate::crypto::Suite;
 use crate::publish::burst::{Burst, BurstId, Departure, Links, Payload};
 use crate::publish::calendar::{slot_at_or_after, slot_start};
@@ -18,6 +19,8 @@ use crate::wire::{BodyKey, Field};
 
 /// For a haul to reach the sending threads.
 const NOTICE: Duration = Duration::from_micros(100);
+/// The haul is taken to be as long as the slowest of this many beats.
+const BEATS_KEPT: usize = 10;
 /// One spare shard, and another for each this many.
 const SHARDS_PER_SPARE: usize = 6;
 /// Batches come in order, so few are ever half here.
@@ -63,6 +66,30 @@ pub(crate) fn book<S: Suite>(
     let departures: Vec<_> = ways.into_iter().map(departure).collect();
     let instant = departures.last()?.at;
     Some(Burst { departures, payloads, ..Burst::empty(BurstId::HAUL, instant, me, links) })
+}
+
+/// How long recent beats took to come by one way, by the two wall clocks.
+#[derive(Default)]
+pub(crate) struct Timings {
+    latest_ns: VecDeque<i64>,
+    pub heard: Instant,
+}
+
+impl Timings {
+    pub fn add(&mut self, arrived: Now, sent: WallTime) {
+        self.latest_ns.truncate(BEATS_KEPT - 1);
+        self.latest_ns.push_front(arrived.wall.nanos_after(sent));
+        self.heard = arrived.mono;
+    }
+
+    pub fn forget(&mut self) {
+        self.latest_ns.clear();
+    }
+
+    /// None once beats have stopped coming, since batches then have too.
+    pub fn longest_ns(&self, now: Instant) -> Option<i64> {
+        self.latest_ns.iter().copied().max().filter(|_| now <= self.heard + 3 * BEAT)
+    }
 }
 
 pub(crate) struct Unloading<S: Suite> {

@@ -107,6 +107,7 @@ impl<S: Suite> Post<S> {
             }
             (None, _) if is_hail(datagram) => service.handle_hail(arrived, datagram),
             (None, Some(Datagram::Sealed(envelope))) => service.handle_sealed(arrived, envelope, datagram),
+            (Some(_), Some(Datagram::Sealed(envelope))) => service.handle_detour(envelope, datagram),
             _ => None,
         };
         service.counters.dropped_datagrams += u64::from(taken.is_none());
@@ -132,6 +133,10 @@ impl<S: Suite> Post<S> {
 
     /// Drain it after each group of inputs.
     pub fn poll_output(&mut self, now: Now) -> Option<PostOutput<S>> {
+        // A haul that is passed on must not wait for this post's own booking.
+        if let Some((to, bytes)) = self.services.iter_mut().find_map(|it| it.datagrams.pop_front()) {
+            return Some(PostOutput::Datagram { to, bytes });
+        }
         while let Some(service) = self.services.iter_mut().find(|service| service.has_batch(now.mono)) {
             std::mem::swap(&mut service.planner.calendar, &mut self.calendar);
             let burst = service.book(now, self.clock.observe(now));
@@ -141,9 +146,6 @@ impl<S: Suite> Post<S> {
             }
         }
         for (place, service) in self.services.iter_mut().enumerate() {
-            if let Some((to, bytes)) = service.datagrams.pop_front() {
-                return Some(PostOutput::Datagram { to, bytes });
-            }
             while let Some(output) = service.estimator.poll_output() {
                 if let evencast_distance::Output::Probe(probe) = output {
                     self.probing.push_back(place);

@@ -7,6 +7,7 @@ use evencast_types::{NodeId, WallTime};
 use serde::{Deserialize, Serialize};
 
 use super::clock::{ClockState, micros};
+use super::detour::Detours;
 use super::siblings::Introduction;
 
 /// Each side gives a sign of life this often.
@@ -27,12 +28,13 @@ pub(crate) enum Message<Sign, Entry> {
 }
 
 /// The owner's sign of life.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Beat {
     pub sent: WallTime,
     /// The post's part of its owner's probe budget, at any one router.
     pub probes_per_s: f64,
     pub introduction: Introduction,
+    pub detours: Detours,
 }
 
 /// The post's sign of life.
@@ -41,6 +43,8 @@ pub(crate) struct Pulse {
     pub sent: WallTime,
     /// The longest that a recent beat took to come, by the two wall clocks.
     pub haul_ns: i64,
+    /// The same by its detour, while that works.
+    pub detour_ns: Option<i64>,
     /// How long before its instant the post needs a batch.
     pub lead_us: u32,
     pub clock: ClockState,

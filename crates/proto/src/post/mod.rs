@@ -6,6 +6,7 @@
 //! A publisher with no posts can `split` its keys among those of others.
 
 mod clock;
+mod detour;
 pub(crate) mod fleet;
 pub(crate) mod handshake;
 mod haul;

@@ -9,8 +9,9 @@ use evencast_distance::Estimator;
 use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 
 use super::clock::{ClockState, micros};
+use super::detour::Passage;
 use super::handshake::Pair;
-use super::haul::Unloading;
+use super::haul::{Timings, Unloading};
 use super::link::{Heard, Link};
 use super::message::{BEAT, Beat, Duty, Figure, Leg, Pulse, Serve};
 use super::siblings::{self, Introduction};
@@ -26,8 +27,7 @@ use crate::session::seal;
 use crate::wire::batch::Batch;
 use crate::wire::{Datagram, Envelope, Frame, Lane, MAX_DATAGRAM_BYTES};
 
-/// The haul is taken to be as long as the slowest of this many beats.
-const BEATS_KEPT: usize = 10;
+const HAILS_KEPT: usize = 10;
 /// Links that are answered and not yet used. A replayed call makes one, so there is room for several.
 const MOST_OFFERS: usize = 4;
 const CALL_COST: Duration = Duration::from_millis(1);
@@ -60,8 +60,8 @@ pub(super) struct Service<S: Suite> {
     /// For each of the owner's keys.
     pairs: Vec<Pair>,
     calls: Pace,
-    hauls_ns: VecDeque<i64>,
-    heard: Instant,
+    timings: Timings,
+    passage: Passage<S>,
     introduction: Option<Introduction>,
     /// Siblings' hails that the owner has not been told of.
     hails: VecDeque<(u8, u32)>,
@@ -104,8 +104,8 @@ impl<S: Suite> Service<S> {
             link: None,
             offers: VecDeque::new(),
             calls: Pace::default(),
-            hauls_ns: VecDeque::new(),
-            heard: Instant::ZERO,
+            timings: Timings::default(),
+            passage: Passage::new(),
             introduction: None,
             hails: VecDeque::new(),
             charges: BTreeMap::new(),
@@ -162,13 +162,17 @@ impl<S: Suite> Service<S> {
             self.offers.clear();
             self.counters.links += 1;
         }
-        match self.link.as_mut()?.1.open::<Beat, Duty>(envelope, datagram)? {
-            Heard::Sign(beat) => self.handle_beat(arrived, beat),
+        let &mut (number, ref mut link) = self.link.as_mut()?;
+        match link.open::<Beat, Duty>(envelope, datagram)? {
+            Heard::Sign(beat) => self.handle_beat(arrived, number, &beat),
             Heard::Entries(duties) => {
                 duties.into_iter().for_each(|(peer, duty)| self.take_duty(arrived.mono, peer, duty));
                 self.knock(arrived.mono);
             }
-            Heard::Haul(part) => self.unbooked.extend(self.unloading.add(part)),
+            Heard::Haul(part) => {
+                self.datagrams.extend(self.passage.pass_on(number, envelope, part));
+                self.unbooked.extend(self.unloading.add(part));
+            }
             Heard::RosterNote(note) if self.roster_notes.len() < MOST_ROSTER_NOTES => {
                 self.roster_notes.push_back(note)
             }
@@ -178,29 +182,38 @@ impl<S: Suite> Service<S> {
         Some(())
     }
 
+    /// None if it is no part of a haul that a sibling has passed on.
+    pub fn handle_detour(&mut self, envelope: Envelope, datagram: &mut [u8]) -> Option<()> {
+        self.unbooked.extend(self.unloading.add(self.passage.open(envelope, datagram)?));
+        Some(())
+    }
+
     /// Every key came over the link, and goes with it.
     fn close_link(&mut self, now: Instant) {
         for peer in std::mem::take(&mut self.charges).into_keys() {
             self.set_served(peer, None);
         }
         self.knocks.clear();
-        self.hauls_ns.clear();
+        self.timings.forget();
+        self.passage = Passage::new();
         self.unbooked.clear();
         (self.link, self.links, self.tidy_at) = (None, None, now + IDLE_TIMING);
     }
 
-    fn handle_beat(&mut self, arrived: Now, beat: Beat) {
-        self.hauls_ns.truncate(BEATS_KEPT - 1);
-        self.hauls_ns.push_front(arrived.wall.nanos_after(beat.sent));
-        (self.heard, self.pulse_at) = (arrived.mono, self.pulse_at.min(arrived.mono + BEAT));
+    fn handle_beat(&mut self, arrived: Now, number: PostNumber, beat: &Beat) {
+        self.timings.add(arrived, beat.sent);
+        self.pulse_at = self.pulse_at.min(arrived.mono + BEAT);
+        self.datagrams.extend(self.passage.handle_beat(&beat.detours, (self.context.me, number), beat.sent));
         self.estimator.borrow(arrived.mono, beat.probes_per_s);
         self.introduction = Some(beat.introduction);
     }
 
     /// None if it is no sibling's.
     pub fn handle_hail(&mut self, arrived: Now, datagram: &[u8]) -> Option<()> {
-        let (from, sent) = siblings::read_hail(&self.introduction?.fleet_key, datagram)?;
-        self.hails.truncate(BEATS_KEPT - 1);
+        let Some((from, sent)) = siblings::read_hail(&self.introduction?.fleet_key, datagram) else {
+            return self.passage.handle_hail(arrived, datagram);
+        };
+        self.hails.truncate(HAILS_KEPT - 1);
         self.hails.push_front((from, micros(arrived.wall - sent)));
         Some(())
     }
@@ -300,7 +313,7 @@ impl<S: Suite> Service<S> {
             idle.into_iter().for_each(|peer| self.follow(now.mono, peer, None));
         }
         if now.mono >= self.pulse_at {
-            if now.mono >= self.heard + IDLE_TIMING {
+            if now.mono >= self.timings.heard + IDLE_TIMING {
                 self.close_link(now.mono);
             }
             self.pulse_at = if self.link.is_some() { now.mono + BEAT } else { Instant::NEVER };
@@ -312,8 +325,7 @@ impl<S: Suite> Service<S> {
     fn pulse(&mut self, now: Now, clock: ClockState) {
         let Some((number, link)) = &mut self.link else { return };
         // A post that hears no beats gets no batches either, and must not seem to be well.
-        let is_hearing = now.mono <= self.heard + 3 * BEAT;
-        let Some(&haul_ns) = self.hauls_ns.iter().max().filter(|_| is_hearing) else { return };
+        let Some(haul_ns) = self.timings.longest_ns(now.mono) else { return };
         self.planner.refresh(&self.context, self.estimator.as_ref());
         if let Some(Introduction { fleet_key, sibling }) = self.introduction.filter(|_| clock.is_trusted()) {
             self.datagrams
@@ -323,6 +335,7 @@ impl<S: Suite> Service<S> {
             hailed: self.hails.pop_back().filter(|_| clock.is_trusted()),
             sent: now.wall,
             haul_ns,
+            detour_ns: self.passage.haul_ns(now),
             lead_us: micros(self.planner.lead(Route::Relayed)),
             clock,
         });
@@ -429,7 +442,7 @@ impl<S: Suite> Service<S> {
     pub fn status(&self, now: Instant) -> ServiceStatus {
         ServiceStatus {
             owner: self.context.me,
-            linked: self.link.is_some() && now <= self.heard + 3 * BEAT,
+            linked: self.timings.longest_ns(now).is_some(),
             peers_served: self.charges.values().filter(|charge| charge.duty.serve.is_some()).count(),
             peers_timed: self.timed.len(),
             counters: self.counters,

@@ -59,8 +59,12 @@ impl Geometry {
             .for_each(|(_, known)| *known = None);
     }
 
+    pub fn one_way_us(&self, from: PostNumber, to: PostNumber) -> Option<u32> {
+        *self.0.get(Self::place(from, to))?
+    }
+
     /// Half the round trip.
     pub fn between_us(&self, a: PostNumber, b: PostNumber) -> Option<u32> {
-        Some((*self.0.get(Self::place(a, b))?)?.midpoint((*self.0.get(Self::place(b, a))?)?))
+        Some(self.one_way_us(a, b)?.midpoint(self.one_way_us(b, a)?))
     }
 }

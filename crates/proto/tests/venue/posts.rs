@@ -172,6 +172,25 @@ fn a_lost_part_of_the_haul_costs_nothing() {
 }
 
 #[test]
+fn a_slow_way_to_one_post_is_cut_short_through_another_for_as_long_as_that_works() {
+    let mut line = Line::new(plan(&BOTH), true);
+    line.slow_haul = ms(40);
+    let mut line = line.started();
+    let time_taken = |line: &mut Line| {
+        line.run(ms(3000));
+        assert_fair(line.try_out(OWNER));
+        let orders = line.trade(OWNER, ms(100));
+        line.soonest_read(&FAR_PEERS, &orders)
+    };
+    assert!(time_taken(&mut line) < ms(95));
+
+    line.passes = Box::new(|from, to, _| (from, to) != (MIDDLE_POST, FAR_POST));
+    let orders = line.trade(OWNER, ms(1000));
+    assert!(line.spread_us(OWNER, &orders).0 <= FAIR_US);
+    assert!(time_taken(&mut line) > ms(120));
+}
+
+#[test]
 fn an_owner_whose_clock_steps_sends_nobody_early() {
     let mut line = fleet(&BOTH);
     let mut orders = line.trade(OWNER, ms(100));

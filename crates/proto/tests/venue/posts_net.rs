@@ -92,6 +92,8 @@ pub struct Line {
     pub is_rough: bool,
     /// So many nodes, the first, own every post.
     pub owners: usize,
+    /// The owner's own way to the far post is this much longer.
+    pub slow_haul: Duration,
     pub passes: Filter,
     roster: Arc<Roster>,
     rng: ChaCha8Rng,
@@ -133,6 +135,7 @@ impl Line {
             paused: None,
             clock_steps: BTreeMap::new(),
             hidden: None,
+            slow_haul: Duration::ZERO,
             owners: 2,
             is_rough: false,
             passes: Box::new(|_, _, _| true),
@@ -224,7 +227,8 @@ impl Line {
                     |host| self.paused != Some(host) && (host < NODES || self.posts.contains_key(&host));
                 let arrived = self.clock(to);
                 if !has_left && is_up(from) && (self.passes)(from, to, &bytes) {
-                    self.flights.insert((at + delay(from, to), number), (true, from, to, bytes));
+                    let extra = if (from, to) == (OWNER, FAR_POST) { self.slow_haul } else { Duration::ZERO };
+                    self.flights.insert((at + delay(from, to) + extra, number), (true, from, to, bytes));
                 } else if has_left && self.paused == Some(to) {
                     self.flights.insert((self.now + ms(10), number), (true, from, to, bytes));
                 } else if let Some(post) = self.posts.get_mut(&to).filter(|_| has_left) {

@@ -1,5 +1,6 @@
 //! The owner's side of posts: its links to them, and every batch's way there.
 
+mod detours;
 mod grants;
 mod outpost;
 mod review;
@@ -284,6 +285,7 @@ impl<S: Suite> Fleet<S> {
             self.tick(now, context, estimator);
         }
         self.review_some(now.mono, context, estimator);
+        self.end_broken_detours();
         for post in &mut self.posts {
             let Some(link) = &mut post.link else { continue };
             link.flush(now.mono);
@@ -309,6 +311,7 @@ impl<S: Suite> Fleet<S> {
         for place in 0..self.posts.len() {
             // It moves on at every other beat, so that a pulse which comes a little late misses no sibling.
             let sibling = self.posts[(place + self.beats / 2) % self.posts.len()].delegation.address;
+            let detours = is_beat.then(|| self.detours_of(&self.posts[place]));
             let (introduction, post) =
                 (Introduction { fleet_key: self.fleet_key, sibling }, &mut self.posts[place]);
             let standing = post.judge(now, clock, context.roster.rules().max_delay);
@@ -317,8 +320,8 @@ impl<S: Suite> Fleet<S> {
                 (post.link, post.pulse) = (None, None);
             }
             self.datagrams.extend(post.call(now.mono, &mut self.rng).map(|it| (post.delegation.address, it)));
-            if let Some(link) = post.link.as_mut().filter(|_| is_beat) {
-                link.sign(Beat { sent: now.wall, probes_per_s: self.probes_per_s, introduction });
+            if let Some((link, detours)) = post.link.as_mut().zip(detours) {
+                link.sign(Beat { sent: now.wall, probes_per_s: self.probes_per_s, introduction, detours });
             }
         }
         if has_changed {
@@ -342,8 +345,11 @@ impl<S: Suite> Fleet<S> {
         if self.posts.is_empty() || !self.clock.observe(now).is_trusted() {
             return;
         }
-        let mut serving: Vec<_> = self.posts.iter().filter(|post| post.serves()).collect();
-        serving.sort_by_key(|post| std::cmp::Reverse(post.lead()));
+        let is_sent_to = |post: &&Outpost<S>| post.serves() && post.detoured_haul().is_none();
+        let mut serving: Vec<_> = self.posts.iter().filter(is_sent_to).collect();
+        let passes_on =
+            |post: &Outpost<S>| self.posts.iter().any(|it| it.detour.is_some_and(|it| it.via == post.number));
+        serving.sort_by_cached_key(|post| std::cmp::Reverse((passes_on(post), post.lead())));
         let link = |post: &&Outpost<S>| {
             Some(burst::Link { address: post.delegation.address, cipher: post.link.as_ref()?.send.clone() })
         };

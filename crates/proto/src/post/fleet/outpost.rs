@@ -10,6 +10,7 @@ use super::search::Prospect;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::post::clock::{ClockState, MOST_CLOCK_ERROR, micros};
+use crate::post::detour::DetourKey;
 use crate::post::handshake::{Call, Pair};
 use crate::post::link::Link;
 use crate::post::message::{Duty, Pulse};
@@ -23,6 +24,13 @@ const CALL_EVERY: Duration = Duration::from_millis(700);
 /// How much longer than the venue's longest delay a haul may take.
 const HAUL_ALLOWANCE: Duration = Duration::from_millis(50);
 
+#[derive(Clone, Copy)]
+pub(super) struct Detour {
+    pub via: PostNumber,
+    pub key: DetourKey,
+    pub since: Instant,
+}
+
 pub(super) struct Outpost<S: Suite> {
     pub number: PostNumber,
     pub delegation: Delegation,
@@ -34,6 +42,7 @@ pub(super) struct Outpost<S: Suite> {
     /// How many peers it serves.
     pub peers: usize,
     pub pulse: Option<Pulse>,
+    pub detour: Option<Detour>,
     /// From the post to the owner, by their two clocks.
     return_ns: i64,
     distance_us: Option<u32>,
@@ -56,6 +65,7 @@ impl<S: Suite> Outpost<S> {
             joins_at: Instant::NEVER,
             peers: 0,
             pulse: None,
+            detour: None,
             return_ns: 0,
             distance_us: None,
             pair,
@@ -78,8 +88,22 @@ impl<S: Suite> Outpost<S> {
 
     /// How long before its instant a batch must leave for this post.
     pub fn lead(&self) -> Duration {
-        let lead_ns = |pulse: Pulse| pulse.haul_ns.max(0) as u64 + u64::from(pulse.lead_us) * 1000;
-        Duration::from_nanos(self.pulse.map_or(0, lead_ns))
+        self.detoured_haul().unwrap_or(self.straight_haul()) + self.own_lead()
+    }
+
+    /// How long before its instant a batch must be there.
+    pub fn own_lead(&self) -> Duration {
+        Duration::from_micros(self.pulse.map_or(0, |pulse| pulse.lead_us.into()))
+    }
+
+    pub fn straight_haul(&self) -> Duration {
+        Duration::from_nanos(self.pulse.map_or(0, |pulse| pulse.haul_ns.max(0) as u64))
+    }
+
+    /// None unless it has a detour that has proved to be quicker.
+    pub fn detoured_haul(&self) -> Option<Duration> {
+        let haul = Duration::from_nanos(self.detour.and(self.pulse)?.detour_ns?.max(0) as u64);
+        (haul < self.straight_haul()).then_some(haul)
     }
 
     /// Calls a post that has gone quiet, since it may have restarted.

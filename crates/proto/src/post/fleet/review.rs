@@ -35,6 +35,7 @@ impl<S: Suite> Fleet<S> {
         if self.lap != 0 {
             return;
         }
+        self.plan_detours(now);
         let holds_for_many = |test: fn(&Search) -> bool| {
             is_many(self.seats.iter().filter(|seat| test(&seat.search)).count(), self.seats.len())
         };

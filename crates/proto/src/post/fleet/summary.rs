@@ -48,7 +48,10 @@ impl<S: Suite> Fleet<S> {
                 joining: post.is_joining,
                 expires_s: post.delegation.expires.as_nanos() / 1_000_000_000,
                 clock: post.pulse.map(|pulse| pulse.clock).unwrap_or_default(),
-                haul_us: post.pulse.map(|pulse| pulse.haul_ns / 1000),
+                haul_us: post
+                    .detoured_haul()
+                    .map(|it| micros(it).into())
+                    .or(post.pulse.map(|pulse| pulse.haul_ns / 1000)),
                 peers: post.peers,
                 stands_in_for: served().filter(|placing| placing.is_stand_in).count(),
                 longest_leg_us: served().map(|placing| placing.leg_us).max().unwrap_or(0),
