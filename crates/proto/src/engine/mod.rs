@@ -296,6 +296,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.conduct.as_ref().is_some_and(|conduct| conduct.poll_timeout() <= now.mono) {
             self.run_conduct(|conduct, out| conduct.handle_timeout(now, out));
         }
+        self.fleet.other_fleets = self.leases.owners();
         self.fleet.handle_timeout(now, &mut self.context, self.estimator.as_mut());
         self.publisher.planner.posts_lead = self.fleet.lead();
         self.tend_loans(now);

@@ -41,6 +41,11 @@ impl<S: Suite> Leases<S> {
         Self(FxHashMap::default())
     }
 
+    /// The members that have sent a list.
+    pub fn owners(&self) -> usize {
+        self.0.len()
+    }
+
     /// Leases last no longer than the session that brought them.
     pub fn forget(&mut self, owner: NodeId) {
         self.0.remove(&owner);

@@ -30,6 +30,8 @@ pub(super) struct Grants {
     /// When the list is next sent. None once the peer knows that it is empty.
     tell_at: Option<Instant>,
     tries: u32,
+    /// The peer has been sent a list in this session, if only an empty one. So it can count the venue's fleets.
+    is_told: bool,
 }
 
 impl Grants {
@@ -48,6 +50,18 @@ impl Grants {
     pub fn retain(&mut self, now: Instant, keep: impl Fn(PostNumber) -> bool) {
         if !self.posts().all(&keep) {
             self.held.retain(|grant| keep(grant.post));
+            self.change(now);
+        }
+    }
+
+    /// The peer has a new session, and has forgotten its list.
+    pub fn begin_again(&mut self) {
+        self.held.clear();
+        self.is_told = false;
+    }
+
+    pub fn announce(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.is_told, true) {
             self.change(now);
         }
     }

@@ -41,6 +41,8 @@ const TICK: Duration = Duration::from_millis(25);
 const BUSY_TICK: Duration = Duration::from_millis(1);
 /// The part of its probe budget that an owner lends to its posts.
 const LENT_SHARE: f64 = 0.6;
+/// Probes a second at one router, shared by all the venue's fleets for as long as they place their peers.
+const NEW_FLEETS_POOL: f64 = 8.0;
 /// For the haul to leave its owner, for its jitter, and for the post to check and book the batch.
 const HAUL_SLACK: Duration = Duration::from_millis(2);
 /// A peer's word that its copies do not come is about an earlier server, until this long after a change.
@@ -112,6 +114,8 @@ pub(crate) struct Fleet<S: Suite> {
     is_sounding: bool,
     is_dense: bool,
     probes_per_s: f64,
+    /// The other members that have told this node of a fleet.
+    pub other_fleets: usize,
     geometry: Geometry,
     /// For hails. It is drawn afresh with each plan, which shuts out a revoked post.
     fleet_key: [u8; 32],
@@ -140,6 +144,7 @@ impl<S: Suite> Fleet<S> {
             is_sounding: false,
             is_dense: false,
             probes_per_s: 0.0,
+            other_fleets: 0,
             geometry: Geometry::default(),
             fleet_key: [0; 32],
             beats: 0,
@@ -203,7 +208,7 @@ impl<S: Suite> Fleet<S> {
 
     /// The peer has forgotten its leases.
     pub fn handle_new_session(&mut self, now: Instant, peer: NodeId) {
-        self.with_seat(now, peer, |seat| seat.grants.retain(now, |_| false));
+        self.with_seat(now, peer, |seat| seat.grants.begin_again());
     }
 
     pub fn handle_leased(&mut self, now: Instant, peer: NodeId, serial: u32, heard: &[u8]) {
@@ -301,11 +306,8 @@ impl<S: Suite> Fleet<S> {
         let is_beat = now.mono >= self.beat_at;
         if is_beat {
             self.beat_at = now.mono + BEAT - TICK / 2;
-            // Posts go by their owner's findings, so it comes first.
-            let is_lending = !self.posts.is_empty() && estimator.readiness() != Readiness::Surveying;
-            let share = if is_lending { LENT_SHARE } else { 0.0 };
             let timers = timers(self.is_searching).min(self.posts.len().max(1));
-            self.probes_per_s = estimator.lend(share, self.is_searching || self.is_sounding) / timers as f64;
+            self.probes_per_s = self.borrow_budget(estimator) / timers as f64;
         }
         self.beats += usize::from(is_beat);
         for place in 0..self.posts.len() {
@@ -328,6 +330,19 @@ impl<S: Suite> Fleet<S> {
             self.stir_all(now.mono, context);
         }
         self.go_on_with_lap(now.mono, context);
+    }
+
+    /// In probes a second at one router, for all the posts together.
+    fn borrow_budget(&self, estimator: &mut dyn Estimator) -> f64 {
+        // Posts go by their owner's findings, so it comes first.
+        let is_lending = !self.posts.is_empty() && estimator.readiness() != Readiness::Surveying;
+        let share = if is_lending { LENT_SHARE } else { 0.0 };
+        let steady = estimator.lend(share, false);
+        if !(self.is_searching || self.is_sounding) {
+            return steady;
+        }
+        // Colluders can claim fleets that they do not have, so a newcomer's part is the least.
+        estimator.lend(share, true).max(steady + NEW_FLEETS_POOL / (1 + self.other_fleets) as f64)
     }
 
     /// How long before its instant a batch must be booked, for every post to have it in time.

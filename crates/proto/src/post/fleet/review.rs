@@ -158,6 +158,9 @@ impl<S: Suite> Fleet<S> {
 
     fn tell(&mut self, now: Instant, context: &mut Context, peer: NodeId) {
         let seat = &mut self.seats[peer.index()];
+        if !self.posts.is_empty() && context.is_up(peer) {
+            seat.grants.announce(now);
+        }
         if let Some(frame) = seat.grants.poll_frame(now) {
             context.send(peer, &frame);
         }
