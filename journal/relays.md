@@ -144,3 +144,8 @@ Simulated, `--estimator direct-ping`, one seed:
 - One lost copy took 1.4 s to repair, which was 10 ms of harm. Hedged fetches went to the seven nearest peers, and colluders choose their seats. Hedges are now drawn from the nearest 32, then 128, then 512. The same seed then gave 42 us of harm, though its slowest repair was still 464 ms.
 - On another seed a city's nine honest members were all at an outlying site. Guests did not relay, so none of its relays served: 44 ms of harm over 2 s, until the bypass. Guests now hold spares too.
 - A burst of 90,000 one-order batches a second swamps every node, and relays with them. That made 3,236 peers ask for a bypass that would have outlasted it. A node that has a backlog now judges no relay, and holds back repair.
+
+**Leaving sooner.** At 1,000 nodes and 20,000 orders/s, two thirds withholding still gave 2.1 ms at p99 a second after the strike, in each of a busy publisher's bursts. I suspected the rule that drops spares on a full
+wire, but dealing them always changed not one figure. Charging 1 ms for a body that needs a spare, where it was 250 us, gave 274 us, for 5.6% more from the busiest node. My reading, which I did not trace: each victim
+that is bypassed leaves its group, so those that stay are under a third of it, and the slower they all leave the longer that lasts. The first short body of each publisher still costs a round trip inside the city.
+Pushing every spare for the first bodies after a pause would mend that, but would triple every receiver's datagrams at the start of each burst, in every venue. Not built.

@@ -20,8 +20,8 @@ const FORGIVEN: Duration = Duration::from_micros(50);
 /// Twice what spares take to reach an outlying site.
 const DEBT_TO_BYPASS: Duration = Duration::from_millis(15);
 /// A body that needed a spare came on time, but with under half of a group serving the next may not.
-/// The debt rises once one body in five needs one.
-const SPARE_DEBT: Duration = FORGIVEN.saturating_mul(5);
+/// The debt rises once one body in twenty needs one, and quickly: each peer that leaves makes its group worse.
+const SPARE_DEBT: Duration = FORGIVEN.saturating_mul(20);
 /// Asking a whole group is work, which a publisher could otherwise cause without end.
 const ASKING_DEBT: Duration = Duration::from_millis(1);
 /// One renewal may be lost.
@@ -180,7 +180,7 @@ mod tests {
                 ([Body::WholeBySpares, Body::Whole][usize::from(!count.is_multiple_of(every))], None)
             }
         };
-        assert_eq!(bypass_at(one_in(10)), None);
-        assert!(bypass_at(one_in(2)).is_some_and(|count| count < 250));
+        assert_eq!(bypass_at(one_in(30)), None);
+        assert!(bypass_at(one_in(2)).is_some_and(|count| count < 50));
     }
 }
