@@ -18,13 +18,15 @@ type HonestRun = Arc<Mutex<Option<Outcome>>>;
 
 pub struct Twins {
     sim: SimOptions,
+    /// There are cores to spare, so an attacked run is made while its honest twin is.
+    pub side_by_side: bool,
     /// The latest to be asked for come last.
     kept: Mutex<VecDeque<(blake3::Hash, HonestRun)>>,
 }
 
 impl Twins {
     pub fn new(sim: SimOptions) -> Self {
-        Self { sim, kept: Mutex::default() }
+        Self { sim, side_by_side: false, kept: Mutex::default() }
     }
 
     /// Gives the report that [`crate::run`] gives for an attack. Many threads may call it at once.
@@ -37,12 +39,15 @@ impl Twins {
         };
         let with_noise = !self.sim.no_noise;
         // A thread does all that nobody else has begun before it waits for anyone.
-        for variant in [Variant::Honest].into_iter().chain(with_noise.then_some(Variant::Rejittered)) {
-            if let Ok(mut run) = self.honest_run(options, variant)?.try_lock() {
-                fill(&mut run, variant)?;
+        let attacked = std::thread::scope(|scope| {
+            let beside = self.side_by_side.then(|| scope.spawn(|| make(Variant::Attacked)));
+            for variant in [Variant::Honest].into_iter().chain(with_noise.then_some(Variant::Rejittered)) {
+                if let Ok(mut run) = self.honest_run(options, variant)?.try_lock() {
+                    fill(&mut run, variant)?;
+                }
             }
-        }
-        let attacked = make(Variant::Attacked)?;
+            beside.map_or_else(|| make(Variant::Attacked), |run| run.join().expect("a run panicked"))
+        })?;
         twin_runs(with_noise, |variant| match variant {
             Variant::Attacked => Ok(attacked.clone()),
             _ => fill(&mut self.honest_run(options, variant)?.lock().expect("no run has panicked"), variant),

@@ -154,10 +154,11 @@ impl Attacks {
         let bar = ProgressBar::new(trials as u64)
             .with_style(style)
             .with_finish(indicatif::ProgressFinish::AndClear);
-        let twins = Twins::new(sim);
-        let run = |options: &RunOptions| twins.run(options).inspect(|_| bar.inc(1));
         let cores = std::thread::available_parallelism()?.get();
         let jobs = self.jobs.map_or(cores.div_ceil(self.threads.into()), usize::from);
+        let mut twins = Twins::new(sim);
+        twins.side_by_side = jobs >= 2 * trials;
+        let run = |options: &RunOptions| twins.run(options).inspect(|_| bar.inc(1));
 
         let Some(trials) = self.search else {
             return Table::fill(&base, rows, self.seeds, jobs, &run, &|table| self.write(table));
