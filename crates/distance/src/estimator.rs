@@ -75,7 +75,12 @@ pub trait Estimator: Send {
     /// The delay credited to `peer`. With none, its copy leaves at the instant itself.
     fn one_way(&self, peer: NodeId) -> Option<Duration>;
 
-    /// Changes whenever any `one_way` does.
+    /// How much sooner still its copy leaves. That sets back the peers behind this node's own router.
+    fn margin(&self, _peer: NodeId) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Changes whenever any `one_way` or `margin` does.
     fn revision(&self) -> u64;
 
     /// Called after every input, so it must be cheap.

@@ -116,6 +116,7 @@ impl Anchors {
         let turns = &mut self.tracker.turns;
         turns.set_gap(now, gap, left);
         turns.urgency = self.budget.urgent_spread();
+        self.tracker.review_margin(now);
     }
 
     fn pass_on_events(&mut self, now: Instant) {
@@ -310,8 +311,15 @@ impl Estimator for Anchors {
         self.tracker.standings.one_way(peer)
     }
 
+    fn margin(&self, peer: NodeId) -> Duration {
+        // Against its posts' peers, an owner's own would be early.
+        self.one_way(peer)
+            .filter(|_| self.budget.lent == 0.0)
+            .map_or(Duration::ZERO, |it| self.tracker.uplink.margin(it))
+    }
+
     fn revision(&self) -> u64 {
-        self.tracker.standings.revision
+        self.tracker.standings.revision + self.tracker.uplink.revision
     }
 
     fn readiness(&self) -> Readiness {

@@ -53,7 +53,7 @@ pub(crate) struct Budget {
     said_fair: Vec<bool>,
     fair_peers: usize,
     pub fair: bool,
-    lent: f64,
+    pub lent: f64,
     /// A post's whole budget, in probes a second at one router.
     pub borrowed: Option<f64>,
 }

@@ -143,7 +143,7 @@ pub(crate) struct Tracker {
     needs_witnesses: bool,
     issued: u32,
     census: Census,
-    uplink: uplink::Uplink,
+    pub uplink: uplink::Uplink,
     scouts: Scouts,
     rng: ChaCha8Rng,
     pub turns: Turns,

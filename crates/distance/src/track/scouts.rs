@@ -21,7 +21,7 @@ use crate::note::Note;
 use crate::probe::{Heard, Query};
 
 /// Between two pings that nothing has prompted.
-const PATROL_GAP: Duration = Duration::from_millis(600);
+const PATROL_GAP: Duration = Duration::from_millis(300);
 /// For an anchor that is said to have moved, and for each of the others once one has.
 const SCOUTS: [usize; 2] = [8, 2];
 /// Between two parties of scouts for one anchor.

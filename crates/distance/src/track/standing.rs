@@ -15,7 +15,7 @@ const CALM: Duration = Duration::from_secs(1);
 /// Moves this close together are counted as one change.
 const ONE_CHANGE: Duration = Duration::from_secs(3);
 /// The most that a member behind this node's own router is credited, since it can load that router.
-const NEXT_DOOR: Micros = Micros(400);
+pub(super) const NEXT_DOOR: Micros = Micros(400);
 /// The way to a member may turn before a beacon that is no deeper than this.
 pub(super) const OWN_SITE: Ttl = Ttl(3);
 /// More than a member's own answer is slowed by on a busy host.
@@ -182,7 +182,7 @@ impl Tracker {
             && peer.greetings < MOST_GREETINGS
     }
 
-    fn link(&self, id: NodeId) -> Link {
+    pub(super) fn link(&self, id: NodeId) -> Link {
         let rules = self.roster.rules();
         match self.roster.note_on(id) {
             Some(note) if !note.landmarks.is_empty() => Link::Landmark,

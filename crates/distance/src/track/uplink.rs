@@ -6,7 +6,9 @@ use std::time::Duration;
 use evencast_types::Instant;
 use rand::Rng;
 
+use super::standing::NEXT_DOOR;
 use super::{AnchorId, Task, Tracker};
+use crate::credit::Link;
 use crate::probe::{Heard, Query};
 use crate::{Micros, Ttl};
 
@@ -16,7 +18,7 @@ const QUEUE_LASTS: Duration = Duration::from_secs(20);
 const RESTS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
 
 #[derive(Default)]
-pub(super) struct Uplink {
+pub(crate) struct Uplink {
     /// The second hop, and the least round trip that it has ever shown.
     floor: Option<(Ipv4Addr, Micros)>,
     longest: (Micros, Instant),
@@ -24,6 +26,8 @@ pub(super) struct Uplink {
     /// The one flow that is used, so that it meets the same hop.
     query: Option<Query>,
     ignores_ping: bool,
+    margin: Micros,
+    pub revision: u64,
 }
 
 impl Uplink {
@@ -39,12 +43,30 @@ impl Uplink {
         }
     }
 
+    /// For a peer with this credit.
+    pub fn margin(&self, credit: Duration) -> Duration {
+        if credit > NEXT_DOOR.one_way() { self.margin.whole() } else { Duration::ZERO }
+    }
+
     pub fn queue(&self, now: Instant) -> Micros {
         Some(self.longest.0).filter(|&it| it > Micros::NOISE && now < self.longest.1).unwrap_or_default()
     }
 }
 
 impl Tracker {
+    /// A neighbour can hold a queue in the link's outward half, which delays every copy but its own. So all of
+    /// the link that the venue file does not vouch for is taken to be such a queue.
+    pub fn review_margin(&mut self, now: Instant) {
+        let Some((me, (_, floor))) = self.me.zip(self.uplink.floor) else { return };
+        let unproven = match self.link(me) {
+            Link::Vouched(link) | Link::Allowed(link) => floor - link,
+            Link::Unvouched | Link::Barred => floor,
+            Link::Landmark => Micros::ZERO,
+        };
+        let margin = Micros::of((unproven - NEXT_DOOR - Micros::NOISE).one_way()) + self.uplink.queue(now);
+        self.uplink.revision += u64::from(std::mem::replace(&mut self.uplink.margin, margin) != margin);
+    }
+
     /// A reply has come from the anchor or from behind it.
     pub(super) fn check_uplink(&mut self, now: Instant, id: AnchorId, was_slow: bool) {
         let is_watched = self.uplink.floor.is_none() || self.uplink.queue(now) > Micros::ZERO;

@@ -52,7 +52,8 @@ impl Audience {
         delays.resize(context.peers.len(), 0);
         for &id in context.roster.ids() {
             let cap = context.most_credit(id).unwrap_or(context.roster.rules().max_delay);
-            delays[id.index()] = estimator.one_way(id).unwrap_or_default().min(cap).as_nanos() as u32;
+            let credit = estimator.one_way(id).unwrap_or_default();
+            delays[id.index()] = (credit + estimator.margin(id)).min(cap).as_nanos() as u32;
         }
         let due_ns = |id: &NodeId| -i64::from(delays[id.index()]);
         self.peers.sort_by_key(due_ns);
