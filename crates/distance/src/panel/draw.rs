@@ -110,6 +110,10 @@ impl Panel<'_> {
         self.draw.ring.len().min(PANEL_SIZE)
     }
 
+    pub fn is_of_small_venue(self) -> bool {
+        self.draw.is_small()
+    }
+
     pub fn rank(self, id: NodeId) -> Option<usize> {
         let (ring, place) = (&self.draw.ring, usize::from(*self.draw.places.get(id.index())?));
         let rank = (place + ring.len() - self.start) % ring.len().max(1);

@@ -15,7 +15,7 @@ use crate::finding::Finding;
 use crate::note::Vote;
 use crate::probe::{Heard, Query};
 use crate::survey::{Inquiry, Limits, OnGap, Outcome, Plan};
-use crate::{Claim, Proof};
+use crate::{Claim, Micros, Proof};
 
 const SURVEY_TIME: Duration = Duration::from_secs(1);
 /// With waits for rate limits and silent hops.
@@ -219,7 +219,10 @@ impl Panels {
         // Hunts share one pace, and a liar can make its own endless. So the one that has had least goes first.
         let next = |running: &[Running]| {
             (0..running.len()).filter(|&it| running[it].wake <= now).min_by_key(|&it| {
-                (running[it].reason == Reason::Hunt).then(|| running[it].inquiry.probes_sent())
+                match running[it].reason {
+                    Reason::Hunt => (1, running[it].inquiry.probes_sent()),
+                    _ => (0, running[it].id),
+                }
             })
         };
         while let Some(index) = next(&self.duties.running) {
@@ -240,6 +243,7 @@ impl Panels {
     fn plan_review(&mut self, now: Instant) {
         self.duties.review_at = now + REVIEW;
         self.duties.retries.clear();
+        self.tallies.retain(|block, _| self.open.contains_key(block));
         for &(block, _) in self.sittings.iter().filter(|&&(_, rank)| rank < REVIEWING_RANKS) {
             self.duties.planned.insert((
                 now + REVIEW.mul_f64(self.rng.random()),
@@ -300,6 +304,7 @@ impl Panels {
             source: *me.address.ip(),
             claimed_gateway: member.gateway,
             pinned: self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.trunc()),
+            last_link: self.roster.note_on(id).and_then(|note| note.last_link).map(Micros::there_and_back),
             neighbours: members.iter().map(|it| it.0).filter(|&other| other > address).collect(),
             strangers,
             dice: self.rng.random(),

@@ -9,7 +9,7 @@ use super::cover::{Cover, MOST_BEACONS};
 use super::draw::{Panel, Ranks};
 use crate::finding::Finding;
 use crate::note::Vote;
-use crate::{Claim, Hints, Micros, Proof, Shortfall};
+use crate::{Blind, Claim, Door, Hints, Micros, Proof, Shortfall};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Decision {
@@ -89,21 +89,21 @@ impl Tally {
         self.count(panel, address).ranks(|claim| claim.proof != Proof::Nothing)
     }
 
-    /// `is_over` says that no more votes are waited for.
+    /// `is_over` says that no more votes are waited for. `pin` is the broadcast address of a pinned subnet.
     pub fn decide(
         &self,
         panel: Panel,
         address: Ipv4Addr,
         is_over: bool,
-        spare: u8,
+        pin: Option<Ipv4Addr>,
         is_quorum: impl Fn(Ranks) -> bool,
     ) -> Decision {
         let mut count = self.count(panel, address);
         let hunters = if is_over || !self.is_flooded { 0 } else { count.ranks(|it| it.hints.has_gap) };
         // In a flood a vote with a gap is not final, and counts only towards what stands in.
-        let early = (hunters != 0).then(|| count.rule(panel, false, spare, &is_quorum));
+        let early = (hunters != 0).then(|| count.rule(panel, false, pin, &is_quorum));
         count.claims.retain(|it| it.2 & hunters == 0);
-        match (count.rule(panel, is_over, spare, &is_quorum), early) {
+        match (count.rule(panel, is_over, pin, &is_quorum), early) {
             (Decision::Open, Some(Decision::Placed(it) | Decision::Proven(it))) => Decision::Meanwhile(it),
             (Decision::Open, Some(Decision::Far(_) | Decision::Disputed)) if is_quorum(hunters) => {
                 Decision::Meanwhile(Finding::bare(Proof::Nothing))
@@ -114,13 +114,20 @@ impl Tally {
 }
 
 impl Count<'_> {
-    fn rule(&self, panel: Panel, is_over: bool, spare: u8, is_quorum: impl Fn(Ranks) -> bool) -> Decision {
+    fn rule(
+        &self,
+        panel: Panel,
+        is_over: bool,
+        pin: Option<Ipv4Addr>,
+        is_quorum: impl Fn(Ranks) -> bool,
+    ) -> Decision {
         let voted = self.ranks(|_| true).count_ones() as usize;
         let is_last = is_over || voted + 1 >= panel.size();
         let is_late = is_over || voted * 4 >= (panel.size() - 1) * 3;
         let proofs = self.by_support(|claim| Some(claim.proof).filter(|it| matches!(it, Proof::Blind(_))));
         // An honest voter can be fooled, by a neighbouring subnet on its way or a liar behind its own router. So a
         // quorum holds at once only with `spare` voters more and nothing against it. Otherwise it takes most of them.
+        let spare = if panel.is_of_small_venue() && pin.is_none() { 2 } else { 0 };
         let seeing = self.ranks(|claim| !matches!(claim.proof, Proof::OnLink | Proof::Nothing));
         let cut_short = self.ranks(|claim| claim.hints.goes_on);
         let covers = |ranks: Ranks| is_quorum(ranks) && ranks.count_ones() * 2 > seeing.count_ones();
@@ -137,7 +144,14 @@ impl Count<'_> {
             let is_final = is_last || (is_sturdy && !finding.hints.has_gap);
             if is_final { Decision::Placed(finding) } else { Decision::Proven(finding) }
         };
-        if let Some(&(proof, ranks)) = proofs.iter().find(|it| holds(it.1)) {
+        // Voters may split between a gateway and a broadcast address, and a pin says that the latter is blind.
+        let pinned = pin.map(|address| Proof::Blind(Blind { address, door: Door::Swallowed }));
+        let is_given =
+            |it: &&(Proof, Ranks)| is_last && Some(it.0) == pinned && it.1.count_ones() as usize * 4 >= voted;
+        let is_blind = covers(proofs.iter().fold(0, |all, it| all | it.1));
+        if let Some(&(proof, ranks)) =
+            proofs.iter().find(|it| holds(it.1)).or(proofs.iter().find(is_given).filter(|_| is_blind))
+        {
             let agrees = |claim: &Claim| claim.proof == proof;
             let named = self.by_support(|claim| claim.beacon.filter(|_| claim.is_close));
             let naming: u32 = named.iter().take(MOST_BEACONS).map(|it| it.1.count_ones()).sum();

@@ -39,9 +39,10 @@ impl Panels {
             self.duties.plan_hunt(now, block.first());
         }
         let Some(voted) = tally.add(voter, rank, vote) else { return };
+        let is_over = tally.voters() * 4 >= PANEL_SIZE * 3 && !self.open.contains_key(&block);
         // Until a quorum has spoken at all, it can agree on nothing.
         if self.draw.is_tiny() || self.draw.is_quorum(voted) || !self.defences.has(Defence::Quorum) {
-            self.judge(now, block, &covered, false);
+            self.judge(now, block, &covered, is_over);
         }
     }
 
@@ -61,12 +62,11 @@ impl Panels {
         for &(address, id) in members {
             let is_quorum =
                 |ranks| ranks != 0 && (!self.defences.has(Defence::Quorum) || self.draw.is_quorum(ranks));
-            let is_pinned = self.roster.note_on(id).is_some_and(|note| note.pinned);
-            let spare = if self.draw.is_small() && !is_pinned { 2 } else { 0 };
+            let pin = self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.broadcast());
             let (tally, is_left_out) = (self.tallies.get(&block), self.is_left_out(id));
             let decision = match last.take() {
                 Some((other, decision)) if tally.is_none_or(|it| it.treats_alike(other, address)) => decision,
-                _ => tally.map(|it| it.decide(self.draw.panel(block), address, is_over, spare, is_quorum)),
+                _ => tally.map(|it| it.decide(self.draw.panel(block), address, is_over, pin, is_quorum)),
             };
             last = Some((address, decision.clone()));
             if !matches!(decision, Some(Decision::Open | Decision::Proven(_))) {
@@ -113,8 +113,11 @@ impl Panels {
             }
         }
         if self.members_of(block).iter().all(|it| self.status(it.1) >= Status::Placed) {
-            // Votes for a change must add up from nothing, and until then they are kept.
-            if self.open.remove(&block).is_some() {
+            // Votes for a change must add up from nothing, unless retries and hunts are still to mend these.
+            let is_whole = |it: &Finding| it.blind().is_some() && it.beacons.len() == 1 && !it.hints.has_gap;
+            let are_whole =
+                self.members_of(block).iter().filter_map(|it| self.finding(it.1)).all(|it| is_whole(it.0));
+            if self.open.remove(&block).is_some() && are_whole {
                 self.tallies.remove(&block);
             }
             if self.open.is_empty() {

@@ -1,6 +1,6 @@
 //! From the cut to a claim.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::Ipv4Addr;
 
 use super::cut::{Candidate, Cut, Role, Stop, WIDEST_LEN, around, offset};
 use super::evidence::{Known, all};
@@ -77,6 +77,13 @@ impl Inquiry {
             end = self.last_router(&cut, start)?;
             blind = self.blind(&cut, end)?;
         }
+        if let Some((Blind { address, .. }, _)) = blind.filter(|_| self.plan.pinned.is_some())
+            && !self.shares_the_way(Query::closed_port(address, 0), end)?
+        {
+            // The member is not where its pinned prefix is.
+            self.plan.pinned = None;
+            return self.conclude();
+        }
         let real = if blind.is_some() { end } else { self.deepest_backed(end)? };
         // A host can hold a queue in its own router's uplink, so a hop that may be that router earns nothing.
         // A public hop that has failed its checks is a sign of forgery, as a private or silent one is not.
@@ -89,7 +96,13 @@ impl Inquiry {
         let anchor = self.last_expiry(self.flow().at(real - u8::from(!leads_on)))?;
         let depth = anchor.map_or(Ttl::ZERO, |(depth, _)| depth);
         let beacon = self.beacon(depth)?;
-        let is_close = beacon.map_or(Ok(false), |(_, heard)| self.is_close(heard.rtt, real))?;
+        // A neighbour's queue must not make a member's own parent seem far.
+        let is_parent = blind.is_some() && anchor == beacon.map(|it| (end - 1, it.0));
+        let is_close = match beacon {
+            Some(_) if is_parent && self.plan.last_link.is_some_and(|it| it < CLOSE[1]) => true,
+            Some((_, heard)) => self.is_close(heard.rtt, real)?,
+            None => false,
+        };
 
         let is_silent = self.hop(end)?.is_none();
         let router = self.hop(real)?.filter(|_| !leads_on);
@@ -235,7 +248,10 @@ impl Inquiry {
             let is_shared = |hop: &Ipv4Addr| hop.is_private() && !self.plan.target.ip().is_private();
             let hop = self.evidence.known_hop(depth).filter(is_shared);
             let Some(address) = self.hop(depth)?.filter(|_| hop.is_none()) else { continue };
-            let most = self.round_trip(depth).unwrap_or_default() + Micros::NOISE;
+            // A router is slow if the next answers sooner.
+            let next = self.round_trip(depth + 1).filter(|_| self.plan.is_thorough);
+            let most =
+                self.round_trip(depth).into_iter().chain(next).min().unwrap_or_default() + Micros::NOISE;
             for query in [Query::echo(address), Query::closed_port(address, 0)] {
                 if let Some(heard) = self.answer_within(query.at(depth + 1), most)? {
                     return Ok(Some((address, heard)));
@@ -268,7 +284,7 @@ impl Inquiry {
     fn subnet(&mut self, cut: &Cut, end: Ttl, is_blind: bool) -> Known<(Option<u8>, Ipv4Addr)> {
         let target = *self.plan.target.ip();
         if let Some(pinned) = self.plan.pinned {
-            return Ok((Some(pinned.prefix_len()), pinned.broadcast().min(around(target, 24).broadcast())));
+            return Ok((Some(pinned.prefix_len()), self.last_on_the_way(pinned.broadcast(), end)?));
         }
         let Some(&stop) = cut.stops.iter().find(|it| it.candidate.role == Role::Broadcast && is_blind) else {
             return Ok((None, target));
@@ -277,20 +293,30 @@ impl Inquiry {
         let masks =
             || (WIDEST_LEN..=30).filter(|&len| around(target, len).broadcast() == stop.candidate.address);
         let len = masks().rfind(|&len| stops(offset(around(target, len).network(), 1)));
-        let inside = self.plan.neighbours.iter().copied().take_while(|&it| it <= stop.candidate.address);
-        let (inside, mut last): (Vec<_>, _) = (inside.collect(), target);
-        if !inside.is_empty() && self.is_behind(stop, end)? {
-            let checks = all(inside.iter().map(|&it| self.shares_the_way(it, end)))?;
-            last = inside.into_iter().zip(checks).take_while(|it| it.1).last().map_or(target, |it| it.0);
-        }
+        let covers = self.plan.neighbours.first().is_some_and(|&it| it <= stop.candidate.address)
+            && self.is_behind(stop, end)?;
+        let last = if covers { self.last_on_the_way(stop.candidate.address, end)? } else { target };
         Ok((len.or(masks().find(|&len| len >= 24)), last))
     }
 
-    /// A few of a subnet's addresses may be routed elsewhere. A host there can forge the last hops, but not all.
-    fn shares_the_way(&mut self, member: Ipv4Addr, end: Ttl) -> Known<bool> {
-        let flow = Query::udp(SocketAddrV4::new(member, self.plan.target.port()));
-        let depths = [end, end - 3 - (self.plan.dice % 4) as u8].into_iter().filter(|&it| it > Ttl::FIRST);
-        let checks = depths.map(|depth| Ok(self.hop(depth)?.is_none() || self.meets(flow.at(depth))?));
-        Ok(all(checks)?.into_iter().all(|it| it))
+    /// The last of the members up to `broadcast` that all share the target's way.
+    fn last_on_the_way(&mut self, broadcast: Ipv4Addr, end: Ttl) -> Known<Ipv4Addr> {
+        let inside: Vec<_> = self.plan.neighbours.iter().copied().filter(|&it| it <= broadcast).collect();
+        let checks = all(inside.iter().map(|&it| self.shares_the_way(Query::closed_port(it, 0), end)))?;
+        Ok(inside
+            .into_iter()
+            .zip(checks)
+            .take_while(|it| it.1)
+            .last()
+            .map_or(*self.plan.target.ip(), |it| it.0))
+    }
+
+    /// A few of a subnet's addresses may be routed elsewhere. A host there can forge the last hops, so an earlier
+    /// one is compared, chosen by lot.
+    fn shares_the_way(&mut self, flow: Query, end: Ttl) -> Known<bool> {
+        let depth = Some(end - 2 - (self.plan.dice % 4) as u8).filter(|&it| it > Ttl(3)).unwrap_or(end);
+        let (Some(_), Some(hop)) = (self.hop(depth)?, self.round_trip(depth)) else { return Ok(true) };
+        let is_near = self.evidence.get(flow.at(depth))?.is_some_and(|it| (it.rtt - hop).abs() < CLOSE[0]);
+        Ok(is_near || self.meets(flow.at(depth))?)
     }
 }

@@ -23,7 +23,7 @@ pub use standalone::{HopReport, Report, Standing, Survey};
 
 use crate::defence::Defences;
 use crate::probe::{Heard, Query};
-use crate::{Claim, Proof, Ttl};
+use crate::{Claim, Micros, Proof, Ttl};
 
 /// A node's surveys wait for each other at the routers that they share.
 const TIME_LIMIT: Duration = Duration::from_secs(120);
@@ -39,6 +39,8 @@ pub(crate) struct Plan {
     pub source: Ipv4Addr,
     pub claimed_gateway: Option<Ipv4Addr>,
     pub pinned: Option<Ipv4Net>,
+    /// There and back, as the venue file has it.
+    pub last_link: Option<Micros>,
     /// The members that follow in the target's /24, whom the claim may turn out to cover.
     pub neighbours: Vec<Ipv4Addr>,
     /// The nearest members' addresses in other /24s, which may lie behind the same routers.

@@ -87,6 +87,7 @@ impl Survey {
             source: *source.ip(),
             claimed_gateway: None,
             pinned,
+            last_link: None,
             neighbours: Vec::new(),
             strangers: Vec::new(),
             dice: seed[0].into(),
