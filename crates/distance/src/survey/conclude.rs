@@ -100,7 +100,10 @@ impl Inquiry {
         let is_parent = blind.is_some() && anchor == beacon.map(|it| (end - 1, it.0));
         let is_close = match beacon {
             Some(_) if is_parent && self.plan.last_link.is_some_and(|it| it < CLOSE[1]) => true,
-            Some((_, heard)) => self.is_close(heard.rtt, real)?,
+            Some((_, heard)) => {
+                let is_near = |router| blind.is_some() && router <= heard.rtt + CLOSE[1];
+                self.round_trip(end).is_some_and(is_near) || self.is_close(heard.rtt, real)?
+            }
             None => false,
         };
 
