@@ -55,3 +55,13 @@ The quorum had asked too much: that two thirds hold nothing newer. It is enough 
 when a peer asks whether to follow the opening, only those on its own branch object. Taking a stray on one witness's word would also have ended the wait, and let a thief of the old key put orders in the new holder's name.
 
 What is left is a witness whose log no longer has the batch after the publisher's head. It cannot name its branch, so it counts against every one.
+
+## Testimony for a key that has not yet come
+Thirty minutes of real daemons broke a promise that 3,000 simulated seeds had not. A node that was away while the signers replaced a key fetched the new holder's batches before it had the new roster. To it that key
+was just one more that its roster lacked, so it took them on testimony, and its subscribers saw them 0.9 s before `key_replaced`. I had assumed that an unlisted key is always an old one.
+
+Checking such a batch against every key that the member ever had would cost a signature for each, and the core holds no such list. Refusing all testimony while any peer claims a newer roster would let one liar stop it.
+Instead a witness says how many replacements of that key it knows, and is ignored if that is more. Enough witnesses always include an honest one, and a liar can only silence itself.
+
+The same run showed a wiped node 80 s behind, and flapping `cut_off`. Under loss it fetched batches again that it already held unproven, and failed each signature again the slow way, while the answers to its roll call waited behind them.
+It now skips what it holds, and a roll call's deadline waits for the backlog.

@@ -133,6 +133,11 @@ impl Inquiries {
     }
 }
 
+/// How often the signers have replaced `publisher`'s key, as far as this node knows.
+pub(crate) fn replacements(context: &Context, publisher: NodeId) -> u32 {
+    context.roster.replacements(publisher).count() as u32
+}
+
 /// Answers with the batch that ends at `head`, or with the last one if the chain is shorter here.
 pub(crate) fn testify<S: Suite, L: Store>(
     now: Instant,
@@ -144,7 +149,8 @@ pub(crate) fn testify<S: Suite, L: Store>(
 ) {
     let end = end.min(streams.released(now, publisher, embargo_for(context.rtt(to))));
     let Some(receipt) = streams.batch_ending(publisher, end).map(|batch| batch.receipt()) else { return };
-    context.send(to, &Frame::Testimony { receipt: Box::new(receipt) });
+    let replacements = replacements(context, publisher);
+    context.send(to, &Frame::Testimony { receipt: Box::new(receipt), replacements });
     if publisher == context.me {
         let signature = S::sign(secret, &receipt.digest(context.roster.name()));
         context.send(to, &Frame::Countersigned { receipt: Box::new(Receipt { signature, ..receipt }) });

@@ -16,6 +16,8 @@ pub(super) struct Backlog {
     arrived: Option<Instant>,
     since: Option<Instant>,
     until: Instant,
+    /// How long the last datagram waited, and when it was read.
+    last: (Duration, Instant),
 }
 
 impl Backlog {
@@ -25,7 +27,9 @@ impl Backlog {
 
     /// Call it after each group of datagrams. What came while the last one waited takes about as long again to read.
     pub fn judge(&mut self, now: Instant) {
-        match self.arrived.take().map(|arrived| now - arrived) {
+        let wait = self.arrived.take().map(|arrived| now - arrived);
+        self.last = wait.map_or(self.last, |wait| (wait, now));
+        match wait {
             Some(wait) if wait >= NOTICEABLE => {
                 self.until = (now + wait).min(*self.since.get_or_insert(now) + LONGEST)
             }
@@ -36,6 +40,12 @@ impl Backlog {
 
     pub fn holds(&self, now: Instant) -> bool {
         now < self.until
+    }
+
+    /// When all that has arrived by `deadline` will have been read.
+    pub fn reaches(&self, deadline: Instant) -> Instant {
+        let (wait, read) = self.last;
+        deadline.max((deadline + wait).min(read + LONGEST))
     }
 
     pub fn defer(&self, timeout: Instant) -> Instant {
@@ -64,5 +74,13 @@ mod tests {
         };
         assert_eq!((50..300).filter(|&now| turn(now, 40)).collect::<Vec<_>>(), [50, 150, 250]);
         assert!(!turn(300, 0) && turn(301, 0));
+    }
+
+    #[test]
+    fn a_deadline_waits_for_what_came_before_it_only_while_datagrams_keep_coming() {
+        let (mut backlog, at) = (Backlog::default(), |ms| Instant::ZERO + Duration::from_millis(ms));
+        backlog.handle_datagram(at(500));
+        backlog.judge(at(1000));
+        assert_eq!([550, 900, 2000].map(|ms| backlog.reaches(at(ms))), [1050, 1100, 2000].map(at));
     }
 }

@@ -6,7 +6,7 @@ use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use super::Core;
 use crate::admission::cost;
-use crate::confirm::testimony::testify;
+use crate::confirm::testimony::{replacements, testify};
 use crate::crypto::Suite;
 use crate::repair::Grounds;
 use crate::repair::anti_entropy::{page_ids, print};
@@ -136,8 +136,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
     }
 
-    pub(super) fn handle_testimony(&mut self, now: Now, from: NodeId, receipt: &Receipt) {
+    pub(super) fn handle_testimony(&mut self, now: Now, from: NodeId, receipt: &Receipt, replaced: u32) {
         let Self { repair, context, streams, .. } = self;
+        // The key may be a new holder's, whose orders must wait for the roster that says so.
+        if replaced > replacements(context, receipt.header.publisher) {
+            return;
+        }
         if repair.inquiries.handle_testimony::<S, L>(now, context, streams, from, receipt) {
             repair.wake(now.mono, receipt.header.publisher);
         }

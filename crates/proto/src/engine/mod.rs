@@ -274,6 +274,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.backlog.defer(self.repair.timeout()),
             self.server.timeout(),
             self.anti_entropy.timeout(),
+            self.roll_call_ends(),
             self.witnesses.timeout(),
             self.contests.timeout(),
             self.publisher.timeout(),
@@ -300,6 +301,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fleet.handle_timeout(now, &mut self.context, self.estimator.as_mut());
         self.publisher.planner.posts_lead = self.fleet.lead();
         self.tend_loans(now);
+        if self.roll_call_ends() <= now.mono {
+            self.anti_entropy.fail_roll_call();
+        }
         let Self { context, streams, neighbours, .. } = self;
         context.leavers.retain(|(_, until)| now.mono < *until);
         self.sessions.handle_timeout(now.mono, context);
@@ -411,6 +415,10 @@ impl<S: Suite, L: Store> Core<S, L> {
         out: &mut [u8; MAX_DATAGRAM_BYTES],
     ) -> Option<(SocketAddrV4, usize)> {
         self.sessions.seal(&self.context, to, frames, out)
+    }
+
+    fn roll_call_ends(&self) -> Instant {
+        self.anti_entropy.roll_call_deadline().map_or(Instant::NEVER, |it| self.backlog.reaches(it))
     }
 
     fn refusal(&self) -> Option<Refusal> {

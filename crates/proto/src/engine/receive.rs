@@ -164,7 +164,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.witnesses.handle_ack(now, from, end, head, self.publisher.accepted());
             }
             Frame::Inquire { head } => self.handle_inquire(now, from, head),
-            Frame::Testimony { receipt } => self.handle_testimony(arrived, from, &receipt),
+            Frame::Testimony { receipt, replacements } => {
+                self.handle_testimony(arrived, from, &receipt, replacements)
+            }
             Frame::Countersigned { receipt } => self.repair.inquiries.handle_countersigned(from, *receipt),
             Frame::Contest { opening, stray } => self.handle_contest(now, from, &opening, stray),
             Frame::Stance { stance } => self.handle_stance(arrived, from, stance),
@@ -252,6 +254,8 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.estimator.handle_arrival(arrived.mono, publisher, 0, late_ns);
                 self.fairness.handle_arrival(arrived.mono, publisher, late_ns);
             }
+        } else if !timed && self.streams.holds_unproven(&batch) {
+            counters.batches_repeated += 1;
         } else if !may_check || !self.streams.is_within_rate(arrived.mono, publisher) {
             counters.dropped_over_rate += 1;
         } else if !self.streams.store.has_room() {

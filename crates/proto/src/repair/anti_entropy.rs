@@ -89,7 +89,16 @@ impl AntiEntropy {
     }
 
     pub fn timeout(&self) -> Instant {
-        self.roll_call.as_ref().map_or(self.next_ping, |call| call.until.min(self.next_ping))
+        self.next_ping
+    }
+
+    pub fn roll_call_deadline(&self) -> Option<Instant> {
+        self.roll_call.as_ref().map(|call| call.until)
+    }
+
+    /// Every answer that came by the deadline has been read.
+    pub fn fail_roll_call(&mut self) {
+        (self.roll_call, self.cut_off) = (None, true);
     }
 
     pub fn handle_timeout<L: Store>(
@@ -98,9 +107,6 @@ impl AntiEntropy {
         context: &mut Context,
         streams: &mut Streams<L>,
     ) {
-        if self.roll_call.take_if(|call| call.until <= now).is_some() {
-            self.cut_off = true;
-        }
         if now < self.next_ping {
             return;
         }

@@ -6,11 +6,16 @@ use super::{Checked, Streams};
 use crate::context::Context;
 use crate::crypto::{Signature, Suite};
 use crate::store::Store;
-use crate::wire::batch::{Place, Receipt};
+use crate::wire::batch::{Batch, Place, Receipt};
 
 impl<L: Store> Streams<L> {
     pub fn has_unproven(&self, publisher: NodeId) -> bool {
         self.unproven.has_any(publisher)
+    }
+
+    pub fn holds_unproven(&self, batch: &Batch) -> bool {
+        let header = batch.header();
+        self.unproven.get(header.publisher, header.end()).is_some_and(|held| held.batch == *batch)
     }
 
     pub fn hold_unproven(&mut self, context: &mut Context, checked: Checked) {

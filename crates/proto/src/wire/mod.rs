@@ -403,7 +403,7 @@ frames! {
     21 Guest { host: NodeId, reach_us: u16 }
     /// Asks a witness for the batch that ends at `head`, or for its last if it has not come so far.
     22 Inquire { head: Head }
-    23 Testimony { receipt: Box<Receipt> }
+    23 Testimony { receipt: Box<Receipt>, replacements: u32 }
     /// The sender's own batch, signed again with the key that it now holds.
     24 Countersigned { receipt: Box<Receipt> }
     /// Asks a witness whether this opening would withdraw an order that it stands by.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use evencast_proto::batch::{Draft, Header, Place};
 use evencast_proto::wire::{Frame, Piece};
 use evencast_proto::{Conduct, Output, Production, Record};
-use evencast_types::{Arrival, Now, OrderId, Roster, Rules, Sequence, WallTime};
+use evencast_types::{Arrival, Now, OrderId, Replacement, Roster, Rules, Sequence, WallTime};
 
 use crate::net::{Net, id, key, member, ms, roster};
 
@@ -184,8 +184,9 @@ impl Conduct<Production> for Thief {
                     *frames = Frame::Repair { piece: Piece::cut(&forged).next().unwrap() }.to_bytes();
                 }
                 Some(Frame::Pong { .. }) => {
-                    let mut both =
-                        Frame::Testimony { receipt: Box::new(forged.receipt()) }.to_bytes().to_vec();
+                    let mut both = Frame::Testimony { receipt: Box::new(forged.receipt()), replacements: 0 }
+                        .to_bytes()
+                        .to_vec();
                     Frame::decode(&mut &frames[..]).unwrap().encode(&mut both);
                     *frames = both.into();
                 }
@@ -305,4 +306,26 @@ fn a_new_key_and_an_empty_disk_get_past_strays_that_differ() {
         let shown = net.handed_over(node, 0);
         assert!(shown.starts_with(&confirmed) && shown.ends_with(&after), "at node {node}: {shown:?}");
     }
+}
+
+#[test]
+fn a_new_holders_orders_wait_for_the_roster_that_announces_it() {
+    let mut net = Net::new(7, 3).started();
+    let stale = with_keys(&net, &[0]);
+    revoke(&mut net);
+    let replacement = Replacement { member: id(0), roster: 1, keys: vec![key(NEW_KEY).public()] };
+    let announced =
+        Arc::new(Arc::unwrap_or_clone(with_keys(&net, &[NEW_KEY])).with_replacements(vec![replacement]));
+    net.set_roster(Arc::clone(&announced));
+    let now = net.clock(6);
+    net.core(6).set_roster(now, stale);
+    net.start(0);
+    net.run(ms(3000));
+    let mut orders = net.publish(0, 3, 10, ms(4));
+    net.run(ms(10_000));
+    assert_eq!((net.handed_over(5, 0), net.handed_over(6, 0)), (orders.clone(), Vec::new()));
+    net.set_roster(announced);
+    orders.extend(net.publish(0, 50, 10, ms(20)));
+    net.run(ms(5000));
+    net.assert_everyone_has(0, &orders);
 }
