@@ -173,8 +173,8 @@ fn start(
     while began.elapsed() < patience {
         std::thread::sleep(Duration::from_millis(500));
         daemons.check_alive()?;
-        let healths: Vec<_> = honest.iter().map(|&id| health(daemons, id)).collect();
-        if healths.iter().all(takes_orders) {
+        let healths: Vec<_> = honest.iter().map(|&id| health(daemons, id)).take_while(takes_orders).collect();
+        if healths.len() == honest.len() {
             started.get_or_insert(began.elapsed());
             if healths.iter().all(|health| health["fairness"] == "fair") {
                 return Ok([started, Some(began.elapsed())]);

@@ -14,9 +14,9 @@ use crate::{PANEL_SIZE, Readiness};
 const STRAGGLERS: [(Duration, f64); 3] =
     [(Duration::from_secs(45), 0.002), (Duration::from_secs(150), 0.005), (LONG_START, 0.01)];
 const LONG_START: Duration = Duration::from_secs(5 * 60);
-/// A liar can drag out its own survey. So after this long, in a venue of a few dozen and in any other, a node
-/// takes orders without as many peers as may collude, and says that it is degraded.
-const LAST_CALLS: [Duration; 2] = [Duration::from_secs(70), Duration::from_secs(9 * 60)];
+/// A liar can drag out surveys. So after this long, in a venue of a few dozen and in any other, a node takes
+/// orders without the peers that it waits for, and says that it is degraded.
+const LAST_CALLS: [Duration; 2] = [Duration::from_secs(75), Duration::from_secs(9 * 60)];
 const COLLUDING: f64 = 0.2;
 /// Any member can hide its own path, so a few that are unproven are reported one by one, and degrade no node.
 const FAIR_DESPITE: f64 = 0.05;
@@ -42,8 +42,12 @@ impl Anchors {
         let is_overdue = age >= LAST_CALLS[usize::from(!is_tiny)];
         let may_start = unproven < BLIND_SHARE && (!is_surveying || unproven <= stragglers || is_overdue);
         // A large venue takes many slow sweeps to learn its branches. Until then they only make peers late.
-        let may_start_early = may_start
-            && if is_overdue { waiting <= COLLUDING } else { age >= LONG_START && waiting <= stragglers };
+        let may_start_early = match is_overdue {
+            // One flooded router can hide all of a few dozen members, and must not stop the venue.
+            true if is_tiny => self.prober.hears_routers,
+            true => may_start && waiting <= COLLUDING,
+            false => may_start && age >= LONG_START && waiting <= stragglers,
+        };
         if !self.budget.fair && may_start && waiting + unsounded <= stragglers {
             (self.budget.fair, self.tracker.standings.is_trusted) = (true, true);
             self.panels.iter_mut().for_each(|panels| panels.fair = true);

@@ -114,6 +114,8 @@ pub(crate) struct Prober<P> {
     /// When the rate limit's bucket is full again.
     rested_at: Instant,
     ready: VecDeque<Probe>,
+    /// A router has reported a probe as expired, so no firewall here drops that.
+    pub hears_routers: bool,
 }
 
 impl<P> Prober<P> {
@@ -126,6 +128,7 @@ impl<P> Prober<P> {
             deadlines: BinaryHeap::new(),
             rested_at: Instant::ZERO,
             ready: VecDeque::new(),
+            hears_routers: false,
         }
     }
 
@@ -190,6 +193,7 @@ impl<P> Prober<P> {
             serial: Some(reply.id).filter(|&id| id != 0 && first_ttl == 64),
             depth: reply.quoted_ttl.and_then(|rest| query.ttl.0.checked_sub(rest.saturating_sub(1))).map(Ttl),
         };
+        self.hears_routers |= heard.expired();
         Some(Answer { purpose, query, heard: Some(heard) })
     }
 

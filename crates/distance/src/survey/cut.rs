@@ -108,11 +108,14 @@ impl Inquiry {
             let at_home = stops.extract_if(.., |it| it.0 == Ttl::FIRST && start > Ttl::FIRST).count();
             let may_be_on_link = at_home > 0 && could_share_a_link(self.plan.source, *self.plan.target.ip());
             let depth = stops.iter().map(|&(depth, _)| depth).min().unwrap_or(level);
-            let is_past_end = level > start + 1
-                && self.evidence.peek(self.flow().at(level)).is_some_and(|it| !it.expired());
-            if !stops.is_empty() || is_past_end || level >= Ttl::DEEPEST {
+            if !stops.is_empty() || level >= Ttl::DEEPEST {
                 let stops = stops.iter().filter(|it| it.0 == depth).map(|it| it.1).collect();
                 return Ok(Cut { depth, stops, may_be_on_link });
+            }
+            // A router that refuses the target's own probes hides nothing behind it.
+            if self.evidence.get(self.flow().at(level + 1))?.is_some_and(|it| !it.expired() && !it.arrived())
+            {
+                return Ok(Cut { depth, stops: Vec::new(), may_be_on_link });
             }
             level = self.climb(level)?.max(level + 1);
         }

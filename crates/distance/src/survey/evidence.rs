@@ -176,35 +176,26 @@ impl Evidence {
         }
     }
 
-    /// `query` goes unanswered although the router at its TTL has the budget, so no flood can be the cause.
-    pub fn is_swallowed(&mut self, query: Query) -> Known<bool> {
+    /// `query` goes unanswered although the router at its TTL has the budget, so no flood can be the cause. That must
+    /// be seen twice running, since a thin flood lets some controls through by luck.
+    pub fn is_surely_swallowed(&mut self, query: Query) -> Known<bool> {
         if self.peek(query).is_some() || self.known_hop(query.ttl).is_none() || self.is_flooded(query.ttl) {
             return Ok(false);
         }
+        let mut was_overtaken = false;
         for repeat in (CONTROL..).take(WITNESSED_TRIES.into()).map(|repeat| query.repeated(repeat)) {
             if let Some(heard) = self.ask(repeat, Role::Witnessed)? {
                 // The silence was a loss, and what was made of it is wrong.
-                let lost = self
-                    .entries
-                    .iter_mut()
-                    .find(|it| it.query == query && matches!(it.state, State::Done(None)));
-                let Some(lost) = lost else { break };
-                (lost.state, self.has_news) = (State::Done(Some(heard)), true);
+                let Some(&lost) = self.places.get(&query).filter(|_| self.is_silent(query)) else { break };
+                (self.entries[lost].state, self.has_news) = (State::Done(Some(heard)), true);
                 return Err(Pending);
             }
-            if self.entry(repeat).is_some_and(|it| it.is_overtaken) {
+            let is_overtaken = self.entry(repeat).is_some_and(|it| it.is_overtaken);
+            if std::mem::replace(&mut was_overtaken, is_overtaken) && is_overtaken {
                 return Ok(true);
             }
         }
         Ok(false)
-    }
-
-    /// The same twice running, since a thin flood lets some controls through by luck.
-    pub fn is_surely_swallowed(&mut self, query: Query) -> Known<bool> {
-        let repeats = [CONTROL, CONTROL + 1].map(|repeat| query.repeated(repeat));
-        Ok(self.is_swallowed(query)?
-            && self.ask(repeats[1], Role::Witnessed)?.is_none()
-            && repeats.iter().all(|repeat| self.entry(*repeat).is_some_and(|it| it.is_overtaken)))
     }
 
     pub fn known_hop(&self, ttl: Ttl) -> Option<Ipv4Addr> {
@@ -305,6 +296,9 @@ impl Evidence {
         if (!is_expected && !may_be_lost) || expected.is_none() {
             expected.into_iter().for_each(|router| limits.refund(router));
             spender.into_iter().for_each(|router| limits.spend(router, entry.sent));
+        }
+        if let Some(router) = expected.filter(|_| heard.is_none() && entry.role == Role::Control) {
+            limits.run_dry(router, now);
         }
         // Linux counts this error twice.
         heard.filter(Heard::has_no_route).into_iter().for_each(|it| limits.spend(it.from, entry.sent));

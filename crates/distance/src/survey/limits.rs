@@ -35,6 +35,11 @@ impl Limits {
         *full_at = at.max(*full_at) + REFILL;
     }
 
+    /// A probe that `router` answers when it can has gone unanswered, so the count was wrong.
+    pub(super) fn run_dry(&mut self, router: Ipv4Addr, now: Instant) {
+        self.full_at.insert(router, now + REFILL * 6);
+    }
+
     /// A probe that was expected at `router` has ended elsewhere.
     pub(super) fn refund(&mut self, router: Ipv4Addr) {
         self.full_at.entry(router).and_modify(|full_at| *full_at = *full_at - REFILL);

@@ -7,13 +7,14 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use super::Inquiry;
 use super::cut::{Candidate, Role, WIDEST_LAN, WIDEST_LEN, around, offset};
 use super::evidence::{FRESH, Known, all};
-use crate::Ttl;
 use crate::defence::Defence;
 use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
 
 /// A thorough survey compares every hop past the first of these, and any other every fourth past the second.
 /// The hops before lead everywhere, so comparing them shows nothing.
 const OWN_HOPS: [Ttl; 2] = [Ttl(2), Ttl(4)];
+const OWN_TOWN: Micros = Micros(2500);
 const STRIDE: usize = 4;
 /// Linux adds at most one to its replies' serial number in each millisecond.
 const LONGEST_SPAN: u16 = 8192;
@@ -89,10 +90,16 @@ impl Inquiry {
         let target = *self.plan.target.ip();
         let outside = around(Ipv4Addr::from_bits(target.to_bits() ^ 1 << 15), 17).broadcast();
         let outside = self.flow_to(Candidate { address: outside, role: Role::Broadcast });
+        let end = self.evidence.glance(outside)?;
         for at in Ttl(2).to(depth).rev() {
             let [before, hop] = [self.hop(at - 1), self.hop(at)];
             let Some(hop) = hop? else { return Ok(Some(at)) };
-            if self.evidence.glance(outside.at(at))?.is_some_and(|it| it.from == hop) {
+            let seen = if end.is_some_and(|it| it.place() <= at) {
+                end
+            } else {
+                self.evidence.glance(outside.at(at))?
+            };
+            if seen.is_some_and(|it| it.from == hop) {
                 break;
             }
             let may_be_linked = before?.is_some() && matches!(hop.octets()[3] % 4, 1 | 2);
@@ -139,6 +146,8 @@ impl Inquiry {
         if self.hop(depth)?.is_none() {
             return Ok(true);
         }
+        // This node's own town has such branches too.
+        let is_linked = is_linked || self.round_trip(depth).is_some_and(|it| it < OWN_TOWN);
         let seen = self.evidence.get(query)?;
         let is_hop = |at| seen.is_some_and(|it| Some(it.from) == self.evidence.known_hop(at));
         match seen {
@@ -170,7 +179,8 @@ impl Inquiry {
             let beside = self.beside(candidate, address).at(stop.reach());
             self.hop(beside.ttl)?;
             if self.has_no_route(candidate, beside.ttl)
-                || (self.evidence.glance(beside)?.is_none() && self.evidence.is_surely_swallowed(beside)?)
+                || self.evidence.glance(beside)?.is_some_and(|it| it.has_no_route())
+                || self.evidence.is_surely_swallowed(beside)?
             {
                 // Only a forged hop could hide a wider subnet.
                 if self.plan.is_thorough && self.start_of_chain(stop.reach())?.is_none() {

@@ -91,12 +91,16 @@ impl Inquiry {
                 match reply? {
                     // Neither a lost probe nor a host's false quote may end the way early.
                     Some(heard) if heard.expired() => {
-                        let next = (depth < query.ttl).then(|| self.expiry(query.at(depth + 1)));
-                        let next = next.transpose()?.flatten().map(|hop| (depth + 1, hop));
-                        return Ok(next.or(Some((depth, heard.from))));
+                        let mut last = (depth, heard.from);
+                        while last.0 < query.ttl
+                            && let Some(hop) = self.expiry(query.at(last.0 + 1))?
+                        {
+                            last = (last.0 + 1, hop);
+                        }
+                        return Ok(Some(last));
                     }
                     Some(Heard { depth: Some(end), .. }) if end <= deepest => {
-                        deepest = end - 1;
+                        deepest = (end - 1).max(Ttl::FIRST);
                         break;
                     }
                     _ => {}

@@ -101,6 +101,8 @@ struct Subnet {
     /// The last trace found a slower way than the one that is credited.
     was_slower: bool,
     gateway: Option<Gauge>,
+    /// With no gateway to ping, the last router's report of a probe that expires at it.
+    expiry: Option<Micros>,
     /// The gateway's, or zero.
     depth: Ttl,
 }
@@ -291,6 +293,7 @@ impl Tracker {
             gap: None,
             was_slower: false,
             gateway: None,
+            expiry: None,
             depth: Ttl::ZERO,
         };
         for (station, job) in subnet.jobs(id, None) {

@@ -169,7 +169,7 @@ impl Tracker {
 
     /// The way to the subnet has grown.
     pub(super) fn forget_caps(&mut self, id: SubnetId) {
-        self.subnet_mut(id).gateway = None;
+        (self.subnet_mut(id).gateway, self.subnet_mut(id).expiry) = (None, None);
         self.subnets[&id].peers.iter().for_each(|peer| self.peers[peer.index()].own = None);
     }
 
@@ -207,8 +207,10 @@ impl Tracker {
 
     pub(super) fn look_beyond(&mut self, now: Instant, id: AnchorId) {
         let subnets = self.anchors[&id].subnets.iter().map(|it| &self.subnets[it]);
-        let beyond =
-            subnets.filter(|it| it.own_anchor() == Some(id)).filter_map(|it| Some(it.gateway?.floor)).min();
+        let beyond = subnets
+            .filter(|it| it.own_anchor() == Some(id))
+            .filter_map(|it| it.gateway.map(|it| it.floor).or(it.expiry))
+            .min();
         if std::mem::replace(&mut self.anchor_mut(id).beyond, beyond) != beyond {
             self.refresh_anchor(now, id);
         }

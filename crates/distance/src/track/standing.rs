@@ -165,15 +165,14 @@ impl Tracker {
         (Ttl::FIRST..=depth).contains(&self.anchors[&id].depth)
     }
 
-    /// A large fact in the venue file, or a beacon that nothing else will check, is held against the peer's own answer before it is credited.
+    /// A large fact in the venue file, and in a small venue any credit, is held against the peer's own answer before it is credited.
     pub(super) fn awaits_greeting(&self, id: NodeId) -> bool {
         let peer = &self.peers[id.index()];
         let is_large = match self.link(id) {
-            Link::Vouched(link) => link > Micros::NOISE * 4,
+            Link::Vouched(link) if link > Micros::NOISE * 4 => true,
             link => {
                 link == Link::Landmark
-                    || (self.is_small()
-                        && self.finding(id).is_some_and(|it| it.blind().is_none() && !it.beacons.is_empty()))
+                    || (self.is_small() && self.finding(id).is_some_and(|it| !it.proves_nothing()))
             }
         };
         (is_large || self.me.is_none())

@@ -2,11 +2,13 @@
 //!
 //! No host sees these probes, so no reply can be forged. A wrong guess of the depth only costs probes.
 
+use std::net::Ipv4Addr;
+
 use evencast_types::Instant;
 use rand::Rng;
 
 use super::gauge::Gauge;
-use super::{SubnetId, Task, Tracker, Way};
+use super::{Subnet, SubnetId, Task, Tracker, Way};
 use crate::finding::Finding;
 use crate::probe::{Heard, Query};
 use crate::{Door, Hints, Micros, Ttl};
@@ -25,6 +27,8 @@ pub(super) enum Search {
     Hunting,
     /// That address is pinged, with too little TTL to reach the last router.
     Confirming,
+    /// The last router is timed, which exposes a slow hop before it.
+    Beyond,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -102,6 +106,10 @@ impl Tracker {
                 self.sample_anchor(now, anchor, heard);
             }
             (Search::Confirming, _) => {}
+            (Search::Beyond, _) => {
+                self.subnet_mut(id).expiry = heard.map(|it| it.rtt);
+                self.subnets[&id].own_anchor().into_iter().for_each(|anchor| self.look_beyond(now, anchor));
+            }
             (Search::Guessing(_), None) if !query.echo => {
                 self.send(Query::echo(*query.to.ip()), Task::Trace(id, search))
             }
@@ -222,6 +230,12 @@ impl Tracker {
         }
         self.set_way(now, id, Way::By(anchor, ttl));
         self.sample_anchor(now, anchor, heard);
+        let Subnet { finding, expiry, .. } = &self.subnets[&id];
+        let blind =
+            finding.blind().filter(|it| it.door == Door::Swallowed && expiry.is_none() && self.is_small());
+        if let Some(beside) = blind.map(|it| Ipv4Addr::from_bits(it.address.to_bits() ^ 2)) {
+            self.send(Query::closed_port(beside, 0).at(ttl + 1), Task::Trace(id, Search::Beyond));
+        }
         if let Some(old) =
             live.filter(|it| Some(anchor) != present && heard.rtt + it.slack(&self.census) < it.floor)
         {

@@ -21,7 +21,7 @@ use network::Network;
 const MARGIN_US: i64 = 500;
 const START_LIMIT: Duration = Duration::from_secs(90);
 /// As long as `evencast routers run` waits for every node to say `fair`.
-const PATIENCE: Duration = Duration::from_secs(120);
+const PATIENCE: Duration = Duration::from_secs(90);
 const THREADS: usize = 4;
 const NOTE_DELAY: Duration = Duration::from_millis(50);
 
@@ -215,4 +215,32 @@ fn drawn_shapes_are_fair() {
     let (fair, median) = (starts.len() - unfair.len(), starts[starts.len() / 2]);
     println!("{fair} of {} venues are fair, and half start in {median:.0?}", starts.len());
     assert!(!misses.iter().any(|it| it.contains(": gain") || it.contains(": early")));
+}
+
+/// Lateness is left out, since each of these venues has other shapes too.
+fn assert_starts_and_no_lie_pays(seed: u64, members: usize) {
+    for is_vouched in [false, true] {
+        let misses = misses(seed, members, is_vouched).0;
+        assert!(misses.iter().all(|it| it.starts_with("late") || it.starts_with("load")), "{misses:#?}");
+    }
+}
+
+#[test]
+fn a_routed_block_gains_nothing_by_replaying_the_real_routers_behind_its_own() {
+    assert_starts_and_no_lie_pays(30, 8);
+}
+
+#[test]
+fn a_slow_router_is_exposed_by_a_last_router_whose_gateway_is_unknown() {
+    assert_starts_and_no_lie_pays(7, 20);
+}
+
+#[test]
+fn a_flood_on_the_one_router_between_all_members_does_not_stop_the_start() {
+    assert_starts_and_no_lie_pays(3, 20);
+}
+
+#[test]
+fn the_surveys_of_seven_cities_fit_the_limits_of_their_core() {
+    assert_eq!(misses(14, 20, false).0, [""; 0]);
 }
