@@ -2,18 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::anyhow;
 use evencast_netmodel::{HostId, Map, Network};
 use evencast_proto::crypto::SecretKey;
-use evencast_types::{Member, NodeId, PrefixNote, Roster, Rules};
+use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::files::matrix::RttMatrix;
 use crate::files::workload::Workload;
-use crate::options::{RunOptions, Vouch};
+use crate::options::{MAX_NODES, RunOptions, Vouch};
 use crate::order::Order;
 use crate::posts::PostSeat;
 use crate::scenario::Scenario;
@@ -55,6 +55,8 @@ pub struct Venue {
     pub(crate) options: RunOptions,
     /// Each attack that the scenario names, and where.
     pub(crate) attacks: Vec<(String, String)>,
+    /// Public keys by id, as they are derived. Colluders draw up many rosters while they choose their seats.
+    keys: Arc<[OnceLock<PublicKey>]>,
 }
 
 impl Venue {
@@ -124,6 +126,7 @@ impl Venue {
             rules: Rules::default(),
             options: options.clone(),
             attacks: Vec::new(),
+            keys: vec![OnceLock::new(); MAX_NODES].into(),
         }
     }
 
@@ -149,6 +152,7 @@ impl Venue {
             rules: Rules::default(),
             options: options.clone(),
             attacks: Vec::new(),
+            keys: vec![OnceLock::new(); MAX_NODES].into(),
         }
     }
 
@@ -181,7 +185,7 @@ impl Venue {
         Member {
             id: node,
             name: self.names[node.index()].clone(),
-            keys: vec![self.secret(node).public()],
+            keys: vec![*self.keys[node.index()].get_or_init(|| self.secret(node).public())],
             address: self.network.host(node.into()).socket(),
             gateway: Some(self.network.subnet_of(node.into()).gateway),
         }
