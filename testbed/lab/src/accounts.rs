@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use evencast_measure::report::{EstimateError, ProbeRates};
 use evencast_measure::{EstimateErrors, Micros, Plan, Report, Spread};
-use evencast_world::{Action, Venue};
+use evencast_world::{Action, Phase, Venue};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
@@ -38,7 +38,8 @@ pub(crate) struct Account {
     pub handed: u64,
     pub duplicate: u64,
     pub wrong: u64,
-    pub hand_over: Spans,
+    /// By phase, or one for the whole run.
+    pub hand_over: Vec<Spans>,
     /// Copies that a subscriber was handed but that no tap saw.
     pub untapped: u64,
 }
@@ -59,7 +60,8 @@ impl Accounts<'_> {
         report.describe(self.seen.venue);
         report.deliveries.duplicate += self.sum(|machine| machine.duplicate);
         report.deliveries.wrong += self.sum(|machine| machine.wrong);
-        report.hand_over_us = Some(self.merged(|it| &it.hand_over).quantiles()).filter(|it| it.count > 0);
+        let hand_overs = Spans::merged(self.machines.iter().flat_map(|it| &it.hand_over));
+        report.hand_over_us = Some(hand_overs.quantiles()).filter(|it| it.count > 0);
         report.probes_per_s = self.probe_rates();
 
         let mut extra = vec![
@@ -138,6 +140,9 @@ impl Accounts<'_> {
             let from_start_s = |ns: u64| (ns as f64 - self.seen.start_ns as f64) / 1e9;
             json!({ "machine": outage.machine, "from_s": from_start_s(outage.from_ns), "until_s": outage.until_ns.map(from_start_s) })
         };
+        let hand_over = |(index, phase): (usize, &Phase)| {
+            (phase.name.clone(), json!(self.merged(|machine| &machine.hand_over[index]).quantiles()))
+        };
         json!({
             "machines": self.machines.len(),
             "outages": self.seen.outages.iter().map(outage).collect::<Vec<_>>(),
@@ -163,6 +168,7 @@ impl Accounts<'_> {
             "late_side_less_lateness_us": punctual.late_side_us,
             "added_delay_less_lateness_us": punctual.added_delay_us,
             "phases_less_lateness_us": by_phase(punctual),
+            "phases_hand_over_us": self.seen.venue.phases.iter().enumerate().map(hand_over).collect::<Map<_, _>>(),
         })
     }
 
@@ -269,7 +275,7 @@ fn of_machine(machine: &Account, seconds: f64) -> Value {
         "lateness_p99_us": traffic.lateness.quantiles().p99,
         "intake_lag_p99_us": traffic.lag.quantiles().p99,
         "crossing_p99_us": traffic.bundles.crossing.quantiles().p99,
-        "hand_over_p99_us": machine.hand_over.quantiles().p99,
+        "hand_over_p99_us": Spans::merged(&machine.hand_over).quantiles().p99,
         "clock_error_us": machine.clock.bound_ns / 1000,
         "frames_dropped": traffic.dropped,
         "bundles_lost": traffic.bundles.lost,

@@ -157,16 +157,18 @@ impl Evidence<'_> {
             && lost_before(read_ns) > lost_before(shadow_ns)
     }
 
-    /// The hand-overs to the subscribers that `meter` waits for, and how many copies reached a subscriber
+    /// The hand-overs to the subscribers that `meter` waits for, by phase, and how many copies reached a subscriber
     /// that no tap saw.
-    pub fn hand_overs(&self, meter: &Meter) -> (Spans, u64) {
-        let (mut spans, mut untapped) = (Spans::default(), 0);
+    pub fn hand_overs(&self, meter: &Meter) -> (Vec<Spans>, u64) {
+        let phases = &self.venue.phases;
+        let (mut spans, mut untapped) = (vec![Spans::default(); phases.len().max(1)], 0);
         for node in self.hosted.nodes() {
             for order in self.venue.orders.iter().filter(|order| order.publisher != node) {
                 let Some(handed_ns) = self.handed.get(node, order) else { continue };
                 match self.readings.read.get(node, order) {
                     Some(read_ns) if meter.awaits(node, Instant::from_nanos(self.start_ns + order.at_ns)) => {
-                        spans.add(handed_ns.saturating_sub(read_ns));
+                        let begun = phases.partition_point(|phase| phase.from_ns <= order.at_ns);
+                        spans[begun.saturating_sub(1)].add(handed_ns.saturating_sub(read_ns));
                     }
                     Some(_) => {}
                     None => untapped += u64::from(!self.venue.colludes[order.publisher.index()]),
