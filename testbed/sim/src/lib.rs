@@ -23,6 +23,7 @@ mod run;
 mod sender;
 mod sending;
 mod shard;
+mod shared_hosts;
 mod simulation;
 mod spending;
 mod stand_in;

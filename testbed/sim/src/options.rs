@@ -77,6 +77,9 @@ pub struct SimOptions {
     /// With --borrow and --attack, this many lenders give their shares to the colluders at once, and to nobody else
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub traitors: usize,
+    /// Stall threads as often as a busy virtual machine does that several nodes share
+    #[arg(long, conflicts_with = "no_stalls")]
+    pub shared_hosts: bool,
 }
 
 impl Default for SimOptions {
@@ -95,6 +98,7 @@ impl Default for SimOptions {
             copy_ns: None,
             no_stalls: false,
             traitors: 0,
+            shared_hosts: false,
         }
     }
 }
@@ -147,6 +151,9 @@ impl SimOptions {
             threads: self.threads.map_or((venue.founders / NODES_PER_THREAD).clamp(1, cores), usize::from),
             ..Config::new(venue)
         };
+        if self.shared_hosts {
+            config.costs.share_host();
+        }
         let wire = &mut config.costs.wire;
         wire.threads = self.send_threads.unwrap_or(wire.threads);
         wire.copy_ns = self.copy_ns.unwrap_or(wire.copy_ns);
