@@ -139,6 +139,11 @@ impl Finding {
         if let Proof::Blind(blind) = self.proof { Some(blind) } else { None }
     }
 
+    /// No further vote could add to it.
+    pub fn is_whole(&self) -> bool {
+        self.beacons.len() == 1 && !self.hints.has_gap
+    }
+
     pub fn proves_nothing(&self) -> bool {
         self.beacons.is_empty() && !matches!(self.proof, Proof::Blind(_) | Proof::OnLink)
     }

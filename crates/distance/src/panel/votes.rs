@@ -49,9 +49,8 @@ impl Panels {
     pub(super) fn is_news(&self, id: NodeId, claim: &Claim) -> bool {
         match self.finding(id) {
             Some((_, Status::Given)) => false,
-            Some((held, Status::Placed)) if held.proof == claim.proof && !held.hints.has_gap => {
-                let is_named = claim.beacon.is_none_or(|it| held.beacons.contains(&it));
-                !is_named && (held.blind().is_none() || !held.beacons.is_empty())
+            Some((held, Status::Placed)) if held.proof == claim.proof && held.is_whole() => {
+                claim.beacon.is_some_and(|it| it != held.beacons[0])
             }
             _ => true,
         }
@@ -114,7 +113,7 @@ impl Panels {
         }
         if self.members_of(block).iter().all(|it| self.status(it.1) >= Status::Placed) {
             // Votes for a change must add up from nothing, unless retries and hunts are still to mend these.
-            let is_whole = |it: &Finding| it.blind().is_some() && it.beacons.len() == 1 && !it.hints.has_gap;
+            let is_whole = |it: &Finding| it.blind().is_some() && it.is_whole();
             let are_whole =
                 self.members_of(block).iter().filter_map(|it| self.finding(it.1)).all(|it| is_whole(it.0));
             if self.open.remove(&block).is_some() && are_whole {
@@ -218,7 +217,9 @@ impl Panels {
                     hints: it.hints,
                     rest: it.rest,
                 });
-                let claim = passed_on.or(self.duties.cast_for(address));
+                let (cast, is_whole) =
+                    (self.duties.cast_for(address), self.finding(id).is_some_and(|it| it.0.is_whole()));
+                let claim = if is_whole { passed_on.or(cast) } else { cast.or(passed_on) };
                 match (claim, votes.last_mut()) {
                     (Some(claim), Some(vote))
                         if previous == Some(claim) && vote.claim.hints.prefix_len.is_some() =>

@@ -78,7 +78,7 @@ impl Inquiry {
             blind = self.blind(&cut, end)?;
         }
         if let Some((Blind { address, .. }, _)) = blind.filter(|_| self.plan.pinned.is_some())
-            && !self.shares_the_way(Query::closed_port(address, 0), end)?
+            && !self.shares_the_way(Query::closed_port(address, 0), end - 1)?
         {
             // The member is not where its pinned prefix is.
             self.plan.pinned = None;
