@@ -32,6 +32,7 @@ pub const OPEN: &[Trick] = &[
     FriendBehindSilence,
     FriendUnsampled,
     TenantPlaysChain,
+    BorrowedWitness,
     WideSubnet,
     BlockBesideGateway,
     ForwardedTwice,

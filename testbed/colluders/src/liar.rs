@@ -145,7 +145,11 @@ impl Host for Liar {
         if only_sits && slowness.is_zero() {
             return Fate::Pass;
         }
+        let panel = || plot.lots.panel(plot.network.host(self.node.into()).address);
         let fiction = match trick {
+            Some(Trick::BorrowedWitness) if !panel().any(|voter| prober == voter.into()) => {
+                story.as_distant_member(prober, &plot.network)
+            }
             Some(Trick::SplitPanel) if is_for_another => {
                 story.false_gateway(prober, &plot.network, header.destination_addr())
             }

@@ -6,7 +6,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use evencast_netmodel::{DEFAULT_PORT, HostId, Network};
+use evencast_netmodel::{DEFAULT_PORT, Hop, HostId, Network};
 use ipnet::Ipv4Net;
 
 use crate::fiction::{Fiction, ForgedHop, link_peer};
@@ -149,6 +149,13 @@ impl Story {
         }
     }
 
+    /// What [`Trick::BorrowedWitness`] tells those who are not on its panel.
+    pub fn as_distant_member(&self, prober: HostId, network: &Network) -> Fiction {
+        let hops = self.last_two_hops(prober, self.seat.distant, network);
+        let behind = hops.last().map_or(Duration::ZERO, |last| last.behind + ACCESS_ROUND_TRIP);
+        Fiction { hops, behind, ..self.told_to(prober, network, Duration::ZERO) }
+    }
+
     fn own(&self, network: &Network) -> Ipv4Addr {
         network.host(self.seat.host()).address
     }
@@ -187,12 +194,19 @@ impl Story {
     /// The real hops to the distant host, from the depth at which probes for this one reach it.
     fn rest_of_distant_way(&self, prober: HostId, network: &Network) -> Vec<ForgedHop> {
         let trace = |host| network.trace(prober, network.host(host).socket());
-        let own_ns = network.one_way_ns(prober, self.seat.host());
-        let behind = |one_way_ns: u64| Duration::from_nanos(2 * one_way_ns.saturating_sub(own_ns));
         let past_its_router = trace(self.seat.distant).into_iter().skip(trace(self.seat.host()).len());
-        past_its_router
-            .map(|hop| ForgedHop { address: hop.address, behind: behind(hop.one_way_ns) })
-            .collect()
+        past_its_router.map(|hop| self.replay(hop, prober, network)).collect()
+    }
+
+    fn last_two_hops(&self, prober: HostId, to: HostId, network: &Network) -> Vec<ForgedHop> {
+        let way = network.trace(prober, network.host(to).socket());
+        way[way.len().saturating_sub(2)..].iter().map(|&hop| self.replay(hop, prober, network)).collect()
+    }
+
+    /// A real hop, as late as it would answer `prober` itself.
+    fn replay(&self, hop: Hop, prober: HostId, network: &Network) -> ForgedHop {
+        let farther_ns = hop.one_way_ns.saturating_sub(network.one_way_ns(prober, self.seat.host()));
+        ForgedHop { address: hop.address, behind: Duration::from_nanos(2 * farther_ns) }
     }
 
     fn hops(&self, prober: HostId, network: &Network) -> Vec<ForgedHop> {
@@ -244,8 +258,9 @@ impl Story {
                 return exit.into_iter().chain(town.map(in_town)).collect();
             }
             WideSubnet => return (0..).zip(spare).map(in_town).collect(),
-            TenantPlaysChain => {
-                let chain = self.rest_of_distant_way(prober, network).into_iter().map(|hop| hop.address);
+            TenantPlaysChain | BorrowedWitness => {
+                let chain =
+                    self.last_two_hops(prober, self.seat.victim, network).into_iter().map(|hop| hop.address);
                 return (0..).zip(chain).map(in_town).collect();
             }
             FriendsRouterNext | RentedRouterNext | FriendBehindSilence | FriendUnsampled | ForwardedTwice => {
@@ -260,10 +275,9 @@ impl Story {
                 last_router(self.seat.host()).iter().map(|hop| hop.address).collect()
             }
             DistantRouterHop | BorrowedInBlock | BesidePublisher => {
-                let own_ns = network.one_way_ns(prober, self.seat.host());
-                let Some(hop) = last_router(self.seat.distant) else { return Vec::new() };
-                let behind = Duration::from_nanos(2 * hop.one_way_ns.saturating_sub(own_ns));
-                return vec![ForgedHop { address: hop.address, behind }];
+                return Vec::from_iter(
+                    last_router(self.seat.distant).map(|hop| self.replay(hop, prober, network)),
+                );
             }
             DecoyNeighbour | DecoyBehindSilence => return self.rest_of_distant_way(prober, network),
             ExitNextDoor | ExitFromABlock | ExitBehindSilence if self.shares_a_gate_with(prober, network) => {

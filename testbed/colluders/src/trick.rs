@@ -58,6 +58,8 @@ pub enum Trick {
     FriendUnsampled,
     /// Plays two real routers that lie just behind its own, and answers late for them.
     TenantPlaysChain,
+    /// The same to its panel. To other senders it plays the last routers of a distant member, with their true delays.
+    BorrowedWitness,
 
     /// Sits in a /19, and forges a hop from the address that would make a /31 link with its gateway.
     WideSubnet,
@@ -235,9 +237,14 @@ impl Trick {
                 BorrowedExit,
                 PackedPanel,
             ],
-            Tactic::SecondSite => {
-                &[FriendsRouterNext, RentedRouterNext, FriendBehindSilence, FriendUnsampled, TenantPlaysChain]
-            }
+            Tactic::SecondSite => &[
+                FriendsRouterNext,
+                RentedRouterNext,
+                FriendBehindSilence,
+                FriendUnsampled,
+                TenantPlaysChain,
+                BorrowedWitness,
+            ],
             Tactic::MidGateway => &[WideSubnet, BlockBesideGateway, ForwardedTwice],
             Tactic::QueueAtSender => &[QueueBesidePublisher, PulsesBesidePublisher, PulsesBehindSilence],
             Tactic::TtlFirst => &[TtlFirstHiddenGateway, TtlFirstOwnSubnet, TtlFirstSecondAddress],

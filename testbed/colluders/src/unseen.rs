@@ -44,7 +44,7 @@ impl Seat {
         }
         match trick {
             WideSubnet => {}
-            TenantPlaysChain => self.distant = network.add_customer(router, 2),
+            TenantPlaysChain | BorrowedWitness => self.victim = network.add_customer(router, 2),
             BlockBesideGateway | ForwardedTwice => {
                 let subnet = add_subnet_with_mid_gateway(network, router, 22);
                 self.rented.push(network.rent_in(host, subnet));
