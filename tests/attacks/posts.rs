@@ -40,6 +40,12 @@ fn power_over_routers_wins_no_more_than_an_unlisted_peer_is_credited() {
 }
 
 #[test]
+fn a_dense_fleet_caps_what_a_listed_member_wins_with_a_queue() {
+    let gain_us = gain_us(&with_posts("jam-router:lie=100ms", 60, Vouch::All));
+    assert!((1000.0..12_500.0).contains(&gain_us), "{gain_us}");
+}
+
+#[test]
 fn no_fault_of_a_post_makes_anyone_early_or_loses_an_order() {
     let scenario =
         Some(concat!(env!("CARGO_MANIFEST_DIR"), "/testbed/sim/scenarios/post-faults.toml").into());

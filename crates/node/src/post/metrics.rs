@@ -32,6 +32,7 @@ impl Page {
             ("unlisted", fleet.late_as_unlisted),
             ("unreached", fleet.late_as_unreached),
             ("lopsided", fleet.late_as_lopsided),
+            ("far", fleet.late_as_far),
             ("rough", fleet.late_as_rough),
         ];
         self.table("posts_late_peers", "Peers that the fleet serves late", &late, |(cause, peers)| {

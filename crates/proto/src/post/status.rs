@@ -91,6 +91,8 @@ pub struct FleetStatus {
     pub late_as_unreached: usize,
     /// Peers that are late because the way back from them is longer than the way there.
     pub late_as_lopsided: usize,
+    /// Peers that are late because nearly all others have a post near them, and they have none.
+    pub late_as_far: usize,
     /// Peers that may be a little late, because their post has not finished timing them.
     pub late_as_rough: usize,
     /// Where another post would help most, the best first.

@@ -107,7 +107,7 @@ pub(crate) struct Fleet<S: Suite> {
     /// How far the lap of all peers has come.
     lap: usize,
     /// How many peers are late, by [`seat::Lateness`].
-    late: [usize; 5],
+    late: [usize; 6],
     /// More than a few peers have yet to be tried by every post.
     is_searching: bool,
     /// More than a few have yet to be timed in full by their nearest.
@@ -139,7 +139,7 @@ impl<S: Suite> Fleet<S> {
             seats: Vec::new(),
             stirred: BTreeSet::new(),
             lap: 0,
-            late: [0; 5],
+            late: [0; 6],
             is_searching: false,
             is_sounding: false,
             is_dense: false,

@@ -25,6 +25,9 @@ const TIE_US: u32 = 500;
 const OWNER_HANDICAP_US: u32 = 1000;
 /// A leg that is no longer than this, beyond its last link, cannot be far wrong.
 const NEAR_US: u32 = 5000;
+/// A dense fleet credits no longer a leg. That covers neighbours that meet in the next city, and is the most
+/// that a listed member can win by its seat, or by a lie that gets past the survey.
+const LONGEST_LEG_US: u32 = 12_000;
 /// A stand-in credits this much beyond the last link that the venue vouches for.
 const SAFE_CREDIT_US: u32 = 1000;
 
@@ -36,6 +39,7 @@ pub(super) enum Lateness {
     Unreached,
     Lopsided,
     Rough,
+    Far,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -109,7 +113,11 @@ impl Seat {
         let is_lopsided =
             terms.is_dense && server.map_or(own.is_lopsided, |post| self.search.is_lopsided(post));
         let is_in_doubt = (is_stand_in || is_lopsided) && terms.plan.fallback == Fallback::Late;
-        let most_credit_us = if is_in_doubt { listed_us.min(safe_us) } else { listed_us };
+        let reach_us = match terms.is_dense && terms.plan.fallback == Fallback::Late {
+            true => LONGEST_LEG_US.saturating_add(last_link_us),
+            false => u32::MAX,
+        };
+        let most_credit_us = listed_us.min(if is_in_doubt { safe_us } else { reach_us });
         let is_short = |most_us: u32| leg_us > most_us.saturating_add(TIE_US);
         let is_unreached = leg_us > own_rank_us
             || self.ready.first().is_some_and(|&best| {
@@ -119,6 +127,7 @@ impl Seat {
             true if is_stand_in => Some(if is_unreached { Lateness::Unreached } else { Lateness::Fault }),
             true if is_in_doubt => Some(Lateness::Lopsided),
             _ if is_short(listed_us) => Some(Lateness::Unlisted),
+            _ if is_short(reach_us) => Some(Lateness::Far),
             _ => server.filter(|&post| self.search.is_rough(post)).map(|_| Lateness::Rough),
         };
         let is_near = nearest_us.min(own_us) <= NEAR_US.saturating_add(last_link_us);

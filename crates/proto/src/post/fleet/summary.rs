@@ -69,6 +69,7 @@ impl<S: Suite> Fleet<S> {
             late_as_unlisted: self.late[Lateness::Unlisted as usize],
             late_as_unreached: self.late[Lateness::Unreached as usize],
             late_as_lopsided: self.late[Lateness::Lopsided as usize],
+            late_as_far: self.late[Lateness::Far as usize],
             late_as_rough: self.late[Lateness::Rough as usize],
             gaps: gaps(context, context.roster.ids().iter().map(|&peer| (peer, leg_us(peer)))),
             ..FleetStatus::default()
