@@ -100,7 +100,42 @@ they took 6.7 and 7.0 s against a target of 5. The build before takes exactly as
 
 `absence` caught up in 7.2 s, against 4.3 s on the build before and a limit of 10. Each is one run, and I did not trace the difference.
 
+## Signers, posts, relays and three clients
+The campaigns had one client, no signers and no posts. They also never relayed a batch, though most of a large venue's are: the planner turns to relays only
+when copies crowd the wire. I saw that only when asked to load the relays' intake. `--relays` now forces them in virtual time, and thins the links in the lab.
+
+| Way to cover the other clients | Why, or why not |
+|---|---|
+| A checker for each language | Three judges would drift apart. |
+| **One record; orders take turns among the interfaces** | A retry goes by another interface than its first attempt, and the roaming subscriber carries one saved cursor through all three. |
+
+Some 3,800 seeds broke nothing. Every fault below needed real daemons, and either a long run or a person at the commands.
+
+| Fault | How it showed | Cause |
+|---|---|---|
+| A new holder's orders came 0.9 s before `key_replaced` | 90 times in 30 minutes, and 19 in a run of 30 nodes | A node that restarted during a revocation took the batches on testimony before it had the roster. The simulator hands all nodes a roster at once, so no seed can show it. |
+| A wiped node took up to 78 s to catch up, and said `cut_off` every few seconds meanwhile | It was removed while over 60 s behind, which broke Confirmed 11,505 times | Each batch under a key that had gone failed a slow check on the core thread, and pongs waited behind. On loopback, revoking the publishers' keys took a catch-up from 0.8 to 2.9 s of that thread. |
+| A member that changed its key while stopped or cut off never came back; nor did one whose peers all changed theirs while it was away | Typing the manual's steps in another order | Changes travelled only inside sessions, which need the changed key. The campaign wrote each change for a second node too, which hid it. It no longer does. |
+| A removed member never heard of it, and `doctor` blamed its firewall | The same | Peers dropped it before passing the roster on. |
+| 28 of 30 nodes refused orders for 75 s after a kill | The tally: 37% refused as `surveying`, under a clean verdict | Estimates were saved at once only on going straight from surveying to fair. The simulator has no such timer. |
+| A signer's record of what it had signed was not synced | `proposal.toml` came back empty after 2 of 17 power cuts, so I read the code | A bare write. |
+
+My wrong guesses:
+- That the slow catch-up was admission dropping a busy fetcher's pings. In the simulator the same history took 15 s with no false `cut_off`. It charges nothing for
+  a failed check, and that pointed at the cause.
+- That `--retention-mib 1` wraps the logs of a long run. A wiped node keeps what it fetches for 90 s, and some node is wiped more often than that, so the whole
+  history lives on: 30 minutes gave 10 gaps. Wrapped logs are covered by `sim --gaps`.
+- That every breach would come again. One run of 30 nodes, on four overloaded cores, lacked one accepted order at a subscriber whose node was then removed. I had not saved the record,
+  and the next run was clean. Its publisher was probably surveying until after the removal, as the others were for 75 s, but that is not shown. Always pass `--out`.
+
+`absence` caught up in 12.4 s on four cores, which breaks CatchUp. Later builds took 3.6 s on eight, and 5.9 s on the same four, which were 90% busy before the node came back.
+That suggests a lack of cores and does not prove it, so the promise has no such condition.
+
+For power cuts, the daemons ran under a user whose routes led only to the venue's machines. So the production estimator ran, and its probes of other addresses went nowhere.
+
 ## Tests that changed
+- The campaign changed a node's key file and venue file in two steps, and once a starting node read one of each and rightly refused to run. It now waits for the node's socket.
+- The roaming subscriber left a cut-off node after 0.75 s with no entry in the record, and was blamed as never warned. Its leaving is now recorded.
 - `--retention-s` became `--gaps` once a log could no longer be under 90 s. It reaches the same holes by keeping nodes away for 100 s, and
   judges gaps more strictly.
 - The lab campaign counted every exit as a crash. It now allows status 1 from a node started on a new, full disk, and nothing else.

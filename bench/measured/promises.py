@@ -21,6 +21,7 @@ RUNS = {
     # By hand: $APIS names the nodes, whose machines lose power meanwhile.
     "Power cuts": check("power", "venue $APIS --credential-file $CREDENTIAL --seconds 240 --rate 1000", 5),
     "2,000 seeds": check("seeds", "sim --seeds 2000 --rosters", 4),
+    "200 seeds, relays, posts": check("ways", "sim --seeds 200 --rosters --relays --posts 3", 3),
     "300 seeds, wrapped logs": check("gaps", "sim --seeds 300 --rosters --gaps", 3),
 }
 
