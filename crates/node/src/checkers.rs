@@ -60,7 +60,11 @@ impl Round {
         }
         let give_up = clock::mono() + PATIENCE;
         while task.outcome.get().is_none() && clock::mono() < give_up {
-            std::hint::spin_loop();
+            // A later one has to be checked anyway.
+            match self.0[place..].iter().flatten().find(|later| later.take()) {
+                Some(later) => _ = later.run(),
+                None => std::hint::spin_loop(),
+            }
         }
         task.outcome.get()?.clone()
     }
