@@ -38,7 +38,8 @@ impl Network {
         // A node behind address translation leaves its packets to the kernel, which may be the translator.
         let translation = find_translation(address, public, roster);
         let probing = Probing::open(translation)?;
-        let may_use_link = sender.path == SendPath::Auto && tuning::is_large(peers) && translation.is_none();
+        let may_use_link =
+            sender.path == SendPath::Auto && peers >= tuning::FEWEST_PEERS_ON_LINK && translation.is_none();
         let routes = may_use_link.then(open_routes).flatten();
         let plan = tuning::plan(sender, peers, routes.is_some());
         let plan = parts.costs.map_or(plan, |costs| Plan { costs, learns: false, ..plan });

@@ -8,6 +8,8 @@ use evencast_proto::WireCosts;
 use crate::sender::Plan;
 
 const LARGE_VENUE_PEERS: usize = 500;
+/// With fewer, too few copies are due together for the link's lower cost to show.
+pub const FEWEST_PEERS_ON_LINK: usize = 64;
 /// Up to this many peers one thread carries any publisher's flow. Past it there is one for each few dozen.
 const PEERS_FOR_ONE_THREAD: usize = 128;
 const PEERS_PER_THREAD: usize = 31;
@@ -24,7 +26,7 @@ const LINK_COPY_NS: u32 = 1_200;
 /// A sleep on a virtual machine ends 25 us late as a rule, and 80 us late once in a hundred.
 pub const SPIN: Duration = Duration::from_micros(60);
 
-/// In a small venue the link and a planning thread would save a few microseconds, and cost as many.
+/// In a small venue a planning thread would save a few microseconds, and cost as many.
 pub fn is_large(peers: usize) -> bool {
     peers >= LARGE_VENUE_PEERS
 }
