@@ -17,6 +17,30 @@ const MOST_TAKEN: f64 = 0.5;
 const MOST_TAKEN_TO_PIN: f64 = 0.02;
 const LOOK: Duration = Duration::from_millis(200);
 
+/// Nodes that read more orders than this a second, for each of the lab's cores, need all that they can get.
+const LIGHT_READS_PER_S: f64 = 800.0;
+
+/// How many threads hand frames to hosts.
+#[derive(Clone, Copy)]
+pub(crate) enum Couriers {
+    Exactly(usize),
+    /// To suit nodes that read this many orders a second in all. An unknown load is infinite.
+    ForReads(f64),
+}
+
+impl Couriers {
+    /// Handing over a frame takes 4 to 9 us, most of it to wake the receiver, and all copies of a batch fall
+    /// due together. So the couriers' number sets the least head start that can be seen.
+    fn among(self, cores: usize) -> usize {
+        let wanted = match self {
+            Self::Exactly(couriers) => couriers,
+            Self::ForReads(per_s) if per_s <= LIGHT_READS_PER_S * cores as f64 && cores >= 32 => 12,
+            Self::ForReads(_) => (cores / 4).min(6),
+        };
+        wanted.min(cores / 2).max(1)
+    }
+}
+
 /// How the hub waits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pace {
@@ -45,7 +69,7 @@ pub(crate) struct Cores {
 
 impl Cores {
     /// For the hub that is `turn` of `hubs` on this computer.
-    pub fn share(mut pace: Pace, (turn, hubs): (usize, usize), couriers: Option<usize>) -> io::Result<Self> {
+    pub fn share(mut pace: Pace, (turn, hubs): (usize, usize), couriers: Couriers) -> io::Result<Self> {
         let mut all = allowed_cores()?;
         match all.len() / hubs {
             each if each >= FEWEST_TO_RESERVE => all = all[turn * each..][..each].to_vec(),
@@ -64,10 +88,8 @@ impl Cores {
         Ok(Self { crowded, alone, ..Self::of(all, count, pace, couriers) })
     }
 
-    fn of(all: Vec<usize>, count: usize, pace: Pace, couriers: Option<usize>) -> Self {
-        // Handing over a frame takes about 4 us, most of it to wake the receiver, and all copies of a
-        // batch fall due together. So the couriers' number sets the least head start that can be seen.
-        let couriers = couriers.unwrap_or((count / 4).min(6)).min(count / 2).max(1);
+    fn of(all: Vec<usize>, count: usize, pace: Pace, couriers: Couriers) -> Self {
+        let couriers = couriers.among(count);
         let spin = pace == Pace::Exact && all.len() >= FEWEST_TO_RESERVE;
         let (nodes, hub) = if spin { all.split_at(all.len() - couriers - 1) } else { (&all[..], &all[..]) };
         let (nodes, hub) = (nodes.to_vec(), hub.to_vec());
@@ -216,7 +238,7 @@ mod tests {
     #[test]
     fn a_spinning_hub_never_shares_a_core_with_the_nodes() {
         for count in 1..=96 {
-            let cores = Cores::of((0..count).collect(), count, Pace::Exact, None);
+            let cores = Cores::of((0..count).collect(), count, Pace::Exact, Couriers::ForReads(20_000.0));
             assert_eq!(cores.spin, count >= FEWEST_TO_RESERVE);
             if cores.spin {
                 assert!(cores.nodes.len() > cores.hub.len());

@@ -16,7 +16,7 @@ use evencast_types::NodeId;
 use evencast_world::{Action, Disk, Venue};
 
 use crate::clock::Clock;
-use crate::cores::{Cores, Pace};
+use crate::cores::{Cores, Couriers, Pace};
 use crate::directory::{self, ListedNode, Listing};
 use crate::files::Files;
 use crate::host::Cue;
@@ -138,7 +138,11 @@ impl Lab {
             "{nodes} nodes need {needed} open files, and `ulimit -Hn` allows {allowed}"
         );
 
-        let mut cores = Cores::share(setup.pace, machines.turn_on_computer(), setup.couriers)?;
+        let is_load_known = setup.peer.is_none() && cast.coalition.is_none();
+        let reads_per_s = (cast.venue.orders.len() * nodes) as f64 * 1e9 / cast.venue.duration_ns as f64;
+        let for_load = Couriers::ForReads(if is_load_known { reads_per_s } else { f64::INFINITY });
+        let couriers = setup.couriers.map_or(for_load, Couriers::Exactly);
+        let mut cores = Cores::share(setup.pace, machines.turn_on_computer(), couriers)?;
         cores.senders_only = machines.count() > 1;
         let files = Files::new(std::path::absolute(setup.directory.unwrap_or_else(fresh_directory))?);
         let (lock, kept_disks) = directory::claim(files.root(), returned_to.is_some())?;

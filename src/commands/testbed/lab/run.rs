@@ -55,7 +55,7 @@ pub struct Args {
     /// Keep converged estimates here, and start from them in a later run of the same venue
     #[arg(long, value_name = "DIR")]
     state: Option<PathBuf>,
-    /// Threads that hand packets to the hosts [default: a quarter of the cores, at most 6]
+    /// Threads that hand packets to the hosts [default: a quarter of the cores, at most 6; 12 for a light load on 32 cores]
     #[arg(long, value_name = "THREADS")]
     couriers: Option<usize>,
     /// Another program to run on every host in place of the daemon. It is given `--config FILE`, and
