@@ -24,9 +24,12 @@ pub struct Costs {
     pub wake_ns: u32,
     /// These keep the core's thread busy. They delay no read, which is timed at the interface.
     pub receive_ns: u32,
+    /// Sending a probe or an untimed datagram.
+    pub untimed_ns: u32,
+    /// Checking a batch, logging it and writing it to a subscriber.
     pub check_batch_ns: u32,
-    /// How many threads share the checks while datagrams wait.
-    pub check_threads: u32,
+    /// How many times quicker that is while datagrams wait, and other threads help.
+    pub helped_speed: u32,
     /// Planning a burst, for each of its copies.
     pub plan_copy_ns: u32,
     /// Whether planning has a thread of its own.
@@ -43,9 +46,8 @@ pub struct Costs {
 impl Costs {
     /// The daemon's, on the slower of the virtual machines that it was timed on, in a venue of `nodes`.
     pub fn measured(nodes: usize, link_mbit_s: u32) -> Self {
-        // A large venue sends straight on the link. This is AF_PACKET's cost, the higher of the two ways.
-        // A small one sends by UDP, and its waking is fitted to the lab's median head start at 100 nodes.
-        let (threads, copy_ns, cold_ns) = if nodes >= 500 { (8, 1550, 12_000) } else { (1, 2200, 21_000) };
+        // A small venue's waking is fitted to the lab's median head start at 100 nodes.
+        let (threads, copy_ns, cold_ns) = if nodes >= 500 { (16, 3500, 12_000) } else { (1, 2200, 21_000) };
         let stall =
             |every_us: u64, lasts_us: u64| Stall { every_ns: every_us * 1000, lasts_ns: lasts_us * 1000 };
         Self {
@@ -56,8 +58,9 @@ impl Costs {
             wake_ns: 30_000,
             hello_ns: 130_000,
             receive_ns: 9000,
-            check_batch_ns: 13_000,
-            check_threads: 1 + (threads / 2).min(3),
+            untimed_ns: 1550,
+            check_batch_ns: 15_000,
+            helped_speed: if threads > 1 { 2 } else { 1 },
             plan_copy_ns: 140,
             plans_apart: nodes >= 500,
             socket_datagrams: INTAKE_DATAGRAMS,

@@ -94,8 +94,8 @@ impl Machine {
 
     pub fn check_batch(&mut self, costs: &Costs) {
         self.usage.batches += 1;
-        let threads = if self.core_ns > self.now_ns + WORTH_HELP_NS { costs.check_threads } else { 1 };
-        self.work(costs.check_batch_ns / threads);
+        let speed = if self.core_ns > self.now_ns + WORTH_HELP_NS { costs.helped_speed } else { 1 };
+        self.work(costs.check_batch_ns / speed);
     }
 
     pub fn plan(&mut self, costs: &Costs, copies: usize) {

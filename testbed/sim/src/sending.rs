@@ -19,7 +19,7 @@ use crate::sender::{HEADER_BYTES, Sender, Sending, Shared};
 impl Machine {
     pub fn send_probe<S: Suite>(&mut self, packet: Vec<u8>, step: &mut Step<S>) {
         let now_ns = self.core_ns();
-        self.work(step.world.costs.wire.copy_ns);
+        self.work(step.world.costs.untimed_ns);
         self.probes.count(Instant::from_nanos(now_ns));
         self.count_sent(packet.len());
         let key = step.key(now_ns, &packet);
@@ -41,7 +41,7 @@ impl<S: Suite> Sender<S> {
         step: &mut Step<S>,
     ) {
         machine.count_sent(datagram.len() + HEADER_BYTES);
-        machine.work(step.world.costs.wire.copy_ns);
+        machine.work(step.world.costs.untimed_ns);
         if let Some(queued_ns) = self.send_untimed(step.world, machine.now_ns, datagram.len()) {
             let left_ns = machine.core_ns() + queued_ns;
             // The sealed bytes are left out of the key, so that the cipher does not change the run.
