@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 const FEWEST_TO_RESERVE: usize = 8;
 /// If other programs use more of the cores than this, threads that give way to them would starve.
 const MOST_TAKEN: f64 = 0.5;
-/// With more than this, a thread that keeps to one core could starve there.
-const MOST_TAKEN_TO_PIN: f64 = 0.02;
+/// If they use more cores than this, a thread that keeps to one could starve there.
+const MOST_CORES_TAKEN_TO_PIN: f64 = 0.6;
 const LOOK: Duration = Duration::from_millis(200);
 
 /// Nodes that read more orders than this a second, for each of the lab's cores, need all that they can get.
@@ -77,7 +77,10 @@ impl Cores {
             _ => {}
         }
         let taken = (pace == Pace::Exact).then(|| share_taken(&all));
-        let (crowded, alone) = (taken > Some(MOST_TAKEN), taken.is_some_and(|it| it <= MOST_TAKEN_TO_PIN));
+        let (crowded, alone) = (
+            taken > Some(MOST_TAKEN),
+            taken.is_some_and(|it| it * all.len() as f64 <= MOST_CORES_TAKEN_TO_PIN),
+        );
         let (pace, count) = (if crowded { Pace::Relaxed } else { pace }, all.len());
         if pace == Pace::Exact {
             order_by_quiet(
