@@ -63,3 +63,50 @@ Four machines, `last-hop` estimator unless noted, one run each of 6-8 s. Head st
 Nothing beat the single machine's arrangement by more than runs differ, so it stays. Waking a halted core costs a courier
 6-10 us on these VMs, so one courier is full at about 80,000 packets/s. Real-time priority for the senders was the obvious
 remedy, and these machines do not allow it.
+
+## Why a sender waited 20 ms
+That table changed two things at once, and judged by a figure that runs differ in more than trials do. The daemons' own count
+of late copies is steadier. A trace of the scheduler then showed woken senders waiting 5-20 ms while threads of **idle** priority ran.
+My reading of the kernel's fair scheduler is that a sender that has made an equal wait, such as a log's writer, owes that time, and pays it to
+whoever is there. With no equals it owes nothing. Three machines, 180 nodes, 300 orders/s, one run of 12 s each:
+
+| Beside idle core threads | Copies over 1 ms late | Over 5 ms | Hand-over p50 |
+|---|---|---|---|
+| Nothing | 1.07% | 0.22% | 2.3 ms |
+| Logs, clients and traders idle too, and each sender on its own core | 0.42% | 0.11% | 8.8 ms |
+| **The same, with one courier and so a sixth core** | 0.15% | 0.013% | 3.2 ms |
+| ... and the hub off the cores that take interrupts | 0.13% | 0.005% | 4.8 ms |
+| Two cores kept for senders | 0.22% | 0.04% | 20 ms |
+| One courier, and senders free to move | 0.06% | 0 | 2.9 ms |
+
+The last row looked like a win, and was more likely a quiet minute on the host: pinning and freeing the senders by turns within one run of 512 nodes
+showed no difference. Huge pages gained nothing. Touching all memory beforehand did not make later page faults cheaper. Spinning to keep cores from halting made
+it five times worse or more. The lab also had a plain fault: a thread that a daemon started late inherited the core thread's single core.
+
+**The floor is the VM.** On an idle one, a lone spinning thread lost its core for over 1 ms about once in 2 s, and for up to 6 ms. Under load the host kept 1-8% of
+the cores' time. A burst takes 150 ms, and the head start forgives five late copies in 512.
+
+**What fills a machine is waking.** At 1,000 orders/s a copy wakes a daemon whose caches are cold, for 60-100 us, of which the signature is about a sixth. At 400 orders/s there were more
+digests, acknowledgements, pings and probes than copies. At 20,000 orders/s each daemon needs a core of its own. Six on five cores starved two
+of them, which then read 20 s behind until the flow ended.
+
+## Stuffing
+`all` has one colluder send as much as the venue allows. The default is 2.5 times the flow of a full venue, and 100 times that of a rehearsal at 500 orders/s. Fifty daemons on a
+machine then took in 9 million orders, the taps lost 2 million datagrams, and copies were timed at their subscribers: a head start of 1 s that was the lab's alone. The taps' queue is now eight
+times as long, and the run at 1,000 orders/s sets the venue's limit at the same 2.5 times its flow.
+
+## Where the simulator was kinder
+It gives each node a machine that seldom stalls. `--shared-hosts` fits its stalls to how late a lone sending thread's copies were, and the head start is then a prediction. In us, at p50 / p90 / p99:
+
+| | Real, less lateness | Simulated with `--shared-hosts` |
+|---|---|---|
+| 37 nodes, 20,000 orders/s | 355 / 1,306 / 4,199 | 401 / 1,222 / 3,053 |
+| 512 nodes, 400 orders/s, if the second thread rescues a stalled first | 633 / 1,970 / 8,033 | 458 / 588 / 1,296 |
+| **... if it does not** | | 682 / 2,489 / 5,502 |
+
+The last row was chosen after seeing the real one, so only the full-size runs test it. It is not the default, since a member has a machine to itself. The simulator still has no shared
+cores, so it says nothing of a lab's hand-over or added delay. On attacks the two agreed: in a run that the estimator of that day lost, both had the same three colluders furthest ahead, the first by 13.7 and 13.8 ms.
+
+## Not paying for idle machines
+A cold start takes minutes, so `--state` lets a second run be a restart: 48 s where the first took 114, at 512 nodes. Building the cast of 4,000 took 7 s in every colluder's process, nearly all of it in
+deriving the same public keys, and now takes 0.7. The first machine takes minutes over a large report, so successive runs have different first machines.

@@ -11,16 +11,16 @@ run=${1:?name a run} driver=${2:?say lab or sim}
 shift 2
 
 here=$(dirname "$0")
-# The flow is even, since the busiest publisher of an uneven one sends several Gbit/s.
-attacked='--flow even --no-twin --vouch all'
-minute="$attacked --scenario $here/minute.toml --attack all:start=25s"
-routed='--nodes 100 --rate 200 --seconds 30 --profile routed --vouch all'
+minute="--scenario $here/minute.toml --attack all:start=25s"
+# The busiest publisher of an uneven flow would send several Gbit/s, so the large venues have an even one.
+busy='--nodes 512 --rate 20000 --flow even'
+routed="--nodes 100 --rate 200 --profile routed $minute"
 [ "$driver" = sim ] && faults=continent-sim.toml || faults=continent.toml
 case $run in
-# The venue's limit is 2.5 times its flow, as the default is at 20,000 orders/s.
-wide) options="--nodes 4000 --rate 1000 --max-rate 2500 $minute" ;;
-busy) options="--nodes 512 --rate 20000 $minute" ;;
-faults) options="--nodes 512 --rate 20000 $attacked --scenario $here/$faults --attack all:start=0s" ;;
+# One member may send 2.5 times the venue's flow, as it may by default at 20,000 orders/s.
+wide) options="--nodes 4000 --rate 1000 --flow even --max-rate 2500 $minute" ;;
+busy) options="$busy $minute" ;;
+faults) options="$busy --scenario $here/$faults --attack all:start=0s" ;;
 posts) options="$routed --posts 60" ;;
 no-posts) options=$routed ;;
 *)
@@ -29,4 +29,4 @@ no-posts) options=$routed ;;
     ;;
 esac
 # shellcheck disable=SC2086 # The options are to be split into words.
-exec "${EVENCAST:-evencast}" "$driver" run $options "$@"
+exec "${EVENCAST:-evencast}" "$driver" run $options --vouch all --no-twin "$@"

@@ -3,12 +3,19 @@
 import re
 from pathlib import Path
 
-from . import attacks, promises, real, relays, simulated
+from . import attacks, machines, promises, real, relays, simulated
 from .job import Results, select
 from .table import Table
 
-JOBS = [*simulated.JOBS, *relays.JOBS, *attacks.JOBS, *real.JOBS, *promises.JOBS]
-TABLES = [*simulated.TABLES, *relays.TABLES, attacks.CATALOGUE, *real.TABLES, *promises.TABLES]
+JOBS = [*machines.JOBS, *simulated.JOBS, *relays.JOBS, *attacks.JOBS, *real.JOBS, *promises.JOBS]
+TABLES = [
+    *machines.TABLES,
+    *simulated.TABLES,
+    *relays.TABLES,
+    attacks.CATALOGUE,
+    *real.TABLES,
+    *promises.TABLES,
+]
 
 INTRODUCTION = """\
 # Figures
@@ -27,8 +34,8 @@ GENERATED = re.compile(r"(?<=<!-- Written by bench/figures.py -->\n).*?(?=<!-- E
 def section(table: Table, results: Results) -> str:
     kind = "**Simulated**"
     if select(JOBS, [table.jobs])[0].real:
-        machines = " and ".join(results.machines(table.jobs))
-        kind = f"**Real**, on {machines}" if machines else "**Real**"
+        hosts = " and ".join(results.machines(table.jobs))
+        kind = f"**Real**, on {hosts}" if hosts else "**Real**"
     return f"{kind}, by the jobs `{table.jobs}`. {table.method}\n\n{table.body(results)}\n"
 
 
