@@ -64,6 +64,9 @@ pub struct Replacement {
     pub keys: Vec<PublicKey>,
 }
 
+/// In a venue of up to this many, the share that is listed says too little.
+const FEW_MEMBERS: usize = 32;
+
 /// What the venue vouches for about a prefix.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PrefixNote {
@@ -75,6 +78,12 @@ pub struct PrefixNote {
     pub last_link: Option<Duration>,
     /// Addresses next to the prefix that its provider runs.
     pub landmarks: Vec<Ipv4Addr>,
+}
+
+impl PrefixNote {
+    fn lists(&self) -> bool {
+        self.pinned || !self.landmarks.is_empty()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +136,7 @@ pub struct Roster {
     prefixes: Vec<PrefixNote>,
     /// By id, the place in `prefixes` of the longest one that holds the member.
     notes: Vec<Option<u32>>,
+    lists_most: bool,
     former_keys: Vec<(NodeId, PublicKey)>,
     retired_ids: Vec<NodeId>,
     replacements: Vec<Replacement>,
@@ -172,8 +182,11 @@ impl Roster {
                 std::iter::successors(Some(Ipv4Net::from(*member.address.ip())), Ipv4Net::supernet);
             holding.find_map(|prefix| places.get(&prefix).copied())
         };
-        let notes = by_id.iter().map(|member| member.as_ref().and_then(note_on)).collect();
+        let notes: Vec<_> = by_id.iter().map(|member| member.as_ref().and_then(note_on)).collect();
+        let listed = notes.iter().flatten().filter(|&&place| prefixes[place as usize].lists()).count();
+        let members = by_id.iter().flatten().count();
         Ok(Self {
+            lists_most: members > FEW_MEMBERS && listed * 6 >= members * 5,
             name,
             seed,
             rules,
@@ -240,6 +253,12 @@ impl Roster {
 
     pub fn prefixes(&self) -> &[PrefixNote] {
         &self.prefixes
+    }
+
+    /// The member earns no credit, since the venue goes by what it lists and does not list it. That is so under
+    /// `pinned_only`, and where so few are left out that all of them may collude.
+    pub fn bars(&self, id: NodeId) -> bool {
+        (self.rules.pinned_only || self.lists_most) && !self.note_on(id).is_some_and(PrefixNote::lists)
     }
 
     /// The venue's note on the longest prefix that holds the member.

@@ -188,7 +188,7 @@ impl Anchors {
         let uncredited = finding.rest.map(|rest| rest - vouched.unwrap_or_default());
         let cause = match finding.proof {
             Proof::Landmark => None,
-            _ if rules.pinned_only && pinned.is_none() => Some(Cause::NotPinned),
+            _ if self.roster.bars(peer) => Some(Cause::NotPinned),
             Proof::Nothing if is_disputed && !finding.is_own => Some(Cause::Disputed),
             _ if finding.proves_nothing() => Some(Cause::Hidden),
             proof => Cause::of(proof, finding.hints.goes_on, uncredited),

@@ -168,7 +168,7 @@ impl Panels {
         id: NodeId,
         named: Option<Finding>,
     ) {
-        if id == self.me || self.is_left_out(id) {
+        if id == self.me || self.roster.bars(id) {
             return;
         }
         self.unsure.insert(id, named);
@@ -262,7 +262,7 @@ impl Panels {
                 false
             }
             Reason::Vote if self.draw.is_tiny() && address != from => false,
-            Reason::Hunt | Reason::Retry if self.is_left_out(id) => false,
+            Reason::Hunt | Reason::Retry if self.roster.bars(id) => false,
             Reason::Hunt => {
                 // One hunt goes through the block, and hands on what it has found.
                 let is_ahead = |it: &Running| {

@@ -24,7 +24,6 @@ use crate::Proof;
 use crate::defence::Defences;
 use crate::finding::Finding;
 use crate::probe::Query;
-use crate::track::witness;
 
 pub(crate) enum Event {
     /// The member's finding has changed, or it has left or moved.
@@ -85,7 +84,6 @@ pub(crate) struct Panels {
     knows_something: bool,
     peers_up: usize,
     blocks: usize,
-    trusts_unlisted: bool,
     pub fair: bool,
     pub defences: Defences,
     pub events: VecDeque<Event>,
@@ -126,7 +124,6 @@ impl Panels {
             knows_something: false,
             peers_up: 0,
             blocks: 0,
-            trusts_unlisted: true,
             fair: false,
             defences: Defences::default(),
             events: VecDeque::new(),
@@ -185,7 +182,6 @@ impl Panels {
         self.blocks = blocks.clone().count();
         let rank_in = |block| Some((block, self.draw.panel(block).rank(self.me)?));
         self.sittings = blocks.filter_map(|members| rank_in(Block::of(members[0].0))).collect();
-        self.trusts_unlisted = !roster.rules().pinned_only && !witness::lists_most(&roster);
         self.opened_at = now;
         self.open_blocks(now, new_blocks);
     }
@@ -197,11 +193,6 @@ impl Panels {
 
     fn members_of(&self, block: Block) -> &[(Ipv4Addr, NodeId)] {
         &self.by_address[self.members_in(block.first(), block.last())]
-    }
-
-    /// The venue file leaves it little or no credit to prove, so it is not worth a hunt or everyone's survey.
-    fn is_left_out(&self, id: NodeId) -> bool {
-        !self.trusts_unlisted && !witness::is_listed(&self.roster, id)
     }
 
     fn status(&self, id: NodeId) -> Status {

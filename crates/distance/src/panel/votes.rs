@@ -62,7 +62,7 @@ impl Panels {
             let is_quorum =
                 |ranks| ranks != 0 && (!self.defences.has(Defence::Quorum) || self.draw.is_quorum(ranks));
             let pin = self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.broadcast());
-            let (tally, is_left_out) = (self.tallies.get(&block), self.is_left_out(id));
+            let (tally, is_barred) = (self.tallies.get(&block), self.roster.bars(id));
             let decision = match last.take() {
                 Some((other, decision)) if tally.is_none_or(|it| it.treats_alike(other, address)) => decision,
                 _ => tally.map(|it| it.decide(self.draw.panel(block), address, is_over, pin, is_quorum)),
@@ -76,7 +76,7 @@ impl Panels {
                     if let Some(until) = self
                         .open
                         .get_mut(&block)
-                        .filter(|_| !is_left_out && (finding.hints.has_gap || finding.proves_nothing()))
+                        .filter(|_| !is_barred && (finding.hints.has_gap || finding.proves_nothing()))
                     {
                         self.hunted.insert(id);
                         *until = (*until).max(self.opened_at + HUNTING_TIME);

@@ -13,7 +13,6 @@ mod standing;
 mod trace;
 mod turns;
 mod uplink;
-pub(crate) mod witness;
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
@@ -142,7 +141,6 @@ pub(crate) struct Tracker {
     subnets: FxHashMap<SubnetId, Subnet>,
     by_proof: FxHashMap<Proof, SmallVec<[SubnetId; 1]>>,
     peers: Vec<Peer>,
-    needs_witnesses: bool,
     issued: u32,
     census: Census,
     pub uplink: uplink::Uplink,
@@ -180,7 +178,6 @@ impl Tracker {
             subnets: FxHashMap::default(),
             by_proof: FxHashMap::default(),
             peers: Vec::new(),
-            needs_witnesses: false,
             issued: 0,
             census: Census::default(),
             uplink: uplink::Uplink::default(),
@@ -203,7 +200,6 @@ impl Tracker {
         let address_in = |roster: &Roster, id| roster.member(id).map(|member| member.address);
         let has_moved = |id| address_in(&old, id) != address_in(&roster, id);
         let is_all_new = self.me.is_some_and(has_moved) || old.rules() != roster.rules();
-        self.needs_witnesses = self.me.is_some() && witness::lists_most(&roster);
         for &id in roster.ids().iter().filter(|&&id| is_all_new || has_moved(id)) {
             // Another port may be another branch.
             self.peers[id.index()].flow = Flow::default();
@@ -228,7 +224,9 @@ impl Tracker {
             }
         }
         if old != subnet {
-            self.peers[id.index()] = Peer { subnet, ..Peer::default() };
+            let proof = |id: Option<SubnetId>| id.map(|it| self.subnets[&it].finding.proof);
+            let kept = if proof(old) == proof(subnet) { self.peers[id.index()] } else { Peer::default() };
+            self.peers[id.index()] = Peer { subnet, flow: Flow::default(), ..kept };
             subnet.into_iter().for_each(|subnet| self.subnet_mut(subnet).peers.push(id));
             old.into_iter().for_each(|old| self.leave(old, id));
         }

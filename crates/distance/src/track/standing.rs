@@ -192,12 +192,13 @@ impl Tracker {
                 Some(link) => Link::Vouched(Micros::there_and_back(link)),
                 None => Link::Allowed(Micros::there_and_back(rules.max_last_link)),
             },
-            _ if rules.pinned_only => Link::Barred,
+            _ if self.roster.bars(id) => Link::Barred,
             _ => Link::Unvouched,
         }
     }
 
-    pub(super) fn measured(&self, id: NodeId, subnet: &Subnet) -> Result<(Evidence, Progress), Progress> {
+    /// What is known of a peer, or else how it stands.
+    fn evidence(&self, id: NodeId, subnet: &Subnet) -> Result<(Evidence, Progress), Progress> {
         let (peer, link) = (&self.peers[id.index()], self.link(id));
         let gateway = subnet.gateway.map(|gauge| gauge.floor);
         let mut evidence =
@@ -230,6 +231,14 @@ impl Tracker {
         let (anchor_id, gauge) = nearest.ok_or(Progress::Unproven)?;
         if subnet.own_anchor() == Some(anchor_id) && self.anchors[&anchor_id].hearsay.len() < 2 {
             evidence.branch = peer.flow.branch(gauge);
+        }
+        if let (Link::Unvouched, Some(rest), [beacon]) = (link, subnet.finding.rest, &subnet.beacons[..]) {
+            // A host with a block routed to it can add hops after its panel has voted.
+            let beacon = &self.anchors[beacon];
+            let is_deeper = self.anchors[&anchor_id].depth > beacon.depth + 1;
+            let is_parent = subnet.finding.hints.parent == Some(beacon.address);
+            let cap = beacon.live_gauge().filter(|_| is_deeper && is_parent).map(|it| it.floor + rest);
+            evidence.beyond = evidence.beyond.into_iter().chain(cap).min();
         }
         if self.may_turn_early(subnet, OWN_SITE - 1) && !subnet.finding.is_own {
             (evidence.anchor, evidence.link) = (evidence.anchor.min(NEXT_DOOR), Link::Unvouched);
