@@ -1,8 +1,8 @@
 """Gain and harm under each attack, and under those that need power over routers."""
 
 from .job import Job, Json
-from .simulated import SEEDS, fairness, runs
-from .table import Cell, Field, Row, Table, seconds, whole
+from .simulated import SEEDS, WARM_UP_S, all_fair, fairness, runs
+from .table import Cell, Field, Row, Table, whole
 
 THREAT_MODEL = [
     *("slow-replies", "creep", "slow-neighbours", "phantom-hops", "borrowed-hops", "routed-block"),
@@ -22,12 +22,24 @@ DEFENCES = {
     "listed": ("And landmarks", "--vouch all --pin-subnets --landmarks"),
 }
 ANY = float("inf")
+MINUTES = {"clean": 2, "internet": 5, "routed": 13}
+
+
+def minutes(profile: str, attack: str) -> float:
+    """Under floods a venue takes the whole of its warm-up."""
+    return MINUTES[profile] + 8 * (attack in ("one-block-town", "silence-router", "silence-town", "all"))
 
 
 def twins(name: str, attack: str, options: str, minutes: float) -> list[Job]:
-    command = f"evencast sim attacks --estimator anchor --nodes 500 --warm-up-limit 600 --attack {attack}"
+    command = f"evencast sim attacks --estimator anchor --nodes 500 --warm-up-limit {WARM_UP_S} --seconds 10"
     return [
-        Job(f"{name}-{seed}", f"{command} {options} --seed {seed} --out $out", 1, minutes, "attacks.json")
+        Job(
+            f"{name}-{seed}",
+            f"{command} --attack {attack} {options} --seed {seed} --jobs 2 --out $out",
+            2,
+            minutes,
+            "attacks.json",
+        )
         for seed in SEEDS
     ]
 
@@ -64,25 +76,28 @@ JOBS = [
     job
     for jobs in [
         *(
-            twins(f"attack-{profile}-{attack}", attack, f"--profile {profile} --seconds 20", 3)
+            twins(f"attack-{profile}-{attack}", attack, f"--profile {profile}", minutes(profile, attack))
             for profile in TARGETS_US
             for attack in THREAT_MODEL
         ),
         *(
-            twins(f"attack-{profile}-noise", "pick-seat", f"--profile {profile} --seconds 20 --noise", 4)
+            twins(
+                f"attack-{profile}-noise", "pick-seat", f"--profile {profile} --noise", 2 * MINUTES[profile]
+            )
             for profile in TARGETS_US
         ),
         *(
-            twins(f"power-{attack}-{defence}", attack, f"--seconds 10 {options}", 5)
+            twins(f"power-{attack}-{defence}", attack, options, 8)
             for attack in POWER_OVER_ROUTERS
             for defence, (_, options) in DEFENCES.items()
         ),
+        twins("power-own-router-calm", "own-router:form=0", "", 3),
         *(
-            runs(f"power-{attack}-posts", f"--attack {attack} --posts 60 {QUIET}", 6, 500)
+            runs(f"power-{attack}-posts", f"--attack {attack} --posts 60 {QUIET}", 10, 500)
             for attack in POWER_OVER_ROUTERS
         ),
         *(
-            runs(f"power-{attack}-suggested", f"--attack {attack} --follow-suggest {QUIET}", 6, 500)
+            runs(f"power-{attack}-suggested", f"--attack {attack} --follow-suggest {QUIET}", 15, 500)
             for attack in ("own-router", "all")
         ),
     ]
@@ -106,7 +121,7 @@ def noise() -> Row:
 CATALOGUE = Table(
     "Gain and harm from lying",
     "attack-*",
-    "In microseconds, with 500 nodes, nothing vouched for, 200 orders/s for 20 s, three seeds and no stalls. "
+    "In microseconds, with 500 nodes, nothing vouched for, 200 orders/s for 10 s and no stalls. "
     "Gain is the best-off colluder's or the coalition's, whichever is more. The targets are 50 and 250 on "
     "`clean`, and 250 and 1,000 elsewhere.",
     ["Attack", *(heading for profile in TARGETS_US for heading in (f"`{profile}` gain", "harm"))],
@@ -116,7 +131,7 @@ CATALOGUE = Table(
 
 def by_report(attack: str, label: str, defence: str, fields: list[str]) -> Row:
     jobs = f"power-{attack}-{defence}-?"
-    start = Cell(jobs, "extra.cold_start.all_fair_s", seconds)
+    start = all_fair(jobs)
     return [f"`{attack}`", label, *(fairness(jobs, it, unit=whole) for it in fields), start]
 
 
@@ -125,15 +140,17 @@ def suggested(attack: str) -> Row:
     return by_report(attack, "`venue suggest`", "suggested", fields)
 
 
+def by_twins(attack: str, label: str, defence: str) -> Row:
+    name = f"power-{attack}-{defence}"
+    most_gain = 100 if (attack, defence) == ("mute-router", "default") else ANY
+    most_lead = 400 if attack != "jam-router" and defence == "listed" else ANY
+    figures = [(GAIN, most_gain), (worst("lead_us"), most_lead), (worst("harm_us"), ANY)]
+    start = all_fair(f"{name}-?", field=worst("all_fair_s"))
+    return [f"`{attack}`", label, *(micros(name, *it) for it in figures), start]
+
+
 def defences(attack: str) -> list[Row]:
-    rows: list[Row] = []
-    for defence, (label, _) in DEFENCES.items():
-        name = f"power-{attack}-{defence}"
-        most_gain = 100 if (attack, defence) == ("mute-router", "default") else ANY
-        most_lead = 400 if attack != "jam-router" and defence == "listed" else ANY
-        figures = [(GAIN, most_gain), (worst("lead_us"), most_lead), (worst("harm_us"), ANY)]
-        start = Cell(f"{name}-?", worst("all_fair_s"), seconds)
-        rows.append([f"`{attack}`", label, *(micros(name, *it) for it in figures), start])
+    rows = [by_twins(attack, label, defence) for defence, (label, _) in DEFENCES.items()]
     fields = ["posts.gain_us.best_colluder", "posts.best_seat_us", "posts.harm_us"]
     return [*rows, by_report(attack, "60 posts", "posts", fields)]
 
@@ -141,10 +158,11 @@ def defences(attack: str) -> list[Row]:
 POWER = Table(
     "A member with power over routers",
     "power-*",
-    "In microseconds, the worst of three seeds, with 500 `clean` nodes and up to 100 ms of round trip faked. "
-    '"Never" means not within ten minutes.',
+    "In microseconds, the worst of three seeds unless [1] says one, "
+    "with 500 `clean` nodes and up to 100 ms of round trip faked.",
     ["Attack", "Defence", "Gain", "Lead", "Harm", "All fair after"],
     [
+        by_twins("own-router", "None, and no floods", "calm"),
         *(row for attack in POWER_OVER_ROUTERS for row in defences(attack)),
         suggested("own-router"),
         suggested("all"),

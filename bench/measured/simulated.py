@@ -4,7 +4,9 @@ from .job import Job, Json
 from .table import Cell, Field, Table, Unit, percent, seconds, span, whole
 
 SEEDS = (1, 2, 3)
+WARM_UP_S = 600
 LIES = "--no-twin --attack slow-replies+phantom-hops"
+PEAK_ATTACKS = {"plain": ("Plain lies", LIES), "all": ("`all`", "--no-twin --attack all")}
 VOUCHING = {"all": "all", "remote": "remote sites", "none": "nothing"}
 
 
@@ -12,7 +14,9 @@ def runs(
     name: str, options: str, minutes: float, nodes: int = 4000, seeds: tuple[int, ...] = SEEDS
 ) -> list[Job]:
     cores = max(1, nodes // 500)
-    command = f"evencast sim run --nodes {nodes} {options} --warm-up-limit 900 --threads {cores} --out $out"
+    command = (
+        f"evencast sim run --nodes {nodes} {options} --warm-up-limit {WARM_UP_S} --threads {cores} --out $out"
+    )
     return [Job(f"{name}-{seed}", f"{command} --seed {seed}", cores, minutes) for seed in seeds]
 
 
@@ -43,6 +47,10 @@ def fairness(jobs: str, field: Field, most: float = float("inf"), unit: Unit = s
     return Cell(jobs, field, unit, most, void=took_nothing, counts=lambda report: bool(report["counts"]))
 
 
+def all_fair(jobs: str, most: float = float("inf"), field: Field = "extra.cold_start.all_fair_s") -> Cell:
+    return Cell(jobs, field, seconds, most, endless=f"over {WARM_UP_S} s")
+
+
 PICTURE = Job(
     "picture",
     "for estimator in none anchor; do evencast sim run --nodes 500 --rate 1000 --seconds 3 --vouch remote "
@@ -57,19 +65,18 @@ JOBS = [
     PICTURE,
     *(
         job
+        for name, (_, attack) in PEAK_ATTACKS.items()
         for vouch in VOUCHING
-        for job in runs(
-            f"peak-{vouch}", f"--rate 20000 --seconds 2 --attack all --no-twin --vouch {vouch}", 15
-        )
+        for job in runs(f"peak-{name}-{vouch}", f"--rate 20000 --seconds 2 {attack} --vouch {vouch}", 25)
     ),
     *(
         job
-        for profile, vouch in [("clean", "none"), ("crowded", "none")]
+        for profile, vouch in [("crowded", "none")]
         + [(profile, vouch) for profile in ("internet", "routed") for vouch in ("all", "none")]
         for job in runs(
             f"estimates-{profile}-{vouch}",
             f"--rate 1000 --seconds 2 --profile {profile} --vouch {vouch} {LIES}",
-            8,
+            25,
         )
     ),
     *(
@@ -78,40 +85,43 @@ JOBS = [
         for job in runs(
             f"routes-{name}",
             f"--rate 200 --flow even --vouch remote --scenario stale --step-us 2000 {attack}",
-            10,
+            20,
         )
     ),
     *runs(
-        "routes-churn", f"--rate 100 --vouch remote --scenario churn --step-us 5000 {LIES}", 18, nodes=1000
+        "routes-churn", f"--rate 100 --vouch remote --scenario churn --step-us 5000 {LIES}", 35, nodes=1000
     ),
-    *runs("bursts", f"--rate 20000 --vouch all --scenario bursts-and-faults {LIES}", 15),
+    *runs("bursts", f"--rate 20000 --vouch all --scenario bursts-and-faults {LIES}", 20),
 ]
 
 PEAK = Table(
     "Head start at peak load",
     "peak-*",
-    "4,000 `clean` nodes, 20,000 orders/s for 2 s, three seeds, under `all`. Times are at p99. The targets "
-    "are 300 us with every link vouched for, 600 us with remote sites, and an early side of 350 us.",
-    ["Vouched for", "Head start", "Floor", "Early side", "Added delay", "Refused", "All fair after"],
+    "4,000 `clean` nodes, 20,000 orders/s for 2 s. Plain lies are slow replies and phantom hops. "
+    "Times are at p99. The targets are 300 us with every link vouched for, 600 us with remote sites, "
+    "and an early side of 350 us.",
+    ["Under", "Vouched for", "Head start", "Floor", "Early side", "Added delay", "Refused", "All fair after"],
     [
         [
+            attack,
             label,
             fairness(jobs, "head_start_us.p99", {"all": 300, "remote": 600}.get(vouch, float("inf"))),
             fairness(jobs, "floor_us.p99"),
             fairness(jobs, "early_side_us.p99", 350),
             fairness(jobs, "added_delay_us.p99", 10_000),
             Cell(jobs, refused, percent, 0.001),
-            Cell(jobs, "extra.cold_start.all_fair_s", seconds, 3600),
+            all_fair(jobs, 180 if name == "plain" else 3600),
         ]
+        for name, (attack, _) in PEAK_ATTACKS.items()
         for vouch, label in VOUCHING.items()
-        for jobs in [f"peak-{vouch}-*"]
+        for jobs in [f"peak-{name}-{vouch}-*"]
     ],
 )
 
 ESTIMATES = Table(
     "Estimates and cold start",
     "estimates-*",
-    "4,000 nodes, 1,000 orders/s, three seeds, with slow replies and phantom hops. The shares are of peers "
+    "4,000 nodes, 1,000 orders/s (20,000 on `clean`), with plain lies. The shares are of peers "
     "whose last hop answers promptly. The oracle knows each hop before the last router. The targets are "
     "250 us too high, 97% within 1 ms when vouched for and 65% on `internet` when not, all fair in 180 s on "
     "`clean` and 600 s elsewhere, and 100 probes in a router's busiest second.",
@@ -133,7 +143,7 @@ ESTIMATES = Table(
             Cell(jobs, "estimate_error.all.too_high_us.p999", most=250),
             Cell(jobs, "estimate_error.prompt.within_1ms_share", percent, least=close),
             Cell(jobs, "estimate_error.prompt.oracle_within_1ms_share", percent, least=0),
-            Cell(jobs, "extra.cold_start.all_fair_s", seconds, 180 if profile == "clean" else 600),
+            all_fair(jobs, 180 if profile == "clean" else 600),
             Cell(jobs, "probes_per_s.router_max", whole, 100),
             fairness(jobs, "head_start_us.p99"),
             fairness(jobs, "floor_us.p99"),
@@ -146,14 +156,14 @@ ESTIMATES = Table(
             ("routed", "all", 0.97),
             ("routed", "none", 0),
         ]
-        for jobs in [f"estimates-{profile}-{vouch}-*"]
+        for jobs in ["peak-plain-none-*" if profile == "clean" else f"estimates-{profile}-{vouch}-*"]
     ],
 )
 
 ROUTES = Table(
     "Route changes",
     "routes-*",
-    "`clean`, three seeds, with remote sites vouched for. A copy is early if it is read over 1 ms before "
+    "`clean`, with remote sites vouched for. A copy is early if it is read over 1 ms before "
     "the median. The first two rows have 4,000 nodes, and the last 1,000.",
     ["", "Early copies", "Target"],
     [
@@ -174,7 +184,7 @@ ROUTES = Table(
 BURSTS = Table(
     "Bursts and failures together",
     "bursts-*",
-    "4,000 `clean` nodes with every link vouched for, three seeds. The flow leaps from 20,000 to 100,000 "
+    "4,000 `clean` nodes with every link vouched for. The flow leaps from 20,000 to 100,000 "
     "orders/s while nodes die and pause. The targets are 1 ms among peers that are up, and 0.1% refused.",
     ["Burst from", "Head start, p99", "Added delay, p99", "Refused"],
     [

@@ -61,6 +61,7 @@ class Cell:
     """Why a run has no such figure, if it has none."""
 
     counts: Callable[[Json], bool] = lambda _: True
+    endless: str = "never"
 
     def show(self, results: Results) -> str:
         outputs = results.outputs(self.pattern)
@@ -71,10 +72,10 @@ class Cell:
                 return f"**{reason}**"
         values = [read(output, self.field) for output in outputs]
         worst = max(values) if self.least is None else min(values)
-        text = "never" if worst == math.inf else self.unit(worst)
+        text = self.endless if worst == math.inf else self.unit(worst)
         misses = worst > self.most if self.least is None else worst < self.least
         planned = results.planned(self.pattern)
-        partial = f" ({len(outputs)}/{planned})" if len(outputs) < planned else ""
+        partial = f"[{len(outputs)}]" if len(outputs) < planned else ""
         caveat = "" if all(map(self.counts, outputs)) else "†"
         return (f"**{text}**" if misses else text) + caveat + partial
 
