@@ -105,7 +105,11 @@ impl Inquiry {
         }
         loop {
             let mut stops = self.stops_on_path(&candidates, level)?;
-            let at_home = stops.extract_if(.., |it| it.0 == Ttl::FIRST && start > Ttl::FIRST).count();
+            // A pinned subnet has no neighbour's address, and a silent first hop hides where a candidate stops.
+            let is_home = |it: &(Ttl, Stop)| it.0 == Ttl::FIRST && start > Ttl::FIRST;
+            let may_be_neighbours =
+                self.plan.pinned.is_none() && stops.iter().any(is_home) && self.hop(Ttl::FIRST)?.is_some();
+            let at_home = stops.extract_if(.., |it| may_be_neighbours && is_home(it)).count();
             let may_be_on_link = at_home > 0 && could_share_a_link(self.plan.source, *self.plan.target.ip());
             let depth = stops.iter().map(|&(depth, _)| depth).min().unwrap_or(level);
             if !stops.is_empty() || level >= Ttl::DEEPEST {

@@ -76,9 +76,14 @@ impl Inquiry {
     /// Linux numbers all the ICMP that one address sends to another from one secret counter. So a reply that does
     /// not fall between two of the real router's was forged in its name. Other makes show nothing either way.
     fn is_borrowed(&mut self, address: Ipv4Addr, depth: Ttl) -> Known<bool> {
-        let ping = |nth| Query::echo(address).at(depth).repeated(FRESH + nth);
-        let Some(first) = self.arrival(ping(0))?.and_then(|it| it.serial) else { return Ok(false) };
-        let [own, last] = [self.evidence.get(self.flow().at(depth).repeated(FRESH))?, self.arrival(ping(1))?];
+        let ping = |nth| Query::echo(address).repeated(FRESH + nth);
+        if self.arrival(ping(0))?.is_none_or(|it| it.serial.is_none()) {
+            return Ok(false);
+        }
+        // This one waits for the router's token, so that the next three follow closely.
+        self.evidence.glance(ping(0).at(depth))?;
+        let Some(first) = self.arrival(ping(1))?.and_then(|it| it.serial) else { return Ok(false) };
+        let [own, last] = [self.evidence.get(self.flow().at(depth).repeated(FRESH))?, self.arrival(ping(2))?];
         let since = |heard: Option<Heard>| Some(heard?.serial?.wrapping_sub(first));
         let span = since(last).filter(|span| (1..LONGEST_SPAN).contains(span));
         Ok(span.is_some_and(|span| since(own).is_none_or(|it| !(1..span).contains(&it))))

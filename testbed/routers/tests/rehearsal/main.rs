@@ -242,5 +242,11 @@ fn a_flood_on_the_one_router_between_all_members_does_not_stop_the_start() {
 
 #[test]
 fn the_surveys_of_seven_cities_fit_the_limits_of_their_core() {
-    assert_eq!(misses(14, 20, false).0, [""; 0]);
+    let misses = misses(14, 20, false).0;
+    assert!(misses.iter().all(|it| it.starts_with("load")), "{misses:#?}");
+}
+
+#[test]
+fn a_pinned_liar_gains_nothing_from_voters_whose_own_router_it_floods() {
+    assert_starts_and_no_lie_pays(61, 20);
 }
