@@ -191,6 +191,7 @@ impl Anchors {
             _ if self.roster.bars(peer) => Some(Cause::NotPinned),
             Proof::Nothing if is_disputed && !finding.is_own => Some(Cause::Disputed),
             _ if finding.proves_nothing() => Some(Cause::Hidden),
+            _ if finding.hints.has_gap => Some(Cause::Silent),
             proof => Cause::of(proof, finding.hints.goes_on, uncredited),
         };
         Verdict {
