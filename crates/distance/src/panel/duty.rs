@@ -270,7 +270,7 @@ impl Panels {
                         && (Block::of(from).first()..address).contains(it.inquiry.plan().target.ip())
                 };
                 let is_short =
-                    self.status(id) < Status::Placed || self.finding(id).is_some_and(|it| it.0.hints.has_gap);
+                    self.status(id) < Status::Placed || self.finding(id).is_some_and(|it| !it.0.is_whole());
                 self.duties.cast_for(address).is_some_and(|it| it.hints.has_gap)
                     && is_short
                     && !self.duties.running.iter().any(is_ahead)

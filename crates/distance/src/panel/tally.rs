@@ -153,7 +153,8 @@ impl Count<'_> {
             proofs.iter().find(|it| holds(it.1)).or(proofs.iter().find(is_given).filter(|_| is_blind))
         {
             let agrees = |claim: &Claim| claim.proof == proof;
-            let named = self.by_support(|claim| claim.beacon.filter(|_| claim.is_close));
+            let is_near = |claim: &Claim| claim.is_close && matches!(claim.proof, Proof::Blind(_));
+            let named = self.by_support(|claim| claim.beacon.filter(|_| is_near(claim)));
             let naming: u32 = named.iter().take(MOST_BEACONS).map(|it| it.1.count_ones()).sum();
             let none = Cover { is_sturdy: naming * 3 <= ranks.count_ones() * 2, ..Cover::default() };
             let cover = Cover::of(&named, &is_quorum).filter(|it| is_late || it.beacons.len() == 1);

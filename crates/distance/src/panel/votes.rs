@@ -96,7 +96,9 @@ impl Panels {
                         self.survey_alone(now, address, id, Some(finding));
                     }
                 }
-                (Decision::Proven(finding), status) if status < Status::Proven => {
+                (Decision::Proven(finding), status)
+                    if status < Status::Proven || self.may_gain_a_beacon(id, &finding) =>
+                {
                     self.accept(id, finding, Status::Proven);
                 }
                 (Decision::Far(finding), Status::Proven) if self.unsure.contains_key(&id) => {
@@ -124,6 +126,11 @@ impl Panels {
                 self.open.shrink_to_fit();
             }
         }
+    }
+
+    fn may_gain_a_beacon(&self, id: NodeId, better: &Finding) -> bool {
+        let is_bare = |(held, _): (&Finding, _)| held.proof == better.proof && held.beacons.is_empty();
+        self.status(id) == Status::Proven && self.finding(id).is_some_and(is_bare)
     }
 
     /// A liar can split its own panel, so a dispute must not hold up the venue's start.
@@ -204,22 +211,23 @@ impl Panels {
         for &(block, _) in self.sittings.iter().filter(|&&(_, rank)| rank < ranks) {
             let mut previous = None;
             for &(address, id) in self.members_of(block) {
-                // Of several beacons only one is sure to be honest, so they are not passed on.
-                let is_sure = |it: &Finding| {
-                    (self.status(id) == Status::Placed || it.blind().is_some())
-                        && !it.is_own
-                        && (it.beacons.len() < 2 || it.blind().is_some())
-                };
-                let passed_on = self.finding(id).map(|it| it.0).filter(|it| is_sure(it)).map(|it| Claim {
+                // While a panel is at work, a vote with no beacon would drown those that name one.
+                let (held, cast) =
+                    (self.finding(id).filter(|it| !it.0.is_own), self.duties.cast_for(address));
+                let is_settled = cast.is_none() && self.fair && !self.hunted.contains(&id);
+                let passed_on = held.filter(|&(it, status)| match it.is_whole() {
+                    true => status == Status::Placed,
+                    false => is_settled && it.blind().is_some() && !it.hints.has_gap,
+                });
+                let passed_on = passed_on.map(|(it, _)| Claim {
                     proof: it.proof,
-                    beacon: it.beacons.first().copied().filter(|_| it.beacons.len() == 1),
+                    // Of several beacons only one is sure to be honest.
+                    beacon: it.beacons.first().copied().filter(|_| it.is_whole()),
                     is_close: true,
                     hints: it.hints,
                     rest: it.rest,
                 });
-                let (cast, is_whole) =
-                    (self.duties.cast_for(address), self.finding(id).is_some_and(|it| it.0.is_whole()));
-                let claim = if is_whole { passed_on.or(cast) } else { cast.or(passed_on) };
+                let claim = passed_on.or(cast);
                 match (claim, votes.last_mut()) {
                     (Some(claim), Some(vote))
                         if previous == Some(claim) && vote.claim.hints.prefix_len.is_some() =>

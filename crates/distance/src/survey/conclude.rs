@@ -97,12 +97,15 @@ impl Inquiry {
         let depth = anchor.map_or(Ttl::ZERO, |(depth, _)| depth);
         let beacon = self.beacon(depth)?;
         // A neighbour's queue must not make a member's own parent seem far.
-        let is_parent = blind.is_some() && anchor == beacon.map(|it| (end - 1, it.0));
+        let gateway = blind.and_then(|it| it.1);
+        let is_parent = gateway.is_some() && anchor == beacon.map(|it| (end - 1, it.0));
         let is_close = match beacon {
             Some(_) if is_parent && self.plan.last_link.is_some_and(|it| it < CLOSE[1]) => true,
             Some((_, heard)) => {
-                let is_near = |router| blind.is_some() && router <= heard.rtt + CLOSE[1];
-                self.round_trip(end).is_some_and(is_near) || self.is_close(heard.rtt, real)?
+                // In a flood a pinned survey ends at any hop, so only a gateway shows that it is the last.
+                let unpinned = self.round_trip(end).filter(|_| blind.is_some() && self.plan.pinned.is_none());
+                let router = gateway.map(|it| it.rtt).or(unpinned);
+                router.is_some_and(|it| it <= heard.rtt + CLOSE[1]) || self.is_close(heard.rtt, real)?
             }
             None => false,
         };
@@ -319,7 +322,7 @@ impl Inquiry {
     fn shares_the_way(&mut self, flow: Query, end: Ttl) -> Known<bool> {
         let depth = Some(end - 2 - (self.plan.dice % 4) as u8).filter(|&it| it > Ttl(3)).unwrap_or(end);
         let (Some(_), Some(hop)) = (self.hop(depth)?, self.round_trip(depth)) else { return Ok(true) };
-        let is_near = self.evidence.get(flow.at(depth))?.is_some_and(|it| (it.rtt - hop).abs() < CLOSE[0]);
+        let is_near = self.evidence.get(flow.at(depth))?.is_none_or(|it| (it.rtt - hop).abs() < CLOSE[0]);
         Ok(is_near || self.meets(flow.at(depth))?)
     }
 }

@@ -160,7 +160,7 @@ impl Evidence {
 
     /// The target's hop at this depth had to be hunted.
     fn is_flooded(&self, ttl: Ttl) -> bool {
-        self.entry(Query::udp(self.target).at(ttl)).is_some_and(|it| it.tries > TRIES * 2)
+        self.entry(Query::udp(self.target).at(ttl)).is_some_and(|it| it.tries > 1 && ttl <= self.hunts_to)
     }
 
     /// Whether `query` has been tried, and nothing has answered.

@@ -215,9 +215,11 @@ impl Tracker {
         let subnet = finding.map(|finding| self.subnet_for(now, finding));
         let old = self.peers[id.index()].subnet;
         if let Some((old, new)) = old.zip(subnet) {
-            // Late votes may add a beacon, which is no reason to trace the way again.
+            // Late votes may add a beacon, which is no reason to trace the way again, unless silence cut it short.
             let (old, fresh) = (&self.subnets[&old], &self.subnets[&new]);
             if fresh.way == Way::Untraced
+                && old.gap.is_none()
+                && !old.finding.hints.has_gap
                 && old.finding.blind().is_some_and(|it| fresh.finding.blind() == Some(it))
             {
                 self.set_way(now, new, old.way);
