@@ -221,8 +221,13 @@ impl Evidence {
     /// The next probe to send, and how long to wait for its reply.
     pub fn poll_query(&mut self, now: Instant, limits: &mut Limits) -> Option<(Query, Duration)> {
         let query = self.poll_wanted(now, limits).or_else(|| self.poll_hunted(now, limits))?;
-        let slack = if self.peek(Query::echo(*self.target.ip())).is_some() { SLOW_ROUTER } else { OCEAN };
-        Some((query, self.longest_rtt.map_or(LONGEST_PATIENCE, |rtt| (rtt + slack).min(LONGEST_PATIENCE))))
+        // The target's answer may have been another survey's.
+        let own = self.peek(Query::echo(*self.target.ip())).map(|it| it.rtt.whole());
+        let slack = if own.is_some() { SLOW_ROUTER } else { OCEAN };
+        Some((
+            query,
+            self.longest_rtt.max(own).map_or(LONGEST_PATIENCE, |rtt| (rtt + slack).min(LONGEST_PATIENCE)),
+        ))
     }
 
     fn poll_hunted(&mut self, now: Instant, limits: &mut Limits) -> Option<Query> {
