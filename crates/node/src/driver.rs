@@ -68,6 +68,7 @@ pub struct Driver {
     /// What traders were last told.
     health: Option<Health>,
     next_save: Instant,
+    was_fair: bool,
 }
 
 pub fn stepped(now: Now, step_ns: &Option<Arc<AtomicI64>>) -> Now {
@@ -118,6 +119,7 @@ impl Driver {
             core_health: pieces.core.health(),
             health: None,
             next_save: now + SAVE_PERIOD,
+            was_fair: false,
             pieces,
         }
     }
@@ -287,7 +289,10 @@ impl Driver {
         self.pieces.link.set_health(client_health(health));
         log_change(before, health);
         // A crash soon after the first survey should not cost another.
-        if health.fairness == Readiness::Fair && before.is_none_or(|it| it.fairness == Readiness::Surveying) {
+        let is_first_fair =
+            health.fairness == Readiness::Fair && !std::mem::replace(&mut self.was_fair, true);
+        let was_surveying = before.is_none_or(|it| it.fairness == Readiness::Surveying);
+        if is_first_fair || (was_surveying && health.fairness != Readiness::Surveying) {
             self.next_save = Instant::ZERO;
         }
     }

@@ -61,7 +61,8 @@ impl Tracker {
     pub(super) fn start_trace(&mut self, id: SubnetId) {
         let is_thorough = self.rng.random_ratio(1, 8);
         let subnet = self.subnet_mut(id);
-        let is_routine = subnet.doubts == 0 && (subnet.way == Way::Untraced || !is_thorough);
+        let is_routine =
+            subnet.doubts == 0 && subnet.gap.is_none() && (subnet.way == Way::Untraced || !is_thorough);
         let bounds = Bounds { is_routine, ..Bounds::default() };
         (subnet.is_tracing, subnet.doubts) = (true, subnet.doubts.saturating_sub(1));
         let subnet = &self.subnets[&id];
@@ -128,16 +129,20 @@ impl Tracker {
             (subnet.finding.hints, subnet.beacons.iter().any(|it| !self.anchors[it].is_lost()));
         let present = subnet.own_anchor().map(|it| &self.anchors[&it]);
         let is_pinged = present.is_some_and(|it| it.is_beacon && !it.is_lost());
-        let expected = present.map(|it| it.address).or(parent.filter(|_| has_beacon));
+        let expected =
+            present.map(|it| it.address).or(parent.filter(|_| has_beacon || bounds.arrived.is_some()));
         let was_retry = std::mem::take(&mut bounds.is_retry);
         match heard {
+            // The last router has passed it on, so a host may play whatever lies behind.
+            Some(heard) if heard.expired() && router == Some(heard.from) => {}
             Some(heard) if heard.expired() => {
                 if let Some((_, before)) =
                     bounds.passed.replace((ttl, heard)).filter(|it| Some(it.1.from) != expected.or(parent))
                 {
                     self.turns.charge(before.from);
                 }
-                let is_known = bounds.is_routine && expected == Some(heard.from);
+                // An address that seemed to be swallowed may have been kept quiet by a host, until now.
+                let is_known = (bounds.is_routine || !is_gateway) && expected == Some(heard.from);
                 if !is_known && ttl + 1 < bounds.failed.unwrap_or(Ttl::DEEPEST + 1) {
                     return self.hop(id, ttl + 1, bounds);
                 }
@@ -186,7 +191,8 @@ impl Tracker {
             return;
         }
         // This node's own surveys may have used up the router's limit.
-        let doubts = if bounds.has_gap && subnet.way == Way::Untraced { 1 } else { subnet.doubts };
+        let is_new = subnet.way == Way::Untraced || (subnet.way == Way::Hidden && bounds.passed.is_some());
+        let doubts = if bounds.has_gap && is_new { 1 } else { subnet.doubts };
         let gap = bounds.arrived.filter(|_| bounds.has_gap).map(|depth| depth - 1);
         let subnet = self.subnet_mut(id);
         (subnet.doubts, subnet.gap) = (doubts, gap);
