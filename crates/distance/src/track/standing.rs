@@ -5,7 +5,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 use super::scouts::MOST_GREETINGS;
-use super::{AnchorId, Subnet, SubnetId, Tracker, Way};
+use super::{Anchor, AnchorId, Subnet, SubnetId, Tracker, Way};
 use crate::credit::{Credit, Evidence, Link, credit};
 use crate::defence::Defence;
 use crate::{Cause, Micros, Proof, Ttl, Verdict};
@@ -113,7 +113,9 @@ impl Tracker {
         let needs_beacons =
             subnet.way != Way::Home && own.is_none_or(|it| !self.is_sounded(&self.anchors[&it]));
         let odd = needs_beacons.then(|| self.odd_beacon(subnet)).flatten();
-        let counts = move |id: &AnchorId| needs_beacons && !self.anchors[id].is_lost() && Some(*id) != odd;
+        // A way that is traced does not wait for a beacon to be timed.
+        let is_of_use = move |it: &Anchor| !it.is_lost() && (own.is_none() || it.live_gauge().is_some());
+        let counts = move |id: &AnchorId| needs_beacons && is_of_use(&self.anchors[id]) && Some(*id) != odd;
         own.into_iter().chain(subnet.beacons.iter().copied().filter(counts))
     }
 
