@@ -102,6 +102,7 @@ struct Subnet {
     gateway: Option<Gauge>,
     /// With no gateway to ping, the last router's report of a probe that expires at it.
     expiry: Option<Micros>,
+    awaits_expiry: bool,
     /// The gateway's, or zero.
     depth: Ttl,
 }
@@ -222,7 +223,9 @@ impl Tracker {
                 && !old.finding.hints.has_gap
                 && old.finding.blind().is_some_and(|it| fresh.finding.blind() == Some(it))
             {
-                self.set_way(now, new, old.way);
+                let (way, gateway, depth) = (old.way, old.gateway, old.depth);
+                (self.subnet_mut(new).gateway, self.subnet_mut(new).depth) = (gateway, depth);
+                self.set_way(now, new, way);
             }
         }
         if old != subnet {
@@ -294,6 +297,7 @@ impl Tracker {
             was_slower: false,
             gateway: None,
             expiry: None,
+            awaits_expiry: false,
             depth: Ttl::ZERO,
         };
         for (station, job) in subnet.jobs(id, None) {

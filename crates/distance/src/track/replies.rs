@@ -29,7 +29,10 @@ impl Tracker {
             Task::Flow(peer) => self.handle_flow(peer, heard),
             Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
             Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
-            Task::Uplink => self.uplink.sample(now, query, heard),
+            Task::Uplink => {
+                self.uplink.sample(now, query, heard);
+                self.review_margin(now);
+            }
             Task::Watch(_) | Task::Trace(..) | Task::Gateway(_) => {}
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 use super::scouts::MOST_GREETINGS;
-use super::{Anchor, AnchorId, Subnet, SubnetId, Tracker, Way};
+use super::{AnchorId, Subnet, SubnetId, Tracker, Way};
 use crate::credit::{Credit, Evidence, Link, credit};
 use crate::defence::Defence;
 use crate::{Cause, Micros, Proof, Ttl, Verdict};
@@ -114,8 +114,11 @@ impl Tracker {
             subnet.way != Way::Home && own.is_none_or(|it| !self.is_sounded(&self.anchors[&it]));
         let odd = needs_beacons.then(|| self.odd_beacon(subnet)).flatten();
         // A way that is traced does not wait for a beacon to be timed.
-        let is_of_use = move |it: &Anchor| !it.is_lost() && (own.is_none() || it.live_gauge().is_some());
-        let counts = move |id: &AnchorId| needs_beacons && is_of_use(&self.anchors[id]) && Some(*id) != odd;
+        let is_of_use = move |id: AnchorId| match own {
+            Some(_) => self.anchors[&id].live_gauge().is_some(),
+            None => self.stands_in(id, subnet),
+        };
+        let counts = move |id: &AnchorId| needs_beacons && is_of_use(*id) && Some(*id) != odd;
         own.into_iter().chain(subnet.beacons.iter().copied().filter(counts))
     }
 
@@ -147,13 +150,15 @@ impl Tracker {
 
     /// No beacon can stand in for the subnet until this node has traced its own way there.
     pub(super) fn awaits_trace(&self, subnet: &Subnet) -> bool {
-        // A gateway that is deeper than the beacon lies past it.
-        let is_before =
-            |id: AnchorId| !self.is_within(id, OWN_SITE) || subnet.depth > self.anchors[&id].depth;
-        let stands_in = |id: &AnchorId| !self.anchors[id].is_lost() && is_before(*id);
         subnet.way == Way::Untraced
             && subnet.finding.blind().is_some()
-            && !subnet.beacons.iter().any(stands_in)
+            && !subnet.beacons.iter().any(|&it| self.stands_in(it, subnet))
+    }
+
+    /// A beacon in this node's own site may lie beyond the subnet, unless the gateway is deeper.
+    pub(super) fn stands_in(&self, id: AnchorId, subnet: &Subnet) -> bool {
+        let is_before = !self.is_within(id, OWN_SITE) || subnet.depth > self.anchors[&id].depth;
+        !self.anchors[&id].is_lost() && (is_before || subnet.finding.blind().is_none())
     }
 
     /// With no blind address to trace, only a ping to its deepest proven router can show that the way to a subnet
@@ -212,7 +217,7 @@ impl Tracker {
             let anchor = gateway.unwrap_or_default().min(NEXT_DOOR);
             return Ok((Evidence { anchor, ..Evidence::default() }, Progress::Done));
         }
-        if self.awaits_trace(subnet) || self.awaits_greeting(id) {
+        if self.awaits_trace(subnet) || subnet.awaits_expiry || self.awaits_greeting(id) {
             return Err(Progress::Waiting);
         }
         let mut nearest = None;

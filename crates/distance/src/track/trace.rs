@@ -108,8 +108,10 @@ impl Tracker {
             }
             (Search::Confirming, _) => {}
             (Search::Beyond, _) => {
-                self.subnet_mut(id).expiry = heard.map(|it| it.rtt);
+                let subnet = self.subnet_mut(id);
+                (subnet.expiry, subnet.awaits_expiry) = (heard.map(|it| it.rtt), false);
                 self.subnets[&id].own_anchor().into_iter().for_each(|anchor| self.look_beyond(now, anchor));
+                self.refresh_subnet(now, id);
             }
             (Search::Guessing(_), None) if !query.echo => {
                 self.send(Query::echo(*query.to.ip()), Task::Trace(id, search))
@@ -126,7 +128,7 @@ impl Tracker {
         let subnet = &self.subnets[&id];
         let is_gateway = subnet.finding.blind().is_some_and(|blind| blind.door != Door::Swallowed);
         let (Hints { router, parent, .. }, has_beacon) =
-            (subnet.finding.hints, subnet.beacons.iter().any(|it| !self.anchors[it].is_lost()));
+            (subnet.finding.hints, subnet.beacons.iter().any(|&it| self.stands_in(it, subnet)));
         let present = subnet.own_anchor().map(|it| &self.anchors[&it]);
         let is_pinged = present.is_some_and(|it| it.is_beacon && !it.is_lost());
         let expected =
@@ -186,7 +188,8 @@ impl Tracker {
         let present = present.map(|it| it.0);
         let present = present.or(self.timed_at(id));
         let rival = present.and_then(|it| self.anchors[&it].live_gauge().copied());
-        let is_queued = !self.awaits_trace(subnet) && self.uplink.queue(now) > Micros::ZERO;
+        let was_awaited = self.awaits_trace(subnet);
+        let is_queued = !was_awaited && self.uplink.queue(now) > Micros::ZERO;
         if (bounds.has_gap && live.is_some()) || is_queued {
             return;
         }
@@ -241,6 +244,7 @@ impl Tracker {
             finding.blind().filter(|it| it.door == Door::Swallowed && expiry.is_none() && self.is_small());
         if let Some(beside) = blind.map(|it| Ipv4Addr::from_bits(it.address.to_bits() ^ 2)) {
             self.send(Query::closed_port(beside, 0).at(ttl + 1), Task::Trace(id, Search::Beyond));
+            self.subnet_mut(id).awaits_expiry |= was_awaited;
         }
         if let Some(old) =
             live.filter(|it| Some(anchor) != present && heard.rtt + it.slack(&self.census) < it.floor)

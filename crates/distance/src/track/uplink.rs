@@ -22,6 +22,9 @@ pub(crate) struct Uplink {
     /// The second hop, and the least round trip that it has ever shown.
     floor: Option<(Ipv4Addr, Micros)>,
     longest: (Micros, Instant),
+    /// The last round trip, and the longest queue that two in a row have met, as no stall makes them.
+    latest: Option<Micros>,
+    lasting: Option<Micros>,
     rested_at: Option<Instant>,
     /// The one flow that is used, so that it meets the same hop.
     query: Option<Query>,
@@ -38,6 +41,8 @@ impl Uplink {
         let known = self.floor.filter(|&(hop, _)| hop == from);
         let floor = known.map_or(rtt, |(_, floor)| floor.min(rtt));
         self.floor = Some((from, floor));
+        let twice = self.latest.replace(rtt).filter(|_| known.is_some()).map(|it| it.min(rtt) - floor);
+        self.lasting = twice.map(|it| it.max(self.lasting.unwrap_or_default()).min(self.queue(now)));
         if known.is_none() || rtt - floor + Micros::NOISE > self.queue(now) {
             self.longest = (rtt - floor, now + QUEUE_LASTS);
         }
@@ -57,19 +62,25 @@ impl Tracker {
     /// A neighbour can hold a queue in the link's outward half, which delays every copy but its own. So all of
     /// the link that the venue file does not vouch for is taken to be such a queue.
     pub fn review_margin(&mut self, now: Instant) {
-        let Some((me, (_, floor))) = self.me.zip(self.uplink.floor) else { return };
+        let (Some(me), Some((_, floor)), Some(queue)) = (self.me, self.uplink.floor, self.uplink.lasting)
+        else {
+            return;
+        };
         let unproven = match self.link(me) {
             Link::Vouched(link) | Link::Allowed(link) => floor - link,
             Link::Unvouched | Link::Barred => floor,
             Link::Landmark => Micros::ZERO,
         };
-        let margin = Micros::of((unproven - NEXT_DOOR - Micros::NOISE).one_way()) + self.uplink.queue(now);
+        let margin =
+            Micros::of((unproven - NEXT_DOOR - Micros::NOISE).one_way()) + queue.min(self.uplink.queue(now));
         self.uplink.revision += u64::from(std::mem::replace(&mut self.uplink.margin, margin) != margin);
     }
 
     /// A reply has come from the anchor or from behind it.
     pub(super) fn check_uplink(&mut self, now: Instant, id: AnchorId, was_slow: bool) {
-        let is_watched = self.uplink.floor.is_none() || self.uplink.queue(now) > Micros::ZERO;
+        let is_watched = self.uplink.lasting.is_none()
+            || self.uplink.margin > Micros::ZERO
+            || self.uplink.queue(now) > Micros::ZERO;
         // Hundreds of senders may share the hop, and start together.
         let (period, uplink) = (self.turns.period(), &mut self.uplink);
         let rested_at = *uplink.rested_at.get_or_insert_with(|| now + period.mul_f64(self.rng.random()) / 2);
