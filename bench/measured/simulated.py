@@ -91,7 +91,7 @@ JOBS = [
     *runs(
         "routes-churn", f"--rate 100 --vouch remote --scenario churn --step-us 5000 {LIES}", 35, nodes=1000
     ),
-    *runs("bursts", f"--rate 20000 --vouch all --scenario bursts-and-faults {LIES}", 20),
+    *runs("bursts", f"--rate 20000 --vouch all --scenario bursts-and-faults {LIES}:start=0s", 20),
 ]
 
 PEAK = Table(
