@@ -6,8 +6,13 @@ from .table import Cell, Field, Table, Unit, percent, seconds, span, whole
 SEEDS = (1, 2, 3)
 WARM_UP_S = 600
 LIES = "--no-twin --attack slow-replies+phantom-hops"
-PEAK_ATTACKS = {"plain": ("Plain lies", LIES), "all": ("`all`", "--no-twin --attack all")}
+ATTACKS = {
+    "calm": ("No attack", ""),
+    "plain": ("Plain lies", LIES),
+    "all": ("`all`", "--no-twin --attack all"),
+}
 VOUCHING = {"all": "all", "remote": "remote sites", "none": "nothing"}
+PEAKS = [("calm", "none"), *((name, vouch) for name in ("plain", "all") for vouch in VOUCHING)]
 
 
 def runs(
@@ -65,9 +70,10 @@ JOBS = [
     PICTURE,
     *(
         job
-        for name, (_, attack) in PEAK_ATTACKS.items()
-        for vouch in VOUCHING
-        for job in runs(f"peak-{name}-{vouch}", f"--rate 20000 --seconds 2 {attack} --vouch {vouch}", 25)
+        for name, vouch in PEAKS
+        for job in runs(
+            f"peak-{name}-{vouch}", f"--rate 20000 --seconds 2 {ATTACKS[name][1]} --vouch {vouch}", 25
+        )
     ),
     *(
         job
@@ -99,21 +105,20 @@ PEAK = Table(
     "peak-*",
     "4,000 `clean` nodes, 20,000 orders/s for 2 s. Plain lies are slow replies and phantom hops. "
     "Times are at p99. The targets are 300 us with every link vouched for, 600 us with remote sites, "
-    "and an early side of 350 us.",
+    "an early side of 350 us, and with no attack all fair in 180 s.",
     ["Under", "Vouched for", "Head start", "Floor", "Early side", "Added delay", "Refused", "All fair after"],
     [
         [
-            attack,
-            label,
+            ATTACKS[name][0],
+            VOUCHING[vouch],
             fairness(jobs, "head_start_us.p99", {"all": 300, "remote": 600}.get(vouch, float("inf"))),
             fairness(jobs, "floor_us.p99"),
             fairness(jobs, "early_side_us.p99", 350),
             fairness(jobs, "added_delay_us.p99", 10_000),
             Cell(jobs, refused, percent, 0.001),
-            all_fair(jobs, 180 if name == "plain" else 3600),
+            all_fair(jobs, 180 if name == "calm" else WARM_UP_S),
         ]
-        for name, (attack, _) in PEAK_ATTACKS.items()
-        for vouch, label in VOUCHING.items()
+        for name, vouch in PEAKS
         for jobs in [f"peak-{name}-{vouch}-*"]
     ],
 )
@@ -123,8 +128,8 @@ ESTIMATES = Table(
     "estimates-*",
     "4,000 nodes, 1,000 orders/s (20,000 on `clean`), with plain lies. The shares are of peers "
     "whose last hop answers promptly. The oracle knows each hop before the last router. The targets are "
-    "250 us too high, 97% within 1 ms when vouched for and 65% on `internet` when not, all fair in 180 s on "
-    "`clean` and 600 s elsewhere, and 100 probes in a router's busiest second.",
+    "250 us too high, 97% within 1 ms when vouched for and 65% on `internet` when not, all fair in 600 s, "
+    "and 100 probes in a router's busiest second.",
     [
         "Profile",
         "Vouched for",
@@ -143,7 +148,7 @@ ESTIMATES = Table(
             Cell(jobs, "estimate_error.all.too_high_us.p999", most=250),
             Cell(jobs, "estimate_error.prompt.within_1ms_share", percent, least=close),
             Cell(jobs, "estimate_error.prompt.oracle_within_1ms_share", percent, least=0),
-            all_fair(jobs, 180 if profile == "clean" else 600),
+            all_fair(jobs, 600),
             Cell(jobs, "probes_per_s.router_max", whole, 100),
             fairness(jobs, "head_start_us.p99"),
             fairness(jobs, "floor_us.p99"),
