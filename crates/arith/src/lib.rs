@@ -14,4 +14,4 @@ mod multiples;
 mod plain;
 
 pub use bytes::add_products;
-pub use multiples::{Multiples, has_lanes};
+pub use multiples::Multiples;

@@ -18,11 +18,9 @@ static LANE_BASE: LazyLock<lanes::LaneComb> = LazyLock::new(|| Comb::new(ED25519
 static PLAIN_BASE: LazyLock<plain::BaseComb> = LazyLock::new(|| Comb::new(ED25519_BASEPOINT_POINT));
 
 /// Whether this processor multiplies in eight lanes: Intel's since Ice Lake, and AMD's since Zen 4.
-pub fn has_lanes() -> bool {
-    #[cfg(target_arch = "x86_64")]
-    return is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma");
-    #[cfg(not(target_arch = "x86_64"))]
-    false
+#[cfg(target_arch = "x86_64")]
+fn has_lanes() -> bool {
+    is_x86_feature_detected!("avx512f") && is_x86_feature_detected!("avx512ifma")
 }
 
 /// Multiples of one point of Ed25519's curve. Making them takes as long as three signature checks without.

@@ -43,12 +43,8 @@ pub fn plan(config: &SenderConfig, peers: usize, on_link: bool) -> Plan {
     }
 }
 
-/// The sending threads say how large the venue is, and how many cores the node may use. Where a check is
-/// quick, sharing it out costs more than it saves.
+/// The sending threads say how large the venue is, and how many cores the node may use.
 pub fn checkers(plan: &Plan) -> usize {
-    if evencast_arith::has_lanes() {
-        return 0;
-    }
     (plan.costs.threads as usize / 2).min(MOST_CHECKERS)
 }
 
