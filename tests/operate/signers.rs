@@ -191,3 +191,13 @@ fn a_removed_member_hears_of_it_and_its_old_orders_still_verify() {
     assert_eq!(verified.status.code(), Some(3));
     assert!(String::from_utf8_lossy(&verified.stdout).contains("roster 1 WITHDREW"));
 }
+
+#[test]
+fn an_outside_file_that_is_out_of_date_does_not_bring_a_revoked_key_back() {
+    let venue = Venue::new(&MEMBERS);
+    fs::copy(venue.path("venue.toml"), venue.path("stake.toml")).unwrap();
+    let signers = ["s1", "s3"].map(|name| venue.ok(&format!("keygen {name}.key"))).join(" ");
+    venue.ok(&format!("venue signers --threshold 2 --pinned-only false {signers}"));
+    enact(&venue, &format!("revoke b {}", venue.ok("keygen new.key")));
+    assert!(venue.fails("venue propose --out next.toml from stake.toml").contains("would change nothing"));
+}

@@ -26,6 +26,8 @@ pub struct Terms {
     prefixes: BTreeMap<Ipv4Net, PrefixNote>,
     retired: BTreeSet<NodeId>,
     replacements: Vec<Replacement>,
+    /// Keys that the signers have replaced. They may be stolen, so none comes back.
+    withdrawn: Vec<PublicKey>,
 }
 
 impl Terms {
@@ -42,6 +44,7 @@ impl Terms {
             seats: roster.members().map(|member| (member.id, seat(member))).collect(),
             prefixes: roster.prefixes().iter().map(|note| (note.prefix, note.clone())).collect(),
             replacements: Vec::new(),
+            withdrawn: Vec::new(),
             retired: roster.retired_ids().iter().copied().collect(),
         }
     }
@@ -123,8 +126,11 @@ impl Terms {
             if old.name != *name {
                 return Err(format!("node {id} is {:?}, and a member's name cannot change", old.name));
             }
-            // An outside source may know nothing of a member's own rotations.
-            if !keys.iter().all(|key| old.keys.contains(key) || former_keys.contains(key)) {
+            // An outside source may know nothing of a member's own rotations, or of a replacement.
+            if !keys
+                .iter()
+                .all(|key| [&old.keys, former_keys, &self.withdrawn].iter().any(|it| it.contains(key)))
+            {
                 changes.push(Change::ReplaceKey { id, key: key()? });
             }
             if (old.address, old.gateway) != (address, gateway) {
@@ -181,7 +187,11 @@ impl Terms {
             }
             Change::ReplaceKey { id, key } => {
                 let (key, seat) = (self.unused(key)?, self.seat(id)?);
-                (seat.member.keys, seat.former_keys) = (vec![key], Vec::new());
+                let old = [
+                    std::mem::replace(&mut seat.member.keys, vec![key]),
+                    std::mem::take(&mut seat.former_keys),
+                ];
+                self.withdrawn.extend(old.concat());
                 self.replacements.push(Replacement { member: NodeId(id), roster: number, keys: vec![key] });
             }
             Change::Rotate { rotation } => self.rotate(founding, &rotation)?,
@@ -245,6 +255,7 @@ impl Terms {
         let key = key.into();
         match self.seats.values().find(|it| it.member.keys.contains(&key) || it.former_keys.contains(&key)) {
             Some(seat) => Err(format!("node {} has or had the key {key}", seat.member.id)),
+            None if self.withdrawn.contains(&key) => Err(format!("the signers have withdrawn the key {key}")),
             None if is_usable(&key) => Ok(key),
             None => Err(format!("{key} is not an Ed25519 public key; is a digit wrong?")),
         }

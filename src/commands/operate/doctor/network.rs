@@ -38,7 +38,10 @@ fn peers(files: &NodeFiles) -> impl Iterator<Item = &Member> {
 
 pub fn udp(files: &NodeFiles, running: Option<&Status>) -> io::Result<Finding> {
     let (listed, peer_count) = (files.member.address, peers(files).count());
-    let allow = format!("if they are running, let UDP in to {listed} from every member, and out from it");
+    let allow = format!(
+        "if they are running, let UDP in to {listed} from every member, and out from it; \
+         or this node was removed or revoked while away, so compare `evencast validate` with another member"
+    );
     if let Some(&Status { peers_up, peers_narrow, .. }) = running.filter(|it| it.peers_narrow > 0) {
         let grade = if 2 * peers_narrow > peers_up { Grade::Failure } else { Grade::Warning };
         return Ok(grade.seen(narrow(peers_narrow)).fix(
