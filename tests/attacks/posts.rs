@@ -36,13 +36,17 @@ fn shunning_or_flooding_the_nearest_post_does_not_pay() {
 fn power_over_routers_wins_no_more_than_an_unlisted_peer_is_credited() {
     let options = with_posts("own-router+jam-router:lie=30ms", 60, Vouch::None);
     assert!(gain_us(&options) <= 2000.0);
-    assert!(gain_us(&RunOptions { unlisted_credit: Some(100.0), ..options }) > 10_000.0);
+    assert!(
+        gain_us(&RunOptions { unlisted_credit: Some(100.0), dense_credit: Some(100.0), ..options })
+            > 10_000.0
+    );
 }
 
 #[test]
 fn a_dense_fleet_caps_what_a_listed_member_wins_with_a_queue() {
-    let gain_us = gain_us(&with_posts("jam-router:lie=100ms", 60, Vouch::All));
-    assert!((1000.0..12_500.0).contains(&gain_us), "{gain_us}");
+    let options = with_posts("jam-router:lie=30ms", 60, Vouch::All);
+    assert!(gain_us(&options) <= 1500.0);
+    assert!(gain_us(&RunOptions { dense_credit: Some(100.0), ..options }) > 10_000.0);
 }
 
 #[test]
@@ -71,7 +75,12 @@ fn borrowed_posts_make_every_order_fair_and_a_minority_of_lenders_gains_nothing(
 fn a_last_leg_whose_way_back_is_a_detour_is_not_halved() {
     let venue =
         RunOptions { profile: ProfileName::Routed, nodes: 100, seed: 4, ..with_posts("", 60, Vouch::All) };
-    let posts = run(&RunOptions { attack: None, ..venue }, Variant::Honest, |_| ()).0.report.posts.unwrap();
+    let posts =
+        run(&RunOptions { attack: None, dense_credit: Some(100.0), ..venue }, Variant::Honest, |_| ())
+            .0
+            .report
+            .posts
+            .unwrap();
     assert!(posts.floor_us.p50 > Some(5000.0), "this world has no such leg: {:?}", posts.floor_us);
     assert!(posts.early_side_us.max < Some(1000.0), "{:?}", posts.early_side_us);
 }

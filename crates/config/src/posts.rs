@@ -22,6 +22,7 @@ use crate::file::{self, FileError, Source, VERSION};
 struct Written {
     version: Spanned<u32>,
     unlisted_credit_us: Option<Spanned<u32>>,
+    dense_credit_us: Option<Spanned<u32>>,
     #[serde(default)]
     fallback: Fallback,
     #[serde(default)]
@@ -79,6 +80,9 @@ fn parse(path: &Path, text: &str) -> Result<FleetPlan, FileError> {
     let mut plan = FleetPlan { fallback: written.fallback, lends: written.lend, ..FleetPlan::default() };
     if let Some(us) = source.within(&written.unlisted_credit_us, "unlisted_credit_us", 0..=1_000_000)? {
         plan.unlisted_credit = Duration::from_micros(us.into());
+    }
+    if let Some(us) = source.within(&written.dense_credit_us, "dense_credit_us", 0..=1_000_000)? {
+        plan.dense_credit = Duration::from_micros(us.into());
     }
     for post in &written.post {
         plan.posts.push(post.get_ref().check(&plan.posts).map_err(|cause| source.error(post.span(), cause))?);

@@ -184,7 +184,7 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
         (fleet.late_as_unlisted, "no post is near, and the venue file does not pin their subnets"),
         (fleet.late_as_unreached, "they do not hear their post; a firewall may drop its address"),
         (fleet.late_as_lopsided, "their way back is a detour; a post at their provider would mend it"),
-        (fleet.late_as_far, "no post is within 12 ms of them"),
+        (fleet.late_as_far, "their legs are longer than dense_credit_us"),
         (fleet.late_as_rough, "their post is still timing them"),
     ];
     let late = late.into_iter().filter(|(peers, _)| *peers > 0);

@@ -31,9 +31,10 @@ impl Files {
     pub fn write_fleet(&self, venue: &Venue, owner: NodeId) -> anyhow::Result<()> {
         let (plan, file) = (venue.fleet_of(owner, &[]), self.posts(owner));
         if !plan.posts.is_empty() {
+            let [unlisted, dense] = [plan.unlisted_credit, plan.dense_credit].map(|it| it.as_micros());
             fs::write(
                 &file,
-                format!("version = 1\nunlisted_credit_us = {}\n", plan.unlisted_credit.as_micros()),
+                format!("version = 1\nunlisted_credit_us = {unlisted}\ndense_credit_us = {dense}\n"),
             )?;
             lend_posts(&file, plan.lends)?;
         }

@@ -84,6 +84,9 @@ pub struct RunOptions {
     /// The most that a fleet credits a peer whose subnet is not pinned [default: 2]
     #[arg(long, value_name = "MS")]
     pub unlisted_credit: Option<f64>,
+    /// The most that a fleet near most peers credits anyone, beyond a vouched link [default: 1.5]
+    #[arg(long, value_name = "MS")]
+    pub dense_credit: Option<f64>,
     /// Seat the hosts as a lab on this many machines does. Such a lab sets it by itself
     #[arg(long, value_name = "MACHINES", default_value_t = 1)]
     pub districts: u16,
@@ -128,8 +131,9 @@ impl RunOptions {
             self.profile != ProfileName::Routed || self.rtt_matrix.is_none(),
             "--profile routed lays providers along the built-in map's cables, and --rtt-matrix has none"
         );
-        if let Some(ms) = self.unlisted_credit {
-            ensure!((0.0..=1000.0).contains(&ms), "--unlisted-credit is {ms}; it must be from 0 to 1000 ms");
+        for (name, ms) in [("unlisted", self.unlisted_credit), ("dense", self.dense_credit)] {
+            let ms = ms.unwrap_or_default();
+            ensure!((0.0..=1000.0).contains(&ms), "--{name}-credit is {ms}; it must be from 0 to 1000 ms");
         }
         if let Some(ms) = self.max_last_link {
             ensure!((0.0..=100.0).contains(&ms), "--max-last-link is {ms}; it must be from 0 to 100 ms");

@@ -75,8 +75,13 @@ impl Venue {
             lenders: owners.iter().filter(|_| borrows).map(|it| self.names[it.index()].clone()).collect(),
             ..FleetPlan::default()
         };
-        let unlisted_credit = self.options.unlisted_credit.map(|ms| Duration::from_secs_f64(ms / 1e3));
-        FleetPlan { unlisted_credit: unlisted_credit.unwrap_or(plan.unlisted_credit), ..plan }
+        let given = |ms: Option<f64>, usual| ms.map_or(usual, |ms| Duration::from_secs_f64(ms / 1e3));
+        let unlisted_credit = given(self.options.unlisted_credit, plan.unlisted_credit);
+        FleetPlan {
+            unlisted_credit,
+            dense_credit: given(self.options.dense_credit, plan.dense_credit),
+            ..plan
+        }
     }
 
     /// How far ahead the wall clock of a post, an owner or a borrower runs. None for any other host.

@@ -75,6 +75,9 @@ pub struct FleetPlan {
     /// The most that is credited to a peer outside the venue file's pinned prefixes, and so the most that
     /// it can win with a router of its own.
     pub unlisted_credit: Duration,
+    /// The most that a fleet with a host near most peers credits anyone, beyond the last link that the venue
+    /// vouches for. No lie that gets past the survey, and no seat, wins more.
+    pub dense_credit: Duration,
     pub fallback: Fallback,
     /// Any member may borrow these posts.
     pub lends: bool,
@@ -87,6 +90,7 @@ impl Default for FleetPlan {
         Self {
             posts: Vec::new(),
             unlisted_credit: Duration::from_millis(2),
+            dense_credit: Duration::from_micros(1500),
             fallback: Fallback::Late,
             lends: false,
             lenders: Vec::new(),

@@ -25,9 +25,6 @@ const TIE_US: u32 = 500;
 const OWNER_HANDICAP_US: u32 = 1000;
 /// A leg that is no longer than this, beyond its last link, cannot be far wrong.
 const NEAR_US: u32 = 5000;
-/// A dense fleet credits no longer a leg. That covers neighbours that meet in the next city, and is the most
-/// that a listed member can win by its seat, or by a lie that gets past the survey.
-const LONGEST_LEG_US: u32 = 12_000;
 /// A stand-in credits this much beyond the last link that the venue vouches for.
 const SAFE_CREDIT_US: u32 = 1000;
 
@@ -114,7 +111,7 @@ impl Seat {
             terms.is_dense && server.map_or(own.is_lopsided, |post| self.search.is_lopsided(post));
         let is_in_doubt = (is_stand_in || is_lopsided) && terms.plan.fallback == Fallback::Late;
         let reach_us = match terms.is_dense && terms.plan.fallback == Fallback::Late {
-            true => LONGEST_LEG_US.saturating_add(last_link_us),
+            true => micros(terms.plan.dense_credit).saturating_add(last_link_us),
             false => u32::MAX,
         };
         let most_credit_us = listed_us.min(if is_in_doubt { safe_us } else { reach_us });
