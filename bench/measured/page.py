@@ -3,15 +3,16 @@
 import re
 from pathlib import Path
 
-from . import attacks, machines, promises, real, relays, simulated
+from . import attacks, machines, posts, promises, real, relays, simulated
 from .job import Results, select
 from .table import Table
 
-JOBS = [*machines.JOBS, *simulated.JOBS, *relays.JOBS, *attacks.JOBS, *real.JOBS, *promises.JOBS]
+JOBS = [*machines.JOBS, *simulated.JOBS, *relays.JOBS, *posts.JOBS, *attacks.JOBS, *real.JOBS, *promises.JOBS]
 TABLES = [
     *machines.TABLES,
     *simulated.TABLES,
     *relays.TABLES,
+    *posts.TABLES,
     attacks.CATALOGUE,
     *real.TABLES,
     *promises.TABLES,
