@@ -87,7 +87,7 @@ it five times worse or more. The lab also had a plain fault: a thread that a dae
 the cores' time. A burst takes 150 ms, and the head start forgives five late copies in 512.
 
 **What fills a machine is waking.** At 1,000 orders/s a copy wakes a daemon whose caches are cold, for 60-100 us, of which the signature is about a sixth. At 400 orders/s there were more
-digests, acknowledgements, pings and probes than copies. At 20,000 orders/s each daemon needs a core of its own. Six on five cores starved two
+digests, acknowledgements, pings and probes than copies. At 20,000 orders/s each daemon needs a core of its own. Six on five cores starved some
 of them, which then read 20 s behind until the flow ended.
 
 ## Stuffing
