@@ -7,6 +7,7 @@ from .table import Cell, Field, Row, Table, Unit, digits, percent, read, seconds
 ANY = float("inf")
 MACHINES = {"wide": 110, "busy": 110, "faults": 110, "posts": 3, "no-posts": 3}
 COLUMNS = ("wide", "busy", "faults", "posts")
+LARGE, CALM = ("wide", "busy"), ("wide", "busy", "posts")
 
 
 def real(run: str) -> Job:
@@ -15,15 +16,16 @@ def real(run: str) -> Job:
     return Job(f"machines-{run}", f"bench/lab/run.sh {run} lab {options} --out $out", 8, 6, real=True)
 
 
-def simulated(run: str, name: str = "sim", options: str = "") -> Job:
-    command = f"bench/lab/run.sh {run} sim --districts {MACHINES[run]} {options}--out $out"
+def simulated(run: str, name: str = "sim", options: str = "", prefix: str = "") -> Job:
+    command = f"{prefix}bench/lab/run.sh {run} sim --districts {MACHINES[run]} {options}--out $out"
     return Job(f"machines-{run}-{name}", command, 8, 15)
 
 
 JOBS = [
     *map(real, MACHINES),
     *map(simulated, MACHINES),
-    *(simulated(run, "shared", "--shared-hosts ") for run in ("wide", "busy")),
+    *(simulated(run, "shared", "--shared-hosts ") for run in LARGE),
+    *(simulated(run, "closed", prefix="ATTACK=all:without=open ") for run in LARGE),
 ]
 
 
@@ -64,7 +66,6 @@ def busiest(report: Json) -> float:
     return float(max(machine["busy_share"] for machine in report["extra"]["machines"]))
 
 
-LARGE, CALM = ("wide", "busy"), ("wide", "busy", "posts")
 HONEST = each(head_start("honest"), CALM)
 ATTACKED = each(head_start("attack"), CALM)
 
@@ -86,6 +87,7 @@ TABLES = [
             ["Without posts", "", "", "", Cell("machines-no-posts", HONEST["posts"])],
             row("Under `all`", {**ATTACKED, "faults": "extra.others.head_start_us.p99"}, most=1000),
             row("Simulated", {**ATTACKED, "faults": head_start("after")}, most=1000, kind="-sim"),
+            row("Simulated, `without=open`", each(ATTACKED["wide"], LARGE), most=1000, kind="-closed"),
             row("Added delay", each("added_delay_us.p99"), most=10_000),
             row("Hand-over", each("hand_over_us.p99"), most=1000),
             row("Refused", each(refused), percent),
