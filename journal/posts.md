@@ -69,12 +69,46 @@ length. There it can only make a peer late. A seat whose way back is longer but 
 ## What a small budget costs
 A post has a fifth of what its owner lends, and hears no prompts from members. With 500 simulated nodes, a colluder that hid a shortening
 of its link by 15 ms read that much early for 6 to 16 s on `internet`, and 12 ms early for 19 s on `routed`. At 4,000 nodes a quiet owner's post
-probes an anchor about once a minute. Giving the serving post most of the budget once the search is over has not been tried.
+probes an anchor about once a minute. Once the search is over, three posts now share that budget in place of five.
+
+An owner with a hundredth of the flow still had 410 of 4,000 peers on stand-ins after 900 s, and its orders alone put the p99 at 39 ms. Pinging peers to order the search
+would not have helped, since only an anchor may rule a post out. Owners now tell every peer that they have a fleet, and the fleets that are searching share 8 probes a
+second at a router (7f46d06). In three venues of 100 `routed` nodes, all were fair after 124 to 159 s, against 294 to 383 s. Colluders that claim fleets can slow it to the old pace.
+
+A fault test found an owner that called itself fair while one post, which had not met its anchor's quickest branch, credited a quarter of the venue nothing. I first blamed
+peers next door to the owner, and that mend changed nothing. Posts now say which figures are rough, and the owner is `degraded` meanwhile.
 
 ## Clocks
 The kernel adds 500 us to its error bound every second until the time daemon next sets it, so the raw figure would stand every post down.
 The bound is read when it is set, and aged at 2 ppm. The node's systemd unit had `ProtectClock`, which forbids even reading it.
 
-## Not built: other people's posts
-Splitting each key among several owners' fleets was only costed. For 15% of owners never to hold enough shares takes some 17 of 32. Every
-node would then receive 32 timed datagrams for each small publisher's batch, and there are about 6,000 of those a second.
+## The haul's own way
+Every order waits for the slowest post. On `routed`, one owner's provider took 240 ms to Johannesburg, and the added delay was 60 ms at p99. Dropping the slowest
+few posts' peers would have met the target, since they are under 1%, and made them late in silence. The owner already knew the delays between its posts, so a sibling
+now passes the haul on (c1104f5). That run's added delay fell to 19 ms, and in some worlds an order now arrives before a direct packet could.
+
+## What a fleet credits a listed peer
+I took a listed peer's survey to be sound, and capped only unlisted ones. Under `all`, [open holes](holes.md) then led by 15 to 50 ms through posts, as they did
+without. A seat in a metro with no post led by 16 ms with no lie at all. A post cannot tell either from an honest neighbour whose provider meets its own in the
+next city: each is a tail of the same length from every post.
+
+On true delays, with the best seats taken and no lie, a cap only costs. These are the early plus the late side in ms, for 4,000 nodes and 60 posts, over eight
+`routed` worlds and three of `internet`.
+
+| Cap beyond the vouched link | `routed` | `internet` |
+|---|---|---|
+| 1 ms | 0.5 + 4.9 to 12.5 | 0.3 + 1.1 to 1.5 |
+| 1.5 ms | | 0.3 + 0.6 to 1.0 |
+| 2 ms | 0.4 + 4.0 to 11.6 | 0.2 + 0.2 to 0.5 |
+| 8 ms | 0.3 + 0.3 to 5.7 | |
+| None | 0.7 to 2.8 + 0.2 to 3.6 | 0.2 to 0.5 + 0.2 |
+
+But a liar takes whatever the cap is. The head start is then the cap plus what the detour exceeds it by, so it is the same for every cap up to the detour, and only its
+early side changes. I first chose 12 ms (5c66d3f), which spares the detours, and then **1.5 ms** (a53a24a). In simulated runs under `all`, the best seat's lead was 15.6 to 50 ms
+with no cap and 0.5 to 0.7 ms with one of 1 ms. The price is the target of 3 ms on `routed`, where a twentieth of the peers are now some 10 ms late whether or not anyone lies.
+An owner that trusts the members can raise `dense_credit_us`.
+
+A cap at the 99th percentile of a fleet's legs would have given the best figure on both profiles, because few of the simulated colluders have a lie that pays.
+Two in a hundred that had one would lift it, so I did not build it.
+
+[Borrowed posts](borrowed-posts.md) carry the other publishers' orders.

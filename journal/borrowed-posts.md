@@ -1,0 +1,57 @@
+# Borrowed posts
+
+## The problem
+Two orders in five come from publishers that will never rent a fleet. With posts for the five busiest, the head start over all orders on
+`routed` was still 55 to 150 ms at p99. The aim was 8 ms. A borrower cannot hand its batch to one lender, who would read it 150 ms early.
+
+## Options
+| Option | Catch |
+|---|---|
+| Each lender's posts send one share for each batch | I first costed only this, and gave up: 6,000 small batches a second times 32 lenders is 192,000 datagrams a second at every node. |
+| A share is an order of the lender's | No new protocol. It goes to the lender's node and then to its posts, so it adds up to 150 ms. Not built. |
+| Lenders release a key for each tick, and borrowers encrypt to it ahead | Posts need nothing from borrowers. A receiver does three Diffie-Hellmans a batch, about 2 ms for a tick's 18. Not built. |
+| The erasure-coded body goes through the posts with the shares | One way, timed by clocks. By arithmetic, a post with 1,000 peers sends 8 Gbit/s, and 42 in a burst. Not built. |
+| **The body goes straight to each peer, and posts send all borrowers' shares together every 3 ms** | Built, in fdc3e6a. A share is 18 bytes, so a fleet sends each peer one more datagram a tick. |
+
+The first costing assumed lenders drawn by lot, of whom 15% collude, which takes some 17 of 32. Any colluder can rent a fleet, so a draw protects
+nobody. The borrower names its lenders instead, as it would choose its own hosts, and most of them make the key. Five tolerate two.
+
+A body lists a hash of each share. So a false share is never tried, and a receiver needs no list of lenders. My first form looked shares up by
+that hash alone. A colluder beside the borrower could then have named the same hashes first, at every far peer. They are now kept by publisher.
+
+## What it does
+Simulated, 60 posts in each of five fleets, everything vouched for. One lender gives its shares to the colluders at once and withholds them from
+everyone else, and colluders pool their shares over a private line.
+
+| Run | All orders, p50 / p99 | Early side, p99 | Orders of the fleets' owners, p99 |
+|---|---|---|---|
+| 1,000 `routed` nodes, 20,000 orders/s, the instant set by the posts' needs alone | 3.8 / 22.7 ms | 1.7 ms | 6.5 ms |
+| 500 `routed` nodes, with the body's allowance, and legs credited up to 1 ms | 8.3 / 13.0 ms | 0.7 ms | 8.4 ms |
+| 500 `routed` nodes with no borrowing, at 4,000 orders/s | 3.4 / 69.8 ms | 36.9 ms | 3.5 ms |
+
+It wins, so it is shipped. [docs/figures.md](../docs/figures.md) has today's figures.
+
+**The body was the late part.** I expected the lenders' legs to set the head start. But a body's way from Tokyo to a far peer was up to 20 ms longer
+than a share's way to that peer's posts, since other providers carried it. Only the peer can time that way, and a colluder that said it was slow would
+delay every order. These rules were tried on true delays, in four worlds of 4,000 nodes. The figures are the worst world's, in ms, for the
+worst borrower in forty.
+
+| The instant waits for | Body late by | Added delay |
+|---|---|---|
+| The second slowest fleet | 10 | 20 |
+| That, and the farthest estimate | none | 40 |
+| That, and 12 ms | none | 32 |
+| **That, or the 99th-percentile estimate and 8 ms** | 2 | 21 |
+
+## Attacks
+- **Two traitors of five** gained 179 us on `internet` at 100 nodes. But no share is then spare, so each lost one costs a repair, and the p99 was 161 ms.
+  Shares to a small audience have gone twice since.
+- **Three** read over 50 ms early, and nothing shows it. A test holds both facts.
+- **Junk shares** cannot be told from true ones, and a post multiplies each by its peers. A tick holds three datagrams, and the busiest borrowers are left out first.
+- **Taking two lenders out** sends the borrower back to halved round trips within three seconds, which does pay. The other choice was to credit nothing, as a
+  stand-in does. With no post at all, that gives a colluder beside the borrower the whole distance.
+
+## What it costs
+- A borrower relies on most of its lenders' clocks. No member relied on another's before, and one that does not borrow still does not.
+- Near peers learn that a batch exists, and its size, up to 150 ms before they can read it.
+- Only owners lend, so a venue with fewer than three fleets has nothing to borrow.
