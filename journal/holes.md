@@ -141,3 +141,52 @@ The lesson is that of round one. The lone survey is the weakest judge, and anyon
 | `SilenceTransit`, `SilenceOtherTowns` | None. The venue refuses orders before the median can move far |
 
 [gates.md](gates.md#when-the-panel-cannot-see) has what that cost. Nobody independent has attacked these mends, and each earlier round found holes in the one before.
+
+## Round six: the estimator without gates, fbe9c7e
+
+[Gates went](anchors.md), and the threat model now gives a colluder one routed /24 and a second address. The catalogue's forms for those seats all held. Reading the
+survey showed why: in the model a routed /24 had other subnets of its /22 behind the same router, and their broadcast addresses gave the cut away. No form had a
+seat with nothing blind. Nor did forged links swallow their own broadcast address, as real ones do. So the catalogue was weaker than the threat model.
+
+Figures are simulated, from `evencast sim attacks --estimator anchor --seconds 10 --warm-up-limit 300 --attack <row>:lie=30ms`, on one seed of `clean` with nothing
+vouched for. The whole lie is 15 ms. Venues of 20 make every check, and venues of 100 sample some.
+
+| Trick | Row | Gain at 100, and at 20 | The assumption that it broke |
+|---|---|---|---|
+| `FriendsRouterNext`, `RentedRouterNext` | `second-site:form=0`, `1` | Whole, whole | A probe that meets the target's next hop is on a longer ECMP branch. The liar names that hop itself |
+| `FriendBehindSilence` | `second-site:form=2` | Whole, whole | A silent hop matches anything |
+| `FriendUnsampled` | `second-site:form=3` | Whole, 0.1 ms | Comparing every fourth hop is enough, since a lie must fool most voters. Two ways may differ in one hop, and three voters in four with the colluders make a quorum |
+| `TenantPlaysChain` | `second-site:form=4` | Whole, whole | A hop whose address is a real router's is as far away as its replies say |
+| `WideSubnet` | `mid-gateway:form=0` | Whole, none | The address next to a router's is the other end of a /31 link. It is any LAN's, if the gateway is at .100 |
+| `BlockBesideGateway` | `mid-gateway:form=1` | Whole, whole | The same, even where the survey had found the LAN |
+| `ForwardedTwice` | `mid-gateway:form=2` | Whole, whole | A subnet has a blind address where a survey looks |
+| `FloatingAddress` | `far-address:form=2` | A lead of 12 ms, and 9 ms | Every address up to a subnet's broadcast is in that subnet. A vote on a far honest member covered the liar, and nobody probed it |
+| `QueueBesidePublisher` | `queue-at-sender:form=0` | 15 ms on that publisher's orders | A sender's first link is as long both ways. The liar's own copies do not cross it |
+| `PulsesBesidePublisher`, `PulsesBehindSilence` | `queue-at-sender:form=1`, `2` | Harm of 1.0 and 3.5 ms, and the second gains 1.2 ms | The sender's second hop will say when there is a queue |
+| `BorrowedExit` | `one-block-town:form=7` | A pair of 16 ms, whole | A chain of links is as real as its start, which was borrowed |
+
+One thing made each of the first seven worth the whole lie. Once a panel has taken a forged address for blind, every sender believes whatever expires a probe for it.
+
+On real Linux routers (`evencast routers run --seed 2,5,6 --members 8 --facts none --trick routed-block+<move>`), `second-site`, `friends-router`, `near-routers` and
+`beside-gateway` each won the whole lie on two seeds of three.
+
+### The mends, attacked again
+
+A rule came in that credits an unlisted member only at an anchor which a listed one shares. It stopped every routed block that was then in the catalogue, and fell
+within minutes to `BorrowedWitness` (`second-site:form=5`): 74 ms with `--vouch all`. The liar answers each sender's trace in the name of a far listed member's anchor,
+with that anchor's true delay. It is the same assumption again, that a trace to the blind address cannot be forged.
+
+### Which forms left `all`
+
+No form of release 0.1.0 is gone. Twelve moved to `own-router`, and each does use two or more routed prefixes. But in nine the part that was new needs none: a seat, a
+flood, a false hop count or false votes. `one-block-town` now plays those nine from one /24, inside `all`. `jam-router` has only new forms. `mute-router` repeats floods
+that stay in `all`, with no leak. A flooded router of the model answers 1% of probes, and a test holds it to that. A real one answered 13.9%, 2.1% and 0.3% of 3,000 probes
+under 10, 50 and 200 forged packets a second for each prober.
+
+### Wrong guesses
+
+- `HurryPastSilence` floods its own town and answers voters by the private line, so that a router in another city passes for close. It gained 14 us, and only did harm.
+- `TownInOneBlock` looked like the test of the same-path check. With that check switched off it still won nothing, for the reason at the top.
+- With `pinned_only`, a routed block shows a gain of 25 to 40 ms. It is 10 ms behind the median even so, and lives on repair, as in round three.
+
+Read and not run: the check on Linux's serial numbers gives up if two of the real router's are over 8,192 apart, which forged pings could bring about.
