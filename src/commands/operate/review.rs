@@ -112,9 +112,9 @@ fn subnet(prefix: Ipv4Net, found: &Report) -> Finding {
     match found.blind_address {
         Some(blind) if prefix.contains(&blind) && blind != prefix.broadcast() => Outcome::Contradicted
             .because(format!("{blind} is swallowed as a broadcast address, so {prefix} is not one subnet")),
-        blind => Outcome::Unsettled.because(format!(
-            "{prefix} {} one subnet; only the provider can say that it is, and that the router is its own and not the member's",
-            if blind == Some(prefix.broadcast()) { "behaves as" } else { "does not show itself to be" }
+        _ => Outcome::Unsettled.because(format!(
+            "no probe contradicts {prefix}; only the provider can say that it is one subnet, and that the router is \
+             its own and not the member's"
         )),
     }
 }

@@ -7,14 +7,13 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use super::Inquiry;
 use super::cut::{Candidate, Role, WIDEST_LAN, WIDEST_LEN, around, offset};
 use super::evidence::{FRESH, Known, all};
+use crate::Ttl;
 use crate::defence::Defence;
 use crate::probe::{Heard, Query};
-use crate::{Micros, Ttl};
 
 /// A thorough survey compares every hop past the first of these, and any other every fourth past the second.
 /// The hops before lead everywhere, so comparing them shows nothing.
 const OWN_HOPS: [Ttl; 2] = [Ttl(2), Ttl(4)];
-const OWN_TOWN: Micros = Micros(2500);
 const STRIDE: usize = 4;
 /// Linux adds at most one to its replies' serial number in each millisecond.
 const LONGEST_SPAN: u16 = 8192;
@@ -151,8 +150,6 @@ impl Inquiry {
         if self.hop(depth)?.is_none() {
             return Ok(true);
         }
-        // This node's own town has such branches too.
-        let is_linked = is_linked || self.round_trip(depth).is_some_and(|it| it < OWN_TOWN);
         let seen = self.evidence.get(query)?;
         let is_hop = |at| seen.is_some_and(|it| Some(it.from) == self.evidence.known_hop(at));
         match seen {

@@ -7,7 +7,7 @@ use evencast_types::Instant;
 use ipnet::Ipv4Net;
 use serde::Serialize;
 
-use super::cut::around;
+use super::cut::{Candidate, Role, around};
 use super::evidence::{Known, all};
 use super::{Inquiry, Limits, Outcome, Plan};
 use crate::probe::{Answer, Heard, Prober, Query};
@@ -145,7 +145,14 @@ impl Inquiry {
             self.conclude()?;
             traced?;
         }
-        let outcome = self.conclude()?;
+        let mut outcome = self.conclude()?;
+        // A signer goes by the subnet's size, so two lost probes must not set it.
+        if let Some(len) = outcome.claim.hints.prefix_len.filter(|_| self.plan.pinned.is_none()) {
+            let address = around(*self.plan.target.ip(), len).broadcast();
+            let broadcast = self.flow_to(Candidate { address, role: Role::Broadcast }).at(outcome.cut);
+            let is_sure = self.hop(outcome.cut)?.is_none() || self.evidence.is_surely_swallowed(broadcast)?;
+            outcome.claim.hints.prefix_len.take_if(|_| !is_sure);
+        }
         let gateway = match outcome.claim.proof {
             Proof::Blind(blind) if blind.door == Door::Echo => Some(blind.address),
             _ => self.evidence.known_hop(outcome.real),
