@@ -76,6 +76,9 @@ pub struct RunArgs {
     /// A further wait before the orders, in seconds
     #[arg(long, default_value_t = 0)]
     settle: u64,
+    /// Judge lateness by the senders' credits, since this machine may delay every copy
+    #[arg(long)]
+    busy: bool,
     /// Write every figure here, for each pair of members too
     #[arg(long)]
     json: Option<PathBuf>,
@@ -136,6 +139,7 @@ impl RunArgs {
             orders: self.orders.into(),
             patience: Duration::from_secs(self.patience),
             settle: Duration::from_secs(self.settle),
+            is_busy: self.busy,
         };
         let recipes = self.worlds.recipes()?;
         let trials =

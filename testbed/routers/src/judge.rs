@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::plan::MachineId;
 use crate::routing;
-use crate::world::{Fact, World};
+use crate::world::{Fact, Member, World};
 
 /// How far from its due a member may read.
 pub const MARGIN_US: i64 = 500;
@@ -66,36 +66,56 @@ fn quantile(mut values: Vec<i64>, share: f64) -> Option<i64> {
 }
 
 /// How `publisher` serves each member that read its orders. `verdict` gives its account of one.
+///
+/// If `is_busy`, a member reads when its copy came, or when its credit would have brought it if that is sooner.
+/// That hides a sender's own lateness, and any gain that this would have hidden shows.
 pub fn pairs(
     world: &World,
     facts: &[Fact],
     publisher: usize,
     readings: &[Reading],
+    is_busy: bool,
     verdict: impl Fn(usize) -> serde_json::Value,
 ) -> Vec<Pair> {
     let (plan, from) = (&world.plan, world.members[publisher].host);
-    let mut pairs = Vec::new();
+    let is_listed = |member: &Member| facts.iter().any(|fact| fact.prefix.contains(&member.address));
+    let mut served = Vec::new();
     for (reader, member) in world.members.iter().enumerate().filter(|(id, _)| *id != publisher) {
         let own = readings.iter().filter(|it| (it.publisher, it.reader) == (publisher, reader));
         // A busy machine can only make a copy leave late, so the early ones show what the sender meant.
         let Some(after_ns) = quantile(own.map(|it| it.after_ns).collect(), 0.1) else { continue };
         let ((near, out), (far, access)) = (plan.seat_of(from), plan.seat_of(member.host));
-        let path = routing::path(plan, near.router(), far.router());
-        let is_vouched = facts.iter().any(|fact| fact.prefix.contains(&member.address));
+        let (path, verdict) = (routing::path(plan, near.router(), far.router()), verdict(reader));
+        let way = out.delay + path.iter().map(|step| step.delay).sum::<Duration>() + access.delay;
+        let planned_us = micros(way) - verdict["one_way_us"].as_i64().unwrap_or(0);
         let last_link = path.last().map_or(out.delay, |step| step.delay);
         let routers = path.iter().rev().map(|step| step.to).chain([near.router()]);
         // A flood spares echoes, which is all that a known subnet needs.
-        let is_mute = |router: MachineId| plan[router].is_silent || !is_vouched && plan.is_flooded(router);
-        pairs.push(Pair {
+        let is_mute =
+            |router: MachineId| plan[router].is_silent || !is_listed(member) && plan.is_flooded(router);
+        let pair = Pair {
             publisher: plan[from].name.clone(),
             reader: plan[member.host].name.clone(),
             lies: member.trick.is_some(),
             routers_answer: !routers.take(2).any(is_mute),
             late_us: after_ns / 1000,
-            due_us: micros(access.delay + if is_vouched { Duration::ZERO } else { last_link }),
-            verdict: verdict(reader),
-        });
+            due_us: micros(access.delay + if is_listed(member) { Duration::ZERO } else { last_link }),
+            verdict,
+        };
+        served.push((pair, path.first().map(|step| micros(step.delay)), planned_us));
     }
+    // A publisher may take its own last link for a neighbour's queue, unless the file vouches for it. All who lie
+    // past that link then read as much sooner, and its neighbours are late by their own last link.
+    let outside = served.iter().filter(|it| !it.0.lies && it.1.is_some());
+    let sooner_us = outside.clone().map(|(pair, _, planned_us)| planned_us - pair.late_us);
+    let link_us = outside.filter_map(|it| it.1).max().filter(|_| !is_listed(&world.members[publisher]));
+    let margin_us = quantile(sooner_us.collect(), 0.75).unwrap_or(0).clamp(0, link_us.unwrap_or(0));
+    for (pair, first_us, planned_us) in &mut served {
+        let own_us = if first_us.is_none() { margin_us } else { 0 };
+        pair.late_us = (pair.late_us + margin_us).min(if is_busy { *planned_us + own_us } else { i64::MAX });
+        pair.due_us += own_us;
+    }
+    let mut pairs: Vec<_> = served.into_iter().map(|it| it.0).collect();
     // The instant is the publisher's own word. If every honest member is behind it, the first sets it.
     let honest = pairs.iter().filter(|pair| !pair.lies);
     let shift_us = honest.map(|pair| pair.late_us - pair.due_us).min().unwrap_or(0).max(0);

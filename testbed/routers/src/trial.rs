@@ -43,6 +43,8 @@ pub struct Trial {
     /// Orders begin once every honest node says `fair`, or after `patience`; and then after `settle`.
     pub patience: Duration,
     pub settle: Duration,
+    /// The machine may delay every copy, so lateness is judged by the credits.
+    pub is_busy: bool,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -97,7 +99,9 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
     for &publisher in &publishers {
         let peers = daemons.page(publisher, "/peers").unwrap_or_default();
         let verdict = |id: usize| peers.as_array()?.iter().find(|peer| peer["id"] == id).cloned();
-        pairs.extend(judge::pairs(&world, facts, publisher, &readings, |id| verdict(id).unwrap_or_default()));
+        pairs.extend(judge::pairs(&world, facts, publisher, &readings, trial.is_busy, |id| {
+            verdict(id).unwrap_or_default()
+        }));
     }
     let statuses: Vec<_> =
         (0..world.members.len()).map(|id| daemons.page(id, "/status").unwrap_or_default()).collect();
