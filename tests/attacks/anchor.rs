@@ -4,7 +4,7 @@ use evencast_baselines::EstimatorKind::Anchor;
 use evencast_colluders::{Tactic, Trick};
 use evencast_world::{RunOptions, Vouch};
 
-use crate::duel::{assert_holds, duel, holds, lying, options, twins};
+use crate::duel::{assert_holds, duel, holds, holds_or_is_barred, lying, options, twins};
 use crate::holes::{OPEN, SILENCING, assert_nobody_is_credited_too_much};
 
 /// A round trip like that of a remote site's last link, and one like that to another city.
@@ -24,9 +24,9 @@ fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
             assert_nobody_is_credited_too_much(&options);
             continue;
         }
-        let twin = duel(&options, Anchor);
-        if !holds(&twin) {
-            winners.push(format!("{trick:?}: {twin:?}"));
+        let report = twins(&options, |_| ());
+        if !holds_or_is_barred(&options, &report) {
+            winners.push(format!("{trick:?}: {:?}", report.twin));
         }
     }
     assert!(winners.is_empty(), "{}", winners.join("\n"));

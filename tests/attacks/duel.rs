@@ -58,6 +58,16 @@ pub fn holds(twin: &Twin) -> bool {
     twin.best_colluder_us.max(twin.coalition_us) <= GAIN_TARGET_US && twin.harm_us <= HARM_TARGET_US
 }
 
+/// A colluder that the venue file bars is credited nothing in either run, and reads when repair lets it. That time
+/// varies between the runs, so it must instead be far behind.
+pub fn holds_or_is_barred(options: &RunOptions, report: &Report) -> bool {
+    let (twin, venue) = (report.twin.as_ref().unwrap(), cast(options, Variant::Attacked).unwrap().0);
+    let roster = venue.roster();
+    let are_barred = venue.colluders().into_iter().all(|id| roster.bars(id));
+    let are_late = report.bias_us.best_colluder.is_some_and(|us| us < -1000.0);
+    holds(twin) || (are_barred && are_late && twin.harm_us <= HARM_TARGET_US)
+}
+
 pub fn assert_holds(options: &RunOptions, twin: &Twin) {
     assert!(holds(twin), "{:?}: {twin:?}", options.attack);
 }

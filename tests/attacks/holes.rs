@@ -6,7 +6,7 @@ use evencast_colluders::Trick::{self, *};
 use evencast_measure::{Report, Variant};
 use evencast_world::{ProfileName, RunOptions, Vouch};
 
-use crate::duel::{as_part_of, assert_holds, duel, holds, options, playing, run};
+use crate::duel::{as_part_of, assert_holds, duel, holds_or_is_barred, options, playing, run, twins};
 
 const MOST_TOO_HIGH_US: f64 = 250.0;
 
@@ -28,7 +28,6 @@ pub const SILENCING: [Trick; 11] = [
 /// These need no power over routers, and still pay or do harm.
 pub const OPEN: &[Trick] = &[
     FriendsRouterNext,
-    RentedRouterNext,
     FriendBehindSilence,
     FriendUnsampled,
     TenantPlaysChain,
@@ -40,7 +39,7 @@ pub const OPEN: &[Trick] = &[
     QueueBesidePublisher,
     PulsesBesidePublisher,
     PulsesBehindSilence,
-    TwoFacedWays,
+    BorrowedExit,
 ];
 
 /// Runs the attack alone, since under these there may be no order to compare with a twin's.
@@ -74,7 +73,10 @@ fn no_flood_that_lets_nothing_through_gets_anyone_credited_too_much() {
 /// A hole that has closed fails, so that the docs cannot outlive it. Off the list, every test of lies covers it.
 #[test]
 fn the_holes_that_are_listed_are_open() {
-    let holds_with = |trick, vouch| holds(&duel(&RunOptions { vouch, ..playing(trick) }, Anchor));
+    let holds_with = |trick, vouch| {
+        let options = RunOptions { vouch, ..playing(trick) };
+        holds_or_is_barred(&options, &twins(&options, |_| ()))
+    };
     let is_closed = |&&trick: &&Trick| holds_with(trick, Vouch::None) && holds_with(trick, Vouch::All);
     let closed: Vec<_> = OPEN.iter().filter(is_closed).collect();
     assert!(closed.is_empty(), "{closed:?} no longer pay, so take them off the list");
@@ -82,7 +84,7 @@ fn the_holes_that_are_listed_are_open() {
 
 #[test]
 fn a_member_that_plays_routers_from_several_prefixes_wins_until_the_venue_lists_its_sites() {
-    let twin = duel(&playing(LongLinkFirst), Anchor);
+    let twin = duel(&playing(FriendsRouterNext), Anchor);
     assert!(twin.best_colluder_us > 10_000.0, "it no longer pays, so take it off the list: {twin:?}");
     for &trick in Trick::forms_of(Tactic::OwnRouter) {
         let options = as_part_of(Tactic::OwnRouter, trick, "30ms");

@@ -197,8 +197,12 @@ impl Panels {
             }
             finding = Finding { is_own: true, ..named };
             match claim.beacon {
-                Some(own) if !finding.beacons.contains(&own) => finding.beacons.push(own),
-                Some(_) => {}
+                Some(own) => {
+                    let place =
+                        finding.beacons.iter().position(|&it| it == own).unwrap_or(finding.beacons.len());
+                    finding.beacons.extend((place == finding.beacons.len()).then_some(own));
+                    finding.spares &= !(1 << place);
+                }
                 // The member is behind this node's own router.
                 None if claim.hints.parent.is_none() => finding = Finding::alone(claim),
                 None => return,

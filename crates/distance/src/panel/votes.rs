@@ -137,12 +137,10 @@ impl Panels {
     fn dispute(&mut self, now: Instant, address: Ipv4Addr, id: NodeId, named: Option<Finding>) {
         let told = named.clone().unwrap_or(Finding::bare(Proof::Nothing));
         self.accept(id, Finding { beacons: SmallVec::new(), ..told }, Status::Disputed);
-        // A liar near one surveyor can fool it. So that survey needs the panel's beacons as a cap, or a pin, unless
-        // most of the panel is down.
-        let (block, is_pinned) =
-            (Block::of(address), self.roster.note_on(id).is_some_and(|note| note.pinned));
-        let is_down = self.tallies.get(&block).is_none_or(|it| it.voters() * 2 <= PANEL_SIZE);
-        if named.is_some() || is_pinned || is_down || self.draw.is_tiny() {
+        // A liar near one surveyor can fool it. So that survey needs the panel's beacons as a cap, unless most of
+        // the panel is down.
+        let is_down = self.tallies.get(&Block::of(address)).is_none_or(|it| it.voters() * 2 <= PANEL_SIZE);
+        if named.is_some() || is_down || self.draw.is_tiny() {
             self.survey_alone(now, address, id, named);
         }
     }

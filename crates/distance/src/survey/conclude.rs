@@ -77,8 +77,8 @@ impl Inquiry {
             end = self.last_router(&cut, start)?;
             blind = self.blind(&cut, end)?;
         }
-        if let Some((Blind { address, .. }, _)) = blind.filter(|_| self.plan.pinned.is_some())
-            && !self.shares_the_way(Query::closed_port(address, 0), end - 1)?
+        if let Some((blind, _)) = blind.filter(|_| self.plan.pinned.is_some())
+            && !self.shares_the_way(blind.query(0), end - 1)?
         {
             // The member is not where its pinned prefix is.
             self.plan.pinned = None;
@@ -307,22 +307,25 @@ impl Inquiry {
 
     /// The last of the members up to `broadcast` that all share the target's way.
     fn last_on_the_way(&mut self, broadcast: Ipv4Addr, end: Ttl) -> Known<Ipv4Addr> {
-        let inside: Vec<_> = self.plan.neighbours.iter().copied().filter(|&it| it <= broadcast).collect();
-        let checks = all(inside.iter().map(|&it| self.shares_the_way(Query::closed_port(it, 0), end)))?;
-        Ok(inside
-            .into_iter()
-            .zip(checks)
-            .take_while(|it| it.1)
-            .last()
-            .map_or(*self.plan.target.ip(), |it| it.0))
+        let mut last = *self.plan.target.ip();
+        for member in self.plan.neighbours.clone() {
+            if member > broadcast || !self.shares_the_way(Query::closed_port(member, 0), end)? {
+                break;
+            }
+            last = member;
+        }
+        Ok(last)
     }
 
     /// A few of a subnet's addresses may be routed elsewhere. A host there can forge the last hops, so an earlier
-    /// one is compared, chosen by lot.
+    /// one is compared too, chosen by lot.
     fn shares_the_way(&mut self, flow: Query, end: Ttl) -> Known<bool> {
-        let depth = Some(end - 2 - (self.plan.dice % 4) as u8).filter(|&it| it > Ttl(3)).unwrap_or(end);
-        let (Some(_), Some(hop)) = (self.hop(depth)?, self.round_trip(depth)) else { return Ok(true) };
-        let is_near = self.evidence.get(flow.at(depth))?.is_none_or(|it| (it.rtt - hop).abs() < CLOSE[0]);
-        Ok(is_near || self.meets(flow.at(depth))?)
+        let sampled = Some(end - 2 - (self.plan.dice % 4) as u8).filter(|&it| it > Ttl(3));
+        let checks = sampled.into_iter().chain([end]).map(|depth| {
+            let (Some(_), Some(hop)) = (self.hop(depth)?, self.round_trip(depth)) else { return Ok(true) };
+            let is_near = self.evidence.get(flow.at(depth))?.is_none_or(|it| (it.rtt - hop).abs() < CLOSE[0]);
+            Ok(is_near || self.meets(flow.at(depth))?)
+        });
+        Ok(all(checks)?.into_iter().all(|it| it))
     }
 }
