@@ -228,6 +228,10 @@ impl Tracker {
                 self.set_way(now, new, way);
             }
         }
+        self.standings.kept.remove(&id);
+        if old.is_some() && subnet.is_some_and(|it| self.subnets[&it].finding.proof != Proof::Landmark) {
+            self.standings.kept.insert(id);
+        }
         if old != subnet {
             let proof = |id: Option<SubnetId>| id.map(|it| self.subnets[&it].finding.proof);
             let kept = if proof(old) == proof(subnet) { self.peers[id.index()] } else { Peer::default() };

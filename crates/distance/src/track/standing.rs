@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
+use rustc_hash::FxHashSet;
 
 use super::scouts::MOST_GREETINGS;
 use super::{AnchorId, Subnet, SubnetId, Tracker, Way};
@@ -42,6 +43,8 @@ pub(crate) struct Standings {
     /// One way, and apart from the rest, since every burst reads it.
     credits_us: Vec<u32>,
     progress: Vec<Progress>,
+    /// Peers that keep the credit of an earlier finding while they wait for a better one to be timed.
+    pub(super) kept: FxHashSet<NodeId>,
     counts: [usize; Progress::Done as usize + 1],
     /// Peers whose credit a route change has just moved, and when the last was.
     moved: (usize, Instant),
@@ -56,6 +59,7 @@ impl Standings {
         Self {
             credits_us,
             progress,
+            kept: FxHashSet::default(),
             counts: Default::default(),
             moved: (0, now),
             revision: 0,
@@ -100,6 +104,11 @@ impl Standings {
     pub(super) fn set(&mut self, id: NodeId, round_trip: Option<Micros>, progress: Progress) {
         self.counts[std::mem::replace(&mut self.progress[id.index()], progress) as usize] -= 1;
         self.counts[progress as usize] += 1;
+        if progress != Progress::Waiting {
+            self.kept.remove(&id);
+        } else if self.kept.contains(&id) {
+            return;
+        }
         let credit_us = round_trip.map_or(NONE, |it| it.one_way().as_micros() as u32);
         self.revision +=
             u64::from(std::mem::replace(&mut self.credits_us[id.index()], credit_us) != credit_us);

@@ -166,7 +166,7 @@ impl Tracker {
             None if is_gateway && bounds.failed.is_none() && bounds.silences < LONGEST_SILENCE => {
                 return self.hop(id, ttl + 1, Bounds { silences: bounds.silences + 1, ..bounds });
             }
-            _ => bounds.has_gap |= bounds.failed.is_some() && heard.is_none(),
+            _ => bounds.has_gap |= (bounds.failed.is_some() || is_gateway) && heard.is_none(),
         }
         // Behind a flooded router, its beacon does better than the hop before, which every sender would probe.
         let gives_up = bounds.has_gap && has_beacon;
