@@ -58,6 +58,20 @@ simulation that took one core starved the nodes pinned there, and added delay we
   relays to save about 100 us of smear, and the relays were over 3 ms behind. Small venues now relay much less readily.
 - **Signatures** were 46% of all the nodes' CPU. See signature-check.md.
 
+## The hub was half of the head start
+On a Zen 3 VM a frame costs a courier 4 to 9 us, and a batch for 100 nodes is 200 frames. I blamed the tail on couriers that lost their core, and let them take
+each other's overdue frames (6a0d1c4). That evens the lateness out but makes each frame dearer. At a light load it was their number that mattered. Head start in us,
+p50 / p99, `direct-ping`, two runs of 5 s each:
+
+| | 100 nodes, 200 orders/s | 128 nodes, 1,000 orders/s |
+|---|---|---|
+| Six couriers, each with its own hosts | 410 / 1,185, 402 / 1,431 | 518 / 2,495, 516 / 2,747 |
+| Six that help each other | 437 / 5,107, 431 / 1,203 | 505 / 1,577, 495 / 1,687 |
+| Twelve | 230 / 723, 229 / 692 | |
+
+At the higher load the nodes need the cores: with 6, 8 and 10 couriers hand-over was 9, 15 and 17 ms at p99. So the number now follows the load (35c5fe8), and
+another program's nodes, whose needs are unknown, keep all their cores. Holding back logs and traders too made hand-over 26 to 30 ms, and fairness no better.
+
 ## Nothing left behind
 A parent's death signal misses grandchildren, and follows the thread that forked. So the nodes live in a process
 namespace whose first process only reads a pipe from the lab. When the pipe closes the kernel kills the rest, and a

@@ -112,6 +112,12 @@ The simulator's added delay is 4.4 ms at p99 where the lab's is 7.1. Timing ever
 part. It was not charged: other work had overloaded that machine, and with logs on a tmpfs the lab still added 33 to 53 ms
 at p99. The comparison needs a quiet one.
 
+Those costs were a Xeon's, and the Zen 3 that the benchmarks ran on is slower. The simulator gave a crowd of 1,000 its copies in 194 us, on 8 threads at 1.55 us,
+where the daemon needs 230 on 16 at 3.5. The cheaper copy also let a busy publisher close a batch every 3 ms, where the daemon waits 4.5. And four threads shared
+each check perfectly, so a core took 81,000 batches a second, where 60,000 is the most that has been seen. All three now follow the daemon (1bda1c6). Planning was
+already charged enough: 140 ns a copy, for a thread that takes 810 us over a relayed burst. It is still kind to a node that seldom sends, whose crowd takes
+about 290 us from cold.
+
 ## What it found in the product
 
 At 4,000 nodes even flow worked at once. Uneven flow refused 14% of orders, with the busiest node sending

@@ -59,8 +59,19 @@ all the EPYCs were alike. Shards went from GFNI to AVX2 for the same reason.
 
 A table now takes 150 us to make. Made on demand, 4,000 of them overflowed the socket, so the main thread makes them all at the start.
 
-Helpers for a backlog are off with AVX-512. On Zen 3 they stay: without them the even flow's p99 was 816 us against 501, and the busiest node's 14 ms
-against 5. Waking them at a backlog of four cost 0.4 cores and made it worse.
+Helpers for a backlog stay. On Zen 3, without them, the even flow's p99 was 816 us against 501, and the busiest node's 14 ms against 5. Waking them at a
+backlog of four cost 0.4 cores and made it worse.
+
+With AVX-512 they gained nothing at first, and were off. A profile of only those 2 ms windows in which the core thread never slept showed why: a seventh of
+its time went on reading the clock, while it waited for a helper that had taken the very next signature. It now checks a later one meanwhile (c4b09f9).
+Hand-over with the uneven flow, p90 / p99, two runs each in turn:
+
+| | Before | After |
+|---|---|---|
+| Zen 3: the core waits, or works | 933 us / 5.5 ms, 1,637 us / 8.0 ms | 469 us / 4.0 ms, 536 us / 2.5 ms |
+| A busy shared Zen 4: no helpers, or these (318f6ec) | 875 us / 6.4 ms, 1,489 us / 8.4 ms | 411 us / 1.8 ms, 367 us / 2.7 ms |
+
+With them Zen 3 keeps up with an even 60,000 orders/s, at 936 us at p99.
 
 ## Booking has its own thread
 Booking a relayed burst for 4,000 peers takes about 750 us, and its profile is flat. A booking now owns what it needs and borrows the calendar,
@@ -80,9 +91,34 @@ A copy costs 2.4 to 3.4 us here, most of it the kernel's veth and the capture. S
 
 I kept the tighter burst, since it is everyone's head start and cores are only the publisher's cost. Four cores would take a batch every 8 ms or so, and
 6 ms of added delay is less than a batch's wait and a body's lead together. Those two aims cannot both be met with a key for each peer.
+Nineteen threads gave 228 us where sixteen gave 230, so more threads will not halve 0.1.0's burst.
+
+## A small venue pays for waking, not for checking
+At 200 orders/s a node's core thread ran 1,018 times a second, five times for each order, at 30 us a time. Digests alone were about 300 of those: a timer
+2 ms after each batch, and two feeders' datagrams. But no peer is given a batch until its embargo ends, so that early digest repaired nothing sooner. It now
+waits 7 ms and names more batches (b43aa64). With that, and up to six acknowledgements sent without the courier, 40 nodes on Zen 4 went from 1,003 runs and
+28 ms a second to 883 and 21 ms. On Zen 3 at 100 nodes the gain was smaller: from 3,700 orders for each core-second to between 3,850 and 4,400.
+
+Five times gossipsub's would be 6,900, or 29 ms a second for a whole node. By my estimate the copies alone, with their sending and their syncs, take 25. I saw
+three more cuts, and took none:
+
+| Cut | Why not |
+|---|---|
+| Rarer digests where copies go twice | It leans on the model's independent losses. Real ones come together, and repair would take 38 ms, not 14. |
+| Witnesses sync every 50 ms, not 25 | About a tenth of the CPU, for slower confirmation. |
+| A second socket for acknowledgements, read only when awake | About 4%, for a new lane on the wire. |
+
+## Sending once at 128 nodes
+Without second copies the lab's head start at 128 nodes and 1,000 orders/s was 290 / 868 us (p50 / p99) where it had been 495 / 1,687, which meets the aim of
+1 ms. The other such pair was spoilt by the host. With 127 peers one lost copy falls inside the 1% that the measure forgives, so the line could be moved to just
+below 128 at no visible cost. I left it. Nearly all the gain is in the lab's hub, which has half the frames to hand over, and a real peer would pay with a
+repair for one copy in 10,000.
+
+Sending on the link does help a real sender, so it now starts at 64 peers (38de5e3). In four pairs of runs p99 went from 1.7, 3.4, 2.4 and 1.6 ms to
+1.1, 2.3, 1.8 and 4.3 ms.
 
 ## No gain
-Thin link-time optimisation made no difference. Huge pages for the heap saved about 5% of the core thread, too little for a second allocator.
+A spin of 150 us before each copy, in place of 60. Handing over every four datagrams. Thin link-time optimisation made no difference. Huge pages for the heap saved about 5% of the core thread, too little for a second allocator.
 
 ## What is left
 In a burst the uneven flow still fills the core thread on Zen 3. Beside the signature, a batch costs about 8 us in some two dozen cache misses, spread over
