@@ -141,7 +141,11 @@ impl Inquiry {
         let (mut level, mut stops, mut has_ended) = (end, Vec::new(), false);
         let usual = around(*self.plan.target.ip(), WIDEST_LEN);
         for (place, &candidate) in candidates.iter().enumerate() {
-            if has_ended && (candidate.role == Role::Gateway || !usual.contains(&candidate.address)) {
+            // Nothing but its blind addresses checks a pinned subnet.
+            if has_ended
+                && self.plan.pinned.is_none()
+                && (candidate.role == Role::Gateway || !usual.contains(&candidate.address))
+            {
                 continue;
             }
             let hops = all([self.hop(level), self.hop(level - 1)]);

@@ -250,3 +250,8 @@ fn the_surveys_of_seven_cities_fit_the_limits_of_their_core() {
 fn a_pinned_liar_gains_nothing_from_voters_whose_own_router_it_floods() {
     assert_starts_and_no_lie_pays(61, 20);
 }
+
+#[test]
+fn a_forged_dead_end_does_not_hide_the_broadcast_of_a_wide_pinned_subnet() {
+    assert_starts_and_no_lie_pays(89, 8);
+}
