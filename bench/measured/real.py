@@ -3,13 +3,13 @@
 from collections.abc import Callable
 
 from .job import Job, Json
-from .table import Cell, Field, Table, Unit, digits, read, seconds, span, whole
+from .table import Cell, Field, Table, Unit, digits, percent, read, seconds, span, whole
 
 ROUNDS = (1, 2, 3)
 LAB = "evencast lab run --nodes 128 --rate 1000 --colluders 0 --out $out"
 PEER = "bench/gossipsub/target/release/evencast-gossipsub-peer"
 CLIENTS = "PYTHONPATH=clients/python/src python3 clients/python/tools/timing.py"
-ROUTERS = "evencast routers run --seed 1-32 --members 8,20 --facts none,true --jobs 10"
+ROUTERS = "evencast routers run --seed 201-232 --members 8,20 --facts none,true --jobs 6"
 
 
 def rounds(name: str, command: str, minutes: float, output: str = "report.json") -> list[Job]:
@@ -20,7 +20,7 @@ JOBS = [
     *rounds("node-load", "evencast bench node --out $out", 2, "node.json"),
     *rounds("lab-evencast", f"{LAB} --vouch all", 2),
     *rounds("lab-gossipsub", f"{LAB} -- {PEER}", 2),
-    Job("routers", f"{ROUTERS} --json $out/routers.json", 8, 50, "routers.json", real=True),
+    Job("routers", f"{ROUTERS} --json $out/routers.json", 8, 45, "routers.json", real=True),
     Job("clients", CLIENTS, 32, 4, None, real=True),
 ]
 
@@ -84,25 +84,35 @@ AGAINST_GOSSIPSUB = Table(
 )
 
 
-def unfair(facts: str) -> Field:
-    return lambda output: sum(1 for venue in output["items"] if venue["facts"] == facts and venue["faults"])
+def venues(facts: str, counts: Callable[[Json], bool]) -> Field:
+    return lambda output: sum(it["facts"] == facts and counts(it) for it in output["items"])
+
+
+def late_pairs(facts: str) -> Field:
+    def share(output: Json) -> float:
+        pairs = [pair for it in output["items"] if it["facts"] == facts for pair in it["pairs"]]
+        honest = [it for it in pairs if it["routers_answer"] and not it["lies"]]
+        return sum(it["late_us"] - it["due_us"] >= 500 for it in honest) / len(honest)
+
+    return share
 
 
 REAL_ROUTERS = Table(
     "Venues on real Linux routers",
     "routers",
-    "Each row is 64 venues of 8 or 20 production daemons, with shapes and liars drawn from 32 seeds. "
-    "Lateness is beyond an unvouched last link. The targets are 90 s and 500 us.",
-    ["The venue file has", "Venues that miss", "Start", "A liar's gain", "Lateness"],
+    "Each row is 64 venues of 8 or 20 daemons. Late means 500 us beyond an unvouched last link.",
+    ["Facts", "Unfair venues", "Start", "Venues where a liar gains", "Its gain", "Late pairs", "Lateness"],
     [
         [
-            label,
-            Cell("routers", unfair(facts), whole, 0),
+            facts.capitalize(),
+            Cell("routers", venues(facts, lambda it: bool(it["faults"])), whole, 0),
             Cell("routers", where("items", "start_s", facts=facts), seconds, 90),
+            Cell("routers", venues(facts, lambda it: it["gain_us"] >= 500), whole, 0),
             Cell("routers", where("items", "gain_us", facts=facts), most=500),
+            Cell("routers", late_pairs(facts), percent, 0),
             Cell("routers", where("items", "late_us", facts=facts), most=500),
         ]
-        for facts, label in [("none", "No facts"), ("true", "The true facts")]
+        for facts in ("none", "true")
     ],
 )
 
