@@ -6,7 +6,8 @@ from .job import Job, Json
 from .table import Cell, Field, Table, Unit, digits, percent, read, seconds, span, whole
 
 ROUNDS = (1, 2, 3)
-LAB = "evencast lab run --nodes 128 --rate 1000 --colluders 0 --out $out"
+LAB = "evencast lab run --colluders 0 --out $out"
+LOADS = {"-light": "--nodes 100 --rate 200", "": "--nodes 128 --rate 1000"}
 PEER = "bench/gossipsub/target/release/evencast-gossipsub-peer"
 CLIENTS = "PYTHONPATH=clients/python/src python3 clients/python/tools/timing.py"
 ROUTERS = "evencast routers run --seed 201-232 --members 8,20 --facts none,true --jobs 6"
@@ -18,8 +19,12 @@ def rounds(name: str, command: str, minutes: float, output: str = "report.json")
 
 JOBS = [
     *rounds("node-load", "evencast bench node --out $out", 2, "node.json"),
-    *rounds("lab-evencast", f"{LAB} --vouch all", 2),
-    *rounds("lab-gossipsub", f"{LAB} -- {PEER}", 2),
+    *(
+        job
+        for load, size in LOADS.items()
+        for peer, options in [("evencast", "--vouch all"), ("gossipsub", f"-- {PEER}")]
+        for job in rounds(f"lab-{peer}{load}", f"{LAB} {size} {options}", 2)
+    ),
     Job("routers", f"{ROUTERS} --json $out/routers.json", 8, 45, "routers.json", real=True),
     Job("clients", CLIENTS, 32, 4, None, real=True),
 ]
@@ -58,28 +63,26 @@ NODE = Table(
 )
 
 
-def both(label: str, field: str, unit: Unit = span, most: float = ANY) -> list[str | Cell]:
-    return [label, Cell("lab-evencast-*", field, unit, most), Cell("lab-gossipsub-*", field, unit)]
+def by_load(field: str, unit: Unit = span, most: float = ANY, least: float | None = None) -> list[Cell]:
+    """Evencast's figure at each load, and then gossipsub's."""
+    targets = {"evencast": most, "gossipsub": ANY}
+    return [Cell(f"lab-{it}{load}-?", field, unit, targets[it], least) for load in LOADS for it in targets]
 
+
+HAND_OVERS = by_load("hand_over_us.p99", most=5000)
 
 AGAINST_GOSSIPSUB = Table(
     "A venue on one machine, against gossipsub",
-    "lab-*",
-    "128 daemons, 1,000 orders/s, every link vouched for, three times. Only the network is emulated. The "
-    "targets are a head start of 1 ms, 10 ms of added delay and a hand-over of 5 ms.",
-    ["", "Evencast", "Gossipsub"],
+    "lab-[eg]*",
+    "Every link is vouched for, and only the network is emulated. At the higher load gossipsub runs out of "
+    "cores. The targets are 1, 10 and 5 ms.",
+    ["", "100 nodes, 200 orders/s", "Gossipsub", "128 nodes, 1,000 orders/s", "Gossipsub"],
     [
-        both("Head start, p99", "head_start_us.p99", most=1000),
-        both("Added delay, p99", "added_delay_us.p99", most=10_000),
-        ["Hand-over, p99", Cell("lab-evencast-*", "hand_over_us.p99", most=5000), ""],
-        both("Orders refused", "refused", whole, 0),
-        [
-            "Orders for each core-second",
-            *(
-                Cell(f"lab-{it}-*", "extra.cost.orders_per_core_s", whole, least=0)
-                for it in ("evencast", "gossipsub")
-            ),
-        ],
+        ["Head start, p99", *by_load("head_start_us.p99", most=1000)],
+        ["Added delay, p99", *by_load("added_delay_us.p99", most=10_000)],
+        ["Hand-over, p99", HAND_OVERS[0], "", HAND_OVERS[2], ""],
+        ["Orders refused", *by_load("refused", whole, 0)],
+        ["Orders a core-second", *by_load("extra.cost.orders_per_core_s", whole, least=0)],
     ],
 )
 
