@@ -39,7 +39,7 @@ fn turn_for(blocks: usize) -> Duration {
     let blocks = blocks as u32;
     Duration::from_millis(300)
         + Duration::from_millis(18) * blocks.min(60)
-        + Duration::from_millis(34) * (blocks.clamp(60, 180) - 60)
+        + Duration::from_millis(40) * (blocks.clamp(60, 180) - 60)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -138,6 +138,8 @@ impl Panels {
         // Where members crowd into a few blocks, those blocks crowd behind a few routers.
         let members: usize = blocks.iter().map(|&block| self.members_of(block).len()).sum();
         let turn = turn_for(blocks.len().max((members / 3).min(blocks.len() * 4)));
+        // Nearly each of them then holds a liar, whose survey costs twice as much.
+        let turn = turn * if members > 10 * blocks.len().max(30) { 2 } else { 1 };
         let ranks = self.by_address.len().min(PANEL_SIZE) as u32;
         for block in blocks {
             self.open.insert(block, now + turn * ranks + SLOWEST_SURVEY);

@@ -12,7 +12,7 @@ const EQUAL_POOL: f64 = 34.0;
 /// Shared by senders in proportion to their orders.
 const BUSY_POOL: f64 = 8.0;
 /// Shared by senders that are not yet fair.
-const NEWCOMER_POOL: f64 = 20.0;
+const NEWCOMER_POOL: f64 = 17.0;
 /// For probes that an alarm or a change brings forward. It is seldom all in use.
 const URGENT_POOL: f64 = 12.0;
 /// Probes a second from one node: everyone's part, the venue's mean by orders, and the most.

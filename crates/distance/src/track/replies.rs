@@ -106,7 +106,7 @@ impl Tracker {
         self.turns.count_watched(address, id);
         self.share_soundings(id, floor);
         let old = std::mem::replace(&mut self.census, census);
-        self.check_uplink(now, id, shift == Shift::Suspected);
+        self.check_uplink(now, id, shift != Shift::None);
         match shift {
             Shift::None => {}
             Shift::Suspected => {
@@ -182,7 +182,8 @@ impl Tracker {
         let subnet = self.subnet_mut(id);
         subnet.depth = heard.place();
         if subnet.finding.blind().is_none() {
-            subnet.way = if subnet.depth == Ttl::FIRST { Way::Home } else { Way::Hidden };
+            // Behind the second hop, the unproven last router may be this node's own.
+            subnet.way = if subnet.depth <= Ttl(2) { Way::Home } else { Way::Hidden };
         }
         let shift = subnet.gateway.as_mut().map(|gauge| gauge.sample(rtt, &census));
         subnet.gateway.get_or_insert(Gauge::new(rtt));
@@ -197,7 +198,7 @@ impl Tracker {
             self.start_trace(id);
         }
         let Some(anchor) = self.timed_at(id) else { return };
-        self.check_uplink(now, anchor, shift == Some(Shift::Suspected));
+        self.check_uplink(now, anchor, has_moved);
         let anchor = &self.anchors[&anchor];
         let is_nearer = anchor.live_gauge().is_some_and(|it| rtt + it.slack(&census) < it.floor);
         let address = anchor.address;

@@ -136,7 +136,7 @@ impl Tracker {
         let was_retry = std::mem::take(&mut bounds.is_retry);
         match heard {
             // The last router has passed it on, so a host may play whatever lies behind.
-            Some(heard) if heard.expired() && router == Some(heard.from) => {}
+            Some(heard) if heard.expired() && router == Some(heard.from) && router != parent => {}
             Some(heard) if heard.expired() => {
                 if let Some((_, before)) =
                     bounds.passed.replace((ttl, heard)).filter(|it| Some(it.1.from) != expected.or(parent))

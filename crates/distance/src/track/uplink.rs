@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_types::Instant;
+use evencast_types::{Instant, NodeId};
 use rand::Rng;
 
 use super::standing::NEXT_DOOR;
@@ -14,7 +14,7 @@ use crate::{Micros, Ttl};
 
 /// A neighbour may turn its queue on and off, so the longest of this time is taken to be there still.
 const QUEUE_LASTS: Duration = Duration::from_secs(20);
-/// Between two checks, when a reply has just been slow and otherwise.
+/// Between two checks, when a reply has just been slow or quick and otherwise.
 const RESTS: [Duration; 2] = [Duration::from_millis(200), Duration::from_secs(1)];
 
 #[derive(Default)]
@@ -73,21 +73,26 @@ impl Tracker {
         };
         let margin =
             Micros::of((unproven - NEXT_DOOR - Micros::NOISE).one_way()) + queue.min(self.uplink.queue(now));
+        let is_inside = |&id: &NodeId| id != me && self.standings.one_way(id) <= Some(NEXT_DOOR.one_way());
+        let margin = if margin > Micros::ZERO && self.roster.ids().iter().any(is_inside) {
+            margin
+        } else {
+            Micros::ZERO
+        };
         self.uplink.revision += u64::from(std::mem::replace(&mut self.uplink.margin, margin) != margin);
     }
 
     /// A reply has come from the anchor or from behind it.
-    pub(super) fn check_uplink(&mut self, now: Instant, id: AnchorId, was_slow: bool) {
-        let is_watched = self.uplink.lasting.is_none()
-            || self.uplink.margin > Micros::ZERO
-            || self.uplink.queue(now) > Micros::ZERO;
+    pub(super) fn check_uplink(&mut self, now: Instant, id: AnchorId, has_moved: bool) {
+        let is_watched = self.uplink.lasting.is_none() || self.uplink.queue(now) > Micros::ZERO;
         // Hundreds of senders may share the hop, and start together.
         let (period, uplink) = (self.turns.period(), &mut self.uplink);
         let rested_at = *uplink.rested_at.get_or_insert_with(|| now + period.mul_f64(self.rng.random()) / 2);
-        if (!is_watched && !was_slow) || now < rested_at {
+        if (!is_watched && !has_moved) || now < rested_at {
             return;
         }
-        let (rest, uplink) = (if is_watched { RESTS[1].max(period / 12) } else { RESTS[0] }, &self.uplink);
+        let rest = if is_watched { RESTS[1].max(period / 6) } else { RESTS[0].max(period / 12) };
+        let uplink = &self.uplink;
         let outward = || self.watch_query(id, 0).filter(|_| self.anchors[&id].depth > Ttl(3));
         let Some(query) = uplink.query.or_else(outward).map(|it| it.at(Ttl(2))) else { return };
         // A flood stops errors, but no echo.

@@ -181,3 +181,21 @@ fn publish_until(venue: &mut Venue, limit: Duration, awaited: Readiness) -> Opti
         venue.node(0).readiness() == awaited
     })
 }
+
+#[test]
+fn peers_behind_the_senders_own_router_are_set_back_by_a_queue_in_its_uplink() {
+    let mut network = network();
+    let router = network.host(HostId(0)).router;
+    let neighbour = (1..MEMBERS).find(|&it| network.host(HostId(it as u32)).router == router).unwrap();
+    let peers = [far_peer(&network).0, neighbour].map(|it| NodeId(it as u16));
+    network.apply(&Change::Queue { router, up_ns: 30_000_000, down_ns: 0 });
+    let mut venue = started(network, MEMBERS);
+    venue.run(seconds(10));
+    // The other half of the queue is in the far peer's credit.
+    let [far, near] = peers.map(|it| venue.node(0).margin(it).as_micros());
+    assert!((14_600..=15_000).contains(&far) && near == 0, "{far} and {near} us");
+
+    venue.network.apply(&Change::Queue { router, up_ns: 0, down_ns: 0 });
+    venue.run(seconds(10));
+    assert_eq!(venue.node(0).margin(peers[0]), Duration::ZERO);
+}

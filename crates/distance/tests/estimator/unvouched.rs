@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_distance::Estimator;
+use evencast_distance::{Estimator, Readiness};
 use evencast_netmodel::{Behaviour, Change, Detour, HostId, Network, Place, Profile, RouterId};
 use evencast_types::{Member, NodeId, PrefixNote};
 
@@ -236,4 +236,40 @@ fn members_that_start_one_by_one_find_their_anchors() {
     venue.run_until(seconds(60), |venue| venue.all_fair()).unwrap();
     venue.run(seconds(10));
     assert_credited_to_anchors(&venue);
+}
+
+#[test]
+fn a_node_finds_anchors_alone_when_its_panels_are_down() {
+    let network = harness::network(Profile::CLEAN, 40, 1);
+    let roster = harness::bare_roster(&network, 0..40);
+    let mut venue = Venue::idle(network, roster);
+    (0..3).for_each(|node| venue.start(node, None));
+    venue.run_until(seconds(150), |venue| venue.all_fair()).unwrap();
+    assert_credited_to_anchors(&venue);
+}
+
+#[test]
+fn routes_to_an_anchor_are_followed_and_an_anchor_need_not_answer_ping() {
+    let (mut network, router) = with_a_site(40, 300_000);
+    let anchor = network.router(router).parent.unwrap();
+    let behaviour = Behaviour { ignores_ping: true, ..Behaviour::default() };
+    network.apply(&Change::Behaviour { router: anchor, behaviour });
+    let mut venue = started(network, 40);
+    assert_credited_to_anchors(&venue);
+    let place = Place::Trunk(venue.network.city_of(HostId(0)), venue.network.city_of(HostId(39)));
+    for detour in [Detour { extra_ns: 13_000_000, extra_hop: false }, Detour::default()] {
+        venue.network.apply(&Change::Route { place, detour });
+        venue.run(seconds(15));
+        assert_credited_to_anchors(&venue);
+        assert_eq!(venue.node(0).readiness(), Readiness::Fair);
+    }
+}
+
+#[test]
+fn nobody_is_credited_too_much_on_the_internet() {
+    let mut venue = started(harness::network(Profile::INTERNET, 100, 2), 100);
+    venue.run(seconds(120));
+    let errors = venue.errors_us(|_| true);
+    let [median, high] = [0.5, 0.998].map(|share| harness::quantile(&errors, share));
+    assert!(median >= -500 && high <= 250, "{median} us, and {high} us");
 }
