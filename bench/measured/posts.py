@@ -32,9 +32,10 @@ def of_profile(profile: str) -> list[Job]:
 
 CHANGES = f"--profile internet {PEAK} --spare-posts 6 --scenario testbed/sim/scenarios/post-changes.toml"
 TRUSTING = f"--profile routed {PEAK} --seconds 1 --no-twin --dense-credit 12"
+# By hand, on each machine, as those of `machines` are.
 LAB = (
     "evencast lab run --nodes 100 --rate 100 --seconds 30 --vouch all --posts 60 --attack all:start=0s "
-    "--no-twin --start-limit 200 --start-anyway --out $out"
+    "--no-twin --start-limit 200 --start-anyway --machines $MACHINES --place $PLACE --out $out"
 )
 
 JOBS = [
