@@ -69,6 +69,13 @@ impl Tally {
         Some(self.voted)
     }
 
+    /// At least half of those who have voted are still hunting.
+    pub fn is_hunted(&self, panel: Panel, address: Ipv4Addr) -> bool {
+        let count = self.count(panel, address);
+        self.is_flooded
+            && count.ranks(|it| it.hints.has_gap).count_ones() * 2 >= count.ranks(|_| true).count_ones()
+    }
+
     pub fn voters(&self) -> usize {
         self.voted.count_ones() as usize
     }

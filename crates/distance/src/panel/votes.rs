@@ -169,6 +169,16 @@ impl Panels {
                         .filter(|&(rank, id)| voted >> rank & 1 == 0 && id != self.me);
                     asks.extend(quiet.map(|(_, id)| id).take(MOST_ASKS.saturating_sub(asks.len())));
                 }
+                Some(&(address, id))
+                    if now < self.opened_at + HUNTING_TIME
+                        && !self.roster.bars(id)
+                        && self
+                            .tallies
+                            .get(&block)
+                            .is_some_and(|it| it.is_hunted(self.draw.panel(block), address)) =>
+                {
+                    self.open.insert(block, now + LONGEST_CHASE);
+                }
                 _ => {
                     self.judge(now, block, &members, true);
                     self.open.remove(&block);
