@@ -39,7 +39,7 @@ impl Panels {
             self.duties.plan_hunt(now, block.first());
         }
         let Some(voted) = tally.add(voter, rank, vote) else { return };
-        let is_over = tally.voters() * 4 >= PANEL_SIZE * 3 && !self.open.contains_key(&block);
+        let is_over = tally.voters() * 2 > PANEL_SIZE && !self.open.contains_key(&block);
         // Until a quorum has spoken at all, it can agree on nothing.
         if self.draw.is_tiny() || self.draw.is_quorum(voted) || !self.defences.has(Defence::Quorum) {
             self.judge(now, block, &covered, is_over);
@@ -137,9 +137,10 @@ impl Panels {
     fn dispute(&mut self, now: Instant, address: Ipv4Addr, id: NodeId, named: Option<Finding>) {
         let told = named.clone().unwrap_or(Finding::bare(Proof::Nothing));
         self.accept(id, Finding { beacons: SmallVec::new(), ..told }, Status::Disputed);
-        // A liar near one surveyor can fool it. So that survey needs the panel's beacons as a cap, unless most of
-        // the panel is down.
-        let is_down = self.tallies.get(&Block::of(address)).is_none_or(|it| it.voters() * 2 <= PANEL_SIZE);
+        // A liar near one surveyor can fool it. So that survey needs the panel's beacons as a cap, unless the
+        // panel is down, and not merely slow.
+        let is_down =
+            self.peers_up * 3 < self.by_address.len() * 2 || !self.tallies.contains_key(&Block::of(address));
         if named.is_some() || is_down || self.draw.is_tiny() {
             self.survey_alone(now, address, id, named);
         }

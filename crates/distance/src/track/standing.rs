@@ -21,6 +21,8 @@ pub(super) const NEXT_DOOR: Micros = Micros(400);
 pub(super) const OWN_SITE: Ttl = Ttl(3);
 /// More than a member's own answer is slowed by on a busy host.
 const SHORTFALL: Micros = Micros(20_000);
+/// Two beacons that are both close to a member differ by less than this.
+const ODD: Micros = Micros(8000);
 const NONE: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -137,7 +139,7 @@ impl Tracker {
         let floors = subnet.beacons.iter().enumerate().filter_map(floor);
         let (least, place) = floors.clone().min().filter(|it| subnet.finding.spares >> it.1 & 1 == 1)?;
         let next = floors.filter(|it| it.1 != place).min()?;
-        (next.0 > least + Micros::NOISE * 4).then(|| subnet.beacons[place])
+        (next.0 > least + ODD).then(|| subnet.beacons[place])
     }
 
     pub(super) fn timed_at(&self, id: SubnetId) -> Option<AnchorId> {
