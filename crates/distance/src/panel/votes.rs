@@ -15,7 +15,7 @@ use crate::defence::Defence;
 use crate::finding::Finding;
 use crate::note::{MAX_VOTES, Note, Vote};
 use crate::survey::HUNTING_TIME;
-use crate::{Claim, Proof};
+use crate::{Claim, Proof, Shortfall};
 
 /// The ranks that send their votes to a newcomer unasked.
 const GREETING_RANKS: usize = 20;
@@ -86,6 +86,7 @@ impl Panels {
                     }
                 }
                 (_, Status::Given) | (Decision::Open, _) => {}
+                (Decision::Placed(finding), Status::Placed) if self.is_only_silenced(id, &finding) => {}
                 (Decision::Placed(finding), _) => {
                     // Where each can survey all, its own way makes a beacon safe for it however near it is.
                     let is_doubted = finding.blind().is_none() && self.draw.is_tiny();
@@ -126,6 +127,12 @@ impl Panels {
                 self.open.shrink_to_fit();
             }
         }
+    }
+
+    /// Silence, which anyone can cause, disproves no blind address.
+    fn is_only_silenced(&self, id: NodeId, newer: &Finding) -> bool {
+        let is_silent = newer.hints.has_gap || newer.proof == Proof::Upstream(Shortfall::Silent);
+        is_silent && self.finding(id).is_some_and(|(held, _)| held.blind().is_some() && !held.hints.has_gap)
     }
 
     fn may_gain_a_beacon(&self, id: NodeId, better: &Finding) -> bool {
