@@ -105,7 +105,8 @@ impl Inquiry {
                 // In a flood a pinned survey ends at any hop, so only a gateway shows that it is the last.
                 let unpinned = self.round_trip(end).filter(|_| blind.is_some() && self.plan.pinned.is_none());
                 let router = gateway.map(|it| it.rtt).or(unpinned);
-                router.is_some_and(|it| it <= heard.rtt + CLOSE[1]) || self.is_close(heard.rtt, real)?
+                router.is_some_and(|it| it <= heard.rtt + CLOSE[1])
+                    || self.is_close(heard.rtt, real.min(depth + 1))?
             }
             None => false,
         };
