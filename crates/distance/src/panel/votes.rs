@@ -81,7 +81,13 @@ impl Panels {
                         self.hunted.insert(id);
                         *until = (*until).max(self.opened_at + HUNTING_TIME);
                     }
-                    if !self.unsure.contains_key(&id) {
+                    if self.unsure.contains_key(&id) {
+                        continue;
+                    }
+                    if self.draw.is_tiny() && finding.blind().is_none() {
+                        // The beacons may lie past the member, on this node's way.
+                        self.dispute(now, address, id, Some(finding).filter(|it| !it.proves_nothing()));
+                    } else {
                         self.accept(id, finding, Status::Disputed);
                     }
                 }

@@ -255,3 +255,8 @@ fn a_pinned_liar_gains_nothing_from_voters_whose_own_router_it_floods() {
 fn a_forged_dead_end_does_not_hide_the_broadcast_of_a_wide_pinned_subnet() {
     assert_starts_and_no_lie_pays(89, 8);
 }
+
+#[test]
+fn a_tiny_venue_does_not_credit_a_panels_beacon_that_lies_past_the_liar() {
+    assert_starts_and_no_lie_pays(106, 8);
+}
