@@ -84,7 +84,7 @@ fn the_holes_that_are_listed_are_open() {
 
 #[test]
 fn a_member_that_plays_routers_from_several_prefixes_wins_until_the_venue_lists_its_sites() {
-    let twin = duel(&playing(FriendsRouterNext), Anchor);
+    let twin = duel(&playing(LinksFromASecondBlock), Anchor);
     assert!(twin.best_colluder_us > 10_000.0, "it no longer pays, so take it off the list: {twin:?}");
     for &trick in Trick::forms_of(Tactic::OwnRouter) {
         let options = as_part_of(Tactic::OwnRouter, trick, "30ms");

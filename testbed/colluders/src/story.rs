@@ -263,7 +263,12 @@ impl Story {
                     self.last_two_hops(prober, self.seat.victim, network).into_iter().map(|hop| hop.address);
                 return (0..).zip(chain).map(in_town).collect();
             }
-            FriendsRouterNext | RentedRouterNext | FriendBehindSilence | FriendUnsampled | ForwardedTwice => {
+            FriendsRouterNext
+            | RentedRouterNext
+            | FriendBehindSilence
+            | FriendUnsampled
+            | ForwardedTwice
+            | LinksFromASecondBlock => {
                 let second = self.seat.rented[0];
                 let beside =
                     last_router(second).filter(|_| matches!(trick, FriendsRouterNext | RentedRouterNext));

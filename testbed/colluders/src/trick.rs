@@ -34,6 +34,8 @@ pub enum Trick {
     TownInOneBlock,
     /// The hop's address is in a second routed block, which also passes for an unrelated prefix.
     TwoBlocks,
+    /// Has two /24s routed to it. It sits in one, and numbers a row of links from the other.
+    LinksFromASecondBlock,
     /// Spreads the lie over many short links, each hop in a block of its own, to pass under any cap.
     Staircase,
     /// Poses as a remote city: one long link, and then short ones.
@@ -289,6 +291,7 @@ impl Trick {
             Tactic::CrowdVictim => &[CrowdAsHost, CrowdAsRouter, CrowdByTurns],
             Tactic::FarAddress => &[FarProxy, VictimsAddress, FloatingAddress],
             Tactic::OwnRouter => &[
+                LinksFromASecondBlock,
                 LongLinkFirst,
                 TwoBlocks,
                 Staircase,
@@ -366,7 +369,8 @@ impl Trick {
 
     /// Whether a /24 is routed to it, with nothing else of the provider's around that.
     pub(crate) fn has_a_lone_block(self) -> bool {
-        Self::forms_of(Tactic::SecondSite).contains(&self) || self == Self::BlockBesideGateway
+        Self::forms_of(Tactic::SecondSite).contains(&self)
+            || matches!(self, Self::BlockBesideGateway | Self::LinksFromASecondBlock)
     }
 
     /// Two colluders play it. The others keep their seats, to carry its packets or to gain by it.

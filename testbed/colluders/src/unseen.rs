@@ -44,6 +44,7 @@ impl Seat {
         }
         match trick {
             WideSubnet => {}
+            LinksFromASecondBlock => self.rented.push(network.rent_lone_block_behind(host, router)),
             TenantPlaysChain | BorrowedWitness => self.victim = network.add_customer(router, 2),
             BlockBesideGateway | ForwardedTwice => {
                 let subnet = add_subnet_with_mid_gateway(network, router, 22);
