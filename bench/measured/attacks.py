@@ -31,16 +31,12 @@ def minutes(profile: str, attack: str) -> float:
 
 
 def twins(name: str, attack: str, options: str, minutes: float) -> list[Job]:
+    threads = 2 if minutes > 20 else 1
     command = f"evencast sim attacks --estimator anchor --nodes 500 --warm-up-limit {WARM_UP_S} --seconds 10"
+    command += f" --attack {attack} {options} --jobs 2 --threads {threads} --out $out"
     return [
-        Job(
-            f"{name}-{seed}",
-            f"{command} --attack {attack} {options} --seed {seed} --jobs 2 --out $out",
-            2,
-            minutes,
-            "attacks.json",
-        )
-        for seed in SEEDS
+        Job(f"{name}-{it}", f"{command} --seed {it}", 2 * threads, min(minutes, 16), "attacks.json")
+        for it in SEEDS
     ]
 
 
