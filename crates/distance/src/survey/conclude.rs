@@ -31,6 +31,9 @@ impl Inquiry {
         let last = place.map_or(Ttl::ZERO, |it| it.place() - 1).min(Ttl::DEEPEST);
         let hops = (outcome.anchor + 1).to(last - 1).rev().map(|depth| flow.at(depth));
         let gap: Vec<_> = hops.filter(|&hop| self.evidence.is_silent(hop)).take(2).collect();
+        // A hop in another city can be as far from here as the member is, as one inside a tunnel seems to be.
+        let has_gateway = matches!(outcome.claim.proof, Proof::Blind(it) if it.door != Door::Swallowed);
+        outcome.claim.is_close &= gap.is_empty() || has_gateway;
         match self.on_gap {
             _ if gap.is_empty() || self.evidence.hunts_to > Ttl::ZERO => return Ok(outcome),
             OnGap::Stop => {}
@@ -105,8 +108,7 @@ impl Inquiry {
                 // In a flood a pinned survey ends at any hop, so only a gateway shows that it is the last.
                 let unpinned = self.round_trip(end).filter(|_| blind.is_some() && self.plan.pinned.is_none());
                 let router = gateway.map(|it| it.rtt).or(unpinned);
-                router.is_some_and(|it| it <= heard.rtt + CLOSE[1])
-                    || self.is_close(heard.rtt, real.min(depth + 1))?
+                router.is_some_and(|it| it <= heard.rtt + CLOSE[1]) || self.is_close(heard.rtt, real)?
             }
             None => false,
         };
