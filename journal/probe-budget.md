@@ -62,3 +62,63 @@ in order of address, so 1,700 blocks that were not due yet crowded out the few w
   too high however many ports were tried. Probes now vary their length.
 - So that a venue's sole publisher could get its share, I let an alarm count as a sign that orders were flowing. Colluders can send alarms: 328 probes a
   second at one router. Now only arrivals count, and a sole publisher is treated as idle.
+
+# Without gates
+
+Figures are simulated, seed 1. "Probes alone" means `examples/probing.rs`, which has no orders and no liars. "With liars" means the full simulator under
+`slow-replies+phantom-hops`.
+
+## What the peaks were made of
+The first [gate-free estimator](anchors.md) had up to 2,019 probes in a router's busiest second, and 4,000 `clean` nodes took 519 s to be fair. I logged every
+probe by router, second and kind. Each peak had its own cause, and none was the size of the budget.
+
+| Peak | Where | Cause | Mend |
+|---|---|---|---|
+| 489 | A city's core, `internet` | The budget was kept by address, and the core had one for each way in | Addresses that one finding names share a station, and what it has learned of branches (9048c3f) |
+| 345 | The hop above half a `crowded` venue | Panels paced themselves by the count of blocks, and 50 blocks looked like a small venue | The pace also counts members |
+| 506 | A last router, `crowded` | 480 near senders pinged one gateway as its finding came, all in the same second | Spread over a time that grows with the members behind the beacon |
+| 188 | Last routers, with liars | A member lied about its depth, and every sender walked back through its gateway one TTL at a time | The gateway's reply says where to look (40fd3dc) |
+| 693 | A silent border, `routed` | Every sender's own survey hunted for the silent hop | Only voters hunt |
+
+## What the slow starts were made of
+
+| Symptom | Cause | Mend |
+|---|---|---|
+| 3,979 of 4,000 fair at 160 s, and 3,983 at 280 s | Each subnet on a sender's own router waited a whole sweep for its trace, one after another | Nobody else is that near, so those traces take no turn |
+| `crowded` never fair | Half the voters were behind the hop that they were to name, and each knew it by another address. With no beacon, 1,000 senders each traced 24 subnets through one router | A set of beacons that covers a quorum |
+| With liars, 0.1% fair at 300 s | A beacon counted as close only if the member's own answer said so, and a slow liar took the beacon from its whole subnet | The proven last router's answer will do |
+
+| 4,000 nodes | All fair after | Busiest second | Commit |
+|---|---|---|---|
+| `clean`, probes alone | Not in 300 s | 128 | fbe9c7e |
+| `clean` | 160 s | 106 | Before 46a88fb |
+| `clean`, with liars | 195 s | 106 | Before 311a648 |
+| `crowded`, with liars | 329 s | 148 | 46a88fb |
+
+3220ab1 then gave up some of that speed for the limit: longer turns for panels, and 17 probes a second for newcomers in place of 20.
+
+## A trace is also a sample
+Turns used to alternate between pinging the anchor and tracing a subnet behind it. A trace that expires at the anchor times it as well, and also shows that it is
+still on the way, which a ping never does. So the anchor is pinged only when the last turn did not time it, and every sixth turn, since a trace keeps to one flow.
+
+## What the budget cannot buy
+At 4,000 senders a router gives each a turn in about 80 s. Ruling out unequal branches takes 8 samples, and finding the quickest up to 20. So `internet` cannot be
+fair in ten minutes, and a node says `degraded` meanwhile. Timing each peer's own flow takes about 50 more probes at an anchor, which is over an hour.
+
+| Option | Why not |
+|---|---|
+| Sound the branches by pinging members, which is free | A colluder that is alone behind its anchor could fake an even way, and be credited a slow branch |
+| Pool the gateways' samples, which no host can make more even | It would cut 8 turns to about 3, but not for landmarks or silent last hops, a quarter of the peers. Not built |
+| Time flows at the last routers, of which there are ten times as many | A queue that is on most of the time looks like the slow branch |
+| Call a node fair while it still doubts branches | That meets the target by changing the word |
+
+On `routed`, subnets with no agreed beacon must be traced by every sender, and some routers lead to dozens. Surveys at routers that answer ten probes a second,
+and traces that retry there, still make peaks of several hundred. Both are open.
+
+## Wrong guesses
+- **That a share of deviant samples says whether ECMP matters.** Senders in a city with few uneven ways saw 6%, took every way for even, and credited 3 ms too much.
+  A level that recurs is the evidence, since no stall repeats itself.
+- **That a traced anchor could be sounded like a beacon.** One that was traced on a slow branch stayed there for good, 2.5 ms too high after 150 samples. Other flows met
+  it by another address or a hop sooner, and were thrown out. And every report of an expired echo has one checksum, so it always came back by the same branch.
+- **That checks of the sender's uplink should be charged to the hop.** They kept it in debt, and its traces never ran.
+- **That a moved gateway should send a ping to the anchor first.** Each of three gateways did so on every turn, and the trace that would have explained it waited 18 s.

@@ -1,0 +1,46 @@
+# Keeping idle senders fresh
+
+Figures are simulated.
+
+## The problem
+After a route shortens, a sender's copies are early until it notices. At 4,000 senders an idle one has a turn at each router once in two minutes, and the aim is
+no early copy after 20 s. [Probing harder is not allowed](probe-budget.md).
+
+## The design
+Members can be pinged without limit, and an answer cannot come too soon. So each node pings a member every 300 ms. An answer that beats its anchor sends scouts to
+eight more behind it, and two such answers cap the anchor until it is next timed. Whoever finds a fall prompts its neighbours and the members at the far end.
+
+| After one fall, scouts go to | |
+|---|---|
+| Anchors about as far away (fbe9c7e) | It misses a change in the sender's own uplink, which moves every anchor |
+| **Every anchor: eight behind those about as far away, two behind the rest** (9048c3f) | A few hundred pings, at most once in 5 s, and none to a router |
+
+With probes alone, 1,000 nodes, 60 trunks shortening by 1 to 20 ms and a seventh of the members answering late, a pair was over 1 ms early for 1.0 s on average,
+at one ping in 600 ms. The slowest were small cities, at 5 to 10 s, where few senders ping few members. That is why the pace was doubled.
+
+## Two figures that were not about freshness
+- **The `stale` scenario's 0.05% of early copies "after 20 s".** I rebuilt the scouts before I saw that the phase named "before" had them too, when no route had changed.
+  They were orders still held when the next phase's change came. With half a second without orders before each change there were none at 1,000 nodes.
+- **Most early copies under churn.** Ten minutes of it gave 0.0106%, against an aim of 0.005%. With no change at all, 150 s gave 0.0084%.
+
+## What a colluder can still do
+**Hide a shortening of its own last links.** It answers pings late, so only a probe to a router shows the change. A sender's turn at that anchor is now a trace, which
+no queue can fool, so the gain ends with the next turn if the anchor leads to nobody else. That is a second or two for a busy sender, and a sweep for an idle one.
+
+| Option | Why not |
+|---|---|
+| Believe a prompt | A false one would make any peer late |
+| Believe more prompts than 15% of the venue could make | 600 senders take 18 s to see it, and then send 2.4 million notes |
+| The member's panel checks at once, and a quorum lowers the credit for all | It would end the gain in about a second at any size, and is the next thing to build. It still misses 250 us over 10 s, which needs under 0.2 s |
+
+**Make its neighbours late for one sweep.** Two colluders behind an anchor can answer early through their private line. Once the anchor has been timed they lose their
+voice with that sender. Asking for most of the scouts would stop it, and would let slow liars hide a true fall. Late is the smaller wrong.
+
+**Pick the port of the quick branch.** Its gain is the lateness that it sheds: a flow on the slow branch is credited half of the extra round trip, and is late by the other
+half. [Crediting it all](gates.md) removes the gain, and puts the estimate 2.6 ms above half the round trip. The two aims cannot both be met by an estimate. Choosing
+each peer's source port so that orders take the quick branch would meet both, at the price of many sockets.
+
+## Wrong guesses
+- **That a fall is seen whole.** A probe in flight across the change shows half of it, and that became the floor for a sweep. Scouts now follow every fall.
+- **That an address which was blind stays blind.** A host kept one quiet while its panel surveyed, then played routers behind it, and was credited 100 ms. A trace
+  now stops at the last router, and behind a swallowed address at the anchor that it knows.
