@@ -16,6 +16,8 @@ use crate::shared::{FromCore, Shared, lock};
 use crate::writers::{DIRECT_SUBSCRIBERS, Writers};
 
 const MAX_HEALTH_CHANGES: usize = 16;
+/// A longer backlog would keep the core thread from the network.
+const MAX_DIRECT_BYTES: u64 = 64 * 1024;
 
 /// Dropping it tells every client that the node is shutting down, and ends the server's thread.
 pub struct Link {
@@ -147,7 +149,7 @@ impl Link {
         }
         for subscriber in subscribers.iter().take(DIRECT_SUBSCRIBERS) {
             self.has_news |= match subscriber.try_lock() {
-                Ok(mut connection) => connection.hand_over(&self.shared.tally),
+                Ok(mut connection) => connection.hand_over(&self.shared.tally, MAX_DIRECT_BYTES),
                 Err(_) => true,
             };
         }

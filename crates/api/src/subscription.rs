@@ -19,9 +19,6 @@ use crate::holders::Holders;
 use crate::silence::Silences;
 use crate::wire::Wire;
 
-/// A longer backlog would keep the core thread from the network.
-const MAX_DIRECT_BYTES: u64 = 64 * 1024;
-
 pub struct Subscription {
     log: Reader,
     tail: Tail,
@@ -75,9 +72,9 @@ impl Subscription {
         self.level_at.is_some() && self.tail.is_caught_up()
     }
 
-    /// Whether the next `feed` is quick.
-    pub fn is_at_hand(&self) -> bool {
-        self.level_at.is_some() && self.tail.behind_bytes() <= MAX_DIRECT_BYTES && self.tail.is_in_memory()
+    /// Whether it is live, at most `most_bytes` behind, and needs no disk for its next `feed`.
+    pub fn is_at_hand(&self, most_bytes: u64) -> bool {
+        self.level_at.is_some() && self.tail.behind_bytes() <= most_bytes && self.tail.is_in_memory()
     }
 
     /// Encodes one read's worth of the log.

@@ -73,7 +73,8 @@ impl Writer {
         let needed = subscribers.len().div_ceil(SUBSCRIBERS_PER_WRITER).clamp(1, self.count);
         self.followers.iter().filter(|(place, _)| *place < needed).for_each(|(_, thread)| thread.unpark());
         for subscriber in subscribers.iter().skip(self.place).step_by(needed) {
-            if lock(subscriber).hand_over(&self.shared.tally) {
+            // After a stall all are behind, and the server's one thread could not bring them level.
+            if lock(subscriber).hand_over(&self.shared.tally, u64::MAX) {
                 self.shared.wake_server();
             }
         }

@@ -108,13 +108,13 @@ impl Connection {
     }
 
     /// Called on the core thread or a writer. True if the server's thread must take over.
-    pub fn hand_over(&mut self, tally: &Tally) -> bool {
+    pub fn hand_over(&mut self, tally: &Tally, most_behind_bytes: u64) -> bool {
         let Some(subscription) = &mut self.subscription else { return false };
         // A blocked connection gets its next turn from its socket.
         if subscription.is_caught_up() || self.awaits_room {
             return false;
         }
-        if !subscription.is_at_hand() {
+        if !subscription.is_at_hand(most_behind_bytes) {
             return true;
         }
         let now = Instant::now();
