@@ -93,7 +93,7 @@ impl Tally {
     }
 
     pub fn voted(&self, panel: Panel, address: Ipv4Addr) -> Ranks {
-        self.count(panel, address).ranks(|claim| claim.proof != Proof::Nothing)
+        self.count(panel, address).ranks(|claim| claim.proof != Proof::Nothing && !claim.hints.has_gap)
     }
 
     /// `is_over` says that no more votes are waited for. `pin` is the broadcast address of a pinned subnet.

@@ -79,7 +79,7 @@ impl Panels {
                         .filter(|_| !is_barred && (finding.hints.has_gap || finding.proves_nothing()))
                     {
                         self.hunted.insert(id);
-                        *until = (*until).max(self.opened_at + HUNTING_TIME);
+                        *until = (*until).max((now + LONGEST_CHASE * 2).min(self.opened_at + HUNTING_TIME));
                     }
                     if self.unsure.contains_key(&id) {
                         continue;
