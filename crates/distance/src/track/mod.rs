@@ -220,6 +220,7 @@ impl Tracker {
             let (old, fresh) = (&self.subnets[&old], &self.subnets[&new]);
             if fresh.way == Way::Untraced
                 && old.gap.is_none()
+                && !matches!(old.way, Way::By(_, ttl) if old.depth > ttl + 2)
                 && !old.finding.hints.has_gap
                 && old.finding.blind().is_some_and(|it| fresh.finding.blind() == Some(it))
             {
