@@ -56,7 +56,7 @@ NODE = Table(
     [
         ["Hand-over, p50", *by_role("hand_over_us.p50", span, [ANY] * 3), ""],
         ["Hand-over, p99", *by_role("hand_over_us.p99", span, [200] * 3), "200 us"],
-        ["Burst to 1,000 peers, p50", *by_role("bursts.crowd_span_us.p50", span, [ANY] * 3), ""],
+        ["Burst to 1,000 peers, p50", *by_role("crowd_span_us.p50", span, [ANY] * 3), ""],
         ["Added delay, p99", *by_role("added_delay_us.p99", span, [6000] * 3), "6 ms"],
         ["Cores", *by_role("cores", digits, [0.6, 0.6, 4]), "0.6; 4 if busiest"],
     ],
