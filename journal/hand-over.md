@@ -47,3 +47,24 @@ cannot afford. The aim is missed, by 30 to 110 us in most runs with an ordinary 
   for a healthy reader. So slowness is judged by time: 5 s without taking a byte, or without drawing level.
 - **A full channel to the core stops the reading; it does not refuse.** The server parses faster than the core signs, so
   refusing there would turn away orders that the node could have sent fairly. Only the core knows when it is overloaded.
+
+## No shared memory
+The question was whether sockets are what is left. `clients/python/tools/timing.py` has a Rust client that spins, which removes the one wake-up that a ring in
+shared memory could. One subscriber on a Unix socket, 100,000 orders/s, p50 / p99 in microseconds, one run of 3 s each:
+
+| | Zen 3 | A busy shared Zen 4 |
+|---|---|---|
+| The bare forwarder | 91 / 195 | 123 / 218 |
+| The Rust client | 263 / 1,186 | 257 / 1,236 |
+| The same, spinning | 188 / 1,108 | 212 / 869 |
+
+The forwarder pays for the same socket and the same wake-ups, so all that it takes is the most that a ring could save, and the node is five times that at p99.
+A trader that will spin can already have 45 to 75 us of it. The rest is in the node: a batch of 32 KiB comes in over two dozen datagrams, each to be read
+and opened, and is hashed and checked before its first order can go, where the forwarder gets one datagram of 20 KB. I did not find what makes the tail.
+Keeping the allocator from giving memory back did not move it. On a calmer Zen 4 the Rust client was at 352 us against 204.
+
+## Two gaps that the timing found
+- At 1 order/s every interface had one order at 4 to 6 ms. The base point's table was made by the first check that used it. It now comes with the first key's (264b1f2).
+- Fifty WebSockets at 100,000 orders/s were at 41 ms in a run of 1.5 s, and in one of 5 s fell 3.5 s behind and missed three fifths of the orders, on only 1.6 cores.
+  The writers left any subscriber that was 64 KiB behind to the server's one thread, as the core thread must, so one stall could give it all fifty. They now serve
+  whatever is still in memory.
