@@ -8,6 +8,7 @@ ANY = float("inf")
 PROFILES = ("internet", "routed")
 SIZES = (6, 12, 24, 40, 60)
 SEATS = "--attack post-seat+pick-post+withhold"
+UNQUEUED = "all:without=queue-at-sender"
 PEAK = "--posts 60 --rate 20000"
 
 
@@ -22,9 +23,9 @@ def of_profile(profile: str) -> list[Job]:
     sized = f"--profile {profile} --rate 2000 --seconds 3 --no-twin {SEATS}"
     return [
         *(run(f"all-{profile}-{it}", 4000, 30, f"{peak} --attack all --no-twin --seed {it}") for it in SEEDS),
-        run(f"closed-{profile}", 1000, 20, f"{peak} --attack all:without=open --no-twin"),
+        run(f"unqueued-{profile}", 1000, 20, f"{peak} --attack {UNQUEUED} --no-twin"),
         run(f"gain-all-{profile}", 500, 15, f"{peak} --attack all --no-noise"),
-        run(f"gain-closed-{profile}", 500, 15, f"{peak} --attack all:without=open --no-noise"),
+        run(f"gain-unqueued-{profile}", 500, 15, f"{peak} --attack {UNQUEUED} --no-noise"),
         run(f"borrowed-{profile}", 1000, 20, f"{peak} {SEATS} --borrow --traitors 1 --no-twin"),
         *(run(f"size-{size:02}-{profile}", 1000, 8, f"{sized} --posts {size}") for size in SIZES),
     ]
@@ -40,7 +41,7 @@ LAB = (
 
 JOBS = [
     *(job for profile in PROFILES for job in of_profile(profile)),
-    run("closed-trusting", 1000, 20, f"{TRUSTING} --attack all:without=open"),
+    run("unqueued-trusting", 1000, 20, f"{TRUSTING} --attack {UNQUEUED}"),
     run("borrowed-trusting", 1000, 20, f"{TRUSTING} {SEATS} --borrow --traitors 1"),
     run("changes", 1000, 20, CHANGES),
     *(Job(f"lab-posts-{it}", f"{LAB} --profile {it}", 8, 5, real=True) for it in PROFILES),
@@ -84,20 +85,21 @@ PEAK_TABLE = Table(
     "Through 60 posts",
     "posts-*",
     "20,000 orders/s, everything vouched for. `all` has 4,000 nodes and three seeds, gains 500 nodes, and "
-    "the rest 1,000. One lender in five colludes.",
+    "the rest 1,000. Unqueued is `all` without `queue-at-sender`. "
+    "One lender in five colludes.",
     HEADER,
     [
         row
         for it in PROFILES
         for row in (
             figures(", `all`", it, f"posts-all-{it}-*", f"posts-gain-all-{it}"),
-            figures(", closed forms", it, f"posts-closed-{it}", f"posts-gain-closed-{it}"),
+            figures(", unqueued", it, f"posts-unqueued-{it}", f"posts-gain-unqueued-{it}"),
             figures(", `--borrow`", it, f"posts-borrowed-{it}"),
         )
     ]
     + [
         figures(f", {label}, `--dense-credit 12`", "routed", f"posts-{name}-trusting")
-        for name, label in [("closed", "closed forms"), ("borrowed", "`--borrow`")]
+        for name, label in [("unqueued", "unqueued"), ("borrowed", "`--borrow`")]
     ],
 )
 
