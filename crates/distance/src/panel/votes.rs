@@ -21,6 +21,8 @@ use crate::{Claim, Proof, Shortfall};
 const GREETING_RANKS: usize = 20;
 const MOST_ASKS: usize = 256;
 pub(super) const SOONEST_CHASE: Duration = Duration::from_secs(2);
+/// How long a panel that is up has for surveys that wait for rate limits.
+const SLOW_PANEL: Duration = Duration::from_secs(180);
 const LONGEST_CHASE: Duration = Duration::from_secs(60);
 
 impl Panels {
@@ -146,15 +148,21 @@ impl Panels {
         self.status(id) == Status::Proven && self.finding(id).is_some_and(is_bare)
     }
 
+    fn is_down(&self, block: Block) -> bool {
+        self.peers_up * 3 < self.by_address.len() * 2 || !self.tallies.contains_key(&block)
+    }
+
+    fn is_slow(&self, block: Block) -> bool {
+        !self.draw.is_tiny() && !self.is_down(block) && self.tallies[&block].voters() * 4 < PANEL_SIZE * 3
+    }
+
     /// A liar can split its own panel, so a dispute must not hold up the venue's start.
     fn dispute(&mut self, now: Instant, address: Ipv4Addr, id: NodeId, named: Option<Finding>) {
         let told = named.clone().unwrap_or(Finding::bare(Proof::Nothing));
         self.accept(id, Finding { beacons: SmallVec::new(), ..told }, Status::Disputed);
         // A liar near one surveyor can fool it. So that survey needs the panel's beacons as a cap, unless the
         // panel is down, and not merely slow.
-        let is_down =
-            self.peers_up * 3 < self.by_address.len() * 2 || !self.tallies.contains_key(&Block::of(address));
-        if named.is_some() || is_down || self.draw.is_tiny() {
+        if named.is_some() || self.is_down(Block::of(address)) || self.draw.is_tiny() {
             self.survey_alone(now, address, id, named);
         }
     }
@@ -192,6 +200,9 @@ impl Panels {
                             .is_some_and(|it| it.is_hunted(self.draw.panel(block), address)) =>
                 {
                     self.open.insert(block, now + LONGEST_CHASE);
+                }
+                Some(_) if now < self.opened_at + SLOW_PANEL && self.is_slow(block) => {
+                    self.open.insert(block, now + SOONEST_CHASE * 5);
                 }
                 _ => {
                     self.judge(now, block, &members, true);

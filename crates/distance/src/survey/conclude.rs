@@ -325,8 +325,12 @@ impl Inquiry {
     fn shares_the_way(&mut self, flow: Query, end: Ttl) -> Known<bool> {
         let sampled = Some(end - 2 - (self.plan.dice % 4) as u8).filter(|&it| it > Ttl(3));
         let checks = sampled.into_iter().chain([end]).map(|depth| {
-            let (Some(_), Some(hop)) = (self.hop(depth)?, self.round_trip(depth)) else { return Ok(true) };
-            let is_near = self.evidence.get(flow.at(depth))?.is_none_or(|it| (it.rtt - hop).abs() < CLOSE[0]);
+            let Some((depth, _)) = self.last_expiry(self.flow().at(depth))? else { return Ok(true) };
+            let hop = self.round_trip(depth).unwrap_or_default();
+            let seen = self.evidence.get(flow.at(depth))?;
+            // Silence at a blind address is a flood, and at a member's may be its own doing.
+            let is_member = self.plan.neighbours.contains(flow.to.ip());
+            let is_near = seen.map_or(!is_member, |it| it.expired() && (it.rtt - hop).abs() < CLOSE[0]);
             Ok(is_near || self.meets(flow.at(depth))?)
         });
         Ok(all(checks)?.into_iter().all(|it| it))
