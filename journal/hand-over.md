@@ -67,4 +67,5 @@ Keeping the allocator from giving memory back did not move it. On a calmer Zen 4
 - At 1 order/s every interface had one order at 4 to 6 ms. The base point's table was made by the first check that used it. It now comes with the first key's (264b1f2).
 - Fifty WebSockets at 100,000 orders/s were at 41 ms in a run of 1.5 s, and in one of 5 s fell 3.5 s behind and missed three fifths of the orders, on only 1.6 cores.
   The writers left any subscriber that was 64 KiB behind to the server's one thread, as the core thread must, so one stall could give it all fifty. They now serve
-  whatever is still in memory.
+  whatever is still in memory. With 28 on eight cores, all stopped for 100 ms, the old writers left 8 million of 14 million deliveries unmade. The new left
+  none, at 82 ms at p99.
