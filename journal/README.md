@@ -7,7 +7,7 @@ Two commits serve as yardsticks. **1ba8039** is [the baseline](baseline.md), the
 
 | Subject | Read in this order |
 |---|---|
-| Distance | [finding-distance](finding-distance.md), [unprovable-distance](unprovable-distance.md), [gates](gates.md), [anchors](anchors.md), [probe-budget](probe-budget.md), [freshness](freshness.md), [own-uplink](own-uplink.md), [holes](holes.md), [real-routers](real-routers.md), [survey-cost](survey-cost.md), [suggesting-facts](suggesting-facts.md) |
+| Distance | [finding-distance](finding-distance.md), [unprovable-distance](unprovable-distance.md), [gates](gates.md), [anchors](anchors.md), [floods](floods.md), [panels](panels.md), [unlisted](unlisted.md), [probe-budget](probe-budget.md), [freshness](freshness.md), [own-uplink](own-uplink.md), [holes](holes.md), [real-routers](real-routers.md), [survey-cost](survey-cost.md), [suggesting-facts](suggesting-facts.md) |
 | Sending | [calendar](calendar.md), [sender](sender.md), [relays](relays.md), [bursts](bursts.md), [posts](posts.md), [borrowed-posts](borrowed-posts.md) |
 | Delivery | [repair](repair.md), [log](log.md), [lost-disks](lost-disks.md), [keys](keys.md), [standing-orders](standing-orders.md), [checking](checking.md) |
 | Peers | [handshake](handshake.md), [admission](admission.md), [venue-file](venue-file.md), [signed-rosters](signed-rosters.md) |

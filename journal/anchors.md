@@ -12,6 +12,10 @@ a liar behind a two-router city gained 15.3 ms, since its forged routers were th
 (c57d7a9) held in 11 of those 12. The mistake was to answer an attacker who can play a whole network with a rule about what networks look like.
 That attacker is now a class of its own, and the venue file stops it.
 
+The model could not have shown this, since the rule and the model held the same belief about cities. Every test and every attack ran on that model, and
+the one real-router rig had been built to a fixed shape. So each pass added confidence and no information. Two cheap checks found the fault: replaying the rule on
+public traces, and drawing the rig's shapes by lot. The second is now in CI, and `routed` has shapes that were fixed before this estimator met them.
+
 ## The problem that is left
 An unvouched last link must earn nothing, so the router to time is the one before the last. It has another address on every way in, and in a city of
 one router it is another router for each sender. Voters cannot agree on it, and 4,000 senders cannot each survey 1,800 subnets.
@@ -52,3 +56,11 @@ route for one sweep, and `hide-shortening` shows that as gain: 2.3 ms over a 2 s
   late. Other subnets' gateways behind the same anchor are used, since no host can hurry those.
 - `pick-port`: crediting a slow branch in full removes the gain, but is 2.6 ms above half the round trip, and wrong where the reply takes the slow branch.
   Crediting half keeps rule 2, and the gain with it.
+
+## Size
+The aim was a crate smaller than the 6,440 lines that it had with gates. It has about 7,500. Dropping gates saved less than floods, covers, ECMP, the
+sender's own uplink and the probe budget cost. Two rules were tried and taken out again (the witness rule and slow hunts), and I found no third whose removal
+would not reopen a measured hole or make honest members late. The nearest candidate is the credit for a border router that leads to another member's /24:
+about 45 lines, and the reason why a border's tenant wins its queue. But a tenant that replays a real neighbour wins as much without it.
+
+What came after this: [floods](floods.md), [panels](panels.md) and [unlisted members](unlisted.md).
