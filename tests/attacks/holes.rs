@@ -39,7 +39,6 @@ pub const OPEN: &[Trick] = &[
     QueueBesidePublisher,
     PulsesBesidePublisher,
     PulsesBehindSilence,
-    BorrowedExit,
 ];
 
 /// Runs the attack alone, since under these there may be no order to compare with a twin's.
