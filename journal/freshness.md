@@ -26,6 +26,7 @@ at one ping in 600 ms. The slowest were small cities, at 5 to 10 s, where few se
 ## What a colluder can still do
 **Hide a shortening of its own last links.** It answers pings late, so only a probe to a router shows the change. A sender's turn at that anchor is now a trace, which
 no queue can fool, so the gain ends with the next turn if the anchor leads to nobody else. That is a second or two for a busy sender, and a sweep for an idle one.
+At 500 nodes over 30 s (54e8cf7), the best colluder gained 4.9 ms on average, and no estimate was over 75 us too high by the end.
 
 | Option | Why not |
 |---|---|
@@ -38,7 +39,8 @@ voice with that sender. Asking for most of the scouts would stop it, and would l
 
 **Pick the port of the quick branch.** Its gain is the lateness that it sheds: a flow on the slow branch is credited half of the extra round trip, and is late by the other
 half. [Crediting it all](gates.md) removes the gain, and puts the estimate 2.6 ms above half the round trip. The two aims cannot both be met by an estimate. Choosing
-each peer's source port so that orders take the quick branch would meet both, at the price of many sockets.
+each peer's source port so that orders take the quick branch would meet both, at the price of many sockets. At 200 nodes the best colluder gains
+2.3 ms on `internet` and 1.1 ms on `routed`.
 
 ## Wrong guesses
 - **That a fall is seen whole.** A probe in flight across the change shows half of it, and that became the floor for a sweep. Scouts now follow every fall.

@@ -122,3 +122,15 @@ and traces that retry there, still make peaks of several hundred. Both are open.
   it by another address or a hop sooner, and were thrown out. And every report of an expired echo has one checksum, so it always came back by the same branch.
 - **That checks of the sender's uplink should be charged to the hop.** They kept it in debt, and its traces never ran.
 - **That a moved gateway should send a ping to the anchor first.** Each of three gateways did so on every turn, and the trace that would have explained it waited 18 s.
+
+## Where that left the harder profiles
+500 nodes with liars at 54e8cf7, seed 1, after 1,500 s. The shares are of prompt last hops.
+
+| Profile | Vouched for | Too high, p99.9 | Within 1 ms | The oracle's | Most flow fair after | All | Busiest second |
+|---|---|---|---|---|---|---|---|
+| `internet` | All | 166 us | 96.1% | | 287 s | 437 s | 231 |
+| `internet` | Nothing | 166 us | 81.5% | 84.9% | 481 s | 953 s | 260 |
+| `routed` | All | 630 us | 93.0% | | 543 s | 99.8% by the end | 236 |
+| `routed` | Nothing | 1.5 ms | 79.2% | 87.5% | 1,375 s | 70% by the end | 905 |
+
+In a leaf-spine site a peer's flow mostly expires at another spine than the traced one, so its branch is never timed and it stays late by half of it.
