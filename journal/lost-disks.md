@@ -70,3 +70,8 @@ seed with a retention of 6 s.
 
 I twice tried to detect the loss after the fact, with the one clock that the design says not to trust. Preventing it in the log was shorter than either. The price is that
 the log can outgrow `retention_mib`.
+
+## Numbers ahead of the clock
+One in forty seeds of ten rounds found a wrong answer that 3,000 short ones had not. A node once started with its clock half an hour ahead. From then on its numbers were ahead of its clock, and rose by only 0.6 s at each start.
+It then stranded an epoch at one peer, lost its disk, and all its witnesses restarted. Its next epoch was lower than the stranded one, and that peer never took it. A start now adds to the clock whatever
+its chain's last batch was ahead of its own instant. That does nothing if the last batch that survives was itself signed by the wrong clock, which stays a condition.

@@ -7,6 +7,7 @@ use rand::Rng;
 
 use crate::confirm::jury::witnesses_of;
 use crate::context::{Context, quorum};
+use crate::wire::batch::Header;
 use crate::wire::{Frame, Recovered};
 
 /// The most orders that a publisher has out without confirmation.
@@ -99,8 +100,15 @@ impl Witnesses {
     }
 
     /// `head` is the end of this node's own chain as far as it has been handed over, and `signed`
-    /// the end of all that it knows it signed before this start.
-    pub fn handle_timeout(&mut self, now: Now, context: &mut Context, head: Sequence, signed: Sequence) {
+    /// the end of all that it knows it signed before this start. `last` gives the batch that ends at `head`.
+    pub fn handle_timeout(
+        &mut self,
+        now: Now,
+        context: &mut Context,
+        head: Sequence,
+        signed: Sequence,
+        last: impl FnOnce() -> Option<Header>,
+    ) {
         if now.mono < self.next_request {
             return;
         }
@@ -118,7 +126,9 @@ impl Witnesses {
         if recovery.proposal < floor {
             // The lot tells apart two starts that know the same, so that one promise cannot serve both.
             let lot = context.rng.random_range(0..OPENING_JUMP / 4);
-            let clock_us = number_at(now.wall);
+            // Numbers that a wrong clock has put ahead must still rise with time.
+            let ahead = last().map_or(0, |it| it.end().since(number_at(it.instant)));
+            let clock_us = number_at(now.wall + Duration::from_micros(ahead));
             let proposal = floor.max(clock_us).max(recovery.proposal + OPENING_JUMP) + lot;
             let lead = Some(Duration::from_micros(proposal.since(clock_us)))
                 .filter(|&it| it <= LONGEST_WAIT_FOR_CLOCK);

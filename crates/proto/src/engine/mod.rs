@@ -315,7 +315,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.locality.handle_timeout(now.mono, context);
         self.anti_entropy.handle_timeout(now.mono, context, streams);
         let head = streams.head(context.me).end;
-        self.witnesses.handle_timeout(now, context, head, head.max(self.publisher.unsent_end()));
+        let me = context.me;
+        let last = || streams.head_receipt(me).map(|it| it.header);
+        self.witnesses.handle_timeout(now, context, head, head.max(self.publisher.unsent_end()), last);
         self.follow_changes(now.mono);
         self.advance_contests(now);
         self.has_started |= !self.anti_entropy.is_sweeping()

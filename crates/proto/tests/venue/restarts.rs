@@ -213,3 +213,19 @@ fn epochs_rise_through_a_clock_set_back_lost_disks_and_forgotten_promises() {
         );
     }
 }
+
+#[test]
+fn numbers_that_a_wrong_clock_has_put_ahead_still_rise_with_time() {
+    let mut net = Net::new(7, 11).started();
+    let restart = |net: &mut Net| {
+        net.kill(0);
+        net.start(0);
+        net.wait_until_open();
+    };
+    net.nodes[0].clock_step_ns = 1_800_000_000_000;
+    restart(&mut net);
+    net.nodes[0].clock_step_ns = 0;
+    let before = net.publish(0, 1, 10, ms(20_000))[0].0;
+    restart(&mut net);
+    assert!(net.publish(0, 1, 10, ms(500))[0].0.since(before) >= 19_000_000);
+}
