@@ -33,6 +33,13 @@ const FALSE: &[Case] = &[
     ("240.0.0.10", "--subnet 240.0.0.0/24 --landmark 240.0.0.99", None, "does not answer ping"),
 ];
 
+/// A measured length may be off by the rig's own error, which is up to 3 us.
+fn says(said: &str, expected: &str) -> bool {
+    let Some((claim, length)) = expected.split_once(" at most ") else { return said.contains(expected) };
+    let us: u32 = length.trim_end_matches(" us").parse().unwrap();
+    (us - 3..=us + 3).any(|us| said.contains(&format!("{claim} at most {us} us")))
+}
+
 #[test]
 fn probes_tell_a_true_address_link_and_landmark_from_a_false_one() {
     if !in_isolation("review::probes_tell_a_true_address_link_and_landmark_from_a_false_one") {
@@ -68,6 +75,6 @@ fn probes_tell_a_true_address_link_and_landmark_from_a_false_one() {
     for (review, (case, passes)) in reviews.into_iter().zip(cases) {
         let output = review.wait_with_output().unwrap();
         let said = Vec::from_iter(String::from_utf8_lossy(&output.stdout).split_whitespace()).join(" ");
-        assert!(said.contains(case.3) && output.status.success() == passes, "{case:?}: {said}");
+        assert!(says(&said, case.3) && output.status.success() == passes, "{case:?}: {said}");
     }
 }

@@ -188,6 +188,8 @@ impl Inquiry {
         let link = real.zip(credit).map(|(real, credit)| real - credit);
         let rest = if gateway.is_some() && !claim.hints.goes_on { link.or(claim.rest) } else { claim.rest };
         let cause = Cause::of(claim.proof, claim.hints.goes_on, rest.or(real.filter(|_| anchor.is_none())));
+        // The last router says the same of a host that is down, but it lets probes expire first.
+        let forwards = |at| Ttl::FIRST.to(Ttl::DEEPEST).any(|ttl| self.evidence.known_hop(ttl) == Some(at));
         Report {
             target,
             one_way_us: real.or(anchor).map(one_way).or(on_link),
@@ -195,7 +197,7 @@ impl Inquiry {
             last_link_us: link.map(one_way),
             credit_us: credit.map(one_way).or(on_link),
             own_us: greeting.filter(Heard::arrived).map(|it| one_way(it.rtt)),
-            is_unrouted: greeting.is_some_and(|it| it.has_no_route()),
+            is_unrouted: greeting.is_some_and(|it| it.has_no_route() && !forwards(it.from)),
             credited_hop: self.evidence.known_hop(outcome.anchor),
             blind_address: claim.hints.prefix_len.map(|len| around(target, len).broadcast()),
             evidence: claim.proof.evidence(),
