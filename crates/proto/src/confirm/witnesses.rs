@@ -100,7 +100,7 @@ impl Witnesses {
     }
 
     /// `head` is the end of this node's own chain as far as it has been handed over, and `signed`
-    /// the end of all that it knows it signed before this start. `last` gives the batch that ends at `head`.
+    /// the end of all that it knows it signed before this start. `last` gives its newest batch.
     pub fn handle_timeout(
         &mut self,
         now: Now,

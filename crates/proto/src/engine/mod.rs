@@ -316,7 +316,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.anti_entropy.handle_timeout(now.mono, context, streams);
         let head = streams.head(context.me).end;
         let me = context.me;
-        let last = || streams.head_receipt(me).map(|it| it.header);
+        let last = || self.publisher.last_unsent().or_else(|| Some(streams.head_receipt(me)?.header));
         self.witnesses.handle_timeout(now, context, head, head.max(self.publisher.unsent_end()), last);
         self.follow_changes(now.mono);
         self.advance_contests(now);

@@ -119,7 +119,11 @@ impl Publisher {
 
     /// The end of the last batch that is known to have been signed before this start.
     pub fn unsent_end(&self) -> Sequence {
-        self.unsent.last().map_or(Sequence::ZERO, |batch| batch.header().end())
+        self.last_unsent().map_or(Sequence::ZERO, |header| header.end())
+    }
+
+    pub fn last_unsent(&self) -> Option<Header> {
+        self.unsent.last().map(|batch| *batch.header())
     }
 
     /// The batches that the log holds back, up to `batch`, if it is one of them. A peer that has it shows that they all left.

@@ -227,5 +227,6 @@ fn numbers_that_a_wrong_clock_has_put_ahead_still_rise_with_time() {
     net.nodes[0].clock_step_ns = 0;
     let before = net.publish(0, 1, 10, ms(20_000))[0].0;
     restart(&mut net);
-    assert!(net.publish(0, 1, 10, ms(500))[0].0.since(before) >= 19_000_000);
+    let after = net.publish(0, 1, 10, ms(500))[0].0;
+    assert!(after.since(before) >= 19_000_000, "{before} {after}");
 }
