@@ -13,13 +13,17 @@ CASES = {
 }
 RUN = "evencast sim run --nodes 1000 --rate 20000 --estimator direct-ping --no-twin --threads 2 --out $out"
 
-JOBS = [Job(f"relays-{name}", f"{RUN} {options}", 2, 4) for name, options in CASES.values()]
+JOBS = [
+    Job(f"relays-{name}-{seed}", f"{RUN} {options} --seed {seed}", 2, 4)
+    for name, options in CASES.values()
+    for seed in (1, 2, 3)
+]
 
 TABLES = [
     Table(
         "Relays that fail",
         "relays-*",
-        "1,000 `clean` nodes that ping their peers, 20,000 orders/s, one seed. The target is a head start of "
+        "1,000 `clean` nodes that ping their peers, 20,000 orders/s. The target is a head start of "
         "1 ms at p99: at once while a third of a city serves, and otherwise after a second.",
         ["", "First second", "Next second", "Busiest node, Gbit/s"],
         [
@@ -30,7 +34,7 @@ TABLES = [
                 Cell(job, lambda report: float(report["extra"]["busiest_node"]["mbit_s_out"]) / 1000, digits),
             ]
             for label, (name, _) in CASES.items()
-            for job, at_once in [(f"relays-{name}", float("inf") if "tenths" in label else 1000)]
+            for job, at_once in [(f"relays-{name}-*", float("inf") if "tenths" in label else 1000)]
         ],
     )
 ]
