@@ -84,3 +84,11 @@ fn failing_relays_and_posts_break_no_promise() {
         assert!(verdict.is_clean() && verdict.tally.confirmed > 0, "{}{verdict}", verdict.tally);
     }
 }
+
+#[test]
+fn ten_rounds_in_a_row_break_no_promise() {
+    let (nodes, rate_per_s) = (Some(10), Some(50.0));
+    let setup = Setup { nodes, rate_per_s, has_roster_changes: true, earlier_rounds: 9, ..Setup::default() };
+    let verdict = judge(&virtual_time::run(15, &setup).unwrap());
+    assert!(verdict.is_clean() && verdict.tally.lost_disks > 10, "{}{verdict}", verdict.tally);
+}

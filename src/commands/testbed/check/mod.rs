@@ -52,6 +52,9 @@ pub enum Check {
         /// Have members join and leave, and rotate and revoke their keys
         #[arg(long, conflicts_with = "revival")]
         rosters: bool,
+        /// How many rounds of 45 s each seed plays. With more than one, logs wrap
+        #[arg(long, default_value_t = 1, conflicts_with = "revival", value_parser = clap::value_parser!(u16).range(1..=100))]
+        rounds: u16,
         #[command(flatten)]
         ways: Ways,
         /// Save the verdict, and the record and the faults of each seed that breaks a promise
@@ -160,7 +163,7 @@ impl Command {
         let Self::Check(check) = self;
         let is_clean = match check {
             Check::Record { file } => report(&record::read(&file)?, &[], None)?,
-            Check::Sim { seeds, seed, nodes, rate, attack, gaps, revival, rosters, ways, out } => {
+            Check::Sim { seeds, seed, nodes, rate, attack, gaps, revival, rosters, rounds, ways, out } => {
                 let setup = virtual_time::Setup {
                     nodes: nodes.map(usize::from),
                     rate_per_s: rate.map(f64::from),
@@ -168,6 +171,7 @@ impl Command {
                     has_gaps: gaps,
                     has_revival: revival,
                     has_roster_changes: rosters,
+                    earlier_rounds: rounds - 1,
                     has_relays: ways.relays,
                     posts: ways.posts,
                     ..Default::default()

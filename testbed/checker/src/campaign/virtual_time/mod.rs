@@ -1,4 +1,4 @@
-//! One round of faults on a small venue in the simulator. The cores, the node's feed and the library's
+//! Rounds of faults on a small venue in the simulator. The cores, the node's feed and the library's
 //! cursor are the real ones; the clients' sockets and timers are modelled.
 
 mod revival;
@@ -19,7 +19,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::plan::{self, CALM_FROM_MS, Cue, Move};
+use super::plan::{self, CALM_FROM_MS, Cue, Move, ROUND_MS};
 use super::rosters::{self, Registrar, Turnover};
 use super::workload::Workload;
 use crate::record::{Entry, Fact, Note};
@@ -62,6 +62,8 @@ pub struct Setup {
     pub has_relays: bool,
     /// Each of the busiest publishers has posts in this many metros, which fail too.
     pub posts: u8,
+    /// So many rounds come before the last. With any, logs keep the least that they may.
+    pub earlier_rounds: u16,
     /// Subscribers save their positions and nothing else, which breaks promises. It tests the campaign.
     pub saves_bare_positions: bool,
 }
@@ -137,7 +139,7 @@ struct Run {
     /// The honest ones.
     nodes: Vec<NodeId>,
     rate_per_s: f64,
-    /// When the round of faults begins.
+    /// When the last round of faults begins.
     round_ms: u64,
     workload: Workload,
     cues: VecDeque<Cue>,
@@ -179,8 +181,9 @@ impl Run {
         spared.extend(&nodes[nodes.len() - rng.random_range(0..=2)..]);
         let room = if setup.has_roster_changes { plan::most_fragile(&venue) - 1 } else { 0 };
         let turnover = Turnover::draw(seed, &nodes, room);
-        let mut cues = plan::draw(&venue, &spared, turnover.nodes().count(), 1);
-        plan::weave_posts(&mut cues, &venue, 1);
+        let rounds = 1 + u64::from(setup.earlier_rounds);
+        let mut cues = plan::draw(&venue, &spared, turnover.nodes().count(), rounds);
+        plan::weave_posts(&mut cues, &venue, rounds);
         // A wiped node has to survey again, which with the production estimator would keep it from
         // publishing for most of so short a run.
         let mut config =
@@ -189,10 +192,12 @@ impl Run {
             config.route = RoutePolicy::Relayed;
         }
         let (mut log, mut round_ms) = (Log::default(), 0);
-        if setup.has_gaps {
+        if setup.has_gaps || rounds > 1 {
             config.retention = ID_MEMORY;
-            round_ms = plan::prepend_absence(&mut cues, &nodes, PAST_RETENTION_MS, &mut rng);
             log.add(Fact::Note(Note::ShortRetention));
+        }
+        if setup.has_gaps {
+            round_ms = plan::prepend_absence(&mut cues, &nodes, PAST_RETENTION_MS, &mut rng);
         }
         let (mut revival, mut homes) = (None, vec![None]);
         if setup.has_revival {
@@ -205,8 +210,9 @@ impl Run {
         }
         if setup.has_roster_changes {
             anyhow::ensure!(!setup.has_revival, "a run has roster changes or a revival, not both");
-            rosters::weave(&mut cues, seed, turnover, round_ms, 1);
+            rosters::weave(&mut cues, seed, turnover, round_ms, rounds);
         }
+        round_ms += (rounds - 1) * ROUND_MS;
         let restarter =
             |(home, number): (Option<_>, _)| (Subscriber::new(number, home.unwrap_or(nodes[0])), home);
         let restarters = homes.into_iter().zip(FIRST_RESTARTER..).map(restarter).collect();
