@@ -22,6 +22,7 @@ RUNS = {
     "Power cuts": check("power", "venue $APIS --credential-file $CREDENTIAL --seconds 240 --rate 1000", 5),
     "2,000 seeds": check("seeds", "sim --seeds 2000 --rosters", 4),
     "200 seeds, relays, posts": check("ways", "sim --seeds 200 --rosters --relays --posts 3", 3),
+    "100 seeds, ten rounds": check("rounds", "sim --seeds 100 --rosters --rounds 10 --nodes 10 --rate 50", 2),
     "300 seeds, wrapped logs": check("gaps", "sim --seeds 300 --rosters --gaps", 3),
 }
 
