@@ -2,9 +2,10 @@
 
 use evencast_baselines::EstimatorKind::Anchor;
 use evencast_colluders::{Tactic, Trick};
+use evencast_measure::Variant;
 use evencast_world::{RunOptions, Vouch};
 
-use crate::duel::{assert_holds, duel, holds, holds_or_is_barred, lying, options, twins};
+use crate::duel::{assert_holds, duel, holds, holds_or_is_barred, lying, options, run, twins};
 use crate::holes::{OPEN, SILENCING, assert_nobody_is_credited_too_much};
 
 /// A round trip like that of a remote site's last link, and one like that to another city.
@@ -92,4 +93,18 @@ fn what_the_search_found_no_longer_pays() {
         let options = RunOptions { nodes: 60, seed: 3, seconds: 8.0, ..options(attack) };
         assert_holds(&options, &duel(&options, Anchor));
     }
+}
+
+#[test]
+fn a_flooded_town_is_found_by_the_replies_that_get_through() {
+    let options = RunOptions { vouch: Vouch::All, ..lying(Trick::SilenceVictimsWay, LARGE_LIE) };
+    assert_holds(&options, &duel(&options, Anchor));
+}
+
+#[test]
+fn a_venue_that_lists_its_sites_starts_under_every_attack_at_once() {
+    let options = RunOptions { nodes: 100, vouch: Vouch::All, ..options("all") };
+    let report = run(&options, Variant::Attacked, |_| ()).0.report;
+    assert!(report.orders > 0 && report.refused == 0, "{} taken, {} refused", report.orders, report.refused);
+    assert!(report.head_start_us.p99.is_some_and(|us| us < 1000.0), "{:?}", report.head_start_us);
 }

@@ -115,6 +115,8 @@ impl Tally {
             (Decision::Open, Some(Decision::Far(_) | Decision::Disputed)) if is_quorum(hunters) => {
                 Decision::Meanwhile(Finding::bare(Proof::Nothing))
             }
+            // A hunt may yet find the beacon.
+            (Decision::Placed(it), Some(_)) if it.beacons.is_empty() => Decision::Proven(it),
             (ruling, _) => ruling,
         }
     }

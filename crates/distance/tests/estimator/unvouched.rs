@@ -273,3 +273,21 @@ fn nobody_is_credited_too_much_on_the_internet() {
     let [median, high] = [0.5, 0.998].map(|share| harness::quantile(&errors, share));
     assert!(median >= -500 && high <= 250, "{median} us, and {high} us");
 }
+
+#[test]
+fn the_last_few_that_a_venue_leaves_out_earn_nothing_and_are_told() {
+    let network = with_a_site(40, 2_500_000).0;
+    let all = harness::roster(&network, 0..40);
+    let others = all.prefixes().iter().filter(|&note| Some(note) != all.note_on(NodeId(39))).cloned();
+    let mut venue = Venue::idle(network, edited(&all, |_| (), others.collect()));
+    venue.start_all(|anchors| anchors);
+    venue.run_until(seconds(120), |venue| venue.all_fair()).unwrap();
+    assert_eq!(venue.node(0).one_way(NodeId(39)), Some(Duration::ZERO));
+    for node in [0, 39] {
+        assert_eq!(venue.node(node).verdict(NodeId(39)).cause, Some(evencast_distance::Cause::NotPinned));
+    }
+
+    venue.set_roster(all);
+    venue.run(seconds(40));
+    assert!(venue.error_us(0, 39).abs() <= 200);
+}
