@@ -12,7 +12,11 @@ ATTACKS = {
     "all": ("`all`", "--no-twin --attack all"),
 }
 VOUCHING = {"all": "all", "remote": "remote sites", "none": "nothing"}
-PEAKS = [("calm", "none"), *((name, vouch) for name in ("plain", "all") for vouch in VOUCHING)]
+PEAKS = [
+    ("calm", "none", 4000),
+    *(("plain", vouch, 4000) for vouch in VOUCHING),
+    *(("all", vouch, 4000 if vouch == "all" else 1000) for vouch in VOUCHING),
+]
 
 
 def runs(
@@ -70,9 +74,9 @@ JOBS = [
     PICTURE,
     *(
         job
-        for name, vouch in PEAKS
+        for name, vouch, nodes in PEAKS
         for job in runs(
-            f"peak-{name}-{vouch}", f"--rate 20000 --seconds 2 {ATTACKS[name][1]} --vouch {vouch}", 25
+            f"peak-{name}-{vouch}", f"--rate 20000 --seconds 2 {ATTACKS[name][1]} --vouch {vouch}", 25, nodes
         )
     ),
     *(
@@ -109,7 +113,7 @@ PEAK = Table(
     ["Under", "Vouched for", "Head start", "Floor", "Early side", "Added delay", "Refused", "All fair after"],
     [
         [
-            ATTACKS[name][0],
+            ATTACKS[name][0] + ("" if nodes == 4000 else f", {nodes:,} nodes"),
             VOUCHING[vouch],
             fairness(jobs, "head_start_us.p99", {"all": 300, "remote": 600}.get(vouch, float("inf"))),
             fairness(jobs, "floor_us.p99"),
@@ -118,7 +122,7 @@ PEAK = Table(
             Cell(jobs, refused, percent, 0.001),
             all_fair(jobs, 180 if name == "calm" else WARM_UP_S),
         ]
-        for name, vouch in PEAKS
+        for name, vouch, nodes in PEAKS
         for jobs in [f"peak-{name}-{vouch}-*"]
     ],
 )
