@@ -176,6 +176,33 @@ A rule came in that credits an unlisted member only at an anchor which a listed 
 within minutes to `BorrowedWitness` (`second-site:form=5`): 74 ms with `--vouch all`. The liar answers each sender's trace in the name of a far listed member's anchor,
 with that anchor's true delay. It is the same assumption again, that a trace to the blind address cannot be forged.
 
+That rule gave way to a plainer one: a venue of over 32 that lists five sixths of its members credits no other. The last attack was on 18cdac4, with `--seconds 7`.
+
+| Forms | 100 nodes | 20 nodes | 100, `--vouch all` |
+|---|---|---|---|
+| `RentedRouterNext`, `BorrowedExit` | Hold | Hold | Barred, 10 ms behind |
+| `FriendsRouterNext`, `FriendBehindSilence`, `FriendUnsampled`, `BlockBesideGateway` | **Whole lie** | Hold | Barred |
+| `WideSubnet` | **Whole lie** | Holds | Holds |
+| `TenantPlaysChain` | **Whole lie** | **Whole lie** | Barred |
+| `BorrowedWitness` | **75 ms** | **Whole lie** | Barred |
+| `ForwardedTwice` | **Whole lie** | **Whole lie** | **Whole lie** |
+| `FloatingAddress` | Holds | A pair of 0.8 ms | **Gains 11 ms**, to a lead of 58 us |
+| `TwoFacedWays` from one /24 | **Gains 8.9 ms**, to a lead of 130 us | Holds | Barred |
+| `QueueBesidePublisher` | 50 us | 22 us | 49 us |
+| The two pulses | **15 ms of harm** | **13 ms** | **15 ms** |
+
+So the checks that a small venue makes in full stop most of these, and a large venue samples them and falls. That is the first thing to mend: a lie needs a long link
+near the end of its path, so only such surveys need be thorough. The pulses' harm is the price of the mend for the steady queue. A queue's direction cannot be measured, so the
+sender's neighbours are served late.
+
+On real routers with 8 members, seven such tricks on three seeds each gained at most 83 us. Linux numbers its ICMP from a secret counter, which exposes a replayed router;
+the model's routers do not, and nor do some real makes. `own-router` won 15 and 30 ms there on two seeds of three. In the simulator its old forms had stopped paying, which
+was no victory: `LinksFromASecondBlock` was added and wins the whole lie at every size.
+
+The search (`--search 128 --nodes 60 --seed 3 --seconds 8`, without the tactics known to pay, shortly before that commit) found one more: `false-icmp:start=1s:form=1` does
+1.4 ms of harm, since two early answers through the private line cap an anchor that honest members share. And two of 64 twin runs at 500 `internet` and `routed` nodes found
+a panic in the tracker, which used an anchor after a sample had released it.
+
 ### Which forms left `all`
 
 No form of release 0.1.0 is gone. Twelve moved to `own-router`, and each does use two or more routed prefixes. But in nine the part that was new needs none: a seat, a

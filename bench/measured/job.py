@@ -54,6 +54,10 @@ class Results:
         self._jobs = jobs
         paths = {job.name: folder / f"{job.name}.json" for job in jobs}
         self._found = {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
+        self._failed = {path.stem for path in folder.glob("*.log")} - self._found.keys()
+
+    def has_failed(self, pattern: str) -> bool:
+        return any(job.name in self._failed for job in select(self._jobs, [pattern]))
 
     def _of(self, pattern: str) -> list[Json]:
         return [self._found[job.name] for job in select(self._jobs, [pattern]) if job.name in self._found]

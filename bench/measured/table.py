@@ -65,6 +65,8 @@ class Cell:
 
     def show(self, results: Results) -> str:
         outputs = results.outputs(self.pattern)
+        if results.has_failed(self.pattern):
+            return "**crashed**"
         if not outputs:
             return NOT_MEASURED
         for output in outputs:
