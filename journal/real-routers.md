@@ -5,6 +5,39 @@ shape, and so had the four fixed sites of the old test on Linux routers. So the 
 own forwarding, ICMP, ARP, ECMP and rate limits, and with shapes that nobody picked. It was built before the new estimator,
 and apart from it. Figures are from a 32-core Xeon VM that other work shared, on Linux 7.3.
 
+## What it found
+**The target, every venue fair, is not met.** Each seed gives four venues: 8 and 20 members, with no facts and with the true ones. These ran on
+machines of 8 cores, 6 to 10 at once.
+
+| Build | Seeds | Fair, no facts | Fair, true facts | No start in 90 s | Venues where a liar gains | Most gain |
+|---|---|---|---|---|---|---|
+| fd5f396, with gates | 1-15 | 3 of 30 | 4 of 30 | 27 | 20 | 40.4 ms |
+| 18cdac4 | 1-15 | 13 of 30 | 18 of 30 | 0 | 9 | 7.9 ms |
+| 18cdac4 | 201-232, which nothing was tuned to | 29 of 64 | 49 of 64 | 0 | 13 | 23.1 ms |
+
+`--daemon` runs the old build. In 14 of its venues the wires were behind on 6-31% of frames, so its row is partly the rig's doing; in the last row
+the worst venue had 14%. With true facts the median head start is 97 us at 8 members and 145 us at 20. With none it is 12 and 19 ms, much of it unvouched last links.
+Some starts are bought by a rule: a tiny venue that hears any router starts degraded after 75 s.
+
+Why liars gain:
+
+| Seeds | Gain | Cause |
+|---|---|---|
+| 7, 11, 204, 206, 222, 225 | 2-8 ms | A router that is slow to answer. As an anchor, it is credited too far. As a sender's second hop, it looks like a neighbour's queue, so all outside the site read early, honest or not. Traced in seeds 7 and 11; the rest show the same signs. An earlier build, without that margin, had 37 fair venues of the first 60, not 31. |
+| 226 | 23 ms | A second liar forges hops, so their border seems to lead on, and its link is credited. The liar reads on time, not early. |
+| 214 | 15 ms, from one sender | A city has two providers. The sender times the panel's beacon on the other one, by a longer way, and only the liar's own answer caps that. |
+| 216 | 15 ms, from one sender | A sender in the same city anchors at a forged hop behind a flooded router that ignores ping. Not traced further. |
+| 227 | 11 ms, from one sender | Both sit behind one silent router, so the liar has no estimate. |
+
+Most other misses are honest members that read late with no facts: privately numbered sites, silent borders, a neighbour's subnet along the way,
+and surveys that a rate limit or a flood keeps unfinished at 90 s.
+
+A venue takes two minutes, which is too slow to debug by. So `testbed/routers/tests/rehearsal` plays the same plans in virtual time, with Linux's rules for
+errors. It found 80 of the 128 fair where the kernel gave 78, though not all the same ones. The survey's regression tests are there.
+
+A signer's `venue review` was tried here too. It agreed with any address and never contradicted a landmark. Once mended, it took a host that is down
+for an address with no route, since Linux reports both as "host unreachable". A router that has let a probe expire has a route.
+
 ## The clock
 The limit is 500 us, and a rig of user-space delay lines errs by 0.5-1.2 ms on paths of this depth: each link is a sleep
 that ends late, and a path has ten of them each way. The old test therefore allowed 10 ms in CI, and kept 500 us for idle machines.
@@ -27,12 +60,14 @@ Nothing spins, and venues need no quiet cores. The rig's error is measured in ea
 the plan. The price: a router meets a packet up to one path's delay early, which shifts its rate limit by that much.
 
 What is left is the sender's own lateness, which is real but is the busy machine's doing. It has one sign, so the judge takes the
-tenth percentile of each pair's orders. The raw median head start is printed beside it.
+tenth percentile of each pair's orders. The raw median head start is printed beside it. On two loaded cores even that is late, so CI passes `--busy`,
+which takes a sender's credit where that is sooner than the wire. It is as strict on gain, and misses a sender that is late. No figure here uses it.
 
 ## Gain without a twin
 The simulator runs each attack twice. Here the plan says what each member is due, so gain is how far a liar reads ahead of
 that. This halves the runs, and also catches a liar that wins only by its seat. It would miss a liar that is credited its due
-while its honest twin gets less, but that twin would fail as late.
+while its honest twin gets less, but that twin would fail as late. An unvouched sender may serve everybody outside its site sooner by up to its own last
+link, and the judge allows that much.
 
 ## Liars
 The first version had eight fixed tricks. Reading the survey showed that its checks guard one another: a routed block alone wins
