@@ -29,7 +29,7 @@ everyone else, and colluders pool their shares over a private line.
 | 500 `routed` nodes, with the body's allowance, and legs credited up to 1 ms | 8.3 / 13.0 ms | 0.7 ms | 8.4 ms |
 | 500 `routed` nodes with no borrowing, at 4,000 orders/s | 3.4 / 69.8 ms | 36.9 ms | 3.5 ms |
 
-It wins, so it is shipped. [docs/figures.md](../docs/figures.md) has today's figures.
+It misses the aim of 8 ms on `routed`, and beats not borrowing several times over, so it is shipped. [docs/figures.md](../docs/figures.md) has today's figures.
 
 **The body was the late part.** I expected the lenders' legs to set the head start. But a body's way from Tokyo to a far peer was up to 20 ms longer
 than a share's way to that peer's posts, since other providers carried it. Only the peer can time that way, and a colluder that said it was slow would

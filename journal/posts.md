@@ -106,6 +106,8 @@ On true delays, with the best seats taken and no lie, a cap only costs. These ar
 But a liar takes whatever the cap is. The head start is then the cap plus what the detour exceeds it by, so it is the same for every cap up to the detour, and only its
 early side changes. I first chose 12 ms (5c66d3f), which spares the detours, and then **1.5 ms** (a53a24a). In simulated runs under `all`, the best seat's lead was 15.6 to 50 ms
 with no cap and 0.5 to 0.7 ms with one of 1 ms. The price is the target of 3 ms on `routed`, where a twentieth of the peers are now some 10 ms late whether or not anyone lies.
+The cap bounds a lead, and not a gain: a colluder that the cap makes late can lie its way back to the median. With a dozen posts on `internet` it also
+makes the head start worse than with six, where no cap holds, though the early side is less.
 An owner that trusts the members can raise `dense_credit_us`.
 
 A cap at the 99th percentile of a fleet's legs would have given the best figure on both profiles, because few of the simulated colluders have a lie that pays.
