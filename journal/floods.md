@@ -33,6 +33,10 @@ Leaving out the forms that pay for other reasons (`mid-gateway`, `queue-at-sende
 281 and 278 s on seeds 1 and 2. No sender made an honest peer over 500 us late. The head start at p99 was 246 us on seed 1, at 200 orders a second.
 On seed 2 it was 15 ms, all of it one [floating address](unlisted.md#floating-addresses).
 
+With every form in, seed 1 at 500 nodes was all fair after 268 s, and its head start at p99 was 45.5 ms at 1,000 orders a second. 30 ms of that is in the floor
+too, since pulses in the busiest publisher's link delay its neighbours. The early side of 15.5 ms is the size of a [false pin](unlisted.md#a-false-pin)'s lie.
+At 100 nodes, where fewer forms are dealt, three seeds were all fair after 51 to 76 s, with head starts of 469 to 692 us.
+
 The price is the probe budget. A flooded router gets up to 2,600 probes a second from us for a few minutes, where the limit is 100. It is receiving about
 100,000 from the flood. But any panel member can claim a flood, and so aim 32 hunts at a router that is only silent. Each is bounded by its 500 tries.
 
@@ -46,6 +50,7 @@ Hunting worked at the first try. Getting its result to every sender took most of
 | Senders ended with different findings | The tally was dropped at the first ruling, and a vote that named a known beacon was "no news" |
 | The panel was right, and senders stayed 143 ms late | They kept the trace that the flood had cut short, and it outranked the beacon |
 | A few nodes stayed `degraded` for 15 minutes | A voter that already holds the finding sends no second vote, and nobody asked it |
+| A flooded town stayed 30 ms late for 14 of 34 senders | Its own voters finish first and name no beacon, and those senders ruled on their votes |
 | Behind muted routers, a member in Sydney was credited as far as Melbourne | From Frankfurt the two are equally far, so the beacon passed for close. Nothing is now close across silent hops |
 
 I had also guessed that every survey of a small venue could afford to be thorough, and to test silent hops upstream. At 100 nodes the surveys took each

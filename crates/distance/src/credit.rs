@@ -68,7 +68,8 @@ pub(crate) fn credit(evidence: Evidence) -> Credit {
         Link::Vouched(link) => {
             (claimed - gateway.unwrap_or(capped)).min(seen_link.map_or(Micros::ZERO, |seen| link - seen))
         }
-        Link::Landmark => claimed - capped,
+        // The way to a peer next door turns before its landmark.
+        Link::Landmark if capped > CONTRADICTION => claimed - capped,
         _ => Micros::ZERO,
     };
     Credit { round_trip: (capped + branch).max(Micros::ZERO), contradicts_the_file: excess > CONTRADICTION }
@@ -95,6 +96,13 @@ mod tests {
                 prop_assert!(credit(evidence).round_trip <= most);
             }
         }
+    }
+
+    #[test]
+    fn a_peer_next_door_makes_no_landmark_false() {
+        let own = Some(Micros(600));
+        let evidence = Evidence { anchor: Micros(5600), link: Link::Landmark, own, ..Evidence::default() };
+        assert_eq!(credit(evidence), Credit { round_trip: Micros(600), contradicts_the_file: false });
     }
 
     #[test]
