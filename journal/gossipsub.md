@@ -24,3 +24,20 @@ protocol, which gives it the same traders, orders, network and meter, with no se
   to disk, and confirms an order as soon as it is queued.
 - **Against it**: its datagrams cannot be opened by the lab's taps, so its reads are timed at the subscriber. That is a
   fraction of a millisecond in a head start of 145 ms. "Last subscriber" is timed at the subscriber for both.
+
+## The comparison at 18cdac4
+Three rounds in turn on a 32-core Zen 3 VM, `--vouch all`. The aims were a head start 250 times smaller at p99, at five times the orders for each core.
+
+| 100 nodes, 200 orders/s | Evencast | Gossipsub | Times better |
+|---|---|---|---|
+| Head start, p50 | 244, 291, 290 us | 155, 153, 155 ms | 634, 526, 533 |
+| Head start, p99 | 896, 3,850, 2,252 us | 199, 233, 240 ms | 222, 61, 107 |
+| Orders for each core-second | 4,227, 3,900, 3,888 | 1,462, 1,403, 1,417 | 2.9, 2.8, 2.7 |
+| Core-seconds that the VM's host took, in the last 15 s | 0.2, 3.1, 3.3 | 1.1, 8.6, 3.0 | |
+
+Both aims are missed. The tail follows the host, whose stalls cannot be seen in 200 ms of gossip: with `direct-ping`, in a run for which the VM hardly waited at
+all, p99 was 430 us. For the cores, see [speed](speed.md): most of a small venue's cost is waking.
+
+At 128 nodes and 1,000 orders/s gossipsub needs more cores than there are. Its head start is 4 s at p99 in one round, and in the other two over 1% of orders had
+not reached enough peers by the end. Against Evencast's 4.6 to 7.3 ms that is over 500 times, but it measures a queue. Its backlog makes it cheaper, at 4,600 to 4,700
+orders for each core-second against 8,550. Each at a load that it can carry, Evencast does six times as many, but those are different loads.

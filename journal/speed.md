@@ -120,6 +120,29 @@ Sending on the link does help a real sender, so it now starts at 64 peers (38de5
 ## No gain
 A spin of 150 us before each copy, in place of 60. Handing over every four datagrams. Thin link-time optimisation made no difference. Huge pages for the heap saved about 5% of the core thread, too little for a second allocator.
 
+## Against release 0.1.0
+18cdac4 and fd5f396 in turn, three times, on the Zen 3, with `evencast bench node` and `evencast lab run --colluders 0 --vouch all`. Every run is here.
+
+| | Aim | fd5f396 | 18cdac4 |
+|---|---|---|---|
+| Hand-over p99, even flow, us | 200 | 1,270, 1,196, 1,291 | 665, 691, 484 |
+| ... uneven flow, ms | | 7.3, 17.5, 14.6 | 5.9, 7.3, 6.9 |
+| ... busiest node, ms | 0.2 | 38.9, 20.5, 35.9 | 3.3, 6.1, 3.9 |
+| Cores, even flow | 0.6 | 1.31, 1.31, 1.37 | 1.10, 1.16, 1.05 |
+| ... busiest node | 4 | 7.4, 6.8, 7.6 | 7.6, 8.0, 7.7 |
+| Burst to 1,000 at p50, us | Half | 523, 551, 623 | 294, 328, 276 |
+| ... busiest node | Half | 414, 361, 440 | 226, 256, 236 |
+| Added delay p99, busiest node, ms | 6 | 15.0, 13.1, 13.4 | 12.4, 12.8, 15.3 |
+| **128 nodes, 1,000 orders/s**: added delay p99, ms | 10 | 200, 254, 249 | 32, 33, 26 |
+| Refused, of 10,000 | 0 | 640, 445, 1,055 | 0, 0, 0 |
+| Hand-over p99, ms | 5 | 288, 254, 343 | 20, 16, 16 |
+| Head start p99, ms | 1 | 28, 42, 78 | 7.3, 4.6, 4.6 |
+| Orders for each core-second | | 9,797, 9,930, 10,420 | 8,539, 8,583, 8,548 |
+| Core-seconds that the VM's host took, in the last 15 s | | 19, 14, 30 | 23, 17, 12 |
+
+Each lab is its own commit's, so those rows show the lab's changes too, and pinning most of all. 0.1.0 does more for each core there, probably because a node that is
+far behind takes many batches at each waking. The host was busy in all six. An earlier run of nearly the same build (318f6ec) gave 17, 9.8 and 2.3 ms, which still misses all three aims.
+
 ## What is left
 In a burst the uneven flow still fills the core thread on Zen 3. Beside the signature, a batch costs about 8 us in some two dozen cache misses, spread over
 the session, admission, stream, index and subscriber's tables. One record for each peer, or several receiving threads that each own some publishers, would be next.

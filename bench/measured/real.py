@@ -119,29 +119,35 @@ REAL_ROUTERS = Table(
     ],
 )
 
+CASES = [(rate, count) for rate in (1, 100_000) for count in (1, 50)]
+
+
+def hand_over(interface: str, case: tuple[int, int]) -> Field:
+    return where("items", "hand_over_us.p99", interface=interface, orders_per_s=case[0], subscribers=case[1])
+
+
+def over_forwarder(interface: str, socket: str, case: tuple[int, int]) -> Cell:
+    own, limit = hand_over(interface, case), hand_over(f"forwarder-{socket}", case)
+    return Cell("clients", lambda output: read(output, own) / read(output, limit), "{:.1f}x".format, 2)
+
+
 INTERFACES = Table(
     "The clients",
     "clients",
-    "Hand-over at p99 on loopback. The target is twice that of a bare forwarder from UDP to a socket.",
-    ["Orders/s, subscribers", "1, 1", "1, 50", "100,000, 1", "100,000, 50"],
+    "Hand-over at p99, in one run, over a bare forwarder's on the same socket. The target is 2x. Python "
+    "publishes under half of the higher rate.",
+    ["Orders/s, subscribers", *(f"{rate:,}, {count}" for rate, count in CASES)],
     [
-        [
-            label,
-            *(
-                Cell(
-                    "clients",
-                    where("items", "hand_over_us.p99", interface=name, orders_per_s=rate, subscribers=count),
-                )
-                for rate in (1, 100_000)
-                for count in (1, 50)
-            ),
-        ]
-        for name, label in [
-            ("forwarder-unix", "Forwarder"),
-            ("rust-unix", "Rust"),
-            ("websocket", "WebSocket"),
-            ("python", "Python"),
-        ]
+        ["Forwarder, Unix", *(Cell("clients", hand_over("forwarder-unix", case)) for case in CASES)],
+        *(
+            [label, *(over_forwarder(name, socket, case) for case in CASES)]
+            for name, socket, label in [
+                ("rust-unix", "unix", "Rust, Unix"),
+                ("rust-tcp", "tcp", "Rust, TCP"),
+                ("websocket", "tcp", "WebSocket"),
+                ("python", "unix", "Python"),
+            ]
+        ),
     ],
 )
 
