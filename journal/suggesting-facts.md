@@ -39,6 +39,6 @@ On real routers (`evencast routers run --seed 201-218 --members 8 --facts none,s
 So it mends lateness. **It does not stop a member with power over routers**, because it pins the subnets that it asks about and bars nobody.
 With `--trick routed-block+own-router` the liar won 15-30 ms in three seeds of four, with the answers and without. On a subnet of its provider's
 (`--trick own-router`) it won at most 117 us either way. In the simulator, at 500 nodes and on one seed, `own-router` gained 48.1 ms with `--follow-suggest`
-and without. The defence is `pinned_only`.
+and without, and `all` gained 54.3 ms with it. Against `own-router` the defence is `pinned_only`.
 
 One node's view is not enough. It cannot see that a member is late for other senders only, so a keeper should run it on two or three hosts.
