@@ -126,9 +126,12 @@ def hand_over(interface: str, case: tuple[int, int]) -> Field:
     return where("items", "hand_over_us.p99", interface=interface, orders_per_s=case[0], subscribers=case[1])
 
 
-def over_forwarder(interface: str, socket: str, case: tuple[int, int]) -> Cell:
-    own, limit = hand_over(interface, case), hand_over(f"forwarder-{socket}", case)
-    return Cell("clients", lambda output: read(output, own) / read(output, limit), "{:.1f}x".format, 2)
+def over_forwarder(label: str, interface: str, socket: str) -> list[str | Cell]:
+    def cell(case: tuple[int, int]) -> Cell:
+        own, limit = hand_over(interface, case), hand_over(f"forwarder-{socket}", case)
+        return Cell("clients", lambda output: read(output, own) / read(output, limit), "{:.1f}x".format, 2)
+
+    return [label, *map(cell, CASES)]
 
 
 INTERFACES = Table(
@@ -139,15 +142,10 @@ INTERFACES = Table(
     ["Orders/s, subscribers", *(f"{rate:,}, {count}" for rate, count in CASES)],
     [
         ["Forwarder, Unix", *(Cell("clients", hand_over("forwarder-unix", case)) for case in CASES)],
-        *(
-            [label, *(over_forwarder(name, socket, case) for case in CASES)]
-            for name, socket, label in [
-                ("rust-unix", "unix", "Rust, Unix"),
-                ("rust-tcp", "tcp", "Rust, TCP"),
-                ("websocket", "tcp", "WebSocket"),
-                ("python", "unix", "Python"),
-            ]
-        ),
+        over_forwarder("Rust, Unix", "rust-unix", "unix"),
+        over_forwarder("Rust, TCP", "rust-tcp", "tcp"),
+        over_forwarder("WebSocket", "websocket", "tcp"),
+        over_forwarder("Python", "python", "unix"),
     ],
 )
 
