@@ -21,7 +21,8 @@ TABLES = [
 INTRODUCTION = """\
 # Figures
 
-`bench/figures.py` writes this page, and its `list` and `run` print and repeat a table's jobs. Each cell is the **worst** of three seeds or rounds, unless the
+`bench/figures.py` writes this page, and its `list` and `run` print and repeat a table's jobs.
+Each cell is the **worst** of three seeds or rounds, unless the
 table says otherwise, or [1] or [2] says that only so many were run. Bold misses its target.
 A figure with † does not count, since a run refused 0.1% of its orders or added too much delay.
 [The test network](test-network.md) defines the measures and profiles, and [the threat model](threat-model.md)
