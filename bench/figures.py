@@ -70,6 +70,13 @@ def main() -> int:
             f"{len(jobs)} jobs, about {sum(job.cores * job.minutes for job in jobs) / 60:.1f} core-hours"
         )
         return 0
+    if (
+        arguments.evencast.resolve().name != "evencast"
+        or not arguments.evencast.is_file()
+    ):
+        sys.exit(
+            "--evencast must be a file called evencast, since jobs find it by that name"
+        )
     failed = runner.run(
         jobs, arguments.results, arguments.evencast.resolve(), arguments.cores, ROOT
     )
