@@ -101,7 +101,7 @@ JOBS = [
     *runs(
         "routes-churn", f"--rate 100 --vouch remote --scenario churn --step-us 5000 {LIES}", 35, nodes=1000
     ),
-    *runs("bursts", f"--rate 20000 --vouch all --scenario bursts-and-faults {LIES}:start=0s", 20),
+    *runs("bursts", f"--rate 20000 --vouch all --scenario bursts-and-faults {LIES}:start=0s", 10, 1000),
 ]
 
 PEAK = Table(
@@ -193,7 +193,8 @@ ROUTES = Table(
 BURSTS = Table(
     "Bursts and failures together",
     "bursts-*",
-    "4,000 `clean` nodes with every link vouched for. The flow leaps from 20,000 to 100,000 "
+    "1,000 `clean` nodes with every link vouched for; 4,000 need over 32 GB. "
+    "The flow leaps from 20,000 to 100,000 "
     "orders/s while nodes die and pause. The targets are 1 ms among peers that are up, and 0.1% refused.",
     ["Burst from", "Head start, p99", "Added delay, p99", "Refused"],
     [
