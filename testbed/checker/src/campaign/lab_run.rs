@@ -30,17 +30,24 @@ pub fn record(clients: &ClientRecord) -> anyhow::Result<Vec<Entry>> {
         steps(clients).filter(|entry| matches!(entry.fact, Fact::Trader(it, _) if is_honest(it.publisher))),
     );
     for packed in &clients.subscribers {
-        let mut rest = &packed[..];
-        while !rest.is_empty() {
-            let entry: Entry;
-            (entry, rest) = postcard::take_from_bytes(rest)?;
-            if matches!(&entry.fact, Fact::Subscriber(_, sight) if sight.publisher().is_none_or(is_honest)) {
-                entries.push(entry);
-            }
-        }
+        let is_judged = |entry: &Entry| matches!(&entry.fact, Fact::Subscriber(_, sight) if sight.publisher().is_none_or(is_honest));
+        unpack(packed, |entry| entries.extend(Some(entry).filter(is_judged)))?;
     }
     entries.par_sort_by_key(|entry| entry.at_us);
     Ok(entries)
+}
+
+/// A machine's copy of the common clock is steered, and so can step back by a few microseconds. Times are kept
+/// from falling, or sorting by them would change the order in which a subscriber was shown things.
+fn unpack(mut packed: &[u8], mut take: impl FnMut(Entry)) -> postcard::Result<()> {
+    let mut latest_us = 0;
+    while !packed.is_empty() {
+        let entry: Entry;
+        (entry, packed) = postcard::take_from_bytes(packed)?;
+        latest_us = entry.at_us.max(latest_us);
+        take(Entry { at_us: latest_us, ..entry });
+    }
+    Ok(())
 }
 
 fn steps(clients: &ClientRecord) -> impl Iterator<Item = Entry> {
@@ -86,4 +93,21 @@ fn notes(clients: &ClientRecord) -> Vec<Entry> {
     lost.into_iter()
         .map(|(at_ns, node)| Entry { at_us: at_ns / 1000, fact: Fact::Note(Note::DiskLost(node)) })
         .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_clock_that_steps_back_does_not_reorder_a_record() {
+        let entry = |(at_us, node)| Entry { at_us, fact: Fact::Note(Note::DiskLost(NodeId(node))) };
+        let pack = |entries: &[Entry]| -> Vec<u8> {
+            entries.iter().flat_map(|entry| postcard::to_stdvec(entry).unwrap()).collect()
+        };
+        let mut read = Vec::new();
+        unpack(&pack(&[(10, 0), (8, 1), (11, 2)].map(entry)), |entry| read.push(entry)).unwrap();
+        read.par_sort_by_key(|entry| entry.at_us);
+        assert_eq!(pack(&read), pack(&[(10, 0), (10, 1), (11, 2)].map(entry)));
+    }
 }
