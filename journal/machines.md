@@ -110,3 +110,36 @@ cores, so it says nothing of a lab's hand-over or added delay. On attacks the tw
 ## Not paying for idle machines
 A cold start takes minutes, so `--state` lets a second run be a restart: 48 s where the first took 114, at 512 nodes. Building the cast of 4,000 took 7 s in every colluder's process, nearly all of it in
 deriving the same public keys, and now takes 0.7. The first machine takes minutes over a large report, so successive runs have different first machines.
+
+## The full-size runs
+I planned 110 machines, so that none had over five busy daemons, and got 90. I ran on them anyway. The head start in ms, at p50 / p99, one run each:
+
+| Daemons | Orders/s | Who lies | Raw | Less the lab's lateness | Hand-over |
+|---|---|---|---|---|---|
+| 512 | 4,000 | Nobody | 0.91 / 9.6 | 0.47 / 1.6 | 0.18 / 3.5 |
+| 512 | 20,000 | Nobody | 15,600 / 75,500 | 12,100 / 75,400 | 740 / 30,900 |
+| 4,000 | 200 | Nobody | 1.8 / 19 | 1.2 / 3.7 | 0.94 / 13 |
+| 4,000 | 500 | Nobody | 3.3 / 59 | 1.3 / 8.0 | 1.8 / 85 |
+| 4,000 | 1,000 | Nobody | 31 / 178 | 1.9 / 51 | 180 / 14,800 |
+| 4,000 | 1,000 | `all` | 70,000 / never | the same | 1,000 / 24,400 |
+
+No row meets 1 ms at p99. The rates below the target's were phases of 10 s.
+
+**512 at 20,000 orders/s collapsed.** On half the machines the nodes had 93% or more of their cores, and the hosts kept up to 9% of the time. 37 machines lost bundles, the daemons' sockets dropped 62 million
+datagrams, and 46% of the orders were refused. Repair then adds load to machines that have none to spare, and it did not recover while orders flowed. Half a minute after they stopped, all 307 million copies had come.
+The rehearsal with five to a machine had held, at 80% load, but it had 37 members: too few to show what a hundred tunnels and 128 witnesses cost. I should have paid for a middle size.
+
+The run with faults collapsed alike, before any fault. Nine machines lost power for 5 s and Asia was cut off for 10, and **every promise was kept**, over 9.4 million recorded deliveries, with none of 215 million copies missing.
+
+**A broken sequence that was probably ours.** The checker found two pairs of neighbouring orders swapped in 5.7 million deliveries. A machine's copy of the clock steps back by up to 2.5 us, a subscriber that is
+catching up is handed orders faster than that, and the record was sorted by time. The record now keeps each subscriber's own order. That one was not saved, so it could not be judged again.
+
+**4,000 daemons greeted each other in 32 s**, and just carried 1,000 orders/s while nobody lied: 1.3% were refused, and the hand-over was already far behind. Under the attack they collapsed. 25 hubs dropped 230 million packets in all. Two minutes after the last order about a quarter of the machines
+were still catching up, and I ended the run by freezing the daemons. So 0.7% of the copies are missing, and the checker rightly reports confirmed orders that a subscriber never got. Whether they would have come is not known.
+Nor did I find which part of `all` tipped it. With no orders flowing, a daemon that had caught up still took in about 3,000 datagrams a second.
+
+Only 2% of those daemons said that they were fair. Those that I asked said degraded, and nearly all orders were taken. The simulator shows the same with the attack's seats, and not without them.
+
+**A wasted run.** I repeated the faults at 8,000 orders/s, from saved estimates, with orders due at 40 s because the last restart had taken 21. No node was ready by then, and 86% were refused. I do not know why it was slower. Its promises were kept too.
+
+**What it would take.** My guess from the load that did hold is about 170 such machines for the 512 and 250 for the 4,000. Even at a fifth of the load the VMs' own stalls left 1.6 and 3.7 ms, so 1 ms also needs hosts that do not stall.
