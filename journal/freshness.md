@@ -18,10 +18,22 @@ eight more behind it, and two such answers cap the anchor until it is next timed
 With probes alone, 1,000 nodes, 60 trunks shortening by 1 to 20 ms and a seventh of the members answering late, a pair was over 1 ms early for 1.0 s on average,
 at one ping in 600 ms. The slowest were small cities, at 5 to 10 s, where few senders ping few members. That is why the pace was doubled.
 
-## Two figures that were not about freshness
-- **The `stale` scenario's 0.05% of early copies "after 20 s".** I rebuilt the scouts before I saw that the phase named "before" had them too, when no route had changed.
-  They were orders still held when the next phase's change came. With half a second without orders before each change there were none at 1,000 nodes.
-- **Most early copies under churn.** Ten minutes of it gave 0.0106%, against an aim of 0.005%. With no change at all, 150 s gave 0.0084%.
+## A figure that was not about freshness
+The `stale` scenario had 0.05% of early copies "after 20 s". I rebuilt the scouts before I saw that the phase named "before" had them too, when no route had changed.
+They were orders still held when the next phase's change came. With half a second without orders before each change there were none at 1,000 nodes.
+
+## What is still missed
+
+| With slow replies and phantom hops | Early copies | Aim |
+|---|---|---|
+| `stale`, 4,000 nodes, false prompts, 20 s after the idle changes (18cdac4, seed 1) | 0.003%, by up to 6 ms | None |
+| The same, 20 s after the changes under load | 0.017%, by up to 7 ms | None |
+| Ten minutes of churn, 1,000 nodes, no stalls (54e8cf7, three seeds) | 0.012 to 0.018% | 0.005% |
+| The same with stalls, seed 1 | 0.011% | |
+
+I did not trace these copies to their readers. One estimate was still 5 ms too high at the end of `stale`, which is the size of its change to a last link: with fewer than
+two honest members behind an anchor, only the sender's own turn helps. Doubling the pings did not move the churn figure (0.0106% before). An earlier build had 0.008% in
+150 s with no change of route, so I blamed senders' stalls. The runs without stalls show that this was wrong.
 
 ## What a colluder can still do
 **Hide a shortening of its own last links.** It answers pings late, so only a probe to a router shows the change. A sender's turn at that anchor is now a trace, which

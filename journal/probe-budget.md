@@ -95,7 +95,8 @@ probe by router, second and kind. Each peak had its own cause, and none was the 
 | `clean`, with liars | 195 s | 106 | Before 311a648 |
 | `crowded`, with liars | 329 s | 148 | 46a88fb |
 
-3220ab1 then gave up some of that speed for the limit: longer turns for panels, and 17 probes a second for newcomers in place of 20.
+3220ab1 then gave up some of that speed for the limit: longer turns for panels, and 17 probes a second for newcomers in place of 20. At 18cdac4, with liars, `crowded` was
+fair after 300 s with a busiest second of 130. `clean` took 205 s, and had 136 under false prompts and route changes. At 1,000 `clean` nodes under churn it was 89 to 95.
 
 ## A trace is also a sample
 Turns used to alternate between pinging the anchor and tracing a subnet behind it. A trace that expires at the anchor times it as well, and also shows that it is
