@@ -35,6 +35,8 @@ impl Tracker {
             }
             Task::Watch(_) | Task::Trace(..) | Task::Gateway(_) => {}
         }
+        // It may drop an anchor, so it comes when nothing else holds one.
+        heard.into_iter().for_each(|heard| self.rejoin(now, heard.from));
     }
 
     fn handle_watch(&mut self, now: Instant, id: AnchorId, query: Query, heard: Option<Heard>) {
@@ -128,7 +130,6 @@ impl Tracker {
             true => self.refresh_anchor(now, id),
             false => self.refresh_all(),
         }
-        self.rejoin(now, address);
     }
 
     /// Another address of the same router, just as far away, has the same branches.
