@@ -196,13 +196,10 @@ impl Gauge {
     }
 
     pub fn learn_from(&mut self, twin: &Self) {
-        *self = Self {
-            floor: self.floor,
-            latest: self.latest,
-            samples: twin.samples - twin.run,
-            run: 0,
-            ..*twin
-        };
+        let samples = twin.samples - twin.run;
+        if samples > self.samples {
+            *self = Self { floor: self.floor, latest: self.latest, samples, run: 0, ..*twin };
+        }
     }
 
     /// The new route is taken to have the old one's branches.
