@@ -58,4 +58,4 @@ other's tokens, mistook that for floods and hunted. No node was fair after 600 s
 
 ## Still open
 - With nothing vouched for, hunts take thousands of probes each. 100 nodes under `all` were fair after 336 s, with one member still 2 ms late on average.
-- On `routed`, 500 nodes under `all` were not fair after 1,500 s when last tried (ca75fbc). A flooded private site has no beacon, so each sender must hunt alone.
+- At 500 nodes under `all`, `internet` was all fair after 814 s. `routed` took every order, but only 0.7% of its nodes had been fair after 900 s. A flooded private site has no beacon, so each sender must hunt alone.

@@ -18,6 +18,10 @@ honest member, and at 500 nodes those members were 92 to 131 ms late for senders
 The first version let a sender skip the beacon that its own survey had found, and credited 6.4 ms too much behind muted routers. Its threshold was
 1.6 ms, which two honest beacons can differ by. A false beacon within 8 ms can still make a member up to 4 ms late until it is traced.
 
+This mends `clean`, and not `routed`. There honest voters are so scattered that the colluders' beacon is often needed for the quorum, and so cannot be skipped. Under
+`rush-panel`, with 150 nodes and nothing vouched for, 14 honest members were over 10 ms late on average and the worst 45 ms. 65% of nodes had been fair after 450 s.
+What I would try next is a second round, in which voters ping each named beacon and strike those that are not close from where they stand.
+
 ## The lone survey
 A host behind a sender's own router sees that sender's probes from the second hop on, and can replay its whole way to the far end of the world. That won 143 ms
 from one sender three times, by three ways of making the sender survey alone: a flood, a split panel, and a slow one.
