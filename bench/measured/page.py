@@ -21,7 +21,7 @@ TABLES = [
 INTRODUCTION = """\
 # Figures
 
-`bench/figures.py` writes this page, and its `list` and `run` print and repeat a table's jobs.
+`bench/figures.py` writes this page, and its `list` and `run` print and repeat the jobs in brackets.
 Each cell is the **worst** of three seeds or rounds, unless the
 table says otherwise, or [1] or [2] says that only so many were run. Bold misses its target.
 A figure with † does not count, since a run refused 0.1% of its orders or added too much delay.
@@ -37,7 +37,8 @@ def section(table: Table, results: Results) -> str:
     if select(JOBS, [table.jobs])[0].real:
         hosts = " and ".join(results.machines(table.jobs))
         kind = f"**Real**, on {hosts}" if hosts else "**Real**"
-    return f"{kind}, by the jobs `{table.jobs}`. {table.method}\n\n{table.body(results)}\n"
+    body = table.body(results) if results.outputs(table.jobs) else "Not run."
+    return f"{kind} (`{table.jobs}`). {table.method}\n\n{body}\n"
 
 
 def write(results: Results, docs: Path) -> None:
