@@ -6,6 +6,7 @@ use bytes::Bytes;
 use evencast_types::NodeId;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashSet;
 
 use crate::crypto::Suite;
 use crate::publish::audience::Audience;
@@ -61,7 +62,7 @@ impl Dealer {
         let sealed = seal_shards::<S>(batch.bytes(), longest.unwrap_or(shape), key.key);
         let shards: Vec<_> = sealed.into_iter().zip(0..).map(frame).collect();
         self.counter += shards.len() as u64;
-        // A peer is in one group or in none, so it gets each index in one form only.
+        // The counter is the nonce, so a peer must get each index in one form only.
         let mut add = |index: usize, prefix: Option<&Bytes>| {
             let (counter, frames) = (first_counter + index as u64, shards[index].clone());
             burst.payloads.push(Payload { lane: Lane::Body, counter, frames });
@@ -76,9 +77,7 @@ impl Dealer {
         };
 
         let mut departures = Vec::new();
-        for payload in (0..shape.needed + usize::from(insures_loners)).map(|index| add(index, None)) {
-            departures.extend(groups.alone.iter().map(|&peer| depart(peer, BODY_LEAD, payload)));
-        }
+        let mut held_by_bypassed = FxHashSet::default();
         let mut holders: Vec<NodeId> = Vec::new();
         for group in &groups.all {
             let (pushed, total) = (shape.for_group(group.relays).total, dealt(group.relays).total);
@@ -88,10 +87,19 @@ impl Dealer {
                 holders.clear();
                 holders.extend(among.choose_multiple(rng, indices.len()));
                 for (index, &holder) in indices.zip(holders.iter().cycle()) {
-                    let prefix = if index < pushed { &group.relay_prefix } else { &group.spare_prefix };
+                    // Nobody asks a bypassed peer for spares, so it passes all its shards on.
+                    let is_bypassed = group.receivers.binary_search(&holder).is_err();
+                    held_by_bypassed.extend(is_bypassed.then_some((holder, index)));
+                    let prefix =
+                        if index < pushed || is_bypassed { &group.relay_prefix } else { &group.spare_prefix };
                     departures.push(depart(holder, lead, add(index, Some(prefix))));
                 }
             }
+        }
+        for index in 0..shape.needed + usize::from(insures_loners) {
+            let payload = add(index, None);
+            let lacking = groups.alone.iter().filter(|&&peer| !held_by_bypassed.contains(&(peer, index)));
+            departures.extend(lacking.map(|&peer| depart(peer, BODY_LEAD, payload)));
         }
         departures
     }

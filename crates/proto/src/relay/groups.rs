@@ -31,6 +31,9 @@ pub(crate) struct Group {
     /// Those that can relay come first. The rest are guests: outlying sites, which only receive.
     pub members: Vec<NodeId>,
     pub relays: usize,
+    /// Those that are not bypassed, in order of id. The others still serve them: a group that lost its honest members
+    /// one by one would starve the last.
+    pub receivers: Vec<NodeId>,
     /// How far out the farthest guest lies.
     pub reach: Duration,
     /// What turns a shard's frame into one to be relayed to this group.
@@ -51,7 +54,7 @@ struct Seat {
 #[derive(Clone, Default)]
 pub(crate) struct Groups {
     pub all: Vec<Group>,
-    /// The peers in no group, who get every body from the publisher.
+    /// The peers that no relay serves, who get every body from the publisher.
     pub alone: Vec<NodeId>,
     /// Those that have asked for a bypass, the latest last.
     bypassed: VecDeque<NodeId>,
@@ -79,9 +82,8 @@ impl Groups {
         self.all.clear();
         let mut is_bypassed = vec![false; context.peers.len()];
         self.bypassed.iter().for_each(|id| is_bypassed[id.index()] = true);
-        let grouped: Vec<_>;
-        (self.alone, grouped) = audience.peers.iter().partition(|id| is_bypassed[id.index()]);
-        let mut seats: Vec<_> = grouped.into_iter().map(|id| seat(context, audience, id)).collect();
+        self.alone = audience.peers.iter().copied().filter(|id| is_bypassed[id.index()]).collect();
+        let mut seats: Vec<_> = audience.peers.iter().map(|&id| seat(context, audience, id)).collect();
         seats.sort_unstable();
         for mut rest in seats.chunk_by_mut(|a, b| a.locality.is_some() && a.locality == b.locality) {
             while let Some(limit) = rest.first().map(|nearest| nearest.delay + DEPTH) {
@@ -91,25 +93,26 @@ impl Groups {
                 level.sort_unstable_by_key(|seat| (!seat.reach.is_zero(), seat.id));
                 // Dealt round, so that a subnet full of colluders is not a group by itself.
                 let count = level.len().div_ceil(MAX_GROUP);
-                (0..count).for_each(|first| self.add(level[first..].iter().step_by(count)));
+                (0..count).for_each(|first| self.add(level[first..].iter().step_by(count), &is_bypassed));
             }
         }
     }
 
-    fn add<'a>(&mut self, seats: impl Iterator<Item = &'a Seat> + Clone) {
+    fn add<'a>(&mut self, seats: impl Iterator<Item = &'a Seat> + Clone, is_bypassed: &[bool]) {
         let members: Vec<_> = seats.clone().map(|seat| seat.id).collect();
         let relays = seats.clone().filter(|seat| seat.reach.is_zero()).count();
-        if relays < FEWEST_RELAYS {
-            return self.alone.extend(members);
+        let mut group: Vec<_> = members.iter().copied().filter(|id| !is_bypassed[id.index()]).collect();
+        if relays < FEWEST_RELAYS || group.is_empty() {
+            return self.alone.extend(group);
         }
-        let mut group = members.clone();
         group.sort_unstable();
         self.all.push(Group {
             members,
             relays,
             reach: seats.map(|seat| seat.reach).max().unwrap_or_default(),
             relay_prefix: shard_prefix(|shard| Frame::Relay { group: group.clone(), shard }),
-            spare_prefix: shard_prefix(|shard| Frame::Spare { group, shard }),
+            spare_prefix: shard_prefix(|shard| Frame::Spare { group: group.clone(), shard }),
+            receivers: group,
         });
     }
 }

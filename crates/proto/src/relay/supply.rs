@@ -20,7 +20,7 @@ const FORGIVEN: Duration = Duration::from_micros(50);
 /// Twice what spares take to reach an outlying site.
 const DEBT_TO_BYPASS: Duration = Duration::from_millis(15);
 /// A body that needed a spare came on time, but with under half of a group serving the next may not.
-/// The debt rises once one body in twenty needs one, and quickly: each peer that leaves makes its group worse.
+/// The debt rises once one body in twenty needs one.
 const SPARE_DEBT: Duration = FORGIVEN.saturating_mul(20);
 /// Asking a whole group is work, which a publisher could otherwise cause without end.
 const ASKING_DEBT: Duration = Duration::from_millis(1);

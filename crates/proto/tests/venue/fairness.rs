@@ -227,3 +227,20 @@ fn outlying_sites_feed_each_other_when_their_whole_metro_withholds() {
         assert!(lags.len() == 100 && lags[0] < ms(1) && lags[1..].iter().all(|&lag| lag < TIGHT), "{lags:?}");
     }
 }
+
+#[test]
+fn peers_that_are_bypassed_still_serve_those_that_are_not() {
+    let mut net = Net::new(13, 8);
+    net.route = RoutePolicy::Relayed;
+    net.places_us = (0..13).map(|node| if node == 0 { 0 } else { 50_000 }).collect();
+    let mut net = net.started();
+    (1..=8).for_each(|node| net.core(node).set_conduct(Box::new(Withhold)));
+    (9..=11).for_each(|node| net.send_frames(node, 0, &Frame::Bypass {}.to_bytes()));
+    net.run(ms(300));
+    net.publish(0, 40, 4096, ms(4));
+    net.run(ms(300));
+    for node in 9..=12 {
+        let lags = net.lags(node);
+        assert!(lags.len() == 40 && lags.iter().all(|&lag| lag < TIGHT), "node {node}: {lags:?}");
+    }
+}
