@@ -75,3 +75,6 @@ the log can outgrow `retention_mib`.
 One in forty seeds of ten rounds found a wrong answer that 3,000 short ones had not. A node once started with its clock half an hour ahead. From then on its numbers were ahead of its clock, and rose by only 0.6 s at each start.
 It then stranded an epoch at one peer, lost its disk, and all its witnesses restarted. Its next epoch was lower than the stranded one, and that peer never took it. A start now adds to the clock whatever
 its chain's last batch was ahead of its own instant. That does nothing if the last batch that survives was itself signed by the wrong clock, which stays a condition.
+
+Two of 2,000 seeds then reached the same end by one witness's fast clock. While over a third were silent after a wide restart, its promise alone raised the proposal by up to 268 s. No quorum can form then, so raising it
+gains nothing. A lone promise now counts only after 5 s, and only if a quorum could form with it.

@@ -149,3 +149,8 @@ Simulated, `--estimator direct-ping`, one seed:
 wire, but dealing them always changed not one figure. Charging 1 ms for a body that needs a spare, where it was 250 us, gave 274 us, for 5.6% more from the busiest node. My reading, which I did not trace: each victim
 that is bypassed leaves its group, so those that stay are under a third of it, and the slower they all leave the longer that lasts. The first short body of each publisher still costs a round trip inside the city.
 Pushing every spare for the first bodies after a pause would mend that, but would triple every receiver's datagrams at the start of each burst, in every venue. Not built.
+
+**Bypassed peers stay relays.** With the simulator's new costs, the Sao Paulo workload gave 13.7 ms of harm at 18cdac4, where it had given 27 us. Only a handful of peers were late, for about a round trip to the publisher:
+the last to leave their group, as I had guessed above. So the 27 us had been luck. A bypassed peer now stays a holder, and passes on all its shards unasked. The same run gave 26 us of harm and 197 us at p99.
+It did not mend `crowd-city:form=0`, whose first second went from 44 ms to 61 ms at p99 on seed 1, after 1.5 ms under the old costs. I have not traced that. One seed says little here: nine tenths withholding
+gave 0.27 ms, 142 ms and 2 s in the next second, on three runs before this change.

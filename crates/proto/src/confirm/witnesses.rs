@@ -121,7 +121,12 @@ impl Witnesses {
         };
         self.next_request = now.mono + RECOVER_EVERY;
 
-        let promised = highest_promise(&self.all, recovery.proposal, head);
+        let promised = highest_promise(
+            &self.all,
+            recovery.proposal,
+            head,
+            now.mono >= recovery.opens_from + STRAYS_GRACE,
+        );
         let floor = signed.max(promised) + OPENING_JUMP;
         if recovery.proposal < floor {
             // The lot tells apart two starts that know the same, so that one promise cannot serve both.
@@ -219,7 +224,7 @@ fn off_the_largest_branch(witnesses: &[Witness], proposal: Sequence, head: Seque
 }
 
 /// The promise that a new proposal must clear, or zero if `proposal` can still win a quorum.
-fn highest_promise(witnesses: &[Witness], proposal: Sequence, head: Sequence) -> Sequence {
+fn highest_promise(witnesses: &[Witness], proposal: Sequence, head: Sequence, has_waited: bool) -> Sequence {
     let answers = witnesses.iter().filter_map(|witness| witness.answer);
     let mut others: Vec<_> = answers.map(|it| it.promised).filter(|&it| it != proposal).collect();
     others.sort_unstable_by(|a, b| b.cmp(a));
@@ -229,8 +234,11 @@ fn highest_promise(witnesses: &[Witness], proposal: Sequence, head: Sequence) ->
     let third = witnesses.len() / 3;
     match (others.get(third), others.last()) {
         (Some(&promised), _) => promised.min(Sequence(Sequence::LIMIT.0 / 4 * 3)),
-        // These few may all be liars, who must not be able to use up the numbers.
-        (None, Some(&promised)) if others.len() + silent > third => promised.min(proposal + DOUBTFUL_STEP),
+        // These few may all be liars, who must not be able to use up the numbers, or have fast clocks. So they
+        // count only when no quorum has come without them, and one can with them.
+        (None, Some(&promised)) if has_waited && silent <= third && others.len() + silent > third => {
+            promised.min(proposal + DOUBTFUL_STEP)
+        }
         _ => Sequence::ZERO,
     }
 }
@@ -259,7 +267,7 @@ mod tests {
                     next: Sequence::ZERO,
                 }),
             };
-            highest_promise(&answers.map(witness), Sequence(50), Sequence(7))
+            highest_promise(&answers.map(witness), Sequence(50), Sequence(7), true)
         };
         assert_eq!(promise([(50, 7), (50, 7), (50, 7), (50, 7), (90, 7), (90, 7)]), Sequence::ZERO);
         assert_eq!(promise([(50, 7), (50, 7), (50, 7), (50, 8), (90, 7), (90, 7)]), Sequence(90));
