@@ -133,7 +133,26 @@ That suggests a lack of cores and does not prove it, so the promise has no such 
 
 For power cuts, the daemons ran under a user whose routes led only to the venue's machines. So the production estimator ran, and its probes of other addresses went nowhere.
 
+### Longer seeds, and the run repeated
+The same 30 minutes, on the mended build, kept NewHolder and had no false `cut_off`. But one wiped node was still `catching_up` at the end, 100 s later. It lacked its own chain and
+a leaver's, which broke Recovery, Agreement and Confirmed. Its directory was gone before I knew. Neither 300 drawn cases in the core's tests nor real daemons with uneven
+retention stuck again, so **this is open**.
+
+Counters from a later run show why such a node is slow. After some 250 batches counted as badly signed, it had dropped 30,000 to 80,000 fetched batches as over their source's rate.
+When `take_unproven` declines a batch, the source is fined as a forger, though it is honest. That is where I would start. My first cause, the slow checks, is real but the smaller part.
+
+Trying to get that fault into a seed gave `--rounds`. It did not show, since a simulated disk retires batches by their age and not by when they were fetched. Two wrong answers did, one of them
+in a plain seed. Both end alike: an epoch whose number is ahead of the clock is stranded at one peer, the publisher loses its disk, the witnesses restart and forget their promises, and the next epoch is lower.
+
+| Seeds | What put the number ahead | Mend |
+|---|---|---|
+| 1 of 40, with ten rounds | The publisher had started once with its clock 30 minutes fast, five minutes before | Numbers that are ahead keep rising with time (ba1a5db) |
+| 352 and 1616 of 2,000 | One witness's fast clock, while over a third of the others were silent | A lone promise counts only when a quorum needs it (1cbe227) |
+
+Every change of timing draws the seeds anew, and these two came after about 4,400 clean ones. So 2,000 clean seeds do not rule out a fault of this rarity. Promises on disk would end the whole kind.
+
 ## Tests that changed
+- On many machines, a steered clock could step back and so swap two entries of one subscriber's record. Its times are now kept from falling, which hides no real swap.
 - The campaign changed a node's key file and venue file in two steps, and once a starting node read one of each and rightly refused to run. It now waits for the node's socket.
 - The roaming subscriber left a cut-off node after 0.75 s with no entry in the record, and was blamed as never warned. Its leaving is now recorded.
 - `--retention-s` became `--gaps` once a log could no longer be under 90 s. It reaches the same holes by keeping nodes away for 100 s, and
