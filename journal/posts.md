@@ -113,4 +113,17 @@ An owner that trusts the members can raise `dense_credit_us`.
 A cap at the 99th percentile of a fleet's legs would have given the best figure on both profiles, because few of the simulated colluders have a lie that pays.
 Two in a hundred that had one would lift it, so I did not build it.
 
+## At full size
+One simulated run of each at a53a24a: 4,000 nodes under `all`, seed 1, measured for a second after 600 s, when nearly every node was still `degraded`. Each took half an hour on eight cores.
+
+| | Through posts, p50 / p99 | Early side, p99 | Best seat | All orders, p99 | The busiest owner's link |
+|---|---|---|---|---|---|
+| `internet` | 3.2 / 3.5 ms | 2.2 ms | 2.1 ms | 86 ms | 2.1 Gbit/s |
+| `routed`, with 30% of orders refused | 17.5 / 21.6 ms | 1.3 ms | 1.0 ms | 98 ms | 1.7 Gbit/s |
+
+The owner's link was 0.9 Gbit/s under attacks on posts alone. Under `all` it served 50 to 70 peers itself, in place of under ten. I did not find out which.
+
+Real daemons, 100 nodes and 75 posts on two or three machines, matched the simulator at the median. Their p99 was hundreds of milliseconds, much of it in the seconds after the attack began,
+when hand-over also took a second or more. So I take those machines to have been overloaded, and did not have enough to show it.
+
 [Borrowed posts](borrowed-posts.md) carry the other publishers' orders.
