@@ -28,6 +28,7 @@ They were orders still held when the next phase's change came. With half a secon
 |---|---|---|
 | `stale`, 4,000 nodes, false prompts, 20 s after the idle changes (18cdac4, seed 1) | 0.003%, by up to 6 ms | None |
 | The same, 20 s after the changes under load | 0.017%, by up to 7 ms | None |
+| The same two with no false prompts | 0.0001% and 0.003% | None |
 | Ten minutes of churn, 1,000 nodes, no stalls (54e8cf7, three seeds) | 0.012 to 0.018% | 0.005% |
 | The same with stalls, seed 1 | 0.011% | |
 

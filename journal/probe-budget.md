@@ -135,3 +135,6 @@ and traces that retry there, still make peaks of several hundred. Both are open.
 | `routed` | Nothing | 1.5 ms | 79.2% | 87.5% | 1,375 s | 70% by the end | 905 |
 
 In a leaf-spine site a peer's flow mostly expires at another spine than the traced one, so its branch is never timed and it stays late by half of it.
+
+One contradicted fact keeps a node from saying `fair`. In the seats of `all` at 4,000 nodes, a single colluder's vouched link measured short, and so nearly every node
+stayed `degraded`, though it took orders. That is open: a member should not be able to do this to a venue.
