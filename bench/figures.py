@@ -7,7 +7,8 @@
     bench/figures.py write                        docs/figures.md, from out/figures
 
 Each job leaves one JSON file, so the folders of several machines can be copied together.
-A job whose file is there already is not run again.
+A job whose file is there already is not run again. bench/results.tar.xz has those behind the page:
+unpack it in out/.
 """
 
 import argparse

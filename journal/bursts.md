@@ -30,3 +30,8 @@ I first took the 6.5 ms for late peers. The early side showed that it was the si
 - **From all.** A busy publisher's lost copy blocks its later batches until repair, and repair waits in three backlogs: 46 ms at p50. Only a core that keeps up would mend that.
 - **From one.** 85,000 orders/s to 4,000 peers is about 30 Gbit/s even through relays (computed: 500 full batches a second, 62 shards for each of about 60 groups, and whole bodies for the rest). The link has 25, so the node refuses
   orders, and those that it takes stay fair. A second tier of relays between cities would cut the bytes, and add tens of milliseconds. Posts move the bytes to other links.
+
+## At 4,000 nodes
+With the product's estimator and every link vouched for, one seed, before the last changes to the estimator: 1.3 ms from one node with 44% refused,
+0.59 ms from a few and 0.35 ms from all. On the final code two runs did not finish on a 32 GB machine, and the one whose log was read had run out of memory in the burst from all. So the page of figures has 1,000 nodes,
+where one node's link is not the limit.

@@ -118,7 +118,7 @@ CATALOGUE = Table(
     "Gain and harm from lying",
     "attack-*",
     "In microseconds, with 500 nodes, nothing vouched for, 200 orders/s for 10 s and no stalls. "
-    "Gain is the best-off colluder's or the coalition's, whichever is more. The targets are 50 and 250 on "
+    "Gain is the best-off colluder's or the coalition's. Targets: 50 and 250 on "
     "`clean`, and 250 and 1,000 elsewhere.",
     ["Attack", *(heading for profile in TARGETS_US for heading in (f"`{profile}` gain", "harm"))],
     [*map(against, THREAT_MODEL), noise()],

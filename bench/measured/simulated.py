@@ -108,8 +108,8 @@ PEAK = Table(
     "Head start at peak load",
     "peak-*",
     "4,000 `clean` nodes, 20,000 orders/s for 2 s. Plain lies are slow replies and phantom hops. "
-    "Times are at p99. The targets are 300 us with every link vouched for, 600 us with remote sites, "
-    "an early side of 350 us, and with no attack all fair in 180 s.",
+    "Times are at p99. Targets: 300 us (600 with remote sites), an early side of 350 us, "
+    "and 180 s with no attack.",
     ["Under", "Vouched for", "Head start", "Floor", "Early side", "Added delay", "Refused", "All fair after"],
     [
         [
@@ -130,10 +130,9 @@ PEAK = Table(
 ESTIMATES = Table(
     "Estimates and cold start",
     "estimates-*",
-    "4,000 nodes, 1,000 orders/s (20,000 on `clean`), with plain lies. The shares are of peers "
-    "whose last hop answers promptly. The oracle knows each hop before the last router. The targets are "
-    "250 us too high, 97% within 1 ms when vouched for and 65% on `internet` when not, all fair in 600 s, "
-    "and 100 probes in a router's busiest second.",
+    "4,000 nodes, 1,000 orders/s (20,000 on `clean`), with plain lies. Shares are of peers "
+    "with prompt last hops. The oracle knows each hop before the last. Targets: "
+    "250 us, 97% (65% on unvouched `internet`), 600 s, and 100 probes in a router's busiest second.",
     [
         "Profile",
         "Vouched for",
@@ -195,7 +194,7 @@ BURSTS = Table(
     "bursts-*",
     "1,000 `clean` nodes with every link vouched for; 4,000 need over 32 GB. "
     "The flow leaps from 20,000 to 100,000 "
-    "orders/s while nodes die and pause. The targets are 1 ms among peers that are up, and 0.1% refused.",
+    "orders/s while nodes die and pause. Targets: 1 ms, and 0.1% refused.",
     ["Burst from", "Head start, p99", "Added delay, p99", "Refused"],
     [
         [
