@@ -142,4 +142,12 @@ Only 2% of those daemons said that they were fair. Those that I asked said degra
 
 **A wasted run.** I repeated the faults at 8,000 orders/s, from saved estimates, with orders due at 40 s because the last restart had taken 21. No node was ready by then, and 86% were refused. I do not know why it was slower. Its promises were kept too.
 
+**Faults at a size that fits.** 40 daemons on nine machines carried 20,000 orders/s under `all`, lost one machine's power and had two cities cut off, and kept every promise. The others' head start less lateness was
+3.4 ms at p99 before the cut and 2.6 ms during it. After the heal it was 172 ms, with one machine's hub half a second late. The simulator has 0.3 ms there, so I take it for the lab's, but did not prove that.
+
+**Posts.** On `routed`, with 100 members and five fleets of 15 posts on three machines, the head start at p99 was 14.4 ms through posts and 103 ms without: seven times smaller, where ten was the aim. The unequal delays are the model's.
+The simulator gives the same two figures. An earlier build had 3.4 ms. A dense fleet has since capped its credit, to blunt attacks, and that makes late an honest peer whose way from its post is a detour.
+
+**In the simulator** the 512 at 20,000 orders/s have 0.59 ms at p99 while nobody lies, and 15 ms under `all`: a colluder whose route shortens as the attack begins reads that much early for some 10 s. So the target under `all` would be missed on any machines.
+
 **What it would take.** My guess from the load that did hold is about 170 such machines for the 512 and 250 for the 4,000. Even at a fifth of the load the VMs' own stalls left 1.6 and 3.7 ms, so 1 ms also needs hosts that do not stall.

@@ -15,10 +15,11 @@ minute="--scenario $here/minute.toml --attack all:start=25s"
 # The busiest publisher of an uneven flow would send several Gbit/s, so the large venues have an even one.
 wide='--nodes 4000 --flow even' busy='--nodes 512 --flow even'
 routed="--nodes 100 --rate 200 --profile routed $minute"
-[ "$driver" = sim ] && faults=continent-sim.toml || faults=continent.toml
+faults=continent.toml steps="$here/steps.toml --attack all:start=35s"
+[ "$driver" = lab ] || faults=continent-sim.toml steps="$here/short.toml --attack all:start=5s"
 case $run in
 # One member may send 2.5 times the venue's flow, as it may by default at 20,000 orders/s.
-wide) options="$wide --rate 1000 --max-rate 2500 --scenario $here/steps.toml --attack all:start=35s" ;;
+wide) options="$wide --rate 1000 --max-rate 2500 --scenario $steps" ;;
 busy) options="$busy --rate 20000 $minute" ;;
 faults) options="$busy --rate 20000 --scenario $here/$faults --attack all:start=0s" ;;
 small-faults) options="--nodes 40 --flow even --rate 20000 --scenario $here/continent-small.toml --attack all:start=0s" ;;
