@@ -1,7 +1,7 @@
 """Orders that go through posts: at full size, by the size of the fleet, borrowed, and from real daemons."""
 
 from .job import Job, Json
-from .simulated import SEEDS, took_nothing
+from .simulated import SEEDS, refused, took_nothing
 from .table import Cell, Field, Row, Table, Unit, percent, read, span, whole
 
 ANY = float("inf")
@@ -48,8 +48,15 @@ JOBS = [
 ]
 
 
+def posts_count(report: Json) -> bool:
+    """A report's own `counts` also holds the orders that had no posts to their 10 ms."""
+    return refused(report) < 0.001 and read(report, "posts.added_delay_us.p99") <= 25_000
+
+
 def cell(jobs: str, field: Field, most: float = ANY, unit: Unit = span) -> Cell:
-    return Cell(jobs, field, unit, most, void=took_nothing, counts=lambda report: bool(report["counts"]))
+    is_of_all = field == "head_start_us.p99"
+    counts = (lambda report: bool(report["counts"])) if is_of_all else posts_count
+    return Cell(jobs, field, unit, most, void=took_nothing, counts=counts)
 
 
 def gain(report: Json) -> float:
