@@ -231,12 +231,13 @@ fn highest_promise(witnesses: &[Witness], proposal: Sequence, head: Sequence, ha
     // One that names batches which never come is no more use than one that is silent.
     let is_of_no_use = |it: &&Witness| it.answer.is_none_or(|it| it.promised == proposal && it.head > head);
     let silent = witnesses.iter().filter(is_of_no_use).count();
+    let unanswered = witnesses.iter().filter(|it| it.answer.is_none()).count();
     let third = witnesses.len() / 3;
     match (others.get(third), others.last()) {
         (Some(&promised), _) => promised.min(Sequence(Sequence::LIMIT.0 / 4 * 3)),
         // These few may all be liars, who must not be able to use up the numbers, or have fast clocks. So they
         // count only when no quorum has come without them, and one can with them.
-        (None, Some(&promised)) if has_waited && silent <= third && others.len() + silent > third => {
+        (None, Some(&promised)) if has_waited && unanswered <= third && others.len() + silent > third => {
             promised.min(proposal + DOUBTFUL_STEP)
         }
         _ => Sequence::ZERO,
