@@ -149,6 +149,11 @@ in a plain seed. Both end alike: an epoch whose number is ahead of the clock is 
 | 1 of 40, with ten rounds | The publisher had started once with its clock 30 minutes fast, five minutes before | Numbers that are ahead keep rising with time (ba1a5db) |
 | 352 and 1616 of 2,000 | One witness's fast clock, while over a third of the others were silent | A lone promise counts only when a quorum needs it (1cbe227) |
 
+The second mend first counted witnesses that hold strays as silent, and a publisher never opened again in seed 220 of `--gaps`. It was caught only because all the seeds were played again after it.
+
+Two more runs of the 30 minutes ended with no node stuck. Both broke Confirmed about 4,150 times, at the node that is removed while over 60 s behind. I left that limit as it is, since the catch-up is
+what is wrong. One, on a machine with twice as many runnable threads as cores, also told its traders of a cut-off after 1.2 s.
+
 Every change of timing draws the seeds anew, and these two came after about 4,400 clean ones. So 2,000 clean seeds do not rule out a fault of this rarity. Promises on disk would end the whole kind.
 
 ## Tests that changed

@@ -10,11 +10,11 @@ def check(name: str, arguments: str, minutes: float) -> Job:
 
 
 EVERYTHING = "--rosters --signers --posts 3 --retention-mib 1 --clients rust,python,websocket"
+LONG = f"lab --minutes 30 --nodes 10 --rate 300 {EVERYTHING}"
 
 RUNS = {
-    "30 minutes: signers, posts, three clients": check(
-        "long", f"lab --minutes 30 --nodes 10 --rate 300 {EVERYTHING}", 33
-    ),
+    "30 minutes: signers, posts, three clients": check("long", LONG, 33),
+    "The same, on a busy machine": check("long-shared", LONG, 33),
     "5,000 orders/s": check("busy", "lab --minutes 3 --rate 5000 --rosters --retention-mib 1", 5),
     "30 s away": check("absence", "absence", 2),
     "Shortened routes": check("reroute", "reroute", 2),
@@ -42,7 +42,8 @@ TABLES = [
     Table(
         "Promises under faults",
         "check-*",
-        "Seeds are **simulated**. Nodes refuse orders during most faults.",
+        "Seeds are **simulated**. The long runs break Confirmed at a node that is removed while catching up. "
+        "The second also breaks CutOff, by 0.2 s.",
         ["Run", "Orders", "Confirmed", "Lost disks", "[Breaches](guarantees.md)"],
         [row(label, job) for label, job in RUNS.items()],
     )
