@@ -150,4 +150,7 @@ The simulator gives the same two figures. An earlier build had 3.4 ms. A dense f
 
 **In the simulator** the 512 at 20,000 orders/s have 0.59 ms at p99 while nobody lies, and 15 ms under `all`: a colluder whose route shortens as the attack begins reads that much early for some 10 s. So the target under `all` would be missed on any machines.
 
+With `--shared-hosts` their honest phase has 0.83 / 7.2 ms at p50 / p99. At 4,000 orders/s it has 0.82 / 4.5, against the real 0.47 / 1.6, so it is too harsh for idle machines, and it cannot show a collapse.
+The 4,000, for 5 s of each phase, have 0.32 ms at p50 and 0.36 at p90 while nobody lies, and **50 ms at p50 and 71 at p99 under `all`**. I did not find which lie wins that. The simulated faults at 512 nodes did not finish in time.
+
 **What it would take.** My guess from the load that did hold is about 170 such machines for the 512 and 250 for the 4,000. Even at a fifth of the load the VMs' own stalls left 1.6 and 3.7 ms, so 1 ms also needs hosts that do not stall.

@@ -87,7 +87,8 @@ TABLES = [
         "One run each, at p99; none counts. Faults cut Asia off and a tenth of the machines' power; the head "
         "start is then the others' (simulated: everyone's, once healed). The first three runs overloaded the "
         "lab. The first was ended with nodes still catching up. The second's breaches were probably the "
-        "recorder's. The 4,000 are simulated for 10 s.",
+        "recorder's. The 4,000 are simulated for just 10 s, so orders in flight as the attack begins set "
+        "their first figure.",
         ["", "4,000 at 1,000/s", "512 at 20,000/s", "With faults", "40, with faults", "Posts, `routed`"],
         [
             row("Head start, nobody lying", HONEST),
