@@ -13,7 +13,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 
-use super::standing::OWN_SITE;
+use super::standing::{MOST_GREETINGS, OWN_SITE};
 use super::{AnchorId, Subnet, SubnetId, Task, Tracker};
 use crate::Micros;
 use crate::defence::Defence;
@@ -35,7 +35,6 @@ const MOST_STRIKES: u8 = 4;
 const PARDON: Duration = Duration::from_secs(600);
 /// How long a prompt explains a move that follows it.
 const PROMPT_LASTS: Duration = Duration::from_secs(10);
-pub(super) const MOST_GREETINGS: u8 = 2;
 
 pub(super) struct Scouts {
     pub greetings: VecDeque<NodeId>,

@@ -5,7 +5,6 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashSet;
 
-use super::scouts::MOST_GREETINGS;
 use super::{AnchorId, Subnet, SubnetId, Tracker, Way};
 use crate::credit::{Credit, Evidence, Link, credit};
 use crate::defence::Defence;
@@ -19,6 +18,7 @@ const ONE_CHANGE: Duration = Duration::from_secs(3);
 pub(super) const NEXT_DOOR: Micros = Micros(400);
 /// The way to a member may turn before a beacon that is no deeper than this.
 pub(super) const OWN_SITE: Ttl = Ttl(3);
+pub(super) const MOST_GREETINGS: u8 = 2;
 /// More than a member's own answer is slowed by on a busy host.
 const SHORTFALL: Micros = Micros(20_000);
 /// Two beacons that are both close to a member differ by less than this.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use evencast_types::{Instant, NodeId, Now, WallTime};
 
-use super::message::BEAT;
+use super::BEAT;
 use crate::crypto::Suite;
 use crate::publish::burst::{Burst, BurstId, Departure, Links, Payload};
 use crate::publish::calendar::{slot_at_or_after, slot_start};

@@ -1,7 +1,5 @@
 //! What an owner and its post tell each other.
 
-use std::time::Duration;
-
 use evencast_distance::Estimator;
 use evencast_types::{NodeId, WallTime};
 use serde::{Deserialize, Serialize};
@@ -9,9 +7,6 @@ use serde::{Deserialize, Serialize};
 use super::clock::{ClockState, micros};
 use super::detour::Detours;
 use super::siblings::Introduction;
-
-/// Each side gives a sign of life this often.
-pub(crate) const BEAT: Duration = Duration::from_millis(100);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Message<Sign, Entry> {

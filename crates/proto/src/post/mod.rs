@@ -26,12 +26,16 @@ pub use host::{Post, PostOutput, PostSetup};
 pub use split::{LEAST_LENDERS, MOST_LENDERS, needed as needed_lenders};
 pub use status::{FleetStatus, Gap, LenderStatus, PostCounters, PostStatus, ServiceStatus, Standing};
 
+use std::time::Duration;
+
 use evencast_types::NodeId;
 
 use crate::wire::WIRE_VERSION;
 
 pub const MOST_POSTS: usize = 127;
 const MARK: u8 = 0x80;
+/// Each side gives a sign of life this often.
+const BEAT: Duration = Duration::from_millis(100);
 
 /// A post's place in its owner's fleet, below [`MOST_POSTS`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

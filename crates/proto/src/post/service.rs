@@ -8,12 +8,13 @@ use std::time::Duration;
 use evencast_distance::Estimator;
 use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 
+use super::BEAT;
 use super::clock::{ClockState, micros};
 use super::detour::Passage;
 use super::handshake::Pair;
 use super::haul::{Timings, Unloading};
 use super::link::{Heard, Link};
-use super::message::{BEAT, Beat, Duty, Figure, Leg, Pulse, Serve};
+use super::message::{Beat, Duty, Figure, Leg, Pulse, Serve};
 use super::siblings::{self, Introduction};
 use super::split::LoanKey;
 use super::split::desk::{self, Desk};

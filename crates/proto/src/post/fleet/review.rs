@@ -6,8 +6,8 @@ use std::time::Duration;
 use evencast_distance::Estimator;
 use evencast_types::{Instant, NodeId};
 
-use super::search::{Nearest, Search};
-use super::seat::{Placing, Seat, Terms};
+use super::search::{Nearest, Search, Terms};
+use super::seat::{Placing, Seat};
 use super::{Fleet, TICK};
 use crate::context::Context;
 use crate::crypto::Suite;

@@ -4,10 +4,12 @@
 //! that has fallen silent, or that gets no answer, is never ruled out by that. So a peer can gain
 //! nothing by hiding from one.
 
-use evencast_types::Instant;
+use std::time::Duration;
+
+use evencast_types::{Instant, Roster};
 use smallvec::SmallVec;
 
-use super::seat::Terms;
+use super::FleetPlan;
 use crate::post::PostNumber;
 use crate::post::message::{Figure, Leg};
 use crate::post::siblings::Geometry;
@@ -33,6 +35,20 @@ pub(super) fn timers(is_searching: bool) -> usize {
 }
 
 pub(super) type Nearest = SmallVec<[PostNumber; NEAREST]>;
+
+/// What is the same for every peer.
+pub(super) struct Terms<'a> {
+    pub now: Instant,
+    pub roster: &'a Roster,
+    pub plan: &'a FleetPlan,
+    pub posts: &'a [Prospect],
+    pub geometry: &'a Geometry,
+    /// How long a scout may take.
+    pub patience: Duration,
+    pub is_searching: bool,
+    /// Most peers have a post near them, so a long leg is likely to be a neighbour's detour.
+    pub is_dense: bool,
+}
 
 /// What the search knows of a post.
 #[derive(Clone, Copy)]

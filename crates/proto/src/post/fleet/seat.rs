@@ -5,19 +5,16 @@
 //! So whatever moves a peer to another host, be it a fault, a flood or the peer's own silence, can only
 //! make it later.
 
-use std::time::Duration;
-
-use evencast_types::{Instant, NodeId, Roster};
+use evencast_types::{Instant, NodeId};
 use rand::Rng;
 use smallvec::SmallVec;
 
+use super::Fallback;
 use super::grants::Grants;
-use super::search::{Found, Nearest, Prospect, Search};
-use super::{Fallback, FleetPlan};
+use super::search::{Found, Nearest, Search, Terms};
 use crate::post::PostNumber;
 use crate::post::clock::micros;
 use crate::post::message::Leg;
-use crate::post::siblings::Geometry;
 
 /// Hosts that differ by less than this are equally near.
 const TIE_US: u32 = 500;
@@ -50,20 +47,6 @@ pub(super) struct Placing {
     pub is_near: bool,
     pub is_stand_in: bool,
     pub lateness: Option<Lateness>,
-}
-
-/// What is the same for every peer.
-pub(super) struct Terms<'a> {
-    pub now: Instant,
-    pub roster: &'a Roster,
-    pub plan: &'a FleetPlan,
-    pub posts: &'a [Prospect],
-    pub geometry: &'a Geometry,
-    /// How long a scout may take.
-    pub patience: Duration,
-    pub is_searching: bool,
-    /// Most peers have a post near them, so a long leg is likely to be a neighbour's detour.
-    pub is_dense: bool,
 }
 
 #[derive(Default)]
