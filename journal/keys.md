@@ -65,3 +65,7 @@ Instead a witness says how many replacements of that key it knows, and is ignore
 
 The same run showed a wiped node 80 s behind, and flapping `cut_off`. Under loss it fetched batches again that it already held unproven, and failed each signature again the slow way, while the answers to its roll call waited behind them.
 It now skips what it holds, and a roll call's deadline waits for the backlog.
+
+That did not end it. Two more runs of 30 minutes each had a wiped node over 60 s behind, and removed before it caught up, so its subscribers lacked about 4,150 confirmed orders. Its counters show about 250 failed signatures and then
+30,000 to 80,000 batches dropped as over the rate: the fine for each round's first unproven batch falls on honest sources too, until nothing that they send is checked. Refunding the fine when the witnesses prove the run should mend it, and is not built.
+Skipping the checks within a run was turned down, since a source could then have a present key's batch stored with a spoiled signature.
