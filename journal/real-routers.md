@@ -93,3 +93,8 @@ silences, and it can buy less. The router's limit over all probers was not flood
 The kernel routes a raw packet without looking at the source in its header. On a host with two uplinks and a source rule,
 probes timed the default route while orders took the other, and honest peers read up to 35 ms early. Each probe now names its source
 to the kernel (`IP_PKTINFO`). Rules that match ports or protocols, and a host's own ECMP by port, are still not followed.
+
+## A miss that comes and goes in CI
+`drawn::venues_in_one_city_are_fair_with_and_without_facts` fails now and then on seed 5 with the true facts: an honest member was late by 510 us in one run of the whole suite, and by 723 us in another. Eight runs of that venue
+alone gave 31 to 262 us. In those, the late pairs share a leaf-spine site, and the sender's credit falls one link short. Which anchor it times differs between runs, so a worse draw probably loses two or three links. I did not catch a failing
+run's verdicts. The fault is likely the estimator's, so the test's seed and limit stay as they are.
