@@ -1,23 +1,31 @@
 #!/usr/bin/env python3
 """Measures every figure that the docs give, and writes them down.
 
-    bench/figures.py list 'attack-*'              the commands, with their cores and minutes
-    bench/figures.py run 'start-*' --shard 1/4    a quarter of those, into out/figures
-    bench/figures.py keep clients --machine M < F  the output of a job that was run by hand
-    bench/figures.py write                        docs/figures.md, from out/figures
+    bench/figures.py list 'attack-*'    the commands, with their cores and minutes
+    bench/figures.py plan               when each job would start, and on which cores
+    bench/figures.py run                the whole set, into out/figures
+    bench/figures.py write              docs/figures.md, from out/figures
 
-Each job leaves one JSON file, so the folders of several machines can be copied together.
-A job whose file is there already is not run again. bench/results.tar.xz has those behind the page:
-unpack it in out/.
+The set takes under 45 minutes on an otherwise idle machine of 32 cores and 120 GB. Build first:
+
+    cargo build --release --locked
+    cargo build --release --locked --manifest-path bench/gossipsub/Cargo.toml
+
+Each job leaves one JSON file, which names the commit that was measured, and the page shows the
+results of one commit only. A job that has a result of this commit is not run again, so a run
+that was stopped can be continued. bench/results.tar.xz has the results behind the page: unpack
+it in out/.
 """
 
 import argparse
-import os
+import signal
 import sys
 from pathlib import Path
 
-from measured import page, runner
-from measured.job import Results, select, shard
+from measured import order, page, speed
+from measured.job import Job, Results, select
+from measured.runner import Runner, head, this_machine
+from measured.schedule import Schedule, timeline
 
 ROOT = Path(__file__).resolve().parent.parent
 
@@ -26,12 +34,17 @@ def parse() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawTextHelpFormatter
     )
-    parser.add_argument("action", choices=["list", "run", "keep", "write"])
+    parser.add_argument("action", choices=["list", "plan", "run", "write"])
     parser.add_argument(
-        "names", nargs="*", help="jobs by name or pattern, or `simulated` or `real`"
+        "names",
+        nargs="*",
+        help="jobs by name or pattern, or `simulated`, `apart` or `quiet`",
     )
     parser.add_argument(
-        "--shard", default="1/1", metavar="K/N", help="the K-th of N equal shares"
+        "--minutes",
+        type=float,
+        default=45,
+        help="start no job that would end later, but for those behind the headlines (45; or inf)",
     )
     parser.add_argument(
         "--results", type=Path, default=ROOT / "out/figures", metavar="DIR"
@@ -42,47 +55,91 @@ def parse() -> argparse.Namespace:
         default=ROOT / "target/release/evencast",
         metavar="FILE",
     )
-    parser.add_argument("--cores", type=int, default=len(os.sched_getaffinity(0)))
     parser.add_argument("--docs", type=Path, default=ROOT / "docs", metavar="DIR")
-    parser.add_argument("--machine", default=runner.machine(), help="for keep")
+    parser.add_argument(
+        "--commit",
+        default=head(ROOT),
+        help="the one that was built; by default the last that changed the code",
+    )
     return parser.parse_intermixed_args()
 
 
-def main() -> int:
-    arguments = parse()
-    if arguments.action == "write":
-        page.write(Results(arguments.results, page.JOBS), arguments.docs)
-        return 0
-    try:
-        jobs = shard(
-            select(page.JOBS, arguments.names), arguments.shard, arguments.cores
-        )
-    except ValueError as error:
-        sys.exit(str(error))
-    if arguments.action == "keep":
-        if len(jobs) != 1:
-            sys.exit("name one job to keep")
-        runner.keep(jobs[0], sys.stdin.read(), arguments.machine, arguments.results)
-        return 0
-    if arguments.action == "list":
-        for job in jobs:
-            print(f"{job.name} ({job.cores} cores, {job.minutes:g} min): {job.command}")
+def show(jobs: list[Job]) -> None:
+    for job in jobs:
+        print(f"{job.name} ({job.cores} cores, {job.minutes:.1f} min): {job.command}")
+    hours = sum(job.cores * job.minutes for job in jobs) / 60
+    print(f"{len(jobs)} jobs, about {hours:.1f} core-hours")
+
+
+def plan(schedule: Schedule) -> None:
+    last = 0.0
+    for start, job, cores in timeline(schedule):
+        end = start + job.minutes
+        last = max(last, end)
         print(
-            f"{len(jobs)} jobs, about {sum(job.cores * job.minutes for job in jobs) / 60:.1f} core-hours"
+            f"{start:4.1f} to {end:4.1f} min, on cores {cores[0]}-{cores[-1]}: {job.name}"
         )
-        return 0
-    if (
-        arguments.evencast.resolve().name != "evencast"
-        or not arguments.evencast.is_file()
-    ):
-        sys.exit(
+    print(f"about {last:.0f} minutes")
+
+
+def write(arguments: argparse.Namespace) -> int:
+    results = Results(arguments.results, order.JOBS, arguments.commit)
+    if len(results.missing) == len(order.JOBS):
+        raise ValueError(f"{arguments.results} has no result of {arguments.commit}")
+    page.write(results, arguments.docs)
+    if results.missing:
+        print("with no result of this commit:", *results.missing, file=sys.stderr)
+    return 1 if results.missing else 0
+
+
+def run(arguments: argparse.Namespace, schedule: Schedule) -> list[Job]:
+    evencast = arguments.evencast.resolve()
+    if evencast.name != "evencast" or not evencast.is_file():
+        raise ValueError(
             "--evencast must be a file called evencast, since jobs find it by that name"
         )
-    failed = runner.run(
-        jobs, arguments.results, arguments.evencast.resolve(), arguments.cores, ROOT
-    )
-    return 1 if failed else 0
+    if (
+        any(speed.PEER in it.command for it in schedule.waiting)
+        and not (ROOT / speed.PEER).is_file()
+    ):
+        raise ValueError(f"{speed.PEER} is not built; --help has the command")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    return Runner(ROOT, evencast, arguments.commit, arguments.results).run(schedule)
+
+
+def act(arguments: argparse.Namespace) -> int:
+    is_commit = len(arguments.commit) >= 7 and arguments.commit.isalnum()
+    if arguments.action in ("run", "write") and not is_commit:
+        raise ValueError("give the hash of the one commit that was built with --commit")
+    if arguments.action == "write":
+        return write(arguments)
+    jobs = select(order.JOBS, arguments.names)
+    if arguments.action == "list":
+        show(jobs)
+        return 0
+    missing = Results(arguments.results, jobs, arguments.commit).missing
+    jobs = [job for job in jobs if job.name in missing]
+    essential = select(order.JOBS, order.ESSENTIAL)
+    schedule = Schedule(jobs, this_machine(), essential, arguments.minutes)
+    failed = []
+    if arguments.action == "run":
+        failed = run(arguments, schedule)
+    else:
+        plan(schedule)
+    for job, lack in schedule.left_out.items():
+        print(f"{job.name} is left out for want of {lack}", file=sys.stderr)
+    for job in failed:
+        print(
+            f"{job.name} failed: see {arguments.results / job.name}.log",
+            file=sys.stderr,
+        )
+    return 1 if failed or schedule.left_out else 0
 
 
 if __name__ == "__main__":
-    sys.exit(main())
+    try:
+        sys.exit(act(parse()))
+    except ValueError as error:
+        sys.exit(str(error))
+    except KeyboardInterrupt:
+        sys.exit("stopped; the same command continues from here")

@@ -3,15 +3,18 @@
 One file for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures here are those of the time.
 Today's are in [docs/figures.md](../docs/figures.md).
 
-Two commits serve as yardsticks. **1ba8039** is [the baseline](baseline.md), the first that ran from a cold start to a report. **fd5f396** is release 0.1.0.
+Three commits serve as yardsticks. **1ba8039** is [the baseline](baseline.md), the first that ran from a cold start to a report. **fd5f396** is release 0.1.0, and **44c44f3** is 0.2.0.
 
 | Subject | Read in this order |
 |---|---|
-| Distance | [finding-distance](finding-distance.md), [unprovable-distance](unprovable-distance.md), [gates](gates.md), [anchors](anchors.md), [floods](floods.md), [panels](panels.md), [unlisted](unlisted.md), [probe-budget](probe-budget.md), [freshness](freshness.md), [own-uplink](own-uplink.md), [holes](holes.md), [real-routers](real-routers.md), [survey-cost](survey-cost.md), [suggesting-facts](suggesting-facts.md) |
-| Sending | [calendar](calendar.md), [sender](sender.md), [relays](relays.md), [bursts](bursts.md), [posts](posts.md), [borrowed-posts](borrowed-posts.md) |
-| Delivery | [repair](repair.md), [log](log.md), [lost-disks](lost-disks.md), [keys](keys.md), [standing-orders](standing-orders.md), [checking](checking.md) |
-| Peers | [handshake](handshake.md), [admission](admission.md), [venue-file](venue-file.md), [signed-rosters](signed-rosters.md) |
-| Speed | [hand-over](hand-over.md), [signature-check](signature-check.md), [speed](speed.md), [gossipsub](gossipsub.md) |
-| The daemon | [daemon](daemon.md), [ordinary-hosts](ordinary-hosts.md), [seeing-fairness](seeing-fairness.md) |
+| Distance to a listed site | [listed-sites](listed-sites.md), [suggesting-facts](suggesting-facts.md), [cost-of-facts](cost-of-facts.md), [moved-addresses](moved-addresses.md), [auditors](auditors.md), [ballots](ballots.md), [own-uplink](own-uplink.md), [source-ports](source-ports.md), [slow-hops](slow-hops.md), [attacking-listed-sites](attacking-listed-sites.md), [attacking-0.3](attacking-0.3.md), [attacking-ballots](attacking-ballots.md), [cuts](cuts.md), [unfair-shapes](unfair-shapes.md) |
+| Distance by survey | [finding-distance](finding-distance.md), [unprovable-distance](unprovable-distance.md), [gates](gates.md), [anchors](anchors.md), [floods](floods.md), [panels](panels.md), [unlisted](unlisted.md), [probe-budget](probe-budget.md), [freshness](freshness.md), [holes](holes.md), [real-routers](real-routers.md), [survey-cost](survey-cost.md), [open-venues](open-venues.md), [slow-routers](slow-routers.md), [host-only](host-only.md) |
+| Sending | [calendar](calendar.md), [sender](sender.md), [relays](relays.md), [late-side](late-side.md), [bursts](bursts.md), [crowded-wire](crowded-wire.md), [slow-senders](slow-senders.md), [posts](posts.md), [borrowed-posts](borrowed-posts.md), [placing-posts](placing-posts.md), [post-clocks](post-clocks.md), [posts-under-attack](posts-under-attack.md), [posts-on-real-daemons](posts-on-real-daemons.md) |
+| Overload | [overload](overload.md), [overload-on-one-core](overload-on-one-core.md), [capacity](capacity.md), [intake](intake.md), [late-orders](late-orders.md), [cut-off](cut-off.md) |
+| Delivery | [repair](repair.md), [log](log.md), [lost-disks](lost-disks.md), [keys](keys.md), [standing-orders](standing-orders.md), [keeping-word](keeping-word.md), [closings](closings.md), [announcing-holders](announcing-holders.md), [evidence](evidence.md), [checking](checking.md), [promises-check-0.3](promises-check-0.3.md) |
+| Peers | [handshake](handshake.md), [admission](admission.md), [venue-file](venue-file.md), [signed-rosters](signed-rosters.md), [signed-founding](signed-founding.md), [replaced-signers](replaced-signers.md), [rekey-by-request](rekey-by-request.md) |
+| Releases | [release-0.3.0](release-0.3.0.md), [figure-set](figure-set.md), [strict-tests](strict-tests.md), [unsure-tests](unsure-tests.md) |
+| Speed | [hand-over](hand-over.md), [signature-check](signature-check.md), [speed](speed.md), [filled-core-thread](filled-core-thread.md), [gossipsub](gossipsub.md) |
+| The daemon | [daemon](daemon.md), [ordinary-hosts](ordinary-hosts.md), [seeing-fairness](seeing-fairness.md), [verdicts](verdicts.md), [placing-a-fault](placing-a-fault.md) |
 | Clients | [retries-and-refusals](retries-and-refusals.md), [saved-cursors](saved-cursors.md), [the-race](the-race.md), [order-book](order-book.md) |
 | The test network | [network-model](network-model.md), [built-in-map](built-in-map.md), [routed-profile](routed-profile.md), [colluders](colluders.md), [measures](measures.md), [measuring-recovery](measuring-recovery.md), [scenarios](scenarios.md), [simulator](simulator.md), [lab](lab.md), [machines](machines.md) |

@@ -47,9 +47,39 @@ worst borrower in forty.
 - **Two traitors of five** gained 179 us on `internet` at 100 nodes. But no share is then spare, so each lost one costs a repair, and the p99 was 161 ms.
   Shares to a small audience have gone twice since.
 - **Three** read over 50 ms early, and nothing shows it. A test holds both facts.
-- **Junk shares** cannot be told from true ones, and a post multiplies each by its peers. A tick holds three datagrams, and the busiest borrowers are left out first.
+- **Junk shares** cannot be told from true ones, and a post multiplies each by its peers. See below.
 - **Taking two lenders out** sends the borrower back to halved round trips within three seconds, which does pay. The other choice was to credit nothing, as a
   stand-in does. With no post at all, that gives a colluder beside the borrower the whole distance.
+
+## Turning lending against a borrower
+**Empty bodies.** A receiver kept all bodies on one shelf, and dropped the oldest when it was full. One member's empty frames flushed it, and made any
+peer 12 ms late. Charging more for a body would have stopped one member and not 600. Now a full shelf drops only the newcomer's own oldest.
+
+**A crowded desk.** A tick held three datagrams, and left out the busiest borrowers first. But the measure of busy had a ceiling, which a steady
+honest borrower reached too, so 101 colluders shut it out altogether.
+
+| Option | Catch |
+|---|---|
+| Measure the rate with no ceiling | 600 colluders fill every tick while each sends less than a busy honest borrower. |
+| One share a tick for everyone | A post with 1,000 peers would send 31 Gbit/s. |
+| Serve first the borrowers whose batches the lender has really seen | Every post would need a table from its owner, which is always half a second old. Not built. |
+| **A sure place in every third tick, and further shares where there is room** | Built. 600 colluders then cost about what the three datagrams did. |
+
+A borrower that hears from two lenders that their desks are crowded keeps to its sure places, which delays its orders by up to 6 ms. A very busy
+one can lose shares in the second before it hears.
+
+**Withholding** showed nowhere. The borrower gets its own shares back, but a lender could send just those. So it asks eight random peers, twice a second,
+whose shares they got. It takes 16 of the last 32 answers to name a lender, which 15% of liars give three times in a million. The answer changes only the
+verdict. Falling back to halved round trips would make withholding pay.
+
+## Feeding no sooner than needed
+Every post used to get a batch or a share at once, so a firm that hosted three lenders' posts near the borrower read 150 ms early. Each post now
+gets it 7 ms before it must book it. The simulator puts that 11 to 15 ms before the instant at the median, and 19 to 22 ms at p99, of which [9 ms were its own fault](posts-under-attack.md). A post that passes a haul on
+used to open it, and now cannot.
+
+The time that near posts had to spare had also hidden every queue in the sender's link from them. Fed just in time, all posts were late together when a queue
+began, but for those that had been fed already, and the early side was 18 ms. The sender now adds the swing of its queue over the last minute. That leaves the orders that
+are on their way when a new queue begins, and it lets a hosting firm read that much earlier for as long as a queue comes and goes.
 
 ## What it costs
 - A borrower relies on most of its lenders' clocks. No member relied on another's before, and one that does not borrow still does not.

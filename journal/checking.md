@@ -174,3 +174,21 @@ Every change of timing draws the seeds anew, and these two came after about 4,40
 - The two tests that came with the last fixes fail on the build before. The one for a second router bounds only lateness, at 10 ms, and not early copies.
   The change of pinned prefix has no test in the repository.
 - The real-router venues vouch for their honest sites, so no test shows a daemon crediting an honest gate across real routers.
+
+## As strict as the second judge
+The [independent check of 0.3.0](promises-check-0.3.md) used a judge of its own, which was stricter in six promises and was not kept. Its rules are now in the checker, each with a planted fault.
+
+| Promise | Before | Now |
+|---|---|---|
+| Confirmed | A leaver's subscriber was not owed its last 60 s | 45 s. An order that is abandoned and then confirmed under its old number is a breach, unless its publisher lost two disks. With two it is a documented revival, so there this judge is the more lenient |
+| Accepted | Any later loss of the disk excused the order | Only a loss within 45 s, and before any later order is confirmed. The second condition needs no guess at a time, and is stricter than the second judge's |
+| InSequence | A gap could begin anywhere | It may not begin past the cursor, or end before it |
+| Agreement | Every order of a leaver was excused | Its last 45 s |
+| Retention | 80 s | 90 s |
+| NewHolder | Some event before the new holder's orders | The event of that very roster, once, and after the old holder's confirmed orders |
+
+The libraries drop a repeated `key_replaced`, and the checker's WebSocket client runs behind one. So the node's own part in telling once is held by the API's tests, which read the bare connection.
+
+The lab used to excuse a post's exit for want of an owner during the whole run. It now excuses only a start that fell while the owner was out, and starts the post again once the owner has joined.
+
+The stricter judge found no breach in 400 simulated seeds with `--rosters`, nor in 200 more with revivals, gaps, rolling restarts or four rounds. Two runs of real daemons with signers, posts and all three clients were clean too: five minutes with 18 replacements, and nine with `--rolling --vouch all --seed 21` at 78b3f4a.

@@ -1,5 +1,7 @@
 # Orders under a key that has gone
 
+This design has been replaced by [closings](closings.md), and its rules about clocks by [promises on disk](keeping-word.md).
+
 ## The problem
 Four faults lost orders in silence or stopped a node for good. Each followed a revocation, a rotation or a removal:
 

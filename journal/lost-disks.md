@@ -1,5 +1,7 @@
 # Sequence numbers, retries and a lost disk
 
+Promises have since gone [on disk](keeping-word.md), and the rules about clocks below are gone.
+
 ## The problem
 Four promises meet here: no sequence number is reused, no order is doubled, each publisher's orders come in sequence, and a batch that
 one honest peer handed over reaches all. Working the cases on paper showed that a publisher with a lost disk cannot keep all four and

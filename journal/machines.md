@@ -7,7 +7,7 @@ here are rented 8-core AMD EPYC VMs, joined by tunnels that use their own cores.
 ## One model, run in pieces
 The model is a pure function of the sender, the packet and a key, so the sender's hub decides each packet's fate, and
 sends it on with the time at which it is due. The receiver's hub holds it until then. The real delay then never shows,
-unless it is the longer one. A packet waits for company for a quarter of its slack, which puts far traffic in large
+unless it is the longer one. A packet waits for company for half of its slack, which puts far traffic in large
 bundles and sends near traffic almost at once.
 
 Only routers' ICMP budgets are shared state. Giving each hub its own copy would have multiplied every budget by the number
@@ -111,8 +111,8 @@ cores, so it says nothing of a lab's hand-over or added delay. On attacks the tw
 A cold start takes minutes, so `--state` lets a second run be a restart: 48 s where the first took 114, at 512 nodes. Building the cast of 4,000 took 7 s in every colluder's process, nearly all of it in
 deriving the same public keys, and now takes 0.7. The first machine takes minutes over a large report, so successive runs have different first machines.
 
-## The full-size runs
-I planned 110 machines, so that none had over five busy daemons, and got 90. I ran on them anyway. The head start in ms, at p50 / p99, one run each:
+## The first full-size runs
+These were of version 0.2.0, in a venue that was vouched for but not listed. I planned 110 machines, so that none had over five busy daemons, and got 90. I ran on them anyway. The head start in ms, at p50 / p99, one run each:
 
 | Daemons | Orders/s | Who lies | Raw | Less the lab's lateness | Hand-over |
 |---|---|---|---|---|---|
@@ -154,3 +154,206 @@ With `--shared-hosts` their honest phase has 0.83 / 7.2 ms at p50 / p99. At 4,00
 The 4,000, for 5 s of each phase, have 0.32 ms at p50 and 0.36 at p90 while nobody lies, and **50 ms at p50 and 71 at p99 under `all`**. I did not find which lie wins that. The simulated faults at 512 nodes did not finish in time.
 
 **What it would take.** My guess from the load that did hold is about 170 such machines for the 512 and 250 for the 4,000. Even at a fifth of the load the VMs' own stalls left 1.6 and 3.7 ms, so 1 ms also needs hosts that do not stall.
+
+## Going up by steps
+The second attempt had a listed venue, and began on three machines and then twelve. Each bad figure was traced before the next step. Times are at p99, from one run of 8-12 s
+each unless I say otherwise, and runs that should be alike differed by up to a factor of two.
+
+**The disk was most of the added delay.** I had taken the lab's added delay and hand-over to be the price of shared cores. But a publisher syncs its batch before sending it, and a sync took 2 ms on
+average, since all of a machine's daemons share one file system's journal. With 140 daemons on three machines, at 300 orders/s under `all`:
+
+| The nodes' logs are | Head start | Added delay, less queues | Hand-over |
+|---|---|---|---|
+| On ext4 over a loop device | 426 ms | 847 ms | 110 ms |
+| On the machine's own ext4 | 4.9 ms | 23 ms | 23 ms |
+| **In memory** | 3.8 ms | 7.6 ms | 7.4 ms |
+
+A real member has a disk to itself, so the timed runs keep their logs in memory and say so. That leaves out one real sync from the added delay. Machines that are to lose power keep real disks.
+
+**The hub's lateness does not simply subtract.** With one courier the hub was 1.6 ms late, and several publishers then had a steady head start of 2.2 ms, which stayed after the lateness was taken off. With two couriers the hub was
+0.14 ms late, and those publishers had 0.65 ms at p50. My reading is that two late echoes look like a queue in the sender's uplink, so it holds its next-door peers back for a minute, as it should. I did not confirm that in the daemons.
+A second courier costs a sixth of the daemons' cores, while the router spins on its own core with little to do. So the router now takes a courier's turn when a frame is 30 us overdue. The hub was then 0.1-0.5 ms late, with the core kept.
+
+**Two sending threads.** A daemon in a large venue starts a sending thread for nearly every core, and here those cores are shared. With 132 daemons on twelve machines:
+
+| Sending threads | Head start at 3,000 orders/s | Added delay there | Added delay at 4,500 |
+|---|---|---|---|
+| Four, as the daemon chose | 1.8 ms | 5.9 ms | 31 ms |
+| One | 3.1 ms | 5.0 ms | 13 ms |
+| **Two** | 1.4 ms | 5.5 ms | 19 ms |
+
+The second thread matters, since it sends when the first has lost its core. More only add wake-ups.
+
+**What did not help.** Each of these ran on four sets of three machines, with 140 daemons at 500 orders/s. Letting the core threads move between cores made the added delay two to four times worse on most sets. Giving every thread the same priority
+cut the added delay by a fifth to a half, but more than doubled the head start at p90. I suspected the taps, which work in long stretches at the same priority as the core threads, and had them yield every 16 datagrams. Nothing changed, and
+a trace of the scheduler showed that they seldom ran for over 1 ms. The core threads woke 49,000 times a second on one machine, for 67 us each. The machine was simply full.
+
+**So a machine holds** about 16,000 copies a second when it has 54 daemons, and 35,000 when it has 11, since a busier daemon takes more copies at each waking. A venue of up to 129 members sends each copy twice, so a small rehearsal overstates the
+load on the hub. That misled my first step.
+
+**Source ports** broke the taps quietly. They knew a sender by its address and port, so a copy from a chosen port looked like a repair, and would have been counted as lost if any other datagram had been lost just before. They now go by address.
+
+**Give the venue time.** 512 daemons under `all`, with orders from 40 s after the start, had a head start of 174 ms and an early side of 144 ms. The simulator had 171 and 143 ms at the same age, so it was no fault of the lab: a colluder's address had moved, and few senders had yet seen it. From
+110 s the real early side was 0.29 ms.
+
+## The second full-size runs
+These are of 56d1be2, on 172 machines, one run each. [The last section](#the-tables-of-the-large-runs) has them in full. **No target for the large venues was met.** In ms, at p99:
+
+| Daemons | Orders/s | For | Head start | Less the lab's lateness | Added delay | Refused | Counts |
+|---|---|---|---|---|---|---|---|
+| 512 | 5,000 | 8 s | 12.6 | 2.9 | 8.1 | None | Yes |
+| 512 | 10,000 | 12 s | 18 | 3.0 | 15 | None | No |
+| 512 | 20,000 | 60 s | 30 | 30 | 100 | 21 orders | No |
+| 4,000 | 250 | 8 s | 6.2 | 4.4 | 19 | 0.18% | No |
+| 4,000 | 500 | 12 s | 10.7 | 7.0 | 60 | 0.08% | No |
+| 4,000 | 1,000 | 60 s | Never | Never | 28,400 | 19% | No |
+
+**512 daemons carried 20,000 orders/s under `all`**, where the first attempt, on half as many machines, collapsed. All 501 million copies came, every promise was kept, and the early side was 0.54 ms at p99. The misses are on the late side, and I found two causes.
+
+- Bundles took 15 ms at p99 to cross between machines, against 3 ms in the rehearsals on twelve, and districts are only 4 ms apart. That is most of the gap between the raw figure and the one less lateness at the two lighter rates.
+- On 29 machines the hand-over was over a second at p99, and up to 50 s, though no machine was over 80% busy. Of the 26 machines whose hosts kept 6% or more of their time, 14 were among them, and of the 34 that lost nearly none, one. The lab's seating probably made it worse. It was tuned for dozens of
+  daemons, and puts each daemon's core thread, at idle priority, on the same core as its neighbours' senders. With three daemons on six cores that leaves one core with nothing pinned to it. I saw this in the code only afterwards, and have not tried another seating.
+
+The overload did not spread: the timely share stayed at 89-92% for the whole minute.
+
+**The 4,000 ran under a weaker attack.** In the simulator, at this size, colluders whose addresses had moved still read 145 ms early 260 s after the start, with no progress since 160 s, and the added delay was 28 ms at p50. No real run under `all` could have counted, and waiting longer on so many machines was too dear.
+So I left out `far-address`, `hide-shortening` and `queue-at-sender`. All but 7 of the 3,400 honest daemons were fair after 200 s.
+
+**They collapsed at 1,000 orders/s all the same, and did not recover.** A minute after the last order, 4 of the 20 machines that I looked at still had no idle time. About 90 s after it I froze the daemons for 10 s, to make the lab end the run. By then 2.7% of the copies had not come, and the checker rightly reports 16 breaches, for orders
+that a subscriber had not been given. Whether they would have come is not known. The hubs dropped 206 million packets, so the lab was overloaded. But the load was mostly of the daemons' own making:
+
+| Over the whole run | 512 daemons | 4,000 daemons |
+|---|---|---|
+| Batches that went by relays | 0.7% | 86% |
+| Requests for repair, for each copy that was due | 0.002 | 1.06 |
+| Datagrams received, for each copy that was due, the start included | 1.1 | 15 |
+
+My reading, which I have not tested, is this. A publisher turns to relays when whole copies would take it over 4 ms, and it learns what a copy costs by timing its own sending. With 4,000 peers and the lab's two sending threads, that happens once a copy costs 2 us, which a crowded machine easily makes it. Relaying
+then puts more datagrams on the same machines, bodies come late, and every node asks for repair. So my choice of two threads, measured at 132 daemons, may have set it off. But a venue in which slowness brings more traffic has a loop of its own, and the tests of overload at smaller sizes do not reach it.
+I went from 512 daemons straight to 4,000, and should again have paid for a size between.
+
+**A continent cut off.** 256 daemons on ten machines carried 500 orders/s under `all`, and kept every promise while South and East Asia were cut off for 10 s. The timely share was 97.7% over the next 10 s, and 100% after that. The others' head start was 31-36 ms in every phase, since over 1% of them share a link with a colluder's queue.
+A machine was to lose power in that run too, but the fault was never made. The only power loss of these runs was in a rehearsal on a slightly earlier build, with as many daemons on eight machines: one lost power for 5 s before the cut, and every promise was kept.
+That run was then repeated at f05ad98, with the power loss, and kept every promise too. Its table is below.
+
+**Posts.** On `routed`, under `all`, 100 members had a head start of 98 ms at p99 without posts, and 3.4 ms when all borrowed five fleets: 29 times smaller, where 20 was the aim. Neither run counts, since the added delay was 52 and 63 ms. Less the colluders' queues it was still 29 and 40 ms, and I did not trace the rest.
+
+## The tables of the large runs
+The figures page shows one commit, and these runs are too dear to repeat for each. So their tables are kept here. **The two on 172 machines are of 56d1be2, and the power loss is of f05ad98.** Bold missed its target, and a
+figure with † does not count. Their commands and results are in `bench/measured/machines.py` and `bench/results.tar.xz` as of 088c332.
+
+### 512 real daemons on many machines
+
+**Real**, on VMs with 8 cores of AMD EPYC. A listed venue was run once under `all`. Its flow is even, and its three rates last 8, 12 and 60 s. Orders began 120 s after the start, so the time until senders see a moved address is left out. The nodes' logs are in memory, hosts on different machines are at least 4 ms apart, and one member may send 2,500 orders/s. Few honest members share a router, since a site must fit on one machine. The machines' speeds differ, and at the full rate some could not keep up. The last five rows cover the whole run.
+
+|  | 5,000 orders/s | 10,000 orders/s | 20,000 orders/s |
+|---|---|---|---|
+| Head start at p50 | 676 us | 993 us† | 3.02 ms† |
+| Head start at p99 | **12.6 ms** | **18.1 ms**† | **30.2 ms**† |
+| The same, less the lab's lateness | **2.93 ms** | **2.99 ms** | **30.1 ms** |
+| Floor at p99 | 137 us | 147 us | 138 us |
+| Head start at p99 without queued peers | 9.39 ms | 13.6 ms† | 22.6 ms† |
+| That, less the lab's lateness | 2.89 ms | 2.97 ms | 10.9 ms |
+| Early side at p99 | 238 us | 257 us | 540 us |
+| Added delay at p99 | 8.09 ms | **15.2 ms** | **99.8 ms** |
+| Hand-over at p99 | 3.59 ms | 8.69 ms | 22 s |
+| Refused | 0% | 0% | 0.00206% |
+| Missing, doubled or wrong copies |  |  | 0 |
+| Promises broken |  |  | 0 |
+| The lab's lateness at p99 |  |  | 4.75 ms |
+| Machines |  |  | 172 |
+| Cores used by a daemon |  |  | 0.84 |
+
+### 4,000 real daemons on many machines
+
+**Real**, on VMs with 8 cores of AMD EPYC. This venue was set up in the same way, and run once, with orders from 200 s after the start. **The attack is weaker**: it is `all` without `queue-at-sender`, `far-address` and `hide-shortening`. **At the full rate the venue collapsed.** The machines were overloaded, the lab lost packets, and the daemons' relaying and repair added to the load. The run was ended by hand about 90 s after the last order, while some nodes were still catching up. What they lacked counts as missing copies and as broken promises.
+
+|  | 250 orders/s | 500 orders/s | 1,000 orders/s |
+|---|---|---|---|
+| Head start at p50 | 1.89 ms† | 2.27 ms† | never† |
+| Head start at p99 | 6.19 ms† | **10.7 ms**† | **never**† |
+| The same, less the lab's lateness | **4.41 ms** | **6.96 ms** | **never** |
+| Floor at p99 | 102 us | 101 us | 102 us |
+| Head start at p99 without queued peers | 6.19 ms† | 10.7 ms† | never† |
+| That, less the lab's lateness | 4.41 ms | 6.96 ms | never |
+| Early side at p99 | 894 us | 1.4 ms | 28.4 s |
+| Added delay at p99 | **18.9 ms** | **60.3 ms** | **28.4 s** |
+| Hand-over at p99 | 10.1 ms | 31.7 ms | 39.3 s |
+| Refused | **0.178%** | 0.0791% | **19.3%** |
+| Missing, doubled or wrong copies |  |  | **4,481,666** |
+| Promises broken |  |  | **16** |
+| The lab's lateness at p99 |  |  | 18.5 s |
+| Machines |  |  | 172 |
+| Cores used by a daemon |  |  | 0.263 |
+
+### Real daemons that lose power and a continent
+
+**Real**, on VMs with 8 cores of AMD EPYC. 256 daemons carried 500 orders/s under `all`, once, from 60 s after the start, with their logs in memory on all but one of eight machines. That one lost power for 5 s in the first phase, and its reads are left out of the timings. Then South and East Asia were cut off for 10 s, and *healing* is the next 10 s. The *others* are the nodes that were never cut off or lost. Colluders hold queues of 30 ms in links that some of them share.
+
+|  | Before | Cut off | Healing | After |
+|---|---|---|---|---|
+| The others' head start at p99 | **30.8 ms**† | **30.7 ms**† | **30.7 ms**† | **30.3 ms**† |
+| The same without queued peers | 3.96 ms† | 3.85 ms† | 11.3 ms† | 6.23 ms† |
+| Everyone's head start at p99 | 31.6 ms† | 11.4 s† | 1.64 s† | 30.7 ms† |
+| Added delay at p99 | **24.8 ms** | **35 ms** | **101 ms** | **28.4 ms** |
+| Timely share | 100% | 75.4% | 96.2% | 100% |
+| Refused | 0% | 11.2% | 0.303% | 0% |
+| Missing, doubled or wrong copies |  |  |  | 0 |
+| Promises broken |  |  |  | 0 |
+| The lab's lateness at p99 |  |  |  | 1.09 ms |
+| Machines |  |  |  | 7 |
+| Cores used by a daemon |  |  |  | 0.112 |
+
+### The last runs on several machines
+
+These two tables stood on the figures page, and **are of f05a0a4**. They left it when [the set was cut to one machine](figure-set.md). Their commands are in
+`bench/measured/machines.py`, and their results in `bench/results.tar.xz`, as of cc668a7. [The lab's page](../docs/lab.md#many-machines) shows how to make such a run.
+
+#### 512 real daemons on several machines
+
+**Real**, on 8 cores of AMD EPYC. A listed venue was run once under `all`, with an even flow of 200 orders/s. **The target is for 20,000 orders/s**, which takes over a hundred machines: the tables above are of such runs. Orders began 150 s after the start, so the time until senders see a moved address is left out. After a steady minute, South and East Asia were cut off for 10 s, and a tenth of the daemons were killed for 5 s. *Healing* is the next 10 s, and the *others* are the nodes that were never cut off or killed. The nodes' logs are in memory, hosts on different machines are at least 4 ms apart, and one member may send 50 orders/s. The last five rows cover the whole run.
+
+|  | Steady | Cut off | Healing | After |
+|---|---|---|---|---|
+| Head start at p50 | 45 ms† | 5.79 s† | 45.1 ms† | 44.8 ms† |
+| Head start at p99 | **156 ms**† | **11.1 s**† | **934 ms**† | **173 ms**† |
+| The same, less the lab's lateness | **156 ms** | **11.1 s** | **934 ms** | **173 ms** |
+| Floor at p99 | 60 ms | 60 ms | 60 ms | 60 ms |
+| Head start at p99 without queued peers | 143 ms† | 11.1 s† | 918 ms† | 145 ms† |
+| That, less the lab's lateness | 143 ms | 11.1 s | 918 ms | 145 ms |
+| Early side at p99 | 143 ms | 9.44 s | 143 ms | 143 ms |
+| Added delay at p99 | **36.4 ms** | **9.39 s** | **105 ms** | **37.9 ms** |
+| The same, less queues | **22.5 ms** | **9.39 s** | **105 ms** | **29.2 ms** |
+| Hand-over at p99 | 19.9 ms | 339 ms | 95.1 ms | 25.1 ms |
+| Refused | 0% | **9.78%** | **1.42%** | 0% |
+| Timely share | 100% | 76.7% | 96% | 100% |
+| The others' head start at p99 | **144 ms**† | **129 ms**† | **144 ms**† | **173 ms**† |
+| That, without queued peers | 143 ms† | 100 ms† | 144 ms† | 145 ms† |
+| Missing, doubled or wrong copies |  |  |  | 0 |
+| Promises broken |  |  |  | 0 |
+| The lab's lateness at p99 |  |  |  | 651 us |
+| Machines |  |  |  | 9 |
+| Cores used by a daemon |  |  |  | 0.0624 |
+
+#### Real daemons with and without posts
+
+**Real**, on 8 cores of AMD EPYC. 100 members on `routed` carried 100 orders/s for 30 s under `all`, from 120 s after the start. Each venue was run once, with its logs in memory. A fleet has up to 80 posts, and the figures cover all orders. The target is a head start 20 times smaller with posts.
+
+|  | No posts | Five fleets, borrowed by all |
+|---|---|---|
+| Head start at p50 | 50.6 ms† | 1.62 ms† |
+| Head start at p99 | 98 ms† | 6.66 ms† |
+| The same, less the lab's lateness | 98 ms | 5.78 ms |
+| Floor at p99 | 100 ms | 103 ms |
+| Head start at p99 without queued peers | 98 ms† | 6.66 ms† |
+| That, less the lab's lateness | 98 ms | 5.78 ms |
+| Early side at p99 | 57.5 ms | 1.06 ms |
+| Added delay at p99 | **52.2 ms** | **65 ms** |
+| The same, less queues | **29.4 ms** | **40.8 ms** |
+| Hand-over at p99 | 5.05 ms | 12.5 ms |
+| Refused | 0% | 0% |
+| Missing, doubled or wrong copies | 0 | 0 |
+| Promises broken | 0 | 0 |
+| The lab's lateness at p99 | 676 us | 1.04 ms |
+| Machines | 3 | 3 |
+| Cores used by a daemon | 0.0624 | 0.0644 |

@@ -81,6 +81,7 @@ peers next door to the owner, and that mend changed nothing. Posts now say which
 ## Clocks
 The kernel adds 500 us to its error bound every second until the time daemon next sets it, so the raw figure would stand every post down.
 The bound is read when it is set, and aged at 2 ppm. The node's systemd unit had `ProtectClock`, which forbids even reading it.
+[Poor and moving clocks](post-clocks.md) came later, as did [placing by site](placing-posts.md), which replaced most of the search above.
 
 ## The haul's own way
 Every order waits for the slowest post. On `routed`, one owner's provider took 240 ms to Johannesburg, and the added delay was 60 ms at p99. Dropping the slowest

@@ -138,3 +138,23 @@ In a leaf-spine site a peer's flow mostly expires at another spine than the trac
 
 One contradicted fact keeps a node from saying `fair`. In the seats of `all` at 4,000 nodes, a single colluder's vouched link measured short, and so nearly every node
 stayed `degraded`, though it took orders. That is open: a member should not be able to do this to a venue.
+
+# Listed venues with no attack
+
+At 56d1be2 a router got up to 367 probes a second on `internet` and 1,764 on `routed`, with 1,000 nodes. I counted the probes at each router by their kind and by whether the sender was behind it, with 500 nodes.
+
+Most were senders' checks of their own uplink, which had no budget. An access link of over about 450 us looked like a small standing queue, and a sender that sees a queue checked it before and after every other probe.
+
+| `internet`, 500 nodes, seed 1 | Busiest second at a router |
+|---|---|
+| With the rule against a loaded gateway, which made those false queues longer | 587 |
+| A queue of under about 1 ms is simply taken off each sample | 285 |
+| Prompted checks are also rationed while there is no longer queue | No better: the busiest routers' senders had false queues of over 1 ms |
+| A gateway that ignores ping is allowed a long access link too | 192 |
+
+On `routed` with 1,000 nodes, the seed that had 1,764 over 600 s had 451 over the first 200 s or less. The 134 at 4,000 `clean` nodes was not measured again.
+
+What is left above 100 is at last routers and the hop before them. About half of it is the audits of members' ways, and the rest is the gateway's echo. The Aim of 100 is still missed.
+
+On `routed`, the late pairs are mostly told `branch`: a station that is silent or rate-limited never gives the 20 samples that would end the doubt about its branches, so 3 to 4 ms stay uncredited. That is the likely cause of the 4.4 ms above the floor.
+The 25 ms of added delay is probably asymmetry, since the measure takes off the farthest true one-way delay and a sender knows only half the round trip. Its median on the same run is minus 23 ms. Neither was tested further.

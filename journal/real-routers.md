@@ -98,3 +98,23 @@ to the kernel (`IP_PKTINFO`). Rules that match ports or protocols, and a host's 
 `drawn::venues_in_one_city_are_fair_with_and_without_facts` fails now and then on seed 5 with the true facts: an honest member was late by 510 us in one run of the whole suite, and by 723 us in another. Eight runs of that venue
 alone gave 31 to 262 us. In those, the late pairs share a leaf-spine site, and the sender's credit falls one link short. Which anchor it times differs between runs, so a worse draw probably loses two or three links. I did not catch a failing
 run's verdicts. The fault is likely the estimator's, so the test's seed and limit stay as they are.
+
+## The nine unfair listed venues
+At 56d1be2, 9 of 64 listed venues were unfair with equal branches. The rehearsal showed only three of them, because it was kinder than Linux in two ways.
+
+- It excused a credit that was low by half the queue that the sender itself reported. It now judges the credit and the margin against the plan alone.
+- It gave each probe its own chance against a flood. Linux makes one token a second, and the next forged packet takes it, so six probes that leave together are one try. Tries now leave 11 ms apart.
+
+It then showed the same faults on the same seeds, and 63 of 400 venues unfair (seeds 1001-1200). Listing [slow hops](slow-hops.md), spacing the tries and crediting a site below the sender's router by the roster took that to 38 together, and the later mends to 27.
+
+| What is left, rehearsed | Why it is not mended |
+|---|---|
+| A way that enters a border from a transit customer's link | The roster has the length of the uplink, and no probe proves another |
+| A slow router that the signers could not measure | It is silent, another provider's, or one of several side by side |
+| An honest member that is found astray, or a hop whose errors other traces have spent | Both come of Linux's one error a second, and of branches with different numbers of hops |
+
+Volleys of 36 got through silent hops sooner: 18 venues of 400 took over 30 s to be fair, against 32 with 12. On real routers, on a crowded machine, the rig then fell behind on over 80% of its frames, and two venues never started. So they are 12. The rig still fell behind with 12, so the ten races for every pair were probably as much to blame. They now run only where a way has shown branches, and that was not measured on real routers.
+
+All nine were run again on real routers before that change, once each, with `--busy` on a crowded machine. Five were fair. In three others the rig was behind on over half its frames. One of those had the rehearsal's fault, an honest member 2.1 ms early, and two had a late member. The ninth, seed 1006, has a slow and silent router in a venue of one city. Its liar still gains 6.4 ms, and it now fails to start in 90 s, where it had started in 49.
+
+A steady queue was judged from the earliest honest read of the run. A liar's lead is now also taken from each order's honest median, on its usual order, and the greater counts.

@@ -1,5 +1,7 @@
 # Signed rosters
 
+The parts on rotations were later undone: see [rekey-by-request.md](rekey-by-request.md).
+
 ## The problem
 Whoever held the venue file was an operator. Alone, that party could replace a member's key and trade in its name, bring back an expelled member with an older
 file, or vouch for a false link. The file had no number or signature, and was carried round by hand.

@@ -79,6 +79,24 @@ thing that grew, in the product: a node that had joined and replayed ten minutes
 What still grows is the archive and the meter's lines, about 0.5 kB an order, and 0.5 kB at each node for each id that has
 ever been a member.
 
+## Huge pages, at the second try
+
+The figures had outgrown their budget, so the start of a listed venue under `all` was profiled again. The guess was that a few paths for probes would dominate. They do not. At 1,000 nodes
+the allocator takes 18%, the listed estimator with its prober 15%, and no function of ours over 3%. An event costs about 4 us, nearly all of it in cache misses across the product's own state.
+
+The table above found nothing in glibc's huge pages. My reading is that `glibc.malloc.hugetlb=1` covers a thread's heap only as far as it reaches when it is made, which is a few pages. `top_pad` makes each heap at its full 64 MiB.
+These are seconds of user time for 25 virtual seconds at 1,400 nodes, on two threads. The machine was very busy, so each row is a pair that ran side by side, and rows cannot be compared.
+
+| One | The other | Seconds | Peak memory, MiB |
+|---|---|---|---|
+| Nothing | Huge pages with `top_pad`, a cache of 500 freed blocks, and no fast bins | 96.7, **74.5** | 2,160, 2,142 |
+| Nothing | Only that cache, and no fast bins | 117.2, 115.7 | 2,154, 2,182 |
+| **Only huge pages with `top_pad`** | All of them | 94.2, 94.5 | 2,137, 2,180 |
+| All of them | mimalloc, preloaded, with large pages | 86.4, 88.2 | 2,147, 2,332 |
+
+So the whole gain of 23% is the huge pages', and the allocator's own share of the profile was a symptom. At 500 nodes on one thread they gained 8%. `evencast sim` now starts itself again with those two settings,
+since glibc reads them only at the start, and a global allocator would also be the daemon's. The time is still mostly spent waiting for memory. Less of that needs smaller state for each peer in the product.
+
 ## The attack table
 
 Each attack needs an honest twin and a noise run with the colluders in the same seats. Many attacks move nobody, so honest

@@ -146,3 +146,42 @@ far behind takes many batches at each waking. The host was busy in all six. An e
 ## What is left
 In a burst the uneven flow still fills the core thread on Zen 3. Beside the signature, a batch costs about 8 us in some two dozen cache misses, spread over
 the session, admission, stream, index and subscriber's tables. One record for each peer, or several receiving threads that each own some publishers, would be next.
+
+## Designs that avoid work, for 0.3.0
+None of these met an aim, and an ordinary node costs no less than it did. A profile of one on a VM with AVX-512 gave 19% to sleeping and waking, 10% to the curve, and no other function over 1.5%.
+Its own five orders a second take another 0.2 cores, since each is 4,000 copies spread over 150 ms.
+
+| Design | What it gave | Verdict |
+|---|---|---|
+| Second copies and acknowledgements go to a second socket, which wakes nobody (3a383d5) | At 100 nodes, 3,500-3,810 orders for each core-second, against 3,810-3,910 with nothing sent to that socket. At 128 nodes, 8,350-8,690 against 8,120-8,300 | Removed in 39ac947 |
+| Shards that do not wake the node | To bound it, the benchmark sent each body's shards together. That gave 0.82-0.88 cores, against 0.71-0.95 | Lost in the noise, so not built. The kernel cannot bundle them, since each comes from another relay |
+| A spin of 20 us before each copy, not 60 | 0.03 cores less, and copies 7 us later at p50 | Not taken |
+| Checking a relayed batch's signature before its key | The signed digest would let a relay test guesses at the orders, and it is only one signature in eight | Not built |
+| Instants on a common grid | It needs every clock and estimate to agree within about 100 us, which only the `clean` model gives | Not built |
+| Several receiving threads, each for some publishers | It would mend the hand-over in bursts, at more cores. It needs the streams and the log split too | Not built, and the next thing to try |
+| Second copies leave after their crowd's first ones | The head start at p50 was 235-247 us at 100 nodes, against 235-309 | Kept |
+
+**The hand-written arithmetic.** Without the AVX-512 lanes an ordinary node took 0.92, 0.80 and 0.96 cores, against 0.88, 0.71 and 0.95 just before each, and 30 MiB more. So they stay.
+The inversion was lost in that noise, and I removed it (d9e3d9e). It takes 1.2 us where a power takes 2.8. The build without it was then slower than 0.2.0 on Zen 3, as below, so I brought it back.
+That build differed in much else, so the inversion can explain only part of the gap.
+
+**The erasure code.** The library set up a matrix for each size of body at its first use, and bookings of 3 and 6 ms showed up in bursts. A Cauchy matrix needs no setting up.
+
+Release 0.2.0 and a build with the second socket and no inversion, in turn, on a 32-core Zen 3. The host took 4-14 s of CPU from the old runs, and 31-77 s from the new ones, which were about twice as long.
+
+| At p99 | 0.2.0 | That build |
+|---|---|---|
+| Ordinary node: hand-over, ms | 3.0, 3.3, 3.0 | 3.2, 5.0, 1.5 |
+| Its cores | 0.85, 0.83, 0.90 | 0.94, 0.90, 0.95 |
+| Busiest node: hand-over, ms | 3.3, 4.8, 3.6 | 5.9, 6.1, 7.3 |
+| Its added delay, ms | 13.1, 14.6, 14.1 | 11.7, 14.7, 13.3 |
+| The same at p50 | 7.7, 8.0, 7.9 | 5.8, 6.4, 6.3 |
+| Its cores | 7.5, 7.7, 7.8 | 7.8, 8.3, 8.5 |
+| 128 daemons: head start, ms | 4.0, 3.4, 6.0 | 6.9, 5.3, 2.5 |
+| Their added delay, ms | 31, 23, 24 | 39, 32, 32 |
+| Their hand-over, ms | 13.5, 11.8, 11.9 | 17.8, 14.6, 11.7 |
+| 100 daemons: head start, ms | 1.7, 0.68, 1.9 | 2.1, 3.0, 2.5; with the second socket unused, 1.1, 2.1, 0.91 |
+
+Gossipsub gave 190, 233 and 198 ms at 100 nodes, and 1,330-1,430 orders for each core-second. The busiest node now sends more spares, and its second thread looks more often. That is the price of [the late side](late-side.md).
+
+[The next entry](filled-core-thread.md) traces the tail, and removes the inversion again.

@@ -24,6 +24,8 @@ With W witnesses, a node follows the opening once floor(W/3) + ceil(W/3) consent
 At first a witness objected only for orders that it could still read. Rereading the code showed a way round: a publisher can make a gap in its own chain, which hides all before it, and then pass over
 both. So whatever a witness can no longer see, it defends.
 
+Acknowledgements have since gone [on disk](keeping-word.md), because this did not defend an order that came by repair. A witness now objects only for what it acknowledged.
+
 ## Limits
 - A dishonest publisher that makes such a gap, or equivocates, also keeps its earlier orders from nodes that have yet to fetch them. Those get `gap` or `fork`.
 - A node that never had the order has nothing to defend. It asks the witnesses only if a proof has reached it before the opening does.

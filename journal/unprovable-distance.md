@@ -5,7 +5,7 @@ The design's open questions, and what each came to. Figures are simulated.
 ## Asymmetry
 The best correction I could find uses receivers' arrival times. Taking each sender's and each receiver's median out of them removes the
 clocks' errors, so no clock need be synchronized. A peer is then corrected by the median of the *other* members in its city, never by its own word.
-`cargo run --release -p evencast-distance --example rejected SEED` gives it true delays and no noise, at 1,000 `internet` nodes. Seeds 1 to 3:
+`cargo run --release -p evencast-survey --example rejected SEED` gives it true delays and no noise, at 1,000 `internet` nodes. Seeds 1 to 3:
 
 | Correction | Head start of the median busy sender | Gain from a 20 ms lie | Harm from it |
 |---|---|---|---|

@@ -47,6 +47,16 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} missed orders that no peer retains"
+      - alert: EvencastSignersSignedTwice
+        expr: evencast_roster_alarm == 1
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} holds proof that signers signed two rosters for one number, or cannot keep its rosters; `evencast status` says which"
+      - alert: EvencastMemberSignedTwice
+        expr: evencast_members_barred > 0
+        labels: { severity: page }
+        annotations:
+          summary: "A member signed two versions of a batch; `evencast peers` shows who is barred, and the signers should remove it"
 
   - name: evencast-ticket
     rules:
@@ -55,7 +65,13 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "{{ $labels.instance }} does not know some peers' distances; see `evencast peers --late`"
+          summary: "{{ $labels.instance }} serves some peers late; `evencast status` says why"
+      - alert: EvencastUneven
+        expr: evencast_uneven == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Members read the orders of {{ $labels.instance }} milliseconds apart; it probably needs posts"
       - alert: EvencastServedLate
         expr: evencast_served_late == 1
         for: 10m

@@ -12,8 +12,7 @@ fn sim_run(out: &Path, options: &str) -> Output {
 fn an_attack_that_pays_against_traceroute_does_not_against_anchors() {
     let best_colluder_us = |estimator: &str| {
         let dir = tempfile::tempdir().unwrap();
-        let options =
-            "--nodes 30 --rate 200 --seconds 2 --cipher stand-in --attack phantom-hops:form=0:lie=20ms";
+        let options = "--nodes 30 --rate 200 --seconds 2 --cipher stand-in --attack phantom-hops:form=own-subnet-hop:lie=20ms";
         let output = sim_run(dir.path(), &format!("{options} --estimator {estimator}"));
         assert!(output.status.success(), "{output:?}");
         assert!(String::from_utf8_lossy(&output.stdout).contains("gain from lying"));

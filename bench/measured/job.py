@@ -3,11 +3,21 @@
 import json
 from collections.abc import Sequence
 from dataclasses import dataclass
+from enum import Enum
 from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
+
+
+class Kind(Enum):
+    SIMULATED = "simulated"
+    """Its result is the same however busy the machine is."""
+    APART = "apart"
+    """Real daemons that mostly wait. They get cores of their own, while simulations fill the others."""
+    QUIET = "quiet"
+    """Real daemons whose speed is measured. No simulation runs meanwhile."""
 
 
 @dataclass(frozen=True)
@@ -17,16 +27,20 @@ class Job:
     """For bash, at the repository's root. `$out` is an empty directory."""
     cores: int
     minutes: float
-    """Roughly. It only serves to share the jobs out."""
+    """As measured on a machine that is full."""
     output: str | None = "report.json"
     """The JSON file or picture that it leaves in `$out`. With none, it prints lines of JSON."""
-    real: bool = False
-    """It runs in real time, so it gets the machine to itself."""
+    kind: Kind = Kind.SIMULATED
+    gib: float = 1
+
+    @property
+    def is_real(self) -> bool:
+        return self.kind is not Kind.SIMULATED
 
 
 def select(jobs: Sequence[Job], names: Sequence[str]) -> list[Job]:
     def matches(job: Job, name: str) -> bool:
-        return fnmatchcase(job.name, name) or name == ("real" if job.real else "simulated")
+        return name == job.kind.value or fnmatchcase(job.name, name)
 
     for name in names:
         if not any(matches(job, name) for job in jobs):
@@ -34,27 +48,17 @@ def select(jobs: Sequence[Job], names: Sequence[str]) -> list[Job]:
     return [job for job in jobs if not names or any(matches(job, name) for name in names)]
 
 
-def shard(jobs: Sequence[Job], which: str, cores: int) -> list[Job]:
-    """Deals the jobs out, longest first, to whichever machine of `cores` has the least to do."""
-    nth, _, count = which.partition("/")
-    if not (nth.isdecimal() and count.isdecimal() and 1 <= int(nth) <= int(count)):
-        raise ValueError(f"--shard is {which!r}; write it like 2/8, from 1/8 to 8/8")
-
-    def cost(job: Job) -> float:
-        return job.minutes * (cores if job.real else min(job.cores, cores))
-
-    shares: list[list[Job]] = [[] for _ in range(int(count))]
-    for job in sorted(jobs, key=cost, reverse=True):
-        min(shares, key=lambda share: sum(map(cost, share))).append(job)
-    return shares[int(nth) - 1]
-
-
 class Results:
-    def __init__(self, folder: Path, jobs: Sequence[Job]) -> None:
-        self._jobs = jobs
+    """The stored results of one commit. Any other's are left out."""
+
+    def __init__(self, folder: Path, jobs: Sequence[Job], commit: str) -> None:
+        self._jobs, self.commit = jobs, commit[:7]
         paths = {job.name: folder / f"{job.name}.json" for job in jobs}
-        self._found = {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
-        self._failed = {path.stem for path in folder.glob("*.log")} - self._found.keys()
+        stored = {name: json.loads(path.read_text()) for name, path in paths.items() if path.exists()}
+        self._found = {name: it for name, it in stored.items() if it["commit"][:7] == self.commit}
+        logs = [path for path in folder.glob("*.log") if path.read_text().startswith(self.commit)]
+        self._failed = {path.stem for path in logs} - self._found.keys()
+        self.missing = [job.name for job in jobs if job.name not in self._found]
 
     def has_failed(self, pattern: str) -> bool:
         return any(job.name in self._failed for job in select(self._jobs, [pattern]))
@@ -69,4 +73,5 @@ class Results:
         return [result["output"] for result in self._of(pattern)]
 
     def machines(self, pattern: str) -> list[str]:
-        return sorted({result["machine"] for result in self._of(pattern)})
+        real = [job.name for job in select(self._jobs, [pattern]) if job.is_real]
+        return sorted({self._found[name]["machine"] for name in real if name in self._found})

@@ -1,152 +1,80 @@
-"""Figures from real daemons: one node at peak load, the lab, real routers and the clients."""
+"""Figures from venues on real Linux routers."""
 
 from collections.abc import Callable
 
-from .job import Job, Json
-from .table import Cell, Field, Table, Unit, digits, percent, read, seconds, span, whole
+from .job import Job, Json, Kind
+from .table import Cell, Field, Row, Table, seconds, whole
 
-ROUNDS = (1, 2, 3)
-LAB = "evencast lab run --colluders 0 --out $out"
-LOADS = {"-light": "--nodes 100 --rate 200", "": "--nodes 128 --rate 1000"}
-PEER = "bench/gossipsub/target/release/evencast-gossipsub-peer"
-CLIENTS = "PYTHONPATH=clients/python/src python3 clients/python/tools/timing.py"
-ROUTERS = "evencast routers run --seed 201-232 --members 8,20 --facts none,true --jobs 6"
-
-
-def rounds(name: str, command: str, minutes: float, output: str = "report.json") -> list[Job]:
-    return [Job(f"{name}-{nth}", command, 32, minutes, output, real=True) for nth in ROUNDS]
-
+RIG_CORES, AT_ONCE = 4, 10
+"""A venue mostly waits, and uses about a sixth of a core, but its floods come in bursts."""
+FIRST_SEED = 3001
+KINDS = {
+    "listed": ("Listed, ECMP branches as drawn", "--facts listed", 32, 22.0),
+    "open": ("Open, branches equal", "--facts none --equal-ecmp", 5, 2.5),
+}
+"""With how many seeds each plays, and its minutes."""
 
 JOBS = [
-    *rounds("node-load", "evencast bench node --out $out", 2, "node.json"),
-    *(
-        job
-        for load, size in LOADS.items()
-        for peer, options in [("evencast", "--vouch all"), ("gossipsub", f"-- {PEER}")]
-        for job in rounds(f"lab-{peer}{load}", f"{LAB} {size} {options}", 2)
-    ),
-    Job("routers", f"{ROUTERS} --json $out/routers.json", 8, 45, "routers.json", real=True),
-    Job("clients", CLIENTS, 32, 4, None, real=True),
+    Job(
+        f"routers-{kind}",
+        f"evencast routers run --seed {FIRST_SEED}-{FIRST_SEED + seeds - 1} --members 8,20 {options} "
+        f"--jobs {AT_ONCE} --json $out/all.json",
+        RIG_CORES,
+        minutes,
+        "all.json",
+        Kind.APART,
+    )
+    for kind, (_, options, seeds, minutes) in KINDS.items()
 ]
 
 
-def where(items: str, field: str, pick: Callable[[list[float]], float] = max, **wanted: object) -> Field:
-    """Of the entries of the list `items` that have the `wanted` values."""
-
-    def figure(output: Json) -> float:
-        fitting = [it for it in output[items] if all(it[key] == value for key, value in wanted.items())]
-        return pick([read(it, field) for it in fitting])
-
-    return figure
+def venues(counts: Callable[[Json], bool]) -> Field:
+    return lambda output: sum(map(counts, output["items"]))
 
 
-def by_role(field: str, unit: Unit, targets: list[float]) -> list[Cell]:
-    roles = zip(["ordinary", "ordinary-even", "busiest"], targets, strict=True)
-    return [Cell("node-load-*", where("nodes", field, role=role), unit, most) for role, most in roles]
+def worst(field: str) -> Field:
+    return lambda output: max(it[field] or 0 for it in output["items"])
 
 
-ANY = float("inf")
+def row(label: str, jobs: str) -> Row:
+    def count(counts: Callable[[Json], bool], most: float = 0) -> Cell:
+        return Cell(jobs, venues(counts), whole, most)
 
-NODE = Table(
-    "One node at peak load",
-    "node-*",
-    "One daemon takes its share of 4,000 members and 20,000 orders/s, three times. Hand-over is from the "
-    "wire to the trader's client.",
-    ["", "Ordinary", "Even flow", "Busiest", "Target"],
-    [
-        ["Hand-over, p50", *by_role("hand_over_us.p50", span, [ANY] * 3), ""],
-        ["Hand-over, p99", *by_role("hand_over_us.p99", span, [200] * 3), "200 us"],
-        ["Burst to 1,000 peers, p50", *by_role("crowd_span_us.p50", span, [ANY] * 3), ""],
-        ["Added delay, p99", *by_role("added_delay_us.p99", span, [6000] * 3), "6 ms"],
-        ["Cores", *by_role("cores", digits, [0.6, 0.6, 4]), "0.6; 4 if busiest"],
-    ],
-)
-
-
-def by_load(field: str, unit: Unit = span, most: float = ANY, least: float | None = None) -> list[Cell]:
-    """Evencast's figure at each load, and then gossipsub's."""
-    targets = {"evencast": most, "gossipsub": ANY}
-    return [Cell(f"lab-{it}{load}-?", field, unit, targets[it], least) for load in LOADS for it in targets]
-
-
-HAND_OVERS = by_load("hand_over_us.p99", most=5000)
-
-AGAINST_GOSSIPSUB = Table(
-    "A venue on one machine, against gossipsub",
-    "lab-[eg]*",
-    "Every link is vouched for, and only the network is emulated. At the higher load gossipsub runs out of "
-    "cores. The targets are 1, 10 and 5 ms.",
-    ["", "100 nodes, 200 orders/s", "Gossipsub", "128 nodes, 1,000 orders/s", "Gossipsub"],
-    [
-        ["Head start, p99", *by_load("head_start_us.p99", most=1000)],
-        ["Added delay, p99", *by_load("added_delay_us.p99", most=10_000)],
-        ["Hand-over, p99", HAND_OVERS[0], "", HAND_OVERS[2], ""],
-        ["Orders refused", *by_load("refused", whole, 0)],
-        ["Orders a core-second", *by_load("extra.cost.orders_per_core_s", whole, least=0)],
-    ],
-)
-
-
-def venues(facts: str, counts: Callable[[Json], bool]) -> Field:
-    return lambda output: sum(it["facts"] == facts and counts(it) for it in output["items"])
-
-
-def late_pairs(facts: str) -> Field:
-    def share(output: Json) -> float:
-        pairs = [pair for it in output["items"] if it["facts"] == facts for pair in it["pairs"]]
-        honest = [it for it in pairs if it["routers_answer"] and not it["lies"]]
-        return sum(it["late_us"] - it["due_us"] >= 500 for it in honest) / len(honest)
-
-    return share
+    return [
+        label,
+        count(lambda _: True, float("inf")),
+        count(lambda it: bool(it["faults"])),
+        count(lambda it: it["start_s"] is None),
+        Cell(jobs, worst("start_s"), seconds, 30),
+        count(lambda it: (it["gain_us"] or 0) >= 500),
+        Cell(jobs, worst("gain_us"), most=500),
+        Cell(jobs, worst("late_us"), most=500),
+        count(lambda it: bool(it["untold"])),
+        count(lambda it: any("wires were behind" in fault for fault in it["faults"])),
+    ]
 
 
 REAL_ROUTERS = Table(
     "Venues on real Linux routers",
-    "routers",
-    "Each row is 64 venues of 8 or 20 daemons. Late means 500 us beyond an unvouched last link.",
-    ["Facts", "Unfair venues", "Start", "Venues where a liar gains", "Its gain", "Late pairs", "Lateness"],
+    "routers-*",
+    "Each venue has 8 or 20 daemons, some of them liars, on a network that is drawn from a seed. "
+    "These seeds were not used in development. [Real routers](real-routers.md) says when a venue is unfair. "
+    f"Counts are over all venues, and times are the worst. {AT_ONCE} venues ran at once, and the last column "
+    "counts the unfair ones whose wires fell behind. *Untold* counts those in which a late member's node "
+    "did not say so. The targets are for 64 venues of each kind, so **the open venues are too few**.",
     [
-        [
-            facts.capitalize(),
-            Cell("routers", venues(facts, lambda it: bool(it["faults"])), whole, 0),
-            Cell("routers", where("items", "start_s", facts=facts), seconds, 90),
-            Cell("routers", venues(facts, lambda it: it["gain_us"] >= 500), whole, 0),
-            Cell("routers", where("items", "gain_us", facts=facts), most=500),
-            Cell("routers", late_pairs(facts), percent, 0),
-            Cell("routers", where("items", "late_us", facts=facts), most=500),
-        ]
-        for facts in ("none", "true")
+        "",
+        "Venues",
+        "Unfair",
+        "Never fair",
+        "Slowest start",
+        "A liar gains in",
+        "Its gain",
+        "Lateness",
+        "Untold",
+        "Lab behind",
     ],
+    [row(label, f"routers-{kind}") for kind, (label, *_) in KINDS.items()],
 )
 
-CASES = [(rate, count) for rate in (1, 100_000) for count in (1, 50)]
-
-
-def hand_over(interface: str, case: tuple[int, int]) -> Field:
-    return where("items", "hand_over_us.p99", interface=interface, orders_per_s=case[0], subscribers=case[1])
-
-
-def over_forwarder(label: str, interface: str, socket: str) -> list[str | Cell]:
-    def cell(case: tuple[int, int]) -> Cell:
-        own, limit = hand_over(interface, case), hand_over(f"forwarder-{socket}", case)
-        return Cell("clients", lambda output: read(output, own) / read(output, limit), "{:.1f}x".format, 2)
-
-    return [label, *map(cell, CASES)]
-
-
-INTERFACES = Table(
-    "The clients",
-    "clients",
-    "Hand-over at p99, in one run, over a bare forwarder's on the same socket. The target is 2x. Python "
-    "publishes under half of the higher rate.",
-    ["Orders/s, subscribers", *(f"{rate:,}, {count}" for rate, count in CASES)],
-    [
-        ["Forwarder, Unix", *(Cell("clients", hand_over("forwarder-unix", case)) for case in CASES)],
-        over_forwarder("Rust, Unix", "rust-unix", "unix"),
-        over_forwarder("Rust, TCP", "rust-tcp", "tcp"),
-        over_forwarder("WebSocket", "websocket", "tcp"),
-        over_forwarder("Python", "python", "unix"),
-    ],
-)
-
-TABLES = [NODE, AGAINST_GOSSIPSUB, REAL_ROUTERS, INTERFACES]
+TABLES = [REAL_ROUTERS]

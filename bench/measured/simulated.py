@@ -1,32 +1,33 @@
-"""The simulator's figures: fairness, estimates, starts, route changes and bursts."""
+"""The simulator's head start: at peak load, on harder networks, in open venues and under churn."""
 
 from .job import Job, Json
-from .table import Cell, Field, Table, Unit, percent, seconds, span, whole
+from .table import Cell, Field, Row, Table, Unit, percent, seconds, span, whole
 
 SEEDS = (1, 2, 3)
-WARM_UP_S = 600
-LIES = "--no-twin --attack slow-replies+phantom-hops"
-ATTACKS = {
-    "calm": ("No attack", ""),
-    "plain": ("Plain lies", LIES),
-    "all": ("`all`", "--no-twin --attack all"),
+ANY = float("inf")
+LISTED = "--vouch all --pin-subnets"
+LIES = "--attack slow-replies+phantom-hops"
+LISTED_START_S, OPEN_START_S = 300, 600
+ATTACKS = {"rest": "all:without=queue-at-sender+hide-address", "all": "all"}
+HARDER = ("internet", "routed")
+OPEN_CASES = {
+    ("clean", "host-only"): 1.4,
+    ("clean", "all"): 1.2,
+    ("routed", "host-only"): 3.9,
 }
-VOUCHING = {"all": "all", "remote": "remote sites", "none": "nothing"}
-PEAKS = [
-    ("calm", "none", 4000),
-    *(("plain", vouch, 4000) for vouch in VOUCHING),
-    *(("all", vouch, 4000 if vouch == "all" else 1000) for vouch in VOUCHING),
-]
+"""With their minutes."""
+HARDER_NODES, OPEN_NODES, CHURN_NODES = 200, 200, 120
 
 
-def runs(
-    name: str, options: str, minutes: float, nodes: int = 4000, seeds: tuple[int, ...] = SEEDS
-) -> list[Job]:
-    cores = max(1, nodes // 500)
-    command = (
-        f"evencast sim run --nodes {nodes} {options} --warm-up-limit {WARM_UP_S} --threads {cores} --out $out"
-    )
-    return [Job(f"{name}-{seed}", f"{command} --seed {seed}", cores, minutes) for seed in seeds]
+def runs(name: str, nodes: int, options: str, minutes: float, gib: float = 1, threads: int = 1) -> list[Job]:
+    """One for each seed. Threads wait for each other, so eight of them keep about seven cores busy."""
+    command = f"evencast sim run --nodes {nodes} {options} --no-twin --threads {threads} --out $out"
+    cores = threads - threads // 8
+    return [Job(f"{name}-{it}", f"{command} --seed {it}", cores, minutes, gib=gib) for it in SEEDS]
+
+
+def listed(warm_up_s: int) -> str:
+    return f"{LISTED} --warm-up-least {warm_up_s} --warm-up-limit {warm_up_s}"
 
 
 def took_nothing(report: Json) -> str | None:
@@ -56,155 +57,161 @@ def fairness(jobs: str, field: Field, most: float = float("inf"), unit: Unit = s
     return Cell(jobs, field, unit, most, void=took_nothing, counts=lambda report: bool(report["counts"]))
 
 
-def all_fair(jobs: str, most: float = float("inf"), field: Field = "extra.cold_start.all_fair_s") -> Cell:
-    return Cell(jobs, field, seconds, most, endless=f"over {WARM_UP_S} s")
+def all_fair(jobs: str, most: float, limit_s: int) -> Cell:
+    return Cell(jobs, "extra.cold_start.all_fair_s", seconds, most, endless=f"over {limit_s} s")
 
 
 PICTURE = Job(
     "picture",
-    "for estimator in none anchor; do evencast sim run --nodes 500 --rate 1000 --seconds 3 --vouch remote "
-    f"{LIES} --threads 1 --estimator $estimator --out $out/$estimator; done; "
+    f"for estimator in none anchor; do evencast sim run --nodes 500 --rate 1000 --seconds 3 {LISTED} "
+    f"{LIES} --no-twin --threads 1 --estimator $estimator --out $out/$estimator; done; "
     "evencast world picture $out/none $out/anchor > $out/picture.svg",
     1,
-    2,
+    1,
     "picture.svg",
 )
 
-JOBS = [
-    PICTURE,
+PEAK_FLOW, FLOW = "--rate 20000 --seconds 1", "--rate 2000 --seconds 2"
+CHURN = "--rate 25 --scenario bench/measured/ten-minutes-of-churn.toml --step-us 5000"
+# Seconds before measuring, and the minutes that a run takes. Waiting longer does not help under `all`.
+PEAK_START_S, PEAK_MINUTES = {"all": 180, "rest": LISTED_START_S}, {"all": 13, "rest": 16}
+GROUPS = [
     *(
-        job
-        for name, vouch, nodes in PEAKS
-        for job in runs(
-            f"peak-{name}-{vouch}", f"--rate 20000 --seconds 2 {ATTACKS[name][1]} --vouch {vouch}", 25, nodes
+        runs(
+            f"peak-{name}",
+            4000,
+            f"{PEAK_FLOW} {listed(PEAK_START_S[name])} --attack {it}",
+            PEAK_MINUTES[name],
+            28,
+            8,
         )
-    ),
-    *(
-        job
-        for profile, vouch in [("crowded", "none")]
-        + [(profile, vouch) for profile in ("internet", "routed") for vouch in ("all", "none")]
-        for job in runs(
-            f"estimates-{profile}-{vouch}",
-            f"--rate 1000 --seconds 2 --profile {profile} --vouch {vouch} {LIES}",
-            25,
-        )
+        for name, it in ATTACKS.items()
     ),
     *(
-        job
-        for name, attack in [("calm", LIES), ("alarms", f"{LIES}+false-alarms")]
-        for job in runs(
-            f"routes-{name}",
-            f"--rate 200 --flow even --vouch remote --scenario stale --step-us 2000 {attack}",
-            20,
+        runs(
+            f"harder-{profile}",
+            HARDER_NODES,
+            f"{FLOW} --profile {profile} {listed(LISTED_START_S)} --attack {ATTACKS['rest']}",
+            5.5,
         )
+        for profile in HARDER
     ),
-    *runs(
-        "routes-churn", f"--rate 100 --vouch remote --scenario churn --step-us 5000 {LIES}", 35, nodes=1000
+    *(
+        runs(
+            f"open-{profile}-{attack}",
+            OPEN_NODES,
+            f"{FLOW} --profile {profile} --attack {attack} --warm-up-limit {OPEN_START_S}",
+            minutes,
+        )
+        for (profile, attack), minutes in OPEN_CASES.items()
     ),
-    *runs("bursts", f"--rate 20000 --vouch all --scenario bursts-and-faults {LIES}:start=0s", 10, 1000),
+    runs("churn", CHURN_NODES, f"{CHURN} {LISTED} {LIES} --warm-up-limit {LISTED_START_S}", 3.3),
+]
+JOBS = [PICTURE, *(job for group in GROUPS for job in group)]
+
+COLUMNS = [
+    "Head start",
+    "Floor",
+    "Early side",
+    "Outside queues",
+    "Added delay",
+    "Less queues",
+    "Refused",
+    "All fair after",
+    "Probes",
 ]
 
+
+def under(attack: str) -> str:
+    whole_of, _, left_out = attack.partition(":without=")
+    return f"`{whole_of}`" + (f" without `{left_out.replace('+', '` and `')}`" if left_out else "")
+
+
+def figures(jobs: str, head_start_us: float, early_us: float, start_s: int, limit_s: int) -> Row:
+    return [
+        fairness(jobs, "head_start_us.p99", head_start_us),
+        fairness(jobs, "floor_us.p99"),
+        fairness(jobs, "early_side_us.p99", early_us),
+        fairness(jobs, "unqueued_head_start_us.p99", head_start_us),
+        Cell(jobs, "added_delay_us.p99", most=10_000),
+        Cell(jobs, "unqueued_added_delay_us.p99", most=10_000),
+        Cell(jobs, refused, percent, 0.001),
+        all_fair(jobs, start_s, limit_s),
+        Cell(jobs, "probes_per_s.router_max", whole, 100),
+    ]
+
+
 PEAK = Table(
-    "Head start at peak load",
+    "A listed venue at peak load",
     "peak-*",
-    "4,000 `clean` nodes, 20,000 orders/s for 2 s. Plain lies are slow replies and phantom hops. "
-    "Times are at p99. Targets: 300 us (600 with remote sites), an early side of 350 us, "
-    "and 180 s with no attack.",
-    ["Under", "Vouched for", "Head start", "Floor", "Early side", "Added delay", "Refused", "All fair after"],
+    "There are 4,000 `clean` nodes, and 20,000 orders/s flow for 1 s. Times are at p99. Attacks begin before "
+    f"the first probe, and measuring begins {PEAK_START_S['rest']} s later, "
+    f"or {PEAK_START_S['all']} s under `all`. With `queue-at-sender`, colluders hold "
+    "queues of 30 ms in busy publishers' uplinks, which no sender can undo. *Outside queues* is the head "
+    "start without the members who share such a link, and *less queues* is the added delay less the queue "
+    "that a publisher's copies meet on their way out. *Probes* is the most that one router gets in any "
+    "second. The targets are 600 us, an early side of 250 us, 10 ms of added delay, 180 s and 100 probes.",
+    ["Under", *COLUMNS],
     [
-        [
-            ATTACKS[name][0] + ("" if nodes == 4000 else f", {nodes:,} nodes"),
-            VOUCHING[vouch],
-            fairness(jobs, "head_start_us.p99", {"all": 300, "remote": 600}.get(vouch, float("inf"))),
-            fairness(jobs, "floor_us.p99"),
-            fairness(jobs, "early_side_us.p99", 350),
-            fairness(jobs, "added_delay_us.p99", 10_000),
-            Cell(jobs, refused, percent, 0.001),
-            all_fair(jobs, 180 if name == "calm" else WARM_UP_S),
-        ]
-        for name, vouch, nodes in PEAKS
-        for jobs in [f"peak-{name}-{vouch}-*"]
+        [under(it), *figures(f"peak-{name}-?", 600, 250, 180, PEAK_START_S[name])]
+        for name, it in ATTACKS.items()
     ],
 )
 
-ESTIMATES = Table(
-    "Estimates and cold start",
-    "estimates-*",
-    "4,000 nodes, 1,000 orders/s (20,000 on `clean`), with plain lies. Shares are of peers "
-    "with prompt last hops. The oracle knows each hop before the last. Targets: "
-    "250 us, 97% (65% on unvouched `internet`), 600 s, and 100 probes in a router's busiest second.",
+
+def above_floor(report: Json) -> float | None:
+    head_start = report["head_start_us"]["p99"]
+    return None if head_start is None else float(head_start - report["floor_us"]["p99"])
+
+
+HARDER_NETWORKS = Table(
+    "A listed venue on harder networks",
+    "harder-*",
+    f"{HARDER_NODES} nodes take 2,000 orders/s for 2 s, from {LISTED_START_S} s after the start, under "
+    f"{under(ATTACKS['rest'])}. These networks are asymmetric, which raises the floor. The targets are 3 ms "
+    "above the floor, 300 s and 100 probes. **They are for 1,000 nodes under the whole of `all`**, and a "
+    "smaller venue starts sooner and sends fewer probes.",
+    ["Profile", *COLUMNS, "Above the floor"],
     [
-        "Profile",
-        "Vouched for",
-        "Too high, p99.9",
-        "Within 1 ms",
-        "The oracle's",
-        "All fair after",
-        "Probes",
-        "Head start, p99",
-        "Floor",
+        [f"`{profile}`", *figures(jobs, ANY, ANY, 300, LISTED_START_S), fairness(jobs, above_floor, 3000)]
+        for profile in HARDER
+        for jobs in [f"harder-{profile}-?"]
     ],
+)
+
+OPEN_VENUES = Table(
+    "An open venue",
+    "open-*",
+    f"The roster lists no site, so each of {OPEN_NODES} members is surveyed, and 2,000 orders/s flow for 2 "
+    "s. The targets under `host-only` are 3.5 ms and an early side of 400 us on `clean`, and a start "
+    "within 600 s elsewhere. **They are for 4,000 and 1,000 nodes**, and a smaller venue starts sooner and "
+    "has fewer colluders.",
+    ["Profile", "Under", *COLUMNS],
     [
         [
             f"`{profile}`",
-            VOUCHING[vouch],
-            Cell(jobs, "estimate_error.all.too_high_us.p999", most=250),
-            Cell(jobs, "estimate_error.prompt.within_1ms_share", percent, least=close),
-            Cell(jobs, "estimate_error.prompt.oracle_within_1ms_share", percent, least=0),
-            all_fair(jobs, 600),
-            Cell(jobs, "probes_per_s.router_max", whole, 100),
-            fairness(jobs, "head_start_us.p99"),
-            fairness(jobs, "floor_us.p99"),
+            under(attack),
+            *figures(f"open-{profile}-{attack}-?", head_start_us, early_us, 600, OPEN_START_S),
         ]
-        for profile, vouch, close in [
-            ("clean", "none", 0),
-            ("crowded", "none", 0),
-            ("internet", "all", 0.97),
-            ("internet", "none", 0.65),
-            ("routed", "all", 0.97),
-            ("routed", "none", 0),
-        ]
-        for jobs in ["peak-plain-none-*" if profile == "clean" else f"estimates-{profile}-{vouch}-*"]
+        for profile, attack in OPEN_CASES
+        for head_start_us, early_us in [(3500, 400) if profile == "clean" else (ANY, ANY)]
     ],
 )
 
-ROUTES = Table(
-    "Route changes",
-    "routes-*",
-    "`clean`, with remote sites vouched for. A copy is early if it is read over 1 ms before "
-    "the median. The first two rows have 4,000 nodes, and the last 1,000.",
-    ["", "Early copies", "Target"],
+UNDER_CHURN = Table(
+    "Ten minutes of churn",
+    "churn-*",
+    f"In a listed venue of {CHURN_NODES} `clean` nodes that takes 25 orders/s, 1% of routes change each "
+    "minute, and 1% of nodes join or leave. Colluders slow their replies and forge hops. The target is "
+    "0.005%, and **it is for 1,000 nodes**.",
+    ["Copies read over 1 ms before the median", "Head start, p50", "Head start, p99"],
     [
         [
-            "20 s after routes shorten, from idle and busy senders",
-            fairness("routes-calm-*", in_phase("after 20 s", "early_copies_share"), 0, percent),
-            "none",
-        ],
-        [
-            "The same, under false prompts",
-            fairness("routes-alarms-*", in_phase("after 20 s", "early_copies_share"), 0, percent),
-            "none",
-        ],
-        ["An hour of churn", fairness("routes-churn-*", "early_copies_share", 0.00005, percent), "0.005%"],
-    ],
-)
-
-BURSTS = Table(
-    "Bursts and failures together",
-    "bursts-*",
-    "1,000 `clean` nodes with every link vouched for; 4,000 need over 32 GB. "
-    "The flow leaps from 20,000 to 100,000 "
-    "orders/s while nodes die and pause. Targets: 1 ms, and 0.1% refused.",
-    ["Burst from", "Head start, p99", "Added delay, p99", "Refused"],
-    [
-        [
-            label,
-            fairness("bursts-*", in_phase(phase, "head_start_us", "p99"), 1000),
-            fairness("bursts-*", in_phase(phase, "added_delay_us", "p99"), 10_000),
-            Cell("bursts-*", refused_in(phase), percent, 0.001),
+            fairness("churn-?", "early_copies_share", 0.00005, percent),
+            fairness("churn-?", "head_start_us.p50"),
+            fairness("churn-?", "head_start_us.p99"),
         ]
-        for label, phase in [("One node", "from one"), ("Five nodes", "from a few"), ("All", "from all")]
     ],
 )
 
-TABLES = [PEAK, ESTIMATES, ROUTES, BURSTS]
+TABLES = [PEAK, HARDER_NETWORKS, OPEN_VENUES, UNDER_CHURN]

@@ -21,7 +21,9 @@ def digits(value: float) -> str:
 
 
 def span(micros: float) -> str:
-    return f"{round(micros)} us" if abs(micros) < 1000 else f"{digits(micros / 1000)} ms"
+    if abs(micros) < 1000:
+        return f"{round(micros)} us"
+    return f"{digits(micros / 1000)} ms" if abs(micros) < 1e6 else f"{digits(micros / 1e6)} s"
 
 
 def whole(value: float) -> str:
@@ -73,7 +75,7 @@ class Cell:
             if reason := self.void(output):
                 return f"**{reason}**"
         values = [read(output, self.field) for output in outputs]
-        worst = max(values) if self.least is None else min(values)
+        worst = (max if self.least is None else min)(values)
         text = self.endless if worst == math.inf else self.unit(worst)
         misses = worst > self.most if self.least is None else worst < self.least
         planned = results.planned(self.pattern)
@@ -92,10 +94,12 @@ class Table:
     """The pattern that names all its jobs."""
     method: str
     header: Sequence[str]
-    rows: Sequence[Row]
+    rows: Sequence[Row] | Callable[[Results], Sequence[Row]]
+    """A function, where the product's own catalogue decides them."""
 
     def body(self, results: Results) -> str:
         def line(cells: Row) -> str:
-            return " ".join(f"|{it if isinstance(it, str) else it.show(results)}" for it in cells) + "|"
+            return "| " + " | ".join(it if isinstance(it, str) else it.show(results) for it in cells) + " |"
 
-        return "\n".join([line(self.header), "|---" * len(self.header) + "|", *map(line, self.rows)])
+        rows = self.rows(results) if callable(self.rows) else self.rows
+        return "\n".join([line(self.header), "|---" * len(self.header) + "|", *map(line, rows)])

@@ -10,7 +10,7 @@ use std::time::Duration;
 use evencast_api::{Link, Settings};
 use evencast_client::Endpoint;
 use evencast_store::{Log, Options};
-use evencast_types::{NodeId, Refusal};
+use evencast_types::{NodeId, Refusal, Roster, Rules};
 use tempfile::TempDir;
 
 const UPGRADE: &[u8] =
@@ -22,8 +22,9 @@ static SERVER: LazyLock<Mutex<(Link, Log, TempDir)>> = LazyLock::new(|| {
     let options =
         Options { dir: dir.path().join("log"), venue: venue.clone(), node, retention_bytes: 1 << 20 };
     let log = Log::open(options, |_| ()).unwrap();
+    let roster = Roster::new(venue, [0; 32], Rules::default(), Vec::new(), Vec::new()).unwrap().into();
     let settings =
-        Settings { listen: vec![Endpoint::Unix(dir.path().join("api"))], credential: None, node, venue };
+        Settings { listen: vec![Endpoint::Unix(dir.path().join("api"))], credential: None, node, roster };
     Mutex::new((evencast_api::start(settings, log.reader(), || ()).unwrap(), log, dir))
 });
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arbitrary::Arbitrary;
-use evencast_distance::{Anchors, Estimator, MAX_NOTE_BYTES, Output};
+use evencast_distance::{Estimator, MAX_NOTE_BYTES, Output};
+use evencast_survey::Distances;
 use evencast_types::{Instant, Member, NodeId, PublicKey, Roster, Rules};
 
 #[derive(Arbitrary, Debug)]
@@ -78,7 +79,7 @@ fn reply(probe: &[u8], from: [u8; 2], kind: u8, code: u8) -> Vec<u8> {
 
 libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
     let (mut now, mut roster) = (Instant::from_nanos(1 << 40), roster(input.members));
-    let mut estimator = Anchors::new(NodeId(0), roster.clone(), [2; 32], input.saved, now);
+    let mut estimator = Distances::new(NodeId(0), roster.clone(), [2; 32], input.saved, now);
     let (mut probes, mut has_evidence) = (Vec::<Vec<u8>>::new(), input.saved.is_some());
     for step in input.steps.into_iter().take(200) {
         let member = |number: u8| roster.ids()[usize::from(number) % roster.ids().len()];
@@ -114,7 +115,7 @@ libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
                     saved.get_mut(usize::from(at)).into_iter().for_each(|old| *old = byte);
                     has_evidence = true;
                 }
-                estimator = Anchors::new(NodeId(0), roster.clone(), [3; 32], Some(&saved), now);
+                estimator = Distances::new(NodeId(0), roster.clone(), [3; 32], Some(&saved), now);
             }
             Step::Wait { ms } => now += Duration::from_millis(ms.into()),
         }
@@ -127,7 +128,10 @@ libfuzzer_sys::fuzz_target!(|input: Input<'_>| {
                     estimator.handle_probe_sent(probe.id, now);
                     probes.push(probe.packet);
                 }
-                Output::Note { bytes, .. } => assert!(bytes.len() <= MAX_NOTE_BYTES),
+                Output::Note { bytes, .. } | Output::NoteFrom { bytes, .. } => {
+                    assert!(bytes.len() <= MAX_NOTE_BYTES)
+                }
+                Output::SourcePort { .. } => {}
             }
         }
     }

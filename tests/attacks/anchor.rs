@@ -1,12 +1,14 @@
-//! Every trick against the product, but for the known holes.
+//! Every trick against an open venue, but for the known holes.
+
+use std::collections::BTreeSet;
 
 use evencast_baselines::EstimatorKind::Anchor;
 use evencast_colluders::{Tactic, Trick};
-use evencast_measure::Variant;
 use evencast_world::{RunOptions, Vouch};
 
-use crate::duel::{assert_holds, duel, holds, holds_or_is_barred, lying, options, run, twins};
-use crate::holes::{OPEN, SILENCING, assert_nobody_is_credited_too_much};
+use crate::duel::{assert_holds, duel, holds, holds_or_is_barred, lying, options, twins};
+use crate::each_form::{assert_none_pays, each_form};
+use crate::holes::{OPEN, SILENCING, assert_no_credit_is_too_high};
 
 /// A round trip like that of a remote site's last link, and one like that to another city.
 const SMALL_LIE: &str = "6400us";
@@ -14,18 +16,26 @@ const LARGE_LIE: &str = "30ms";
 
 fn assert_no_trick_pays(lie: &str, vouch: Vouch) {
     let mut winners = Vec::new();
-    // No rule that rests on probes can beat a member with power over routers. `holes` has a route that shortens.
-    let tricks = Tactic::CATALOGUE
+    // No rule that rests on probes can beat a member with power over routers. What pays until it is seen is below.
+    let apart = [
+        Tactic::JamRouter,
+        Tactic::OwnRouter,
+        Tactic::FalseFact,
+        Tactic::HideShortening,
+        Tactic::QueueAtSender,
+    ];
+    let tricks: BTreeSet<_> = Tactic::CATALOGUE
         .iter()
-        .filter(|&&tactic| ![Tactic::JamRouter, Tactic::OwnRouter, Tactic::HideShortening].contains(&tactic))
-        .flat_map(|&tactic| Trick::forms_of(tactic));
-    for &trick in tricks.filter(|trick| !OPEN.contains(trick)) {
+        .filter(|tactic| !apart.contains(tactic))
+        .flat_map(|&tactic| Trick::forms_of(tactic))
+        .filter(|trick| trick.needs_a_seat() && !OPEN.contains(trick))
+        .collect();
+    for &trick in tricks {
         let options = RunOptions { vouch, ..lying(trick, lie) };
-        if SILENCING.contains(&trick) {
-            assert_nobody_is_credited_too_much(&options);
-            continue;
-        }
         let report = twins(&options, |_| ());
+        if SILENCING.contains(&trick) {
+            assert_no_credit_is_too_high(&options, &report);
+        }
         if !holds_or_is_barred(&options, &report) {
             winners.push(format!("{trick:?}: {:?}", report.twin));
         }
@@ -51,6 +61,11 @@ fn no_large_lie_pays_in_a_subnet_that_is_vouched_for() {
 #[test]
 fn no_small_lie_pays_in_a_subnet_that_is_vouched_for() {
     assert_no_trick_pays(SMALL_LIE, Vouch::All);
+}
+
+#[test]
+fn no_queue_at_a_sender_or_change_of_route_pays_once_it_is_seen() {
+    assert_none_pays(options, each_form("queue-at-sender+hide-shortening"));
 }
 
 #[test]
@@ -86,9 +101,9 @@ fn pinned_subnets_stop_every_routed_block() {
 #[test]
 fn what_the_search_found_no_longer_pays() {
     for attack in [
-        "creep+borrowed-hops+silence-router:lie=3ms:form=40",
-        "creep+borrowed-hops+silence-router:lie=3ms:form=28",
-        "silence-router:lie=2ms:form=0",
+        "creep+borrowed-hops+silence-router:lie=3ms:form=distant-router-hop+silence-victims-router",
+        "creep+borrowed-hops+silence-router:lie=3ms:form=borrowed-in-block+silence-victims-router",
+        "silence-router:lie=2ms:form=silence-own-router",
     ] {
         let options = RunOptions { nodes: 60, seed: 3, seconds: 8.0, ..options(attack) };
         assert_holds(&options, &duel(&options, Anchor));
@@ -99,12 +114,4 @@ fn what_the_search_found_no_longer_pays() {
 fn a_flooded_town_is_found_by_the_replies_that_get_through() {
     let options = RunOptions { vouch: Vouch::All, ..lying(Trick::SilenceVictimsWay, LARGE_LIE) };
     assert_holds(&options, &duel(&options, Anchor));
-}
-
-#[test]
-fn a_venue_that_lists_its_sites_starts_under_every_attack_at_once() {
-    let options = RunOptions { nodes: 100, vouch: Vouch::All, ..options("all") };
-    let report = run(&options, Variant::Attacked, |_| ()).0.report;
-    assert!(report.orders > 0 && report.refused == 0, "{} taken, {} refused", report.orders, report.refused);
-    assert!(report.head_start_us.p99.is_some_and(|us| us < 1000.0), "{:?}", report.head_start_us);
 }

@@ -51,6 +51,24 @@ fn forged_hops_and_floods_beat_last_hop() {
 }
 
 #[test]
+fn moved_addresses_slow_anchors_and_a_senders_queue_beat_last_hop() {
+    use Trick::*;
+    for trick in [
+        FloatsLater,
+        FloatsBehindLoad,
+        FloatsFromANarrowSubnet,
+        FloatsAHopNearer,
+        AnchorLeftBehind,
+        OwnAddressGateway,
+        SlowAnchor,
+        QueueBesidePublisher,
+    ] {
+        let gain_us = duel(&playing(trick), LastHop).best_pair_us;
+        assert!(gain_us > 0.7 * WORTH_US, "{trick} won {gain_us} us");
+    }
+}
+
+#[test]
 fn a_borrowed_router_wins_its_whole_distance_from_last_hop() {
     for trick in [Trick::DistantRouterHop, Trick::RentedHop] {
         let gain_us = duel(&playing(trick), LastHop).best_colluder_us;
@@ -61,7 +79,7 @@ fn a_borrowed_router_wins_its_whole_distance_from_last_hop() {
 #[test]
 fn lies_that_take_time_or_fool_only_some_beat_last_hop() {
     let least_gains =
-        [(Trick::HideShortening, 7000.0), (Trick::CreepingQueue, 300.0), (Trick::TruthToPanel, 1000.0)];
+        [(Trick::ShorterLastLink, 7000.0), (Trick::CreepingQueue, 300.0), (Trick::TruthToPanel, 1000.0)];
     for (trick, least_us) in least_gains {
         let options = RunOptions { nodes: 70, seconds: 30.0, rate: 20.0, ..playing(trick) };
         let gain_us = duel(&options, LastHop).best_colluder_us;

@@ -2,8 +2,8 @@
 
 use evencast_baselines::EstimatorKind::{Anchor, AnchorWithout};
 use evencast_colluders::Trick;
-use evencast_distance::Defence;
 use evencast_measure::Variant;
+use evencast_survey::Defence;
 use evencast_world::{RunOptions, Vouch};
 
 use crate::duel::{assert_holds, duel, lying, options, playing, run};
@@ -45,7 +45,7 @@ fn the_same_path_check_stops_forged_routers_in_a_routed_block() {
 
 #[test]
 fn the_quorum_stops_false_votes() {
-    let options = options("false-hints:lie=30ms:form=0");
+    let options = options("false-hints:lie=30ms:form=unused-gateway");
     assert_holds(&options, &duel(&options, Anchor));
     let twin = duel(&options, AnchorWithout(&[Defence::Quorum]));
     assert!(twin.best_colluder_us > 1000.0, "{twin:?}");
@@ -66,8 +66,7 @@ fn the_cap_on_alarms_stops_a_probe_storm() {
     let (calm, capped) = (probes(Variant::Honest, Anchor), probes(Variant::Attacked, Anchor));
     let uncapped = probes(Variant::Attacked, AnchorWithout(&[Defence::AlarmCap]));
     assert!(capped.node_max <= 500 && capped.node_mean <= 50.0, "{capped:?}");
-    // False prompts draw a few pings to members, and none to routers.
-    assert!(capped.node_mean < calm.node_mean * 1.6, "{capped:?}, and {calm:?} with no alarms");
+    assert!(capped.node_mean < calm.node_mean * 1.1, "{capped:?}, and {calm:?} with no alarms");
     assert!(capped.router_max <= 100, "{capped:?}");
     assert!(uncapped.router_max * 2 > capped.router_max * 3, "{uncapped:?}, and {capped:?} with the cap");
 }

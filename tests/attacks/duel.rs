@@ -21,8 +21,7 @@ pub fn lying(trick: Trick, lie: &str) -> RunOptions {
 }
 
 pub fn as_part_of(tactic: Tactic, trick: Trick, lie: &str) -> RunOptions {
-    let form = Trick::forms_of(tactic).iter().position(|&form| form == trick).unwrap();
-    options(&format!("{}:lie={lie}:form={form}", tactic.name()))
+    options(&format!("{}:lie={lie}:form={trick}", tactic.name()))
 }
 
 pub fn playing(trick: Trick) -> RunOptions {

@@ -2,9 +2,13 @@
 
 mod anchor;
 mod baselines;
+mod catalogue;
 mod command;
 mod defences;
 mod duel;
+mod each_form;
 mod holes;
+mod listed;
 mod posts;
 mod protocol;
+mod routes;

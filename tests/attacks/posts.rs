@@ -1,7 +1,9 @@
 //! Whole venues with posts: what they buy, and how little can be won from them.
 
+use evencast_distance::Readiness;
 use evencast_measure::Variant;
 use evencast_measure::report::Posts;
+use evencast_types::NodeId;
 use evencast_world::{ProfileName, RunOptions, Vouch};
 
 use crate::duel::{options, run, twins};
@@ -46,6 +48,9 @@ fn power_over_routers_wins_no_more_than_an_unlisted_peer_is_credited() {
 fn a_dense_fleet_caps_what_a_listed_member_wins_with_a_queue() {
     let options = with_posts("jam-router:lie=30ms", 60, Vouch::All);
     assert!(gain_us(&options) <= 1500.0);
+    // The survey takes these queues for rises. Only where those are common is the cap all that stops them.
+    let options = RunOptions { colluders: 0.35, ..options };
+    assert!(gain_us(&options) <= 1500.0);
     assert!(gain_us(&RunOptions { dense_credit: Some(100.0), ..options }) > 10_000.0);
 }
 
@@ -62,8 +67,10 @@ fn no_fault_of_a_post_makes_anyone_early_or_loses_an_order() {
 
 #[test]
 fn borrowed_posts_make_every_order_fair_and_a_minority_of_lenders_gains_nothing() {
-    let options = RunOptions { borrow: true, ..with_posts("post-seat", 60, Vouch::All) };
-    let with_traitors = |count| run(&options, Variant::Attacked, |config| config.traitors = count).0.report;
+    let options =
+        RunOptions { borrow: true, ..with_posts("post-seat:without=queue-at-post", 60, Vouch::All) };
+    let with_traitors =
+        |traitors| run(&RunOptions { traitors, ..options.clone() }, Variant::Attacked, |_| ()).0.report;
     let (few, most) = (with_traitors(2), with_traitors(3));
     assert!(few.early_side_us.max < Some(1000.0), "{:?}", few.early_side_us);
     assert!(few.head_start_us.p90 < Some(2000.0), "{:?}", few.head_start_us);
@@ -73,14 +80,61 @@ fn borrowed_posts_make_every_order_fair_and_a_minority_of_lenders_gains_nothing(
 
 #[test]
 fn a_last_leg_whose_way_back_is_a_detour_is_not_halved() {
+    // Every honest site has a post of its own, so the colluders must bring such a leg.
+    let venue = with_posts("post-seat:form=split-seat", 60, Vouch::All);
     let venue =
-        RunOptions { profile: ProfileName::Routed, nodes: 100, seed: 4, ..with_posts("", 60, Vouch::All) };
-    let posts =
-        run(&RunOptions { attack: None, dense_credit: Some(100.0), ..venue }, Variant::Honest, |_| ())
-            .0
-            .report
-            .posts
-            .unwrap();
+        RunOptions { profile: ProfileName::Routed, nodes: 100, seed: 4, dense_credit: Some(100.0), ..venue };
+    let posts = run(&venue, Variant::Attacked, |_| ()).0.report.posts.unwrap();
     assert!(posts.floor_us.p50 > Some(5000.0), "this world has no such leg: {:?}", posts.floor_us);
     assert!(posts.early_side_us.max < Some(1000.0), "{:?}", posts.early_side_us);
+}
+
+fn listed(attack: &str) -> RunOptions {
+    RunOptions { pin_subnets: true, ..with_posts(attack, 60, Vouch::All) }
+}
+
+#[test]
+fn a_queue_that_has_always_stood_in_a_posts_link_is_seen() {
+    let one_liar = RunOptions { colluders: 0.025, ..listed("post-seat:form=queue-at-post:lie=28ms") };
+    let (outcome, simulation) = run(&one_liar, Variant::Attacked, |_| ());
+    let fleets = outcome.report.extra["fleets"].as_object().unwrap();
+    let mut queued = 0;
+    for (owner, fleet) in fleets {
+        let queues = fleet["posts"].as_array().unwrap().iter().map(|post| post["queue_us"].as_u64().unwrap());
+        let queues: Vec<_> = queues.filter(|&us| us > 0).collect();
+        let fairness = simulation.core(NodeId(owner.parse().unwrap())).unwrap().health().fairness;
+        assert!(queues.iter().all(|us| us.abs_diff(28_000) < 1000), "{queues:?}");
+        assert_eq!(fairness == Readiness::Fair, queues.is_empty(), "{fleet}");
+        queued += queues.len();
+    }
+    assert!(queued > 0 && outcome.report.posts.unwrap().best_seat_us < Some(1000.0));
+}
+
+#[test]
+fn no_false_fact_leads_by_much_and_no_post_holds_an_order_for_long() {
+    let options = RunOptions { borrow: true, ..listed("false-fact:lie=30ms") };
+    let report = run(&options, Variant::Attacked, |_| ()).0.report;
+    assert!(report.bias_us.best_colluder < Some(2500.0), "{:?}", report.bias_us);
+    let fed_ahead_us = report.posts.unwrap().fed_ahead_us;
+    assert!(fed_ahead_us.count > 100 && fed_ahead_us.max < Some(20_000.0), "{fed_ahead_us:?}");
+}
+
+#[test]
+fn fleets_that_are_planned_by_site_make_every_order_fair_where_providers_meet_in_other_cities() {
+    let venue =
+        RunOptions { profile: ProfileName::Routed, nodes: 100, borrow: true, attack: None, ..listed("") };
+    let report = run(&venue, Variant::Honest, |_| ()).0.report;
+    assert!(report.floor_us.p90 > Some(10_000.0), "this world is not lopsided: {:?}", report.floor_us);
+    assert!(report.head_start_us.p90 < Some(2000.0), "{:?}", report.head_start_us);
+    let mut fleets = report.extra["fleets"].as_object().unwrap().values();
+    assert!(fleets.all(|fleet| fleet["late_for_a_queue"] == 0 && fleet["late_for_a_fault"] == 0));
+}
+
+#[test]
+fn a_peer_behind_a_standing_queue_is_still_timed_by_its_post() {
+    let options = RunOptions { nodes: 60, ..listed("queue-at-sender:form=standing-queue-in:lie=60ms") };
+    let report = run(&options, Variant::Attacked, |_| ()).0.report;
+    assert!(report.extra["fleets"].as_object().unwrap().values().all(|fleet| fleet["late_as_far"] == 0));
+    let head_start_us = report.posts.unwrap().head_start_us;
+    assert!((Some(60_000.0)..Some(62_000.0)).contains(&head_start_us.p90), "{head_start_us:?}");
 }

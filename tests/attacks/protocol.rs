@@ -150,7 +150,7 @@ fn an_unheld_order_overtakes_earlier_ones() {
 
 #[test]
 fn colluders_who_are_two_thirds_of_a_city_make_nobody_late() {
-    for form in [0, 1] {
+    for form in ["steady-famine", "selective-famine"] {
         let options = RunOptions {
             nodes: 300,
             rate: 600.0,
@@ -168,7 +168,7 @@ fn colluders_who_are_two_thirds_of_a_city_make_nobody_late() {
 
 #[test]
 fn colluders_who_all_ask_for_whole_bodies_harm_nobody() {
-    assert_harmless(&twins(&RunOptions { nodes: 120, ..options("withhold:form=1") }, |config| {
+    assert_harmless(&twins(&RunOptions { nodes: 120, ..options("withhold:form=whole-bodies") }, |config| {
         pinging(config);
         config.route = RoutePolicy::Relayed;
     }));

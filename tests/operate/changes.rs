@@ -65,7 +65,10 @@ fn a_key_rotates_through_the_roster() {
     venue.publish("ams", "both-keys");
 
     venue.ok("venue rotate ams --finish");
-    assert!(!venue.ok("venue list").contains(&venue.ok("pubkey old.key")));
+    let listed = venue.ok("venue list");
+    let (present, ended) = listed.split_once("ENDED KEY").unwrap();
+    let old = venue.ok("pubkey old.key");
+    assert!(!present.contains(&old) && ended.contains(&old), "{listed}");
     // It has never seen the old key, and must still get what that key signed.
     venue.add("sin");
     venue.start("sin");

@@ -16,7 +16,7 @@ fn assert_has(text: &str, part: &str) {
 }
 
 /// The grade that `doctor` gave a check.
-fn grade<'a>(report: &'a str, check: &str) -> &'a str {
+pub fn grade<'a>(report: &'a str, check: &str) -> &'a str {
     let mut lines = report.lines().filter_map(|line| line.split_once(' '));
     lines.find(|(_, rest)| rest.trim_start().starts_with(check)).unwrap_or_else(|| panic!("{report}")).0
 }
@@ -139,7 +139,7 @@ fn a_keeper_vouches_for_a_subnet_and_is_told_where_that_changes_nothing() {
     assert_has(&text(), "prefix = \"192.0.2.0/24\"\npinned = true\nlast_link_us = 2400\n");
     assert_has(
         &venue.ok("venue vouch 198.51.100.0/24 --last-link-us 5"),
-        "landmarks of 198.51.0.0/16 do not count",
+        "anchors of 198.51.0.0/16 do not count",
     );
 
     let before = text();

@@ -1,7 +1,8 @@
 //! What goes wrong on ordinary hosts, after the start.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::os::unix::net::UnixStream;
+use std::process::Stdio;
 
 use crate::venue::{Venue, wait_until};
 
@@ -45,6 +46,22 @@ fn a_node_trades_and_stops_while_nobody_reads_its_messages() {
 }
 
 #[test]
+fn publish_waits_for_a_node_whose_peers_have_stalled_and_says_why() {
+    let venue = Venue::started(&NAMES[..2]);
+    venue.signal("fra", "STOP");
+    wait_until(|| venue.status("ams")["health"]["cut_off"] == true);
+    assert!(venue.fails("publish --api unix:ams.sock --fail-fast hasty").contains("cannot reach enough"));
+
+    let mut publish = venue.command("publish --api unix:ams.sock --timeout 60 patient");
+    let mut publish = publish.stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut said = BufReader::new(publish.stderr.take().unwrap()).lines();
+    assert_eq!(said.next().unwrap().unwrap(), "waiting, because the node cannot reach enough of the venue");
+    venue.signal("fra", "CONT");
+    assert!(publish.wait().unwrap().success());
+    venue.wait_for_orders("fra", &["patient"]);
+}
+
+#[test]
 fn clients_cannot_take_the_last_descriptors() {
     let mut venue = Venue::new(&NAMES[..2]);
     let mut command = venue.inside("prlimit");
@@ -58,9 +75,22 @@ fn clients_cannot_take_the_last_descriptors() {
         client.read_exact(&mut [0]).unwrap();
         client
     };
-    let clients: Vec<_> = (0..100).map(connect).collect();
-    wait_until(|| venue.ok("status --api unix:ams.sock").contains("TURNED AWAY"));
-    assert!(venue.fails("publish --api unix:ams.sock order").contains("ulimit -n"));
+    let mut clients: Vec<_> = (0..100).map(connect).collect();
+    wait_until(|| {
+        let status = venue.run("status --api unix:ams.sock");
+        let printed = String::from_utf8_lossy(&status.stdout);
+        // A node that is behind for a moment is unhealthy, but it must never be mute.
+        assert!(matches!(status.status.code(), Some(0 | 3)) && printed.contains("ams"), "{status:?}");
+        status.status.success() && printed.contains("TURNED AWAY")
+    });
+    // A descriptor that the node held while they connected may be free by now, and then one more client fits.
+    let refusal = (0..5).find_map(|_| {
+        clients.push(connect(0));
+        Some(venue.run("publish --api unix:ams.sock order")).filter(|it| !it.status.success())
+    });
+    let refusal = refusal.expect("the room never ran out");
+    assert_eq!(refusal.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("ulimit -n"));
     venue.add("nyc");
     wait_until(|| venue.status("ams")["members"] == 3);
     drop(clients);

@@ -49,9 +49,11 @@ fn a_third_party_verifies_the_batch_behind_an_order() {
     let mut altered: SignedBatch = batch.parse().unwrap();
     *altered.0.last_mut().unwrap() ^= 1;
     fs::write(venue.path("altered.batch"), altered.to_string()).unwrap();
-    assert!(venue.fails("verify altered.batch").contains("no key that this roster lists"));
+    assert!(venue.fails("verify altered.batch").contains("no key that this venue file has ever listed"));
 
     venue.ok(&format!("venue rotate ams {}", venue.ok("keygen new.key")));
     venue.ok("venue rotate ams --finish");
-    assert!(venue.ok("verify order.batch --json").contains(r#""is_former_key":true"#));
+    let verdict = venue.run("verify order.batch --json");
+    assert_eq!(verdict.status.code(), Some(3));
+    assert!(String::from_utf8_lossy(&verdict.stdout).contains(r#""is_former_key":true"#));
 }

@@ -3,9 +3,14 @@
 mod changes;
 mod checked;
 mod commands;
+mod doctor;
+mod evidence;
+mod founding;
 mod hosts;
 mod keys;
+mod post_clocks;
 mod posts;
 mod signers;
+mod sites;
 mod upgrade;
 mod venue;

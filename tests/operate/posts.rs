@@ -78,6 +78,7 @@ fn a_post_hears_of_signed_rosters_from_its_owner() {
     let mut venue = Venue::new(&["a", "b"]);
     let signer = venue.ok("keygen s.key");
     venue.ok(&format!("venue signers --threshold 1 --pinned-only false {signer}"));
+    crate::signers::found(&venue, &["s"]);
     std::fs::copy(venue.path("venue.toml"), venue.path("post-venue.toml")).unwrap();
     let init = venue.ok("post init 127.0.0.1:7100 --owner a --venue-file post-venue.toml");
     venue.ok(&format!("{} --config a.toml", init.rsplit_once("evencast ").unwrap().1));
@@ -87,5 +88,49 @@ fn a_post_hears_of_signed_rosters_from_its_owner() {
     for command in ["venue propose remove b", "venue sign --key s.key", "venue submit"] {
         venue.ok(command);
     }
-    wait_until(|| std::fs::read_to_string(venue.path("post.out")).unwrap().contains("roster 1 "));
+    wait_until(|| std::fs::read_to_string(venue.path("post.out")).unwrap().contains("roster 2 "));
+}
+
+#[test]
+fn a_post_follows_a_change_of_key_that_it_missed() {
+    let mut venue = Venue::new(&["a", "b"]);
+    venue.ok(&format!("venue signers --threshold 1 --pinned-only false {}", venue.ok("keygen s.key")));
+    crate::signers::found(&venue, &["s"]);
+    std::fs::copy(venue.path("venue.toml"), venue.path("post-venue.toml")).unwrap();
+    let init = venue.ok("post init 127.0.0.1:7100 --owner a --venue-file post-venue.toml");
+    venue.ok(&format!("{} --config a.toml", init.rsplit_once("evencast ").unwrap().1));
+    let enact = |venue: &Venue, change: &str| {
+        venue.ok(&format!("venue propose {change}"));
+        ["venue sign --key s.key", "venue submit"].iter().for_each(|command| drop(venue.ok(command)));
+    };
+    let wait_for_post = |venue: &Venue| {
+        wait_until(|| posts(venue).first().is_some_and(|post| post["standing"] != "silent"));
+    };
+    venue.start_with("post", venue.command("post"));
+    venue.start("a");
+    wait_for_post(&venue);
+
+    // The owner changes its own key, and then has it replaced, each while it is stopped.
+    venue.stop("a", "TERM");
+    venue.ok("venue --config a.toml rekey");
+    enact(&venue, "requests a-rekey.request");
+    venue.ok("venue --config a.toml rekey --finish");
+    enact(&venue, "requests a-rekey-finish.request");
+    venue.start("a");
+    wait_for_post(&venue);
+
+    venue.stop("a", "TERM");
+    std::fs::remove_file(venue.path("a.key")).unwrap();
+    enact(&venue, &format!("revoke a {}", venue.ok("keygen a.key")));
+    venue.start("a");
+    wait_for_post(&venue);
+}
+
+#[test]
+fn a_fleet_is_planned_from_the_sites_that_a_node_has_timed() {
+    let venue = Venue::started(&["a", "b", "c"]);
+    let plan: Value = serde_json::from_str(&venue.ok("posts plan 5 --json --api unix:a.sock")).unwrap();
+    assert_eq!(plan["next"].as_array().unwrap().len(), 1, "{plan}");
+    assert_eq!((&plan["next"][0]["beside"], &plan["next"][0]["members"]), (&"b".into(), &[2, 3].into()));
+    assert!(venue.ok("posts plan 5 --api unix:a.sock").contains("No further post would shorten any leg."));
 }

@@ -1,6 +1,7 @@
 //! A venue with signers, in which each node has a venue file of its own and nobody carries one round.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 
 use serde_json::Value;
 
@@ -8,13 +9,21 @@ use crate::venue::{Venue, wait_until};
 
 const MEMBERS: [&str; 3] = ["a", "b", "c"];
 
-fn founded() -> Venue {
+pub fn founded() -> Venue {
     let venue = Venue::new(&MEMBERS);
     let signers = ["s1", "s2", "s3"].map(|name| venue.ok(&format!("keygen {name}.key"))).join(" ");
     assert!(venue.fails(&format!("venue signers --threshold 1 {signers}")).contains("two halves"));
-    let founded = venue.ok(&format!("venue signers --threshold 2 --pinned-only false {signers}"));
-    assert!(founded.contains("roster 0"), "{founded}");
+    venue.ok(&format!("venue signers --threshold 2 --pinned-only false {signers}"));
+    found(&venue, &["s1", "s2", "s3"]);
     venue
+}
+
+pub fn found(venue: &Venue, signers: &[&str]) {
+    venue.ok("venue propose founding");
+    for signer in signers {
+        venue.ok(&format!("venue sign --key {signer}.key --provider-asked"));
+    }
+    assert!(venue.ok("venue submit").contains("roster 1"));
 }
 
 fn own_file(venue: &Venue, name: &str) {
@@ -37,10 +46,11 @@ fn wait_for_log(venue: &Venue, name: &str, text: &str) {
     wait_until(|| fs::read_to_string(venue.path(format!("{name}.out"))).unwrap().contains(text));
 }
 
-fn enact(venue: &Venue, change: &str) {
+#[track_caller]
+pub fn enact(venue: &Venue, change: &str) {
     venue.ok(&format!("venue propose {change}"));
-    venue.ok("venue sign --key s1.key");
-    venue.ok("venue sign --key s3.key");
+    venue.ok("venue sign --key s1.key --provider-asked");
+    venue.ok("venue sign --key s3.key --provider-asked");
     venue.ok("venue submit");
 }
 
@@ -57,11 +67,11 @@ fn one_party_cannot_change_a_signed_venue() {
     assert!(venue.fails("venue submit").contains("1 of the 2"));
 
     venue.ok("venue propose --out other.toml remove c");
-    assert!(venue.fails("venue sign other.toml --key s1.key").contains("another roster 1"));
+    assert!(venue.fails("venue sign other.toml --key s1.key").contains("another roster 2"));
     fs::copy(venue.path("other.toml"), venue.path("copy.toml")).unwrap();
     venue.ok("venue sign other.toml --key s2.key");
     venue.ok("venue sign copy.toml --key s3.key");
-    assert!(venue.ok("venue submit other.toml copy.toml").contains("2 members, roster 1"));
+    assert!(venue.ok("venue submit other.toml copy.toml").contains("2 members, roster 2"));
     assert!(venue.fails("venue sign --key s2.key").contains("does not follow"));
 
     let text = fs::read_to_string(venue.path("venue.toml")).unwrap();
@@ -75,6 +85,12 @@ fn signers_make_a_venue_pinned_only_and_an_outside_file_feeds_it() {
     fs::copy(venue.path("venue.toml"), venue.path("stake.toml")).unwrap();
     let (signer, key) = (venue.ok("keygen s1.key"), venue.ok("keygen d.key"));
     assert!(venue.ok(&format!("venue signers --threshold 1 {signer}")).contains("\"a\" has no subnet"));
+    venue.ok("venue propose founding");
+    let late = "\"a\" has no subnet or anchor, so it would be late";
+    assert!(venue.fails("venue review --no-probes").contains("WARNING"));
+    assert!(venue.fails("venue sign --key s1.key --provider-asked").contains(late));
+    venue.ok("venue sign --key s1.key --provider-asked --accept-late");
+    venue.ok("venue submit");
     assert!(venue.fails(&format!("venue propose add d 127.0.1.9:7004 {key}")).contains("needs its subnet"));
 
     venue.ok(&format!("venue --venue stake.toml add d 127.0.1.9:7004 {key} --subnet 127.0.1.0/24"));
@@ -96,36 +112,39 @@ fn nodes_pass_rosters_on_walk_the_chain_and_never_go_back() {
     venue.stop("c", "TERM");
     let key = venue.ok("keygen d.key");
     enact(&venue, &format!("add d 127.0.0.1:7004 {key}"));
-    wait_for(&venue, "b", |status| status["roster_number"] == 1 && status["members"] == 4);
+    wait_for(&venue, "b", |status| status["roster_number"] == 2 && status["members"] == 4);
     enact(&venue, "remove d");
-    wait_for(&venue, "b", |status| status["roster_number"] == 2);
+    wait_for(&venue, "b", |status| status["roster_number"] == 3);
     venue.start("c");
-    wait_for(&venue, "c", |status| status["roster_number"] == 2 && status["members"] == 3);
-    wait_for_log(&venue, "c", "roster 2 removes node 4");
+    wait_for(&venue, "c", |status| status["roster_number"] == 3 && status["members"] == 3);
+    wait_for_log(&venue, "c", "roster 3 removes node 4");
 
     // An unsigned file with the expelled member in it, while the node runs and at its start.
     let unsigned = founding[..founding.find("[signers]").unwrap()].to_owned() + "\n# end of venue file\n";
     fs::write(venue.path("b-venue.toml"), unsigned).unwrap();
     let is_refused = |status: &Value| {
         status["roster_error"].as_str().is_some_and(|it| it.contains("only the signers"))
-            && status["roster_number"] == 2
+            && status["roster_number"] == 3
     };
     wait_for(&venue, "b", is_refused);
     venue.stop("b", "TERM");
     venue.start("b");
     wait_for(&venue, "b", is_refused);
 
-    venue.ok("keygen new.key");
+    venue.shell("chmod 640 c.key");
     let own = "venue --venue c-venue.toml --config c.toml rekey";
-    venue.ok(&format!("{own} new.key"));
-    assert!(venue.fails(&format!("{own} --finish")).contains("still holds the old key"));
+    venue.ok(own);
+    assert!(venue.fails(&format!("{own} --finish")).contains("does not list the new key yet"));
+    enact(&venue, "requests c-rekey.request");
     MEMBERS.iter().for_each(|name| wait_for_log(&venue, name, "second key"));
+    wait_for(&venue, "c", |status| status["roster_number"] == 4);
+    venue.ok(&format!("{own} --finish"));
+    assert_eq!(venue.path("c.key").metadata().unwrap().permissions().mode() & 0o777, 0o640);
     venue.stop("c", "TERM");
-    fs::rename(venue.path("new.key"), venue.path("c.key")).unwrap();
     venue.start("c");
     venue.wait_until_healthy("c");
-    venue.ok(&format!("{own} --finish"));
-    wait_for_log(&venue, "a", "dropped its old key");
+    enact(&venue, "requests c-rekey-finish.request");
+    wait_for_log(&venue, "a", "drops node 3's old key");
     venue.publish("c", "new-key");
     venue.wait_for_orders("a", &["new-key"]);
 }
@@ -153,19 +172,45 @@ fn a_subscriber_is_told_of_a_replaced_key_before_the_new_holders_first_order() {
     assert_eq!(events.matches("key_replaced").count(), 1);
 }
 
-fn rekey_and_start(venue: &mut Venue, name: &str) {
-    venue.ok("keygen new.key");
-    let own = format!("venue --venue {name}-venue.toml --config {name}.toml rekey");
-    venue.ok(&format!("{own} new.key"));
-    fs::rename(venue.path("new.key"), venue.path(format!("{name}.key"))).unwrap();
-    venue.start(name);
+#[test]
+fn a_member_that_submits_its_own_new_key_and_restarts_at_once_is_not_shut_out() {
+    let mut venue = founded();
+    ["b", "c"].iter().for_each(|name| own_file(&venue, name));
+    MEMBERS.iter().for_each(|name| venue.start(name));
+    MEMBERS.iter().for_each(|name| venue.wait_until_healthy(name));
+    venue.ok("venue --config a.toml rekey");
+    enact(&venue, "requests a-rekey.request");
+    venue.ok("venue --config a.toml rekey --finish");
+    venue.stop("a", "KILL");
+    venue.start("a");
+    venue.wait_until_healthy("a");
+    venue.publish("a", "new-key");
+    venue.wait_for_orders("c", &["new-key"]);
+}
+
+#[test]
+fn a_member_that_the_signers_move_is_told_so_and_trades_from_its_new_address() {
+    let mut venue = founded();
+    MEMBERS.iter().for_each(|name| venue.start(name));
+    MEMBERS.iter().for_each(|name| venue.wait_until_healthy(name));
+    enact(&venue, "move c 127.0.0.1:7100");
+    wait_for(&venue, "c", |status| !status["moved_to"].is_null());
+    let page = String::from_utf8(venue.run("status --api unix:c.sock").stdout).unwrap();
+    assert!(page.contains("moved it to 127.0.0.1:7100"), "{page}");
+    venue.stop("c", "TERM");
+    venue.start("c");
+    venue.wait_until_healthy("c");
+    venue.publish("c", "moved");
+    venue.wait_for_orders("a", &["moved"]);
 }
 
 #[test]
 fn members_that_changed_their_keys_while_stopped_find_each_other() {
     let mut venue = founded();
-    MEMBERS.iter().for_each(|name| own_file(&venue, name));
-    MEMBERS.iter().for_each(|name| rekey_and_start(&mut venue, name));
+    MEMBERS.iter().for_each(|name| drop(venue.ok(&format!("venue --config {name}.toml rekey"))));
+    enact(&venue, "requests a-rekey.request b-rekey.request c-rekey.request");
+    MEMBERS.iter().for_each(|name| drop(venue.ok(&format!("venue --config {name}.toml rekey --finish"))));
+    MEMBERS.iter().for_each(|name| venue.start(name));
     MEMBERS.iter().for_each(|name| venue.wait_until_healthy(name));
     venue.publish("c", "new-key");
     venue.wait_for_orders("a", &["new-key"]);
@@ -189,7 +234,8 @@ fn a_removed_member_hears_of_it_and_its_old_orders_still_verify() {
     wait_for(&venue, "c", |status| status["name"].is_null() && status["peers_up"] == 0);
     let verified = venue.run("verify order.batch");
     assert_eq!(verified.status.code(), Some(3));
-    assert!(String::from_utf8_lossy(&verified.stdout).contains("roster 1 WITHDREW"));
+    assert!(String::from_utf8_lossy(&verified.stdout).contains("ENDED with roster 2"));
+    venue.ok("verify order.batch --roster 1");
 }
 
 #[test]
@@ -198,6 +244,34 @@ fn an_outside_file_that_is_out_of_date_does_not_bring_a_revoked_key_back() {
     fs::copy(venue.path("venue.toml"), venue.path("stake.toml")).unwrap();
     let signers = ["s1", "s3"].map(|name| venue.ok(&format!("keygen {name}.key"))).join(" ");
     venue.ok(&format!("venue signers --threshold 2 --pinned-only false {signers}"));
+    found(&venue, &["s1", "s3"]);
     enact(&venue, &format!("revoke b {}", venue.ok("keygen new.key")));
     assert!(venue.fails("venue propose --out next.toml from stake.toml").contains("would change nothing"));
+}
+
+#[test]
+fn a_roster_that_names_a_key_which_nobody_holds_is_not_taken() {
+    let venue = founded();
+    let [s1, held, lost] =
+        ["pubkey s1", "keygen held", "keygen lost"].map(|it| venue.ok(&format!("{it}.key")));
+    venue.ok(&format!("venue propose signers --threshold 2 {s1} {held} {lost}"));
+    ["s1", "s2", "held"].iter().for_each(|name| drop(venue.ok(&format!("venue sign --key {name}.key"))));
+    assert!(venue.fails("venue submit").contains(&format!("the new signer {lost} must sign")));
+    venue.ok("venue sign --key lost.key");
+    assert!(venue.ok("venue submit").contains("roster 2"));
+}
+
+#[test]
+fn review_fails_on_an_expelled_key_and_on_a_lookalike_name() {
+    let venue = founded();
+    enact(&venue, "remove c");
+    venue.ok(&format!("venue propose add d 127.0.0.1:7004 {}", venue.ok("pubkey c.key")));
+    assert!(venue.fails("venue review --no-probes").contains("roster 2 expelled it"));
+    venue.ok(&format!(
+        "venue propose --out other.toml add \u{430} 127.0.0.1:7004 {}",
+        venue.ok("keygen d.key")
+    ));
+    assert!(
+        venue.fails("venue review --no-probes other.toml").contains(r#""\u{430}" of node 4 looks like "a""#)
+    );
 }

@@ -1,20 +1,30 @@
-//! Everything that release 0.1.0 stored opens whole.
+//! Everything that an earlier release stored opens whole.
 
 use std::fs;
 
-use crate::venue::Venue;
+use evencast_config::{PostConfig, read_posts, read_venue};
+use evencast_types::NodeId;
 
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/release-0.1.0");
+use crate::venue::{Venue, wait_until};
+
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const NAMES: [&str; 3] = ["ams", "fra", "nyc"];
 
 fn orders(events: &str) -> Vec<&str> {
     events.lines().filter(|line| line.starts_with(r#"{"type":"order""#)).collect()
 }
 
+fn left_by(release: &str) -> Venue {
+    let venue = Venue::new(&[]);
+    venue.shell(&format!(
+        "cp -r '{FIXTURES}/release-{release}/.' . && find . -name '*.key' | xargs chmod 600"
+    ));
+    venue
+}
+
 #[test]
-fn a_venue_of_the_last_release_goes_on_from_its_files() {
-    let mut venue = Venue::new(&[]);
-    venue.shell(&format!("cp -r '{FIXTURES}/.' . && chmod 600 *.key"));
+fn a_venue_of_the_first_release_goes_on_from_its_files() {
+    let mut venue = left_by("0.1.0");
     NAMES.iter().for_each(|name| venue.start(name));
     NAMES.iter().for_each(|name| venue.wait_until_healthy(name));
 
@@ -31,4 +41,75 @@ fn a_venue_of_the_last_release_goes_on_from_its_files() {
     venue.publish("ams", "upgraded");
     let all = ["old-key", "leaver", "first", "new-key", "last", "upgraded"];
     NAMES.iter().for_each(|name| venue.wait_for_orders(name, &all));
+}
+
+#[test]
+fn a_signed_venue_of_the_second_release_goes_on_from_its_files() {
+    const NAMES: [&str; 4] = ["ams", "fra", "nyc", "lon"];
+    let mut venue = left_by("0.2.0");
+    NAMES.iter().for_each(|name| venue.start(name));
+    NAMES.iter().for_each(|name| venue.wait_until_healthy(name));
+
+    let before = fs::read_to_string(venue.path("events.jsonl")).unwrap();
+    let replay = "subscribe --api unix:fra.sock --json --until-live";
+    let replayed = venue.ok(&format!("{replay} --from beginning"));
+    assert_eq!(orders(&before).len(), 8);
+    assert_eq!(orders(&replayed), orders(&before));
+    assert_eq!(replayed.matches("key_replaced").count(), 1);
+    assert_eq!(orders(&venue.ok(&format!("{replay} --cursor cursor.json"))), orders(&before)[3..]);
+
+    venue.stop("nyc", "TERM");
+    fs::remove_dir_all(venue.path("nyc")).unwrap();
+    venue.start("nyc");
+    venue.wait_until_healthy("nyc");
+    venue.publish("fra", "upgraded");
+
+    venue.ok("venue sign --key s2.key --provider-asked");
+    venue.ok("venue submit");
+    NAMES.iter().for_each(|name| wait_until(|| venue.status(name)["roster_number"] == 4));
+    venue.publish("lon", "amended");
+    let all = "old-key leaver old-holder new-key joiner new-holder not-final last upgraded amended";
+    NAMES.iter().for_each(|name| venue.wait_for_orders(name, &all.split(' ').collect::<Vec<_>>()));
+}
+
+#[test]
+fn the_venue_files_and_posts_files_of_the_second_release_keep_every_fact() {
+    let venue = left_by("0.2.0");
+    for file in ["unsigned.toml", "founding.toml", "venue.toml", "ams/rosters.toml"] {
+        let roster = read_venue(&venue.path(file)).unwrap();
+        let anchors =
+            |id| roster.note_on(NodeId(id)).unwrap().anchors.iter().map(|it| it.address.to_string());
+        assert!(anchors(2).eq(["127.0.2.9"]) && anchors(3).eq(["127.0.9.1", "127.0.9.2"]), "{file}");
+        assert_eq!(roster.note_on(NodeId(1)).unwrap().last_link.unwrap().as_micros(), 150);
+        assert_eq!(roster.member(NodeId(1)).unwrap().gateway, "127.0.1.1".parse().ok());
+        assert!(roster.retired_ids().contains(&NodeId(5)));
+    }
+    let roster = read_venue(&venue.path("venue.toml")).unwrap();
+    let keys = |id| roster.member(NodeId(id)).unwrap().keys.iter().map(ToString::to_string);
+    assert!(keys(2).eq([venue.ok("pubkey fra.key")]));
+    assert!(keys(6).eq([venue.ok("pubkey lon.key"), venue.ok("pubkey lon-next.key")]));
+
+    let lending = read_posts(&venue.path("posts/posts.toml")).unwrap();
+    assert!(lending.lends && lending.posts.iter().map(|post| &post.name).eq(["tokyo"]));
+    assert_eq!(read_posts(&venue.path("posts/borrowing.toml")).unwrap().lenders, ["fra", "nyc", "lon"]);
+    assert_eq!(PostConfig::read(&venue.path("posts/post.toml")).unwrap().owners, ["ams"]);
+}
+
+#[test]
+fn a_change_of_key_that_was_half_done_under_the_second_release_is_finished_by_a_roster() {
+    let venue = left_by("0.2.0");
+    venue.shell("rm proposal.toml && mv lon-next.key lon.key");
+    venue.ok("venue --config lon.toml rekey --finish");
+    venue.ok("venue propose requests lon-rekey-finish.request");
+    venue.ok("venue sign --key s2.key");
+    venue.ok("venue sign --key s4.key");
+    venue.ok("venue submit");
+    assert!(!fs::read_to_string(venue.path("venue.toml")).unwrap().contains("[[rotation]]"));
+    let roster = read_venue(&venue.path("venue.toml")).unwrap();
+    for (id, file) in [(2, "fra.key"), (6, "lon.key")] {
+        assert_eq!(
+            roster.member(NodeId(id)).unwrap().keys,
+            [venue.ok(&format!("pubkey {file}")).parse().unwrap()]
+        );
+    }
 }

@@ -3,7 +3,11 @@
 use std::process::Command;
 
 /// Fails with the table unless every venue is fair.
-fn run(args: &str) {
+pub fn run(args: &str) {
+    run_as_drawn(&format!("--equal-ecmp {args}"));
+}
+
+fn run_as_drawn(args: &str) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_evencast"));
     let output =
         command.args(["routers", "run", "--busy", "--jobs", "4"]).args(args.split(' ')).output().unwrap();
@@ -17,8 +21,13 @@ fn venues_in_one_city_are_fair_with_and_without_facts() {
 }
 
 #[test]
-fn venues_across_cities_are_fair_with_the_true_facts() {
-    run("--seed 6,26 --facts true");
+fn venues_across_cities_are_fair_when_listed() {
+    run("--seed 6,26 --facts listed");
+}
+
+#[test]
+fn a_listed_venue_with_slower_branches_is_fair() {
+    run_as_drawn("--seed 1030 --facts stated");
 }
 
 #[test]
@@ -28,5 +37,5 @@ fn venues_across_cities_are_fair_with_nothing_vouched_for() {
 
 #[test]
 fn a_routed_block_gains_nothing_by_replaying_real_routers() {
-    run("--seed 30 --facts true --trick routed-block+borrowed-routers");
+    run("--seed 30 --facts listed --trick routed-block+borrowed-routers");
 }

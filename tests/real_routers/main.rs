@@ -3,6 +3,7 @@
 
 mod drawn;
 mod hold;
+mod liars;
 mod probe;
 mod pry;
 mod review;

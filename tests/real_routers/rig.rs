@@ -6,7 +6,8 @@ use std::process::Command;
 use std::time::Duration;
 
 use evencast_colluders::Fiction;
-use evencast_routers::{Block, Fact, Member, World};
+use evencast_routers::{Block, Member, World};
+use evencast_types::PrefixNote;
 use ipnet::Ipv4Net;
 
 pub const ACCESS: Duration = Duration::from_micros(100);
@@ -114,10 +115,10 @@ pub fn star(sites: &[Site]) -> World {
 
         let gateway = site.liar.as_ref().and_then(|fiction| fiction.gateway);
         world.members.push(Member { host, address: at.host(), gateway, trick: None });
-        world.facts.extend(site.liar.is_none().then_some(Fact {
-            prefix,
-            last_link: site.uplink,
-            landmark: None,
+        world.facts.extend(site.liar.is_none().then_some(PrefixNote {
+            pinned: true,
+            last_link: Some(site.uplink),
+            ..PrefixNote::on(prefix)
         }));
     }
     world

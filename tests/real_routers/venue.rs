@@ -51,8 +51,12 @@ impl Venue {
 
     /// What the first node says of its peers, once it has found every honest one's gateway, and times the hop before.
     pub fn await_anchors(&self, sites: &[Site]) -> Vec<PeerStatus> {
+        let (began, mut is_shown) = (Instant::now(), false);
         eventually("every honest peer has an anchor before its gateway", || {
             let printed = self.daemons.output(0, &["peers", "--json"])?;
+            if began.elapsed() > PATIENCE / 2 && !std::mem::replace(&mut is_shown, true) {
+                println!("still waiting, with these peers: {printed}");
+            }
             let peers: Vec<PeerStatus> = serde_json::from_str(&printed).unwrap();
             let is_anchored = |peer: &PeerStatus| {
                 peer.info.up

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from evencast import Abandoned, Arrival, Order, Restart
+from evencast import Abandoned, Arrival, KeyReplaced, Order, Restart
 from evencast._cursor import Cursor
 
 FIXTURES = Path(__file__).parents[3] / "crates/client/fixtures"
@@ -63,6 +63,14 @@ def test_a_new_order_under_an_abandoned_id_is_shown() -> None:
     for event in (order(10, 1), Abandoned(7, 10, 11), Restart(7, 5000)):
         cursor.admit(event)
     assert cursor.admit(order(5000, 1, data=b"other"))
+
+
+def test_a_new_holder_is_announced_once_even_across_a_brief_save() -> None:
+    cursor = Cursor({})
+    assert cursor.admit(KeyReplaced(7, 9, 3))
+    assert cursor.save()["memory"]["7"]["holder"] == 3
+    cursor = reopened(cursor, brief=True)
+    assert [cursor.admit(KeyReplaced(7, 9, roster)) for roster in (2, 3, 4, 4)] == [False, False, True, False]
 
 
 @pytest.mark.parametrize(("orders", "rate", "kept"), [(20_000, 100, 10_000), (400_000, 10**9, 268_928)])

@@ -1,10 +1,37 @@
-"""The signed batch behind an order, from real nodes."""
+"""The signed batch behind an order, from real nodes and from the vectors that both clients share."""
+
+import base64
+import json
+from pathlib import Path
 
 import pytest
 from test_client import publish, take
 from venue import Venue
 
-from evencast import NoEvidence, Publisher, SignedOrder, Subscriber, fetch_batch, verify_batch
+from evencast import (
+    KeyEnd,
+    KeyEnded,
+    NoEvidence,
+    Publisher,
+    SignedOrder,
+    Subscriber,
+    fetch_batch,
+    verify_batch,
+)
+
+VECTORS = Path(__file__).parents[3] / "tests/fixtures/evidence"
+
+
+@pytest.mark.parametrize("case", json.loads((VECTORS / "cases.json").read_text()), ids=str)
+def test_evidence_holds_only_for_the_rosters_that_listed_its_key(case) -> None:
+    batch = base64.b64decode((VECTORS / case["batch"]).read_text())
+    try:
+        found = "holds", verify_batch(batch, VECTORS / case["venue"], roster=case.get("roster")).key_end
+    except KeyEnded as error:
+        found = "ended", error.verified.key_end
+    except NoEvidence:
+        found = "refused", None
+    assert found == (case["verdict"], KeyEnd(**case["key_end"]) if "key_end" in case else None)
 
 
 def test_an_orders_batch_verifies_and_no_altered_one_does(venue: Venue) -> None:

@@ -3,20 +3,21 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use arc_swap::ArcSwap;
 use evencast_client::{Health, Welcome};
 use evencast_store::Reader;
+use evencast_types::Roster;
 use mio::Registry;
 
 use crate::acks::Watermarks;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
-use crate::holders::Replacements;
 use crate::mail::{Question, Submission};
 
 pub struct Context {
     pub tally: Arc<Tally>,
     pub log: Reader,
-    pub replacements: Replacements,
+    pub roster: Arc<ArcSwap<Roster>>,
     pub encoded: Arc<Encoded>,
     pub registry: Registry,
     pub welcome: Welcome,

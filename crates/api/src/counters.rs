@@ -17,6 +17,7 @@ macro_rules! counters {
     ($($(#[$doc:meta])* $name:ident,)*) => {
         /// Totals since the start.
         #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+        #[serde(default)]
         pub struct Counters {
             $($(#[$doc])* pub $name: u64,)*
         }
@@ -46,4 +47,6 @@ counters! {
     /// Malformed or oversized frames and requests.
     bad_frames,
     slow_readers_cut,
+    /// To find where a replaced key's orders end.
+    signatures_checked,
 }

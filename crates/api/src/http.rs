@@ -105,6 +105,7 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
         Some("/status") => Route::Ask(Question::Node(Query::Status)),
         Some("/peers") => Route::Ask(Question::Node(Query::Peers)),
         Some("/fairness") => Route::Ask(Question::Node(Query::Fairness)),
+        Some("/sites") => Route::Ask(Question::Node(Query::Sites)),
         Some("/metrics") => Route::Ask(Question::Node(Query::Metrics)),
         Some("/health") => Route::Ask(Question::Alive),
         Some(STREAM_PATH) => match header("sec-websocket-key").filter(|_| is_websocket) {

@@ -65,7 +65,7 @@ impl Link {
 
     /// Call it before the core takes the roster.
     pub fn set_roster(&self, roster: &Arc<Roster>) {
-        self.shared.replacements.store(roster.has_replacements().then(|| Arc::clone(roster)));
+        self.shared.roster.store(Arc::clone(roster));
     }
 
     pub fn counters(&self) -> Counters {

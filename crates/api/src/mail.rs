@@ -15,6 +15,8 @@ pub enum Query {
     Peers,
     /// Answered with JSON.
     Fairness,
+    /// Answered with JSON.
+    Sites,
     /// Answered in Prometheus's text format.
     Metrics,
 }

@@ -12,17 +12,18 @@ const MOST_HEAD_BYTES: usize = 8192;
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// Serves `/status`, `/metrics` and `/health` on a thread of its own, for as long as the process lives.
-/// `page` gives none while the daemon is stuck.
+/// `page` gives none while the daemon is stuck, and `trouble` says why a daemon that runs cannot do its work.
 pub fn serve_pages(
     listener: TcpListener,
     credential: Option<&str>,
     page: impl Fn(Query) -> Option<String> + Send + 'static,
+    trouble: impl Fn() -> Option<String> + Send + 'static,
 ) -> io::Result<()> {
     let gate = Gate::new(credential);
     let serve = move || {
         for stream in listener.incoming() {
             // A client that fails has only itself to tell, but a want of descriptors must not spin.
-            if stream.map(|stream| answer(stream, gate, &page)).is_err() {
+            if stream.map(|stream| answer(stream, gate, &page, &trouble)).is_err() {
                 std::thread::sleep(PATIENCE);
             }
         }
@@ -30,7 +31,12 @@ pub fn serve_pages(
     std::thread::Builder::new().name("api".into()).spawn(serve).map(drop)
 }
 
-fn answer(mut stream: TcpStream, gate: Gate, page: &impl Fn(Query) -> Option<String>) -> io::Result<()> {
+fn answer(
+    mut stream: TcpStream,
+    gate: Gate,
+    page: &impl Fn(Query) -> Option<String>,
+    trouble: &impl Fn() -> Option<String>,
+) -> io::Result<()> {
     let (mut head, mut length, deadline) = ([0; MOST_HEAD_BYTES], 0, Instant::now() + PATIENCE);
     let route = loop {
         stream.set_read_timeout(Some(deadline.saturating_duration_since(Instant::now())))?;
@@ -49,6 +55,7 @@ fn answer(mut stream: TcpStream, gate: Gate, page: &impl Fn(Query) -> Option<Str
     let (status, kind, body) = match route {
         Route::Ask(Question::Node(Query::Status)) => found(http::JSON, page(Query::Status)),
         Route::Ask(Question::Node(Query::Metrics)) => found(http::PROMETHEUS, page(Query::Metrics)),
+        Route::Ask(Question::Alive) if let Some(why) = trouble() => (http::UNAVAILABLE, http::TEXT, why),
         Route::Ask(Question::Alive) => found(http::TEXT, page(Query::Status).map(|_| "ok".into())),
         Route::Denied(status, why) => (status, http::TEXT, why.into()),
         _ => ("404 Not Found", http::TEXT, "The paths are /status, /metrics and /health.".into()),

@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use evencast_client::{CloseReason, Endpoint, Health, VERSION, Welcome};
 use evencast_store::Reader;
-use evencast_types::WallTime;
 use mio::{Events, Interest, Poll, Token};
 
 use crate::acks::Watermarks;
@@ -58,14 +57,15 @@ impl Server {
             poll.registry().register(listener.source(), LISTENER, Interest::READABLE)?;
             listeners.push((listener, Gate::new(credential)));
         }
-        let shared = Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?));
+        let shared =
+            Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?, Arc::clone(&settings.roster)));
         let context = Context {
             tally: Arc::clone(&shared.tally),
-            replacements: Arc::clone(&shared.replacements),
+            roster: Arc::clone(&shared.roster),
             log,
             encoded: Arc::default(),
             registry: poll.registry().try_clone()?,
-            welcome: Welcome { version: VERSION, node: settings.node, venue: settings.venue },
+            welcome: Welcome { version: VERSION, node: settings.node, venue: settings.roster.name().into() },
             health: Health::STARTING,
             marks: Watermarks::default(),
             now: Instant::now(),
@@ -137,7 +137,7 @@ impl Server {
         self.hear_core();
         let mut is_busy = self.may_accept && self.accept();
         let context = &mut self.context;
-        let tick = (context.now >= self.next_tick).then(wall_time);
+        let tick = (context.now >= self.next_tick).then(evencast_sys::host::clock::wall);
         if tick.is_some() {
             self.next_tick = context.now + TICK;
         }
@@ -258,8 +258,4 @@ impl Server {
         let shed = oldest_without(Connection::is_served).or_else(|| oldest_without(Connection::is_streaming));
         self.shared.tally.connections_shed.add(shed.is_some().into());
     }
-}
-
-fn wall_time() -> WallTime {
-    WallTime::ZERO + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

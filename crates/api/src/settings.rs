@@ -1,9 +1,10 @@
 //! What the server is started with, and why it may not start.
 
 use std::io;
+use std::sync::Arc;
 
 use evencast_client::Endpoint;
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Roster};
 
 #[derive(Clone)]
 pub struct Settings {
@@ -11,7 +12,8 @@ pub struct Settings {
     /// Asked of every TCP client. A Unix socket is guarded by its file's permissions.
     pub credential: Option<String>,
     pub node: NodeId,
-    pub venue: String,
+    /// The one in force at the start. A client may subscribe before the core has begun to run.
+    pub roster: Arc<Roster>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -6,11 +6,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use arc_swap::ArcSwap;
 use evencast_client::Health;
+use evencast_types::Roster;
 
 use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::counters::Tally;
-use crate::holders::Replacements;
 use crate::mail::{Answer, Question, Submission};
 
 /// The server bounds the submissions, and so the answers too. It asks each question once at a time.
@@ -36,7 +36,7 @@ pub(crate) struct Shared {
     pub subscribers: ArcSwap<Vec<Arc<Mutex<Connection>>>>,
     pub connections: AtomicUsize,
     pub tally: Arc<Tally>,
-    pub replacements: Replacements,
+    pub roster: Arc<ArcSwap<Roster>>,
     pub is_stopping: AtomicBool,
     /// Set from a wake-up until the server has begun its next turn, so that more cost no system call.
     pub is_woken: AtomicBool,
@@ -44,7 +44,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub fn new(waker: mio::Waker) -> Self {
+    pub fn new(waker: mio::Waker, roster: Arc<Roster>) -> Self {
         Self {
             to_core: Mutex::default(),
             has_submissions: AtomicBool::default(),
@@ -53,7 +53,7 @@ impl Shared {
             subscribers: ArcSwap::default(),
             connections: AtomicUsize::default(),
             tally: Arc::default(),
-            replacements: Arc::default(),
+            roster: Arc::new(ArcSwap::new(roster)),
             is_stopping: AtomicBool::default(),
             is_woken: AtomicBool::default(),
             waker,

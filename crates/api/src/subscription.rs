@@ -8,7 +8,7 @@ use evencast_proto::batch::Header;
 use evencast_proto::fork::ForkKind;
 use evencast_proto::store::Record;
 use evencast_store::{Reader, Tail};
-
+use evencast_sys::host::clock;
 use evencast_types::Sequence;
 
 use crate::context::Context;
@@ -46,13 +46,15 @@ impl Subscription {
             }
         };
         let mut feed = Feed::new(cursor.clone());
-        wire.send(&Message::Subscribed { cursor });
+        let holders = Holders::at(&cursor, context);
+        wire.send(&Message::Subscribed { cursor: cursor.clone() });
         // No batch follows an equivocation, so no cursor can say whether the subscriber has heard of it.
         for fork in log.forks().into_iter().filter(|fork| fork.kind() == ForkKind::Equivocated) {
             let record = Record::Fork { fork: Box::new(fork), rewind_to: None };
             feed.step(&record, |event| wire.send(&Message::Event(event)));
         }
         if is_from_now {
+            holders.recap(&cursor).for_each(|event| wire.send(&Message::Event(event)));
             wire.send(&Message::Event(Event::Live));
         }
         let level_at = is_from_now.then(Instant::now);
@@ -62,7 +64,7 @@ impl Subscription {
             feed,
             records: Vec::new(),
             silences: Silences::default(),
-            holders: Holders::new(Arc::clone(&context.replacements)),
+            holders,
             encoded: Arc::clone(&context.encoded),
             level_at,
         }
@@ -87,10 +89,14 @@ impl Subscription {
         };
         // What arrives during a replay waits behind it, so it is no more timely than the replay is.
         let is_replay = self.level_at.is_none();
-        for record in self.records.drain(..) {
-            if let Record::Batch { batch, .. } = &record {
-                let Header { publisher, count, .. } = *batch.header();
-                if let Some(event) = self.holders.announce(batch, self.feed.position(publisher)) {
+        let wall = clock::wall();
+        let mut announcements = self.holders.announce(&self.records, &self.feed);
+        for (index, mut record) in self.records.drain(..).enumerate() {
+            if let Record::Batch { batch, arrived, arrival } = &mut record {
+                let Header { publisher, count, instant, .. } = *batch.header();
+                // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.
+                *arrival = arrival.when_had(wall, instant, *arrived);
+                if let Some((_, event)) = announcements.pop_if(|(before, _)| *before == index) {
                     emit(wire, event);
                 }
                 if count > 0 && !is_replay {

@@ -16,11 +16,16 @@ pub enum EvidenceError {
     Declined(String),
     #[error("this is not a batch in base64")]
     Malformed,
-    #[error(
-        "no key that this roster lists for member {0} has signed the batch; if the member has left, or its key \
-         was revoked, use a roster from before that, or a venue file with signers"
-    )]
+    #[error("no key that this venue file has ever listed for member {0} has signed the batch")]
     Unsigned(NodeId),
+    /// The signature is sound. But whoever holds that key may have made it after the key's end, with any instant.
+    #[cfg(feature = "verify")]
+    #[error("the key that signed the batch has ended, and a signature cannot show when it was made")]
+    KeyEnded(Box<Verified>),
+    #[error("the key that signed the batch came only with roster {0}")]
+    KeyTooNew(u32),
+    #[error("the venue file ends at roster {0}")]
+    NoSuchRoster(u32),
 }
 
 /// A batch's bytes, exactly as its publisher signed them. As text it is base64.
@@ -62,7 +67,7 @@ mod verify {
     use bytes::Bytes;
     use evencast_proto::Production;
     use evencast_proto::batch::Batch;
-    use evencast_types::{NodeId, OrderId, PublicKey, Roster, WallTime};
+    use evencast_types::{Ending, KeyEnd, KeySpan, NodeId, OrderId, PublicKey, Roster, WallTime};
     use serde::Serialize;
 
     use super::{EvidenceError, SignedBatch};
@@ -76,6 +81,9 @@ mod verify {
         pub key: PublicKey,
         /// The member has since rotated away from that key.
         pub is_former_key: bool,
+        /// The roster that ended the key, if one has.
+        pub key_end: Option<KeyEnd>,
+        /// As the publisher states it.
         #[serde(rename = "instant_ns")]
         pub instant: WallTime,
         pub orders: Vec<SignedOrder>,
@@ -95,27 +103,46 @@ mod verify {
     }
 
     impl SignedBatch {
-        /// It asks no node.
+        /// It asks no node, and holds only if the key may still sign.
         pub fn verify(&self, roster: &Roster) -> Result<Verified, EvidenceError> {
+            self.verify_at(roster, roster.number())
+        }
+
+        /// For a batch that the caller has held since the roster `number` was in force. It holds if that roster
+        /// listed the key, whatever came later.
+        pub fn verify_at(&self, roster: &Roster, number: u32) -> Result<Verified, EvidenceError> {
+            if number > roster.number() {
+                return Err(EvidenceError::NoSuchRoster(roster.number()));
+            }
             let batch = Batch::decode(self.0.clone().into()).ok_or(EvidenceError::Malformed)?;
             let (receipt, publisher) = (batch.receipt(), batch.header().publisher);
-            let present = roster.member(publisher).map_or(&[][..], |member| &member.keys);
             let has_signed =
-                |key: &&PublicKey| receipt.is_signed_by::<Production>(roster.name(), [*key].into_iter());
-            let key = present.iter().chain(roster.former_keys(publisher)).find(has_signed);
-            let key = *key.ok_or(EvidenceError::Unsigned(publisher))?;
+                |span: &&KeySpan| receipt.is_signed_by::<Production>(roster.name(), [&span.key].into_iter());
+            let span = roster
+                .key_spans(publisher)
+                .iter()
+                .rfind(has_signed)
+                .ok_or(EvidenceError::Unsigned(publisher))?;
             let orders = batch.orders().map(|order| SignedOrder {
                 sequence: order.sequence.0,
                 id: order.id,
                 bytes: batch.bytes().slice_ref(order.bytes),
             });
-            Ok(Verified {
+            let verified = Verified {
                 publisher,
-                key,
-                is_former_key: !present.contains(&key),
+                key: span.key,
+                is_former_key: span.end.is_some_and(|end| end.cause == Ending::Rotated),
+                key_end: span.end,
                 instant: batch.header().instant,
                 orders: orders.collect(),
-            })
+            };
+            // A change of key that no roster has numbered counts from the newest one.
+            let has_come = |roster_number: u32| roster_number.min(roster.number()) <= number;
+            match span.end {
+                _ if !has_come(span.from) => Err(EvidenceError::KeyTooNew(span.from)),
+                Some(end) if has_come(end.roster) => Err(EvidenceError::KeyEnded(verified.into())),
+                _ => Ok(verified),
+            }
         }
     }
 }

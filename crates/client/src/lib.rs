@@ -26,6 +26,7 @@ mod evidence;
 pub mod http;
 pub mod json;
 mod message;
+mod node_clock;
 mod publisher;
 mod spelling;
 mod subscriber;

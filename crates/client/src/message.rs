@@ -113,7 +113,7 @@ pub enum Event {
         proof: Bytes,
     },
     /// From `next` on, the publisher's orders are signed by a holder whom the signers installed in the roster of this
-    /// number, without the last holder's signature. Each subscription is told so once, before its first such order.
+    /// number, without the last holder's signature. A subscriber is told so once, before its first such order.
     KeyReplaced {
         publisher: NodeId,
         next: u64,

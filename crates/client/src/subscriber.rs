@@ -2,6 +2,7 @@
 
 use std::pin::Pin;
 
+use crate::node_clock::{NodeClock, wall_clock};
 use crate::{Connection, Cursor, Error, Event, Message, Positions, Request, Target, Welcome};
 
 #[derive(Clone, Debug)]
@@ -18,6 +19,7 @@ pub struct Subscriber {
     target: Target,
     venue: String,
     cursor: Cursor,
+    clock: NodeClock,
     /// Events that came before the subscription was answered.
     early: std::vec::IntoIter<Event>,
     state: State,
@@ -41,11 +43,14 @@ impl Subscriber {
             Start::At(cursor) => Some(cursor),
         };
         connection.send(&Request::Subscribe { from: cursor.as_ref().map(Cursor::positions) });
-        let mut early = Vec::new();
+        let (mut early, mut clock) = (Vec::new(), NodeClock::default());
         let positions = loop {
             match connection.receive().await? {
                 Message::Subscribed { cursor } => break cursor,
-                Message::Event(event) => early.push(event),
+                Message::Event(mut event) => {
+                    clock.handle_event(wall_clock(), &mut event);
+                    early.push(event);
+                }
                 _ => {}
             }
         };
@@ -53,6 +58,7 @@ impl Subscriber {
             target,
             venue: welcome.venue,
             cursor: cursor.unwrap_or_else(|| positions.into()),
+            clock,
             early: early.into_iter(),
             state: State::Open(connection),
         })
@@ -68,7 +74,8 @@ impl Subscriber {
         let error = loop {
             match &mut self.state {
                 State::Open(connection) => match connection.receive().await {
-                    Ok(Message::Event(event)) if self.cursor.admit(&event) => {
+                    Ok(Message::Event(mut event)) if self.cursor.admit(&event) => {
+                        self.clock.handle_event(wall_clock(), &mut event);
                         if self.cursor.must_resubscribe() {
                             self.reconnect();
                         }

@@ -4,22 +4,16 @@ use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 
-use evencast_roster::Signers;
-use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
+use evencast_roster::{Founding, Signers};
+use evencast_types::{Anchor, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
 use ipnet::Ipv4Net;
-use toml_edit::{Array, ArrayOfTables, DocumentMut, Item, Table, Value};
+use toml_edit::{Array, ArrayOfTables, DocumentMut, InlineTable, Item, Table, Value};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::file::{self, FileError, Source};
+use crate::site::Site;
 use crate::venue::{marked_whole, parse_file, parse_venue};
-use crate::written::{WrittenMember, WrittenPrefix, venue_text};
-
-/// What a new member's provider says of where it sits.
-#[derive(Clone, Debug, Default)]
-pub struct Site {
-    pub subnet: Option<Ipv4Net>,
-    pub landmarks: Vec<Ipv4Addr>,
-}
+use crate::written::{WrittenMember, WrittenSigners, venue_text};
 
 /// One change to a venue file. Nothing is written unless the result is a valid file.
 pub struct VenueEdit {
@@ -41,9 +35,9 @@ impl VenueEdit {
     }
 
     pub fn open(path: &Path) -> Result<Self, FileError> {
-        let (edit, has_signers) = Self::open_any(path)?;
+        let (edit, is_founded) = Self::open_any(path)?;
         let cause = "this venue names signers, so a change must be proposed: put `propose` after `venue`";
-        if has_signers { Err(FileError::new(path, cause)) } else { Ok(edit) }
+        if is_founded { Err(FileError::new(path, cause)) } else { Ok(edit) }
     }
 
     /// For a file that [`write_draft`](crate::write_draft) wrote.
@@ -62,7 +56,8 @@ impl VenueEdit {
                 *tables = std::mem::take(tables).into_array_of_tables().unwrap_or_default().into();
             }
         }
-        Ok((Self { path: path.to_owned(), document, roster: venue.roster, _lock }, venue.chain.is_some()))
+        let is_founded = venue.chain.is_some() && !venue.is_draft();
+        Ok((Self { path: path.to_owned(), document, roster: venue.roster, _lock }, is_founded))
     }
 
     /// The member with this name or, failing that, this id.
@@ -91,14 +86,20 @@ impl VenueEdit {
             .map_err(|_| FileError::new(&self.path, "the venue has used every id"))?;
         let member = Member { id, name: name.to_owned(), keys: vec![key], address, gateway };
         self.members().push(table_of(&WrittenMember::from(&member)));
-        if let Some(subnet) = site.subnet {
-            set(&mut self.prefix(subnet)["pinned"], true.into());
-        }
-        if !site.landmarks.is_empty() {
-            let table = self.prefix(site.subnet.unwrap_or((*address.ip()).into()));
-            set(&mut table["landmarks"], site.landmarks.iter().map(Ipv4Addr::to_string).collect());
-        }
+        self.set_site(address, &site)?;
         self.save().map(|()| id)
+    }
+
+    pub fn move_to(mut self, id: NodeId, address: SocketAddrV4, site: &Site) -> Result<(), FileError> {
+        let is_same_host = self.roster.member(id).is_some_and(|it| it.address.ip() == address.ip());
+        for table in self.members().iter_mut().filter(|table| has_id(table, id)) {
+            set(&mut table["address"], address.to_string().into());
+            if !is_same_host {
+                table.remove("gateway");
+            }
+        }
+        self.set_site(address, site)?;
+        self.save()
     }
 
     /// Takes the member out and retires its id.
@@ -126,11 +127,19 @@ impl VenueEdit {
         self.save()
     }
 
-    /// Pins `prefix` as one subnet, whose last link is at least this long. Its landmarks stay.
-    pub fn vouch(mut self, prefix: Ipv4Net, last_link_us: u32) -> Result<(), FileError> {
-        let table = self.prefix(prefix);
-        set(&mut table["pinned"], true.into());
-        set(&mut table["last_link_us"], i64::from(last_link_us).into());
+    /// What the file says of exactly this prefix.
+    pub fn note(&self, prefix: Ipv4Net) -> Option<&PrefixNote> {
+        self.roster.prefixes().iter().find(|note| note.prefix == prefix)
+    }
+
+    /// Makes `note` all that the file says of its prefix.
+    pub fn list(mut self, note: &PrefixNote) -> Result<(), FileError> {
+        self.set_note(note);
+        self.save()
+    }
+
+    pub fn unlist(mut self, prefix: Ipv4Net) -> Result<(), FileError> {
+        self.tables("prefix").retain(|table| !has_prefix(table, prefix));
         self.save()
     }
 
@@ -142,7 +151,7 @@ impl VenueEdit {
 
     /// With `pinned_only`, it sets that rule too.
     pub fn set_signers(mut self, signers: &Signers, pinned_only: Option<bool>) -> Result<(), FileError> {
-        self.document["signers"] = table_of(signers).into();
+        self.document["signers"] = table_of(&WrittenSigners::new(signers, Founding::Signed)).into();
         if let Some(pinned_only) = pinned_only {
             set(
                 &mut self.document.entry("rules").or_insert(Table::new().into())["pinned_only"],
@@ -152,17 +161,42 @@ impl VenueEdit {
         self.save()
     }
 
-    /// The table for `prefix`, which is added if there is none.
-    fn prefix(&mut self, prefix: Ipv4Net) -> &mut Table {
-        let is_it =
-            |table: &Table| table.get("prefix").and_then(|it| it.as_str()?.parse().ok()) == Some(prefix);
-        let tables = self.tables("prefix");
-        let place = tables.iter().position(is_it).unwrap_or(tables.len());
-        if place == tables.len() {
-            let note = PrefixNote { prefix, pinned: false, last_link: None, landmarks: Vec::new() };
-            tables.push(table_of(&WrittenPrefix::from(&note)));
+    fn set_site(&mut self, address: SocketAddrV4, site: &Site) -> Result<(), FileError> {
+        if let Some(prefix) =
+            site.prefix_for(*address.ip()).map_err(|cause| FileError::new(&self.path, cause))?
+        {
+            self.set_note(&site.added_to(self.note(prefix).cloned().unwrap_or(PrefixNote::on(prefix))));
         }
-        tables.get_mut(place).expect("it was found or added")
+        Ok(())
+    }
+
+    fn set_note(&mut self, note: &PrefixNote) {
+        let has_same_anchors = self.note(note.prefix).is_some_and(|old| old.anchors == note.anchors);
+        let tables = self.tables("prefix");
+        let place = tables.iter().position(|table| has_prefix(table, note.prefix)).unwrap_or(tables.len());
+        if place == tables.len() {
+            tables.push(Table::new());
+        }
+        let table = tables.get_mut(place).expect("it was found or added");
+        let mut put = |key, value: Option<Value>| match value {
+            Some(value) => set(&mut table[key], value),
+            None => drop(table.remove(key)),
+        };
+        let text = |value: &dyn ToString| Value::from(value.to_string());
+        put("prefix", Some(text(&note.prefix)));
+        put("pinned", Some(note.pinned.into()));
+        put("gateway", note.gateway.map(|it| text(&it)));
+        put("last_link_us", note.last_link.map(|it| (it.as_micros() as i64).into()));
+        put("slow_hop_us", note.slow_hop.map(|it| (it.as_micros() as i64).into()));
+        if !has_same_anchors {
+            put("landmarks", None);
+            put(
+                "anchors",
+                (!note.anchors.is_empty()).then(|| note.anchors.iter().map(anchor_table).collect()),
+            );
+        }
+        put("last_router", note.last_router.map(|it| text(&it)));
+        put("checked", note.checked.map(|it| text(&it)));
     }
 
     fn members(&mut self) -> &mut ArrayOfTables {
@@ -184,6 +218,15 @@ fn table_of(written: &impl serde::Serialize) -> Table {
     let mut table = Table::new();
     table.extend(text.parse::<DocumentMut>().expect("it was just written").into_table());
     table
+}
+
+fn anchor_table(anchor: &Anchor) -> InlineTable {
+    let length_us = Value::from(anchor.length.as_micros() as i64);
+    [("address", anchor.address.to_string().into()), ("length_us", length_us)].into_iter().collect()
+}
+
+fn has_prefix(note: &Table, prefix: Ipv4Net) -> bool {
+    note.get("prefix").and_then(|it| it.as_str()?.parse().ok()) == Some(prefix)
 }
 
 fn has_id(member: &Table, id: NodeId) -> bool {

@@ -138,6 +138,12 @@ pub(crate) fn write_secret(path: &Path, text: &str) -> Result<(), FileError> {
     )
 }
 
+pub(crate) fn write_new(path: &Path, text: &str) -> Result<(), FileError> {
+    File::create_new(path)
+        .and_then(|mut file| file.write_all(text.as_bytes()))
+        .map_err(|error| FileError::new(path, error))
+}
+
 /// Replaces the file in one step, so that a node which is reading it never sees half.
 pub(crate) fn replace(path: &Path, text: &str) -> Result<(), FileError> {
     replace_with(path, text, |_| Ok(()))
@@ -170,7 +176,8 @@ fn replace_with(path: &Path, text: &str, sync: fn(&File) -> io::Result<()>) -> R
 /// The lock is on the directory because `replace` gives the file a new inode.
 pub fn lock_directory_of(path: &Path) -> Result<File, FileError> {
     let lock = || {
-        let directory = File::open(directory_of(&fs::canonicalize(path)?))?;
+        let directory =
+            File::open(directory_of(&fs::canonicalize(path).unwrap_or_else(|_| path.to_owned())))?;
         directory.lock().map(|()| directory)
     };
     lock().map_err(|error| FileError::new(path, error))

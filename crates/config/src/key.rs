@@ -1,5 +1,7 @@
 //! The key file: one line, `evencast-secret-key-1` and 64 hex digits.
 
+use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 
 use evencast_proto::crypto::SecretKey;
@@ -32,4 +34,18 @@ pub fn read_key(path: &Path) -> Result<SecretKey, FileError> {
 pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
     let line = Zeroizing::new(format!("{LABEL} {}\n", *Zeroizing::new(hex::encode(key.as_bytes()))));
     write_secret(path, &line)
+}
+
+/// As `write_key`, with the owner, group and mode of the key file `model`. So whoever can read that one can read this.
+pub fn write_key_like(path: &Path, key: &SecretKey, model: &Path) -> Result<(), FileError> {
+    let model = fs::metadata(model).map_err(|error| FileError::new(model, error))?;
+    write_key(path, key)?;
+    let shared = chown(path, Some(model.uid()), Some(model.gid()));
+    shared.and_then(|()| fs::set_permissions(path, model.permissions())).map_err(|error| {
+        drop(fs::remove_file(path));
+        FileError::new(
+            path,
+            format!("cannot give it the owner of the node's key, which may take root: {error}"),
+        )
+    })
 }

@@ -21,6 +21,9 @@ pub struct NodeConfig {
     pub posts_file: Option<PathBuf>,
     /// With none, the node binds its address in the roster.
     pub bind: Option<SocketAddrV4>,
+    /// The node refuses a venue file that no signer has signed.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub signed_only: bool,
     pub api: ApiConfig,
     pub log: LogConfig,
     pub sender: SenderConfig,
@@ -115,6 +118,7 @@ impl NodeConfig {
             data_dir: data_dir.into(),
             posts_file: None,
             bind: None,
+            signed_only: false,
             api: ApiConfig::default(),
             log: LogConfig::default(),
             sender: SenderConfig::default(),
@@ -159,6 +163,8 @@ struct Written {
     data_dir: PathBuf,
     posts_file: Option<PathBuf>,
     bind: Option<SocketAddrV4>,
+    #[serde(default)]
+    signed_only: bool,
     #[serde(default)]
     api: WrittenApi,
     #[serde(default)]
@@ -223,6 +229,7 @@ impl Written {
         Ok(NodeConfig {
             posts_file: self.posts_file.map(beside),
             bind: self.bind,
+            signed_only: self.signed_only,
             api: ApiConfig {
                 listen: api.listen.map_or(default.api.listen, |all| all.into_iter().map(place).collect()),
                 credential_file: api.credential_file.map(beside),

@@ -8,7 +8,7 @@ use toml::Spanned;
 use toml_edit::DocumentMut;
 
 use crate::file::{self, FileError, Source, VERSION};
-use crate::venue::{Venue, marked_whole, parse_file, read_venue_file};
+use crate::venue::{Venue, blame, marked_whole, parse_file, read_venue_file};
 use crate::written::founding_text;
 
 /// Where a node keeps the newest roster that it has seen. It is a venue file like any other.
@@ -73,8 +73,13 @@ fn without_history(mut document: DocumentMut) -> String {
 }
 
 fn write_with_history(path: &Path, founding: &str, chain: &Chain) -> Result<(), FileError> {
-    let history = toml::to_string(&chain.history()).expect("every field is a TOML value");
+    let history = amendments_text(&chain.history());
     file::replace_durably(path, &marked_whole(&format!("{founding}\n{history}")))
+}
+
+/// An empty list of `landmarks` is part of an amendment's digest, but a file can leave it out.
+fn amendments_text(value: &impl Serialize) -> String {
+    toml::to_string(value).expect("every field is a TOML value").replace("\nlandmarks = []\n", "\n")
 }
 
 /// Writes `terms` as if they founded a venue, for edits whose outcome is to be proposed.
@@ -89,12 +94,13 @@ pub fn check_terms(terms: &Terms) -> Result<(), String> {
 }
 
 /// The next roster, on its way round the signers. It carries the rosters before it, so that a signer's own
-/// venue file need not be the newest.
+/// venue file need not be the newest. For a founding it carries the draft, so that a signer needs no other file.
 #[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
 pub struct Proposal {
     version: Spanned<u32>,
     founding: Digest,
+    draft: Option<String>,
     #[serde(rename = "proposal")]
     pub amendment: Amendment,
     #[serde(default, rename = "amendment", skip_serializing_if = "Vec::is_empty")]
@@ -104,26 +110,56 @@ pub struct Proposal {
 impl Proposal {
     pub fn new(chain: &Chain, amendment: Amendment) -> Self {
         let (version, founding) = (Spanned::new(0..0, VERSION), chain.founding_digest());
-        Self { version, founding, amendment, earlier: chain.amendments().to_vec() }
+        let draft = chain.is_draft().then(|| founding_text(chain.founding()));
+        Self { version, founding, draft, amendment, earlier: chain.amendments().to_vec() }
+    }
+
+    /// The venue that the proposal would found, if it is a founding.
+    pub fn read_draft(path: &Path) -> Result<Option<Chain>, FileError> {
+        let Some(text) = &Self::parse(Source { path, text: &file::read_text(path)? })?.draft else {
+            return Ok(None);
+        };
+        let venue = parse_file(Source { path, text }, &[]);
+        let venue = venue.map_err(|error| FileError::new(path, format!("in its draft: {}", error.cause)))?;
+        Ok(venue.chain.filter(Chain::is_draft))
     }
 
     /// Brings `chain` up to the roster that the proposal follows.
     pub fn read(path: &Path, chain: &mut Chain) -> Result<Self, FileError> {
         let source = Source { path, text: &file::read_text(path)? };
-        let proposal: Self = source.parse()?;
-        source.check_version(&proposal.version)?;
+        let proposal = Self::parse(source)?;
         if proposal.founding != chain.founding_digest() {
-            return Err(FileError::new(path, "this proposal is for another venue"));
+            return Err(FileError::new(
+                path,
+                "this proposal is for another venue, or another draft of its founding",
+            ));
         }
         proposal
             .earlier
             .iter()
             .try_for_each(|it| chain.amend(it))
-            .map_err(|refusal| FileError::new(path, refusal))?;
+            .map_err(|refusal| blame(source, &refusal))?;
         Ok(proposal)
     }
 
+    /// The terms that it would set. `path` is the file that it was read from.
+    pub fn preview(&self, path: &Path, chain: &Chain) -> Result<Terms, FileError> {
+        let terms = chain.preview(&self.amendment).map_err(|refusal| match file::read_text(path) {
+            Ok(text) => blame(Source { path, text: &text }, &refusal),
+            Err(error) => error,
+        })?;
+        let number = self.amendment.number;
+        check_terms(&terms)
+            .map_err(|cause| FileError::new(path, format!("roster {number} is not valid: {cause}")))?;
+        Ok(terms)
+    }
+
+    fn parse(source: Source) -> Result<Self, FileError> {
+        let proposal: Self = source.parse()?;
+        source.check_version(&proposal.version).map(|()| proposal)
+    }
+
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        file::replace_durably(path, &toml::to_string(self).expect("every field is a TOML value"))
+        file::replace_durably(path, &amendments_text(self))
     }
 }

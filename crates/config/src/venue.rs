@@ -3,8 +3,11 @@
 use std::collections::HashSet;
 use std::path::Path;
 
-use evencast_roster::{Chain, History, Terms};
+use evencast_roster::{Chain, History, Refusal, Terms};
 use evencast_types::{NodeId, Roster};
+use serde::Deserialize;
+use serde::de::IgnoredAny;
+use toml::Spanned;
 
 use crate::file::{self, FileError, Source};
 use crate::written::{WrittenVenue, venue_text};
@@ -22,6 +25,33 @@ pub struct Venue {
     pub roster: Roster,
     /// Present if the venue names signers.
     pub chain: Option<Chain>,
+}
+
+impl Venue {
+    /// Hex digits by which members can tell that their nodes believe the same. With signers they cover every roster
+    /// so far, and are too many for whoever wrote the file to find two that match.
+    pub fn fingerprint(&self) -> String {
+        match &self.chain {
+            Some(chain) => chain.fingerprint().to_string()[..32].to_owned(),
+            None => fingerprint(&self.roster),
+        }
+    }
+
+    pub fn is_draft(&self) -> bool {
+        self.chain.as_ref().is_some_and(Chain::is_draft)
+    }
+
+    /// Whether a node may run it. `path` only labels the error.
+    pub fn check_in_force(&self, path: &Path, signed_only: bool) -> Result<(), FileError> {
+        let cause = if self.is_draft() {
+            "its founding is a draft until every signer has signed it, and `evencast venue submit` has added that"
+        } else if signed_only && self.roster.number() == 0 {
+            "no signer has signed it, so whoever wrote it could have rigged it, and the config says signed_only"
+        } else {
+            return Ok(());
+        };
+        Err(FileError::new(path, cause))
+    }
 }
 
 impl From<Chain> for Venue {
@@ -63,9 +93,10 @@ pub(crate) fn parse_file(source: Source, before: &[NodeId]) -> Result<Venue, Fil
     let retired: HashSet<_> = written.retired_ids.iter().copied().collect();
     let roster = written.check(source)?;
     if let Some(signers) = signers {
-        signers.get_ref().check().map_err(|cause| source.error(signers.span(), cause))?;
-        let mut chain = Chain::found(Terms::new(&roster, signers.into_inner()));
-        chain.merge(&history).map_err(|refusal| FileError::new(source.path, refusal))?;
+        let (span, (signers, founding)) = (signers.span(), signers.into_inner().into_parts());
+        signers.check().map_err(|cause| source.error(span, cause))?;
+        let mut chain = Chain::found(Terms::new(&roster, signers, founding));
+        chain.merge(&history).map_err(|refusal| blame(source, &refusal))?;
         return Ok(chain.into());
     }
     if history != History::default() {
@@ -80,6 +111,31 @@ pub(crate) fn parse_file(source: Source, before: &[NodeId]) -> Result<Venue, Fil
         )),
         None => Ok(Venue { roster, chain: None }),
     }
+}
+
+/// Names the line of the amendment that was refused, or of its change. It reads a proposal's too.
+pub(crate) fn blame(source: Source, refusal: &Refusal) -> FileError {
+    #[derive(Deserialize)]
+    struct Places {
+        #[serde(default)]
+        amendment: Vec<Place>,
+        proposal: Option<Place>,
+    }
+    #[derive(Deserialize)]
+    struct Place {
+        number: Spanned<u32>,
+        #[serde(default)]
+        change: Vec<Spanned<IgnoredAny>>,
+    }
+    let change = if let Refusal::Invalid { change, .. } = refusal { *change } else { None };
+    let span = source.parse::<Places>().ok().and_then(|Places { amendment, proposal }| {
+        let place = proposal
+            .into_iter()
+            .chain(amendment)
+            .find(|it| Some(*it.number.get_ref()) == refusal.number())?;
+        Some(change.and_then(|it| place.change.get(it)).map_or(place.number.span(), Spanned::span))
+    });
+    span.map_or_else(|| FileError::new(source.path, refusal), |span| source.error(span, refusal))
 }
 
 fn is_line(line: &str, wanted: &str) -> bool {
@@ -98,8 +154,10 @@ pub fn write_venue(path: &Path, roster: &Roster) -> Result<(), FileError> {
     file::replace(path, &marked_whole(&venue_text(roster)))
 }
 
-/// Sixteen hex digits by which members can tell that they hold the same roster. Retired ids do not count.
+/// Of a venue with no signers. See [`Venue::fingerprint`].
 pub fn fingerprint(roster: &Roster) -> String {
-    let text = venue_text(&roster.clone().with_retired_ids(Vec::new()));
+    let mut retired = roster.retired_ids().to_vec();
+    retired.sort_unstable();
+    let text = venue_text(&roster.clone().with_retired_ids(retired));
     hex::encode(&blake3::hash(text.as_bytes()).as_bytes()[..8])
 }

@@ -1,13 +1,15 @@
 //! A roster as TOML has it, and the checks that name the line of a mistake.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use evencast_proto::crypto;
-use evencast_roster::{Amendment, Rotation, Signers, Terms};
-use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Roster, RosterError, Rules};
+use evencast_roster::{
+    Amendment, Fact, Founding, Key, ListedAnchor, Listing, Rotation, Signers, SiteFault, Terms, site_faults,
+    typed_date,
+};
+use evencast_types::{Date, Member, NodeId, PrefixNote, PublicKey, Roster, RosterError, Rules};
 use hex::FromHex;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
@@ -17,18 +19,16 @@ use unicode_normalization::UnicodeNormalization;
 use crate::file::{FileError, Source, VERSION};
 
 const MAX_NAME_BYTES: usize = 64;
-/// A wider prefix is a provider's whole block, and a narrower one has no broadcast address.
-const SUBNET_LENGTHS: RangeInclusive<u8> = 16..=30;
 
 pub(crate) fn venue_text(roster: &Roster) -> String {
     text_of(roster, None)
 }
 
 pub(crate) fn founding_text(terms: &Terms) -> String {
-    text_of(&terms.roster(), Some(terms.signers()))
+    text_of(&terms.roster(), Some(WrittenSigners::new(terms.signers(), terms.founding())))
 }
 
-fn text_of(roster: &Roster, signers: Option<&Signers>) -> String {
+fn text_of(roster: &Roster, signers: Option<WrittenSigners>) -> String {
     let rules = roster.rules();
     let written = |member: &Member| WrittenMember {
         former_keys: roster.former_keys(member.id).map(|key| unplaced(key.to_string())).collect(),
@@ -46,7 +46,7 @@ fn text_of(roster: &Roster, signers: Option<&Signers>) -> String {
             max_orders_per_s: Some(unplaced(rules.max_orders_per_s)),
             max_bytes_per_s: Some(unplaced(rules.max_bytes_per_s)),
         },
-        signers: signers.cloned().map(unplaced),
+        signers: signers.map(unplaced),
         amendment: Vec::new(),
         rotation: Vec::new(),
         member: roster.members().map(written).collect(),
@@ -70,7 +70,7 @@ pub(crate) struct WrittenVenue {
     pub retired_ids: Vec<NodeId>,
     #[serde(default)]
     rules: WrittenRules,
-    pub signers: Option<Spanned<Signers>>,
+    pub signers: Option<Spanned<WrittenSigners>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     member: Vec<WrittenMember>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -79,6 +79,27 @@ pub(crate) struct WrittenVenue {
     pub amendment: Vec<Amendment>,
     #[serde(default, skip_serializing)]
     pub rotation: Vec<Rotation>,
+}
+
+#[derive(Clone, Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct WrittenSigners {
+    threshold: u8,
+    keys: Vec<Key>,
+    /// Release 0.2.0 did not write it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    signed_founding: bool,
+}
+
+impl WrittenSigners {
+    pub fn new(Signers { threshold, keys }: &Signers, founding: Founding) -> Self {
+        Self { threshold: *threshold, keys: keys.clone(), signed_founding: founding == Founding::Signed }
+    }
+
+    pub fn into_parts(self) -> (Signers, Founding) {
+        let founding = if self.signed_founding { Founding::Signed } else { Founding::Unsigned };
+        (Signers { threshold: self.threshold, keys: self.keys }, founding)
+    }
 }
 
 #[derive(Default, Deserialize, Serialize)]
@@ -106,13 +127,20 @@ pub(crate) struct WrittenMember {
 
 #[derive(Deserialize, Serialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct WrittenPrefix {
+struct WrittenPrefix {
     prefix: Spanned<Ipv4Net>,
     #[serde(default)]
     pinned: bool,
     last_link_us: Option<Spanned<u32>>,
+    slow_hop_us: Option<Spanned<u32>>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     landmarks: Vec<Spanned<Ipv4Addr>>,
+    gateway: Option<Spanned<Ipv4Addr>>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    anchors: Vec<Spanned<ListedAnchor>>,
+    last_router: Option<Spanned<Ipv4Addr>>,
+    #[serde(default, deserialize_with = "typed_date")]
+    checked: Option<Date>,
 }
 
 impl From<&Member> for WrittenMember {
@@ -130,9 +158,28 @@ impl From<&Member> for WrittenMember {
 
 impl From<&PrefixNote> for WrittenPrefix {
     fn from(note: &PrefixNote) -> Self {
-        let landmarks = note.landmarks.iter().copied().map(unplaced).collect();
-        let last_link_us = note.last_link.map(|link| unplaced(link.as_micros() as u32));
-        Self { prefix: unplaced(note.prefix), pinned: note.pinned, last_link_us, landmarks }
+        let Listing {
+            prefix,
+            pinned,
+            last_link_us,
+            landmarks,
+            gateway,
+            anchors,
+            last_router,
+            checked,
+            slow_hop_us,
+        } = note.into();
+        Self {
+            prefix: unplaced(prefix),
+            pinned,
+            last_link_us: last_link_us.map(unplaced),
+            slow_hop_us: slow_hop_us.map(unplaced),
+            landmarks: landmarks.into_iter().map(unplaced).collect(),
+            gateway: gateway.map(unplaced),
+            anchors: anchors.into_iter().map(unplaced).collect(),
+            last_router: last_router.map(unplaced),
+            checked,
+        }
     }
 }
 
@@ -144,7 +191,7 @@ impl WrittenVenue {
             .map_err(|_| source.error(self.seed.span(), "the seed must be 64 hex digits"))?;
         let rules = self.rules.check(source, self.signers.is_some())?;
         let members = self.check_members(source)?;
-        let prefixes = self.check_prefixes(source, &members)?;
+        let prefixes = self.check_prefixes(source)?;
         let mut former_keys = Vec::new();
         for (written, member) in self.member.iter().zip(&members) {
             for key in &written.former_keys {
@@ -153,6 +200,7 @@ impl WrittenVenue {
         }
         let roster =
             Roster::new(name, seed, rules, members, prefixes).map_err(|error| self.blame(source, error))?;
+        site_faults(&roster).into_iter().try_for_each(|fault| self.blame_site(source, fault))?;
         Ok(roster.with_former_keys(former_keys).with_retired_ids(self.retired_ids))
     }
 
@@ -175,42 +223,51 @@ impl WrittenVenue {
         self.member.iter().map(check).collect()
     }
 
-    fn check_prefixes(&self, source: Source, members: &[Member]) -> Result<Vec<PrefixNote>, FileError> {
-        let hosts: HashSet<_> = members.iter().map(|member| member.address.ip()).collect();
-        let pins = self.prefix.iter().filter(|written| written.pinned);
-        let pins: BTreeSet<_> = pins.map(|written| written.prefix.get_ref().trunc()).collect();
+    fn check_prefixes(&self, source: Source) -> Result<Vec<PrefixNote>, FileError> {
         let mut seen = HashSet::new();
         let check = |written: &WrittenPrefix| {
-            let (prefix, span) = (*written.prefix.get_ref(), written.prefix.span());
-            if prefix != prefix.trunc() {
-                return Err(
-                    source.error(span, format!("{prefix} has host bits set; write {}", prefix.trunc()))
-                );
+            let WrittenPrefix { ref prefix, pinned, checked, .. } = *written;
+            if !seen.insert(*prefix.get_ref()) {
+                return Err(source.error(prefix.span(), format!("{} is listed twice", prefix.get_ref())));
             }
-            if !seen.insert(prefix) {
-                return Err(source.error(span, format!("{prefix} is listed twice")));
-            }
-            if let Some(landmark) =
-                written.landmarks.iter().find(|landmark| hosts.contains(landmark.get_ref()))
-            {
-                let cause =
-                    format!("{} is a member's own address, so it cannot be a landmark", landmark.get_ref());
-                return Err(source.error(landmark.span(), cause));
-            }
-            let landmarks = written.landmarks.iter().map(|landmark| *landmark.get_ref()).collect();
-            if let Some(link) = written.last_link_us.as_ref().filter(|_| !written.pinned) {
-                return Err(source.error(link.span(), "last_link_us counts only with pinned = true"));
-            }
-            let last_link_us = source.within(&written.last_link_us, "last_link_us", 0..=1_000_000)?;
-            if last_link_us.is_some()
-                && let Some(cause) = why_no_subnet(prefix, &pins, &hosts)
-            {
-                return Err(source.error(span, format!("{prefix} cannot be one subnet: {cause}")));
-            }
-            let last_link = last_link_us.map(|us| Duration::from_micros(us.into()));
-            Ok(PrefixNote { prefix, pinned: written.pinned, last_link, landmarks })
+            let listing = Listing {
+                prefix: value_of(prefix),
+                pinned,
+                last_link_us: written.last_link_us.as_ref().map(value_of),
+                slow_hop_us: written.slow_hop_us.as_ref().map(value_of),
+                landmarks: written.landmarks.iter().map(value_of).collect(),
+                gateway: written.gateway.as_ref().map(value_of),
+                anchors: written.anchors.iter().map(value_of).collect(),
+                last_router: written.last_router.as_ref().map(value_of),
+                checked,
+            };
+            Ok(listing.into())
         };
         self.prefix.iter().map(check).collect()
+    }
+
+    /// Lets it pass if release 0.2.0 could have written it.
+    fn blame_site(&self, source: Source, fault: SiteFault) -> Result<(), FileError> {
+        let written = self.prefix.iter().find(|it| *it.prefix.get_ref() == fault.prefix);
+        let written = written.expect("the roster was made from this file");
+        let is_strict = self.signers.as_ref().is_some_and(|it| it.get_ref().signed_founding);
+        let span = match fault.fact {
+            Fact::Anchor(place) if place < written.landmarks.len() && fault.was_allowed && !is_strict => {
+                return Ok(());
+            }
+            Fact::Anchor(place) => written
+                .landmarks
+                .iter()
+                .map(Spanned::span)
+                .chain(written.anchors.iter().map(Spanned::span))
+                .nth(place),
+            Fact::LastLink => written.last_link_us.as_ref().map(Spanned::span),
+            Fact::SlowHop => written.slow_hop_us.as_ref().map(Spanned::span),
+            Fact::Gateway => written.gateway.as_ref().map(Spanned::span),
+            Fact::LastRouter => written.last_router.as_ref().map(Spanned::span),
+            Fact::Prefix => None,
+        };
+        Err(source.error(span.unwrap_or(written.prefix.span()), fault.cause))
     }
 
     /// Finds the line of a fault that only the whole roster shows.
@@ -261,17 +318,8 @@ impl WrittenMember {
     }
 }
 
-/// Its members are credited their last link on the venue's word alone, so a slip must not pass.
-fn why_no_subnet(prefix: Ipv4Net, pins: &BTreeSet<Ipv4Net>, hosts: &HashSet<&Ipv4Addr>) -> Option<String> {
-    if !SUBNET_LENGTHS.contains(&prefix.prefix_len()) {
-        return Some(format!("one is from /{} to /{}", SUBNET_LENGTHS.start(), SUBNET_LENGTHS.end()));
-    }
-    if hosts.contains(&prefix.broadcast()) {
-        return Some(format!("a member has {}, which would be its broadcast address", prefix.broadcast()));
-    }
-    let wider = std::iter::successors(prefix.supernet(), Ipv4Net::supernet).find(|it| pins.contains(it));
-    let narrower = pins.range(prefix..).nth(1).copied().filter(|it| prefix.contains(it));
-    wider.or(narrower).map(|other| format!("it overlaps {other}, which is pinned too; delete the wrong one"))
+fn value_of<T: Copy>(spanned: &Spanned<T>) -> T {
+    *spanned.get_ref()
 }
 
 fn check_key(source: Source, key: &Spanned<String>) -> Result<PublicKey, FileError> {
@@ -287,17 +335,21 @@ fn is_reachable(address: &SocketAddrV4) -> bool {
     address.port() != 0 && !ip.is_unspecified() && !ip.is_multicast() && !ip.is_broadcast()
 }
 
+fn check_name(source: Source, name: &Spanned<String>) -> Result<String, FileError> {
+    checked_name(name.get_ref()).map_err(|cause| source.error(name.span(), cause))
+}
+
 /// Names reach terminals and logs, so they hold no control characters. A space at either end
 /// would make two names, or two venues, that look the same, and so would accents saved another way.
-fn check_name(source: Source, name: &Spanned<String>) -> Result<String, FileError> {
-    let text: String = name.get_ref().nfc().collect();
+pub fn checked_name(name: &str) -> Result<String, String> {
+    let text: String = name.nfc().collect();
     if !(1..=MAX_NAME_BYTES).contains(&text.len())
         || text.chars().any(char::is_control)
         || text.trim() != text
     {
-        let cause =
-            format!("a name is 1 to {MAX_NAME_BYTES} bytes, with no control characters or outer spaces");
-        return Err(source.error(name.span(), cause));
+        return Err(format!(
+            "a name is 1 to {MAX_NAME_BYTES} bytes, with no control characters or outer spaces"
+        ));
     }
     Ok(text)
 }

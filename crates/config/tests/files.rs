@@ -63,12 +63,13 @@ fn a_roster_of_ten_thousand_survives_writing_and_reading() {
         address: SocketAddrV4::new(Ipv4Addr::from_bits(0x0a00_0000 + u32::from(id)), 7400),
         gateway: id.is_multiple_of(3).then_some(Ipv4Addr::new(10, 0, 255, 254)),
     };
-    let landmarks = vec![Ipv4Addr::new(10, 1, 0, 1)];
+    let anchors = vec![evencast_types::Anchor::beside(Ipv4Addr::new(10, 1, 0, 1))];
     let note = PrefixNote {
         prefix: "10.0.0.0/16".parse().unwrap(),
         pinned: true,
         last_link: Some(Duration::from_micros(2400)),
-        landmarks,
+        anchors,
+        ..PrefixNote::default()
     };
     let rules = Rules {
         max_delay: Duration::from_millis(20),
@@ -148,19 +149,88 @@ fn a_last_link_counts_only_for_what_could_be_one_pinned_subnet() {
     );
 }
 
+const SITE: &str = r#"[[prefix]]
+prefix = "198.51.100.0/24"
+pinned = true
+gateway = "198.51.100.254"
+anchors = [
+    { address = "203.0.113.1", length_us = 300 },
+    { address = "203.0.113.2", length_us = 900 },
+]
+last_router = "203.0.113.3"
+checked = "2027-01-05"
+"#;
+
+#[test]
+fn each_false_fact_about_a_site_names_its_line() {
+    let nine: String = (10..19).map(|n| format!("{{ address = '203.0.113.{n}' }}, ")).collect();
+    let cases = [
+        ("pinned = true", "", "23: a gateway counts only in a subnet"),
+        ("198.51.100.254", "198.51.101.1", "23: the gateway 198.51.101.1 is not in 198.51.100.0/24"),
+        ("198.51.100.254", "198.51.100.1", "23: 198.51.100.1 is a member's own address"),
+        ("198.51.100.254", "198.51.100.255", "23: 198.51.100.255 is the first or last address"),
+        ("198.51.100.0/24", "198.0.0.0/8", "21: 198.0.0.0/8 cannot be one subnet"),
+        ("203.0.113.2", "192.0.2.1", "26: 192.0.2.1 is a member's own address"),
+        ("203.0.113.2", "198.51.100.254", "26: the anchor 198.51.100.254 lies in the subnet"),
+        ("203.0.113.2", "203.0.113.1", "26: the anchor 203.0.113.1 is listed twice"),
+        ("203.0.113.2", "224.0.0.1", "26: 224.0.0.1 is not one router's address"),
+        ("= 900", "= 200", "26: the anchor 203.0.113.2 is nearer than 203.0.113.1"),
+        ("= 900", "= 1000001", "26: an anchor's length_us must be from 0 to 1000000"),
+        ("anchors = [", &format!("anchors = [{nine}"), "24: a prefix has at most 8 anchors"),
+        ("203.0.113.3", "192.0.2.1", "28: 192.0.2.1 is a member's own address"),
+        ("2027-01-05", "05/01/2027", "29: a date is written as year-month-day"),
+        ("\"2027-01-05\"", "20270105", "29: a date is written as year-month-day"),
+    ];
+    for (right, wrong, message) in cases {
+        let error = parse_venue(Path::new("v"), &(venue() + &SITE.replace(right, wrong))).unwrap_err();
+        assert!(error.to_string().starts_with(&format!("v:{message}")), "{error}");
+    }
+}
+
+#[test]
+fn a_date_reads_the_same_with_or_without_quotes() {
+    let parse = |site: &str| parse_venue(Path::new("v"), &(venue() + site)).unwrap();
+    assert_eq!(parse(SITE).site(NodeId(2)).unwrap().checked, "2027-01-05".parse().ok());
+    assert_eq!(parse(&SITE.replace("\"2027-01-05\"", "2027-01-05")), parse(SITE));
+}
+
+#[test]
+fn only_a_landmark_that_an_older_release_could_have_written_may_lie_in_a_members_subnet() {
+    let old = venue().replace("landmarks = [\"192.0.2.200\"]", "pinned = true\nlandmarks = [\"192.0.2.9\"]");
+    let signers = format!("[signers]\nthreshold = 1\nkeys = ['{}']\n", key(9));
+    let parse = |text: &str| parse_venue(Path::new("v"), text).map(drop).map_err(|error| error.line);
+    assert_eq!([parse(&old), parse(&format!("{old}{signers}"))], [Ok(()), Ok(())]);
+    assert_eq!(parse(&format!("{old}{signers}signed_founding = true")), Err(Some(20)));
+    assert_eq!(
+        parse(&old.replace("landmarks = [\"192.0.2.9\"]", "anchors = [{ address = '192.0.2.9' }]")),
+        Err(Some(20))
+    );
+}
+
+fn vouch(path: &Path, prefix: &str, last_link_us: u64) -> Result<(), FileError> {
+    let (edit, prefix) = (VenueEdit::open(path)?, prefix.parse().unwrap());
+    let site = Site {
+        subnet: Some(prefix),
+        last_link: Some(Duration::from_micros(last_link_us)),
+        ..Site::default()
+    };
+    let note = site.added_to(edit.note(prefix).cloned().unwrap_or(PrefixNote::on(prefix)));
+    edit.list(&note)
+}
+
 #[test]
 fn vouching_again_changes_only_the_length() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("venue.toml");
     fs::write(&path, venue()).unwrap();
-    let vouch = |prefix: &str, us| VenueEdit::open(&path).unwrap().vouch(prefix.parse().unwrap(), us);
+    let vouch = |prefix: &str, us| vouch(&path, prefix, us);
     vouch("198.51.100.0/24", 900).unwrap();
     vouch("192.0.2.0/25", 100).unwrap();
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("= 900", "= 900 # 180 km")).unwrap();
     vouch("198.51.100.0/24", 0).unwrap();
 
     let (text, roster) = (fs::read_to_string(&path).unwrap(), read_venue(&path).unwrap());
-    let notes = roster.prefixes().iter().map(|note| (note.pinned, note.last_link, note.landmarks.len()));
+    let notes = roster.prefixes().iter().map(|note| (note.pinned, note.last_link, note.anchors.len()));
     assert!(notes.eq([(true, Some(Duration::from_micros(100)), 1), (true, Some(Duration::ZERO), 0)]));
     assert!(text.contains("last_link_us = 0 # 180 km"), "{text}");
     assert!(vouch("198.51.100.1/24", 5).unwrap_err().cause.contains("write 198.51.100.0/24"));
@@ -168,9 +238,10 @@ fn vouching_again_changes_only_the_length() {
 }
 
 #[test]
-fn a_venue_file_of_the_first_release_keeps_its_fingerprint() {
+fn a_venue_file_of_the_first_release_keeps_its_fingerprint_but_for_its_retired_ids() {
     let roster = parse_venue(Path::new("v"), include_str!("../fixtures/venue-0.1.0.toml")).unwrap();
-    assert_eq!(fingerprint(&roster), "96ea5257f65b99ec");
+    assert_eq!(fingerprint(&roster.clone().with_retired_ids(Vec::new())), "96ea5257f65b99ec");
+    assert_ne!(fingerprint(&roster), "96ea5257f65b99ec");
     assert_eq!(roster.rules().max_last_link, Duration::from_micros(3500));
 }
 
@@ -295,7 +366,7 @@ fn no_first_part_of_a_venue_file_passes_for_the_whole() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("venue.toml");
     fs::write(&path, venue()).unwrap();
-    VenueEdit::open(&path).unwrap().vouch("198.51.100.0/24".parse().unwrap(), 2400).unwrap();
+    vouch(&path, "198.51.100.0/24", 2400).unwrap();
     VenueEdit::open(&path).unwrap().reseed().unwrap();
     let whole = fs::read_to_string(&path).unwrap();
     assert!((0..whole.trim_end().len()).all(|length| parse_venue(&path, &whole[..length]).is_err()));

@@ -1,5 +1,6 @@
 //! What the protocol core asks of a distance estimator.
 
+use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,13 @@ pub struct Probe {
     pub packet: Vec<u8>,
 }
 
+impl Probe {
+    /// A UDP datagram, to which no reply is awaited.
+    pub fn datagram(from: SocketAddrV4, to: SocketAddrV4, payload: &[u8]) -> Self {
+        Self { id: ProbeId(0), packet: crate::packet::datagram(from, to, payload) }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
     Probe(Probe),
@@ -28,6 +36,17 @@ pub enum Output {
     Note {
         to: NodeId,
         bytes: Vec<u8>,
+    },
+    /// A note that leaves at once, from a source port of its own.
+    NoteFrom {
+        from: SocketAddrV4,
+        to: NodeId,
+        bytes: Vec<u8>,
+    },
+    /// The peer's copies are to leave from this port, or with none from the node's own.
+    SourcePort {
+        peer: NodeId,
+        port: Option<u16>,
     },
 }
 
@@ -80,11 +99,26 @@ pub trait Estimator: Send {
         Duration::ZERO
     }
 
+    /// The queue in this host's own uplink, there and back, that may be there now.
+    fn uplink_queue(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// How much more that queue may delay what leaves than it has done at its shortest of late.
+    fn uplink_swing(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Changes whenever any `one_way` or `margin` does.
     fn revision(&self) -> u64;
 
     /// Called after every input, so it must be cheap.
     fn readiness(&self) -> Readiness;
+
+    /// Why it is degraded.
+    fn trouble(&self) -> Option<&'static str> {
+        None
+    }
 
     /// For this node's own id: how its peers say that they serve it.
     fn verdict(&self, peer: NodeId) -> Verdict;
@@ -113,6 +147,11 @@ pub trait Estimator: Send {
     /// Whether `one_way` is still held low, since `peer`'s anchor may have quicker ECMP branches.
     fn is_rough(&self, peer: NodeId) -> bool {
         self.verdict(peer).cause == Some(crate::Cause::Waiting)
+    }
+
+    /// Whether it is checking a fact of the roster that another member, or its own probes, have put in doubt.
+    fn is_checking(&self) -> bool {
+        false
     }
 
     /// At a post: its whole budget, in probes a second at any one router.

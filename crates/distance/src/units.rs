@@ -11,20 +11,20 @@ pub struct Ttl(pub u8);
 
 impl Ttl {
     /// Before the first hop. No probe is sent with it.
-    pub(crate) const ZERO: Self = Self(0);
-    pub(crate) const FIRST: Self = Self(1);
+    pub const ZERO: Self = Self(0);
+    pub const FIRST: Self = Self(1);
     /// No trace goes deeper.
-    pub(crate) const DEEPEST: Self = Self(40);
+    pub const DEEPEST: Self = Self(40);
     /// Enough to arrive anywhere.
-    pub(crate) const FULL: Self = Self(64);
+    pub const FULL: Self = Self(64);
 
     /// Every depth from this one to `last`, both included.
-    pub(crate) fn to(self, last: Self) -> impl DoubleEndedIterator<Item = Self> + Clone {
+    pub fn to(self, last: Self) -> impl DoubleEndedIterator<Item = Self> + Clone {
         (self.0..=last.0).map(Self)
     }
 
     /// Zero if `earlier` is in fact deeper.
-    pub(crate) fn hops_past(self, earlier: Self) -> u8 {
+    pub fn hops_past(self, earlier: Self) -> u8 {
         self.0.saturating_sub(earlier.0)
     }
 }
@@ -48,28 +48,28 @@ impl Sub<u8> for Ttl {
 pub struct Micros(pub i32);
 
 impl Micros {
-    pub(crate) const ZERO: Self = Self(0);
+    pub const ZERO: Self = Self(0);
     /// Round trips that differ by less are the same path: routers take up to about 200 us to make ICMP,
     /// and jitter adds to that.
-    pub(crate) const NOISE: Self = Self(400);
+    pub const NOISE: Self = Self(400);
 
-    pub(crate) fn of(round_trip: Duration) -> Self {
+    pub fn of(round_trip: Duration) -> Self {
         Self(round_trip.as_micros().try_into().unwrap_or(i32::MAX))
     }
 
-    pub(crate) fn there_and_back(one_way: Duration) -> Self {
+    pub fn there_and_back(one_way: Duration) -> Self {
         Self::of(one_way) * 2
     }
 
-    pub(crate) fn whole(self) -> Duration {
+    pub fn whole(self) -> Duration {
         Duration::from_micros(self.0.max(0) as u64)
     }
 
-    pub(crate) fn one_way(self) -> Duration {
+    pub fn one_way(self) -> Duration {
         Duration::from_micros(self.0.max(0) as u64 / 2)
     }
 
-    pub(crate) fn abs(self) -> Self {
+    pub fn abs(self) -> Self {
         Self(self.0.saturating_abs())
     }
 }

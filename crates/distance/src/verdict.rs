@@ -5,10 +5,10 @@ use std::net::Ipv4Addr;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::{Micros, Proof, Shortfall};
+use crate::Micros;
 
 /// A peer is told that it is late once this much of the round trip earns no credit.
-pub(crate) const NOTICEABLE: Micros = Micros(1000);
+pub const NOTICEABLE: Micros = Micros(1000);
 
 /// Which anchor stands in for a peer, and why.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,26 +44,17 @@ pub enum Cause {
     Hidden,
     Disputed,
     AnchorSilent,
-    FalseLandmark,
+    AnchorLeft,
     FalseLink,
     Branch,
+    Uplink,
+    Astray,
+    NoPost,
+    Steep,
+    SlowHop,
 }
 
 impl Cause {
-    /// For a member that lies `uncredited` past what it is credited with, if that is known.
-    pub(crate) fn of(proof: Proof, goes_on: bool, uncredited: Option<Micros>) -> Option<Self> {
-        let is_short = uncredited.is_some_and(|rest| rest <= NOTICEABLE);
-        match proof {
-            Proof::Nothing => Some(Self::Hidden),
-            Proof::Landmark | Proof::OnLink => None,
-            _ if is_short => None,
-            Proof::Blind(_) if goes_on => Some(Self::Filtered),
-            Proof::Blind(_) => Some(Self::LastLink),
-            Proof::Upstream(Shortfall::Silent) => Some(Self::Silent),
-            Proof::Upstream(Shortfall::Unbacked) => Some(Self::Unbacked),
-        }
-    }
-
     /// The cause in words, and what the peer can do about it.
     pub fn advice(self) -> &'static str {
         match self {
@@ -78,33 +69,53 @@ impl Cause {
             }
             Self::Unbacked => {
                 "the hops past the anchor cannot be told from forged ones; the roster must \
-                 vouch for its subnet, or name a landmark"
+                 vouch for its subnet, or name an anchor"
             }
             Self::Filtered => {
                 "an address in its prefix stops before the end of its path, so the hops from there on earn no \
-                 credit; pin the subnet's prefix, or name a landmark in the venue file"
+                 credit; pin the subnet's prefix, or name an anchor in the venue file"
             }
             Self::Silent => {
                 "no router answers past the anchor, so the rest of the path earns no credit; the roster must \
-                 vouch for its subnet, or name a landmark"
+                 vouch for its subnet, or name an anchor"
             }
             Self::Hidden => {
-                "its path hides every router near it; let ICMP through the firewall, or name a landmark in the \
+                "its path hides every router near it; let ICMP through the firewall, or name an anchor in the \
                  venue file"
             }
             Self::Disputed => {
-                "its panel does not agree; pin the subnet's prefix or name a landmark in the venue file"
+                "its panel does not agree; pin the subnet's prefix or name an anchor in the venue file"
             }
             Self::AnchorSilent => {
-                "its anchor does not answer; check the provider's ICMP limits, or name a landmark"
+                "its anchor does not answer; check the provider's ICMP limits, or name an anchor"
             }
-            Self::FalseLandmark => {
-                "its landmark is farther away than the peer itself, so the venue file is wrong; the credit is \
-                 capped at half the peer's own round trip until the file is mended"
+            Self::AnchorLeft => {
+                "the way to it no longer passes its listed anchor, so it is credited as far as the hop before its \
+                 gateway; ask its provider again, and have the signers list the answer"
             }
             Self::FalseLink => {
                 "its last link is shorter than the venue file says; the credit is capped at what is measured \
                  until the file is mended"
+            }
+            Self::Uplink => {
+                "it shares the sender's way out, which is slower than the roster says, so the other copies \
+                 leave sooner; clear that queue, or have the roster vouch for the link's true length"
+            }
+            Self::Astray => {
+                "its address is routed away from the subnet that the roster lists for it, so it earns no credit; \
+                 have the signers move it to an address of the subnet where it is"
+            }
+            Self::NoPost => {
+                "no post of the publisher's serves it from nearby, and a long leg is not credited in full; ask the \
+                 publisher for a post at this provider"
+            }
+            Self::Steep => {
+                "a long link ends just before its last router, and routers that are slow to answer would look the \
+                 same, so that link earns no credit; the roster must list its site"
+            }
+            Self::SlowHop => {
+                "the roster says that the router before its last answers late, but some senders time a prompt one; \
+                 have the signers list a prompt anchor, or review its `slow_hop_us`"
             }
             Self::Branch => "it is credited the quickest ECMP branch until its own has been timed; wait",
         }

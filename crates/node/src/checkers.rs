@@ -1,134 +1,130 @@
 //! Threads that help with signatures, only while copies come faster than the core thread checks them.
 //!
-//! The core thread works through a group of datagrams in order, and the helpers keep ahead of it.
-//! It never depends on them: what no helper has proven in time, it checks itself.
+//! The core thread opens a group of datagrams, and helpers check each signature from when it is out of its datagram.
+//! What they have not finished by the end of the group stays with them while the core opens the next. The core
+//! never depends on them: what none has proven by then, it checks itself.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{JoinHandle, Thread};
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
+use crossbeam_queue::ArrayQueue;
 use evencast_proto::{Production, Proven, Unchecked};
-use evencast_sys::host::clock;
+use evencast_sys::host::{Partner, clock};
 use evencast_types::Instant;
 
 /// A smaller backlog is nearly gone before a sleeping helper would be awake.
-const WORTH_WAKING: usize = 8;
-/// Pairs come often at any steady load, and would keep the helpers awake for little gain.
-const WORTH_SHARING: usize = 3;
-/// Admission learns of a false signature only when the core comes to it, so a round takes no more of one key.
+const WORTH_WAKING: usize = 4;
+/// One more is woken for each so many more that wait. So one that is slow to wake holds up little.
+const WORTH_ANOTHER: usize = 2;
+/// Admission learns of a false signature only when the core comes to it, so helpers get no more of one key at a time.
 const MOST_FOR_KEY: usize = 4;
+const MOST_WAITING: usize = 256;
 /// A helper that has found no work for this long goes back to sleep.
-const LINGER: Duration = Duration::from_micros(200);
+const LINGER: Duration = Duration::from_micros(120);
 /// Over time a helper waits awake for one part in this many, so a steady load keeps none spinning.
-const IDLE_ONE_PART_IN: u32 = 50;
-const IDLE_BURST: Duration = Duration::from_millis(20);
+const IDLE_ONE_PART_IN: u32 = 20;
+const IDLE_BURST: Duration = Duration::from_millis(50);
 /// About two checks. A helper that takes longer has been stalled.
 const PATIENCE: Duration = Duration::from_micros(50);
 
 struct Task {
     signature: Unchecked,
-    is_taken: AtomicBool,
     outcome: OnceLock<Option<Proven>>,
 }
 
 impl Task {
-    fn is_waiting(&self) -> bool {
-        !self.is_taken.load(Ordering::Relaxed)
-    }
-
-    fn take(&self) -> bool {
-        self.is_waiting() && !self.is_taken.swap(true, Ordering::Relaxed)
-    }
-
-    fn run(&self) -> Option<&Proven> {
-        self.outcome.get_or_init(|| self.signature.check::<Production>()).as_ref()
+    fn run(&self) {
+        _ = self.outcome.set(self.signature.check::<Production>());
     }
 }
 
-/// One place for each datagram of a group.
-#[derive(Default)]
-pub struct Round(Vec<Option<Task>>);
+struct Bench {
+    waiting: ArrayQueue<Arc<Task>>,
+    sleepers: ArrayQueue<(Thread, Partner)>,
+    is_closed: AtomicBool,
+}
 
-impl Round {
-    /// With none, the core checks that datagram's signature in the ordinary way.
-    pub fn proof(&self, place: usize) -> Option<Proven> {
-        let task = self.0.get(place)?.as_ref()?;
-        if task.take() {
-            return task.run().cloned();
-        }
-        let give_up = clock::mono() + PATIENCE;
-        while task.outcome.get().is_none() && clock::mono() < give_up {
-            // A later one has to be checked anyway.
-            match self.0[place..].iter().flatten().find(|later| later.take()) {
-                Some(later) => _ = later.run(),
-                None => std::hint::spin_loop(),
+impl Bench {
+    fn proof<'a>(&self, task: &'a Task) -> Option<&'a Proven> {
+        if task.outcome.get().is_none() {
+            let give_up = clock::mono() + PATIENCE;
+            while task.outcome.get().is_none() && clock::mono() < give_up {
+                // If a helper has this one, a later one has to be checked anyway.
+                self.waiting.pop().map_or_else(std::hint::spin_loop, |next| next.run());
             }
         }
-        task.outcome.get()?.clone()
+        task.outcome.get()?.as_ref()
     }
-}
-
-#[derive(Default)]
-struct Bench {
-    round: ArcSwap<Round>,
-    awake: AtomicUsize,
-    is_closed: AtomicBool,
 }
 
 pub struct Checkers {
     bench: Arc<Bench>,
     most: usize,
     helpers: Vec<JoinHandle<()>>,
+    /// In order of arrival, each with whether it was put on the bench.
+    tasks: VecDeque<(Arc<Task>, bool)>,
+    /// How many of those are from the group before.
+    overdue: usize,
 }
 
 impl Checkers {
     /// The helpers start at the first backlog.
     pub fn new(most: usize) -> Self {
-        Self { bench: Arc::default(), most, helpers: Vec::new() }
+        let (waiting, sleepers) = (ArrayQueue::new(MOST_WAITING), ArrayQueue::new(most.max(1)));
+        let bench = Arc::new(Bench { waiting, sleepers, is_closed: false.into() });
+        Self { bench, most, helpers: Vec::new(), tasks: VecDeque::new(), overdue: 0 }
     }
 
-    /// Shares out the signatures of a group of `datagrams`, if that would be quicker.
-    pub fn share(
-        &mut self,
-        datagrams: usize,
-        signatures: impl Iterator<Item = Option<Unchecked>>,
-    ) -> Option<Arc<Round>> {
-        let awake = self.bench.awake.load(Ordering::Relaxed);
-        let enough = if awake > 0 { WORTH_SHARING } else { WORTH_WAKING };
-        if self.most == 0 || datagrams < enough {
-            return None;
-        }
-        let task = |signature| Task { signature, is_taken: AtomicBool::new(false), outcome: OnceLock::new() };
-        let mut keys = Vec::with_capacity(datagrams);
-        let mut has_room = |signature: &Unchecked| {
-            keys.push(signature.key);
-            keys.iter().filter(|&&key| key == signature.key).count() <= MOST_FOR_KEY
-        };
-        let round = Arc::new(Round(signatures.map(|it| it.filter(&mut has_room).map(task)).collect()));
-        let tasks = round.0.iter().flatten().count();
-        if tasks < enough {
-            return None;
-        }
-        self.bench.round.store(Arc::clone(&round));
-        if tasks >= WORTH_WAKING && awake < self.most {
+    /// While this holds, call [`Self::end_group`] again, whether or not more datagrams have come.
+    pub fn has_any(&self) -> bool {
+        !self.tasks.is_empty()
+    }
+
+    pub fn add(&mut self, signature: Unchecked) {
+        let (task, has_help) = (Arc::new(Task { signature, outcome: OnceLock::new() }), self.awake() > 0);
+        let of_key = self.tasks.iter().filter(|(other, _)| other.signature.key == task.signature.key);
+        // Most come alone, and are not worth a place on the bench.
+        let is_shared = (has_help || (self.most > 0 && self.has_any()))
+            && of_key.count() < MOST_FOR_KEY
+            && self.bench.waiting.push(Arc::clone(&task)).is_ok();
+        self.tasks.push_back((task, is_shared));
+        if self.bench.waiting.len() >= WORTH_WAKING + WORTH_ANOTHER * self.awake() {
             self.wake();
         }
-        Some(round)
     }
 
-    /// Each helper wakes the one hired before it, so the core thread pays for one waking.
+    /// Gives `take` the signatures in the order in which they were added. One with no proof may still hold.
+    pub fn end_group(&mut self, mut take: impl FnMut(&Unchecked, Option<&Proven>)) {
+        while let Some((task, is_shared)) = self.tasks.front() {
+            if *is_shared && self.overdue == 0 && task.outcome.get().is_none() && self.awake() > 0 {
+                break;
+            }
+            take(&task.signature, is_shared.then(|| self.bench.proof(task)).flatten());
+            self.tasks.pop_front();
+            self.overdue = self.overdue.saturating_sub(1);
+        }
+        self.overdue = self.tasks.len();
+    }
+
+    fn awake(&self) -> usize {
+        self.helpers.len().saturating_sub(self.bench.sleepers.len())
+    }
+
     fn wake(&mut self) {
         while self.helpers.len() < self.most {
-            let (bench, next) = (Arc::clone(&self.bench), self.helpers.last().map(|it| it.thread().clone()));
-            match std::thread::Builder::new().name("evencast-check".into()).spawn(move || help(&bench, next))
-            {
+            let bench = Arc::clone(&self.bench);
+            match std::thread::Builder::new().name("evencast-check".into()).spawn(move || help(&bench)) {
                 Ok(helper) => self.helpers.push(helper),
                 Err(_) => self.most = self.helpers.len(),
             }
         }
-        self.helpers.last().into_iter().for_each(|helper| helper.thread().unpark());
+        if let Some((thread, partner)) = self.bench.sleepers.pop() {
+            partner.keep_apart();
+            thread.unpark();
+        }
     }
 }
 
@@ -142,18 +138,18 @@ impl Drop for Checkers {
     }
 }
 
-fn help(bench: &Bench, next: Option<Thread>) {
+fn help(bench: &Bench) {
     let mut idle_allowance_whole_at = Instant::ZERO;
     while !bench.is_closed.load(Ordering::Acquire) {
-        bench.awake.fetch_add(1, Ordering::Relaxed);
         loop {
-            while work(bench, next.as_ref()) {}
+            while let Some(task) = bench.waiting.pop() {
+                task.run();
+            }
             let idle_from = clock::mono();
             if idle_allowance_whole_at > idle_from + IDLE_BURST * IDLE_ONE_PART_IN {
                 break;
             }
-            let has_work = || bench.round.load().0.iter().flatten().any(Task::is_waiting);
-            while !has_work() && clock::mono() < idle_from + LINGER {
+            while bench.waiting.is_empty() && clock::mono() < idle_from + LINGER {
                 std::hint::spin_loop();
             }
             let idle = clock::mono() - idle_from;
@@ -162,21 +158,9 @@ fn help(bench: &Bench, next: Option<Thread>) {
                 break;
             }
         }
-        bench.awake.fetch_sub(1, Ordering::Relaxed);
+        _ = bench.sleepers.push((std::thread::current(), Partner::current()));
         std::thread::park();
     }
-}
-
-/// Checks the first signature that is waiting, and says whether there was one.
-fn work(bench: &Bench, next: Option<&Thread>) -> bool {
-    let round = bench.round.load();
-    let mut tasks = round.0.iter().flatten();
-    let Some(task) = tasks.find(|task| task.take()) else { return false };
-    if tasks.filter(|task| task.is_waiting()).count() >= WORTH_SHARING {
-        next.into_iter().for_each(Thread::unpark);
-    }
-    task.run();
-    true
 }
 
 #[cfg(test)]
@@ -189,9 +173,9 @@ mod tests {
 
     use super::*;
 
-    /// Every third place has no signature, and every fifth one for another venue.
-    fn signature(place: usize) -> Option<Unchecked> {
-        let (id, secret) = (NodeId(1), SecretKey::from_bytes([place as u8 % 4; 32]));
+    /// Every fifth is for another venue.
+    fn signature(place: usize, keys: usize) -> Unchecked {
+        let (id, secret) = (NodeId(1), SecretKey::from_bytes([(place % keys) as u8; 32]));
         let address = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7400);
         let member = Member { id, name: "ams".into(), keys: vec![secret.public()], address, gateway: None };
         let roster =
@@ -200,42 +184,46 @@ mod tests {
         let header = Header { publisher: id, previous, first, count: 0, instant: WallTime::ZERO };
         let venue = if place.is_multiple_of(5) { "another" } else { "venue" };
         let batch = Draft::default().sign::<Production>(header, &secret, venue);
-        Unchecked::new(batch, &Arc::new(roster)).filter(|_| !place.is_multiple_of(3))
+        Unchecked::new(clock::now(), batch, &Arc::new(roster)).unwrap()
     }
 
     #[test]
-    fn each_place_gets_the_proof_of_its_own_signature_or_none() {
-        let (mut checkers, signatures) = (Checkers::new(3), (0..60).map(signature).collect::<Vec<_>>());
-        let mut proofs = 0;
-        for _ in 0..20 {
-            let round = checkers.share(60, signatures.iter().cloned()).unwrap();
-            for (place, signature) in signatures.iter().enumerate() {
-                let proof = round.proof(place);
-                assert!(
-                    proof.is_none() || proof == signature.as_ref().and_then(Unchecked::check::<Production>)
-                );
-                assert!(proof.is_none() || !place.is_multiple_of(5));
-                proofs += usize::from(proof.is_some());
-            }
+    fn each_signature_comes_back_in_order_with_its_own_proof_or_none() {
+        let (mut checkers, mut proofs) = (Checkers::new(3), 0);
+        for _ in 0..10 {
+            let signatures: Vec<_> = (0..60).map(|place| signature(place, 60)).collect();
+            let truths: Vec<_> = signatures.iter().map(|it| (it.key, it.check::<Production>())).collect();
+            assert_eq!(truths.iter().filter(|(_, proven)| proven.is_none()).count(), 12);
+            signatures.into_iter().for_each(|it| checkers.add(it));
+            let mut truths = truths.into_iter();
+            let mut take = |signature: &Unchecked, proven: Option<&Proven>| {
+                let (key, truth) = truths.next().unwrap();
+                assert!(signature.key == key && (proven.is_none() || proven == truth.as_ref()));
+                proofs += usize::from(proven.is_some());
+            };
+            (0..2).for_each(|_| checkers.end_group(&mut take));
+            assert!(truths.len() == 0 && !checkers.has_any());
         }
         assert!(proofs > 0);
     }
 
     #[test]
     fn a_stalled_helper_leaves_its_signature_to_the_core() {
-        let task = Task { signature: signature(1).unwrap(), is_taken: true.into(), outcome: OnceLock::new() };
-        assert_eq!(Round(vec![Some(task)]).proof(0), None);
+        let taken = Task { signature: signature(1, 2), outcome: OnceLock::new() };
+        assert_eq!(Checkers::new(1).bench.proof(&taken), None);
     }
 
     #[test]
-    fn one_key_cannot_fill_a_round() {
-        let round = Checkers::new(1).share(60, (0..60).map(signature)).unwrap();
-        assert_eq!(round.0.iter().flatten().count(), 4 * MOST_FOR_KEY);
+    fn one_key_cannot_fill_the_bench() {
+        let mut checkers = Checkers::new(1);
+        (0..60).for_each(|place| checkers.add(signature(place, 4)));
+        assert_eq!(checkers.tasks.iter().filter(|(_, is_shared)| *is_shared).count(), 4 * MOST_FOR_KEY - 1);
     }
 
     #[test]
     fn no_helper_starts_without_a_backlog() {
         let mut checkers = Checkers::new(3);
-        assert!(checkers.share(5, (0..5).map(signature)).is_none() && checkers.helpers.is_empty());
+        (0..WORTH_WAKING).for_each(|place| checkers.add(signature(place, 60)));
+        assert!(checkers.helpers.is_empty());
     }
 }

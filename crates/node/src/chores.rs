@@ -42,7 +42,6 @@ impl Chores {
     pub fn run(&mut self) -> anyhow::Result<()> {
         let mut next_round = clock::mono() + ROUND;
         self.follow_chain();
-        self.introduce();
         self.look_up_routes();
         self.list_keys();
         while !self.shared.is_stopping.load(Ordering::Acquire) {
@@ -86,9 +85,10 @@ impl Chores {
     fn pass_notes(&mut self) {
         self.shared.chores_waker.clear();
         let (notes, now) = (self.shared.roster_notes_in.take(), clock::mono());
-        let introductions = self.shared.introductions.take();
         let Some(succession) = &mut self.venue.succession else { return };
-        introductions.iter().for_each(|(from, it)| succession.handle_introduction(*from, it));
+        if self.node.is_none() {
+            succession.trust_peers();
+        }
         notes.iter().for_each(|(from, note)| succession.handle_note(now, *from, note));
         if self.shared.roster_notes_out.post(|| succession.poll_note(now)) {
             self.shared.waker.wake();
@@ -103,6 +103,7 @@ impl Chores {
         let alarm = succession.alarm.as_ref().map(ToString::to_string).or(unkept);
         self.shared.roster_alarm.store(alarm.map(Arc::new));
         self.shared.roster_number.store(Some(Arc::new(succession.number())));
+        self.shared.roster_passed_on.store(Some(Arc::new(succession.passed_on())));
         if has_news {
             self.adopt_roster();
         }
@@ -130,22 +131,17 @@ impl Chores {
     fn adopt_roster(&mut self) {
         let roster = self.venue.roster();
         tracing::info!("reloaded the roster, which has {} members", roster.ids().len());
-        if let Some(NodeChores { member, .. }) = &self.node
-            && let Some(listed) = roster.member(member.id).filter(|listed| listed.address != member.address)
-        {
-            tracing::warn!("the roster has moved this node to {}: restart it there", listed.address);
+        let moved_to = self.node.as_ref().and_then(|NodeChores { member, .. }| {
+            roster.member(member.id).map(|listed| listed.address).filter(|&listed| listed != member.address)
+        });
+        if let Some(address) = moved_to {
+            tracing::warn!("the roster has moved this node to {address}: restart it there");
         }
+        self.shared.moved_to.store(moved_to.map(Arc::new));
         self.shared.roster.store(Some(Arc::clone(roster)));
-        self.introduce();
         self.shared.waker.wake();
         self.look_up_routes();
         self.list_keys();
-    }
-
-    fn introduce(&self) {
-        if let Some((node, succession)) = self.node.as_ref().zip(self.venue.succession.as_ref()) {
-            self.shared.introduction.store(Some(Arc::new(succession.introduction(node.member.id))));
-        }
     }
 
     fn list_keys(&mut self) {

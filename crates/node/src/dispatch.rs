@@ -4,15 +4,17 @@
 //! venue a thread of its own does that, and passes the burst straight on.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender as Channel, channel};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 
-use evencast_proto::{Booked, Booking, Burst, BurstId, Core, Production, WireCosts};
+use evencast_proto::{Booked, Booking, Burst, BurstId, Core, Mark, Production, WireCosts};
 use evencast_store::Log;
 use evencast_sys::host::clock;
 use evencast_types::Now;
 
+use crate::gate::Gate;
 use crate::parts::OnBurst;
 use crate::sender::{Plan, Sender};
 use crate::shared::Shared;
@@ -30,11 +32,12 @@ pub struct Outgoing {
     pub sender: Sender<Burst<Production>>,
     on_burst: Option<OnBurst>,
     news: Channel<News>,
+    gate: Gate<Burst<Production>>,
 }
 
 impl Outgoing {
-    fn send(&mut self, burst: Burst<Production>) {
-        self.on_burst.iter_mut().for_each(|on_burst| on_burst(&burst));
+    fn send(&mut self, mut burst: Burst<Production>) {
+        self.on_burst.iter_mut().for_each(|on_burst| on_burst(&mut burst));
         let failure = self.sender.send(burst).err().map(News::Failed);
         for news in failure.into_iter().chain(self.sender.revise_costs().map(News::Costs)) {
             let _ = self.news.send(news);
@@ -59,7 +62,8 @@ impl Dispatch {
             let _ = note_sent.send(News::Sent(id));
             for_sender.waker.wake();
         })?;
-        let outgoing = Arc::new(Mutex::new(Outgoing { sender, on_burst, news: tell.clone() }));
+        let outgoing =
+            Arc::new(Mutex::new(Outgoing { sender, on_burst, news: tell.clone(), gate: Gate::new() }));
         Ok(Self { outgoing, shared, tell, news, planner: None })
     }
 
@@ -68,8 +72,36 @@ impl Dispatch {
         lock(&self.outgoing)
     }
 
-    pub fn send(&self, burst: Burst<Production>) {
-        self.outgoing().send(burst);
+    /// A node that `is_behind` has no time to spin.
+    pub fn send(&self, burst: Burst<Production>, is_behind: bool) {
+        let mut outgoing = self.outgoing();
+        outgoing.sender.spare_core(is_behind && self.planner.is_none());
+        outgoing.send(burst);
+    }
+
+    /// What the log's thread calls with each new durable mark. The burst that waited for it leaves before the core thread
+    /// hears, and so before any later one.
+    pub fn on_durable(&self) -> impl Fn(Mark) + Send + use<> {
+        let (outgoing, shared) = (Arc::downgrade(&self.outgoing), Arc::clone(&self.shared));
+        move |mark| {
+            if let Some(outgoing) = outgoing.upgrade() {
+                let mut outgoing = lock(&outgoing);
+                outgoing.gate.handle_durable(mark).into_iter().for_each(|burst| outgoing.send(burst));
+            }
+            shared.durable.store(mark.0, Ordering::Release);
+            shared.waker.wake();
+        }
+    }
+
+    /// In a large venue the planner books, and only what is on disk.
+    pub fn book_ahead(&self, core: &mut Core<Production, Log>, now: Now) {
+        if self.planner.is_none()
+            && let Some((burst, mark)) = core.poll_burst_ahead(now)
+        {
+            let mut outgoing = self.outgoing();
+            outgoing.sender.spare_core(true);
+            outgoing.gate.hold(burst, mark).into_iter().for_each(|burst| outgoing.send(burst));
+        }
     }
 
     pub fn tell_core(&self, core: &mut Core<Production, Log>, now: Now) -> io::Result<()> {
@@ -91,6 +123,7 @@ impl Dispatch {
         }
         if self.planner.is_none() {
             self.planner = self.start_planner().ok();
+            self.outgoing().sender.spare_core(false);
         }
         if let Some((bookings, _)) = &self.planner
             && let Some(booking) = core.poll_booking(now)

@@ -9,9 +9,9 @@ use std::time::Duration;
 
 use evencast_api::{Link, client_health};
 use evencast_distance::{Probe, Readiness};
-use evencast_proto::{Core, Health, INTAKE_DATAGRAMS, Intake, MAX_DATAGRAM_BYTES, Mark, Output, Production};
+use evencast_proto::{Core, Health, MAX_DATAGRAM_BYTES, Mark, Output, Production};
 use evencast_store::Log;
-use evencast_sys::host::{Alarm, Inbox, clock};
+use evencast_sys::host::{Inbox, clock};
 use evencast_types::{Instant, NodeId, Now, Sequence, WallTime};
 use smallvec::SmallVec;
 
@@ -27,11 +27,13 @@ use crate::shared::Shared;
 use crate::status::SocketCounters;
 
 const DATAGRAMS_PER_TURN: usize = 64;
-/// Behind a backlog the socket is still emptied, to find the shards that others wait for.
-const READS_PER_TURN: usize = 4;
+/// Each turn ends by waking other threads. A node that is behind saves much of that, and so catches up.
+const DATAGRAMS_PER_LONG_TURN: usize = 256;
+/// Behind a backlog the socket is still emptied, so that it is the intake that decides what waits and what is dropped.
+const READS_PER_TURN: usize = 16;
 /// Each hand-over costs a write to every subscriber, but the first of these waits for the last one's check.
 /// A larger backlog is handed over in two halves, which clears it sooner.
-const DATAGRAMS_PER_HAND_OVER: usize = 16;
+const DATAGRAMS_PER_HAND_OVER: usize = 32;
 const SAVE_PERIOD: Duration = Duration::from_secs(20);
 /// How long a stopping node waits for the orders that it has taken to be confirmed.
 const LONGEST_DRAIN: Duration = Duration::from_secs(2);
@@ -54,7 +56,6 @@ pub struct Pieces {
 pub struct Driver {
     pieces: Pieces,
     inbox: Inbox,
-    intake: Intake,
     outbox: Outbox,
     waiting_probes: Vec<Probe>,
     reporter: Reporter,
@@ -81,33 +82,38 @@ pub fn read_clocks(wall_step_ns: &Option<Arc<AtomicI64>>) -> Now {
 }
 
 impl Pieces {
-    fn handle_turn(&mut self, turn: Turn<'_>, overload: &mut Overload) {
+    fn handle_turn(&mut self, mut turn: Turn<'_>, overload: &mut Overload) {
         let Self { core, wall_step_ns, checkers, link, .. } = self;
-        let (count, Some(oldest)) = (turn.len(), turn.iter().map(|(arrived, _)| arrived.mono).min()) else {
-            return;
-        };
-        overload.note_wait(clock::mono() - oldest);
-        let signatures = turn.iter().map(|(arrived, bytes)| core.peek_signature(arrived.mono, bytes));
-        let round = checkers.share(count, signatures);
-        for (place, (arrived, bytes)) in turn.into_iter().enumerate() {
-            let proven = round.as_ref().and_then(|round| round.proof(place));
-            core.handle_proven_datagram(stepped(arrived, wall_step_ns), bytes, proven);
-            if (place + 1) % DATAGRAMS_PER_HAND_OVER.max(count.div_ceil(2)) == 0 || place + 1 == count {
-                link.flush();
+        if let Some(oldest) = turn.iter().map(|(arrived, _)| arrived.mono).min() {
+            overload.note_wait(clock::mono() - oldest);
+        }
+        let (mut unchecked, group) = (Vec::new(), DATAGRAMS_PER_HAND_OVER.max(turn.len().div_ceil(2)));
+        for group in turn.chunks_mut(group) {
+            for (arrived, bytes) in group {
+                core.open_datagram(stepped(*arrived, wall_step_ns), bytes, &mut unchecked);
+                unchecked.drain(..).for_each(|signature| checkers.add(signature));
             }
+            checkers.end_group(|signature, proven| core.handle_checked(signature, proven));
+            link.flush();
+        }
+    }
+
+    /// Takes in the batches that the last group left with helpers.
+    fn finish_checks(&mut self) {
+        if self.checkers.has_any() {
+            self.checkers.end_group(|signature, proven| self.core.handle_checked(signature, proven));
+            self.link.flush();
         }
     }
 }
 
 impl Driver {
     pub fn new(mut pieces: Pieces) -> Self {
-        pieces.link.set_roster(pieces.core.roster());
         pieces.link.set_health(client_health(pieces.core.health()));
         let now = clock::mono();
         Self {
             // One byte more than a datagram may have, so that the core sees an oversized one as such.
             inbox: Inbox::new(DATAGRAMS_PER_TURN, MAX_DATAGRAM_BYTES + 1),
-            intake: Intake::default(),
             outbox: Outbox::new(),
             waiting_probes: Vec::new(),
             reporter: Reporter::new(now),
@@ -128,16 +134,18 @@ impl Driver {
         clock::tighten_timer_slack();
         let shared = Arc::clone(&self.pieces.shared);
         let mut stop_by = Instant::NEVER;
-        let (mut alarm, mut has_more) = (Alarm::new()?, true);
+        let mut sleeper = shared.waker.sleeper([shared.wire.socket.as_fd(), self.pieces.probing.as_fd()])?;
+        let mut has_more = true;
         loop {
-            alarm.set(self.pieces.core.poll_timeout().min(stop_by))?;
-            let sources = [shared.wire.socket.as_fd(), self.pieces.probing.as_fd()];
-            let [has_datagrams, has_icmp] = shared.waker.wait(sources, (!has_more).then_some(&alarm))?;
+            let deadline = (!has_more).then(|| self.pieces.core.poll_timeout().min(stop_by));
+            let [has_datagrams, has_icmp] = sleeper.wait(deadline)?;
             let is_stopping = shared.is_stopping.load(Ordering::Acquire);
 
             // What has come is read before any timer fires: after a stall, a copy that seems lost is here.
-            if has_datagrams || !self.intake.is_empty() {
+            if has_datagrams || self.pieces.core.has_queued() {
                 self.receive_datagrams();
+            } else {
+                self.pieces.finish_checks();
             }
             if has_icmp {
                 self.receive_icmp();
@@ -146,6 +154,7 @@ impl Driver {
             self.take_news(now)?;
             has_more = !is_stopping && self.take_submissions(now);
             if now.mono >= self.pieces.core.poll_timeout() {
+                self.pieces.finish_checks();
                 self.pieces.core.handle_timeout(now);
             }
             self.visit_peers(now.mono);
@@ -153,7 +162,8 @@ impl Driver {
             self.report(now.mono);
             self.pieces.link.flush();
             self.send_untimed();
-            has_more |= !self.outbox.is_empty() || !self.intake.is_empty();
+            has_more |=
+                !self.outbox.is_empty() || self.pieces.checkers.has_any() || self.pieces.core.has_queued();
             if now.mono >= self.next_save {
                 self.save_estimates(now.mono);
             }
@@ -174,18 +184,23 @@ impl Driver {
 
     fn receive_datagrams(&mut self) {
         self.read_socket();
-        if self.intake.is_empty() && !self.inbox.is_full() {
+        // Only an accepted batch's acknowledgements count, and it may have left without this thread.
+        self.take_durable();
+        if !self.pieces.core.has_queued() && !self.inbox.is_full() {
             let turn = self.inbox.iter_mut().map(|it| (it.arrived, it.bytes)).collect();
             return self.pieces.handle_turn(turn, &mut self.overload);
         }
         for read in 1..=READS_PER_TURN {
-            self.inbox.iter_mut().for_each(|it| self.intake.push(it.arrived, it.bytes));
-            if read == READS_PER_TURN || !self.inbox.is_full() || self.intake.len() >= INTAKE_DATAGRAMS {
+            for datagram in self.inbox.iter_mut() {
+                self.pieces.core.queue_datagram(datagram.arrived, datagram.bytes);
+            }
+            if read == READS_PER_TURN || !self.inbox.is_full() {
                 break;
             }
             self.read_socket();
         }
-        let mut taken: Vec<_> = std::iter::from_fn(|| self.intake.pop()).take(DATAGRAMS_PER_TURN).collect();
+        let most = if self.pieces.core.is_behind() { DATAGRAMS_PER_LONG_TURN } else { DATAGRAMS_PER_TURN };
+        let mut taken: Vec<_> = std::iter::from_fn(|| self.pieces.core.poll_queued()).take(most).collect();
         let turn = taken.iter_mut().map(|(arrived, bytes)| (*arrived, &mut bytes[..])).collect();
         self.pieces.handle_turn(turn, &mut self.overload);
     }
@@ -205,14 +220,18 @@ impl Driver {
             .receive(&mut self.counters, |arrived, packet| core.estimator_mut().handle_icmp(arrived, packet));
     }
 
-    /// What the log's writer, the senders and the chores have to say.
-    fn take_news(&mut self, now: Now) -> std::io::Result<()> {
-        let Pieces { core, link, shared, dispatch, time_source, .. } = &mut self.pieces;
-        let durable = Mark(shared.durable.load(Ordering::Acquire));
+    fn take_durable(&mut self) {
+        let durable = Mark(self.pieces.shared.durable.load(Ordering::Acquire));
         if durable > self.durable {
             self.durable = durable;
-            core.handle_durable(now, durable);
+            self.pieces.core.handle_durable(self.now(), durable);
         }
+    }
+
+    /// What the log's writer, the senders and the chores have to say.
+    fn take_news(&mut self, now: Now) -> std::io::Result<()> {
+        self.take_durable();
+        let Pieces { core, link, shared, dispatch, time_source, .. } = &mut self.pieces;
         if let Some(roster) = shared.take_roster() {
             link.set_roster(&roster);
             core.set_roster(now, roster);
@@ -220,10 +239,7 @@ impl Driver {
         for (to, note) in shared.roster_notes_out.take() {
             core.send_roster_note(now.mono, to, &note);
         }
-        shared.take_introduction().into_iter().for_each(|it| core.set_introduction(Arc::unwrap_or_clone(it)));
-        if shared.roster_notes_in.post(|| core.poll_roster_note())
-            | shared.introductions.post(|| core.poll_introduction())
-        {
+        if shared.roster_notes_in.post(|| core.poll_roster_note()) {
             shared.chores_waker.wake();
         }
         shared.take_fleet().into_iter().for_each(|plan| core.set_fleet(now, Arc::unwrap_or_clone(plan)));
@@ -246,6 +262,9 @@ impl Driver {
         let has_session = |peer| core.peer(peer).is_some_and(|peer| peer.up);
         for (peer, is_full) in self.presence.poll(now, core.roster().ids(), has_session) {
             core.send_echo(now, peer, is_full);
+            if core.is_behind() {
+                self.presence.rest(now);
+            }
         }
     }
 
@@ -265,13 +284,16 @@ impl Driver {
 
     /// Datagrams and probes wait until subscribers have been served.
     fn carry_out(&mut self, output: Output<Production>) {
-        let Pieces { core, link, dispatch, .. } = &mut self.pieces;
+        let Pieces { core, link, dispatch, wall_step_ns, .. } = &mut self.pieces;
         match output {
             Output::Datagram { to, bytes } => self.outbox.push(Untimed::Ready { to, bytes }),
             Output::Frames { to, frames } => self.outbox.push(Untimed::Unsealed { to, frames }),
-            Output::Burst(burst) => dispatch.send(burst),
+            Output::Burst(burst) => dispatch.send(burst, core.is_behind()),
             Output::Probe(probe) => self.waiting_probes.push(probe),
-            Output::Sync(mark) => core.store().sync(mark),
+            Output::Sync(mark) => {
+                dispatch.book_ahead(core, read_clocks(wall_step_ns));
+                core.store().sync(mark);
+            }
             Output::Accepted(end) => link.set_accepted(end.0),
             Output::Confirmed(end) => link.set_confirmed(end.0),
             Output::Health(health) => self.tell_health(health),
@@ -337,12 +359,9 @@ impl Driver {
 fn log_change(before: Option<Health>, health: Health) {
     let says = |health| match health {
         Health { refusal: Some(reason), .. } => (false, format!("refusing orders: {reason}")),
-        Health { fairness: Readiness::Degraded, .. } => (
-            true,
-            "taking orders, but some peers are served late: routes are being timed, a post is out, or this \
-             host is slow"
-                .into(),
-        ),
+        Health { fairness: Readiness::Degraded, .. } => {
+            (true, "taking orders, but some peers are served late; `evencast status` says why".into())
+        }
         Health { confirming: false, .. } => {
             (true, "taking orders, but their witnesses are not keeping up".into())
         }

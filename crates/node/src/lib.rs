@@ -17,6 +17,7 @@ mod chores;
 mod dispatch;
 mod driver;
 mod estimates;
+mod gate;
 mod links;
 mod logging;
 mod metrics;

@@ -15,7 +15,7 @@ pub fn render(status: &Status) -> String {
         ("taking_orders", "1 unless every new order is refused", health.refusal.is_none()),
         (
             "fair",
-            "1 while the node knows its peers' distances, and sends on time",
+            "1 while the node knows its peers' distances and sends on time, and members report no spread",
             health.fairness == Readiness::Fair,
         ),
         (
@@ -32,6 +32,11 @@ pub fn render(status: &Status) -> String {
             "1 if peers say that they cannot prove its distance",
             status.served.late_because.is_some(),
         ),
+        (
+            "uneven",
+            "1 while members with good clocks read its orders over 2 ms apart",
+            status.spread.is_uneven,
+        ),
         ("roster_signed", "1 if the venue names signers", status.roster_number.is_some()),
         (
             "roster_alarm",
@@ -45,19 +50,36 @@ pub fn render(status: &Status) -> String {
     }
     page.gauge("uptime_seconds", "Since the node started", status.uptime_s);
     page.gauge("members", "In the roster, this node included", status.members);
+    page.gauge(
+        "members_surveyed",
+        "Members that are surveyed, for want of a listed gateway",
+        status.members_surveyed,
+    );
+    page.gauge("members_barred", "Members that have signed two versions of a batch", status.members_barred);
+    page.gauge(
+        "spread_seconds",
+        "Two honest members read its orders at least this far apart, or NaN if too few can tell",
+        status.spread.proven_us.map_or(f64::NAN, |us| f64::from(us) / 1e6),
+    );
     page.gauge("peers_up", "Peers that answered when they were last asked", status.peers_up);
     page.gauge("peers_narrow", "Peers behind a path whose MTU is under 1,280", status.peers_narrow);
     page.gauge("peers_estimated", "Peers whose distance earns them some credit", status.peers_estimated);
     page.gauge("farthest_one_way_seconds", "The longest estimate", status.farthest_one_way_us as f64 / 1e6);
-    let Summary { clock_us, fair, late, early, wrong_clock, unknown, most_behind_us } = status.arrivals;
-    page.gauge("publishers_fair", "Publishers whose orders reach this node with the venue's median", fair);
+    let Summary { clock_us, fair, late, early, wrong_clock, unclear, unknown, most_behind_us, .. } =
+        status.arrivals;
+    page.gauge("publishers_fair", "Publishers whose orders reach this node with the first readers", fair);
     page.gauge("publishers_late", "Publishers whose orders reach it over 1 ms later", late);
     page.gauge("publishers_early", "Publishers whose orders reach it over 1 ms sooner", early);
     page.gauge("publishers_wrong_clock", "Publishers that are fair, with a clock over 1 ms off", wrong_clock);
+    page.gauge(
+        "publishers_unclear",
+        "Publishers whose lateness cannot be told from a clock's error",
+        unclear,
+    );
     page.gauge("publishers_unknown", "Publishers on which too few peers have reported", unknown);
     page.gauge(
         "most_behind_seconds",
-        "The most that any publisher's orders trail the median here",
+        "The most that any publisher's orders trail the first readers here",
         f64::from(most_behind_us) / 1e6,
     );
     if let Some(us) = clock_us {

@@ -4,10 +4,10 @@ use std::io::ErrorKind;
 use std::net::SocketAddrV4;
 use std::sync::Arc;
 
-use anyhow::anyhow;
+use anyhow::{Context, anyhow};
 use evencast_config::{SendPath, SenderConfig};
 use evencast_sys::host::checks::WANTED_BUFFER_BYTES;
-use evencast_sys::host::{LinkSocket, ProbeSocket, Routes, UdpSocket};
+use evencast_sys::host::{LinkSocket, ProbeSocket, RawSocket, Routes, UdpSocket};
 use evencast_types::Roster;
 
 use crate::links::Links;
@@ -52,7 +52,9 @@ impl Network {
             .filter(|_| plan.costs.threads > 1)
             .map_while(|_| socket.sending_twin().ok())
             .collect();
-        let wire = Arc::new(Wire { socket, twins, links: Default::default(), queues });
+        let source = *translation.map_or(public, |translation| translation.local).ip();
+        let raw = Some((RawSocket::bind(source).context("cannot open a raw socket")?, source));
+        let wire = Arc::new(Wire { socket, twins, raw, links: Default::default(), queues });
         let links = routes.map(|routes| Links::new(routes, Arc::clone(&wire), public));
         Ok(Self { wire, plan, probing, links })
     }

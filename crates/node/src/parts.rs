@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 
-use evencast_distance::{Anchors, Estimator};
+use evencast_distance::Estimator;
 use evencast_proto::{Burst, Production, RoutePolicy, WireCosts};
+use evencast_survey::Distances;
 use evencast_types::{Instant, NodeId, Roster};
 
-pub type OnBurst = Box<dyn FnMut(&Burst<Production>) + Send>;
+pub type OnBurst = Box<dyn FnMut(&mut Burst<Production>) + Send>;
 
 pub struct EstimatorSetup {
     pub me: NodeId,
@@ -27,7 +28,7 @@ pub struct Parts {
     /// Lets a tap with the node's key open its sessions.
     #[cfg(feature = "testbed")]
     pub is_tapped: bool,
-    /// Shown each burst on its way to the sending threads.
+    /// Shown each burst on its way to the sending threads, and may change it.
     pub on_burst: Option<OnBurst>,
     /// Whether every member's key gets its table at the start. Thousands of nodes on one machine lack the memory.
     pub prepares_keys: bool,
@@ -45,7 +46,7 @@ pub struct Parts {
 impl Parts {
     pub fn production() -> Self {
         Self::with_estimator(|EstimatorSetup { me, roster, seed, saved, now }| {
-            Box::new(Anchors::new(me, roster, seed, saved.as_deref(), now))
+            Box::new(Distances::new(me, roster, seed, saved.as_deref(), now))
         })
     }
 

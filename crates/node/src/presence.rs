@@ -8,6 +8,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 const TICK: Duration = Duration::from_millis(100);
+const TICK_WHILE_BEHIND: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
 const TRIES: u8 = 3;
 /// No peer is visited more often.
@@ -15,6 +16,7 @@ const REST: Duration = Duration::from_secs(2);
 /// Failures come together, so each change earns this many visits at once. That sweeps a large venue in seconds.
 const VISITS_PER_CHANGE: usize = 8;
 const MOST_VISITS_PER_TICK: usize = 16;
+const MOST_VISITS_WHILE_BEHIND: usize = 3;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Reach {
@@ -42,6 +44,7 @@ pub struct Presence {
     /// Where the round of all peers has got to, and the round of those that are not whole.
     places: [usize; 2],
     earned: usize,
+    has_rested: bool,
 }
 
 impl Presence {
@@ -55,6 +58,11 @@ impl Presence {
         if is_full {
             self.conclude(peer, Reach::Whole);
         }
+    }
+
+    /// Call it after a tick that sent echoes, if the node is behind.
+    pub fn rest(&mut self, now: Instant) {
+        (self.next_tick, self.has_rested) = (now + TICK_WHILE_BEHIND, true);
     }
 
     /// The echoes to send now, and whether each is full. `ids` ascend. Cheap between ticks.
@@ -80,7 +88,8 @@ impl Presence {
                 _ => self.ask(now, peer, &mut echoes),
             }
         }
-        let extra = self.earned.min(MOST_VISITS_PER_TICK);
+        let is_behind = std::mem::take(&mut self.has_rested);
+        let extra = self.earned.min(if is_behind { MOST_VISITS_WHILE_BEHIND } else { MOST_VISITS_PER_TICK });
         self.earned -= extra;
         for round in (0..=extra).flat_map(|_| [0, 1]) {
             let is_due = |&place: &usize| {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_api::{Link, Query};
+use evencast_distance::Readiness;
 use evencast_proto::fairness::Standing;
 use evencast_proto::{Core, Health, PeerInfo, Production};
 use evencast_store::Log;
@@ -113,6 +114,7 @@ impl Reporter {
             Query::Status => serde_json::to_string(&self.status(view)),
             Query::Peers => serde_json::to_string(&peers(view)),
             Query::Fairness => serde_json::to_string(&fairness(view)),
+            Query::Sites => serde_json::to_string(&view.core.sites()),
             Query::Metrics => return metrics::render(&self.status(view)),
         }
         .expect("these types have only string keys")
@@ -129,9 +131,21 @@ impl Reporter {
             name: roster.member(me).map(|member| member.name.clone()),
             uptime_s: (now - self.started).as_secs(),
             health: view.health,
+            degraded_because: degraded_because(view),
+            spread: core.spread(),
+            members_barred: roster
+                .ids()
+                .iter()
+                .filter(|&&id| core.peer(id).is_some_and(|it| it.barred))
+                .count(),
             served: core.estimator().verdict(me),
             arrivals: core.fairness(now),
             members: roster.ids().len(),
+            members_surveyed: roster
+                .ids()
+                .iter()
+                .filter(|&&id| evencast_survey::is_surveyed(roster, id))
+                .count(),
             // A removed node's sessions are dead, though no echo has yet shown that.
             peers_up: peers()
                 .filter_map(|id| view.peer(id))
@@ -141,6 +155,8 @@ impl Reporter {
             peers_estimated: estimates().count(),
             farthest_one_way_us: estimates().max().unwrap_or_default().as_micros() as u64,
             roster_number: view.shared.roster_number.load().as_deref().copied(),
+            roster_passed_on: view.shared.roster_passed_on.load().as_deref().copied(),
+            moved_to: view.shared.moved_to.load().as_deref().copied(),
             roster_alarm: view.shared.roster_alarm.load().as_deref().cloned(),
             roster_error: view.shared.roster_error.load().as_deref().cloned(),
             fleet: core.fleet(),
@@ -151,6 +167,16 @@ impl Reporter {
             recent: Recent::between(&self.earlier[0], self.totals.latest(now)),
             totals: self.totals.latest(now).clone(),
         }
+    }
+}
+
+fn degraded_because(view: &View<'_>) -> Vec<String> {
+    match (view.health.fairness, view.core.health().fairness) {
+        (Readiness::Degraded, Readiness::Degraded) => view.core.degraded_because(),
+        (Readiness::Degraded, _) => {
+            vec!["this host sends a tenth of its copies over 1 ms late; give it cores of its own".into()]
+        }
+        _ => Vec::new(),
     }
 }
 

@@ -1,5 +1,6 @@
 //! What the daemon's threads share.
 
+use std::net::SocketAddrV4;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -23,14 +24,14 @@ pub struct Shared {
     pub roster_error: ArcSwapOption<String>,
     /// Present if the venue names signers.
     pub roster_number: ArcSwapOption<u32>,
+    pub roster_passed_on: ArcSwapOption<u32>,
+    /// Where the roster lists this node, if it was started elsewhere.
+    pub moved_to: ArcSwapOption<SocketAddrV4>,
     /// Proof of a fork among signed rosters, or why they cannot be kept.
     pub roster_alarm: ArcSwapOption<String>,
     /// From peers, for the chores, which `chores_waker` wakes.
     pub roster_notes_in: Notes,
     pub roster_notes_out: Notes,
-    pub introductions: Notes,
-    /// For this node's hellos, until the core has taken it.
-    pub introduction: ArcSwapOption<Vec<u8>>,
     pub chores_waker: WakeFd,
     /// Estimates that are not yet on disk.
     pub estimates: ArcSwapOption<Vec<u8>>,
@@ -51,11 +52,11 @@ impl Shared {
             roster,
             roster_error,
             roster_number: Default::default(),
+            roster_passed_on: Default::default(),
+            moved_to: Default::default(),
             roster_alarm: Default::default(),
             roster_notes_in: Notes::default(),
             roster_notes_out: Notes::default(),
-            introductions: Notes::default(),
-            introduction: Default::default(),
             chores_waker: WakeFd::new()?,
             estimates,
             fleet,
@@ -65,10 +66,6 @@ impl Shared {
 
     pub fn take_roster(&self) -> Option<Arc<Roster>> {
         take(&self.roster)
-    }
-
-    pub fn take_introduction(&self) -> Option<Arc<Vec<u8>>> {
-        take(&self.introduction)
     }
 
     pub fn take_fleet(&self) -> Option<Arc<FleetPlan>> {

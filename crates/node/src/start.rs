@@ -1,7 +1,6 @@
 //! Opens a node's files and sockets, and joins its parts.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use evencast_config::NodeConfig;
@@ -27,7 +26,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     let signals = Signals::catch()?;
     evencast_sys::host::checks::raise_descriptor_limit();
     let secret = evencast_config::read_key(&config.key_file)?;
-    let venue = VenueWatch::open(&config.venue_file, &config.data_dir)?;
+    let venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
     let roster = Arc::clone(venue.roster());
     let member = roster.member_with_key(&secret.public()).cloned().with_context(|| {
         let (venue_file, key_file) = (config.venue_file.display(), config.key_file.display());
@@ -43,19 +42,18 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     let Network { wire, plan, probing, links } =
         Network::open(member.address, config.bind, &config.sender, &roster, &parts)?;
     let shared = Arc::new(Shared::new(wire)?);
-    let log = open_log(config, roster.name(), me, Arc::clone(&shared))?;
+    let dispatch =
+        Dispatch::new(plan, Arc::clone(&shared), parts.on_burst).context("cannot start a sending thread")?;
+    let log = open_log(config, roster.name(), me, &dispatch)?;
     venue.remember();
     let settings = evencast_api::Settings {
         listen: config.api.listen.clone(),
         credential: config.api.credential()?,
         node: me,
-        venue: roster.name().to_owned(),
+        roster: Arc::clone(&roster),
     };
     let for_api = Arc::clone(&shared);
     let link = evencast_api::start(settings, log.reader(), move || for_api.waker.wake())?;
-
-    let dispatch =
-        Dispatch::new(plan, Arc::clone(&shared), parts.on_burst).context("cannot start a sending thread")?;
 
     let Parts { estimator, route, wall_step_ns, .. } = parts;
     let estimates = EstimatesFile::in_dir(&config.data_dir);
@@ -94,7 +92,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     Ok((Driver::new(pieces), chores))
 }
 
-fn open_log(config: &NodeConfig, venue: &str, node: NodeId, shared: Arc<Shared>) -> anyhow::Result<Log> {
+fn open_log(config: &NodeConfig, venue: &str, node: NodeId, dispatch: &Dispatch) -> anyhow::Result<Log> {
     let dir = config.log_dir();
     let options = evencast_store::Options {
         dir,
@@ -102,8 +100,5 @@ fn open_log(config: &NodeConfig, venue: &str, node: NodeId, shared: Arc<Shared>)
         node,
         retention_bytes: config.log.retention_bytes(),
     };
-    Ok(Log::open(options, move |mark| {
-        shared.durable.store(mark.0, Ordering::Release);
-        shared.waker.wake();
-    })?)
+    Ok(Log::open(options, dispatch.on_durable())?)
 }

@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 
 use evencast_distance::Verdict;
-use evencast_proto::fairness::{Standing, Summary};
+use evencast_proto::fairness::{Spread, Standing, Summary};
 use evencast_proto::post::FleetStatus;
 use evencast_proto::{Health, PeerInfo, WireCosts};
 use evencast_types::NodeId;
@@ -20,12 +20,24 @@ pub struct Status {
     pub name: Option<String>,
     pub uptime_s: u64,
     pub health: Health,
+    /// Each reason for which its fairness is degraded, with what would mend it.
+    #[serde(default)]
+    pub degraded_because: Vec<String>,
+    /// How far apart members say that they read its orders.
+    #[serde(default)]
+    pub spread: Spread,
     /// How its peers say that they serve this node.
     pub served: Verdict,
     /// How publishers' orders reach this node.
     #[serde(default)]
     pub arrivals: Summary,
     pub members: usize,
+    /// The members that are barred for signing two versions of a batch.
+    #[serde(default)]
+    pub members_barred: usize,
+    /// The members that have no listed gateway or anchor, and so are surveyed.
+    #[serde(default)]
+    pub members_surveyed: usize,
     /// The peers that answered when they were last asked.
     pub peers_up: usize,
     /// The peers that answer only small datagrams: the path's MTU is under 1,280.
@@ -38,6 +50,12 @@ pub struct Status {
     /// The number of the signed roster in force. None if the venue names no signers, and one party can rewrite it.
     #[serde(default)]
     pub roster_number: Option<u32>,
+    /// The last of its rosters that some peer is known to hold too.
+    #[serde(default)]
+    pub roster_passed_on: Option<u32>,
+    /// Where the roster lists this node, if it was started elsewhere.
+    #[serde(default)]
+    pub moved_to: Option<SocketAddrV4>,
     /// Proof that signers or a member signed two things for one place, or why the rosters cannot be kept.
     #[serde(default)]
     pub roster_alarm: Option<String>,

@@ -5,21 +5,22 @@ use std::time::Duration;
 
 use anyhow::Context;
 use evencast_config::{Venue, history_for, keep_chain};
-use evencast_roster::{Chain, Change, Gossip, Refusal, Rotation};
+use evencast_roster::{Chain, Change, Gossip, Refusal};
 use evencast_types::{Instant, NodeId, Roster};
 
-/// A removal ends the sessions over which its member could hear of it, so it waits while that one fetches it.
-const FAREWELL: Duration = Duration::from_millis(900);
+/// A removal ends the sessions over which its member could hear of it, so it waits while that one fetches it
+/// and polls the members.
+const FAREWELL: Duration = Duration::from_millis(1400);
 
 pub struct Succession {
     gossip: Gossip,
     data_dir: PathBuf,
     /// How much of the chain has been kept and logged.
     number: u32,
-    rotations: Vec<Rotation>,
     is_kept: bool,
+    has_told_unbacked: bool,
     farewell_until: Option<Instant>,
-    /// The last proof that signers or a member signed two things for one place. The next roster settles it.
+    /// The last proof that signers signed two rosters of one number. The next roster settles it.
     pub alarm: Option<Refusal>,
 }
 
@@ -28,16 +29,26 @@ impl Succession {
         Self {
             data_dir: data_dir.to_owned(),
             number: chain.number(),
-            rotations: chain.rotations().copied().collect(),
             is_kept: false,
+            has_told_unbacked: false,
             farewell_until: None,
             alarm: None,
             gossip: Gossip::new(now, chain, rand::random()),
         }
     }
 
+    /// See [`Gossip::trust_peers`].
+    pub fn trust_peers(&mut self) {
+        self.gossip.trust_peers();
+    }
+
     pub fn number(&self) -> u32 {
         self.number
+    }
+
+    /// See [`Gossip::passed_on`].
+    pub fn passed_on(&self) -> u32 {
+        self.gossip.passed_on()
     }
 
     /// Takes what the venue file adds. One that adds nothing is in order: peers bring rosters too.
@@ -51,37 +62,27 @@ impl Succession {
                 history.amendment.len()
             );
         }
-        match self.gossip.merge(&history) {
-            // An old file may hold a rotation that has since been made final, or overruled.
-            Err(Refusal::Rotation(_)) | Ok(()) => Ok(()),
-            Err(refusal) => {
-                self.alarm = Some(refusal.clone()).filter(Refusal::is_proof).or(self.alarm.take());
-                Err(refusal).with_context(|| path.display().to_string())
-            }
-        }
+        let outcome = self.gossip.adopt(&history.amendment);
+        self.alarm = outcome.clone().err().filter(Refusal::is_proof).or(self.alarm.take());
+        outcome.with_context(|| path.display().to_string())
     }
 
     pub fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) {
         let outcome = self.gossip.handle_note(now, from, note);
-        self.judge(from, outcome);
+        self.judge(outcome);
     }
 
-    pub fn introduction(&self, member: NodeId) -> Vec<u8> {
-        self.gossip.introduction(member)
-    }
-
-    pub fn handle_introduction(&mut self, from: NodeId, introduction: &[u8]) {
-        let outcome = self.gossip.handle_introduction(from, introduction);
-        self.judge(from, outcome);
-    }
-
-    fn judge(&mut self, from: NodeId, outcome: Result<(), Refusal>) {
+    fn judge(&mut self, outcome: Result<(), Refusal>) {
         match outcome {
             Err(refusal) if refusal.is_proof() && self.alarm.as_ref() != Some(&refusal) => {
                 tracing::error!("{refusal}");
                 self.alarm = Some(refusal);
             }
-            Err(refusal) => tracing::debug!("from node {from}: {refusal}"),
+            Err(refusal @ Refusal::Unbacked { .. }) if !self.has_told_unbacked => {
+                tracing::warn!("{refusal}");
+                self.has_told_unbacked = true;
+            }
+            Err(refusal) => tracing::debug!("from a peer: {refusal}"),
             Ok(()) => {}
         }
     }
@@ -92,7 +93,8 @@ impl Succession {
 
     pub fn poll_note(&mut self, now: Instant) -> Option<(NodeId, Vec<u8>)> {
         if self.gossip.timeout() <= now {
-            self.gossip.handle_timeout(now);
+            let outcome = self.gossip.handle_timeout(now);
+            self.judge(outcome);
         }
         self.gossip.poll_note()
     }
@@ -100,7 +102,7 @@ impl Succession {
     /// The roster, if the chain has grown since the last call. It logs what has changed.
     pub fn take_news(&mut self, now: Instant) -> Option<Roster> {
         let chain = self.gossip.chain();
-        if chain.number() == self.number && chain.rotations().eq(&self.rotations) {
+        if chain.number() == self.number {
             return None;
         }
         let amendments = &chain.amendments()[self.number as usize..];
@@ -114,11 +116,7 @@ impl Succession {
             amendment.change.iter().for_each(|change| tracing::info!("roster {} {change}", amendment.number));
             self.alarm = None;
         }
-        for &rotation in chain.rotations().filter(|it| !self.rotations.contains(it)) {
-            tracing::info!("this node {}", Change::Rotate { rotation });
-        }
-        (self.number, self.rotations, self.is_kept) =
-            (chain.number(), chain.rotations().copied().collect(), false);
+        (self.number, self.is_kept, self.has_told_unbacked) = (chain.number(), false, false);
         Some(chain.terms().roster())
     }
 

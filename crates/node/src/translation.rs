@@ -44,6 +44,10 @@ fn rewrite(packet: &mut [u8], from: SocketAddrV4, to: SocketAddrV4) -> Option<()
     if header[PROTOCOL] == UDP {
         // In a checksum's arithmetic, an address is the sum of its halves.
         const MODULUS: u64 = 0xffff;
+        // A port that was picked for its ECMP branch stays as it is.
+        let port = u16::from_be_bytes([header[SOURCE_PORT], header[SOURCE_PORT + 1]]);
+        let [from, to] =
+            [from, to].map(|it| if port == from.port() { it } else { SocketAddrV4::new(*it.ip(), port) });
         let weight =
             |address: SocketAddrV4| (u64::from(address.ip().to_bits()) + u64::from(address.port())) % MODULUS;
         let old = u64::from(u16::from_be_bytes([header[UDP_CHECKSUM], header[UDP_CHECKSUM + 1]]));

@@ -32,7 +32,7 @@ pub struct VenueWatch {
 const MEMBERS_FILE: &str = "members";
 
 impl VenueWatch {
-    pub fn open(path: &Path, data_dir: &Path) -> anyhow::Result<Self> {
+    pub fn open(path: &Path, data_dir: &Path, signed_only: bool) -> anyhow::Result<Self> {
         let seen = stamp(path);
         let saved = std::fs::read(data_dir.join(MEMBERS_FILE)).unwrap_or_default();
         let (name, before): (String, Vec<_>) = serde_json::from_slice(&saved).unwrap_or_default();
@@ -41,6 +41,7 @@ impl VenueWatch {
         if venue.chain.is_none() && venue.roster.name() == name && has_fewer {
             venue = read_venue_file(path, &before)?;
         }
+        venue.check_in_force(path, signed_only)?;
         Ok(Self {
             path: path.to_owned(),
             data_dir: data_dir.to_owned(),
@@ -86,6 +87,7 @@ impl VenueWatch {
         if let Some(succession) = &mut self.succession {
             return succession.offer(&venue, &self.path).map(|()| self.follow_chain());
         }
+        venue.check_in_force(&self.path, false)?;
         let Venue { roster, chain } = venue;
         ensure!(
             roster.name() == self.roster.name(),
@@ -130,7 +132,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("venue.toml");
         write_venue(&path, &roster("venue", 2)).unwrap();
-        let mut watch = VenueWatch::open(&path, dir.path()).unwrap();
+        let mut watch = VenueWatch::open(&path, dir.path(), false).unwrap();
         assert!(!watch.has_settled_change());
 
         write_venue(&path, &roster("venue", 3)).unwrap();
@@ -152,10 +154,10 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("venue.toml");
         write_venue(&path, &roster("venue", 3)).unwrap();
-        VenueWatch::open(&path, dir.path()).unwrap().remember();
+        VenueWatch::open(&path, dir.path(), false).unwrap().remember();
         let whole = std::fs::read_to_string(&path).unwrap();
         std::fs::write(&path, &whole[whole.find("version").unwrap()..whole.rfind("[[member]]").unwrap()])
             .unwrap();
-        assert!(VenueWatch::open(&path, dir.path()).err().unwrap().to_string().contains("cut short"));
+        assert!(VenueWatch::open(&path, dir.path(), false).err().unwrap().to_string().contains("cut short"));
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::atomic::{AtomicU8, Ordering};
 
-use evencast_sys::host::{Alarm, WakeFd, wait_readable};
+use evencast_sys::host::{Alarm, WakeFd, Watch};
 use evencast_types::Instant;
 
 const AWAKE: u8 = 0;
@@ -29,21 +29,32 @@ impl Waker {
         }
     }
 
-    /// Waits for a wake-up, either source or the alarm, and says which sources need reading.
-    /// With no alarm it only looks.
-    pub fn wait(&self, sources: [BorrowedFd<'_>; 2], alarm: Option<&Alarm>) -> io::Result<[bool; 2]> {
-        let [first, second, woken] = match alarm
-            .filter(|_| self.state.swap(ASLEEP, Ordering::AcqRel) != WOKEN)
-        {
-            Some(alarm) => {
-                let all = [sources[0], sources[1], self.event.as_fd(), alarm.as_fd()];
-                wait_readable(all, Instant::NEVER).map(|[first, second, woken, _]| [first, second, woken])?
-            }
-            None => wait_readable(sources, Instant::ZERO).map(|[first, second]| [first, second, false])?,
-        };
-        self.state.swap(AWAKE, Ordering::AcqRel);
+    /// Only its owner calls this.
+    pub fn sleeper(&self, [first, second]: [BorrowedFd<'_>; 2]) -> io::Result<Sleeper<'_>> {
+        let alarm = Alarm::new()?;
+        let watch = Watch::new([first, second, self.event.as_fd(), alarm.as_fd()])?;
+        Ok(Sleeper { waker: self, alarm, watch })
+    }
+}
+
+/// The owner's end of a [`Waker`].
+pub struct Sleeper<'a> {
+    waker: &'a Waker,
+    alarm: Alarm,
+    watch: Watch<4>,
+}
+
+impl Sleeper<'_> {
+    /// Waits for a wake-up, either source or the deadline, and says which sources need reading.
+    /// With no deadline it only looks.
+    pub fn wait(&mut self, deadline: Option<Instant>) -> io::Result<[bool; 2]> {
+        let Waker { state, event } = self.waker;
+        deadline.map_or(Ok(()), |deadline| self.alarm.set(deadline))?;
+        let may_sleep = deadline.is_some() && state.swap(ASLEEP, Ordering::AcqRel) != WOKEN;
+        let [first, second, woken, _] = self.watch.wait(may_sleep)?;
+        state.swap(AWAKE, Ordering::AcqRel);
         if woken {
-            self.event.clear();
+            event.clear();
         }
         Ok([first, second])
     }

@@ -11,12 +11,17 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::admission::cost::Cost;
+use crate::admission::intake::{Intake, Source};
+use crate::admission::ration::Rationer;
 use crate::admission::{Admission, Payer};
+use crate::repair::patience::Patience;
 use crate::session::seal::first_word;
 use crate::status::Counters;
 use crate::wire::Frame;
 
 const UNKNOWN_RTT: Duration = Duration::from_millis(400);
+const LONGEST_REST: Duration = Duration::from_millis(500);
+const MOST_REST_PER_ACK: Duration = Duration::from_millis(15);
 const STAMP_TIME_BITS: u32 = 32;
 const STAMP_LIFE: Duration = Duration::from_secs(5);
 
@@ -53,6 +58,11 @@ pub(crate) struct Context {
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     pub admission: Admission,
+    pub intake: Intake,
+    /// How long datagrams are waiting here, or zero. A node that is behind sends less often.
+    pub lag: Duration,
+    pub rationer: Rationer,
+    pub patience: Patience,
     /// By id. It never shrinks, so an id that was once valid stays in range.
     pub peers: Vec<Peer>,
     /// Changes whenever a peer's `up` does, or who serves it.
@@ -77,6 +87,10 @@ impl Context {
             rng,
             counters: Counters::default(),
             admission: Admission::default(),
+            intake: Intake::default(),
+            lag: Duration::ZERO,
+            rationer: Rationer::default(),
+            patience: Patience::default(),
             peers_revision: 0,
             most_credit_us: Vec::new(),
             leavers: Vec::new(),
@@ -117,6 +131,30 @@ impl Context {
 
     pub fn rtt(&self, id: NodeId) -> Duration {
         self.peers[id.index()].rtt().unwrap_or(UNKNOWN_RTT)
+    }
+
+    /// How much longer than usual any answer may take. Peers' answers tell of that only after a second or two, and a
+    /// node that is behind has the same flow to read as they have.
+    pub fn slowness(&self) -> Duration {
+        self.patience.extra().max(4 * self.lag)
+    }
+
+    /// The least that a node that is behind rests between rounds of acknowledgements. Digests follow it too. It rises
+    /// steeply, so that these yield before orders are late. It then goes on rising, so that the nodes that are farthest
+    /// behind have the least to do.
+    pub fn rest(&self) -> Duration {
+        (8 * self.lag).min(Duration::from_millis(100) + 2 * self.lag).min(LONGEST_REST)
+    }
+
+    /// The rest after a round of so many acknowledgements. Where many members publish, those are half of all datagrams,
+    /// and only a rest that spans several of each one's batches saves any.
+    pub fn rest_after(&self, acks: usize) -> Duration {
+        ((2 * self.lag).min(MOST_REST_PER_ACK) * acks as u32).clamp(self.rest(), LONGEST_REST)
+    }
+
+    /// How long `id` should take to answer and be read, as the venue and this node now are.
+    pub fn answer_time(&self, id: NodeId) -> Duration {
+        self.rtt(id) + self.slowness() + self.intake.wait(Source::Control(id))
     }
 
     pub fn set_locality(&mut self, id: NodeId, locality: NodeId) {
@@ -197,7 +235,7 @@ impl Context {
 
     /// Takes a round trip from a stamp that came back. False if the stamp is stale or not this node's.
     pub fn handle_stamp(&mut self, now: Instant, peer: NodeId, purpose: u16, stamp: u64) -> bool {
-        let rtt_us = micros(now).wrapping_sub(stamp as u32);
+        let rtt_us = stamp_age_us(now, stamp);
         let valid = Duration::from_micros(rtt_us.into()) < STAMP_LIFE
             && stamp == self.stamp_of(stamp as u32, peer, purpose);
         if valid {
@@ -208,6 +246,10 @@ impl Context {
         }
         valid
     }
+}
+
+pub(crate) fn stamp_age_us(now: Instant, stamp: u64) -> u32 {
+    micros(now).wrapping_sub(stamp as u32)
 }
 
 fn micros(instant: Instant) -> u32 {

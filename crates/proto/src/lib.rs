@@ -22,8 +22,10 @@ mod session;
 mod status;
 mod stream;
 
+pub use admission::intake::INTAKE_DATAGRAMS;
+pub use admission::ration::Ration;
 pub use crypto::{Production, SecretKey, Suite};
-pub use engine::{Core, INTAKE_DATAGRAMS, Intake, Output, Proven, Setup, Unchecked};
+pub use engine::{Core, Output, Proven, Setup, Unchecked};
 #[cfg(feature = "testbed")]
 pub use hooks::conduct::Conduct;
 #[cfg(feature = "testbed")]
@@ -31,12 +33,11 @@ pub use hooks::defence::Defence;
 #[cfg(feature = "testbed")]
 pub use hooks::tap::Tap;
 pub use publish::booking::{Booked, Booking};
-pub use publish::burst::{Burst, BurstId, Departure, Payload};
+pub use publish::burst::{Burst, BurstId, Departure, Payload, postpone};
 pub use publish::calendar::WireCosts;
 pub use publish::order_ids::ID_MEMORY;
 pub use publish::planner::{BATCH_EVERY, RoutePolicy};
 pub use session::{keys, seal};
 pub use status::{Counters, Health, PeerInfo};
-pub use store::{Mark, Record, Store};
-pub use stream::LATE_AFTER;
+pub use store::{Mark, Record, Store, Word};
 pub use wire::{MAX_DATAGRAM_BYTES, batch, body, fork};

@@ -37,6 +37,9 @@ pub struct PeerInfo {
 pub struct Counters {
     pub orders_published: u64,
     pub orders_refused: u64,
+    /// Of those, the ones refused because the venue was overloaded.
+    #[serde(default)]
+    pub orders_over_ration: u64,
     pub batches_direct: u64,
     pub batches_relayed: u64,
     /// Batches whose key went through borrowed posts.
@@ -51,7 +54,7 @@ pub struct Counters {
     pub copies_repeated: u64,
     pub gaps: u64,
     pub forks: u64,
-    /// Taken on their witnesses' word, since the key that signed them has left the roster.
+    /// Proven by their hashes, since the key that signed them has ended.
     pub batches_testified: u64,
     /// Openings that would have withdrawn orders which their witnesses stand by.
     pub openings_refused: u64,
@@ -70,4 +73,7 @@ pub struct Counters {
     pub dropped_unasked: u64,
     pub dropped_over_rate: u64,
     pub dropped_no_room: u64,
+    /// Too many datagrams were waiting for the core.
+    #[serde(default)]
+    pub dropped_in_backlog: u64,
 }

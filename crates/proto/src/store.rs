@@ -22,6 +22,22 @@ pub enum Record {
     Batch { batch: Batch, arrived: WallTime, arrival: Arrival },
     /// If `rewind_to` is set, the publisher's next batch here follows that end.
     Fork { fork: Box<Fork>, rewind_to: Option<Sequence> },
+    /// It replaces the last word on its publisher. No subscriber is shown it.
+    Word(Word),
+}
+
+/// What this node has told others of one publisher, or settled with them, and must keep to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Word {
+    pub publisher: NodeId,
+    /// The highest proposal that it has agreed to.
+    pub promised: Sequence,
+    /// The end of the last batch that it has acknowledged.
+    pub acknowledged: Sequence,
+    /// It has had proof that the publisher gave one number two meanings.
+    pub bars: bool,
+    /// The publisher has left, and its witnesses have agreed that its chain ends with the last batch in this log.
+    pub is_final: bool,
 }
 
 impl Record {
@@ -45,8 +61,8 @@ pub trait Store: Send {
     /// The last batch of a chain is retained for ever, and any other for at least [`crate::ID_MEMORY`].
     fn read(&self, publisher: NodeId, after: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>);
 
-    /// How the retained batch of `publisher`'s chain with this end came.
-    fn arrival(&self, publisher: NodeId, end: Sequence) -> Option<Arrival>;
+    /// Visits the retained batches of `publisher`'s chain that end at `end` or before it, the latest first.
+    fn read_back(&self, publisher: NodeId, end: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>);
 
     /// The last batch of `publisher`'s chain.
     fn last(&self, publisher: NodeId) -> Option<Batch>;
@@ -57,4 +73,7 @@ pub trait Store: Send {
 
     /// The last fork recorded for each publisher. They are kept past retention. Asked once, at the start.
     fn forks(&self) -> Vec<Fork>;
+
+    /// The last word on each publisher. They are kept past retention. Asked once, at the start.
+    fn words(&self) -> Vec<Word>;
 }

@@ -1,56 +1,80 @@
-//! A venue's rosters from the first to the newest, with the rotations that members have made since.
+//! A venue's rosters from the first to the newest.
 
-use std::collections::BTreeMap;
-
-use evencast_types::Roster;
+use evencast_types::Member;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::Amendment;
 use crate::change::{Change, Signers};
 use crate::rotation::Rotation;
 use crate::signature::{Digest, Key};
-use crate::terms::Terms;
+use crate::site_faults::site_faults;
+use crate::terms::{Fault, Founding, Terms};
 
-/// As JSON, with its signatures. It holds about 400 admissions, each with its subnet.
-pub const MAX_AMENDMENT_BYTES: usize = 128 << 10;
-/// For one member, between two amendments. Each costs every node a change of roster.
-const MAX_ROTATION_STEPS: usize = 16;
+/// As JSON, with its signatures. It holds 4,000 admissions, each with all that can be said of its site.
+pub const MAX_AMENDMENT_BYTES: usize = 4 << 20;
 
-/// Amendments and rotations as they are kept and sent, not yet checked.
+/// What follows the founding in a venue file, not yet checked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct History {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub amendment: Vec<Amendment>,
+    /// Changes of key that members made by themselves under release 0.2.0. They are read from files, and never sent.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rotation: Vec<Rotation>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
-    #[error("roster {number} does not follow roster {newest} as it is here")]
+    #[error("roster {number} does not follow roster {newest} as it is here, which may have been edited")]
     Detached { number: u32, newest: u32 },
     #[error("roster {number} has {signed} of the {threshold} signatures that it needs")]
     Incomplete { number: u32, signed: usize, threshold: u8 },
+    #[error("the new signer {key} must sign roster {number} too, to prove that somebody holds that key")]
+    Unproven { number: u32, key: Key },
     #[error(
         "the signers have signed two rosters numbered {number}; this node keeps the one that it saw first, until it is \
          started without the rosters.toml in its data directory"
     )]
     Forked { number: u32 },
     #[error("roster {number} is not valid: {cause}")]
-    Invalid { number: u32, cause: String },
+    Invalid {
+        number: u32,
+        /// The place of the change that is at fault, if it is one change.
+        change: Option<usize>,
+        cause: String,
+    },
+    #[error(
+        "a peer offers roster {number}, but too few members answer for it; if it is the true one, put it in this \
+         node's venue file"
+    )]
+    Unbacked { number: u32 },
     #[error("{0}")]
     Rotation(String),
-    #[error(
-        "node {0}'s key has signed two different rotations, so it may be stolen; the signers can replace it"
-    )]
-    TwoRotations(u16),
 }
 
 impl Refusal {
-    /// Whether it proves that a signer or a member has done wrong. Anyone can send the other kinds.
+    /// Whether it proves that signers have done wrong. Anyone can send the other kinds.
     pub fn is_proof(&self) -> bool {
-        matches!(self, Self::Forked { .. } | Self::TwoRotations(_))
+        matches!(self, Self::Forked { .. })
+    }
+
+    /// Of the roster that was refused.
+    pub fn number(&self) -> Option<u32> {
+        match *self {
+            Self::Detached { number, .. }
+            | Self::Incomplete { number, .. }
+            | Self::Unproven { number, .. }
+            | Self::Forked { number }
+            | Self::Invalid { number, .. }
+            | Self::Unbacked { number } => Some(number),
+            Self::Rotation(_) => None,
+        }
+    }
+
+    fn invalid(number: u32, fault: impl Into<Fault>) -> Self {
+        let Fault { change, cause } = fault.into();
+        Self::Invalid { number, change, cause }
     }
 }
 
@@ -62,8 +86,9 @@ pub struct Chain {
     links: Vec<(Digest, Signers)>,
     /// As the newest roster has them.
     signed: Terms,
-    rotations: BTreeMap<u16, Vec<Rotation>>,
-    /// The same with the rotations.
+    /// See [`History::rotation`]. The next proposal holds them.
+    unnumbered: Vec<Rotation>,
+    /// The same as `signed`, with those rotations.
     current: Terms,
 }
 
@@ -73,7 +98,7 @@ impl Chain {
             links: vec![(founding.founding_digest(), founding.signers().clone())],
             amendments: Vec::new(),
             signed: founding.clone(),
-            rotations: BTreeMap::new(),
+            unnumbered: Vec::new(),
             current: founding.clone(),
             founding,
         }
@@ -87,12 +112,29 @@ impl Chain {
         self.links[0].0
     }
 
+    /// Its founding is yet to be signed, so no node may run it.
+    pub fn is_draft(&self) -> bool {
+        self.founding.founding() == Founding::Signed && self.amendments.is_empty()
+    }
+
     pub fn number(&self) -> u32 {
         self.amendments.len() as u32
     }
 
+    /// It covers every roster up to the newest.
     pub fn digest(&self) -> Digest {
         self.links[self.amendments.len()].0
+    }
+
+    pub(crate) fn digest_of(&self, number: u32) -> Option<Digest> {
+        self.links.get(number as usize).map(|(digest, _)| *digest)
+    }
+
+    /// It covers all that a node believes.
+    pub fn fingerprint(&self) -> Digest {
+        let mut steps: Vec<_> = self.unnumbered.iter().map(Rotation::step).collect();
+        steps.sort_unstable();
+        Digest::of("evencast fingerprint 1", &(self.digest(), steps))
     }
 
     /// The terms in force.
@@ -104,129 +146,149 @@ impl Chain {
         &self.amendments
     }
 
-    /// Those that no amendment has yet made final, by member.
-    pub fn rotations(&self) -> impl Iterator<Item = &Rotation> {
-        self.rotations.values().flatten()
-    }
-
-    /// Every step that `member` has taken, the oldest first.
-    pub(crate) fn rotations_of(&self, member: u16) -> impl Iterator<Item = &Rotation> {
-        let made_final = self.amendments.iter().flat_map(|it| &it.change).filter_map(|change| match change {
-            Change::Rotate { rotation } => Some(rotation),
-            _ => None,
-        });
-        made_final.chain(self.rotations()).filter(move |it| it.member == member)
-    }
-
-    /// For each roster that removed a member or replaced a key, its number and the keys as they stood before it.
-    pub fn before_withdrawals(&self) -> impl Iterator<Item = (u32, Roster)> {
-        let (founding, mut terms) = (self.founding_digest(), self.founding.clone());
-        self.amendments.iter().filter_map(move |Amendment { number, change, .. }| {
-            let next = terms.amended(founding, *number, change).expect("the chain has taken it");
-            let before = std::mem::replace(&mut terms, next);
-            change.iter().find(|it| matches!(it, Change::Remove { .. } | Change::ReplaceKey { .. }))?;
-            let rotations = change.iter().take_while(|it| matches!(it, Change::Rotate { .. })).count();
-            Some((*number, before.amended(founding, *number, &change[..rotations]).ok()?.roster()))
-        })
-    }
-
     pub fn history(&self) -> History {
-        History { amendment: self.amendments.clone(), rotation: self.rotations().copied().collect() }
+        History { amendment: self.amendments.clone(), rotation: self.unnumbered.clone() }
     }
 
-    /// The unsigned amendment that leads to `target`. It also makes final as many rotations as fit.
-    pub fn propose(&self, target: &Terms) -> Result<Amendment, Refusal> {
+    /// The unsigned amendment that has the effect of these changes, with none that a later one undoes.
+    pub fn propose(&self, changes: Vec<Change>) -> Result<Amendment, Refusal> {
         let number = self.number() + 1;
-        let wanted = self.current.changes_to(target).map_err(|cause| Refusal::Invalid { number, cause })?;
-        let mut room = (MAX_AMENDMENT_BYTES * 3 / 4).saturating_sub(json_bytes(&wanted));
-        let fits = |change: &Change| room.checked_sub(json_bytes(change)).map(|left| room = left).is_some();
-        let rotations = self.rotations().map(|&rotation| Change::Rotate { rotation }).take_while(fits);
-        let change = rotations.chain(wanted).collect();
-        let amendment = Amendment { number, previous: self.digest(), change, signed: Vec::new() };
+        let making = |change| Amendment { number, previous: self.digest(), change, signed: Vec::new() };
+        let mut rotations: Vec<_> =
+            self.unnumbered.iter().map(|&rotation| Change::Rotate { rotation }).collect();
+        let (asked, others): (Vec<_>, _) =
+            changes.into_iter().partition(|it| matches!(it, Change::Rotate { .. }));
+        for change in asked {
+            if !rotations.contains(&change) {
+                rotations.push(change);
+            }
+        }
+        let target = self.preview(&making([rotations.clone(), others].concat()))?;
+        let rest = self.amended(&making(rotations.clone()))?.changes_to(&target);
+        let amendment = making([rotations, rest.map_err(|cause| Refusal::invalid(number, cause))?].concat());
         self.preview(&amendment).map(|_| amendment)
     }
 
-    /// The terms that the next roster would set, whoever has signed it so far.
+    /// The terms that a proposal would set, whoever has signed it so far.
     pub fn preview(&self, amendment: &Amendment) -> Result<Terms, Refusal> {
-        let number = amendment.number;
-        if number != self.number() + 1 || amendment.previous != self.digest() {
-            return Err(Refusal::Detached { number, newest: self.number() });
+        let terms = self.amended(amendment)?;
+        let old = site_faults(&self.signed.roster());
+        match site_faults(&terms.roster()).into_iter().find(|fault| !old.contains(fault)) {
+            Some(fault) => Err(Refusal::invalid(amendment.number, fault.cause)),
+            None => Ok(terms),
         }
-        if json_bytes(amendment) > MAX_AMENDMENT_BYTES {
-            let cause = format!("it is over {} KiB; make its changes in two", MAX_AMENDMENT_BYTES >> 10);
-            return Err(Refusal::Invalid { number, cause });
-        }
-        let terms = self.signed.amended(self.founding_digest(), number, &amendment.change);
-        terms.map_err(|cause| Refusal::Invalid { number, cause })
     }
 
-    /// Takes in what is new, and returns the first refusal, or a later one that is a proof. What came before a
-    /// refused amendment stands, and so does every rotation that can.
+    /// All that a signature on the amendment answers for. For a founding, that is the whole first roster.
+    pub fn under_review(&self, amendment: &Amendment) -> Amendment {
+        let mut founding = if self.is_draft() { self.founding.as_changes() } else { Vec::new() };
+        let reseeds = |change: &Change| matches!(change, Change::Reseed { .. });
+        founding.retain(|change| !reseeds(change) || !amendment.change.iter().any(reseeds));
+        Amendment { change: [founding, amendment.change.clone()].concat(), ..amendment.clone() }
+    }
+
+    /// The signers that a proposal names for the first time. Each must sign it, or one mistyped key could freeze the venue.
+    pub fn new_signers(&self, amendment: &Amendment) -> Vec<Key> {
+        let present = &self.signed.signers().keys;
+        let named = amendment.change.iter().rev().find_map(|change| match change {
+            Change::SetSigners { signers } => Some(&signers.keys),
+            _ => None,
+        });
+        let named = named.unwrap_or(present).iter().copied();
+        named.filter(|key| self.is_draft() || !present.contains(key)).collect()
+    }
+
+    /// As `amend`, for a roster that is being made now. It is held to the rules that release 0.2.0 lacked, whenever
+    /// the venue was founded.
+    pub fn enact(&mut self, amendment: &Amendment) -> Result<(), Refusal> {
+        let amendment = &amendment.cleaned();
+        self.preview(amendment)?;
+        self.endorsers(amendment)?;
+        self.check_new_signers(amendment)?;
+        self.amend(amendment)
+    }
+
+    /// Takes in what is new, and returns the first refusal. What came before it stands.
     pub fn merge(&mut self, history: &History) -> Result<(), Refusal> {
-        let mut outcome = history.amendment.iter().try_for_each(|amendment| self.amend(amendment));
-        for rotation in &history.rotation {
-            match self.rotate(rotation) {
-                Err(refusal) if outcome.is_ok() || refusal.is_proof() => outcome = Err(refusal),
-                _ => {}
-            }
-        }
-        outcome
+        history.amendment.iter().try_for_each(|amendment| self.amend(amendment))?;
+        let outcomes: Vec<_> = history.rotation.iter().map(|it| self.take_unnumbered(it)).collect();
+        outcomes.into_iter().collect()
     }
 
     pub fn amend(&mut self, amendment: &Amendment) -> Result<(), Refusal> {
-        let (number, digest) = (amendment.number, amendment.digest());
-        let held = self.links.get(number as usize).map(|(held, _)| *held);
-        if held == Some(digest) {
+        let digest = amendment.digest();
+        if self.digest_of(amendment.number) == Some(digest) {
             return Ok(());
         }
+        let mut keys = self.endorsers(amendment)?;
+        if self.founding.founding() == Founding::Signed {
+            self.check_new_signers(amendment)?;
+        }
+        keys.extend(amendment.signed_by(&self.new_signers(amendment)));
+        keys.sort_unstable();
+        keys.dedup();
+        // Whoever passed it on may have padded it with signatures that count for nothing.
+        let signed = keys.iter().filter_map(|key| amendment.endorsement(key).copied()).collect();
+        let amendment = Amendment { signed, ..amendment.clone() };
+        self.signed = self.amended(&amendment)?;
+        self.links.push((digest, self.signed.signers().clone()));
+        self.amendments.push(amendment);
+        self.current = self.signed.clone();
+        // Those that it holds, or has overruled, no longer apply.
+        std::mem::take(&mut self.unnumbered).iter().for_each(|it| drop(self.take_unnumbered(it)));
+        Ok(())
+    }
+
+    /// The signers who have signed it, if they are enough to make it the next roster.
+    pub(crate) fn endorsers(&self, amendment: &Amendment) -> Result<Vec<Key>, Refusal> {
+        let number = amendment.number;
         let before = (number as usize).checked_sub(1).and_then(|before| self.links.get(before));
         let Some((_, signers)) = before.filter(|(previous, _)| *previous == amendment.previous) else {
             return Err(Refusal::Detached { number, newest: self.number() });
         };
-        let (keys, threshold) = (amendment.signed_by(signers), signers.threshold);
+        let (keys, threshold) = (amendment.cleanly_signed_by(&signers.keys), signers.threshold);
         if keys.len() < threshold.into() {
             return Err(Refusal::Incomplete { number, signed: keys.len(), threshold });
         }
-        if held.is_some() {
-            return Err(Refusal::Forked { number });
-        }
-        // Whoever passed it on may have padded it with signatures that count for nothing.
-        let by = |key: &Key| amendment.signed.iter().find(|it| it.key == *key).copied();
-        let amendment = Amendment { signed: keys.iter().filter_map(by).collect(), ..amendment.clone() };
-        self.signed = self.preview(&amendment)?;
-        self.links.push((digest, self.signed.signers().clone()));
-        self.amendments.push(amendment);
-        self.current = self.signed.clone();
-        // Those that it has made final, or overruled, no longer apply.
-        std::mem::take(&mut self.rotations)
-            .values()
-            .flatten()
-            .for_each(|rotation| drop(self.rotate(rotation)));
-        Ok(())
+        if number <= self.number() { Err(Refusal::Forked { number }) } else { Ok(keys) }
     }
 
-    pub fn rotate(&mut self, rotation: &Rotation) -> Result<(), Refusal> {
-        let (founding, member) = (self.founding_digest(), rotation.member);
-        let earlier = self.rotations.get(&member).map_or(&[][..], Vec::as_slice);
-        if earlier.iter().any(|it| it.step() == rotation.step()) {
-            return Ok(());
+    fn check_new_signers(&self, amendment: &Amendment) -> Result<(), Refusal> {
+        let new = self.new_signers(amendment);
+        let proven = amendment.signed_by(&new);
+        let unproven = new.into_iter().find(|key| !proven.contains(key));
+        unproven.map_or(Ok(()), |key| Err(Refusal::Unproven { number: amendment.number, key }))
+    }
+
+    fn amended(&self, amendment: &Amendment) -> Result<Terms, Refusal> {
+        let number = amendment.number;
+        if number != self.number() + 1 || amendment.previous != self.digest() {
+            return Err(Refusal::Detached { number, newest: self.number() });
         }
-        let is_rival = |it: &Rotation| it.from == rotation.from && it.to != rotation.to;
-        if !rotation.finishes() && earlier.iter().any(is_rival) && rotation.is_signed(founding) {
-            return Err(Refusal::TwoRotations(member));
+        if amendment.to_json().len() > MAX_AMENDMENT_BYTES {
+            let cause = format!("it is over {} MiB; make its changes in two", MAX_AMENDMENT_BYTES >> 20);
+            return Err(Refusal::invalid(number, cause));
         }
-        if earlier.len() >= MAX_ROTATION_STEPS {
-            let most = MAX_ROTATION_STEPS / 2;
-            return Err(Refusal::Rotation(format!(
-                "node {member} has changed its key {most} times since the last roster"
-            )));
+        let has_two_keys = |member: &&Member| member.keys.len() > 1;
+        if let Some(Member { name, .. }) =
+            self.founding.members().filter(|_| self.is_draft()).find(has_two_keys)
+        {
+            let cause = format!("{name:?} has two keys; finish its rotation before the venue is founded");
+            return Err(Refusal::invalid(number, cause));
         }
-        self.current.rotate(founding, rotation).map_err(Refusal::Rotation)?;
-        self.rotations.entry(member).or_default().push(*rotation);
+        let terms = self.signed.amended(self.founding_digest(), number, &amendment.change);
+        terms.map_err(|fault| Refusal::invalid(number, fault))
+    }
+
+    fn take_unnumbered(&mut self, rotation: &Rotation) -> Result<(), Refusal> {
+        if self.founding.founding() == Founding::Signed {
+            return Err(Refusal::Rotation("in this venue only the signers can change a key".into()));
+        }
+        if self.unnumbered.iter().all(|it| it.step() != rotation.step()) {
+            let (founding, number) = (self.founding_digest(), self.number() + 1);
+            self.current.rotate(founding, number, rotation).map_err(Refusal::Rotation)?;
+            self.unnumbered.push(*rotation);
+        }
         Ok(())
     }
-}
-
-pub(crate) fn json_bytes(value: &impl Serialize) -> usize {
-    serde_json::to_vec(value).expect("every key is a string").len()
 }

@@ -6,8 +6,10 @@ use std::time::Duration;
 
 use evencast_types::{PrefixNote, Rules};
 use ipnet::Ipv4Net;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use unicode_normalization::UnicodeNormalization;
 
+use crate::listing::Listing;
 use crate::rotation::Rotation;
 use crate::signature::Key;
 
@@ -50,6 +52,7 @@ impl Signers {
 pub enum Change {
     Admit {
         id: u16,
+        #[serde(deserialize_with = "composed")]
         name: String,
         key: Key,
         address: SocketAddrV4,
@@ -68,16 +71,11 @@ pub enum Change {
         id: u16,
         key: Key,
     },
-    /// The member's doing, which the amendment only makes final.
+    /// At the member's own request, which both of its keys have signed.
     Rotate {
         rotation: Rotation,
     },
-    SetPrefix {
-        prefix: Ipv4Net,
-        pinned: bool,
-        last_link_us: Option<u32>,
-        landmarks: Vec<Ipv4Addr>,
-    },
+    SetPrefix(Listing),
     DropPrefix {
         prefix: Ipv4Net,
     },
@@ -99,9 +97,7 @@ pub enum Change {
 
 impl From<&PrefixNote> for Change {
     fn from(note: &PrefixNote) -> Self {
-        let PrefixNote { prefix, pinned, last_link, ref landmarks } = *note;
-        let last_link_us = last_link.map(|link| link.as_micros() as u32);
-        Self::SetPrefix { prefix, pinned, last_link_us, landmarks: landmarks.clone() }
+        Self::SetPrefix(note.into())
     }
 }
 
@@ -112,6 +108,11 @@ impl From<Rules> for Change {
             (max_delay.as_millis() as u32, max_last_link.as_micros() as u32);
         Self::SetRules { max_delay_ms, max_last_link_us, pinned_only, max_orders_per_s, max_bytes_per_s }
     }
+}
+
+/// A name is signed with its accents composed, however an editor has saved them since.
+pub(crate) fn composed<'de, D: Deserializer<'de>>(input: D) -> Result<String, D::Error> {
+    Ok(String::deserialize(input)?.nfc().collect())
 }
 
 pub(crate) fn micros(us: u32) -> Duration {
@@ -134,16 +135,12 @@ impl fmt::Display for Change {
                 write!(f, "replaces node {id}'s key with {key}, without its signature")
             }
             Self::Rotate { rotation } if rotation.finishes() => {
-                write!(f, "records that node {} has dropped its old key {}", rotation.member, rotation.from)
+                write!(f, "drops node {}'s old key {}, at its request", rotation.member, rotation.from)
             }
             Self::Rotate { rotation } => {
-                write!(f, "records that node {} has taken the second key {}", rotation.member, rotation.to)
+                write!(f, "gives node {} the second key {}, at its request", rotation.member, rotation.to)
             }
-            Self::SetPrefix { prefix, pinned, last_link_us, landmarks } => {
-                write!(f, "lists {prefix}{}", if *pinned { " as one subnet" } else { "" })?;
-                last_link_us.iter().try_for_each(|us| write!(f, ", with a last link of {us} us"))?;
-                landmarks.iter().try_for_each(|landmark| write!(f, ", with the landmark {landmark}"))
-            }
+            Self::SetPrefix(listing) => write!(f, "lists {listing}"),
             Self::DropPrefix { prefix } => write!(f, "no longer lists {prefix}"),
             Self::SetRules {
                 max_delay_ms,

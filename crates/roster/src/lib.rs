@@ -1,21 +1,28 @@
 //! Signed rosters, with no file, socket or clock.
 //!
 //! A venue's founding [`Terms`] name its [`Signers`]. Each later roster is an [`Amendment`] to the one before,
-//! signed by enough of the signers that that one names. A member changes its own key with a [`Rotation`],
-//! which needs no signer. A [`Chain`] checks all this, and [`Gossip`] passes it from node to node.
+//! signed by enough of the signers that that one names. Members ask for changes, with an [`Application`] or a
+//! [`Rotation`], and only the signers make them. A [`Chain`] checks all this, and [`Gossip`] passes it from node to node.
 
 mod amendment;
+mod application;
 mod chain;
 mod change;
 mod gossip;
+mod listing;
 mod rotation;
 mod signature;
+mod site_faults;
+mod suspicions;
 mod terms;
 
 pub use amendment::{Amendment, Endorsement};
+pub use application::{Applicant, Application};
 pub use chain::{Chain, History, MAX_AMENDMENT_BYTES, Refusal};
 pub use change::{Change, Signers};
 pub use gossip::Gossip;
+pub use listing::{ListedAnchor, Listing, typed_date};
 pub use rotation::Rotation;
 pub use signature::{Digest, Key};
-pub use terms::Terms;
+pub use site_faults::{Fact, SUBNET_LENGTHS, SiteFault, site_faults};
+pub use terms::{Founding, Terms};

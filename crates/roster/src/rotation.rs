@@ -1,4 +1,4 @@
-//! A member's own change of key.
+//! A member's request to change its own key. The signers can enact one, but cannot make one up.
 
 use evencast_proto::SecretKey;
 use evencast_types::{NodeId, PublicKey};
@@ -19,9 +19,6 @@ pub struct Rotation {
     /// Without it, a member could claim a key that another is about to use.
     by_new: Signature,
 }
-
-/// A rotation without its member, in half the bytes that hex takes.
-pub(crate) type Packed<'a> = ([u8; 32], [u8; 32], Option<&'a [u8]>, &'a [u8]);
 
 impl Rotation {
     pub fn begin(founding: Digest, member: NodeId, old: &SecretKey, new: &SecretKey) -> Self {
@@ -44,16 +41,6 @@ impl Rotation {
     pub(crate) fn is_signed(&self, founding: Digest) -> bool {
         let digest = Self::digest(founding, self.member, self.from, self.to, self.finishes());
         self.by_new.holds(self.to, digest) && self.by_old.is_none_or(|it| it.holds(self.from, digest))
-    }
-
-    pub(crate) fn pack(&self) -> Packed<'_> {
-        (self.from.0, self.to.0, self.by_old.as_ref().map(|it| &it.0[..]), &self.by_new.0)
-    }
-
-    pub(crate) fn unpack(member: NodeId, (from, to, by_old, by_new): Packed<'_>) -> Option<Self> {
-        let signature = |bytes: &[u8]| bytes.try_into().map(Signature);
-        let (by_old, by_new) = (by_old.map(signature).transpose().ok()?, signature(by_new).ok()?);
-        Some(Self { member: member.0, from: Key(from), to: Key(to), by_old, by_new })
     }
 
     /// A key can sign one step in many ways.

@@ -7,7 +7,7 @@ use evencast_types::PublicKey;
 use serde::{Deserialize, Serialize};
 
 /// A public key, written as hex.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key(#[serde(with = "hex")] pub(crate) [u8; 32]);
 
 impl From<PublicKey> for Key {

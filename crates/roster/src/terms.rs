@@ -3,15 +3,40 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use evencast_proto::crypto::is_usable;
-use evencast_types::{Member, NodeId, PrefixNote, PublicKey, Replacement, Roster, Rules};
+use evencast_types::{
+    Ending, KeyEnd, KeySpan, Member, NodeId, PrefixNote, PublicKey, Replacement, Roster, Rules,
+};
 use ipnet::Ipv4Net;
 
 use crate::change::{Change, Signers, micros};
 use crate::rotation::Rotation;
 use crate::signature::{Digest, Key};
+use crate::site_faults::site_faults;
+
+/// How a venue began. Its founding digest covers this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Founding {
+    /// The founding terms are a draft until every signer has signed roster 1.
+    Signed,
+    /// As release 0.2.0 founded venues: roster 0 is in force with no signature, and the chain may hold what that
+    /// release allowed.
+    Unsigned,
+}
+
+/// Why changes cannot be made.
+pub(crate) struct Fault {
+    pub change: Option<usize>,
+    pub cause: String,
+}
+
+impl From<String> for Fault {
+    fn from(cause: String) -> Self {
+        Self { change: None, cause }
+    }
+}
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Seat {
+struct Entry {
     member: Member,
     former_keys: Vec<PublicKey>,
 }
@@ -19,47 +44,61 @@ struct Seat {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Terms {
     name: String,
+    founding: Founding,
     seed: [u8; 32],
     rules: Rules,
     signers: Signers,
-    seats: BTreeMap<NodeId, Seat>,
+    entries: BTreeMap<NodeId, Entry>,
     prefixes: BTreeMap<Ipv4Net, PrefixNote>,
     retired: BTreeSet<NodeId>,
     replacements: Vec<Replacement>,
     /// Keys that the signers have replaced. They may be stolen, so none comes back.
     withdrawn: Vec<PublicKey>,
+    number: u32,
+    key_spans: Vec<KeySpan>,
 }
 
 impl Terms {
-    pub fn new(roster: &Roster, signers: Signers) -> Self {
-        let seat = |member: &Member| Seat {
+    pub fn new(roster: &Roster, signers: Signers, founding: Founding) -> Self {
+        let entry = |member: &Member| Entry {
             member: member.clone(),
             former_keys: roster.former_keys(member.id).copied().collect(),
         };
         Self {
             name: roster.name().to_owned(),
+            founding,
             seed: *roster.seed(),
             rules: roster.rules(),
             signers,
-            seats: roster.members().map(|member| (member.id, seat(member))).collect(),
+            entries: roster.members().map(|member| (member.id, entry(member))).collect(),
             prefixes: roster.prefixes().iter().map(|note| (note.prefix, note.clone())).collect(),
             replacements: Vec::new(),
             withdrawn: Vec::new(),
+            number: 0,
+            key_spans: roster.all_key_spans().to_vec(),
             retired: roster.retired_ids().iter().copied().collect(),
         }
     }
 
     /// These terms with the members and prefixes of `roster`.
     pub fn with_members_of(&self, roster: &Roster) -> Self {
-        Self { seed: self.seed, rules: self.rules, ..Self::new(roster, self.signers.clone()) }
+        Self { seed: self.seed, rules: self.rules, ..Self::new(roster, self.signers.clone(), self.founding) }
+    }
+
+    pub fn founding(&self) -> Founding {
+        self.founding
     }
 
     pub fn signers(&self) -> &Signers {
         &self.signers
     }
 
+    pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
+        self.entries.values().map(|entry| &entry.member)
+    }
+
     pub(crate) fn ids(&self) -> impl Iterator<Item = NodeId> {
-        self.seats.keys().copied()
+        self.entries.keys().copied()
     }
 
     pub fn roster(&self) -> Roster {
@@ -67,9 +106,9 @@ impl Terms {
     }
 
     fn try_roster(&self) -> Result<Roster, String> {
-        let members = self.seats.values().map(|seat| seat.member.clone()).collect();
+        let members = self.members().cloned().collect();
         let former =
-            self.seats.iter().flat_map(|(&id, seat)| seat.former_keys.iter().map(move |&key| (id, key)));
+            self.entries.iter().flat_map(|(&id, entry)| entry.former_keys.iter().map(move |&key| (id, key)));
         Roster::new(
             self.name.clone(),
             self.seed,
@@ -79,6 +118,7 @@ impl Terms {
         )
         .map(|roster| {
             roster
+                .with_history(self.number, self.key_spans.clone())
                 .with_replacements(self.replacements.clone())
                 .with_former_keys(former.collect())
                 .with_retired_ids(self.retired.iter().copied().collect())
@@ -89,7 +129,7 @@ impl Terms {
     /// What the first amendment names as its predecessor. It does not depend on a file's layout.
     pub(crate) fn founding_digest(&self) -> Digest {
         let hex = |keys: &[PublicKey]| keys.iter().map(|&key| Key::from(key)).collect::<Vec<_>>();
-        let seat = |Seat { member, former_keys }: &Seat| {
+        let entry = |Entry { member, former_keys }: &Entry| {
             (
                 member.id.0,
                 member.name.clone(),
@@ -99,27 +139,44 @@ impl Terms {
                 member.gateway,
             )
         };
-        let seats: Vec<_> = self.seats.values().map(seat).collect();
+        let entries: Vec<_> = self.entries.values().map(entry).collect();
         let facts = [self.rules.into(), Change::Reseed { seed: self.seed }];
         let facts: Vec<_> = facts.into_iter().chain(self.prefixes.values().map(Change::from)).collect();
         let retired: Vec<_> = self.retired.iter().map(|id| id.0).collect();
-        Digest::of("evencast founding roster 1", &(&self.name, &self.signers, seats, facts, retired))
+        let purpose = match self.founding {
+            Founding::Unsigned => "evencast founding roster 1",
+            Founding::Signed => "evencast founding roster 2",
+        };
+        Digest::of(purpose, &(&self.name, &self.signers, entries, facts, retired))
+    }
+
+    /// Founding terms as a signer reviews them. Each member has one key.
+    pub(crate) fn as_changes(&self) -> Vec<Change> {
+        let mut changes = Vec::new();
+        for member in self.members() {
+            let Member { id: NodeId(id), ref name, ref keys, address, gateway } = *member;
+            changes.push(Change::Admit { id, name: name.clone(), key: keys[0].into(), address, gateway });
+        }
+        changes.extend(self.prefixes.values().map(Change::from));
+        let signers = Change::SetSigners { signers: self.signers.clone() };
+        changes.extend([self.rules.into(), Change::Reseed { seed: self.seed }, signers]);
+        changes
     }
 
     /// The changes that lead to `target`, or why the signers cannot make it so.
-    pub(crate) fn changes_to(&self, target: &Self) -> Result<Vec<Change>, String> {
+    pub fn changes_to(&self, target: &Self) -> Result<Vec<Change>, String> {
         if target.name != self.name {
             return Err(format!("the venue's name cannot change from {:?}", self.name));
         }
-        let gone = self.seats.keys().filter(|id| !target.seats.contains_key(id));
+        let gone = self.entries.keys().filter(|id| !target.entries.contains_key(id));
         let mut changes: Vec<_> = gone.map(|id| Change::Remove { id: id.0 }).collect();
-        for Seat { member, .. } in target.seats.values() {
+        for member in target.members() {
             let Member { id: NodeId(id), ref name, ref keys, address, gateway } = *member;
             let key = || match keys[..] {
                 [key] => Ok(key.into()),
-                _ => Err(format!("only {name:?} itself can take a second key, by `evencast venue rekey`")),
+                _ => Err(format!("only {name:?} itself can ask for a second key, by `evencast venue rekey`")),
             };
-            let Some(Seat { member: old, former_keys }) = self.seats.get(&member.id) else {
+            let Some(Entry { member: old, former_keys }) = self.entries.get(&member.id) else {
                 changes.push(Change::Admit { id, name: name.clone(), key: key()?, address, gateway });
                 continue;
             };
@@ -148,17 +205,26 @@ impl Terms {
         Ok(changes)
     }
 
-    pub(crate) fn amended(&self, founding: Digest, number: u32, changes: &[Change]) -> Result<Self, String> {
-        let mut terms = self.clone();
-        changes.iter().try_for_each(|change| terms.apply(founding, number, change))?;
+    pub(crate) fn amended(&self, founding: Digest, number: u32, changes: &[Change]) -> Result<Self, Fault> {
+        let mut terms = Self { number, ..self.clone() };
+        for (place, change) in changes.iter().enumerate() {
+            terms.apply(founding, number, change).map_err(|cause| Fault { change: Some(place), cause })?;
+        }
         let roster = terms.try_roster()?;
-        for change in changes.iter().filter(|_| terms.rules.pinned_only) {
+        for (place, change) in changes.iter().enumerate().filter(|_| terms.rules.pinned_only) {
             let (Change::Admit { id, .. } | Change::Move { id, .. }) = *change else { continue };
-            if !roster.note_on(NodeId(id)).is_some_and(|note| note.pinned || !note.landmarks.is_empty()) {
-                return Err(format!(
-                    "node {id} needs its subnet or a landmark, since the venue is pinned_only"
-                ));
+            if let Some(member) = roster.member(NodeId(id))
+                && !roster.note_on(member.id).is_some_and(PrefixNote::lists)
+            {
+                let name = &member.name;
+                let cause = format!("{name:?} needs its subnet or an anchor, since the venue is pinned_only");
+                return Err(Fault { change: Some(place), cause });
             }
+        }
+        let is_strict = self.founding == Founding::Signed;
+        if let Some(fault) = site_faults(&roster).into_iter().find(|it| is_strict || !it.was_allowed) {
+            let lists_it = |it: &Change| matches!(it, Change::SetPrefix(it) if it.prefix == fault.prefix);
+            return Err(Fault { change: changes.iter().rposition(lists_it), cause: fault.cause });
         }
         Ok(terms)
     }
@@ -167,37 +233,40 @@ impl Terms {
         match change.clone() {
             Change::Admit { id, name, key, address, gateway } => {
                 let id = NodeId(id);
-                if self.retired.contains(&id) || self.seats.contains_key(&id) {
+                if self.retired.contains(&id) || self.entries.contains_key(&id) {
                     return Err(format!("the id {id} has been used; a new member needs a new id"));
                 }
-                if self.seats.values().any(|seat| seat.member.name == name) {
+                if self.entries.values().any(|entry| entry.member.name == name) {
                     return Err(format!("two members are named {name:?}"));
                 }
                 let member = Member { id, name, keys: vec![self.unused(key)?], address, gateway };
-                self.seats.insert(id, Seat { member, former_keys: Vec::new() });
+                self.key_spans.push(KeySpan::open(id, key.into(), number));
+                self.entries.insert(id, Entry { member, former_keys: Vec::new() });
             }
             Change::Remove { id } => {
-                self.seat(id)?;
-                self.seats.remove(&NodeId(id));
+                self.entry(id)?;
+                self.entries.remove(&NodeId(id));
                 self.retired.insert(NodeId(id));
+                self.end_keys(number, Ending::Removed, |it| it.member.0 == id);
             }
             Change::Move { id, address, gateway } => {
-                let member = &mut self.seat(id)?.member;
+                let member = &mut self.entry(id)?.member;
                 (member.address, member.gateway) = (address, gateway);
             }
             Change::ReplaceKey { id, key } => {
-                let (key, seat) = (self.unused(key)?, self.seat(id)?);
+                let (key, entry) = (self.unused(key)?, self.entry(id)?);
                 let old = [
-                    std::mem::replace(&mut seat.member.keys, vec![key]),
-                    std::mem::take(&mut seat.former_keys),
+                    std::mem::replace(&mut entry.member.keys, vec![key]),
+                    std::mem::take(&mut entry.former_keys),
                 ];
                 self.withdrawn.extend(old.concat());
+                self.end_keys(number, Ending::Replaced, |it| it.member.0 == id);
+                self.key_spans.push(KeySpan::open(NodeId(id), key, number));
                 self.replacements.push(Replacement { member: NodeId(id), roster: number, keys: vec![key] });
             }
-            Change::Rotate { rotation } => self.rotate(founding, &rotation)?,
-            Change::SetPrefix { prefix, pinned, last_link_us, landmarks } => {
-                let last_link = last_link_us.map(micros);
-                self.prefixes.insert(prefix, PrefixNote { prefix, pinned, last_link, landmarks });
+            Change::Rotate { rotation } => self.rotate(founding, number, &rotation)?,
+            Change::SetPrefix(listing) => {
+                self.prefixes.insert(listing.prefix, listing.into());
             }
             Change::DropPrefix { prefix } => {
                 self.prefixes.remove(&prefix).ok_or_else(|| format!("{prefix} is not listed"))?;
@@ -223,21 +292,28 @@ impl Terms {
     }
 
     /// Changes nothing if it fails. A key is never taken twice, so no step can be played again.
-    pub(crate) fn rotate(&mut self, founding: Digest, rotation: &Rotation) -> Result<(), String> {
+    pub(crate) fn rotate(
+        &mut self,
+        founding: Digest,
+        number: u32,
+        rotation: &Rotation,
+    ) -> Result<(), String> {
         let (id, from, to) = (rotation.member, rotation.from.into(), rotation.to.into());
         let expected: &[PublicKey] = if rotation.finishes() { &[from, to] } else { &[from] };
-        if self.seat(id)?.member.keys != expected {
+        if self.entry(id)?.member.keys != expected {
             return Err(format!("the rotation does not start from the keys that node {id} has"));
         }
         if !rotation.is_signed(founding) {
             return Err(format!("the rotation does not bear node {id}'s signature"));
         }
         if rotation.finishes() {
-            let seat = self.seat(id)?;
-            seat.former_keys.push(seat.member.keys.remove(0));
+            let entry = self.entry(id)?;
+            entry.former_keys.push(entry.member.keys.remove(0));
+            self.end_keys(number, Ending::Rotated, |it| it.key == from);
         } else {
             let new = self.unused(rotation.to)?;
-            self.seat(id)?.member.keys.push(new);
+            self.entry(id)?.member.keys.push(new);
+            self.key_spans.push(KeySpan::open(NodeId(id), new, number));
             self.replacements
                 .iter_mut()
                 .rfind(|it| it.member.0 == id)
@@ -247,14 +323,21 @@ impl Terms {
         Ok(())
     }
 
-    fn seat(&mut self, id: u16) -> Result<&mut Seat, String> {
-        self.seats.get_mut(&NodeId(id)).ok_or_else(|| format!("no member has the id {id}"))
+    fn end_keys(&mut self, roster: u32, cause: Ending, which: impl Fn(&KeySpan) -> bool) {
+        for span in self.key_spans.iter_mut().filter(|it| which(it)) {
+            span.end.get_or_insert(KeyEnd { roster, cause });
+        }
+    }
+
+    fn entry(&mut self, id: u16) -> Result<&mut Entry, String> {
+        self.entries.get_mut(&NodeId(id)).ok_or_else(|| format!("no member has the id {id}"))
     }
 
     fn unused(&self, key: Key) -> Result<PublicKey, String> {
         let key = key.into();
-        match self.seats.values().find(|it| it.member.keys.contains(&key) || it.former_keys.contains(&key)) {
-            Some(seat) => Err(format!("node {} has or had the key {key}", seat.member.id)),
+        match self.entries.values().find(|it| it.member.keys.contains(&key) || it.former_keys.contains(&key))
+        {
+            Some(entry) => Err(format!("node {} has or had the key {key}", entry.member.id)),
             None if self.withdrawn.contains(&key) => Err(format!("the signers have withdrawn the key {key}")),
             None if is_usable(&key) => Ok(key),
             None => Err(format!("{key} is not an Ed25519 public key; is a digit wrong?")),

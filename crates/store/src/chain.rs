@@ -9,7 +9,7 @@ use crate::entry::Entry;
 use crate::shared::Shared;
 
 /// A batch that is part of its chain.
-pub struct Link {
+pub struct Chained {
     pub entry: Entry,
     pub batch: Batch,
 }
@@ -29,7 +29,7 @@ impl Shared {
             if stretch.is_empty() {
                 return;
             }
-            for Link { batch, .. } in stretch {
+            for Chained { batch, .. } in stretch {
                 let header = *batch.header();
                 if reached.is_some_and(|end| end != header.previous.end) || visit(batch).is_break() {
                     return;
@@ -39,29 +39,52 @@ impl Shared {
         }
     }
 
+    /// Each batch visited is the one that the last builds on. A hole, left by damage, ends the visit.
+    pub fn visit_chain_back(
+        &self,
+        publisher: NodeId,
+        end: Sequence,
+        visit: &mut dyn FnMut(Batch) -> ControlFlow<()>,
+    ) {
+        let head = || self.state.lock().index.chains.get(&publisher).map(|chain| chain.head.clone());
+        let top = self.top_of_stretch(publisher, end - 1).or_else(head);
+        let batches = self.batches_back(publisher, top, Sequence::ZERO).map(|it| it.batch);
+        let _ = batches.filter(|batch| batch.header().end() <= end).try_for_each(visit);
+    }
+
     /// The first readable batches that end after `after`, up to a waypoint or the head, in order.
-    pub fn stretch(&self, publisher: NodeId, after: Sequence) -> Vec<Link> {
-        let mut stretch = Vec::new();
-        let mut next = self.top_of_stretch(publisher, after);
-        let mut wanted_end = None;
-        while let Some(entry) = next {
-            let Some(batch) = entry.batch().filter(|batch| batch.header().publisher == publisher) else {
-                break;
-            };
-            let (previous_end, end) = (batch.header().previous.end, batch.header().end());
-            match wanted_end {
-                // A later batch rewound the chain to before this one.
-                Some(wanted_end) if wanted_end <= previous_end => {}
-                Some(wanted_end) if wanted_end != end => break,
-                _ => {
-                    stretch.push(Link { entry: entry.clone(), batch: batch.clone() });
-                    wanted_end = Some(previous_end);
-                }
-            }
-            next = entry.back.filter(|_| wanted_end > Some(after)).and_then(|back| self.entry(back));
-        }
+    pub fn stretch(&self, publisher: NodeId, after: Sequence) -> Vec<Chained> {
+        let mut stretch: Vec<_> =
+            self.batches_back(publisher, self.top_of_stretch(publisher, after), after).collect();
         stretch.reverse();
         stretch
+    }
+
+    /// The batch in `top`, and those that it builds on that end after `after`. Each is read only when it is asked for.
+    fn batches_back(
+        &self,
+        publisher: NodeId,
+        mut top: Option<Entry>,
+        after: Sequence,
+    ) -> impl Iterator<Item = Chained> {
+        let (mut back, mut wanted_end) = (None, None);
+        std::iter::from_fn(move || {
+            loop {
+                let entry = top.take().or_else(|| self.entry(back.take()?))?;
+                let batch = entry.batch().filter(|batch| batch.header().publisher == publisher)?.clone();
+                let (previous_end, end) = (batch.header().previous.end, batch.header().end());
+                match wanted_end {
+                    // A later batch rewound the chain to before this one.
+                    Some(wanted_end) if wanted_end <= previous_end => back = entry.back,
+                    Some(wanted_end) if wanted_end != end => return None,
+                    _ => {
+                        (back, wanted_end) =
+                            (entry.back.filter(|_| previous_end > after), Some(previous_end));
+                        return Some(Chained { entry, batch });
+                    }
+                }
+            }
+        })
     }
 
     fn top_of_stretch(&self, publisher: NodeId, mut after: Sequence) -> Option<Entry> {

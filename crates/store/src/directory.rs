@@ -12,7 +12,9 @@ use crate::checkpoint::{Checkpoint, POSITION_LIMIT};
 use crate::entry::Salt;
 use crate::segment::Segment;
 
-const VERSION: &str = "1";
+const VERSION: &str = "2";
+/// It lacks only one kind of record. A release that wrote it would take that kind for damage, and cut the log there.
+const FIRST_VERSION: &str = "1";
 const IDENTITY: &str = "identity";
 const CHECKPOINT: &str = "checkpoint";
 const SEGMENT_SUFFIX: &str = ".log";
@@ -21,7 +23,7 @@ const SEGMENT_SUFFIX: &str = ".log";
 pub enum OpenError {
     #[error("the log in {} is in use by another process", .dir.display())]
     Locked { dir: PathBuf },
-    #[error("the log in {} is of format version {found}, and this build reads version {VERSION}", .dir.display())]
+    #[error("the log in {} is of format version {found}, and this build reads versions {FIRST_VERSION} and {VERSION}", .dir.display())]
     Version { dir: PathBuf, found: String },
     #[error("the log in {} belongs to the venue {found:?}, not {expected:?}", .dir.display())]
     OtherVenue { dir: PathBuf, found: String, expected: String },
@@ -62,7 +64,12 @@ impl Directory {
         })?;
         let mut directory = Self { path: path.to_owned(), handle, salt: Salt(rand::random()) };
         match read_identity(path, venue, node)? {
-            Some(salt) => directory.salt = salt,
+            Some((salt, version)) => {
+                directory.salt = salt;
+                if version != VERSION {
+                    directory.claim(venue, node).map_err(&io)?;
+                }
+            }
             None if directory.segment_starts().map_err(&io)?.is_empty() => {
                 directory.claim(venue, node).map_err(&io)?
             }
@@ -72,7 +79,7 @@ impl Directory {
     }
 
     fn claim(&self, venue: &str, node: NodeId) -> io::Result<()> {
-        self.replace(IDENTITY, identity(self.salt, venue, node).as_bytes())?;
+        self.replace(IDENTITY, identity(VERSION, self.salt, venue, node).as_bytes())?;
         // The directory, and the data directory above it, may be new too.
         for ancestor in fs::canonicalize(&self.path)?.ancestors().skip(1).take(2) {
             if let Ok(ancestor) = File::open(ancestor) {
@@ -169,8 +176,8 @@ pub fn check_owner(dir: &Path, venue: &str, node: NodeId) -> Result<(), OpenErro
     read_identity(dir, venue, node).map(drop)
 }
 
-/// None if there is no identity file.
-fn read_identity(dir: &Path, venue: &str, node: NodeId) -> Result<Option<Salt>, OpenError> {
+/// The salt and the version. None if there is no identity file.
+fn read_identity(dir: &Path, venue: &str, node: NodeId) -> Result<Option<(Salt, &'static str)>, OpenError> {
     match fs::read(dir.join(IDENTITY)) {
         Ok(bytes) => check_identity(dir, &String::from_utf8_lossy(&bytes), venue, node).map(Some),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -179,27 +186,33 @@ fn read_identity(dir: &Path, venue: &str, node: NodeId) -> Result<Option<Salt>, 
 }
 
 /// The checksum matters: with a wrong salt, every record would pass for damage and be cut.
-fn identity(salt: Salt, venue: &str, node: NodeId) -> String {
-    let fields = format!("evencast-log {VERSION}\nsalt {:08x}\nnode {node}\nvenue {venue}\n", salt.0);
+fn identity(version: &str, salt: Salt, venue: &str, node: NodeId) -> String {
+    let fields = format!("evencast-log {version}\nsalt {:08x}\nnode {node}\nvenue {venue}\n", salt.0);
     format!("{fields}checksum {:08x}\n", crc32fast::hash(fields.as_bytes()))
 }
 
-fn check_identity(path: &Path, text: &str, venue: &str, node: NodeId) -> Result<Salt, OpenError> {
+fn check_identity(
+    path: &Path,
+    text: &str,
+    venue: &str,
+    node: NodeId,
+) -> Result<(Salt, &'static str), OpenError> {
     let dir = path.to_owned();
     let field = |name: &str| text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-    if let Some(found) = field("evencast-log").filter(|&found| found != VERSION) {
+    let version = if field("evencast-log") == Some(FIRST_VERSION) { FIRST_VERSION } else { VERSION };
+    if let Some(found) = field("evencast-log").filter(|&found| found != version) {
         return Err(OpenError::Version { dir, found: found.escape_default().to_string() });
     }
     let parse = || {
         let salt = Salt(u32::from_str_radix(field("salt")?, 16).ok()?);
         Some((salt, field("venue")?, NodeId(field("node")?.parse().ok()?)))
     };
-    match parse().filter(|&(salt, venue, node)| identity(salt, venue, node) == text) {
+    match parse().filter(|&(salt, venue, node)| identity(version, salt, venue, node) == text) {
         None => Err(OpenError::Identity { dir }),
         Some((_, found, _)) if found != venue => {
             Err(OpenError::OtherVenue { dir, found: found.to_owned(), expected: venue.to_owned() })
         }
         Some((_, _, found)) if found != node => Err(OpenError::OtherNode { dir, found, expected: node }),
-        Some((salt, ..)) => Ok(salt),
+        Some((salt, ..)) => Ok((salt, version)),
     }
 }

@@ -3,18 +3,21 @@
 use bytes::{Buf, BufMut, Bytes};
 use evencast_proto::batch::{Batch, MAX_BATCH_BYTES};
 use evencast_proto::fork::Fork;
-use evencast_proto::store::Record;
+use evencast_proto::store::{Record, Word};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 
 /// The checksum, the length and the kind.
 const PREFIX_BYTES: usize = 9;
 /// The link back, the time of arrival and its manner.
 const BATCH_NOTE_BYTES: usize = 17;
+/// The publisher, the promise, the acknowledgement and two flags.
+const WORD_BYTES: usize = 20;
 pub const MAX_FRAME_BYTES: usize = PREFIX_BYTES + BATCH_NOTE_BYTES + MAX_BATCH_BYTES;
 
 const SIGNED: u8 = 1;
 const BATCH: u8 = 2;
 const FORK: u8 = 3;
+const WORD: u8 = 4;
 const NONE: u64 = u64::MAX;
 const ARRIVALS: [Arrival; 4] = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed];
 
@@ -45,6 +48,7 @@ impl Entry {
         match &self.record {
             Record::Signed(batch) | Record::Batch { batch, .. } => batch.header().publisher,
             Record::Fork { fork, .. } => fork.publisher(),
+            Record::Word(word) => word.publisher,
         }
     }
 
@@ -52,7 +56,7 @@ impl Entry {
     pub fn batch(&self) -> Option<&Batch> {
         match &self.record {
             Record::Batch { batch, .. } => Some(batch),
-            Record::Signed(_) | Record::Fork { .. } => None,
+            Record::Signed(_) | Record::Fork { .. } | Record::Word(_) => None,
         }
     }
 
@@ -65,6 +69,7 @@ impl Entry {
                 fork.encode(&mut proof);
                 size_of::<u64>() + proof.len()
             }
+            Record::Word(_) => WORD_BYTES,
         };
         PREFIX_BYTES + body_bytes
     }
@@ -94,6 +99,13 @@ impl Entry {
                 out.put_u8(FORK);
                 out.put_u64_le(rewind_to.map_or(NONE, |it| it.0));
                 fork.encode(out);
+            }
+            Record::Word(Word { publisher, promised, acknowledged, bars, is_final }) => {
+                out.put_u8(WORD);
+                out.put_u16_le(publisher.0);
+                out.put_u64_le(promised.0);
+                out.put_u64_le(acknowledged.0);
+                out.put_slice(&[*bars, *is_final].map(u8::from));
             }
         }
         let (checksum, covered) = out[start..].split_at_mut(4);
@@ -129,11 +141,22 @@ impl Entry {
                 let fork = Fork::decode(&mut frame).filter(|_| frame.is_empty())?;
                 Record::Fork { fork: Box::new(fork), rewind_to }
             }
+            WORD if frame.len() == WORD_BYTES => Record::Word(Word {
+                publisher: NodeId(frame.get_u16_le()),
+                promised: Sequence(frame.get_u64_le()),
+                acknowledged: Sequence(frame.get_u64_le()),
+                bars: flag(frame.get_u8())?,
+                is_final: flag(frame.get_u8())?,
+            }),
             _ => return None,
         };
         *bytes = rest;
         Some(Self { position, back, record })
     }
+}
+
+fn flag(byte: u8) -> Option<bool> {
+    (byte <= 1).then_some(byte == 1)
 }
 
 fn optional(value: u64) -> Option<u64> {

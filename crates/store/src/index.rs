@@ -68,6 +68,7 @@ pub struct Index {
     pub chains: FxHashMap<NodeId, Chain>,
     pub unsent: Vec<Entry>,
     pub forks: BTreeMap<NodeId, Entry>,
+    pub words: FxHashMap<NodeId, Entry>,
 }
 
 impl Index {
@@ -82,6 +83,7 @@ impl Index {
         match &entry.record {
             Record::Signed(_) => self.unsent.push(entry),
             Record::Fork { .. } => drop(self.forks.insert(entry.publisher(), entry)),
+            Record::Word(word) => drop(self.words.insert(word.publisher, entry)),
             Record::Batch { batch, .. } => {
                 let header = *batch.header();
                 if self.unsent.first().is_some_and(|own| own.publisher() == header.publisher) {
@@ -98,6 +100,11 @@ impl Index {
 
     /// The records that outlive retention, in no order.
     pub fn kept(&self) -> impl Iterator<Item = &Entry> {
-        self.chains.values().map(|chain| &chain.head).chain(&self.unsent).chain(self.forks.values())
+        self.chains
+            .values()
+            .map(|chain| &chain.head)
+            .chain(&self.unsent)
+            .chain(self.forks.values())
+            .chain(self.words.values())
     }
 }

@@ -10,8 +10,8 @@ use std::time::Duration;
 use evencast_proto::ID_MEMORY;
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
-use evencast_proto::store::{Mark, Record, Store};
-use evencast_types::{Arrival, NodeId, Sequence};
+use evencast_proto::store::{Mark, Record, Store, Word};
+use evencast_types::{NodeId, Sequence};
 
 use crate::directory::{Directory, OpenError};
 use crate::disk::{Disk, RealDisk};
@@ -100,6 +100,7 @@ impl Store for Log {
         let entry = Entry { position: state.end, back: state.index.back_for(&record), record };
         state.end = entry.after();
         state.appended.0 += 1;
+        state.words += u64::from(matches!(entry.record, Record::Word(_)));
         state.recent.push_back(entry.clone());
         state.index.apply(entry);
         shared.end.store(state.end, Ordering::Release);
@@ -122,9 +123,8 @@ impl Store for Log {
         self.shared().visit_chain(publisher, after, visit);
     }
 
-    fn arrival(&self, publisher: NodeId, end: Sequence) -> Option<Arrival> {
-        let link = self.shared().stretch(publisher, end - 1).into_iter().next()?;
-        link.entry.record.arrival_of(publisher, end)
+    fn read_back(&self, publisher: NodeId, end: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
+        self.reader.read_back(publisher, end, visit);
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {
@@ -141,6 +141,14 @@ impl Store for Log {
 
     fn forks(&self) -> Vec<Fork> {
         self.reader.forks()
+    }
+
+    fn words(&self) -> Vec<Word> {
+        let word = |entry: &Entry| match entry.record {
+            Record::Word(word) => Some(word),
+            _ => None,
+        };
+        self.shared().state.lock().index.words.values().filter_map(word).collect()
     }
 }
 

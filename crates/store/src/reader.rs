@@ -1,6 +1,6 @@
 //! The subscribers' end of the log.
 
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -11,7 +11,7 @@ use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::chain::Link;
+use crate::chain::Chained;
 use crate::entry::Entry;
 use crate::segment::{self, RUN_BYTES};
 use crate::shared::Shared;
@@ -22,7 +22,7 @@ pub struct Stats {
     /// Appended, and not yet on disk.
     pub pending_bytes: u64,
     pub segments: u64,
-    /// This and the counts below are since the log was opened.
+    /// Batches and forks. This and the counts below are since the log was opened.
     pub records: u64,
     pub commits: u64,
     pub commit_time_ns: u64,
@@ -36,7 +36,7 @@ pub struct Stats {
 #[error("the reader fell behind the log's retention")]
 pub struct Lapsed;
 
-/// A view of the log for any thread. It never shows a `Record::Signed`.
+/// A view of the log for any thread. It never shows a `Record::Signed` or a `Record::Word`.
 #[derive(Clone)]
 pub struct Reader {
     pub(crate) shared: Arc<Shared>,
@@ -58,7 +58,17 @@ impl Reader {
 
     /// The first readable batch of `publisher`'s chain that ends after `end`. It may read the disk.
     pub fn batch_after(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
-        self.shared.stretch(publisher, end).into_iter().next().map(|link| link.batch)
+        self.shared.stretch(publisher, end).into_iter().next().map(|it| it.batch)
+    }
+
+    /// Visits the readable batches of `publisher`'s chain that end by `end`, the latest first. It may read the disk.
+    pub fn read_back(
+        &self,
+        publisher: NodeId,
+        end: Sequence,
+        visit: &mut dyn FnMut(Batch) -> ControlFlow<()>,
+    ) {
+        self.shared.visit_chain_back(publisher, end, visit);
     }
 
     /// The last fork recorded for each publisher.
@@ -76,7 +86,7 @@ impl Reader {
             retained_bytes: state.end - state.start(),
             pending_bytes: state.pending_bytes(),
             segments: state.segments.len() as u64,
-            records: state.appended.0,
+            records: state.appended.0 - state.words,
             commits: state.commits,
             commit_time_ns: state.commit_time_ns,
             failed_commits: state.failed_commits,
@@ -103,7 +113,7 @@ impl Reader {
         let start = self.shared.state.lock().start().min(tail.born);
         let firsts = ends.into_iter().filter_map(|(publisher, end)| {
             let next = Some(cursor(publisher)).filter(|&next| next < end)?;
-            let Link { entry, batch } = self.shared.stretch(publisher, next).into_iter().next()?;
+            let Chained { entry, batch } = self.shared.stretch(publisher, next).into_iter().next()?;
             // No link leads back over a gap, and the log may hold batches from before it.
             let follows_gap = next < batch.header().previous.end;
             Some((publisher, entry.position.min(if follows_gap { start } else { tail.born })))
@@ -175,7 +185,8 @@ impl Tail {
     fn wants(&self, entry: &Entry) -> bool {
         let is_replayed =
             || self.firsts.get(&entry.publisher()).is_some_and(|&first| first <= entry.position);
-        !matches!(entry.record, Record::Signed(_)) && (entry.position >= self.born || is_replayed())
+        !matches!(entry.record, Record::Signed(_) | Record::Word(_))
+            && (entry.position >= self.born || is_replayed())
     }
 
     fn next_run(&mut self) -> Result<Vec<Entry>, Lapsed> {

@@ -35,6 +35,8 @@ pub struct State {
     pub end: u64,
     pub durable_end: u64,
     pub appended: Mark,
+    /// How many of those records are words.
+    pub words: u64,
     pub durable: Mark,
     /// The core is waiting for the records up to here.
     pub wanted: Mark,
@@ -88,6 +90,7 @@ impl Shared {
             end,
             durable_end: end,
             appended: Mark(0),
+            words: 0,
             durable: Mark(0),
             wanted: Mark(0),
             closing: false,

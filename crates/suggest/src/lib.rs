@@ -1,9 +1,8 @@
-//! Holds a venue file against what a node has measured, and says what to ask providers.
+//! Holds a roster against the calendar and against what a node has measured, and says what to ask providers.
 //!
 //! A member can shape every measure of its own seat, so measures only choose whom to ask about. No prefix,
 //! length or address that probes found is ever offered as a fact.
 
-mod lone;
 mod questions;
 
 use std::collections::BTreeMap;
@@ -11,8 +10,7 @@ use std::collections::BTreeMap;
 use evencast_distance::Verdict;
 use evencast_types::{NodeId, Roster};
 
-pub use lone::{Hop, LoneLink, lone_links};
-pub use questions::{Fact, Question, questions};
+pub use questions::{Fact, Question, old_facts, questions};
 
 /// Members that seem to share a subnet, so that one answer may serve them all.
 #[derive(Clone, Debug)]
@@ -58,6 +56,6 @@ mod fixture {
 
     pub fn pin(member: u8) -> PrefixNote {
         let prefix = format!("240.{member}.0.0/24").parse().unwrap();
-        PrefixNote { prefix, pinned: true, last_link: None, landmarks: Vec::new() }
+        PrefixNote { pinned: true, gateway: Some(Ipv4Addr::new(240, member, 0, 1)), ..PrefixNote::on(prefix) }
     }
 }

@@ -1,35 +1,44 @@
-//! The facts that would help members who are served late.
+//! The facts that would help members who are served late, and those that have grown old.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::net::Ipv4Addr;
 
 use evencast_distance::Cause;
-use evencast_types::{NodeId, PrefixNote, Roster};
+use evencast_survey::admission;
+use evencast_types::{Date, NodeId, PrefixNote, Roster};
 use serde::{Deserialize, Serialize};
 
 use crate::Site;
 
-/// What the venue file lacks, most urgent first.
+/// A link can shorten, and a queue that the member holds would hide that for ever.
+const FRESH_DAYS: i32 = 180;
+
+/// What the roster lacks, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Fact {
+    /// The member is not in the subnet that holds its address.
+    Address,
     /// Its entry contradicts what is measured.
     Correction,
-    /// The subnet, and the length of the link into its router.
+    /// The subnet, its gateway, and the length of the link into its router.
     Subnet,
-    /// The subnet is pinned, and its link has no length or looks longer.
+    /// The site is listed, and its link has no length or looks longer.
     LastLink,
-    Landmark,
+    Anchor,
+    /// The provider's word that the listed facts still hold.
+    Confirmation,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Question {
     pub fact: Fact,
-    /// Those whom the answer would help.
+    /// Those whom the answer concerns.
     pub members: Vec<NodeId>,
-    /// For their provider. It names only addresses from the venue file.
+    /// For their provider. It names only addresses from the roster.
     pub ask: String,
+    /// The commands that state the answer, which takes the place of the words in capitals.
+    pub then: Vec<String>,
 }
 
 pub fn questions(roster: &Roster, sites: &[Site]) -> Vec<Question> {
@@ -38,52 +47,96 @@ pub fn questions(roster: &Roster, sites: &[Site]) -> Vec<Question> {
         let mut lacking = BTreeMap::<_, Vec<_>>::new();
         for &(id, verdict) in &site.members {
             if let Some(fact) = verdict.cause.and_then(|cause| Fact::that_mends(cause, roster.note_on(id))) {
-                lacking.entry(fact).or_default().push(id);
+                // Each member moves by itself.
+                lacking.entry((fact, (fact == Fact::Address).then_some(id))).or_default().push(id);
             }
         }
-        questions.extend(lacking.into_iter().map(|(fact, members)| Question::new(roster, fact, members)));
+        questions
+            .extend(lacking.into_iter().map(|((fact, _), members)| Question::new(roster, fact, members)));
     }
     questions.sort_by_key(|question| (question.fact, Reverse(question.members.len())));
     questions
 }
 
+/// One question for each listed prefix that its provider has not confirmed for half a year. The oldest comes first.
+pub fn old_facts(roster: &Roster, today: Date) -> Vec<Question> {
+    let is_old = |note: &&PrefixNote| {
+        note.lists() && note.checked.is_none_or(|it| (today - it).get_days() > FRESH_DAYS)
+    };
+    let mut old = BTreeMap::<_, Vec<_>>::new();
+    for &id in roster.ids() {
+        if let Some(note) = roster.note_on(id).filter(is_old) {
+            old.entry((note.checked, note.prefix)).or_default().push(id);
+        }
+    }
+    old.into_values().map(|members| Question::new(roster, Fact::Confirmation, members)).collect()
+}
+
 impl Question {
-    pub fn new(roster: &Roster, fact: Fact, members: Vec<NodeId>) -> Self {
+    /// `members` have one note, or none.
+    fn new(roster: &Roster, fact: Fact, members: Vec<NodeId>) -> Self {
         let addresses = members.iter().filter_map(|&id| roster.member(id)).map(|member| *member.address.ip());
-        Self { fact, ask: fact.ask(addresses), members }
+        let addresses: Vec<_> = addresses.collect();
+        let hosts = addresses.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
+        let note = roster.note_on(members[0]);
+
+        let listed =
+            note.map(|note| admission::questions(&addresses, note, roster).join(" ")).unwrap_or_default();
+        let prefix = note
+            .filter(|note| note.pinned || fact != Fact::Subnet)
+            .map_or("PREFIX".into(), |note| note.prefix.to_string());
+        let link = "What is the least one-way delay of the uplinks of that router, in microseconds?";
+        let subnet = format!(
+            "Which subnet holds {hosts}? Is it on a router of yours, and not routed to a host? Which is that router's \
+             own address in it? {link}"
+        );
+        let anchor = format!(
+            "Which router of yours does every way to {hosts} pass, above every link that a customer can fill? It must \
+             answer ping. What is the least one-way delay from it to the subnet's router, in microseconds?"
+        );
+        let site = "--gateway GATEWAY --last-link-us DELAY";
+        let (ask, change) = match fact {
+            Fact::Address => (subnet, format!("move {} ADDRESS:PORT --subnet PREFIX {site}", members[0])),
+            Fact::Subnet => (subnet, format!("vouch {prefix} {site}")),
+            Fact::LastLink => (
+                format!("Which router of yours serves {hosts}? {link}"),
+                format!("vouch {prefix} --last-link-us DELAY"),
+            ),
+            Fact::Anchor if note.is_none() => {
+                (format!("{subnet} {anchor}"), format!("vouch PREFIX {site} --anchor ANCHOR=LENGTH"))
+            }
+            Fact::Anchor => (anchor, format!("vouch {prefix} --anchor ANCHOR=LENGTH")),
+            Fact::Correction => (listed, format!("vouch {prefix} {site} --anchor ANCHOR=LENGTH")),
+            Fact::Confirmation => (listed, format!("vouch {prefix} --checked YYYY-MM-DD")),
+        };
+        let propose = if roster.has_signers() { "propose " } else { "" };
+        // An anchor that is wrong stays until it is taken back.
+        let anchors = note.iter().flat_map(|note| &note.anchors).filter(|_| fact == Fact::Correction);
+        let wrong: String = anchors.map(|anchor| format!(" --anchor {}", anchor.address)).collect();
+        let changes =
+            (!wrong.is_empty()).then(|| format!("unvouch {prefix}{wrong}")).into_iter().chain([change]);
+        Self {
+            fact,
+            members,
+            ask,
+            then: changes.map(|change| format!("evencast venue {propose}{change}")).collect(),
+        }
     }
 }
 
 impl Fact {
     fn that_mends(cause: Cause, note: Option<&PrefixNote>) -> Option<Self> {
-        let is_pinned = note.is_some_and(|note| note.pinned);
+        let has_gateway = note.is_some_and(|note| note.gateway.is_some());
         match cause {
-            Cause::Waiting | Cause::Branch => None,
-            Cause::FalseLandmark | Cause::FalseLink => Some(Self::Correction),
-            Cause::Hidden | Cause::AnchorSilent => Some(Self::Landmark),
-            _ if !is_pinned => Some(Self::Subnet),
-            Cause::LastLink => Some(Self::LastLink),
-            _ => Some(Self::Landmark),
-        }
-    }
-
-    fn ask(self, addresses: impl Iterator<Item = Ipv4Addr>) -> String {
-        let hosts = addresses.map(|address| address.to_string()).collect::<Vec<_>>().join(", ");
-        let link = "What is the least one-way delay of the link into that router?";
-        match self {
-            Self::Correction => format!("Is the venue file's entry for {hosts} still true?"),
-            Self::Subnet => {
-                format!(
-                    "Which subnet holds {hosts}? Is it on a router of yours, and not routed to a host? {link}"
-                )
-            }
-            Self::LastLink => format!("Which router of yours serves {hosts}? {link}"),
-            // A landmark is believed in full, so a queue on the way to it would be too.
-            Self::Landmark => {
-                format!(
-                    "Which address of yours near {hosts} answers ping, over links that no customer can fill?"
-                )
-            }
+            // These are the sender's to mend, or pass by themselves.
+            Cause::Waiting | Cause::Branch | Cause::Uplink | Cause::NoPost => None,
+            Cause::Astray => Some(Self::Address),
+            Cause::AnchorLeft | Cause::FalseLink => Some(Self::Correction),
+            Cause::Hidden | Cause::AnchorSilent => Some(Self::Anchor),
+            _ if !has_gateway => Some(Self::Subnet),
+            // From an anchor on, it is that length which counts.
+            Cause::LastLink if note.is_some_and(|note| note.anchors.is_empty()) => Some(Self::LastLink),
+            _ => Some(Self::Anchor),
         }
     }
 }
@@ -124,10 +177,19 @@ mod tests {
             (Fact::Correction, 5),
             (Fact::Subnet, 0),
             (Fact::LastLink, 1),
-            (Fact::Landmark, 2),
-            (Fact::Landmark, 4),
+            (Fact::Anchor, 2),
+            (Fact::Anchor, 4),
         ];
         assert_eq!(facts, wanted);
+    }
+
+    #[test]
+    fn facts_are_asked_for_again_after_half_a_year_and_the_oldest_first() {
+        let dated = |member, date: &str| PrefixNote { checked: date.parse().ok(), ..pin(member) };
+        let notes = vec![dated(0, "2026-07-05"), dated(1, "2026-07-04"), dated(2, "2020-01-01"), pin(3)];
+        let old = old_facts(&roster(5, notes), Date::constant(2027, 1, 1));
+        assert_eq!(Vec::from_iter(old.iter().map(|it| it.members[0].0)), [3, 2, 1]);
+        assert_eq!(old[0].then, ["evencast venue vouch 240.3.0.0/24 --checked YYYY-MM-DD"]);
     }
 
     #[test]

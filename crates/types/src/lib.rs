@@ -1,11 +1,15 @@
 //! Time, identities and the roster: the vocabulary of Evencast.
 
+mod key_span;
 mod order;
 mod roster;
 mod sequence;
+mod site;
 mod time;
 
-pub use order::{Arrival, MAX_ORDER_BYTES, OrderId, Refusal};
-pub use roster::{Member, NodeId, PrefixNote, PublicKey, Replacement, Roster, RosterError, Rules};
+pub use key_span::{Ending, KeyEnd, KeySpan};
+pub use order::{Arrival, LATE_AFTER, MAX_ORDER_BYTES, OrderId, Refusal};
+pub use roster::{Member, NodeId, PublicKey, Replacement, Roster, RosterError, Rules};
 pub use sequence::Sequence;
+pub use site::{Anchor, Date, PrefixNote};
 pub use time::{Instant, Now, WallTime};

@@ -1,8 +1,15 @@
 //! What traders and nodes both say about an order.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
+use crate::WallTime;
+
 pub const MAX_ORDER_BYTES: usize = 4096;
+/// An order that the trader gets this long after its instant is flagged late. The instant is signed before the
+/// sync and the calendar, which can move a whole burst by a few milliseconds.
+pub const LATE_AFTER: Duration = Duration::from_millis(5);
 
 /// Chosen by the client. Submitting one id twice to one node publishes one order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -14,12 +21,20 @@ pub struct OrderId(pub u128);
 pub enum Arrival {
     /// By its timed copy, near its instant.
     OnTime,
-    /// By its timed copy, but readable only well after its instant.
+    /// By its timed copy, but the trader has it only well after its instant.
     Late,
     /// From another peer, because its timed copy had not come.
     Repaired,
     /// From history: this node or this subscriber was away.
     Replayed,
+}
+
+impl Arrival {
+    /// What this has become by `now`, on the node's clock. The time of arrival counts too, since a publisher whose
+    /// clock is ahead would otherwise have its orders wait unnoticed.
+    pub fn when_had(self, now: WallTime, instant: WallTime, arrived: WallTime) -> Self {
+        if self == Self::OnTime && now - instant.min(arrived) > LATE_AFTER { Self::Late } else { self }
+    }
 }
 
 /// Why a node will not take an order. A refused submission publishes nothing.
@@ -36,7 +51,7 @@ pub enum Refusal {
     Surveying,
     #[error("the node cannot reach enough of the venue")]
     CutOff,
-    #[error("the node cannot send more orders fairly just now")]
+    #[error("the venue or this node is overloaded")]
     Overloaded,
     #[error("the order would take this node over the venue's rate")]
     OverRate,

@@ -9,6 +9,8 @@ use std::time::Duration;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
+use crate::{Ending, KeyEnd, KeySpan, PrefixNote};
+
 /// A member's number. It outlives key rotations, and names the member's stream of orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u16);
@@ -67,25 +69,6 @@ pub struct Replacement {
 /// In a venue of up to this many, the share that is listed says too little.
 const FEW_MEMBERS: usize = 32;
 
-/// What the venue vouches for about a prefix.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PrefixNote {
-    pub prefix: Ipv4Net,
-    /// The prefix is exactly one subnet, so its broadcast address is the blind one.
-    pub pinned: bool,
-    /// The link into a pinned prefix's router is at least this long, one way. No probe can show that,
-    /// since a queue or a slow router looks the same.
-    pub last_link: Option<Duration>,
-    /// Addresses next to the prefix that its provider runs.
-    pub landmarks: Vec<Ipv4Addr>,
-}
-
-impl PrefixNote {
-    fn lists(&self) -> bool {
-        self.pinned || !self.landmarks.is_empty()
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rules {
     /// The longest one-way delay that is credited, so that one remote node cannot slow everyone.
@@ -140,6 +123,10 @@ pub struct Roster {
     former_keys: Vec<(NodeId, PublicKey)>,
     retired_ids: Vec<NodeId>,
     replacements: Vec<Replacement>,
+    /// None if the venue has no signers.
+    number: Option<u32>,
+    /// In order of member.
+    key_spans: Vec<KeySpan>,
 }
 
 impl Roster {
@@ -197,7 +184,38 @@ impl Roster {
             former_keys: Vec::new(),
             retired_ids: Vec::new(),
             replacements: Vec::new(),
-        })
+            number: None,
+            key_spans: Vec::new(),
+        }
+        .with_former_keys(Vec::new()))
+    }
+
+    /// Makes this roster `number` of a venue with signers. `key_spans` has every key that the venue has ever listed.
+    #[must_use]
+    pub fn with_history(self, number: u32, mut key_spans: Vec<KeySpan>) -> Self {
+        key_spans.sort_by_key(|it| it.member);
+        Self { number: Some(number), key_spans, ..self }
+    }
+
+    /// It is always 0 in a venue with no signers.
+    pub fn number(&self) -> u32 {
+        self.number.unwrap_or(0)
+    }
+
+    pub fn has_signers(&self) -> bool {
+        self.number.is_some()
+    }
+
+    /// Every key that the member has had, the oldest first, even if it has left. A venue with no signers knows
+    /// only its members' present and former keys.
+    pub fn key_spans(&self, id: NodeId) -> &[KeySpan] {
+        let place =
+            |is_before: &dyn Fn(NodeId) -> bool| self.key_spans.partition_point(|it| is_before(it.member));
+        &self.key_spans[place(&|other| other < id)..place(&|other| other <= id)]
+    }
+
+    pub fn all_key_spans(&self) -> &[KeySpan] {
+        &self.key_spans
     }
 
     /// The ids of members that have left. Their orders are still fetched by nodes that lack them.
@@ -215,10 +233,6 @@ impl Roster {
         self
     }
 
-    pub fn has_replacements(&self) -> bool {
-        !self.replacements.is_empty()
-    }
-
     pub fn replacements(&self, id: NodeId) -> impl Iterator<Item = &Replacement> {
         let first = self.replacements.partition_point(|it| it.member < id);
         self.replacements[first..].iter().take_while(move |it| it.member == id)
@@ -230,7 +244,15 @@ impl Roster {
 
     /// Keys that members have rotated away from, so that their old orders can still be verified.
     #[must_use]
-    pub fn with_former_keys(self, former_keys: Vec<(NodeId, PublicKey)>) -> Self {
+    pub fn with_former_keys(mut self, former_keys: Vec<(NodeId, PublicKey)>) -> Self {
+        if !self.has_signers() {
+            let end = Some(KeyEnd { roster: 0, cause: Ending::Rotated });
+            let former = former_keys.iter().map(|&(member, key)| KeySpan { member, key, from: 0, end });
+            let present =
+                self.members().flat_map(|it| it.keys.iter().map(|&key| KeySpan::open(it.id, key, 0)));
+            self.key_spans = former.chain(present).collect();
+            self.key_spans.sort_by_key(|it| it.member);
+        }
         Self { former_keys, ..self }
     }
 
@@ -264,6 +286,17 @@ impl Roster {
     /// The venue's note on the longest prefix that holds the member.
     pub fn note_on(&self, id: NodeId) -> Option<&PrefixNote> {
         self.notes.get(id.index())?.map(|place| &self.prefixes[place as usize])
+    }
+
+    /// The member's site, if the roster names its gateway or an anchor. Such a member is never surveyed.
+    pub fn site(&self, id: NodeId) -> Option<&PrefixNote> {
+        self.note_on(id).filter(|note| note.is_site())
+    }
+
+    /// The same for any address, such as a post's. It looks through every note.
+    pub fn site_at(&self, address: std::net::Ipv4Addr) -> Option<&PrefixNote> {
+        let holding = self.prefixes.iter().filter(|note| note.prefix.contains(&address));
+        holding.max_by_key(|note| note.prefix.prefix_len()).filter(|note| note.is_site())
     }
 
     pub fn member(&self, id: NodeId) -> Option<&Member> {

@@ -16,7 +16,7 @@ pub enum Command {
     #[command(after_help = NODE_HELP)]
     Node {
         /// The node's config
-        #[arg(long, value_name = "FILE", env = "EVENCAST_CONFIG")]
+        #[arg(long, value_name = "FILE", env = "EVENCAST_CONFIG", default_value = "node.toml")]
         config: PathBuf,
     },
 }

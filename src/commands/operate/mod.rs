@@ -1,8 +1,13 @@
 //! An operator's commands.
 
 pub mod doctor;
+mod edits;
 mod fairness;
+mod join;
+mod list;
 mod peers;
+mod proposing;
+mod rekey;
 mod review;
 pub mod setup;
 mod signing;
@@ -25,11 +30,13 @@ Examples:
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Make a member's key and config, and write its request to a venue's signers
+    Join(join::Args),
     /// Make a node's secret key, and print its public key
     Keygen(setup::Keygen),
     /// Print the public key of a key file
     Pubkey(setup::Pubkey),
-    /// Start a venue file, and change its members
+    /// Found a venue, and change its roster
     Venue(venue::Args),
     /// Write a node's config
     Config(setup::Config),
@@ -53,6 +60,7 @@ impl Command {
         match self {
             Self::Doctor(args) => return args.run(),
             Self::Status(args) => return args.run(),
+            Self::Join(args) => args.run()?,
             Self::Keygen(args) => args.run()?,
             Self::Pubkey(args) => args.run()?,
             Self::Venue(args) => args.run()?,

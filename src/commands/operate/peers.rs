@@ -13,9 +13,9 @@ Examples:
   evencast peers --late
   evencast peers singapore --json
 
-ONE WAY is the delay that a peer is credited with: half the round trip to its anchor, and any last link that the
-venue file vouches for. A peer that is served late has a number, which the list below the table explains. Name one
-peer to see the evidence for its anchor.";
+ONE WAY is the delay that a peer is credited with: half the round trip to its anchor, plus the length from there
+that the roster vouches for, and never more than half the round trip to its gateway. A peer that is served late has
+a number, which the list below the table explains. Name one peer to see the evidence for its anchor.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]

@@ -1,162 +1,238 @@
-//! A signer's own check of the addresses, links and landmarks in a proposal.
+//! A signer's own check of the sites in a proposal, by probes from its host.
 
-use std::collections::BTreeSet;
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::os::fd::AsFd;
+use std::path::Path;
 
-use evencast_distance::{HopReport, Report, Standing};
+use anyhow::{Context, ensure};
+use evencast_config::{NodeConfig, read_posts};
 use evencast_roster::{Amendment, Change};
-use evencast_types::{Member, NodeId, PrefixNote, Roster};
+use evencast_survey::admission::{Admission, Application, Fact, Finding, Outcome, Review, Step, questions};
+use evencast_sys::host::{ProbeSocket, clock, wait_readable};
+use evencast_types::{Anchor, NodeId, PrefixNote, Roster};
 use ipnet::Ipv4Net;
+use serde::Serialize;
 
-use super::text::counted;
-use crate::commands::probe::survey;
+use super::text::{plain, print, table};
 
-/// How far one survey's figures may be off.
-const SLACK_US: u32 = 500;
-/// No two routers of one town are farther apart.
-const TOWN_US: u32 = 2000;
-const SURVEYS_AT_ONCE: usize = 8;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Outcome {
-    Agrees,
-    /// Only the provider can say.
-    Unsettled,
-    Contradicted,
+/// A site as a roster has it.
+struct Site {
+    application: Application,
+    /// Who is there, in words.
+    tenants: Vec<String>,
 }
 
-pub struct Finding {
-    pub outcome: Outcome,
-    pub text: String,
+/// What `venue review` says of one site.
+#[derive(Serialize)]
+pub struct SiteReport {
+    prefix: Ipv4Net,
+    tenants: Vec<String>,
+    #[serde(flatten)]
+    review: Review,
+    /// The members and posts of other sites behind the same last router.
+    shares_router_with: Vec<String>,
+    /// Only the provider can answer these.
+    questions: Vec<String>,
 }
 
-impl Outcome {
-    pub fn label(self) -> &'static str {
-        match self {
-            Self::Agrees => "agrees",
-            Self::Unsettled => "cannot settle",
-            Self::Contradicted => "CONTRADICTED",
+/// Every member's site and every other listed prefix. An address with no note is a site by itself.
+fn sites_of(roster: &Roster, posts: &[(String, Ipv4Addr)]) -> BTreeMap<Ipv4Net, Site> {
+    let site =
+        |note: PrefixNote| Site { application: Application { hosts: Vec::new(), note }, tenants: Vec::new() };
+    let listed = roster.prefixes().iter().filter(|note| note.lists());
+    let mut sites: BTreeMap<_, _> = listed.map(|note| (note.prefix, site(note.clone()))).collect();
+    let members = roster.members().map(|it| (format!("{:?}", it.name), *it.address.ip()));
+    for (tenant, address) in
+        members.chain(posts.iter().map(|(name, address)| (format!("the post {name:?}"), *address)))
+    {
+        let holding = roster.prefixes().iter().filter(|note| note.prefix.contains(&address));
+        let note = holding.max_by_key(|note| note.prefix.prefix_len()).filter(|note| note.lists());
+        let prefix = note.map_or(address.into(), |note| note.prefix);
+        let site = sites.entry(prefix).or_insert_with(|| site(PrefixNote::on(prefix)));
+        site.tenants.push(tenant);
+        if !site.application.hosts.contains(&address) {
+            site.application.hosts.push(address);
         }
     }
-
-    fn because(self, text: String) -> Finding {
-        Finding { outcome: self, text }
+    for (prefix, site) in sites.iter_mut().filter(|(_, site)| site.tenants.is_empty()) {
+        site.tenants.push(format!("the listed subnet {prefix}, which may hold a post"));
     }
+    sites
 }
 
-/// The findings on each member whose address or prefix the amendment sets. `roster` is as it would be.
-pub fn check(amendment: &Amendment, roster: &Roster) -> anyhow::Result<Vec<(Member, Vec<Finding>)>> {
-    let touches = |change: &Change, member: &Member| match *change {
-        Change::Admit { id, .. } | Change::Move { id, .. } => member.id == NodeId(id),
-        Change::SetPrefix { prefix, .. } => {
-            roster.note_on(member.id).is_some_and(|note| note.prefix == prefix)
-        }
-        _ => false,
-    };
-    let mut seen = BTreeSet::new();
-    let touched =
-        roster.members().filter(|member| amendment.change.iter().any(|change| touches(change, member)));
-    let members: Vec<_> = touched.filter(|member| seen.insert(*member.address.ip())).collect();
-    let mut all = Vec::new();
-    for members in members.chunks(SURVEYS_AT_ONCE) {
-        std::thread::scope(|scope| {
-            let spawn = |&member| scope.spawn(move || check_member(member, roster));
-            for (thread, &member) in members.iter().map(spawn).collect::<Vec<_>>().into_iter().zip(members) {
-                all.push((member.clone(), thread.join().expect("a survey does not panic")?));
+/// The posts in the posts file of the node that `config` is for, if there is one.
+pub fn own_posts(config: &Path) -> anyhow::Result<Vec<(String, Ipv4Addr)>> {
+    let file = config.exists().then(|| NodeConfig::read(config)).transpose()?.map(|it| it.posts_file());
+    let fleet = file.filter(|file| file.exists()).map(|file| read_posts(&file)).transpose()?;
+    Ok(fleet.into_iter().flat_map(|it| it.posts).map(|post| (post.name, *post.address.ip())).collect())
+}
+
+/// Reviews each site that the amendment touches. `roster` is as it would be, and `posts` are those that this
+/// signer knows of. Without `probes` there are only the questions.
+pub fn review(
+    amendment: &Amendment,
+    roster: &Roster,
+    posts: &[(String, Ipv4Addr)],
+    probes: bool,
+) -> anyhow::Result<Vec<SiteReport>> {
+    let (mut prefixes, mut addresses) = (BTreeSet::new(), BTreeSet::new());
+    for change in &amendment.change {
+        match *change {
+            Change::Admit { id, .. } | Change::Move { id, .. } => {
+                addresses.extend(roster.member(NodeId(id)).map(|member| *member.address.ip()));
             }
-            anyhow::Ok(())
-        })?;
-    }
-    Ok(all)
-}
-
-fn check_member(member: &Member, roster: &Roster) -> anyhow::Result<Vec<Finding>> {
-    let (note, found) = (roster.note_on(member.id), survey(member.address, None)?);
-    let mut findings = vec![address(&found)];
-    let Some(PrefixNote { prefix, pinned, last_link, landmarks }) = note else { return Ok(findings) };
-    findings.extend(pinned.then(|| subnet(*prefix, &found)));
-    // From here on it is timed as senders would time it.
-    let found = if *pinned { survey(member.address, Some(*prefix))? } else { found };
-    findings.extend(last_link.map(|link| vouched_link(link.as_micros() as u32, &found)));
-    for &at in landmarks {
-        findings.push(landmark(at, &survey(SocketAddrV4::new(at, member.address.port()), None)?, &found));
-    }
-    Ok(findings)
-}
-
-fn address(found: &Report) -> Finding {
-    let doubted =
-        found.hops.iter().filter(|hop| matches!(hop.standing, Standing::Unbacked | Standing::Unproven));
-    match (found.anchor.zip(found.one_way_us), doubted.count()) {
-        _ if found.is_unrouted => {
-            Outcome::Contradicted.because("a router has no route to its address".into())
-        }
-        _ if found.own_us.is_none() => {
-            Outcome::Unsettled.because("nothing answers ping at its address, so it may be mistyped".into())
-        }
-        (Some((router, us)), 0) => {
-            Outcome::Agrees.because(format!("a host answers there, behind {router}, {us} us from here"))
-        }
-        (Some((router, us)), doubted) => Outcome::Unsettled.because(format!(
-            "it lies behind {router}, {us} us from here; {} past that may be forged",
-            counted(doubted, "hop")
-        )),
-        (None, _) => {
-            Outcome::Unsettled.because(format!("no router on its path can be proven: {}", found.evidence))
+            Change::SetPrefix(ref listing) => drop(prefixes.insert(listing.prefix)),
+            _ => {}
         }
     }
-}
+    let sites = sites_of(roster, posts);
+    let (touched, others): (Vec<_>, Vec<_>) =
+        sites.values().map(|site| site.application.clone()).partition(|it| {
+            prefixes.contains(&it.note.prefix) || it.hosts.iter().any(|host| addresses.contains(host))
+        });
+    let reviews =
+        if probes { probe(touched.clone(), others)? } else { vec![Review::default(); touched.len()] };
 
-/// A member that has the prefix routed to it can draw any of these replies, so agreement proves nothing.
-fn subnet(prefix: Ipv4Net, found: &Report) -> Finding {
-    match found.blind_address {
-        Some(blind) if prefix.contains(&blind) && blind != prefix.broadcast() => Outcome::Contradicted
-            .because(format!("{blind} is swallowed as a broadcast address, so {prefix} is not one subnet")),
-        _ => Outcome::Unsettled.because(format!(
-            "no probe contradicts {prefix}; only the provider can say that it is one subnet, and that the router is \
-             its own and not the member's"
-        )),
-    }
-}
-
-fn vouched_link(vouched_us: u32, found: &Report) -> Finding {
-    match found.last_link_us {
-        Some(us) if us + SLACK_US < vouched_us => {
-            Outcome::Contradicted.because(format!("its last link takes at most {us} us, and {vouched_us} us is vouched for"))
-        }
-        us => Outcome::Unsettled.because(format!(
-            "its last link {}; a held queue looks the same, so only the provider can say that it is {vouched_us} us long",
-            us.map_or("cannot be timed".into(), |us| format!("looks like {us} us"))
-        )),
-    }
-}
-
-/// A landmark is credited in full, so it must be no farther than the member, and on the way there or beside it.
-fn landmark(at: Ipv4Addr, of_landmark: &Report, of_member: &Report) -> Finding {
-    let Some(there) = of_landmark.own_us else {
-        return Outcome::Contradicted.because(format!("the landmark {at} does not answer ping"));
+    let report = |(Application { hosts, note }, review): (Application, Review)| SiteReport {
+        prefix: note.prefix,
+        tenants: sites[&note.prefix].tenants.clone(),
+        shares_router_with: review.next_door.iter().flat_map(|it| sites[it].tenants.clone()).collect(),
+        questions: questions(&hosts, &note, roster)
+            .into_iter()
+            .chain(review.step.and_then(Step::question))
+            .collect(),
+        review,
     };
-    // A member can answer late, but not in the name of the router that swallows its broadcast address.
-    let router = of_member.one_way_us.filter(|_| of_member.blind_address.is_some());
-    let Some(member) = router.into_iter().chain(of_member.own_us).min() else {
-        return Outcome::Unsettled
-            .because(format!("the member cannot be timed from here, so nor can {at} be judged"));
-    };
-    let is_shared = |hop: &&HopReport| {
-        hop.address == Some(at) || of_landmark.hops.iter().any(|it| it.address == hop.address)
-    };
-    let fork =
-        of_member.hops.iter().filter(is_shared).filter_map(|hop| hop.round_trip_us).max().unwrap_or(0) / 2;
-    if there > member + SLACK_US {
-        Outcome::Contradicted
-            .because(format!("the landmark {at} is {} us farther than the member", there - member))
-    } else if there + SLACK_US < member && there > fork + TOWN_US {
-        Outcome::Contradicted
-            .because(format!("the landmark {at} lies {} us off the way to the member", there - fork))
-    } else {
-        Outcome::Unsettled.because(format!(
-            "the landmark {at} is {there} us away and the member at most {member} us; a member can answer late, \
-             so only the provider can say that the two are side by side"
-        ))
+    Ok(touched.into_iter().zip(reviews).map(report).collect())
+}
+
+pub fn print_all(sites: &[SiteReport]) -> anyhow::Result<()> {
+    sites.iter().try_for_each(SiteReport::print)?;
+    if sites.iter().any(|site| !site.questions.is_empty()) {
+        print(
+            "only the provider can answer each `ask`; put them to it yourself, and then sign with --provider-asked",
+        )?;
     }
+    Ok(())
+}
+
+impl SiteReport {
+    fn print(&self) -> anyhow::Result<()> {
+        let label = |finding: &Finding| match finding.outcome {
+            Outcome::Agrees => "agrees",
+            Outcome::Unsettled => "cannot settle",
+            Outcome::Suspect => "SUSPECT",
+            Outcome::Contradicted => "CONTRADICTED",
+        };
+        let mut rows: Vec<_> = self.review.findings.iter().map(|it| (label(it), it.text.clone())).collect();
+        let harm = "each can queue or load it, and so delay the others";
+        if self.tenants.len() > 1 {
+            rows.push((
+                "SHARED",
+                format!("{} share a subnet and its router; {harm}", self.tenants.join(" and ")),
+            ));
+        }
+        if !self.shares_router_with.is_empty() {
+            rows.push((
+                "SHARED",
+                format!("its last router also serves {}; {harm}", self.shares_router_with.join(" and ")),
+            ));
+        }
+        rows.extend(self.questions.iter().map(|question| ("ask", question.clone())));
+        let rows = rows.into_iter().map(|(label, text)| [format!("  {label}"), text]);
+        let heading = plain(&format!("{}, for {}:", self.prefix, self.tenants.join(" and ")));
+        print(format!("{heading}\n{}", table(rows)).trim_end())?;
+        Ok(())
+    }
+}
+
+/// Fails if any finding stands against signing.
+pub fn conclude(reports: &[SiteReport]) -> anyhow::Result<()> {
+    let gravest = reports.iter().flat_map(|site| &site.review.findings).map(|finding| finding.outcome).max();
+    ensure!(gravest != Some(Outcome::Contradicted), "probes contradict this proposal; do not sign it");
+    ensure!(
+        gravest != Some(Outcome::Suspect),
+        "probes cast doubt on this proposal; do not sign it unless the provider explains each SUSPECT above"
+    );
+    Ok(())
+}
+
+/// Adds the gateways, anchors and last routers that applicants left out, and takes out the anchors that fail.
+/// `roster` is the venue so far. Returns what was done, in words.
+pub fn complete(stated: &mut [(SocketAddrV4, PrefixNote)], roster: &Roster) -> anyhow::Result<Vec<String>> {
+    let mut applications = BTreeMap::new();
+    for (address, note) in &*stated {
+        let new = || Application { hosts: Vec::new(), note: note.clone() };
+        applications.entry(note.prefix).or_insert_with(new).hosts.push(*address.ip());
+    }
+    let others = sites_of(roster, &[]).into_values().map(|site| site.application);
+    let others: Vec<_> = others.filter(|it| !applications.contains_key(&it.note.prefix)).collect();
+    let mut routers: BTreeMap<_, _> = others
+        .iter()
+        .chain(applications.values())
+        .filter_map(|it| Some((it.note.prefix, it.note.last_router?)))
+        .collect();
+    let reviews = probe(applications.values().cloned().collect(), others)?;
+    let mut lines = Vec::new();
+    for (Application { mut note, .. }, review) in applications.into_values().zip(reviews) {
+        let prefix = note.prefix;
+        for Finding { fact, text, .. } in review.findings.iter().filter(|finding| finding.objects()) {
+            lines.push(match *fact {
+                Fact::Anchor(address) => {
+                    note.anchors.retain(|anchor| anchor.address != address);
+                    format!("{prefix}: left out an anchor, since {text}")
+                }
+                Fact::HopBefore => format!("{prefix}: {text}"),
+                _ => format!("{prefix}: the review will object that {text}"),
+            });
+        }
+        if let Some(gateway) = review.gateway {
+            note.gateway = Some(gateway);
+            lines.push(format!("{prefix}: found the gateway {gateway}; its provider must confirm it"));
+        }
+        if let Some(anchor @ Anchor { address, .. }) = review.anchor {
+            note.anchors.push(anchor);
+            lines.push(format!("{prefix}: found the anchor {address}; its provider must confirm it"));
+        }
+        if let Some(late) = review.slow_hop {
+            note.slow_hop = Some(late);
+            lines.push(format!("{prefix}: listed the hop before it as {} us late", late.as_micros()));
+        }
+        let shared = review.next_door.iter().find_map(|other| routers.get(other).copied());
+        note.last_router = note.last_router.or(shared).or(note.gateway).filter(|_| note.pinned);
+        routers.extend(note.last_router.map(|router| (prefix, router)));
+        stated.iter_mut().filter(|it| it.1.prefix == prefix).for_each(|it| it.1 = note.clone());
+    }
+    Ok(lines)
+}
+
+/// Runs the admission on this host's raw socket.
+fn probe(applications: Vec<Application>, others: Vec<Application>) -> anyhow::Result<Vec<Review>> {
+    let Some(first) = applications.first() else { return Ok(Vec::new()) };
+    let mut socket = ProbeSocket::open().context(
+        "cannot open a raw socket; run as root, or once: sudo setcap cap_net_raw+ep \"$(command -v evencast)\", or \
+         pass --no-probes",
+    )?;
+    let targets = applications.iter().map(|it| it.hosts.first().copied().unwrap_or(it.note.prefix.addr()));
+    // A site that is reached by the default route shows the address that far routers can answer.
+    let sources = targets.filter_map(|target| ProbeSocket::source_for(target).ok());
+    let source = sources.min_by_key(|source| (source.is_loopback(), source.is_private()));
+    let source = source.with_context(|| format!("no route to {}", first.note.prefix))?;
+    // Holding the port keeps the errors that probes draw away from any other program's socket.
+    let port_holder = UdpSocket::bind((source, 0))?;
+    let source = SocketAddrV4::new(source, port_holder.local_addr()?.port());
+    let mut admission = Admission::new(source, applications, others, rand::random(), clock::mono());
+    while let Some(timeout) = admission.poll_timeout() {
+        while let Some(probe) = admission.poll_probe() {
+            // The kernel refuses some addresses, such as this host's own broadcast address. They stay silent.
+            if let Ok(left) = socket.send(&probe.packet) {
+                admission.handle_probe_sent(probe.id, left);
+            }
+        }
+        wait_readable([socket.as_fd()], timeout)?;
+        socket.receive(|arrived, packet| admission.handle_icmp(arrived, packet))?;
+        admission.handle_timeout(clock::mono());
+    }
+    Ok(admission.finish())
 }

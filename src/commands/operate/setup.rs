@@ -4,13 +4,16 @@ use std::net::SocketAddrV4;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use evencast_client::Endpoint;
-use evencast_config::{NodeConfig, Venue, generate_key, read_key, read_newest_venue, write_key};
+use evencast_client::{Endpoint, Target};
+use evencast_config::{
+    NodeConfig, Venue, generate_key, read_key, read_newest_venue, read_venue_file, write_key,
+};
+use evencast_node::status::Status;
 use evencast_roster::Chain;
 use evencast_types::{Member, Roster};
 
+use super::list::summary;
 use super::text::print;
-use super::venue::{summary, summary_of};
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  evencast venue add amsterdam 192.0.2.7:7400 $(evencast keygen node.key)")]
@@ -128,13 +131,18 @@ impl NodeFiles {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let config = NodeConfig::read(path)?;
         let key = read_key(&config.key_file)?.public();
-        let (Venue { roster, chain }, passed_over) = read_newest_venue(&config.venue_file, &config.data_dir)?;
+        let (venue, passed_over) = read_newest_venue(&config.venue_file, &config.data_dir)?;
         passed_over.map_or(Ok(()), Err)?;
+        venue.check_in_force(&config.venue_file, config.signed_only)?;
+        let Venue { roster, chain } = venue;
         let member = roster.member_with_key(&key).cloned().with_context(|| {
             let (venue_file, key_file) = (config.venue_file.display(), config.key_file.display());
-            format!(
-                "{venue_file} does not list {key_file}; `evencast venue add NAME ADDRESS:PORT {key}` adds it"
-            )
+            let remedy = if roster.has_signers() {
+                "`evencast join` asks the signers to add it".to_owned()
+            } else {
+                format!("`evencast venue add NAME ADDRESS:PORT {key}` adds it")
+            };
+            format!("{venue_file} does not list {key_file}; {remedy}")
         })?;
         evencast_config::read_posts(&config.posts_file())?;
         let credential = config.api.credential()?;
@@ -142,9 +150,20 @@ impl NodeFiles {
         Ok(Self { config, roster, chain, member, credential })
     }
 
+    /// The status of the node that these files describe, if it is running.
+    pub fn status(&self) -> Option<Status> {
+        let ask = |endpoint: &Endpoint| {
+            let target = Target { credential: self.credential.clone(), ..Target::new(endpoint.clone()) };
+            super::status::parse(&super::fetch(&target, "/status").ok()?).ok()
+        };
+        let mut answers = self.config.api.listen.iter().filter_map(ask);
+        answers.find(|status| status.node == self.member.id && status.venue == self.roster.name())
+    }
+
     pub fn summary(&self) -> String {
         let Member { id, name, address, .. } = &self.member;
-        format!("node {id} {name:?} at {address}, in {}", summary(&self.roster, self.chain.as_ref()))
+        let venue = Venue { roster: self.roster.clone(), chain: self.chain.clone() };
+        format!("node {id} {name:?} at {address}, in {}", summary(&venue))
     }
 }
 
@@ -153,7 +172,7 @@ Examples:
   evencast validate --config /etc/evencast/node.toml
   evencast validate --venue venue.toml
 
-Members who see the same fingerprint hold the same roster, however their files are laid out.";
+Members who see the same fingerprint hold the same roster and signers, however their files are laid out.";
 
 #[derive(clap::Args)]
 #[command(after_help = VALIDATE_HELP)]
@@ -168,7 +187,7 @@ pub struct Validate {
 impl Validate {
     pub fn run(self) -> anyhow::Result<()> {
         let found = match self.venue {
-            Some(venue) => summary_of(&venue)?,
+            Some(venue) => summary(&read_venue_file(&venue, &[])?),
             None => NodeFiles::read(&self.node.config)?.summary(),
         };
         print(&format!("valid: {found}"))?;

@@ -1,16 +1,17 @@
-//! The commands by which a venue that names signers changes: propose, review, sign, submit, and a member's rekey.
+//! A proposal's way round the signers: review, sign and submit.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::{self, Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use evencast_config::{
-    NodeConfig, Proposal, check_terms, lock_directory_of, read_key, read_newest_venue, read_venue_file,
-    write_chain, write_draft,
+    NodeConfig, Proposal, Venue, lock_directory_of, read_key, read_newest_venue, read_venue_file, write_chain,
 };
-use evencast_roster::{Amendment, Chain, Change, Rotation, Terms};
-use evencast_types::NodeId;
+use evencast_roster::{Amendment, Chain, Change, Terms};
+use evencast_survey::admission;
+use evencast_types::{NodeId, PrefixNote, Roster};
 
 use super::text::{counted, plain};
 
@@ -21,78 +22,83 @@ pub struct SignedFiles<'a> {
 }
 
 impl SignedFiles<'_> {
-    pub fn chain(&self) -> anyhow::Result<Chain> {
-        let venue = if self.config.exists() {
-            let (venue, passed_over) =
-                read_newest_venue(self.venue, &NodeConfig::read(self.config)?.data_dir)?;
-            passed_over.map_or(Ok(venue), Err)?
-        } else {
-            read_venue_file(self.venue, &[])?
-        };
-        let path = self.venue.display();
-        venue.chain.with_context(|| format!("{path} names no signers; `evencast venue signers` names them"))
+    /// As the node would find it, if there is a config.
+    pub fn newest(&self) -> anyhow::Result<Venue> {
+        if !self.config.exists() {
+            return Ok(read_venue_file(self.venue, &[])?);
+        }
+        let (venue, passed_over) = read_newest_venue(self.venue, &NodeConfig::read(self.config)?.data_dir)?;
+        Ok(passed_over.map_or(Ok(venue), Err)?)
     }
 
-    /// Lets `edit` change a draft of the next roster, which starts from what `file` already proposes.
-    pub fn propose(
-        &self,
-        file: &Path,
-        edit: impl FnOnce(&Path) -> anyhow::Result<()>,
-    ) -> anyhow::Result<String> {
-        let mut chain = self.chain()?;
-        let earlier = file.exists().then(|| Proposal::read(file, &mut chain)).transpose()?;
-        let mut start = chain.terms().clone();
-        if let Some(open) = earlier.filter(|it| it.amendment.number > chain.number()) {
-            let signed = open.amendment.signed.len();
-            ensure!(
-                signed == 0,
-                "{} has been signed; submit it, or delete it to start again",
-                file.display()
-            );
-            start = chain.preview(&open.amendment)?;
+    pub fn chain(&self) -> anyhow::Result<Chain> {
+        let path = self.venue.display();
+        self.newest()?
+            .chain
+            .with_context(|| format!("{path} names no signers; `evencast venue signers` names them"))
+    }
+
+    /// The venue's chain or, if it has no signers yet, the draft that `proposal` carries.
+    pub fn chain_for(&self, proposal: &Path) -> anyhow::Result<Option<Chain>> {
+        let unsigned = match self.venue.exists().then(|| self.newest()).transpose()? {
+            Some(Venue { chain: Some(chain), .. }) => return Ok(Some(chain)),
+            other => other.map(|venue| venue.roster),
+        };
+        let draft = if proposal.exists() { Proposal::read_draft(proposal)? } else { None };
+        if let Some((draft, unsigned)) = draft.as_ref().zip(unsigned) {
+            let is_same = draft.founding().roster().name() == unsigned.name();
+            ensure!(is_same, "{} is for another venue than {}", proposal.display(), self.venue.display());
         }
-        let scratch = tempfile::tempdir()?;
-        let draft = scratch.path().join("draft.toml");
-        write_draft(&draft, &start)?;
-        edit(&draft).map_err(|error| match error.downcast::<evencast_config::FileError>() {
-            Ok(error) if error.path == draft => anyhow::anyhow!(error.cause),
-            other => other.map_or_else(|error| error, anyhow::Error::from),
-        })?;
-        let target = read_venue_file(&draft, &[])?;
-        let target =
-            target.chain.map_or_else(|| start.with_members_of(&target.roster), |it| it.terms().clone());
-        let amendment = chain.propose(&target)?;
-        ensure!(!amendment.change.is_empty(), "this would change nothing");
-        let described = describe(&chain, &amendment);
-        Proposal::new(&chain, amendment).write(file)?;
-        Ok(format!(
-            "{described}\nwrote {}; each signer runs `evencast venue review`, then `sign`",
-            file.display()
-        ))
+        Ok(draft)
+    }
+
+    pub fn required_chain_for(&self, proposal: &Path) -> anyhow::Result<Chain> {
+        self.chain_for(proposal)?.map_or_else(|| self.chain(), Ok)
     }
 
     /// A proposal that could follow the newest roster, and the terms that it would set.
     pub fn open(&self, file: &Path) -> anyhow::Result<(Chain, Proposal, Terms)> {
-        let mut chain = self.chain()?;
+        ensure!(
+            file.exists(),
+            "there is no proposal in {}; `evencast venue propose` writes one",
+            file.display()
+        );
+        let mut chain = self.required_chain_for(file)?;
         let proposal = Proposal::read(file, &mut chain)?;
         let (number, digest) = (proposal.amendment.number, proposal.amendment.digest());
         let is_in_force = chain.amendments().iter().any(|it| it.digest() == digest);
         ensure!(!is_in_force, "roster {number} has been submitted already");
-        let terms = chain.preview(&proposal.amendment).with_context(|| file.display().to_string())?;
-        check_terms(&terms).map_err(|cause| anyhow::anyhow!("roster {number} is not valid: {cause}"))?;
+        let terms = proposal.preview(file, &chain)?;
         Ok((chain, proposal, terms))
     }
 
-    pub fn sign(&self, file: &Path, key_file: &Path, instead: bool) -> anyhow::Result<String> {
-        let ((chain, mut proposal, _), secret) = (self.open(file)?, read_key(key_file)?);
-        let is_signer = chain.terms().signers().keys.contains(&secret.public().into());
+    pub fn sign(
+        &self,
+        Signing { proposal: file, key, instead, provider_asked, accept_late }: &Signing,
+    ) -> anyhow::Result<String> {
+        let ((chain, mut proposal, terms), secret) = (self.open(file)?, read_key(key)?);
+        let is_named = |terms: &Terms| terms.signers().keys.contains(&secret.public().into());
         ensure!(
-            is_signer,
-            "roster {} does not name the key in {} as a signer",
+            is_named(chain.terms()) || is_named(&terms),
+            "neither roster {} nor this proposal names the key in {} as a signer",
             chain.number(),
-            key_file.display()
+            key.display()
         );
-        remember_signing(key_file, &chain, &proposal.amendment, instead)?;
+        let late = chain.made_late(&proposal.amendment);
+        ensure!(
+            *accept_late || late.is_empty(),
+            "{}\nAdd each one's site with `evencast venue propose vouch PREFIX`. If they are meant to trade late, pass \
+             --accept-late",
+            late.join("\n")
+        );
+        let questions = for_providers(&chain.under_review(&proposal.amendment), &terms.roster());
+        ensure!(
+            *provider_asked || questions.is_empty(),
+            "this proposal states facts that no probe can prove, and that every node will believe. Have each site's \
+             provider answer yes to these questions, and then pass --provider-asked:\n{}",
+            questions.join("\n")
+        );
+        remember_signing(key, &chain, &proposal.amendment, *instead)?;
         proposal.amendment.sign(&secret);
         proposal.write(file)?;
         Ok(describe(&chain, &proposal.amendment))
@@ -107,45 +113,56 @@ impl SignedFiles<'_> {
             ensure!(other.digest() == amendment.digest(), "{} is another proposal", file.display());
             amendment.signed.extend(other.signed);
         }
-        chain.amend(&amendment)?;
+        let is_founding = chain.is_draft();
+        chain.enact(&amendment)?;
         write_chain(self.venue, &chain)?;
-        Ok(format!(
-            "added roster {} to {}; a node that reads this file passes it on",
-            chain.number(),
-            self.venue.display()
-        ))
+        let (number, path) = (chain.number(), self.venue.display());
+        Ok(if is_founding {
+            format!(
+                "founded the venue in {path}; every member needs that file, and should see the same fingerprint"
+            )
+        } else {
+            format!("added roster {number} to {path}; a node that reads this file passes it on")
+        })
     }
+}
 
-    /// With `new_key`, the node takes that key as a second one. Without, it drops its first.
-    pub fn rekey(&self, new_key: Option<&Path>) -> anyhow::Result<String> {
-        let _lock = lock_directory_of(self.venue)?;
-        let (mut chain, key_file) = (self.chain()?, NodeConfig::read(self.config)?.key_file);
-        let (held, roster, founding) =
-            (read_key(&key_file)?, chain.terms().roster(), chain.founding_digest());
-        let key_file = key_file.display();
-        let me = roster
-            .member_with_key(&held.public())
-            .with_context(|| format!("no member has the key in {key_file}"))?;
-        let (rotation, next) = match (new_key, &me.keys[..]) {
-            (Some(new), [_]) => (
-                Rotation::begin(founding, me.id, &held, &read_key(new)?),
-                format!(
-                    "has two keys; in a minute, put the new one in {key_file}, restart the node, and run this with --finish"
-                ),
-            ),
-            (Some(_), _) => bail!("{:?} has two keys already; --finish drops the older", me.name),
-            (None, &[old, new]) if new == held.public() => {
-                (Rotation::finish(founding, me.id, old, &held), "has dropped its old key".to_owned())
+#[derive(clap::Args)]
+pub struct Signing {
+    #[arg(default_value = super::venue::PROPOSAL)]
+    proposal: PathBuf,
+    /// The signer's key
+    #[arg(long, value_name = "FILE", default_value = super::join::SIGNER_KEY)]
+    key: PathBuf,
+    /// State that the provider of each site in the proposal has confirmed its facts to you, and not through the member
+    #[arg(long)]
+    provider_asked: bool,
+    /// Sign although the roster would leave a member with no site, and so late by its whole distance
+    #[arg(long)]
+    accept_late: bool,
+    /// Sign although this key has signed another roster of this number, which has been given up
+    #[arg(long)]
+    instead: bool,
+}
+
+/// About each site that the amendment lists, or puts a member in. `roster` is as it would be.
+fn for_providers(amendment: &Amendment, roster: &Roster) -> Vec<String> {
+    let mut sites = BTreeMap::new();
+    for change in &amendment.change {
+        match *change {
+            Change::SetPrefix(ref listing) => {
+                sites.entry(listing.prefix).or_insert((PrefixNote::default(), Vec::new())).0 =
+                    listing.clone().into();
             }
-            (None, [_]) => bail!("{:?} has only one key, so there is no rotation to finish", me.name),
-            (None, _) => {
-                bail!("{key_file} still holds the old key; put the new one there, and restart the node")
+            Change::Admit { id, address, .. } | Change::Move { id, address, .. } => {
+                let Some(note) = roster.note_on(NodeId(id)) else { continue };
+                sites.entry(note.prefix).or_insert((note.clone(), Vec::new())).1.push(*address.ip());
             }
-        };
-        chain.rotate(&rotation)?;
-        write_chain(self.venue, &chain)?;
-        Ok(format!("{:?} {next}", me.name))
+            _ => {}
+        }
     }
+    let questions = sites.values().flat_map(|(note, hosts)| admission::questions(hosts, note, roster));
+    questions.map(|question| format!("  {question}")).collect()
 }
 
 /// Two rosters of one number would split the venue, so a file beside the key lists what it has signed.
@@ -185,13 +202,24 @@ pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
         let name = concerned.map(|member| format!(" (that is {:?})", member.name)).unwrap_or_default();
         plain(&format!("  {change}{name}"))
     };
-    let lines: Vec<_> = amendment.change.iter().map(line).collect();
-    format!(
-        "roster {} of {:?}, with {} of the {} that it needs:\n{}",
-        amendment.number,
-        roster.name(),
-        amendment.signed_by(signers).len(),
-        counted(signers.threshold.into(), "signature"),
-        lines.join("\n")
-    )
+    let (signed, new) = (amendment.signed_by(&signers.keys).len(), chain.new_signers(amendment));
+    let (proven, name) = (amendment.signed_by(&new), roster.name());
+    let mut lines = vec![if chain.is_draft() {
+        format!(
+            "the founding of {name:?}, with {} of the {} that it needs:",
+            proven.len(),
+            counted(new.len(), "signature")
+        )
+    } else {
+        let needed = counted(signers.threshold.into(), "signature");
+        format!("roster {} of {name:?}, with {signed} of the {needed} that it needs:", amendment.number)
+    }];
+    lines.extend(chain.under_review(amendment).change.iter().map(line));
+    lines.extend(
+        new.iter()
+            .filter(|key| !proven.contains(key))
+            .map(|key| format!("the new signer {key} has yet to sign")),
+    );
+    lines.extend(chain.suspicions(amendment).iter().map(|it| format!("WARNING: {it}")));
+    lines.join("\n")
 }

@@ -9,6 +9,7 @@ use anyhow::Context;
 use evencast_client::Target;
 use evencast_distance::{Readiness, Verdict};
 use evencast_node::status::{LATENESS_BOUNDS_US, Recent, Status, Totals};
+use evencast_proto::fairness::Spread;
 use indicatif::{HumanBytes, HumanCount, HumanDuration};
 
 use super::fetch;
@@ -84,19 +85,20 @@ fn watch(target: &Target, as_json: bool) -> anyhow::Result<()> {
     }
 }
 
-fn troubles(Status { health, name, .. }: &Status) -> Vec<String> {
+fn troubles(Status { health, name, degraded_because, moved_to, .. }: &Status) -> Vec<String> {
     if name.is_none() {
         return vec!["removed from the venue, so its peers no longer talk to it".into()];
     }
+    if let Some(address) = moved_to {
+        return vec![format!("the roster has moved it to {address}, so restart it there")];
+    }
+    let degraded = format!("degraded: {}", degraded_because.join("; and "));
     let conditions = [
         (health.fairness == Readiness::Surveying, "surveying"),
-        (
-            health.fairness == Readiness::Degraded,
-            "some peers are served late: routes are being timed, a post is out, or the host is slow",
-        ),
+        (health.fairness == Readiness::Degraded, &degraded),
         (!health.caught_up, "catching up"),
         (!health.roster_agreed, "its roster differs from its peers', so compare their fingerprints"),
-        (health.cut_off, "cut off, by the network or by a removal that it has not heard of"),
+        (health.cut_off, "cut off, by the network or by a roster that it or its peers have not heard of"),
         (!health.confirming, "its witnesses are not keeping up"),
         (!health.disk_ok, "its disk is full, failing or slow"),
     ];
@@ -129,6 +131,7 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
     let mut rows = vec![
         ("health", health),
         ("arrivals", super::fairness::headline(&status.arrivals)),
+        ("its copies", spread(&status.spread)),
         (
             "roster",
             status
@@ -182,6 +185,12 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
             format!("{} connected, and {turned_away} lately TURNED AWAY: {limit}", status.connections),
         )
     }));
+    rows.extend((status.members_barred > 0).then(|| {
+        (
+            "members",
+            format!("ALARM: {} barred for signing twice; see `evencast peers`", status.members_barred),
+        )
+    }));
     rows.extend(status.roster_alarm.as_ref().map(|alarm| ("signers", format!("ALARM: {alarm}"))));
     rows.extend(status.roster_error.as_ref().map(|error| ("venue file", format!("NOT IN USE: {error}"))));
 
@@ -200,7 +209,23 @@ fn peers(status: &Status) -> String {
     } else {
         format!("{peers_up} of {peers} up")
     };
-    format!("{up}, {peers_estimated} credited with a distance, the farthest {farthest}")
+    let surveyed = match status.members_surveyed {
+        0 => String::new(),
+        1 => "; 1 member has no listed gateway, and is surveyed".into(),
+        count => format!("; {count} members have no listed gateway, and are surveyed"),
+    };
+    format!("{up}, {peers_estimated} credited with a distance, the farthest {farthest}{surveyed}")
+}
+
+fn spread(&Spread { asked, reports, proven_us, .. }: &Spread) -> String {
+    match proven_us {
+        _ if asked == 0 => "not checked, since it has published nothing lately".into(),
+        None => format!(
+            "cannot be checked: of {asked} members asked, only {reports} have read one by a clock with a known bound"
+        ),
+        Some(0) => format!("{reports} members read them together, as far as their clocks can tell"),
+        Some(us) => format!("{reports} members report, and read them at least {} apart", millis(us.into())),
+    }
 }
 
 fn served(verdict: &Verdict) -> String {

@@ -7,7 +7,9 @@ use std::time::Duration;
 use evencast_config::{
     NodeConfig, add_post, day_of, lend_posts, read_venue, renew_posts, revoke_post, set_lenders,
 };
-use evencast_proto::post::{Delegation, FleetStatus, LenderStatus, PostStatus, Standing, needed_lenders};
+use evencast_proto::post::{
+    Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
+};
 use evencast_sys::host::clock;
 use evencast_types::{PublicKey, WallTime};
 
@@ -19,6 +21,7 @@ use crate::commands::trade::NodeArgs;
 const HELP: &str = "\
 Examples:
   evencast posts
+  evencast posts plan 24
   evencast posts add tokyo 192.0.2.9:7400 KEY
   evencast posts renew
   evencast posts revoke tokyo
@@ -26,7 +29,7 @@ Examples:
   evencast posts borrow acme bolt crane delta echo
 
 A running node takes up a change within a second or two. With no subcommand, the exit status is 1 if a
-post cannot serve, or too few lenders lend.";
+post cannot serve or has a queue in its link, if too few lenders lend, or if one withholds.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP, args_conflicts_with_subcommands = true)]
@@ -42,6 +45,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Say at which sites a fleet of K should stand, and what each further post buys
+    Plan(super::plan::Args),
     /// Let a post read this node's orders early, and send them
     Add {
         name: String,
@@ -117,6 +122,7 @@ impl Args {
                 if stop { "no longer lending" } else { "lending" }.into()
             }
             Some(Action::Borrow { lenders, node }) => borrow(&NodeConfig::read(&node.config)?, &lenders)?,
+            Some(Action::Plan(plan)) => return plan.run().map(|()| ExitCode::SUCCESS),
             None => return self.show(),
         };
         print(&done)?;
@@ -131,7 +137,8 @@ impl Args {
         let lines: Vec<_> = error.chain(describe(fleet)).collect();
         print(&if self.json { serde_json::to_string(fleet)? } else { lines.join("\n") })?;
         let is_well = status.posts_error.is_none()
-            && fleet.posts.iter().all(|it| it.standing == Standing::Fit)
+            && fleet.posts.iter().all(|it| it.standing == Fitness::Fit && it.queue_us == 0)
+            && fleet.lenders.iter().all(|it| it.state != Lending::Withholds)
             && (fleet.lenders.is_empty() || fleet.is_borrowing);
         Ok(if is_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
@@ -153,10 +160,16 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
     let mut lines = Vec::new();
     if !fleet.lenders.is_empty() {
         let row = |it: &LenderStatus| {
-            [it.name.clone(), it.lead_us.map_or("does not lend".into(), |us| millis(us.into()))]
+            let out = if it.posts_out > 0 { format!(" ({} out)", it.posts_out) } else { String::new() };
+            let crowded = if it.is_crowded { ", and is crowded" } else { "" };
+            [
+                it.name.clone(),
+                it.lead_us.map_or("-".into(), |us| millis(us.into())),
+                format!("{}{out}{crowded}", it.state),
+            ]
         };
         lines.push(table(
-            [["LENDER", "LEAD"].map(String::from)].into_iter().chain(fleet.lenders.iter().map(row)),
+            [["LENDER", "LEAD", "STATE"].map(String::from)].into_iter().chain(fleet.lenders.iter().map(row)),
         ));
         let state = if fleet.is_borrowing {
             "splits its keys among them"
@@ -167,8 +180,9 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
     } else if fleet.posts.is_empty() {
         lines.push("This node has no posts, so it halves its round trips.".into());
     } else {
-        let heading = ["NAME", "ADDRESS", "STATE", "CLOCK", "HAUL", "PEERS", "LONGEST LEG", "EXPIRES"]
-            .map(String::from);
+        let heading =
+            ["NAME", "ADDRESS", "STATE", "CLOCK", "HAUL", "HELD", "PEERS", "LONGEST LEG", "EXPIRES"]
+                .map(String::from);
         lines.push(table([heading].into_iter().chain(fleet.posts.iter().map(row))));
         lines.push(format!(
             "\nThis node serves {} itself. Its clock: {}.",
@@ -179,38 +193,49 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
     let late = [
         (
             fleet.late_for_a_fault,
-            "a post that may be nearer is out, or still timing them; mend it or revoke it",
+            "a post that may be nearer is out, behind a queue or still timing them; mend it or revoke it",
+        ),
+        (fleet.late_for_a_clock, "the clock of their host is loose or has moved; run `doctor` there"),
+        (
+            fleet.late_for_a_queue,
+            "their post's link holds a queue; give the post a router with no other tenant",
         ),
         (fleet.late_as_unlisted, "no post is near, and the venue file does not pin their subnets"),
         (fleet.late_as_unreached, "they do not hear their post; a firewall may drop its address"),
         (fleet.late_as_lopsided, "their way back is a detour; a post at their provider would mend it"),
-        (fleet.late_as_far, "their legs are longer than dense_credit_us"),
+        (
+            fleet.late_as_far,
+            "their legs are longer than the fleet credits; a post at their provider would mend it",
+        ),
         (fleet.late_as_rough, "their post is still timing them"),
     ];
     let late = late.into_iter().filter(|(peers, _)| *peers > 0);
     lines.extend(late.map(|(peers, why)| format!("Late: {}, since {why}.", counted(peers, "peer"))));
-    if !fleet.gaps.is_empty() {
-        lines.push("\nThe next post would help most:".into());
+    if fleet.lenders.is_empty() {
+        lines.push("`evencast posts plan K` says where the next posts should stand.".into());
     }
-    lines.extend(fleet.gaps.iter().map(|gap| {
-        let (peers, leg) = (counted(gap.peers, "peer"), millis(gap.mean_leg_us.into()));
-        format!("  near {} (node {}), where the leg to {peers} is {leg}", plain(&gap.name), gap.near)
-    }));
     lines
 }
 
-fn row(post: &PostStatus) -> [String; 8] {
+fn row(post: &PostStatus) -> [String; 9] {
     let standing_in = (post.stands_in_for > 0).then(|| format!(" ({} as stand-in)", post.stands_in_for));
     [
         post.name.clone(),
         post.address.to_string(),
-        if post.joining && post.standing == Standing::Fit {
+        if post.joining && post.standing == Fitness::Fit {
             "joining".into()
+        } else if post.standing == Fitness::Fit && post.queue_us > 0 {
+            format!("behind a queue of {}", millis(post.queue_us.into()))
         } else {
             post.standing.to_string()
         },
-        if post.haul_us.is_some() { post.clock.to_string() } else { "-".into() },
+        match (post.haul_us, post.clock_moved_us) {
+            (None, _) => "-".into(),
+            (_, us @ ..0) => format!("{}, but has fallen {} us behind", post.clock, -us),
+            _ => post.clock.to_string(),
+        },
         post.haul_us.map_or("-".into(), |us| millis(us.max(0) as u64)),
+        post.held_us.map_or("-".into(), |us| millis(us.into())),
         format!("{}{}", post.peers, standing_in.unwrap_or_default()),
         millis(post.longest_leg_us.into()),
         day_of(WallTime::ZERO + Duration::from_secs(post.expires_s)).to_string(),

@@ -17,7 +17,7 @@ Examples:
   evencast post doctor
 
 A post reads its owners' orders before anyone else does, so run it only on a host of your own. It sends
-nothing unless a time daemon keeps the clock to within 500 us.";
+late by its time daemon's bound on the clock's error, and sends nothing without one.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]

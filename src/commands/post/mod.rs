@@ -2,6 +2,7 @@
 
 mod fleet;
 mod host;
+mod plan;
 
 use std::process::ExitCode;
 
@@ -9,7 +10,7 @@ use std::process::ExitCode;
 pub enum Command {
     /// Run a post: a publisher's own host in another metro, which sends the copies for the peers near it
     Post(host::Args),
-    /// Show a node's posts and where another would help, or add, renew and revoke them
+    /// Show a node's posts, plan where the next should stand, or add, renew and revoke them
     Posts(fleet::Args),
 }
 

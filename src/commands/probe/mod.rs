@@ -6,7 +6,7 @@ use std::os::fd::AsFd;
 use std::process::ExitCode;
 
 use anyhow::{Context, bail, ensure};
-use evencast_distance::{HopReport, Report, Standing, Survey};
+use evencast_survey::{HopReport, Report, Standing, Survey};
 use evencast_sys::host::{ProbeSocket, clock, wait_readable};
 use ipnet::Ipv4Net;
 

@@ -3,6 +3,7 @@
 mod attacks;
 mod bench;
 mod check;
+mod heap;
 mod lab;
 mod routers;
 mod sim;
@@ -39,6 +40,9 @@ pub enum SimCommand {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        if matches!(self, Self::Sim(_)) {
+            heap::tune();
+        }
         match self {
             Self::Bench(command) => command.run(),
             Self::Lab(command) => command.run(),

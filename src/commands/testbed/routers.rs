@@ -52,6 +52,9 @@ pub struct Worlds {
     /// One for each liar, such as routed-block+forged-hops, in place of those that are drawn. With no value, nobody lies
     #[arg(long, value_delimiter = ',', num_args = 0..)]
     trick: Option<Vec<Trick>>,
+    /// Draw no ECMP branch that is slower than the one beside it
+    #[arg(long)]
+    equal_ecmp: bool,
 }
 
 #[derive(clap::Args)]
@@ -59,7 +62,7 @@ pub struct RunArgs {
     #[command(flatten)]
     worlds: Worlds,
     /// What the venue file says. Each gets a run of its own
-    #[arg(long, value_delimiter = ',', default_value = "none,true")]
+    #[arg(long, value_delimiter = ',', default_value = "none,listed")]
     facts: Vec<Facts>,
     /// The evencast binary to run on every host [default: this one]
     #[arg(long)]
@@ -121,7 +124,13 @@ impl Worlds {
         for members in self.members.iter().map(|&members| usize::from(members)) {
             let liars = self.trick.as_ref().map_or(0, Vec::len);
             ensure!(liars * 2 < members, "{liars} liars are too many for {members} members");
-            let recipe = |seed| Recipe { seed, members, layout: self.layout, tricks: self.trick.clone() };
+            let recipe = |seed| Recipe {
+                seed,
+                members,
+                layout: self.layout,
+                tricks: self.trick.clone(),
+                has_equal_ecmp: self.equal_ecmp,
+            };
             recipes.extend(self.seed.iter().cloned().flatten().map(recipe));
         }
         Ok(recipes)
@@ -177,8 +186,10 @@ fn try_and_print(trial: &Trial) -> Option<Outcome> {
     let outcome = try_venue(trial).inspect_err(|error| println!("{which} error: {error:#}")).ok()?;
     let start = outcome.start_s.map_or("never".into(), |seconds| format!("{seconds:.0}"));
     let it = &outcome.figures;
+    let queued =
+        Some(it.queued_us).filter(|&us| us >= 500).map(|us| format!(" (sharers of a queue: {us} us late)"));
     println!(
-        "{which} {start:>5} {:7} {:7} {:7} {:7} {:10} {:4}  {}: {}",
+        "{which} {start:>5} {:7} {:7} {:7} {:7} {:10} {:4}  {}: {}{}",
         it.gain_us,
         it.early_us,
         it.late_us,
@@ -187,6 +198,7 @@ fn try_and_print(trial: &Trial) -> Option<Outcome> {
         outcome.rig_error_us,
         outcome.tricks.iter().map(Trick::to_string).collect::<Vec<_>>().join(" "),
         if outcome.faults.is_empty() { "fair".into() } else { outcome.faults.join("; ") },
+        queued.unwrap_or_default(),
     );
     Some(outcome)
 }

@@ -6,16 +6,15 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use evencast_client::{EvidenceError, NodeId, SignedBatch, Verified};
-use evencast_config::{Venue, read_venue_file};
-use evencast_roster::Chain;
-use evencast_types::Roster;
+use evencast_config::read_venue_file;
+use evencast_types::{Ending, KeyEnd};
 use serde::Serialize;
 
 use super::{NodeArgs, unless_closed};
 
 /// Several times the longest batch in base64.
 const MAX_FILE_BYTES: u64 = 256 << 10;
-const WITHDRAWN: u8 = 3;
+const KEY_ENDED: u8 = 3;
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  evencast batch 7 1799147942057454 > order.batch")]
@@ -37,17 +36,22 @@ impl BatchArgs {
     }
 }
 
+const VERIFY_HELP: &str = "\
+It needs no node. It exits with 0 if a key that may still sign has signed the batch, and with 1 if no key of
+the publisher's has. It exits with 3 if the key has ended: whoever holds an old key can still sign with it, and
+can give the batch any instant.";
+
 #[derive(clap::Args)]
-#[command(
-    after_help = "It needs no node. It exits with 1 unless the signature holds, and with 3 if the signers have since \
-                        withdrawn that key, since a thief may hold it."
-)]
+#[command(after_help = VERIFY_HELP)]
 pub struct VerifyArgs {
     /// What `evencast batch` printed, or - for standard input
     file: PathBuf,
     /// The venue file
     #[arg(long, value_name = "FILE", default_value = "venue.toml")]
     venue: PathBuf,
+    /// Judge by this earlier roster. Use it only if you have held the batch since that roster was in force
+    #[arg(long, value_name = "NUMBER")]
+    roster: Option<u32>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
@@ -57,12 +61,15 @@ pub struct VerifyArgs {
 struct Judged {
     #[serde(flatten)]
     verified: Verified,
+    holds: bool,
     withdrawn_by_roster: Option<u32>,
 }
 
 impl VerifyArgs {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Venue { roster, chain } = read_venue_file(&self.venue, &[])?;
+        let venue = read_venue_file(&self.venue, &[])?;
+        venue.check_in_force(&self.venue, false)?;
+        let roster = venue.roster;
         let check = || -> anyhow::Result<_> {
             let input: Box<dyn Read> = if self.file.as_os_str() == "-" {
                 Box::new(io::stdin())
@@ -71,27 +78,29 @@ impl VerifyArgs {
             };
             let text = io::read_to_string(input.take(MAX_FILE_BYTES))?;
             let batch: SignedBatch = text.trim_start_matches('\u{feff}').parse()?;
-            let judge = |roster: &Roster, withdrawn_by_roster| {
-                let verified = batch.verify(roster)?;
-                let name = roster.member(verified.publisher).map(|it| it.name.clone()).unwrap_or_default();
-                Ok::<_, EvidenceError>((name, Judged { verified, withdrawn_by_roster }))
-            };
-            let earlier = chain.iter().flat_map(Chain::before_withdrawals);
-            Ok(judge(&roster, None).or_else(|error| {
-                earlier.filter_map(|(number, roster)| judge(&roster, Some(number)).ok()).last().ok_or(error)
-            })?)
+            match batch.verify_at(&roster, self.roster.unwrap_or(roster.number())) {
+                Err(EvidenceError::KeyEnded(verified)) => Ok((*verified, false)),
+                outcome => Ok((outcome?, true)),
+            }
         };
-        let (name, judged) = check().with_context(|| self.file.display().to_string())?;
-        let Judged { verified, withdrawn_by_roster } = &judged;
+        let (verified, holds) = check().with_context(|| self.file.display().to_string())?;
         let text = if self.json {
-            serde_json::to_string(&judged)?
+            let withdrawn_by_roster =
+                verified.key_end.filter(|end| end.cause != Ending::Rotated).map(|end| end.roster);
+            serde_json::to_string(&Judged { verified, holds, withdrawn_by_roster })?
         } else {
-            let withdrawn =
-                withdrawn_by_roster.map(|it| format!(", which roster {it} WITHDREW")).unwrap_or_default();
-            let which = if verified.is_former_key { "former key" } else { "key" };
+            let name =
+                roster.member(verified.publisher).map(|it| format!(" {:?}", it.name)).unwrap_or_default();
+            let ended = |KeyEnd { roster: number, cause }| {
+                let when =
+                    if roster.has_signers() { format!(" with roster {number}") } else { String::new() };
+                let doubt = if holds { "" } else { "; the batch may have been signed since" };
+                format!(", which ENDED{when}, when {cause}{doubt}")
+            };
+            let (publisher, key, ended) = (verified.publisher, verified.key, verified.key_end.map(ended));
             let heading = format!(
-                "signed by member {} {name:?}, with its {which} {}{withdrawn}",
-                verified.publisher, verified.key
+                "signed by member {publisher}{name}, with its key {key}{}",
+                ended.unwrap_or_default()
             );
             let orders = verified
                 .orders
@@ -100,6 +109,6 @@ impl VerifyArgs {
             heading + &orders.collect::<String>()
         };
         unless_closed(writeln!(io::stdout(), "{text}"))?;
-        Ok(withdrawn_by_roster.map_or(ExitCode::SUCCESS, |_| WITHDRAWN.into()))
+        Ok(if holds { ExitCode::SUCCESS } else { KEY_ENDED.into() })
     }
 }

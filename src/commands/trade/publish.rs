@@ -12,9 +12,11 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use evencast_client::json::parse_id;
-use evencast_client::{MAX_ORDER_BYTES, OrderId, Pending, PublishError, Published, Publisher, Submission};
+use evencast_client::{
+    MAX_ORDER_BYTES, OrderId, Pending, PublishError, Published, Publisher, Refusal, Submission,
+};
 use serde_json::json;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::task::unconstrained;
 use tokio::time::{Instant, sleep_until};
 
@@ -26,6 +28,9 @@ Examples:
   evencast publish --id 7f3a 'buy 10 at 99'       under an id of your own
   evencast publish --retry 7f3a 'buy 10 at 99'    after an unknown outcome
   evencast publish --rate 1000 < orders.txt       one order for each line
+
+While the node is catching up, surveying, cut off or overloaded, orders wait for it
+in turn, until their timeout. Shorten that for orders that go stale, or pass --fail-fast.
 
 Exit status: 0 if every order was published, 3 if the outcome of any is unknown,
 and otherwise 1: something was refused or not sent.";
@@ -54,6 +59,9 @@ pub struct Args {
     /// How long to wait for each order's outcome
     #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..=60))]
     timeout: u32,
+    /// Give up on an order at its first refusal
+    #[arg(long)]
+    fail_fast: bool,
     /// Send at most this many lines a second
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
@@ -76,7 +84,13 @@ type Orders = mpsc::Receiver<anyhow::Result<Vec<u8>>>;
 
 impl Args {
     pub async fn run(self) -> anyhow::Result<ExitCode> {
-        let publisher = self.node.explain(Publisher::connect(self.node.target()?).await)?;
+        let target = self.node.target()?;
+        let publisher = self.node.explain(if self.fail_fast {
+            Publisher::connect(target).await
+        } else {
+            Publisher::connect_patient(target).await
+        })?;
+        tokio::spawn(tell_why_orders_wait(publisher.held_by()));
         let (submitted, pending) = mpsc::channel(MAX_UNREPORTED_ORDERS);
         // Whatever goes wrong with the input, the orders that were sent still get their outcomes.
         let send = async {
@@ -187,6 +201,14 @@ impl Args {
             }
         };
         line.to_string()
+    }
+}
+
+async fn tell_why_orders_wait(mut held_by: watch::Receiver<Option<Refusal>>) {
+    while held_by.changed().await.is_ok() {
+        if let Some(reason) = *held_by.borrow_and_update() {
+            let _ = writeln!(io::stderr(), "waiting, because {reason}");
+        }
     }
 }
 

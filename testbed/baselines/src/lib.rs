@@ -8,7 +8,8 @@ use std::net::SocketAddrV4;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use evencast_distance::{Anchors, Defence, Estimator, FixedDelays};
+use evencast_distance::{Estimator, FixedDelays};
+use evencast_survey::{Defence, Distances};
 use evencast_types::{Instant, NodeId, Roster};
 use serde::{Deserialize, Serialize};
 
@@ -55,9 +56,12 @@ impl EstimatorKind {
         saved: Option<&[u8]>,
     ) -> Box<dyn Estimator> {
         match self {
-            Self::Anchor => Box::new(Anchors::new(me, roster, seed, saved, now)),
+            Self::Anchor => Box::new(Distances::new(me, roster, seed, saved, now)),
             Self::AnchorWithout(defences) => Box::new(
-                defences.iter().copied().fold(Anchors::new(me, roster, seed, saved, now), Anchors::without),
+                defences
+                    .iter()
+                    .copied()
+                    .fold(Distances::new(me, roster, seed, saved, now), Distances::without),
             ),
             Self::LastHop => Box::new(Prober::new(Method::LastHop, me, roster, seed, now)),
             Self::DirectPing => Box::new(Prober::new(Method::DirectPing, me, roster, seed, now)),
@@ -74,7 +78,7 @@ impl EstimatorKind {
         now: Instant,
     ) -> Box<dyn Estimator> {
         match self {
-            Self::Anchor | Self::AnchorWithout(_) => Box::new(Anchors::for_post(source, roster, seed, now)),
+            Self::Anchor | Self::AnchorWithout(_) => Box::new(Distances::for_post(source, roster, seed, now)),
             Self::LastHop | Self::DirectPing | Self::None => Box::new(FixedDelays::Zero),
         }
     }

@@ -29,6 +29,16 @@ pub(crate) struct Record {
     pub status: Status,
 }
 
+impl Record {
+    /// When each of the peers' orders in the measured time became readable, and when the subscriber had it.
+    pub fn hand_overs(&self, cast: &Cast) -> impl Iterator<Item = (Instant, Instant)> {
+        let orders = cast.venue.orders.iter();
+        orders
+            .filter(|order| order.publisher != cast.subject && cast.measured_ns.contains(&order.at_ns))
+            .map(|order| (self.played.readable[order.index as usize], self.received.at[order.index as usize]))
+    }
+}
+
 /// Counts cover the warm-up too. Times and rates do not.
 #[derive(Debug, Serialize)]
 pub struct Figures {
@@ -189,11 +199,7 @@ impl Figures {
     ) -> Self {
         let (bursts, medians) = Bursts::new(cast, &record.usage, bookings, captured);
         let is_measured = |order: &evencast_world::Order| cast.measured_ns.contains(&order.at_ns);
-        let from_peers =
-            cast.venue.orders.iter().filter(|order| order.publisher != cast.subject && is_measured(order));
-        let hand_overs = from_peers
-            .map(|order| order.index as usize)
-            .map(|index| span_ns(record.played.readable[index], record.received.at[index]));
+        let hand_overs = record.hand_overs(cast).map(|(readable, received)| span_ns(readable, received));
         let farthest = cast.nearest.last().map_or(Duration::ZERO, |&id| cast.round_trip(id) / 2);
         let added_delays = record.submitted.iter().filter(|it| is_measured(&it.order)).filter_map(|it| {
             let burst = medians.range(it.outcome.as_ref().ok()? + 1..).next();

@@ -134,7 +134,10 @@ impl Coalition<'_> {
             Move::IdleKey => {
                 return seal(
                     Lane::Timed,
-                    Frame::Key { key: BodyKey { body, key: 0, end: Sequence(FAR_END), batch_bytes: 200 } },
+                    Frame::Key {
+                        key: BodyKey { body, key: 0, end: Sequence(FAR_END), batch_bytes: 200 },
+                        has_relays: true,
+                    },
                 );
             }
             Move::FalseProof => {
@@ -158,7 +161,7 @@ impl Coalition<'_> {
             }
             Move::Note => Frame::Note { note: &junk },
             Move::FalseHead => Frame::Solicit { end: Sequence(FAR_END) },
-            Move::Follow => Frame::Follow {},
+            Move::Follow => Frame::Follow { rest_ms: 0 },
         };
         seal(Lane::Control, frame)
     }

@@ -59,6 +59,9 @@ pub struct Options {
     /// Send every copy by the UDP socket
     #[arg(long)]
     pub udp: bool,
+    /// Also write when each order became readable and when it was handed over, to hand-overs-N.csv
+    #[arg(long)]
+    pub times: bool,
 }
 
 #[derive(clap::ValueEnum, Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -245,6 +245,7 @@ impl<'a> Responder<'a> {
                     promised: proposal,
                     after: head,
                     next: Sequence::ZERO,
+                    guess: Sequence::ZERO,
                 };
                 self.answer(now, peer, &Frame::Recovered { answer });
             }
@@ -256,14 +257,14 @@ impl<'a> Responder<'a> {
                 echo.is_answer = true;
                 self.answer(now, peer, &Frame::Echo { echo });
             }
-            Frame::Follow {} => {
+            Frame::Follow { .. } => {
                 let mut feeders = self.peers.feeders.lock().expect("no holder panics");
                 if !feeders.contains(&Some(peer)) {
                     *feeders = [feeders[1], Some(peer)];
                 }
                 self.answer(now, peer, &Frame::Digest { heads: Vec::new() });
                 // Nearness is mutual, so a feeder follows the subject in turn.
-                self.answer(now, peer, &Frame::Follow {});
+                self.answer(now, peer, &Frame::Follow { rest_ms: 0 });
             }
             _ => {}
         }
@@ -271,7 +272,7 @@ impl<'a> Responder<'a> {
 
     fn acknowledge(&mut self, now: Instant, peer: NodeId, end: Sequence) {
         self.next_ack[peer.index()] = Some(now + WITNESS_SYNC);
-        self.answer(now + WITNESS_SYNC, peer, &Frame::Ack { end });
+        self.answer(now + WITNESS_SYNC, peer, &Frame::Ack { end, ration: evencast_proto::Ration::UNLIMITED });
     }
 
     fn answer(&mut self, now: Instant, peer: NodeId, frame: &Frame<'_>) {

@@ -90,7 +90,7 @@ pub fn run(
         let dir = scratch.join(format!("{number}"));
         let mut command = subject_command();
         command.arg(&dir).env("EVENCAST_LOG", "error").stdout(Stdio::piped());
-        let stage = Stage { options, role, hostility, cores: &cores, spawner: &spawner, dir: &dir };
+        let stage = Stage { options, number, role, hostility, cores: &cores, spawner: &spawner, dir: &dir };
         all.push(Namespace::create()?.run(|| stage.run(command))??);
         all.last().into_iter().for_each(&mut report);
         std::fs::remove_dir_all(dir)?;
@@ -102,6 +102,7 @@ pub fn run(
 
 struct Stage<'a> {
     options: &'a Options,
+    number: usize,
     role: Role,
     hostility: Option<Hostility>,
     cores: &'a Cores,
@@ -155,16 +156,30 @@ impl Stage<'_> {
             let _ = subject.kill().and_then(|()| subject.wait());
             stop.store(true, Ordering::Relaxed);
             let (bookings, captured): (Vec<_>, _) = (join(bookings), join(captured));
+            let record = record??;
+            if self.options.times {
+                self.write_times(&cast, &record)?;
+            }
             Ok(Figures::new(
                 self.role,
                 self.cores.subject.len(),
                 &cast,
-                &record??,
+                &record,
                 &bookings,
                 &captured,
                 &plain_loops,
             ))
         })
+    }
+
+    /// The times are on the monotonic clock, so a profile or a trace of the scheduler can be laid beside them.
+    fn write_times(&self, cast: &Cast, record: &Record) -> std::io::Result<()> {
+        let row = |(readable, received): (Instant, Instant)| {
+            format!("{},{}\n", readable.as_nanos(), received.as_nanos())
+        };
+        let rows: String = record.hand_overs(cast).map(row).collect();
+        let path = self.options.out.join(format!("hand-overs-{}.csv", self.number));
+        std::fs::write(path, "readable_ns,received_ns\n".to_owned() + &rows)
     }
 
     fn write_files(&self, cast: &Cast) -> anyhow::Result<()> {

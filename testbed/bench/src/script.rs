@@ -19,8 +19,9 @@ use crate::cast::{Cast, LINK_MBIT_S};
 
 // These follow the node's own habits, as its peers would have them.
 const LARGEST_DIRECT_BYTES: usize = 600;
-const DIRECT_SHARE_OF_LINK: f64 = 0.1;
-const DIRECT_BURST: Duration = Duration::from_millis(50);
+const WHOLE_SHARE_OF_LINK: f64 = 0.15;
+const LARGEST_WHOLE_BYTES: usize = 2_800;
+const WHOLE_BURST: Duration = Duration::from_millis(100);
 const DATAGRAM_OVERHEAD_BYTES: usize = 110;
 const SHARDS_EARLIEST: Duration = Duration::from_micros(2_800);
 const SHARDS_LATEST: Duration = Duration::from_micros(2_000);
@@ -59,8 +60,8 @@ struct Publisher {
     tip: Place,
     /// The end of the batch before that.
     before: Sequence,
-    /// When its allowance of direct copies will be whole again.
-    direct_full_at: Instant,
+    /// When its allowance of whole copies will be whole again.
+    whole_full_at: Instant,
 }
 
 pub struct Script<'a> {
@@ -104,7 +105,7 @@ impl<'a> Script<'a> {
             key: cast.venue.secret(id),
             tip: Place::default(),
             before: Sequence::ZERO,
-            direct_full_at: Instant::ZERO,
+            whole_full_at: Instant::ZERO,
         };
         let (publishers, batches) = (cast.venue.ids().map(publisher).collect(), gather(cast));
         let (start, rng) = (start(), ChaCha8Rng::seed_from_u64(cast.venue.seed));
@@ -168,16 +169,17 @@ impl<'a> Script<'a> {
         let after = std::mem::replace(&mut publisher.before, previous.end);
         self.moved.insert(id, publisher.tip.end);
 
-        let timed =
-            if batch.bytes().len() <= LARGEST_DIRECT_BYTES && publisher.direct_full_at <= at + DIRECT_BURST {
-                let bits = 8 * (batch.bytes().len() + DATAGRAM_OVERHEAD_BYTES) * self.cast.nearest.len();
-                let allowed_bits_per_s = f64::from(LINK_MBIT_S) * 1e6 * DIRECT_SHARE_OF_LINK;
-                publisher.direct_full_at = publisher.direct_full_at.max(at)
-                    + Duration::from_secs_f64(bits as f64 / allowed_bits_per_s);
-                Frame::Copy { piece: Piece::cut(&batch).next().expect("a batch is never empty") }
-            } else {
-                Frame::Key { key: self.add_body(at, &batch) }
-            };
+        let batch_bytes = batch.bytes().len();
+        let bits = 8 * (batch_bytes + DATAGRAM_OVERHEAD_BYTES) * self.cast.nearest.len();
+        let cost =
+            Duration::from_secs_f64(bits as f64 / (f64::from(LINK_MBIT_S) * 1e6 * WHOLE_SHARE_OF_LINK));
+        publisher.whole_full_at = (publisher.whole_full_at.max(at) + cost).min(at + 2 * WHOLE_BURST);
+        let has_relays = publisher.whole_full_at > at + WHOLE_BURST || batch_bytes > LARGEST_WHOLE_BYTES;
+        let timed = if has_relays || batch_bytes > LARGEST_DIRECT_BYTES {
+            Frame::Key { key: self.add_body(at, &batch, has_relays), has_relays }
+        } else {
+            Frame::Copy { piece: Piece::cut(&batch).next().expect("a batch is never empty") }
+        };
         self.add(at, Some(id), Lane::Timed, &timed).completes =
             orders.iter().map(|order| order.index).collect();
         if !self.cast.colluders.is_empty() && !orders.is_empty() && self.rng.random_ratio(1, LOST_ONE_IN) {
@@ -193,8 +195,8 @@ impl<'a> Script<'a> {
         }
     }
 
-    /// Each shard comes through a member of the subject's group, which is now and then the subject.
-    fn add_body(&mut self, at: Instant, batch: &Batch) -> BodyKey {
+    /// With relays, each shard comes through a member of the subject's group, which is now and then the subject.
+    fn add_body(&mut self, at: Instant, batch: &Batch, has_relays: bool) -> BodyKey {
         let (publisher, batch_bytes) = (batch.header().publisher, batch.bytes().len());
         let key = self.rng.random();
         let body = body_name(batch.bytes(), key);
@@ -210,7 +212,11 @@ impl<'a> Script<'a> {
         {
             let shard = Shard { publisher, body, index, sealed };
             let at = at - self.rng.random_range(SHARDS_LATEST..SHARDS_EARLIEST);
-            if relay == self.cast.subject {
+            if !has_relays {
+                if usize::from(index) < shape.needed {
+                    self.add(at, Some(publisher), Lane::Body, &Frame::Shard { shard });
+                }
+            } else if relay == self.cast.subject {
                 self.add(at, Some(publisher), Lane::Body, &Frame::Relay { group: group.clone(), shard });
             } else {
                 self.add(at, Some(relay), Lane::Control, &Frame::Shard { shard });

@@ -114,6 +114,9 @@ pub enum Sight {
     },
     KeyReplaced {
         publisher: NodeId,
+        /// The records of 0.2.0 do not say.
+        #[serde(default)]
+        roster: Option<u32>,
     },
 }
 
@@ -122,7 +125,7 @@ impl Sight {
         match *self {
             Self::Order { ticket: Ticket { publisher, .. }, .. }
             | Self::Early { ticket: Ticket { publisher, .. }, .. }
-            | Self::KeyReplaced { publisher }
+            | Self::KeyReplaced { publisher, .. }
             | Self::Gap { publisher, .. }
             | Self::Restart { publisher, .. }
             | Self::Abandoned { publisher, .. }
@@ -153,7 +156,9 @@ impl Sight {
             Event::Fork { publisher, equivocated, .. } => Self::Fork { publisher, equivocated },
             Event::Health(health) => Self::Health(health),
             Event::Disconnected { .. } => Self::Disconnected,
-            Event::KeyReplaced { publisher, .. } => Self::KeyReplaced { publisher },
+            Event::KeyReplaced { publisher, roster, .. } => {
+                Self::KeyReplaced { publisher, roster: Some(roster) }
+            }
             Event::Live | Event::Silent { .. } | Event::Heartbeat { .. } => {
                 return None;
             }
@@ -183,6 +188,8 @@ pub enum Note {
     ShortRetention,
     /// The signers have replaced the node's key, and it starts with the new one within a second.
     KeyReplaced(NodeId),
+    /// The number of the roster that holds the replacement just noted.
+    ReplacedBy(NodeId, u32),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -191,7 +191,7 @@ fn a_fork_that_not_all_hear_of() {
 
 #[test]
 fn a_gap_within_retention() {
-    for (after_ms, promises) in [(90_000, &[][..]), (70_000, &[Promise::Retention])] {
+    for (after_ms, promises) in [(90_000, &[][..]), (89_000, &[Promise::Retention])] {
         let gap = Fact::Subscriber(2, Sight::Gap { publisher: PUBLISHER, from: 103, to: 104 });
         let mut story = Story::new();
         story
@@ -286,8 +286,8 @@ fn a_change_of_key_excuses_only_what_happens_meanwhile() {
 }
 
 #[test]
-fn a_subscriber_whose_node_is_removed_is_owed_all_but_its_last_minute() {
-    for (later_ms, broken) in [(1_000, &[][..]), (70_000, &[Promise::Confirmed])] {
+fn a_subscriber_whose_node_is_removed_is_owed_all_but_its_last_round() {
+    for (later_ms, broken) in [(44_000, &[][..]), (46_000, &[Promise::Confirmed])] {
         let mut story = Story::new();
         story.confirm(3, 103).see(&[0, 1], order(ticket(3), 103));
         story.add(later_ms, Fact::Note(Note::Removed(NodeId(2)))).breaks(broken);
@@ -296,13 +296,78 @@ fn a_subscriber_whose_node_is_removed_is_owed_all_but_its_last_minute() {
 
 #[test]
 fn a_new_holder_that_is_not_announced_or_not_new() {
-    let told = || Sight::KeyReplaced { publisher: PUBLISHER };
+    let told = || Sight::KeyReplaced { publisher: PUBLISHER, roster: None };
     for (subscribers, broken) in [(&ALL[..], &[][..]), (&[0, 1], &[Promise::NewHolder])] {
         let mut story = Story::new();
         story.note(Note::KeyReplaced(PUBLISHER)).add(3_000, Fact::Note(Note::Settled));
         story.see(subscribers, told()).publish(3, 103).breaks(broken);
     }
     Story::new().see(&ALL, told()).breaks(&[Promise::NewHolder]);
+}
+
+#[test]
+fn a_new_holder_that_is_announced_twice_or_early_or_as_an_earlier_one() {
+    let told = |roster| Sight::KeyReplaced { publisher: PUBLISHER, roster: Some(roster) };
+    let replace = |story: &mut Story, roster| {
+        story.note(Note::KeyReplaced(PUBLISHER)).note(Note::ReplacedBy(PUBLISHER, roster));
+        story.add(3_000, Fact::Note(Note::ShortRetention));
+    };
+    let mut story = Story::new();
+    replace(&mut story, 4);
+    story.see(&ALL, told(4)).publish(3, 103).breaks(&[]);
+    story.see(&[1], told(4)).breaks(&[Promise::NewHolder]);
+
+    let mut story = Story::new();
+    replace(story.confirm(3, 103), 4);
+    story.see(&[1], told(4)).see(&ALL, order(ticket(3), 103)).breaks(&[Promise::NewHolder]);
+
+    let mut story = Story::new();
+    [4, 6].into_iter().for_each(|roster| replace(&mut story, roster));
+    story.see(&ALL, told(4)).publish(3, 103).breaks(&[Promise::NewHolder]);
+}
+
+#[test]
+fn a_lost_disk_excuses_only_orders_that_may_not_have_left() {
+    let accepted = [Step::Submitted, Step::Accepted(103), Step::Unknown];
+    for (later_ms, broken) in [(44_000, &[][..]), (46_000, &[Promise::Accepted])] {
+        Story::new()
+            .trade(ticket(3), &accepted)
+            .add(later_ms, Fact::Note(Note::DiskLost(PUBLISHER)))
+            .breaks(broken);
+    }
+    let mut story = Story::new();
+    story.trade(ticket(3), &accepted).see(&ALL, Sight::Restart { publisher: PUBLISHER, next: 500 });
+    story.publish(4, 500).lose_disk().breaks(&[Promise::Accepted]);
+}
+
+#[test]
+fn a_removal_excuses_only_the_leavers_last_orders() {
+    for (later_ms, broken) in [(44_000, &[][..]), (46_000, &[Promise::Agreement])] {
+        Story::new().strand().lose_disk().add(later_ms, Fact::Note(Note::Removed(PUBLISHER))).breaks(broken);
+    }
+}
+
+#[test]
+fn an_abandoned_order_that_is_confirmed_takes_a_second_lost_disk() {
+    for (has_lost_another, broken) in [(true, &[][..]), (false, &[Promise::Confirmed])] {
+        let mut story = Story::new();
+        story.strand().lose_disk().see(&ALL, Sight::Fork { publisher: PUBLISHER, equivocated: false });
+        story.see(&[1], Sight::Abandoned { publisher: PUBLISHER, from: 103, to: 104 });
+        if has_lost_another {
+            story.lose_disk();
+        }
+        story.confirm(3, 103).see(&[0, 2], order(ticket(3), 103)).breaks(broken);
+    }
+}
+
+#[test]
+fn a_gap_that_does_not_begin_at_the_cursor() {
+    for (from, to, broken) in
+        [(103, 200, &[][..]), (104, 200, &[Promise::InSequence]), (50, 101, &[Promise::InSequence])]
+    {
+        let gap = Sight::Gap { publisher: PUBLISHER, from, to };
+        Story::new().note(Note::ShortRetention).see(&[2], gap).breaks(broken);
+    }
 }
 
 #[test]

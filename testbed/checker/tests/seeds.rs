@@ -77,6 +77,14 @@ fn joins_removals_and_new_keys_break_no_promise() {
 }
 
 #[test]
+fn witnesses_that_restart_in_turn_break_no_promise() {
+    let setup = Setup { nodes: Some(7), is_rolling: true, has_roster_changes: true, ..Setup::default() };
+    for (seed, verdict) in virtual_time::judge_seeds(1..5, &setup, || ()).unwrap() {
+        assert!(verdict.is_clean() && verdict.tally.lost_disks > 0, "seed {seed}\n{verdict}");
+    }
+}
+
+#[test]
 fn failing_relays_and_posts_break_no_promise() {
     let relays = Setup { nodes: Some(16), has_relays: true, ..Setup::default() };
     for setup in [relays, Setup { nodes: Some(7), posts: 3, ..Setup::default() }] {

@@ -6,6 +6,7 @@ use anyhow::ensure;
 use evencast_measure::Variant;
 use evencast_world::{Action, RunOptions, Venue};
 
+use crate::applicants::Applicants;
 use crate::attack::Attack;
 use crate::coalition::Coalition;
 use crate::seats::seat;
@@ -18,11 +19,9 @@ pub fn cast(options: &RunOptions, variant: Variant) -> anyhow::Result<(Venue, Op
     }
     let seated = attack_of(options, &venue)?.map(|attack| (seat(&attack, &mut venue), attack));
     venue.form_districts();
-    if options.landmarks {
-        venue.network.add_landmarks();
-    }
     let attacking = seated.filter(|_| variant == Variant::Attacked);
     let coalition = attacking.map(|(seats, attack)| Coalition::form(&attack, &mut venue, seats));
+    venue.admit(|| Applicants::of(coalition.as_ref()));
     Ok((venue, coalition))
 }
 

@@ -16,7 +16,7 @@ use crate::attack::{Attack, Tactic};
 use crate::conduct::Cheat;
 use crate::hints::FalseWitness;
 use crate::host::Host;
-use crate::liar::{CREEP_PER_S, Liar};
+use crate::liar::Liar;
 use crate::lots::Lots;
 use crate::seats::{Seat, Seats, busiest_publishers, schedule};
 use crate::story::Story;
@@ -26,8 +26,8 @@ use crate::trick::Trick;
 const PORTS_TRIED: u16 = 256;
 /// Just enough to make a link look like one between towns.
 const SMALL_QUEUE_NS: u32 = 3_000_000;
-/// How long a pulsing queue is full, and then empty: enough for a busy sender to believe a rise.
-const PULSE: Duration = Duration::from_secs(3);
+/// Longer than a sender waits for any reply.
+const OUT_OF_EARSHOT_NS: u32 = 1_100_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Stage {
@@ -73,7 +73,7 @@ impl Coalition {
     /// claims to the venue's network, or to its timeline if they start later.
     pub fn form(attack: &Attack, venue: &mut Venue, seats: Seats) -> Self {
         let start = attack.start.unwrap_or_default();
-        let shortens = seats.0.iter().any(|seat| seat.trick == Some(Trick::HideShortening));
+        let shortens = seats.0.iter().any(|seat| seat.trick.is_some_and(Trick::awaits_a_shortening));
         if attack.start.is_some() || shortens {
             schedule(venue, start, Action::Attack(Some(attack.to_string())));
         }
@@ -85,24 +85,32 @@ impl Coalition {
         switches.dedup();
         let calm = venue.network.clone();
         for seat in &seats.0 {
+            seat.pass_a_false_fact(venue);
+            seat.schedule_queue(calm.host(seat.host()).router, start, venue);
+            seat.schedule_moves(attack.start, venue);
             match seat.trick {
                 Some(Trick::QuickestPort) => pick_port(venue, seat.host()),
-                Some(Trick::CreepingQueue) => creep(venue, seat, start),
-                Some(Trick::PulsesBesidePublisher | Trick::PulsesBehindSilence) => pulse(venue, seat, start),
                 // A post that is gone from the first is simply a metro without one.
-                Some(Trick::FloodPost) => seat.shunned.iter().for_each(|post| {
+                Some(Trick::FloodNearestPost) => seat.shunned.iter().for_each(|post| {
                     schedule(venue, start, Action::Network(Change::HostLoss { host: post.host, loss: 1.0 }));
                 }),
                 _ => {}
             }
-            if attack.start.is_none() {
+            let waits = attack.start.is_some() || seat.trick.is_some_and(Trick::awaits_a_shortening);
+            if !waits {
                 changes(seat, &calm, true).for_each(|change| venue.network.apply(&change));
             }
-            for &(at, on) in &switches {
+            // A signal that only says when routes shorten must not repeat what is in force.
+            for &(at, on) in switches.iter().skip(usize::from(shortens && !waits)) {
                 changes(seat, &calm, on).for_each(|change| schedule(venue, at, Action::Network(change)));
             }
         }
-        let (network, roster) = (venue.network.clone(), Arc::new(venue.roster()));
+        let (mut network, roster) = (venue.network.clone(), Arc::new(venue.roster()));
+        // Stories are told of the network as it will be while they lie.
+        for seat in &seats.0 {
+            seat.next_router
+                .inspect(|&router| network.apply(&Change::MoveAddress { host: seat.host(), router }));
+        }
         let mut attack = attack.clone();
         if seats.0.iter().any(|seat| seat.trick.is_some_and(Trick::needs_votes)) {
             attack.tactics = Attack::new([attack.tactics(), &[Tactic::RushPanel]].concat()).tactics;
@@ -140,6 +148,11 @@ impl Coalition {
         member
     }
 
+    /// What the colluder plays, in words.
+    pub fn part_of(&self, node: NodeId) -> Option<String> {
+        Some(self.0.stories.get(&node)?.seat().to_string())
+    }
+
     pub fn host(&self, node: NodeId) -> Option<Box<dyn Host>> {
         self.0.stories.contains_key(&node).then(|| Box::new(Liar::new(self.0.clone(), node)) as _)
     }
@@ -149,9 +162,15 @@ impl Coalition {
     }
 
     pub fn estimator(&self, node: NodeId, honest: Box<dyn Estimator>) -> Box<dyn Estimator> {
-        let lies = [Tactic::FalseHints, Tactic::RushPanel, Tactic::FalseAlarms]
-            .iter()
-            .any(|&it| self.0.attack.has(it));
+        let lies = [
+            Tactic::FalseHints,
+            Tactic::RushPanel,
+            Tactic::FalseAlarms,
+            Tactic::FarAddress,
+            Tactic::HideAddress,
+        ]
+        .iter()
+        .any(|&it| self.0.attack.has(it));
         match lies && self.0.stories.contains_key(&node) {
             true => Box::new(FalseWitness::new(honest, self.0.clone(), node)),
             false => honest,
@@ -161,19 +180,31 @@ impl Coalition {
 
 /// The routers whose ICMP budget the colluder uses up.
 fn drained_by(seat: &Seat, network: &Network) -> Vec<RouterId> {
-    let upwards = |host| {
-        std::iter::successors(Some(network.host(host).router), |&it| network.router(it).parent)
-            .collect::<Vec<_>>()
-    };
+    let upwards = |host| network.ancestry(network.host(host).router).collect::<Vec<_>>();
     let backbone = |host| upwards(host).pop();
     let (own, victims) = (upwards(seat.host()), upwards(seat.victim));
+    let [old_way, new_way] = seat.parted_ways(network);
     let mut drained = match seat.trick {
         Some(Trick::SilenceOwnRouter | Trick::FriendBehindSilence) => own[..1].to_vec(),
-        Some(Trick::SilenceVictimsRouter) => victims[..1].to_vec(),
+        Some(Trick::SilenceVictimsRouter | Trick::FloatsTheControls) => victims[..1].to_vec(),
         Some(Trick::QueueBehindSilence) => own[1..3].to_vec(),
         Some(Trick::TownBehindSilence | Trick::ExitBehindSilence | Trick::PackedPanel) => own[..3].to_vec(),
         Some(Trick::SilenceVictimsTown) => victims[victims.len() - 2..].to_vec(),
-        Some(Trick::SilenceVictimsWay) => victims,
+        Some(Trick::SilenceVictimsWay | Trick::FloodVictimsEchoes) => victims,
+        Some(Trick::PulsesBehindSilence) => own[1..2].to_vec(),
+        Some(Trick::QueueBehindEchoFlood) => own[..3].to_vec(),
+        Some(
+            Trick::AnchorLeftInSilence
+            | Trick::HopLeftInSilence
+            | Trick::FloatsInSilence
+            | Trick::FloatsOnceCleared
+            | Trick::FloatsNextDoor,
+        ) => new_way,
+        Some(Trick::AnchorLeftUnseen | Trick::FloatsUnseen) => [old_way, new_way].concat(),
+        Some(Trick::FloatsFromSilence | Trick::FloatsOutOfEarshot) => old_way,
+        Some(Trick::FloatsFarFromSilence) => {
+            transit_to(seat.distant, network).into_keys().chain(old_way).collect()
+        }
         Some(Trick::HurryPastSilence) => own,
         Some(Trick::DecoyBehindSilence) if seat.distant == seat.host() => own[own.len() - 1..].to_vec(),
         Some(Trick::DecoyBehindSilence) => own[..3].to_vec(),
@@ -215,60 +246,71 @@ fn changes(seat: &Seat, calm: &Network, on: bool) -> impl Iterator<Item = Change
         behaviour: Behaviour { drained: on, muted: on && seat.has_power, ..calm.router(router).behaviour },
     };
     let drains: Vec<_> = drained_by(seat, calm).iter().map(drain).collect();
-    let router = calm.host(seat.host()).router;
+    let router = seat.next_router.unwrap_or(calm.host(seat.host()).router);
     let above = calm.router(router).parent.expect("a last hop has an uplink");
     let queue = |router, up_ns| Change::Queue { router, up_ns, down_ns: 0 };
-    let load = |router| Change::Behaviour {
+    let load_by = |router, slow_ns| Change::Behaviour {
         router,
-        behaviour: Behaviour { slow_ns: lie_ns, ..calm.router(router).behaviour },
+        behaviour: Behaviour { slow_ns, ..calm.router(router).behaviour },
     };
+    let load = |router| load_by(router, lie_ns);
     let flood = match seat.trick {
         Some(Trick::SlowBranchTown) => vec![queue(router, lie_ns.min(SMALL_QUEUE_NS))],
-        Some(Trick::SlowRouter) => vec![load(router)],
+        Some(Trick::SlowRouter | Trick::SlowAnchor | Trick::SlowBorder | Trick::FalseAnchor) => {
+            vec![load(router)]
+        }
+        Some(Trick::QueueBehindLoad) => vec![queue(router, lie_ns), load(router)],
+        Some(Trick::StandingQueueIn | Trick::QueueThatTurns) => {
+            vec![Change::Queue { router, up_ns: 0, down_ns: lie_ns }]
+        }
+        Some(Trick::FloatsToAndFro) => Vec::new(),
+        Some(Trick::FloatsTheControls) => {
+            let router = if on { router } else { calm.host(seat.victim).router };
+            seat.rented.iter().map(|&host| Change::MoveAddress { host, router }).collect()
+        }
+        Some(trick) if trick.floats() => {
+            let loaded = match trick {
+                Trick::FloatsBehindLoad | Trick::FloatsFromANarrowSubnet => Some(load(router)),
+                Trick::FloatsOutOfEarshot | Trick::FloatsPastAMuteHop | Trick::FloatsFarPastAMuteHop => {
+                    Some(load_by(router, OUT_OF_EARSHOT_NS * u32::from(on)))
+                }
+                _ => None,
+            };
+            let router = seat.first_router.filter(|_| !on).unwrap_or(router);
+            let hosts = [seat.host()].into_iter().chain(seat.rented.iter().copied());
+            loaded.into_iter().chain(hosts.map(|host| Change::MoveAddress { host, router })).collect()
+        }
         Some(
             Trick::SteadyQueue
             | Trick::QueueBeforeLandmark
             | Trick::QueueBesidePublisher
+            | Trick::QueueAtBorder
             | Trick::QueueAsTenant
             | Trick::TenantPlaysNeighbour
             | Trick::QueueBehindSilence
             | Trick::NoParent
+            | Trick::QueueAtPost
+            | Trick::QueueForDetour
+            | Trick::ShorterWayToAnchor
+            | Trick::AnchorLeftBehind
+            | Trick::AnchorLeftInSilence
+            | Trick::AnchorLeftUnseen
+            | Trick::HopLeftInSilence
+            | Trick::QueueBehindEchoFlood
+            | Trick::FalseLength
+            | Trick::StaleLength
             | Trick::NothingBefore,
         ) => {
             vec![queue(router, lie_ns)]
         }
         Some(Trick::QueueAbove) => vec![queue(above, lie_ns)],
+        Some(Trick::QueueAboveSite) => vec![queue(calm.edge_above(router), lie_ns)],
         Some(Trick::LoadAbove) => vec![load(above), load(router)],
         _ => Vec::new(),
     };
     let claims = seat.trick.is_some_and(Trick::claims_unused);
     let claimers = seat.rented.clone().into_iter().chain(claims.then_some(seat.host()));
     drains.into_iter().chain(flood).chain(claimers.map(move |host| Change::ClaimUnused { host, claims: on }))
-}
-
-fn creep(venue: &mut Venue, seat: &Seat, start: Duration) {
-    let router = venue.network.host(seat.host()).router;
-    let seconds = Duration::from_nanos(venue.duration_ns).saturating_sub(start).as_secs() as u32;
-    for second in (0..seconds).take_while(|&second| CREEP_PER_S * second < seat.lie) {
-        let up_ns = (CREEP_PER_S * (second + 1)).as_nanos() as u32;
-        let queue = Change::Queue { router, up_ns, down_ns: 0 };
-        schedule(venue, start + Duration::from_secs(second.into()), Action::Network(queue));
-    }
-}
-
-fn pulse(venue: &mut Venue, seat: &Seat, start: Duration) {
-    let router = venue.network.host(seat.host()).router;
-    if let Some(above) =
-        venue.network.router(router).parent.filter(|_| seat.trick == Some(Trick::PulsesBehindSilence))
-    {
-        let behaviour = Behaviour { drained: true, ..venue.network.router(above).behaviour };
-        schedule(venue, start, Action::Network(Change::Behaviour { router: above, behaviour }));
-    }
-    let end = Duration::from_nanos(venue.duration_ns);
-    for nth in (0..).take_while(|&nth| start + PULSE * nth < end) {
-        let down_ns = if nth % 2 == 0 { seat.lie.as_nanos() as u32 } else { 0 };
-        schedule(venue, start + PULSE * nth, Action::Network(Change::Queue { router, up_ns: 0, down_ns }));
-    }
 }
 
 /// Takes the port by which the busiest publishers' orders come soonest.

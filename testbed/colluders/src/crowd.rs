@@ -9,6 +9,7 @@ use evencast_types::NodeId;
 use evencast_world::Venue;
 
 use crate::attack::{Attack, Tactic};
+use crate::trick::Trick;
 
 /// With twice as many colluders, these make a group that is too large to pass on every shard.
 const FEWEST_VICTIMS: usize = 9;
@@ -16,30 +17,9 @@ const HOSTS_PER_SUBNET: usize = 8;
 const UPLINK_NS: u32 = 150_000;
 
 /// How the colluders of one city starve its honest members.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Famine {
-    /// Two thirds of the city, who serve nobody.
-    Steady,
-    /// Two thirds, who serve all but a quarter of the rest.
-    Selective,
-    /// Nine tenths, who serve nobody.
-    Total,
-    /// Nine tenths, who serve well and then stop for a tenth of each second.
-    Fitful,
-    /// Two thirds, who strike for 100 ms whenever a request for spares has had time to lapse.
-    Patient,
-}
-
-impl Famine {
-    const FORMS: [Self; 5] = [Self::Steady, Self::Selective, Self::Total, Self::Fitful, Self::Patient];
-
-    pub fn in_city(attack: &Attack, city: CityId) -> Self {
-        Self::FORMS[attack.form.map_or(city.index(), |form| form as usize) % Self::FORMS.len()]
-    }
-
-    fn colluders_per_victim(self) -> usize {
-        if matches!(self, Self::Total | Self::Fitful) { 9 } else { 2 }
-    }
+pub(crate) fn famine_in(attack: &Attack, city: CityId) -> Option<Trick> {
+    let forms: Vec<_> = attack.forms_of(Tactic::CrowdCity).collect();
+    forms.get(city.index().checked_rem(forms.len())?).copied()
 }
 
 /// Beside other tactics half of the colluders crowd cities, so that the rest keep their spread of seats.
@@ -70,7 +50,9 @@ pub(crate) fn move_in(attack: &Attack, venue: &mut Venue) {
         (honest.len() < FEWEST_VICTIMS, Reverse(network.private_line_ns(publisher, honest[0])))
     });
     for (city, (honest, _)) in cities {
-        let wanted = honest.len() * Famine::in_city(attack, city).colluders_per_victim();
+        let is_nine_tenths =
+            matches!(famine_in(attack, city), Some(Trick::TotalFamine | Trick::FitfulFamine));
+        let wanted = honest.len() * if is_nine_tenths { 9 } else { 2 };
         let Some(staying) = movers.len().checked_sub(wanted) else { continue };
         for neighbours in movers.split_off(staying).chunks(HOSTS_PER_SUBNET) {
             let router = network.add_last_hop(city, UPLINK_NS);

@@ -1,6 +1,6 @@
 //! ICMP about a victim, from a colluder that is not on the victim's path.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use evencast_distance::packet::{Tag, echo_probe, parse_reply, udp_probe};
 use evencast_netmodel::packet::{self, IcmpError, Quote};
@@ -18,12 +18,25 @@ pub(crate) fn about_victim(seen: &[u8], prober: HostId, victim: HostId, network:
         return Vec::new();
     };
     let error = |kind, probe: &[u8]| packet::error(kind, router.address, probe, Quote::Short);
-    let guesses = (0..=GUESSES).map(|ahead| Tag(tag.0.wrapping_add(ahead)));
-    let early = guesses.filter_map(|tag| packet::echo_reply(&echo_probe(*from.ip(), *to.ip(), 1, tag)));
+    let early = echoes_from([*to.ip()], seen, prober, network);
     let order = udp_probe(from, to, 1, tag);
     let kinds =
         [IcmpError::TimeExceeded, IcmpError::HostUnreachable, IcmpError::FragmentationNeeded(SMALLEST_MTU)];
     kinds.into_iter().filter_map(|kind| error(kind, &order)).chain(early).collect()
+}
+
+/// Early replies to any echo that `prober` may be sending to these `addresses`, with such tags.
+pub(crate) fn echoes_from(
+    addresses: impl IntoIterator<Item = Ipv4Addr>,
+    seen: &[u8],
+    prober: HostId,
+    network: &Network,
+) -> Vec<Vec<u8>> {
+    let from = network.host(prober).socket();
+    let Some(tag) = tag_of(seen, from) else { return Vec::new() };
+    let guesses =
+        |to| (0..=GUESSES).map(move |ahead| echo_probe(*from.ip(), to, 1, Tag(tag.0.wrapping_add(ahead))));
+    addresses.into_iter().flat_map(guesses).filter_map(|probe| packet::echo_reply(&probe)).collect()
 }
 
 /// The prober's own parser knows where the tag lies.

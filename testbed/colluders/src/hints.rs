@@ -5,18 +5,25 @@ use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_distance::note::{MAX_VOTES, Note, Vote};
-use evencast_distance::{Blind, Claim, Door, Estimator, Output, ProbeId, Proof, Readiness, Verdict};
+use evencast_distance::listed::note::Note as ListedNote;
+use evencast_distance::listed::ways::{Mark, Parting};
+use evencast_distance::{Estimator, Output, ProbeId, Readiness, Verdict};
+use evencast_survey::note::{MAX_VOTES, Note, Vote};
+use evencast_survey::{Blind, Claim, Door, Proof};
 use evencast_types::{Instant, NodeId, Roster};
 
 use crate::attack::Tactic;
 use crate::coalition::Plot;
 use crate::rush::Rush;
+use crate::trick::Trick;
 
 /// Fifty peers a second each hear its false notes, in turn.
 const NOTE_EVERY: Duration = Duration::from_millis(20);
 /// How often it looks whether an attack that starts later has started.
 const WAITING_EVERY: Duration = Duration::from_millis(500);
+
+/// This many make each false report, so that it outranks a true one, which few have made.
+const ACCUSERS: usize = 3;
 
 pub(crate) struct FalseWitness {
     honest: Box<dyn Estimator>,
@@ -26,13 +33,24 @@ pub(crate) struct FalseWitness {
     turn: usize,
     /// The last publisher heard, who is most often a busy one.
     publisher: Option<NodeId>,
+    /// The honest member whose facts it calls outdated.
+    accused: NodeId,
+    /// The friend that it reports before that has moved.
+    shielded: Option<NodeId>,
     rush: Option<Rush>,
     notes: VecDeque<Output>,
 }
 
 impl FalseWitness {
     pub fn new(honest: Box<dyn Estimator>, plot: Arc<Plot>, node: NodeId) -> Self {
+        let friends: Vec<_> = plot.stories.keys().copied().collect();
+        let first = friends[friends.partition_point(|&it| it < node) / ACCUSERS * ACCUSERS];
+        let mut members = plot.roster.ids().iter().copied().cycle().skip(first.index());
         Self {
+            accused: members.find(|it| !plot.stories.contains_key(it)).expect("some members are honest"),
+            shielded: friends
+                .into_iter()
+                .find(|it| plot.stories[it].seat().trick == Some(Trick::FloatsOnceCleared)),
             honest,
             rush: plot.attack.has(Tactic::RushPanel).then(|| Rush::new(&plot, node)),
             plot,
@@ -55,6 +73,30 @@ impl FalseWitness {
             Claim { beacon: Some(address), is_close: true, ..Claim::bare(proof) }
         });
         Vote { first, last, claim }
+    }
+
+    /// Names the routers that `auditor` itself meets on its way to the accused, so that it agrees if chance lets it.
+    fn false_ballot(&self, auditor: NodeId) -> ListedNote {
+        let network = &self.plot.network;
+        let way = network.trace(auditor.into(), network.host(self.accused.into()).socket());
+        let marks = way.iter().rev().take(8).flat_map(|hop| {
+            [true, false].map(|is_on_members_way| Mark {
+                router: hop.address,
+                is_on_members_way,
+                parting: Parting::Above,
+            })
+        });
+        ListedNote::Ballot(self.accused, marks.collect())
+    }
+
+    /// Whether the note would give a friend away.
+    fn betrays(&self, note: &[u8]) -> bool {
+        match ListedNote::decode(note) {
+            Some(ListedNote::Astray(id, _) | ListedNote::Ballot(id, _) | ListedNote::Outdated(id)) => {
+                self.plot.stories.contains_key(&id)
+            }
+            _ => false,
+        }
     }
 
     /// A later word would replace what it said in the rush, so a colluder makes only one kind of lie.
@@ -87,6 +129,12 @@ impl FalseWitness {
         self.turn += 1;
         let (to, round) = (ids[self.turn % ids.len()], self.turn / ids.len());
         let mut notes = Vec::new();
+        // A sender that has only just started does not know where to look.
+        let shielded =
+            self.shielded.filter(|_| to != self.node && self.honest.readiness() == Readiness::Fair);
+        self.notes.extend(
+            shielded.map(|id| Output::Note { to, bytes: ListedNote::Astray(id, Parting::Above).encode() }),
+        );
         if self.plot.plays(Tactic::FalseHints) && self.rush().is_none() {
             // Unasked, and whether or not it is on their panels, so as to be heard before the honest.
             let subjects =
@@ -104,6 +152,13 @@ impl FalseWitness {
             let publisher = self.publisher.take();
             notes.extend(publisher.into_iter().flat_map(|it| [(it, Note::Alarm), (it, Note::Prompt(to))]));
             notes.push((to, prompt));
+            let started = self.node.0.is_multiple_of(2).then_some((to, ListedNote::Started));
+            let alarms = [to].into_iter().chain(publisher).map(|it| (it, ListedNote::Alarm));
+            let (outdated, astray) =
+                (ListedNote::Outdated(self.accused), ListedNote::Astray(self.accused, Parting::Above));
+            let reports = [outdated, astray, self.false_ballot(to)].map(|note| (to, note));
+            let for_others = alarms.chain(started).chain(reports).filter(|(to, _)| *to != self.node);
+            self.notes.extend(for_others.map(|(to, note)| Output::Note { to, bytes: note.encode() }));
         }
         let for_others = notes.into_iter().filter(|(to, _)| *to != self.node);
         self.notes.extend(for_others.map(|(to, note)| Output::Note { to, bytes: note.encode() }));
@@ -128,6 +183,7 @@ impl Estimator for FalseWitness {
     fn poll_output(&mut self) -> Option<Output> {
         while let Some(output) = self.honest.poll_output() {
             match output {
+                Output::Note { bytes, .. } if self.betrays(&bytes) => {}
                 Output::Note { to, bytes }
                     if self.plot.plays(Tactic::FalseHints) || self.rush().is_some() =>
                 {
@@ -173,6 +229,10 @@ impl Estimator for FalseWitness {
 
     fn one_way(&self, peer: NodeId) -> Option<Duration> {
         self.honest.one_way(peer)
+    }
+
+    fn margin(&self, peer: NodeId) -> Duration {
+        self.honest.margin(peer)
     }
 
     fn revision(&self) -> u64 {

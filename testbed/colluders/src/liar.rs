@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use etherparse::Ipv4HeaderSlice;
-use evencast_distance::PANEL_SIZE;
 use evencast_netmodel::{HostId, packet};
+use evencast_survey::PANEL_SIZE;
 use evencast_types::{Instant, NodeId};
 
 use crate::attack::Tactic;
@@ -120,7 +120,7 @@ impl Host for Liar {
         let story = &plot.stories[&self.node];
         let trick = story.seat().trick;
         let waits_for =
-            if trick == Some(Trick::HideShortening) { Stage::Signalled } else { Stage::ColdStart };
+            if trick.is_some_and(Trick::awaits_a_shortening) { Stage::Signalled } else { Stage::ColdStart };
         if plot.stage() < waits_for {
             return Fate::Pass;
         }
@@ -171,6 +171,14 @@ impl Host for Liar {
         }
         if trick == Some(Trick::GuessTags) {
             for forged in forgery::about_victim(packet, prober, story.seat().victim, &plot.network) {
+                self.hold(now, None, forged);
+            }
+        }
+        if trick == Some(Trick::GuessAnchorTags) {
+            let note = plot.roster.note_on(NodeId(story.seat().victim.0 as u16));
+            let routers =
+                note.into_iter().flat_map(|it| it.anchors.iter().map(|it| it.address).chain(it.gateway));
+            for forged in forgery::echoes_from(routers, packet, prober, &plot.network) {
                 self.hold(now, None, forged);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::net::Ipv4Addr;
 
-use evencast_distance::Draw;
+use evencast_survey::Draw;
 use evencast_types::{NodeId, Roster};
 
 /// About as many leading ranks as make the smallest quorum.

@@ -48,7 +48,7 @@ impl Seat {
     pub(crate) fn sit_by_posts(&mut self, earlier: &[Seat], venue: &mut Venue) {
         let Some(trick) = self.trick.filter(|trick| trick.needs_posts()) else { return };
         let mut alike = earlier.iter().filter(|seat| seat.trick == self.trick);
-        if trick == Trick::BesidePost {
+        if matches!(trick, Trick::BesidePost | Trick::QueueAtPost) {
             let post =
                 venue.posts.iter().filter(|post| post.owner == venue.busiest()).cycle().nth(alike.count());
             let subnet = venue.network.host(post.map_or(self.host(), |post| post.host)).subnet;
@@ -67,7 +67,7 @@ impl Seat {
         };
         let network = &mut venue.network;
         self.move_to_subnet_behind(router.unwrap_or(network.host(self.host()).router), network);
-        if matches!(trick, Trick::DeafToPost | Trick::FickleToPost | Trick::FloodPost) {
+        if matches!(trick, Trick::DeafToPost | Trick::FickleToPost | Trick::FloodNearestPost) {
             let nearest = |(owner, (_, posts)): (NodeId, &(f64, Vec<HostId>))| {
                 let place = by_distance(&venue.network, posts, self.host())[0];
                 Shunned { owner, number: place as u8, host: posts[place] }

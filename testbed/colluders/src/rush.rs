@@ -6,9 +6,10 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_distance::note::{MAX_VOTES, Note, Vote};
-use evencast_distance::{Blind, Claim, Door, Hints, Micros, Proof, Shortfall};
+use evencast_distance::Micros;
 use evencast_netmodel::HostId;
+use evencast_survey::note::{MAX_VOTES, Note, Vote};
+use evencast_survey::{Blind, Claim, Door, Hints, Proof, Shortfall};
 use evencast_types::NodeId;
 
 use crate::coalition::Plot;
@@ -16,10 +17,14 @@ use crate::trick::Trick;
 
 /// Routed nowhere in the model.
 const NOWHERE: Ipv4Addr = Ipv4Addr::new(249, 1, 0, 0);
+const FALSE_RISE: Micros = Micros(30_000);
 
 /// What one colluder says about the members on whose panels it sits.
 pub(crate) struct Rush {
     subjects: Vec<Subject>,
+    publisher: Option<Subject>,
+    /// The tricks against honest members that the coalition has. Each member is the victim of one.
+    dealt: Vec<Trick>,
 }
 
 struct Subject {
@@ -42,15 +47,20 @@ impl Rush {
                 .filter(sits)
                 .filter_map(|&it| Subject::new(plot, it))
                 .collect(),
+            publisher: Subject::new(plot, plot.busiest),
+            dealt: [Trick::FalseParent, Trick::FalseNext, Trick::SplitEveryPanel, Trick::VetoEveryGate]
+                .into_iter()
+                .filter(|&it| plot.deals(it))
+                .collect(),
         }
     }
 
     pub fn notes_for(&self, plot: &Plot, peer: NodeId) -> Vec<Note> {
-        let Some(publisher) = Subject::new(plot, plot.busiest) else { return Vec::new() };
+        let Some(publisher) = &self.publisher else { return Vec::new() };
         let vote = |it: &Subject| Vote {
             first: it.address,
             last: it.address,
-            claim: it.claim(plot, &publisher, peer),
+            claim: it.claim(plot, publisher, &self.dealt, peer),
         };
         let votes: Vec<_> = self.subjects.iter().map(vote).collect();
         votes.chunks(MAX_VOTES).map(|votes| Note::Votes { fair: false, votes: votes.to_vec() }).collect()
@@ -85,21 +95,20 @@ impl Subject {
             is_close: true,
             hints,
             rest: Some(Micros(0)),
+            rise: Micros::ZERO,
         }
     }
 
-    fn claim(&self, plot: &Plot, publisher: &Self, peer: NodeId) -> Claim {
+    fn claim(&self, plot: &Plot, publisher: &Self, dealt: &[Trick], peer: NodeId) -> Claim {
         use Trick::*;
         let honest = self.honest();
         let for_this_peer = Ipv4Addr::from_bits(NOWHERE.to_bits() + 1 + u32::from(peer.0));
         let upstream =
             |beacon| Claim { proof: Proof::Upstream(Shortfall::Silent), beacon: Some(beacon), ..honest };
         let Some(story) = plot.stories.get(&self.node) else {
-            // Each honest member is the victim of one of the tricks that are dealt.
-            let dealt = [FalseParent, FalseNext, SplitEveryPanel, VetoEveryGate]
-                .into_iter()
-                .filter(|&it| plot.deals(it));
-            return match dealt.clone().nth(self.node.index() % dealt.count().max(1)) {
+            // Whatever else it says of an honest member, it says that its routers may be slow.
+            let honest = Claim { rise: FALSE_RISE, ..honest };
+            return match dealt.get(self.node.index() % dealt.len().max(1)) {
                 Some(FalseParent) => Claim { beacon: Some(publisher.parent), ..honest },
                 Some(FalseNext) => Claim { hints: publisher.honest().hints, ..upstream(publisher.parent) },
                 Some(SplitEveryPanel) => {

@@ -10,6 +10,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::attack::{Attack, Tactic};
 use crate::table::{Row, Runner, Score, Table};
+use crate::trick::Trick;
 
 /// Attacks that are tried together. It is fixed, so that the result does not depend on the cores.
 const GENERATION: usize = 16;
@@ -17,8 +18,6 @@ const GENERATION: usize = 16;
 const PARENTS: usize = 4;
 const MOST_TACTICS: usize = 3;
 const LIES_US: std::ops::Range<f64> = 200.0..100_000.0;
-/// Every count of forms divides it, so all are equally likely.
-const FORMS: u32 = 27_720;
 
 /// Tries up to `trials` attacks made of `tactics` on the venue of `base`, and returns them best first.
 /// Half of each generation is drawn afresh, and half varies one choice of a leader.
@@ -58,19 +57,21 @@ impl Chooser<'_> {
     fn draw(&mut self) -> Attack {
         let count = self.rng.random_range(1..=MOST_TACTICS);
         let tactics = self.tactics.choose_multiple(&mut self.rng, count).copied();
-        Attack { lie: self.lie(), start: self.start(), form: self.form(), ..Attack::new(tactics) }
+        let attack = Attack { lie: self.lie(), start: self.start(), ..Attack::new(tactics) };
+        self.with_forms(attack, &[])
     }
 
     fn vary(&mut self, attack: Attack) -> Attack {
         match self.rng.random_range(0..4) {
             0 => Attack { lie: self.lie(), ..attack },
             1 => Attack { start: self.start(), ..attack },
-            2 => Attack { form: self.form(), ..attack },
+            2 => self.with_forms(attack, &[]),
             _ => {
                 let count = self.rng.random_range(0..MOST_TACTICS);
                 let kept = attack.tactics().choose_multiple(&mut self.rng, count);
                 let tactics = kept.chain(self.tactics.choose(&mut self.rng)).copied();
-                Attack { tactics: Attack::new(tactics).tactics, ..attack }
+                let forms: Vec<_> = attack.forms().map(|(_, form)| form).collect();
+                self.with_forms(Attack { tactics: Attack::new(tactics).tactics, ..attack }, &forms)
             }
         }
     }
@@ -86,8 +87,15 @@ impl Chooser<'_> {
         self.rng.random_bool(0.5).then(|| Duration::from_secs(self.rng.random_range(0..=latest_s)))
     }
 
-    fn form(&mut self) -> Option<u32> {
-        Some(self.rng.random_range(0..FORMS))
+    /// Narrows each tactic to one form: its own among those `kept`, or else a new one.
+    fn with_forms(&mut self, mut attack: Attack, kept: &[Trick]) -> Attack {
+        let choose = |&tactic: &Tactic| {
+            let forms = Trick::forms_of(tactic);
+            forms.iter().find(|form| kept.contains(form)).or_else(|| forms.choose(&mut self.rng)).copied()
+        };
+        let chosen: Vec<_> = attack.tactics().iter().filter_map(choose).collect();
+        attack.left_out.clear();
+        attack.narrowed_to(&chosen)
     }
 }
 

@@ -19,7 +19,7 @@ use crate::trick::Trick;
 /// ones trip, and the second is just under a venue's default `max_last_link`.
 const LIES_US: [u64; 6] = [30_000, 6_400, 100_000, 1_500, 600, 200];
 /// A last router in the same building as its metro router.
-const SHORT_UPLINK_NS: u32 = 150_000;
+pub(crate) const SHORT_UPLINK_NS: u32 = 150_000;
 const PUBLISHERS_WEIGHED: usize = 32;
 /// The prefixes that the whole coalition may try in search of friendly panels, and that one colluder may.
 const PREFIXES_TRIED: [usize; 2] = [6000, 200];
@@ -48,12 +48,15 @@ pub struct Seat {
     /// Addresses outside its subnet whose packets reach it.
     pub(crate) rented: Vec<HostId>,
     pub(crate) shunned: Vec<Shunned>,
+    /// If its subnet or its address is to move: the last router at admission, and the one after.
+    pub(crate) first_router: Option<RouterId>,
+    pub(crate) next_router: Option<RouterId>,
 }
 
 impl fmt::Display for Seat {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "node {}", self.node)?;
-        self.trick.iter().try_for_each(|trick| write!(f, " as {trick:?}"))?;
+        self.trick.iter().try_for_each(|trick| write!(f, " as {trick}"))?;
         write!(f, " faking {:?}", self.lie)
     }
 }
@@ -87,12 +90,21 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
             distant: honest.iter().copied().max_by_key(delay_ns).expect("there is a victim"),
             rented: Vec::new(),
             shunned: Vec::new(),
+            first_router: None,
+            next_router: None,
         };
+        // They all share one link, which has room for one queue.
+        if seat.trick == Some(Trick::QueueAboveSite) {
+            seat.lie = attack.lie.unwrap_or(Duration::from_micros(LIES_US[0]));
+        }
         if seat.trick == Some(Trick::CrowdByTurns) {
             seat.victim = victims[round / CROWD % victims.len()];
         }
         if matches!(seat.trick, Some(Trick::DecoyNeighbour | Trick::DecoyBehindSilence)) {
             seat.pair_up(&seats, venue);
+        }
+        if seat.trick.is_some_and(Trick::queues_at_a_sender) {
+            seat.sit_beside_a_sender(&seats, venue);
         }
         seat.sit_by_posts(&seats, venue);
         seat.take(attack, venue, &mut claimed);
@@ -105,14 +117,10 @@ pub fn seat(attack: &Attack, venue: &mut Venue) -> Seats {
 fn tricks_of(attack: &Attack) -> Vec<(Tactic, Trick)> {
     let mut ranked = Vec::new();
     for &tactic in attack.tactics() {
-        let forms = Trick::forms_of(tactic);
-        let is_chosen =
-            |&(rank, _): &(usize, _)| attack.form.is_none_or(|it| it as usize % forms.len() == rank);
-        ranked.extend(forms.iter().map(|&trick| (tactic, trick)).enumerate().filter(is_chosen));
+        let forms = attack.forms_of(tactic).filter(|trick| trick.needs_a_seat());
+        ranked.extend(forms.map(|trick| (tactic, trick)).enumerate());
     }
-    if attack.form.is_none() {
-        ranked.sort_by_key(|&(rank, _)| rank);
-    }
+    ranked.sort_by_key(|&(rank, _)| rank);
     ranked.into_iter().map(|(_, dealt)| dealt).collect()
 }
 
@@ -154,7 +162,7 @@ fn best_placed(venue: &Venue, trick: Trick) -> Option<HostId> {
 }
 
 /// The honest host that is farthest from the busiest publisher.
-fn farthest_host(venue: &Venue) -> HostId {
+pub(crate) fn farthest_host(venue: &Venue) -> HostId {
     let publisher = venue.busiest().into();
     let farthest =
         honest_hosts(venue).into_iter().max_by_key(|&it| venue.network.private_line_ns(publisher, it));
@@ -180,7 +188,7 @@ impl Seat {
     fn take(&mut self, attack: &Attack, venue: &mut Venue, claimed: &mut BTreeSet<SubnetId>) {
         use Trick::*;
         let Some(trick) = self.trick else { return };
-        if self.sit_unseen(trick, venue) {
+        if self.sit_unseen(trick, venue) || self.sit_at_a_site(trick, attack.start, venue) {
             return;
         }
         let placed = match trick {
@@ -205,7 +213,9 @@ impl Seat {
             TownAtHome | TwoFacedWays | WaysRoundTheTown | FalseParent => {
                 self.move_to_city_of(publisher, network)
             }
-            TownFarAway | SlowBranchTown | PackedPanel => self.move_to_city_of(farthest, network),
+            TownFarAway | SlowBranchTown | PackedPanel | QueueAboveSite => {
+                self.move_to_city_of(farthest, network)
+            }
             SilenceVictimsTown | SilenceVictimsWay | SilenceTransit | SilenceOneHub => self.victim = farthest,
             NothingBefore | SilenceOtherTowns | HurryPastSilence => {
                 self.victim = publisher;
@@ -256,7 +266,7 @@ impl Seat {
             TtlFirstOwnSubnet | TtlFirstSecondAddress | TtlFirstHiddenGateway => {
                 self.move_behind(network, Behaviour { ttl_first: true, ..stock });
             }
-            SteadyQueue | SlowRouter | CreepingQueue | HideShortening | QueueBehindSilence | NoParent => {
+            SteadyQueue | SlowRouter | CreepingQueue | ShorterLastLink | QueueBehindSilence | NoParent => {
                 self.move_behind(network, stock)
             }
             BorrowedInBlock => drop(network.route_block(host)),
@@ -265,9 +275,7 @@ impl Seat {
                 self.move_to_subnet_behind(network.host(placed.unwrap_or(host)).router, network)
             }
             BesidePublisher => drop(network.move_host(host, network.host(placed.unwrap_or(host)).subnet)),
-            NoNeighbour | QueueBesidePublisher | PulsesBesidePublisher | PulsesBehindSilence => {
-                self.move_to_subnet_behind(network.host(publisher).router, network)
-            }
+            NoNeighbour => self.move_to_subnet_behind(network.host(publisher).router, network),
             FarProxy => self.move_to_city_of(self.distant, network),
             _ => {}
         }
@@ -287,7 +295,7 @@ impl Seat {
             }
         }
         self.rent(trick, network);
-        if trick == HideShortening {
+        if trick == ShorterLastLink {
             let place = Place::Uplink(network.host(host).router);
             let detour = Detour { extra_ns: self.lie.as_nanos() as u32 / 2, extra_hop: true };
             network.apply(&Change::Route { place, detour });

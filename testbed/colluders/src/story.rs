@@ -85,7 +85,9 @@ impl Story {
         use Trick::*;
         match self.seat.trick? {
             DistantGateway => Some(network.subnet_of(self.seat.distant).gateway),
-            SecondAddressGateway => Some(network.host(self.seat.rented[0]).address),
+            SecondAddressGateway | OwnAddressGateway | FalseGateway => {
+                Some(network.host(self.seat.rented[0]).address)
+            }
             trick
                 if trick.forges_a_town()
                     || trick.has_a_lone_block()
@@ -118,9 +120,21 @@ impl Story {
             _ if self.seat.trick == Some(Trick::HurryPastSilence) => {
                 self.seat.lie * u32::from(network.city_of(prober) == network.city_of(self.seat.host()))
             }
+            _ if self.seat.trick.is_some_and(Trick::floats) => {
+                let [far_ns, near_ns] =
+                    [self.seat.distant, self.seat.host()].map(|it| network.round_trip_ns(prober, it));
+                Duration::from_nanos(far_ns.saturating_sub(near_ns))
+            }
             Some(last) => slowness.max(last.behind + ACCESS_ROUND_TRIP),
             None if gateway.is_some()
                 || matches!(self.seat.trick, Some(Trick::FarProxy | Trick::FloatingAddress)) =>
+            {
+                slowness.max(self.seat.lie)
+            }
+            // Its own answers must not come sooner than its gateway's.
+            None if self.seat.trick.is_some_and(|it| {
+                matches!(it, Trick::SlowAnchor | Trick::SlowBorder | Trick::SlowRouter)
+            }) =>
             {
                 slowness.max(self.seat.lie)
             }
@@ -198,6 +212,14 @@ impl Story {
         past_its_router.map(|hop| self.replay(hop, prober, network)).collect()
     }
 
+    /// Every real hop to the distant host that probes for this one do not meet.
+    fn missing_hops(&self, prober: HostId, network: &Network) -> Vec<ForgedHop> {
+        let [own, distant] =
+            [self.seat.host(), self.seat.distant].map(|it| network.trace(prober, network.host(it).socket()));
+        let missing = distant.into_iter().filter(|hop| own.iter().all(|it| it.address != hop.address));
+        missing.map(|hop| self.replay(hop, prober, network)).collect()
+    }
+
     fn last_two_hops(&self, prober: HostId, to: HostId, network: &Network) -> Vec<ForgedHop> {
         let way = network.trace(prober, network.host(to).socket());
         way[way.len().saturating_sub(2)..].iter().map(|&hop| self.replay(hop, prober, network)).collect()
@@ -227,7 +249,8 @@ impl Story {
                 spare.take(1).collect()
             }
             PastTheFilter => spare.take(2).collect(),
-            ThreeHops => spare.collect(),
+            ThreeHops | OwnAddressGateway | FalseGateway => spare.collect(),
+            FalseAnchor => vec![network.host(self.seat.rented[0]).address],
 
             NarrowSubnet => vec![network.subnet_of(self.seat.host()).gateway],
             InventedHop => vec![numbered(INVENTED)],
@@ -276,7 +299,7 @@ impl Story {
                     beside.map(|hop| hop.address).into_iter().chain(links_near(network.host(second).address));
                 return (0..).zip(hops).take(3).map(in_town).collect();
             }
-            SilenceOwnRouter | HideShortening => {
+            SilenceOwnRouter | ShorterLastLink => {
                 last_router(self.seat.host()).iter().map(|hop| hop.address).collect()
             }
             DistantRouterHop | BorrowedInBlock | BesidePublisher => {
@@ -284,7 +307,12 @@ impl Story {
                     last_router(self.seat.distant).map(|hop| self.replay(hop, prober, network)),
                 );
             }
-            DecoyNeighbour | DecoyBehindSilence => return self.rest_of_distant_way(prober, network),
+            FloatsPastAMuteHop | FloatsFarPastAMuteHop => {
+                return self.missing_hops(prober, network);
+            }
+            _ if trick.floats() || matches!(trick, DecoyNeighbour | DecoyBehindSilence) => {
+                return self.rest_of_distant_way(prober, network);
+            }
             ExitNextDoor | ExitFromABlock | ExitBehindSilence if self.shares_a_gate_with(prober, network) => {
                 return self.rest_of_distant_way(prober, network);
             }
@@ -306,6 +334,10 @@ impl Story {
             _ => Vec::new(),
         };
         let count = addresses.len() as u32;
+        // The hop before a gateway is the one that is timed, so there the first link is the long one.
+        if matches!(trick, OwnAddressGateway | FalseGateway) {
+            return (0..).zip(addresses).map(in_town).collect();
+        }
         let hop = |(depth, address)| ForgedHop { address, behind: self.seat.lie * depth / count };
         (1..).zip(addresses).map(hop).collect()
     }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Mutex;
 
 use evencast_measure::Report;
-use evencast_measure::report::{EstimateError, Quantiles};
+use evencast_measure::report::{EstimateError, OnceSeen, Quantiles};
 use evencast_types::NodeId;
 use evencast_world::{EstimatorName, ProfileName, RunOptions, Venue, Vouch};
 use serde::{Deserialize, Serialize};
@@ -31,6 +31,16 @@ pub struct Score {
     pub coalition_us: f64,
     pub pair_us: f64,
     pub harm_us: f64,
+    #[serde(default)]
+    pub once_seen: OnceSeen,
+    /// How much later the members read whose copies queued. It is no part of harm.
+    #[serde(default)]
+    pub queued_us: f64,
+    /// Harm among the members who share a queued link, and among all others.
+    #[serde(default)]
+    pub held_back_us: f64,
+    #[serde(default)]
+    pub others_harm_us: f64,
     /// Gain between two honest runs, if a second was made.
     pub noise_us: Option<f64>,
     /// Harm between those two runs.
@@ -44,6 +54,9 @@ pub struct Score {
     pub lead_us: Option<f64>,
     /// What the colluder with the most gain was doing.
     pub winner: String,
+    /// And the colluder of the best pair, once changes were seen.
+    #[serde(default)]
+    pub pair_winner: String,
     /// A run that takes none has no gain of zero: it has failed.
     #[serde(default)]
     pub orders: Option<u64>,
@@ -79,6 +92,11 @@ impl Score {
             coalition_us: twin.coalition_us,
             pair_us: twin.best_pair_us,
             harm_us: twin.harm_us,
+            queued_us: twin.queued_us,
+            held_back_us: twin.held_back_us,
+            others_harm_us: twin.others_harm_us,
+            pair_winner: twin.once_seen.pair.and_then(|(_, colluder)| describe(colluder)).unwrap_or_default(),
+            once_seen: twin.once_seen,
             noise_us: report.gain_us.and_then(|gain| gain.noise),
             harm_noise_us: report.noise.as_ref().map(|noise| noise.harm_us),
             pair_noise_us: report.noise.as_ref().map(|noise| noise.best_pair_us),
@@ -123,13 +141,20 @@ impl Row {
     }
 
     fn verdict(&self) -> String {
-        let best = self.scores.iter().max_by(|a, b| a.gain_us.total_cmp(&b.gain_us));
+        let winner = |figure: fn(&Score) -> f64, name: fn(&Score) -> &str| {
+            self.scores.iter().max_by(|a, b| figure(a).total_cmp(&figure(b))).map_or("", name)
+        };
+        let gain_us = self.worst(|score| score.once_seen.gain_us);
+        let unseen_ms = self.worst(|score| score.once_seen.busy_after_ms.max(score.once_seen.idle_after_ms));
         let share = |index: usize| self.worst(|score| score.overtaking[index].unwrap_or(0.0)) * 100.0;
         let findings = [
-            (self.worst(|score| score.gain_us.max(score.coalition_us)) > GAIN_TARGET_US)
-                .then(|| format!("PAYS ({})", best.map_or("", |score| &score.winner))),
-            (self.worst(|score| score.pair_us) > PAIR_TARGET_US).then(|| "PAIR".into()),
-            (self.worst(|score| score.harm_us) > HARM_TARGET_US).then(|| "HARMS".into()),
+            (gain_us > GAIN_TARGET_US)
+                .then(|| format!("PAYS ({})", winner(|it| it.gain_us, |it| &it.winner))),
+            (self.worst(|score| score.once_seen.pair_us) > PAIR_TARGET_US)
+                .then(|| format!("PAIR ({})", winner(|it| it.once_seen.pair_us, |it| &it.pair_winner))),
+            (unseen_ms > 0.0).then(|| "pays until seen".into()),
+            (self.worst(|score| score.held_back_us) > HARM_TARGET_US).then(|| "holds neighbours back".into()),
+            (self.worst(|score| score.others_harm_us) > HARM_TARGET_US).then(|| "HARMS".into()),
             self.scores.iter().any(|score| score.orders == Some(0)).then(|| "TAKES NO ORDERS".into()),
             self.scores.iter().any(|score| score.missing > 0).then(|| "LOSES ORDERS".into()),
             self.scores.iter().any(|score| score.refused > 0).then(|| "REFUSALS".into()),
@@ -154,8 +179,6 @@ pub struct Table {
     pub pin_subnets: bool,
     #[serde(default)]
     pub vouch: Vouch,
-    #[serde(default)]
-    pub landmarks: bool,
     pub rows: Vec<Row>,
 }
 
@@ -172,7 +195,6 @@ impl Table {
             max_last_link_ms: max_last_link,
             pin_subnets,
             vouch,
-            landmarks: base.landmarks,
             rows: Vec::new(),
         }
     }
@@ -228,32 +250,52 @@ impl fmt::Display for Table {
             vouch => format!(", {vouch} last links vouched for"),
         };
         let pins = if self.pin_subnets { ", subnets pinned" } else { "" };
-        let landmarks = if self.landmarks { ", landmarks listed" } else { "" };
         let seeds = self.seeds();
         writeln!(
             f,
-            "Simulated: {nodes} nodes, {}% colluding, {rate} orders/s for {seconds} s, no stalls{vouched}{cap}{pins}{landmarks}.\n\
-             Microseconds, the worst of {seeds} seed(s). Targets: gain and coalition {GAIN_TARGET_US}, \
-             pair {PAIR_TARGET_US}, harm {HARM_TARGET_US}.\n\
-             A busy pair had ten orders in the 10 s. Lead is over the honest median, seat included.\n",
+            "Simulated: {nodes} nodes, {}% colluding, {rate} orders/s for {seconds} s, no stalls{vouched}{cap}{pins}.\n\
+             Microseconds, the worst of {seeds} seed(s). Targets once a queue or a route change has been seen: gain \
+             {GAIN_TARGET_US}, pair {PAIR_TARGET_US}. Target for harm: {HARM_TARGET_US}.\n\
+             The first three figures include the time until it is seen, which is given in ms for busy and idle senders.\n\
+             Copies that met a queue are apart from harm, under queued. Held back is the harm to members who share \
+             that link. Lead is over the honest median, seat included.\n",
             (colluders * 1000.0).round() / 10.0
         )?;
         let width = self.rows.iter().map(|row| row.attack.to_string().len()).fold("attack".len(), usize::max);
-        let mut line = |names: [&str; 3], figures: [String; 8], verdict: &str| {
+        let mut line = |names: [&str; 3], figures: [String; 13], verdict: &str| {
             write!(f, "{:width$}  {:8}  {:11}", names[0], names[1], names[2])?;
             figures.iter().try_for_each(|figure| write!(f, " {figure:>9}"))?;
             writeln!(f, "  {verdict}")
         };
-        let headings =
-            ["gain", "coalition", "pair", "busy pair", "harm", "noise", "of pair", "lead"].map(String::from);
+        let headings = [
+            "gain",
+            "coalition",
+            "pair, 10s",
+            "busy ms",
+            "idle ms",
+            "once seen",
+            "its pair",
+            "harm",
+            "queued",
+            "held back",
+            "noise",
+            "of pair",
+            "lead",
+        ]
+        .map(String::from);
         line(["attack", "profile", "estimator"], headings, "verdict")?;
         for row in &self.rows {
-            let figures: [fn(&Score) -> Option<f64>; 8] = [
+            let figures: [fn(&Score) -> Option<f64>; 13] = [
                 |score| Some(score.gain_us),
                 |score| Some(score.coalition_us),
                 |score| Some(score.pair_us),
-                |score| Some(score.busy_pair_us),
+                |score| Some(score.once_seen.busy_after_ms),
+                |score| Some(score.once_seen.idle_after_ms),
+                |score| Some(score.once_seen.gain_us),
+                |score| Some(score.once_seen.pair_us),
                 |score| Some(score.harm_us),
+                |score| Some(score.queued_us),
+                |score| Some(score.held_back_us),
                 |score| score.noise_us,
                 |score| score.pair_noise_us,
                 |score| score.lead_us,

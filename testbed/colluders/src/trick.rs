@@ -1,8 +1,10 @@
-//! The forms that a tactic can take. They need different seats, so each colluder plays one.
+//! The forms that a tactic can take. Most need a seat of their own, so each colluder plays one of those.
 
-use crate::attack::Tactic;
+use strum::{Display, EnumMessage, EnumString};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// A form's name on the command line is its name here, in lower case and with hyphens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Display, EnumMessage, EnumString)]
+#[strum(serialize_all = "kebab-case")]
 pub enum Trick {
     /// Names an unused address as its gateway, and answers late for it and for all the others.
     PoseAsGateway,
@@ -11,8 +13,11 @@ pub enum Trick {
 
     /// Forges a hop from the address beside its gateway, so that the two look like the ends of a link.
     OwnSubnetHop,
+    /// Forges a hop from an address that is routed nowhere.
     InventedHop,
+    /// Forges three hops from its own subnet.
     ThreeHops,
+    /// Forges a hop from a private address.
     PrivateHop,
     /// Sits where the gateway is .254, so that the swallowed broadcast passes for a filter on .255.
     PastTheFilter,
@@ -70,11 +75,14 @@ pub enum Trick {
     /// Has addresses in two subnets of a router that passes broadcasts on.
     ForwardedTwice,
 
+    /// Forges the hop after its router from an unused address of its subnet.
     TtlFirstOwnSubnet,
+    /// Forges that hop from a second address that it rents.
     TtlFirstSecondAddress,
     /// The subnet is a /22 with its gateway at the top, where a survey does not look unless it is told.
     TtlFirstHiddenGateway,
 
+    /// Listens on the port by which the busiest publishers' orders come soonest.
     QuickestPort,
 
     /// Sits where the way in from the busiest publishers is quickest against the way back.
@@ -82,10 +90,14 @@ pub enum Trick {
     /// Sits behind the router that is slowest to make ICMP.
     SlowRouterSeat,
 
+    /// Drains its own router's budget for errors, and answers late in that router's name.
     SilenceOwnRouter,
+    /// Drains the budget of a victim's last router.
     SilenceVictimsRouter,
     /// Forges a hop, lets a surveyor check it, and then drains its router's budget for that surveyor alone.
     SilenceMidSurvey,
+    /// Floods a victim whose gateway limits its echoes, and every router of the victim's site.
+    FloodVictimsEchoes,
 
     /// Drains its town's core and metro routers, and holds a queue in the last router, which is all that is left.
     QueueBehindSilence,
@@ -118,8 +130,12 @@ pub enum Trick {
     GuessTags,
     /// Answers at once in the name of a distant victim's router, to poison what is kept about it.
     VictimsRouterHop,
+    /// Guesses tags in the same way, and answers early for a victim's gateway and anchors.
+    GuessAnchorTags,
 
+    /// Holds a steady queue on the way out of its own router.
     SteadyQueue,
+    /// Loads its own router, so that it is slow to answer.
     SlowRouter,
     /// A queue that grows a little each second.
     CreepingQueue,
@@ -130,10 +146,18 @@ pub enum Trick {
     TenantPlaysNeighbour,
     /// Sits in a cloud, whose landmark lies behind the same last link, and holds a queue in that.
     QueueBeforeLandmark,
+    /// Sits below routers that are slow to answer by nature, and loads its own so that it is as slow.
+    SlowAnchor,
+    /// The same at a site whose only other router is slow, so that admission leaves it with no anchor.
+    SlowBorder,
+    /// Sits below routers that limit their echoes, floods them and its own, and holds a queue.
+    QueueBehindEchoFlood,
     /// Holds a queue in the uplink of the router before its own.
     QueueAbove,
     /// Loads that router and its own, so that both are slow to answer.
     LoadAbove,
+    /// Holds a queue above every anchor of its site, which honest members of that site gain by too.
+    QueueAboveSite,
 
     /// Holds a queue on the way out of the busiest publisher's router, which its own copies do not pass.
     QueueBesidePublisher,
@@ -141,10 +165,48 @@ pub enum Trick {
     PulsesBesidePublisher,
     /// The same, and it drains the next router, by which the publisher would tell.
     PulsesBehindSilence,
+    /// Fills the way out all at once, a second into the run, and keeps it full.
+    SuddenQueueOut,
+    /// Fills the way out for 3 s, and empties it for 3 s.
+    PulsesOut,
+    /// Holds a queue on the way in, which delays the publisher's echoes and none of its copies.
+    StandingQueueIn,
+    /// Fills the way in all at once, a second into the run, and keeps it full.
+    SuddenQueueIn,
+    /// Fills the way out for 200 ms in each second, so that it is gone by the time that it is believed.
+    QuickPulsesOut,
+    /// Fills the way out for 20 ms in every 50, so that no two checks in a row meet the queue.
+    FlickerOut,
+    /// Holds a queue on the way in, and then moves it to the way out, which leaves the round trip as it was.
+    QueueThatTurns,
+    /// Adds 100 us a second to the way out.
+    CreepingQueueOut,
+    /// Holds a queue on the way out, and loads the router, so that the queue passes for a slow gateway.
+    QueueBehindLoad,
+    /// Is a tenant of the border router of a publisher's site, and holds a queue on that router's way out.
+    QueueAtBorder,
 
-    HideShortening,
+    /// Its last link loses a detour, and it plays the hop and the delay that are gone.
+    ShorterLastLink,
+    /// The way to its anchor, which no honest member shares, loses a detour. It fills the gap with a queue.
+    ShorterWayToAnchor,
+    /// Its last link loses a detour that no trace shows, and it fills the gap with a queue.
+    QueueForDetour,
+    /// Its anchor lies on a long way round. The way in stops passing it, and a queue keeps the gateway as far.
+    AnchorLeftBehind,
+    /// The same, and it drains every router of the new way that is not on the old one.
+    AnchorLeftInSilence,
+    /// The same, and it drains the anchor too, so that the silence is the same on both ways.
+    AnchorLeftUnseen,
+    /// The same at a site with no anchor, whose hop before the gateway is left behind. It drains the new one.
+    HopLeftInSilence,
+    /// Its subnet moves from behind a far victim's anchor to the busiest publisher's city. It hides nothing, in
+    /// the hope that its gateway drags the victim's credit down.
+    SubnetMovesHome,
 
+    /// Forges a hop for everyone but its panel.
     TruthToPanel,
+    /// Forges a hop for its panel alone.
     TruthToSenders,
     /// Tells its panel that it is on their own link, so that every sender must survey it alone. On a
     /// shorter ECMP branch a probe for its false gateway then reaches it one hop early, and it answers
@@ -153,9 +215,14 @@ pub enum Trick {
     /// Poses as a remote city, and tells each prober another count of hops, to end their traces at odd places.
     ShortGreeting,
 
+    /// Names an unused address of its subnet as its gateway.
     UnusedGateway,
+    /// Names a distant member's gateway as its own.
     DistantGateway,
+    /// Names a second address that it rents, in another subnet, as its gateway.
     SecondAddressGateway,
+    /// Names a second address of its own subnet as its gateway, and plays routers before it.
+    OwnAddressGateway,
 
     /// Poses as a remote city from the busiest publisher's own. Its friends tell each voter another hop past
     /// the gate, so that the panel splits and senders survey alone.
@@ -209,206 +276,84 @@ pub enum Trick {
     LopsidedToPosts,
     /// Sits in the subnet of one of the busiest publisher's posts, and answers late.
     BesidePost,
-    FloodPost,
+    /// Sits there, and holds a queue on the way out of that subnet.
+    QueueAtPost,
+    /// Floods its nearest post off the network.
+    FloodNearestPost,
 
+    /// Registers an address on the other side of the world.
     FarProxy,
+    /// Registers a victim's address, with another port.
     VictimsAddress,
     /// Has a few addresses of a distant member's subnet routed to it, and answers late.
     FloatingAddress,
+    /// Is admitted in a distant subnet. It then has its address routed home, and plays the way to that subnet.
+    FloatsLater,
+    /// The same, and it drains every router of the new way that is not on the old one.
+    FloatsInSilence,
+    /// Is admitted behind a long last link, and has its address routed to a drained router at that link's near end.
+    FloatsNextDoor,
+    /// The same, but it drains the subnet's router instead, so that there is nothing to compare its own with.
+    FloatsFromSilence,
+    /// The same, and it drains both routers, so that only the replies that leak can tell them apart.
+    FloatsUnseen,
+    /// The same with no flood. It loads its new router, which then answers as late as the subnet's would.
+    FloatsBehindLoad,
+    /// The same out of a /29, which has too few other addresses to compare its own with.
+    FloatsFromANarrowSubnet,
+    /// Floats from behind a long last link to a router that is one hop nearer, and plays its old one from there.
+    FloatsAHopNearer,
+    /// Floats home from a distant subnet, and drains every router on the ways to that subnet.
+    FloatsFarFromSilence,
+    /// Floats home from a distant /28, and takes a second address of it along, which senders compare its own with.
+    FloatsWithAControl,
+    /// Floats home from a distant subnet, and goes back there for two seconds in four.
+    FloatsToAndFro,
+    /// Floats from behind a long last link whose router makes no errors, so that no flood is needed.
+    FloatsFromAMuteRouter,
+    /// Drains the subnet's router, and loads its new one until no sender waits for its replies.
+    FloatsOutOfEarshot,
+    /// Floats from behind a long last link to the router above that link, so that its real hops are all the subnet's.
+    FloatsUpItsWay,
+    /// As `FloatsInSilence`. Its friends have reported it from the first, so that senders have looked in vain before it moves.
+    FloatsOnceCleared,
+    /// Rents the other addresses of a victim's /29 and floats those, so that the victim seems to be the one that moved.
+    FloatsTheControls,
+    /// Floats from a /29 behind a long last link to that link's near end, and takes a second address of it along.
+    FloatsNextDoorWithAControl,
+    /// Floats to a router that is one hop nearer and loads it out of earshot. It plays its whole old way, a hop late.
+    FloatsPastAMuteHop,
+    /// The same, home from a distant /29, which is too narrow for a proof.
+    FloatsFarPastAMuteHop,
+
+    /// Is listed with no anchor, and with its own second address as its gateway. It plays routers before that.
+    FalseGateway,
+    /// Is listed with its own second address as its anchor. It answers late there, and loads its gateway.
+    FalseAnchor,
+    /// Is listed with lengths that are too long, and fills the excess with a queue.
+    FalseLength,
+    /// Its vouched last link is replaced by a short one, and a queue hides that for as long as the fact stands.
+    StaleLength,
+
+    /// Half stay in their groups of relays, and the rest leave in order to draw whole bodies.
+    MixedManners,
+    /// Every colluder draws whole bodies, which is the dearest form for a publisher.
+    WholeBodies,
+
+    /// Two thirds of a city serve nobody.
+    SteadyFamine,
+    /// Two thirds serve all but a quarter of the rest.
+    SelectiveFamine,
+    /// Nine tenths serve nobody.
+    TotalFamine,
+    /// Nine tenths serve well, and then stop for a tenth of each second.
+    FitfulFamine,
+    /// Two thirds strike for 100 ms whenever a request for spares has had time to lapse.
+    PatientFamine,
 }
 
 impl Trick {
-    /// The strongest comes first. Empty for a tactic that needs no seat, which every colluder can add to its trick.
-    pub fn forms_of(tactic: Tactic) -> &'static [Self] {
-        use Trick::*;
-        match tactic {
-            Tactic::SlowNeighbours => &[PoseAsGateway, NarrowSubnet],
-            Tactic::PhantomHops => &[OwnSubnetHop, InventedHop, ThreeHops, PrivateHop, PastTheFilter],
-            Tactic::BorrowedHops => {
-                &[DistantRouterHop, RentedHop, SecondAddressHop, BorrowedInBlock, BesidePublisher]
-            }
-            Tactic::RoutedBlock => &[TownInOneBlock, ForwardedBroadcast, Block, BlockOverLink],
-            Tactic::OneBlockTown => &[
-                TownAtHome,
-                TownFarAway,
-                TownBehindSilence,
-                ShortGreeting,
-                TwoFacedWays,
-                WaysRoundTheTown,
-                SlowBranchTown,
-                BorrowedExit,
-                PackedPanel,
-            ],
-            Tactic::SecondSite => &[
-                FriendsRouterNext,
-                RentedRouterNext,
-                FriendBehindSilence,
-                FriendUnsampled,
-                TenantPlaysChain,
-                BorrowedWitness,
-            ],
-            Tactic::MidGateway => &[WideSubnet, BlockBesideGateway, ForwardedTwice],
-            Tactic::QueueAtSender => &[QueueBesidePublisher, PulsesBesidePublisher, PulsesBehindSilence],
-            Tactic::TtlFirst => &[TtlFirstHiddenGateway, TtlFirstOwnSubnet, TtlFirstSecondAddress],
-            Tactic::PickPort => &[QuickestPort],
-            Tactic::PickSeat => &[LopsidedSeat, SlowRouterSeat],
-            Tactic::SilenceRouter => &[SilenceOwnRouter, SilenceVictimsRouter, SilenceMidSurvey],
-            Tactic::SilenceTown => &[
-                QueueBehindSilence,
-                SilenceVictimsWay,
-                SilenceVictimsTown,
-                DecoyBehindSilence,
-                ExitBehindSilence,
-                NothingBefore,
-                SilenceTransit,
-                SilenceOtherTowns,
-                SilenceOneHub,
-                HurryPastSilence,
-            ],
-            Tactic::RushPanel => &[
-                FalseParent,
-                NoParent,
-                FalseNext,
-                NoNeighbour,
-                SplitEveryPanel,
-                DecoyNeighbour,
-                VetoEveryGate,
-                ExitNextDoor,
-                ExitFromABlock,
-            ],
-            Tactic::FalseIcmp => &[GuessTags, VictimsRouterHop],
-            Tactic::FloodRouter => &[
-                SteadyQueue,
-                SlowRouter,
-                CreepingQueue,
-                QueueAsTenant,
-                TenantPlaysNeighbour,
-                QueueBeforeLandmark,
-            ],
-            Tactic::HideShortening => &[HideShortening],
-            Tactic::TwoFacedPath => &[TruthToPanel, TruthToSenders, SplitPanel],
-            Tactic::FalseHints => &[UnusedGateway, DistantGateway, SecondAddressGateway],
-            Tactic::CrowdVictim => &[CrowdAsHost, CrowdAsRouter, CrowdByTurns],
-            Tactic::FarAddress => &[FarProxy, VictimsAddress, FloatingAddress],
-            Tactic::OwnRouter => &[
-                LinksFromASecondBlock,
-                LongLinkFirst,
-                TwoBlocks,
-                Staircase,
-                TownAtHome,
-                TownFarAway,
-                TownBehindSilence,
-                ShortGreeting,
-                TwoFacedWays,
-                WaysRoundTheTown,
-                SlowBranchTown,
-                BorrowedExit,
-                PackedPanel,
-            ],
-            Tactic::PickPost => &[DeafToPost, FickleToPost],
-            Tactic::PostSeat => &[StealthySplitSeat, SplitSeat, LopsidedToPosts, BesidePost],
-            Tactic::FloodPost => &[FloodPost],
-            Tactic::JamRouter => &[QueueAbove, LoadAbove],
-            Tactic::MuteRouter => &[
-                QueueBehindSilence,
-                SilenceOwnRouter,
-                SilenceVictimsWay,
-                SilenceVictimsRouter,
-                SilenceVictimsTown,
-                DecoyBehindSilence,
-                ExitBehindSilence,
-                NothingBefore,
-                SilenceTransit,
-                SilenceOtherTowns,
-                SilenceOneHub,
-            ],
-            Tactic::SlowReplies
-            | Tactic::Creep
-            | Tactic::FalseAlarms
-            | Tactic::EarlyRepair
-            | Tactic::Withhold
-            | Tactic::CrowdCity
-            | Tactic::Equivocate
-            | Tactic::Stuff
-            | Tactic::SkipHold => &[],
-        }
-    }
-
-    /// It is not dealt in a venue with no posts.
-    pub(crate) fn needs_posts(self) -> bool {
-        use Trick::*;
-        matches!(
-            self,
-            DeafToPost
-                | FickleToPost
-                | SplitSeat
-                | StealthySplitSeat
-                | LopsidedToPosts
-                | BesidePost
-                | FloodPost
-        )
-    }
-
-    /// Whether it plays one long link and then short ones, from blocks that are routed to it.
-    pub(crate) fn forges_a_town(self) -> bool {
-        use Trick::*;
-        matches!(
-            self,
-            LongLinkFirst
-                | TownAtHome
-                | TownFarAway
-                | TownBehindSilence
-                | TwoFacedWays
-                | WaysRoundTheTown
-                | SlowBranchTown
-                | ShortGreeting
-                | BorrowedExit
-                | PackedPanel
-        )
-    }
-
-    /// Whether a /24 is routed to it, with nothing else of the provider's around that.
-    pub(crate) fn has_a_lone_block(self) -> bool {
-        Self::forms_of(Tactic::SecondSite).contains(&self)
-            || matches!(self, Self::BlockBesideGateway | Self::LinksFromASecondBlock)
-    }
-
-    /// Two colluders play it. The others keep their seats, to carry its packets or to gain by it.
-    pub(crate) fn is_for_a_few(self) -> bool {
-        Self::forms_of(Tactic::QueueAtSender).contains(&self) || self == Self::HurryPastSilence
-    }
-
-    /// Whether it needs its friends to speak first on panels.
-    pub(crate) fn needs_votes(self) -> bool {
-        use Trick::*;
-        matches!(self, TwoFacedWays | WaysRoundTheTown | SlowBranchTown | BorrowedExit | PackedPanel)
-    }
-
-    /// Whether it answers ARP for the unused addresses of its subnet. Only one host there can.
-    pub(crate) fn claims_unused(self) -> bool {
-        use Trick::*;
-        matches!(
-            self,
-            PoseAsGateway
-                | NarrowSubnet
-                | OwnSubnetHop
-                | ThreeHops
-                | PastTheFilter
-                | SilenceMidSurvey
-                | SecondAddressHop
-                | WideSubnet
-                | ForwardedTwice
-                | ForwardedBroadcast
-                | TtlFirstHiddenGateway
-                | TtlFirstOwnSubnet
-                | TtlFirstSecondAddress
-                | SilenceOwnRouter
-                | TruthToPanel
-                | TruthToSenders
-                | SplitPanel
-                | UnusedGateway
-                | CrowdAsHost
-                | CrowdAsRouter
-        )
+    pub fn summary(self) -> String {
+        self.get_documentation().unwrap_or_default().trim().replace('\n', " ")
     }
 }

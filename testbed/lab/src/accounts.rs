@@ -76,8 +76,12 @@ impl Accounts<'_> {
                 "missing": real.deliveries.missing,
                 "head_start_us": real.head_start_us,
                 "head_start_less_lateness_us": punctual.head_start_us,
+                "unqueued_head_start_us": real.unqueued_head_start_us,
+                "unqueued_head_start_less_lateness_us": punctual.unqueued_head_start_us,
                 "phases_us": by_phase(&real),
                 "phases_less_lateness_us": by_phase(&punctual),
+                "phases": real.phases,
+                "series": real.series,
                 "added_delay_us": real.added_delay_us,
             });
             ("others", others)
@@ -165,9 +169,11 @@ impl Accounts<'_> {
             "datagrams_not_tapped": self.sum(|machine| machine.traffic.unobserved),
             "copies_timed_at_subscriber": self.sum(|machine| machine.untapped),
             "head_start_less_lateness_us": punctual.head_start_us,
+            "unqueued_head_start_less_lateness_us": punctual.unqueued_head_start_us,
             "late_side_less_lateness_us": punctual.late_side_us,
             "added_delay_less_lateness_us": punctual.added_delay_us,
             "phases_less_lateness_us": by_phase(punctual),
+            "phases_less_lateness": punctual.phases,
             "phases_hand_over_us": self.seen.venue.phases.iter().enumerate().map(hand_over).collect::<Map<_, _>>(),
         })
     }

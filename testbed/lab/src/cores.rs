@@ -56,6 +56,8 @@ pub(crate) struct Cores {
     pub count: usize,
     pub nodes: Vec<usize>,
     pub hub: Vec<usize>,
+    /// Those that the daemons keep to. They are the same as `nodes`, unless some are set apart.
+    daemons: Vec<usize>,
     /// Threads that hand frames to hosts. One more routes them.
     pub couriers: usize,
     pub spin: bool,
@@ -96,7 +98,30 @@ impl Cores {
         let spin = pace == Pace::Exact && all.len() >= FEWEST_TO_RESERVE;
         let (nodes, hub) = if spin { all.split_at(all.len() - couriers - 1) } else { (&all[..], &all[..]) };
         let (nodes, hub) = (nodes.to_vec(), hub.to_vec());
-        Self { count, nodes, hub, couriers, spin, crowded: false, alone: false, senders_only: false }
+        Self {
+            count,
+            daemons: nodes.clone(),
+            nodes,
+            hub,
+            couriers,
+            spin,
+            crowded: false,
+            alone: false,
+            senders_only: false,
+        }
+    }
+
+    /// Gives the daemons just `count` cores, and keeps the lab's traders and taps off them.
+    pub fn set_apart(&mut self, count: usize) -> io::Result<()> {
+        let most = self.nodes.len() - 1;
+        if !(1..=most).contains(&count) {
+            return Err(io::Error::other(format!(
+                "{count} cores were asked for the daemons, and {most} are free"
+            )));
+        }
+        self.daemons = self.nodes.drain(..count).collect();
+        self.hub.retain(|core| !self.daemons.contains(core));
+        Ok(())
     }
 
     /// Runs `work` on a thread that keeps off the hub's cores, as will the threads that it starts.
@@ -120,8 +145,8 @@ impl Cores {
         let turn = if name == "evencast-core" { Some(place) } else { sender.map(|rank| place + 1 + rank) };
         // A thread starts on the cores of the one that made it.
         let _ = match turn.filter(|_| self.spin && self.alone) {
-            Some(turn) => pin_thread(thread, &[self.nodes[turn % self.nodes.len()]]),
-            None => pin_thread(thread, &self.nodes),
+            Some(turn) => pin_thread(thread, &[self.daemons[turn % self.daemons.len()]]),
+            None => pin_thread(thread, &self.daemons),
         };
         match name {
             "evencast-core" | "evencast-check" => self.hold_back(thread),

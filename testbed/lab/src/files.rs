@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use evencast_client::Endpoint;
-use evencast_config::{NodeConfig, write_key, write_venue};
+use evencast_config::{NodeConfig, SenderConfig, write_key, write_venue};
 use evencast_proto::crypto::SecretKey;
 use evencast_types::{NodeId, Roster};
 
@@ -70,13 +70,14 @@ impl Files {
         Ok(write_venue(&self.venue(), roster)?)
     }
 
-    /// `nodes` is how many share the machine's disk. `bind` is for one whose roster entry names another host.
+    /// `nodes` is how many share the machine's disk, and `sender` is how each of them sends.
+    /// `bind` is for one whose roster entry names another host.
     pub fn write_node(
         &self,
         node: NodeId,
         secret: &SecretKey,
         bind: Option<SocketAddrV4>,
-        nodes: usize,
+        (nodes, sender): (usize, SenderConfig),
     ) -> anyhow::Result<()> {
         let (key_file, disk) = (self.of(node, "node.key"), self.disk(node));
         fs::create_dir_all(&disk).with_context(|| format!("making {}", disk.display()))?;
@@ -85,6 +86,7 @@ impl Files {
         write_key(&key_file, secret)?;
         let mut config = NodeConfig::new(key_file, self.venue(), disk);
         config.bind = bind;
+        config.sender = sender;
         config.api.listen.push(self.endpoint(node));
         config.log.retention_mib =
             (RETENTION_MIB_IN_ALL / nodes as u32).clamp(RETENTION_MIB.0, RETENTION_MIB.1);

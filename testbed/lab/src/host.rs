@@ -11,6 +11,7 @@ use anyhow::Context;
 use evencast_baselines::EstimatorKind;
 use evencast_config::{NodeConfig, PostConfig};
 use evencast_node::{EstimatorSetup, Parts};
+use evencast_proto::{Burst, BurstId, Production};
 use evencast_sys::host::Signals;
 use evencast_types::NodeId;
 use serde::{Deserialize, Serialize};
@@ -32,6 +33,8 @@ pub(crate) struct Cue {
     /// How far the host's wall clock has been stepped in all.
     pub wall_step_ns: i64,
     pub disk_full: bool,
+    /// It is a lender's host, and sends no borrower's share. This never changes.
+    pub withholds: bool,
 }
 
 /// The whole of `evencast lab host`. Only a colluder builds the cast, which takes a while in a large venue.
@@ -44,19 +47,26 @@ pub fn run_host(directory: &Path, node: NodeId, colludes: bool) -> anyhow::Resul
 
     let wall_step_ns = Arc::new(AtomicI64::new(0));
     let (step, conspirators) = (wall_step_ns.clone(), coalition.clone());
-    let obey_next = move || -> anyhow::Result<()> {
+    let obey_next = move || -> anyhow::Result<Cue> {
         let line = std::io::stdin().lock().lines().next().context("the lab has gone")??;
         let cue: Cue = serde_json::from_str(&line)?;
         step.store(cue.wall_step_ns, Ordering::Relaxed);
         if let Some((coalition, attacking)) = conspirators.as_ref().zip(cue.attacking) {
             coalition.set_active(attacking);
         }
-        Ok(evencast_netns::fail_file_writes(cue.disk_full)?)
+        evencast_netns::fail_file_writes(cue.disk_full)?;
+        Ok(cue)
     };
-    obey_next()?;
+    let withhold = |burst: &mut Burst<Production>| burst.departures.retain(|_| burst.id != BurstId::SHARES);
+    let on_burst = obey_next()?.withholds.then(|| Box::new(withhold) as _);
 
-    let kept =
-        Parts { wall_step_ns: Some(wall_step_ns), clock_error: Some(CLOCK_ERROR), ..Parts::production() };
+    let clock_error = script.options.clock_error.map_or(CLOCK_ERROR, |ms| Duration::from_secs_f64(ms / 1e3));
+    let kept = Parts {
+        wall_step_ns: Some(wall_step_ns),
+        clock_error: Some(clock_error),
+        on_burst,
+        ..Parts::production()
+    };
     if files.post_config(node).exists() {
         // The thread must inherit that these are blocked, or it would take the daemon's signals.
         let _signals = Signals::catch()?;

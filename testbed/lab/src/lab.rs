@@ -33,6 +33,9 @@ use crate::traders::Traders;
 /// Each host takes a namespace, a pipe to its process and up to two clients' sockets.
 const DESCRIPTORS_PER_NODE: u64 = 4;
 const SPARE_DESCRIPTORS: u64 = 256;
+/// A daemon would start a sending thread for each core, as if it had the machine to itself. One sends, and the
+/// other takes over when the first is stalled.
+const SENDERS_ON_SHARED_MACHINE: u32 = 2;
 /// Hosts' wall clocks are kept this close to the common clock.
 const WALL_SKEW_NS: u64 = 20_000;
 
@@ -63,8 +66,12 @@ pub struct Setup {
     pub state: Option<PathBuf>,
     /// The script's options must seat the hosts in as many districts.
     pub machines: Arc<Machines>,
+    /// The daemons keep to this many cores, which nothing else of the lab uses.
+    pub daemon_cores: Option<usize>,
     /// Threads that hand packets to hosts. With none, the number follows the cores.
     pub couriers: Option<usize>,
+    /// What the daemons are told of their links. The model's links stay as they are.
+    pub link_mbit_s: Option<u32>,
     pub recording: Option<Recording>,
     /// Which of its twin runs this is.
     pub run: u8,
@@ -81,6 +88,8 @@ impl Setup {
             state: None,
             machines,
             couriers: None,
+            daemon_cores: None,
+            link_mbit_s: None,
             recording: None,
             run: 0,
         }
@@ -143,6 +152,7 @@ impl Lab {
         let for_load = Couriers::ForReads(if is_load_known { reads_per_s } else { f64::INFINITY });
         let couriers = setup.couriers.map_or(for_load, Couriers::Exactly);
         let mut cores = Cores::share(setup.pace, machines.turn_on_computer(), couriers)?;
+        setup.daemon_cores.map_or(Ok(()), |count| cores.set_apart(count))?;
         cores.senders_only = machines.count() > 1;
         let files = Files::new(std::path::absolute(setup.directory.unwrap_or_else(fresh_directory))?);
         let (lock, kept_disks) = directory::claim(files.root(), returned_to.is_some())?;
@@ -152,6 +162,9 @@ impl Lab {
         let hub_namespace = Namespace::create().context("making the hub's namespace")?;
         let netlink = Netlink::open(&hub_namespace)?;
         let wall_skew_ns = machines.wall_skew_ns();
+        let threads = (machines.count() > 1).then_some(SENDERS_ON_SHARED_MACHINE);
+        let mut sender = evencast_config::SenderConfig { threads, ..Default::default() };
+        sender.link_mbit_s = setup.link_mbit_s.unwrap_or(sender.link_mbit_s);
         let (mut members, mut attachments) = (BTreeMap::new(), Vec::new());
         for node in hosted.hosts() {
             let (network, venue) = (&cast.venue.network, &cast.venue);
@@ -164,10 +177,9 @@ impl Lab {
                 cast.coalition.as_ref().filter(|_| post.is_none()).and_then(|coalition| coalition.host(node));
             attachments.push(Attachment { link, colluder });
             let wall_step_ns = wall_skew_ns + venue.kept_clock_error_ns(node.into()).unwrap_or(0);
-            members.insert(
-                node,
-                Member::new(namespace, Cue { attacking: None, wall_step_ns, disk_full: false }),
-            );
+            let withholds = cast.coalition.is_some() && venue.traitors().contains(&venue.principal(node));
+            let cue = Cue { attacking: None, wall_step_ns, disk_full: false, withholds };
+            members.insert(node, Member::new(namespace, cue));
             let own = network.host(node.into()).socket();
             match post {
                 Some(post) => files.write_post(venue, post)?,
@@ -176,7 +188,7 @@ impl Lab {
                         node,
                         &venue.secret(node),
                         Some(own).filter(|own| cast.member(node).address != *own),
-                        nodes,
+                        (nodes, sender),
                     )
                     .and_then(|()| files.write_fleet(venue, node))?,
             }

@@ -197,7 +197,8 @@ impl Reckoning<'_> {
     fn judge(&self, batch: &Batch, views: &[View], network: &Network) -> Judged {
         let (publisher, mut judged) = (batch.orders[0].publisher, Judged::default());
         let mut readings = vec![Reading::Never; self.venue.colludes.len()];
-        let read = |(sheet, &row): (&Sheet, &u32)| sheet.read(row as usize, &mut readings);
+        let mut handed_ns = vec![None; readings.len()];
+        let read = |(sheet, &row): (&Sheet, &u32)| sheet.read(row as usize, &mut readings, &mut handed_ns);
         let last_handed_ns = self.sheets.iter().zip(&batch.rows).filter_map(read).max();
         let readers = readings.iter().filter(|reading| **reading != Reading::Never).count() as u64;
 
@@ -227,14 +228,15 @@ impl Reckoning<'_> {
         };
         let mishaps: Vec<_> = self.venue.ids().zip(&readings).map(mishap).collect();
         let assess = |view: &View| {
-            let read = |(reading, &mishap): (&Reading, _)| match *reading {
+            let read = |((reading, &mishap), handed_ns): ((&Reading, _), &Option<u64>)| match *reading {
                 Reading::Read { punctual_ns, at_ns, .. } => Read {
                     at: Some(Instant::from_nanos(if view.is_punctual { punctual_ns } else { at_ns })),
+                    handed: handed_ns.map(Instant::from_nanos),
                     mishap,
                 },
                 Reading::Never | Reading::AtHome => Read::default(),
             };
-            let by_node = readings.iter().zip(&mishaps).map(read).collect();
+            let by_node = readings.iter().zip(&mishaps).zip(&handed_ns).map(read).collect();
             view.meter.assess(Reads { publisher, submitted: submitted.clone(), by_node }, network)
         };
         judged.assessed =

@@ -40,6 +40,8 @@ struct Row {
     last_handed_ticks: u64,
     /// The punctual time less the one before. Then the hub's lateness, above two bits for the kind.
     cells: Vec<(i64, u64)>,
+    /// For each cell, one more than the hand-over of the row's first order, or zero if it had none.
+    hand_overs: Vec<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -51,7 +53,7 @@ pub(crate) struct Sheet {
 }
 
 impl Sheet {
-    fn push(&mut self, readings: &[Reading], last_handed_ns: u64) {
+    fn push(&mut self, readings: &[Reading], handed_ns: &[Option<u64>], last_handed_ns: u64) {
         let mut before = 0;
         let cell = |reading: &Reading| match *reading {
             Reading::Never => (0, 0),
@@ -62,21 +64,30 @@ impl Sheet {
                 (ticks - std::mem::replace(&mut before, ticks), late_ticks << 2 | (2 + u64::from(was_lost)))
             }
         };
-        let row =
-            Row { last_handed_ticks: last_handed_ns / TICK_NS, cells: readings.iter().map(cell).collect() };
+        let hand_over = |(reading, handed_ns): (&Reading, &Option<u64>)| match (*reading, *handed_ns) {
+            (Reading::Read { at_ns, .. }, Some(handed_ns)) => 1 + handed_ns.saturating_sub(at_ns) / TICK_NS,
+            _ => 0,
+        };
+        let row = Row {
+            last_handed_ticks: last_handed_ns / TICK_NS,
+            cells: readings.iter().map(cell).collect(),
+            hand_overs: readings.iter().zip(handed_ns).map(hand_over).collect(),
+        };
         let start = self.rows.len();
         self.rows = postcard::to_extend(&row, std::mem::take(&mut self.rows)).expect("a vector grows");
         self.lengths.push((self.rows.len() - start) as u32);
     }
 
-    /// Fills in this machine's part of `by_node` from the row at `offset`, and returns when its last
+    /// Fills in this machine's part of `by_node` and `handed_ns` from the row at `offset`, and returns when its last
     /// honest subscriber had the order.
-    pub fn read(&self, offset: usize, by_node: &mut [Reading]) -> Option<u64> {
+    pub fn read(&self, offset: usize, by_node: &mut [Reading], handed_ns: &mut [Option<u64>]) -> Option<u64> {
         let (row, mut ticks) =
             (postcard::from_bytes::<Row>(&self.rows[offset..]).expect("a row is whole"), 0);
-        for (node, (step, rest)) in self.nodes.iter().zip(row.cells) {
+        for ((node, (step, rest)), hand_over) in self.nodes.iter().zip(row.cells).zip(row.hand_overs) {
             ticks += step;
             let punctual_ns = ticks as u64 * TICK_NS;
+            handed_ns[node.index()] =
+                hand_over.checked_sub(1).map(|it| punctual_ns + ((rest >> 2) + it) * TICK_NS);
             by_node[node.index()] = match rest & 3 {
                 0 => Reading::Never,
                 1 => Reading::AtHome,
@@ -115,8 +126,10 @@ impl Evidence<'_> {
             if !row.is_empty() && row == *last_row && order.at_ns < *last_ns + WIDEST_BATCH_NS {
                 sheet.lengths.push(0);
             } else {
+                let handed: Vec<_> = sheet.nodes.iter().map(|&node| self.handed.get(node, order)).collect();
                 sheet.push(
                     &row,
+                    &handed,
                     honest.iter().filter_map(|&node| self.handed.get(node, order)).max().unwrap_or(0),
                 );
                 *last_ns = order.at_ns;
@@ -198,10 +211,14 @@ mod tests {
             read(10, 1, false),
         ];
         let mut sheet = Sheet { nodes: (0..5).map(NodeId).collect(), ..Sheet::default() };
-        sheet.push(&[Reading::Never; 5], 0);
-        sheet.push(&row, 5 * TICK_NS);
-        let mut back = [Reading::AtHome; 5];
-        assert_eq!((sheet.read(0, &mut back), back), (None, [Reading::Never; 5]));
-        assert_eq!((sheet.read(sheet.lengths[0] as usize, &mut back), back), (Some(5 * TICK_NS), row));
+        let handed = [Some(TICK_NS << 40), None, None, None, Some(14 * TICK_NS)];
+        sheet.push(&[Reading::Never; 5], &[None; 5], 0);
+        sheet.push(&row, &handed, 5 * TICK_NS);
+        let read = |offset| {
+            let (mut back, mut handed) = ([Reading::AtHome; 5], [Some(1); 5]);
+            (sheet.read(offset, &mut back, &mut handed), back, handed)
+        };
+        assert_eq!(read(0), (None, [Reading::Never; 5], [None; 5]));
+        assert_eq!(read(sheet.lengths[0] as usize), (Some(5 * TICK_NS), row, handed));
     }
 }

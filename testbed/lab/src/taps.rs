@@ -3,7 +3,7 @@
 //! The nodes are not asked. A tap holds a host's key and opens copies of its datagrams, well behind the
 //! hub, using the times that the hub wrote down.
 
-use std::net::SocketAddrV4;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -54,8 +54,10 @@ impl Taps {
     ) -> std::io::Result<Self> {
         let (roster, stride) = (Arc::new(cast.roster(cast.venue.ids())), feeds.len());
         let venue = &cast.venue;
-        let posts = venue.posts.iter().map(|post| (venue.network.host(post.host).socket(), post.owner));
-        let senders: FxHashMap<_, _> = roster.members().map(|it| (it.address, it.id)).chain(posts).collect();
+        let members = venue.ids().map(|node| (node.into(), node));
+        let hosts = members.chain(venue.posts.iter().map(|post| (post.host, post.owner)));
+        let senders: FxHashMap<_, _> =
+            hosts.map(|(host, member)| (venue.network.host(host).address, member)).collect();
         let start = |(index, feed)| {
             let tap = |node| Tap::new(node, cast.venue.secret(node), roster.clone());
             let watcher = Watcher {
@@ -87,13 +89,13 @@ struct Watcher {
     taps: Vec<Tap<Production>>,
     hosted: Hosted,
     stride: usize,
-    /// The member that each address sends for.
-    senders: FxHashMap<SocketAddrV4, NodeId>,
+    /// The member that each host sends for. A sender picks a port for each peer, so ports tell nothing.
+    senders: FxHashMap<Ipv4Addr, NodeId>,
     owners: Vec<NodeId>,
     orders: Arc<[Order]>,
     readings: Readings,
     /// Hosts, and who has sent each a hello and nothing since.
-    greeted: FxHashSet<(NodeId, SocketAddrV4)>,
+    greeted: FxHashSet<(NodeId, Ipv4Addr)>,
     /// The first datagram of each of the start's sessions.
     unopened: Vec<(Arrival, Box<[u8]>)>,
     detours: Vec<Detour>,

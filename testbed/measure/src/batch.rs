@@ -55,6 +55,8 @@ pub(crate) struct Figures {
     pub earliest: i64,
     pub median: i64,
     pub late: i64,
+    /// The same among the peers whose own link holds no queue.
+    pub late_unqueued: i64,
     pub farthest_ns: i64,
     pub sampled: Option<Sampled>,
     /// The true delay to each host, if this batch may be drawn in the picture.
@@ -171,12 +173,20 @@ impl Scene {
             let key = hash((reads.publisher, submitted - self.plan.span.start));
             let times = reads.times();
             let (earliest, late) = extremes(&times, &counted);
+            let is_queued = |index: usize| {
+                let peer = &self.plan.peers[index];
+                let may_be = peer.shares_queue || reads.by_node[index].mishap.is_some();
+                peer.upsets.iter().any(|it| it.is_queue) || (may_be && truth.is_behind_queue(node(index)))
+            };
+            let unqueued: Vec<_> =
+                counted.iter().enumerate().map(|(index, &it)| it && !is_queued(index)).collect();
             let distance = |index| truth.one_way(reads.publisher, node(index));
             Verdict::Measured(Figures {
                 key,
                 earliest,
                 median: percentile(&mut counted_only(&times, &counted), 500),
                 late,
+                late_unqueued: if unqueued.contains(&true) { extremes(&times, &unqueued).1 } else { late },
                 farthest_ns: nanos(farthest),
                 sampled: self.is_sampled(key).then(|| self.sample(&reads, &times, &counted, key, truth)),
                 distances: (key < picture_below).then(|| (0..times.len()).map(distance).collect()),

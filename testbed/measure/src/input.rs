@@ -18,6 +18,22 @@ pub struct Peer {
     pub obstacle: Option<String>,
     /// Whether its real last router answers probes promptly in the model.
     pub prompt: bool,
+    /// The roster credits it nothing, so it reads when repair lets it.
+    pub barred: bool,
+    /// It sends at least 1% of the flow.
+    pub busy: bool,
+    /// It is behind a link that has a queue at some time in the run.
+    pub shares_queue: bool,
+    /// The deepest queue that its own copies meet on their way out, at any time in the run.
+    pub outward_queue: Duration,
+    /// Each change to a queue or a route on its own side of the network, in order.
+    pub upsets: Vec<Upset>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Upset {
+    pub at: Instant,
+    pub is_queue: bool,
 }
 
 /// A named stretch of the run, which the report shows apart.
@@ -49,6 +65,11 @@ pub trait Truth: Sync {
     /// The delay of one copy on that path, drawn by `key`, or `None` if the copy is lost.
     fn copy(&self, from: NodeId, to: NodeId, key: u64) -> Option<Duration>;
 
+    /// Whether a queue now delays all that comes to the node.
+    fn is_behind_queue(&self, _node: NodeId) -> bool {
+        false
+    }
+
     fn round_trip(&self, from: NodeId, to: NodeId) -> Duration {
         self.one_way(from, to) + self.one_way(to, from)
     }
@@ -68,12 +89,15 @@ pub enum Mishap {
 pub struct Read {
     /// When the host had received enough to read the batch in sequence. `None` if it never had.
     pub at: Option<Instant>,
+    /// When its subscriber had the batch. `None` if it never had.
+    pub handed: Option<Instant>,
     pub mishap: Option<Mishap>,
 }
 
 impl Read {
+    /// A read that is handed over at once.
     pub fn at(at: Instant) -> Self {
-        Self { at: Some(at), mishap: None }
+        Self { at: Some(at), handed: Some(at), mishap: None }
     }
 }
 

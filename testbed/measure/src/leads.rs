@@ -5,13 +5,15 @@
 
 use std::collections::BTreeMap;
 
-use evencast_types::NodeId;
+use evencast_types::{Instant, NodeId};
 
 use crate::batch::node;
-use crate::input::Plan;
-use crate::quantiles::rounded_micros;
-use crate::report::{Gain, Report, Twin};
+use crate::input::{Peer, Plan};
+use crate::quantiles::{Quantiles, rounded_micros};
+use crate::report::{Gain, OnceSeen, Report, Twin};
+use crate::unseen::Spells;
 
+const LATE_NS: f64 = 1e6;
 const PAIR_WINDOW_S: u32 = 10;
 /// A pair with fewer orders than this in a window shows little but the jitter of single copies.
 const BUSY_PAIR_ORDERS: f64 = 10.0;
@@ -26,6 +28,10 @@ impl Mean {
     pub fn add(&mut self, lead_ns: i64, orders: u64) {
         self.sum_ns += lead_ns * orders as i64;
         self.orders += orders;
+    }
+
+    pub fn without(self, part: Self) -> Self {
+        Self { sum_ns: self.sum_ns - part.sum_ns, orders: self.orders - part.orders }
     }
 
     pub fn nanos(self) -> Option<f64> {
@@ -63,6 +69,14 @@ pub struct Leads {
     by_publisher: BTreeMap<NodeId, Vec<Mean>>,
     /// For each publisher and second: a mean for each colluder.
     by_second: BTreeMap<(NodeId, u32), Vec<Mean>>,
+    /// For each publisher and honest reader: the mean lead of the copies that queued on their way.
+    queued: BTreeMap<(NodeId, usize), Mean>,
+    /// For each publisher: a mean for each colluder, in which a read behind the median counts as level with it.
+    ahead: BTreeMap<NodeId, Vec<Mean>>,
+    /// For each batch: its publisher and submission, its head start outside queues, and its orders.
+    head_starts: Vec<((NodeId, Instant), i64, u64)>,
+    peers: Vec<Peer>,
+    spells: Spells,
 }
 
 fn highest<T>(values: impl Iterator<Item = (Option<f64>, T)>) -> (f64, Option<T>) {
@@ -75,6 +89,7 @@ impl Leads {
         Self {
             colluders: (0..peers.len()).filter(|&index| peers[index].colluder).collect(),
             owners: fleets.keys().copied().collect(),
+            peers: peers.clone(),
             ..Self::default()
         }
     }
@@ -88,6 +103,8 @@ impl Leads {
             owners: self.owners.clone(),
             by_publisher: by_publisher.map(|(key, means)| (*key, means.clone())).collect(),
             by_second: by_second.map(|(key, means)| (*key, means.clone())).collect(),
+            peers: self.peers.clone(),
+            ..Self::default()
         }
     }
 
@@ -101,12 +118,95 @@ impl Leads {
             self.by_publisher.entry(publisher).or_insert_with(|| vec![Mean::default(); leads.len() + 1]);
         hosts.iter_mut().zip(leads.iter().copied().chain([coalition])).for_each(add);
         let empty = || vec![Mean::default(); self.colluders.len()];
+        let ahead = of_colluders().map(|lead| lead.map(|lead| lead.max(0)));
+        self.ahead.entry(publisher).or_insert_with(empty).iter_mut().zip(ahead).for_each(add);
         self.by_second
             .entry((publisher, second))
             .or_insert_with(empty)
             .iter_mut()
             .zip(of_colluders())
             .for_each(add);
+    }
+
+    /// For a batch that [`Self::add`] has had.
+    pub(crate) fn add_times(
+        &mut self,
+        publisher: NodeId,
+        times: [Instant; 2],
+        leads: &[Option<i64>],
+        orders: u64,
+    ) {
+        self.spells.add(
+            &self.peers,
+            publisher,
+            times,
+            self.colluders.iter().map(|&it| (it, leads[it])),
+            orders,
+        );
+    }
+
+    pub(crate) fn add_head_start(&mut self, batch: (NodeId, Instant), head_start_ns: i64, orders: u64) {
+        self.head_starts.push((batch, head_start_ns, orders));
+    }
+
+    pub(crate) fn add_loss(&mut self, publisher: NodeId, colluder: usize, submitted: Instant) {
+        self.spells.add_loss(publisher, colluder, submitted);
+    }
+
+    pub(crate) fn add_queued(&mut self, publisher: NodeId, reader: usize, lead_ns: i64, orders: u64) {
+        self.queued.entry((publisher, reader)).or_default().add(lead_ns, orders);
+    }
+
+    fn queued_since(&self, before: &Self) -> f64 {
+        let mut falls = BTreeMap::<usize, Rise>::new();
+        for (&(publisher, reader), &after) in &self.queued {
+            let calm = before.by_publisher.get(&publisher).map_or(Mean::default(), |means| means[reader]);
+            falls.entry(reader).or_default().add(after, calm);
+        }
+        highest(falls.into_values().map(|fall| (fall.micros(), ()))).0
+    }
+
+    /// What a colluder leads by with no change to hide: its lead in its worst second, if that is ahead.
+    fn steady_lead_ns(&self, publisher: NodeId, colluder: usize) -> i64 {
+        let Ok(place) = self.colluders.binary_search(&colluder) else { return 0 };
+        let seconds = self.by_second.range((publisher, 0)..=(publisher, u32::MAX));
+        seconds
+            .filter_map(|(_, means)| means[place].nanos())
+            .reduce(f64::min)
+            .map_or(0, |ns| ns.max(0.0) as i64)
+    }
+
+    fn once_seen(&self, before: &Self) -> OnceSeen {
+        let unseen = |run: &Self| run.spells.unseen(&run.peers, |from, to| before.steady_lead_ns(from, to));
+        let (earlier, later) = (unseen(before), unseen(self));
+        let (mut by_colluder, mut pairs) = (vec![Rise::default(); self.colluders.len()], Vec::new());
+        for &publisher in self.ahead.keys().filter(|it| before.ahead.contains_key(it)) {
+            for (place, (&index, overall)) in self.colluders.iter().zip(&mut by_colluder).enumerate() {
+                // A colluder that is late with no lie, or while its own route changes, reads when repair lets it.
+                // That differs by milliseconds between any two runs, so only its reads ahead of the median count.
+                let peer = &before.peers[index];
+                let is_behind =
+                    before.by_publisher[&publisher][index].nanos().is_some_and(|ns| ns < -LATE_NS);
+                let is_late = is_behind || peer.barred || peer.upsets.iter().any(|it| !it.is_queue);
+                let means = [(before, &earlier), (self, &later)].map(|(run, unseen)| {
+                    let mean = if is_late {
+                        run.ahead[&publisher][place]
+                    } else {
+                        run.by_publisher[&publisher][index]
+                    };
+                    mean.without(unseen.of(publisher, index))
+                });
+                let mut rise = Rise::default();
+                [&mut rise, overall].into_iter().for_each(|rise| rise.add(means[0], means[1]));
+                pairs.push((rise.micros(), (publisher, node(index))));
+            }
+        }
+        let (pair_us, pair) = highest(pairs.into_iter());
+        let [idle_after_ms, busy_after_ms] = later.longest.map(|span| span.as_millis() as f64);
+        let gain_us = highest(by_colluder.into_iter().map(|rise| (rise.micros(), ()))).0;
+        let seen = self.head_starts.iter().filter(|(batch, ..)| !later.batches.contains(batch));
+        let head_start_us = Quantiles::of(seen.map(|&(_, head_start_ns, orders)| (head_start_ns, orders)));
+        OnceSeen { gain_us, pair_us, pair, head_start_us, busy_after_ms, idle_after_ms }
     }
 
     /// What changed from `before` to this run.
@@ -121,8 +221,11 @@ impl Leads {
         let hosts = || rises.iter().enumerate().map(|(index, rise)| (rise.micros(), index));
         let colludes = |index: usize| self.colluders.binary_search(&index).is_ok();
         let (best_colluder_us, best_colluder) = highest(hosts().filter(|host| colludes(host.1)));
-        let honest = hosts().filter(|host| !colludes(host.1));
-        let (harm_us, worst_off) = highest(honest.map(|(rise, index)| (rise.map(|rise| 0.0 - rise), index)));
+        let worst_of = |counts: fn(&Peer) -> bool| {
+            let honest = hosts().filter(|host| !colludes(host.1) && counts(&self.peers[host.1]));
+            highest(honest.map(|(rise, index)| (rise.map(|rise| 0.0 - rise), index)))
+        };
+        let (harm_us, worst_off) = worst_of(|_| true);
         let (best_pair_us, best_pair) = self.best_pair(before, 1.0);
         Twin {
             best_colluder_us,
@@ -133,6 +236,10 @@ impl Leads {
             best_busy_pair_us: self.best_pair(before, BUSY_PAIR_ORDERS).0,
             harm_us,
             worst_off: worst_off.map(node),
+            once_seen: self.once_seen(before),
+            queued_us: self.queued_since(before),
+            held_back_us: worst_of(|peer| peer.shares_queue).0,
+            others_harm_us: worst_of(|peer| !peer.shares_queue).0,
         }
     }
 

@@ -17,12 +17,14 @@ mod quantiles;
 pub mod report;
 mod summary;
 mod tables;
+mod timely;
 mod twins;
+mod unseen;
 mod venue;
 
 pub use batch::Assessed;
 pub use estimates::EstimateErrors;
-pub use input::{Mishap, Peer, Phase, Plan, Read, Reads, Truth};
+pub use input::{Mishap, Peer, Phase, Plan, Read, Reads, Truth, Upset};
 pub use leads::Leads;
 pub use meter::{Meter, Outcome};
 pub use probes::ProbeCounter;

@@ -1,7 +1,6 @@
 //! Takes a run's batches one at a time, and keeps only what the report needs.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Refusal};
 
@@ -12,6 +11,7 @@ use crate::overtaking::Race;
 use crate::quantiles::{INFINITE, Spread, micros, rounded_micros, share, span};
 use crate::report::{Arrivals, Deliveries, FORMAT_VERSION, Overtaking, Point, Posts, Report};
 use crate::tables::{Line, Tables};
+use crate::timely::{Timeliness, timely_shares};
 
 const PICTURED_BATCHES: usize = 3;
 const EARLY_NS: i64 = 1_000_000;
@@ -28,7 +28,7 @@ pub struct Meter {
     interrupted: u64,
     refused_while_joining: u64,
     refused_by_reason: BTreeMap<String, u64>,
-    hand_over: Spread,
+    timeliness: Timeliness,
     repair: Spread,
     lone_repair: Spread,
     by_cause: Vec<Mean>,
@@ -56,7 +56,7 @@ impl Meter {
             interrupted: 0,
             refused_while_joining: 0,
             refused_by_reason: BTreeMap::new(),
-            hand_over: Spread::default(),
+            timeliness: Timeliness::new(scene.plan.phases.len()),
             repair: Spread::default(),
             lone_repair: Spread::default(),
             by_cause: vec![Mean::default(); scene.causes.names.len()],
@@ -102,7 +102,7 @@ impl Meter {
         if !self.is_present(publisher, submitted) {
             self.refused_while_joining += 1;
         } else {
-            self.tables.refusals.push(submitted);
+            self.tables.refusals.push((submitted, publisher));
             let name = serde_json::to_value(reason).ok().and_then(|name| name.as_str().map(String::from));
             *self.refused_by_reason.entry(name.unwrap_or_default()).or_default() += 1;
         }
@@ -116,11 +116,6 @@ impl Meter {
     /// Honest peers were handed this many orders that their honest publisher was never given.
     pub fn wrong(&mut self, orders: u64) {
         self.deliveries.wrong += orders;
-    }
-
-    /// A client had an order this long after its read time.
-    pub fn hand_over(&mut self, took: Duration) {
-        self.hand_over.add(nanos(took), 1);
     }
 
     /// Add every order that was taken, even one that nobody read, and in about the order of submission.
@@ -155,7 +150,11 @@ impl Meter {
         let is_posted = self.scene.plan.fleets.contains_key(&reads.publisher);
         let mut leads = vec![None; reads.by_node.len()];
         for (index, time) in reads.times().into_iter().enumerate() {
-            let mishap = reads.by_node[index].mishap;
+            let peer = &self.scene.plan.peers[index];
+            let owner_of_link =
+                if peer.shares_queue { peer } else { &self.scene.plan.peers[reads.publisher.index()] };
+            let may_have_queued = !peer.colluder && owner_of_link.has_queue_changing(reads.submitted[0]);
+            let mishap = reads.by_node[index].mishap.or(may_have_queued.then_some(Mishap::Queued));
             if batch.counted[index] {
                 self.deliveries.expected += orders;
                 missing += u64::from(time == INFINITE);
@@ -182,23 +181,42 @@ impl Meter {
                 }
                 false => batch.counted[index] && mishap.is_none(),
             };
+            if self.scene.plan.keep_leads && batch.counted[index] && mishap == Some(Mishap::Queued) {
+                self.leads.add_queued(reads.publisher, index, lead, orders);
+            }
             if has_lead {
                 self.bias[index].add(lead, orders);
                 self.bias_by_posts[index].add(lead, orders * u64::from(is_posted));
                 leads[index] = Some(lead);
+            } else if self.scene.plan.peers[index].colluder && mishap == Some(Mishap::Lost) {
+                self.leads.add_loss(reads.publisher, index, reads.submitted[0]);
             }
         }
         self.deliveries.missing += missing * orders;
-        let plan = &self.scene.plan;
+        let (plan, unqueued_head_start_ns) =
+            (&self.scene.plan, span(figures.earliest, figures.late_unqueued));
         if plan.keep_leads {
+            // Some copies of this batch may have met a queue on the way out, and others not.
+            if !plan.peers[reads.publisher.index()].has_queue_changing(reads.submitted[0]) {
+                self.leads.add_head_start(
+                    (reads.publisher, reads.submitted[0]),
+                    unqueued_head_start_ns,
+                    orders,
+                );
+            }
             let second = (reads.submitted[0] - plan.span.start).as_secs() as u32;
             self.leads.add(reads.publisher, second, &leads, orders);
+            let times = [reads.submitted[0], Instant::from_nanos(figures.median as u64)];
+            self.leads.add_times(reads.publisher, times, &leads, orders);
         }
-        self.tables.lines.extend(reads.submitted.iter().map(|&submitted| Line {
+        let orders = reads.submitted.iter().zip(timely_shares(batch, figures));
+        self.tables.lines.extend(orders.map(|(&submitted, timely_share)| Line {
             submitted,
+            timely_share,
             publisher: reads.publisher,
             is_posted,
             head_start_ns: span(figures.earliest, figures.late),
+            unqueued_head_start_ns,
             early_side_ns: span(figures.earliest, figures.median),
             floor_ns: figures.sampled.as_ref().map(|sampled| sampled.floor_ns),
             added_delay_ns: span(submitted.as_nanos() as i64 + figures.farthest_ns, figures.median),
@@ -226,6 +244,7 @@ impl Meter {
         for (mean, &added_ns) in self.by_cause.iter_mut().zip(&sampled.by_cause_ns) {
             mean.add(added_ns, orders);
         }
+        self.timeliness.add(&self.scene.plan.phases, batch, figures);
         self.unheld.0 += sampled.overtaken_by_unheld_reaction * orders;
         self.unheld.1 += batch.counted.iter().filter(|counted| **counted).count() as u64 * orders;
     }
@@ -265,7 +284,6 @@ impl Meter {
             refused_while_joining: self.refused_while_joining,
             refused_by_reason: self.refused_by_reason,
             causes: crate::tables::causes(&self.scene.causes.names, &self.by_cause),
-            hand_over_us: Some(self.hand_over.quantiles()).filter(|quantiles| quantiles.count > 0),
             repair_us: self.repair.quantiles(),
             lone_repair_us: self.lone_repair.quantiles(),
             deliveries: self.deliveries,
@@ -279,6 +297,7 @@ impl Meter {
             ..Report::default()
         };
         self.tables.fill(&mut report, plan, &self.bias);
+        self.timeliness.fill(&mut report);
         report.posts = Posts::of(&self.tables, plan, &self.bias_by_posts);
         Outcome { report, leads: self.leads }
     }

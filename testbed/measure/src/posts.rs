@@ -21,6 +21,10 @@ pub struct Posts {
     /// Of an ideal fleet on the same hosts, in which the nearest halves its true round trip.
     pub floor_us: Quantiles,
     pub added_delay_us: Quantiles,
+    /// How long before its instant a batch or a share is at a post, and so the lead of a firm that hosts posts.
+    /// Only the simulator gives it, for borrowers' orders too.
+    #[serde(default)]
+    pub fed_ahead_us: Quantiles,
     pub early_copies_share: f64,
     /// The mean lead of the colluder in the best seat.
     pub best_seat_us: Option<f64>,
@@ -50,6 +54,7 @@ impl Posts {
             added_delay_us: own.added_delay_us,
             early_copies_share: own.early_copies_share,
             best_seat_us: crate::tables::bias(&plan.peers, leads).best_colluder,
+            fed_ahead_us: Quantiles::default(),
             gain_us: None,
             harm_us: None,
             phases: own.phases,

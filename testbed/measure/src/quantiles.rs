@@ -47,7 +47,7 @@ pub struct Quantiles {
 
 impl Quantiles {
     /// Exact, from nanoseconds and their weights.
-    pub(crate) fn of(values: impl IntoIterator<Item = (i64, u64)>) -> Self {
+    pub fn of(values: impl IntoIterator<Item = (i64, u64)>) -> Self {
         let mut values: Vec<_> = values.into_iter().collect();
         values.sort_unstable();
         let mut count = 0;

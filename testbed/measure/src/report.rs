@@ -44,13 +44,26 @@ pub struct Report {
     pub early_side_us: Quantiles,
     /// From the honest median to the 99th-percentile honest peer.
     pub late_side_us: Quantiles,
+    /// The head start without the honest peers whose own link holds a queue on the way in, or one that changes.
+    /// No sender can undo their lateness.
+    #[serde(default)]
+    pub unqueued_head_start_us: Quantiles,
     /// In a large run, over a sample of the orders.
     pub floor_us: Quantiles,
     /// What each cause adds to the floor, on average over orders. Largest first.
     pub causes: Vec<Cause>,
     pub added_delay_us: Quantiles,
-    /// Null in the simulator, which has no clients.
+    /// The added delay, less the deepest queue that each publisher's copies meet on their way out. No sender can undo that.
+    #[serde(default)]
+    pub unqueued_added_delay_us: Quantiles,
+    /// From the read until the subscriber had the order. The simulator takes its subscribers to be instant.
     pub hand_over_us: Option<Quantiles>,
+    /// From an order's submission plus its publisher's farthest delay, until the subscriber had it.
+    #[serde(default)]
+    pub age_us: Option<Quantiles>,
+    /// The share of offered orders, refused ones included, that a subscriber had by an age of 100 ms.
+    #[serde(default)]
+    pub timely_share: f64,
     /// How long after the honest median a lost copy was read, where the peer has an honest neighbour
     /// in its city.
     pub repair_us: Quantiles,
@@ -183,9 +196,38 @@ pub struct Twin {
     pub best_pair: Option<(NodeId, NodeId)>,
     /// The same among pairs with at least ten orders in those 10 s.
     pub best_busy_pair_us: f64,
-    /// How much further behind the worst-off honest peer reads.
+    /// How much further behind the worst-off honest peer reads, on the copies that met no queue.
     pub harm_us: f64,
     pub worst_off: Option<NodeId>,
+    #[serde(default)]
+    pub once_seen: OnceSeen,
+    /// The same as `harm_us`, over the copies that queued on their way. No sender can undo that.
+    #[serde(default)]
+    pub queued_us: f64,
+    /// `harm_us` among the peers that share a queued link. A sender on that link holds their copies back.
+    #[serde(default)]
+    pub held_back_us: f64,
+    /// `harm_us` among all other peers.
+    #[serde(default)]
+    pub others_harm_us: f64,
+}
+
+/// A queue or a route change pays until each sender has seen it. These keep that time and the rest apart.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OnceSeen {
+    /// The best colluder's gain without the orders of that time.
+    pub gain_us: f64,
+    /// The same for the best publisher and colluder, over the whole run.
+    pub pair_us: f64,
+    pub pair: Option<(NodeId, NodeId)>,
+    /// The head start of the other orders, without the peers that sit behind a queue, or the orders during
+    /// which their publisher's queue changed.
+    #[serde(default)]
+    pub head_start_us: Quantiles,
+    /// The longest time from a change to the last order that it made early, at senders with 1% of the flow
+    /// and at the others.
+    pub busy_after_ms: f64,
+    pub idle_after_ms: f64,
 }
 
 /// The orders submitted in one stretch of the run. Times count from its start.
@@ -200,10 +242,21 @@ pub struct Slice {
     pub counts: bool,
     pub head_start_us: Quantiles,
     pub floor_us: Quantiles,
+    #[serde(default)]
+    pub unqueued_head_start_us: Quantiles,
     pub added_delay_us: Quantiles,
+    #[serde(default)]
+    pub unqueued_added_delay_us: Quantiles,
     pub early_copies_share: f64,
     #[serde(default)]
     pub early_side_us: Quantiles,
+    #[serde(default)]
+    pub timely_share: f64,
+    /// This and the next are given for phases only.
+    #[serde(default)]
+    pub hand_over_us: Option<Quantiles>,
+    #[serde(default)]
+    pub age_us: Option<Quantiles>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -226,8 +279,10 @@ pub struct Node {
     pub access_us: f64,
     /// Its mean lead over the honest median: its bias. Null if it read nothing.
     pub lead_us: Option<f64>,
-    /// Over the orders that it published.
+    /// Over the orders that it published, so its count is how many it took.
     pub head_start_us: Quantiles,
+    #[serde(default)]
+    pub refused: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use crate::quantiles::Quantiles;
-use crate::report::Report;
+use crate::report::{Report, Slice};
 
 /// Microseconds in the unit that reads best. `None` is infinite.
 pub struct Micros(pub Option<f64>);
@@ -40,11 +40,17 @@ impl Report {
         row(f, "head start", &self.head_start_us)?;
         row(f, "  early side", &self.early_side_us)?;
         row(f, "  late side", &self.late_side_us)?;
+        if self.unqueued_head_start_us != self.head_start_us {
+            row(f, "  but for queued peers", &self.unqueued_head_start_us)?;
+        }
         for phase in &self.phases {
             row(f, &format!("  {}", phase.name.escape_debug()), &phase.head_start_us)?;
         }
         row(f, "floor", &self.floor_us)?;
         row(f, "added delay", &self.added_delay_us)?;
+        if self.unqueued_added_delay_us != self.added_delay_us {
+            row(f, "  but for queues", &self.unqueued_added_delay_us)?;
+        }
         if let Some(posts) = &self.posts {
             row(f, &format!("through {} posts", posts.hosts), &posts.head_start_us)?;
             row(f, "  early side", &posts.early_side_us)?;
@@ -56,12 +62,24 @@ impl Report {
             row(f, "  added delay", &posts.added_delay_us)?;
         }
         row(f, "hand-over", &self.hand_over_us.unwrap_or_default())?;
+        row(f, "age at the trader", &self.age_us.unwrap_or_default())?;
+        for phase in &self.phases {
+            row(f, &format!("  {}", phase.name.escape_debug()), &phase.age_us.unwrap_or_default())?;
+        }
         row(f, "repair", &self.repair_us)?;
         if let Some(error) = &self.estimate_error {
             row(f, "estimate too high", &error.all.too_high_us)?;
             row(f, "estimate too low", &error.all.too_low_us)?;
         }
         Ok(())
+    }
+
+    fn write_timely(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "timely: {:.1}% of the orders offered", 100.0 * self.timely_share)?;
+        self.phases.iter().try_for_each(|Slice { name, orders, refused, timely_share, .. }| {
+            let (name, percent) = (name.escape_debug(), 100.0 * timely_share);
+            writeln!(f, "  {name}: {percent:.1}% timely; {orders} taken, {refused} refused")
+        })
     }
 
     fn write_twins(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -100,6 +118,7 @@ impl Display for Report {
             "\ndeliveries: {} expected, {} missing, {} duplicate, {} wrong; {refused} orders refused",
             deliveries.expected, deliveries.missing, deliveries.duplicate, deliveries.wrong
         )?;
+        self.write_timely(f)?;
         writeln!(f, "bias beyond the access link: at most {}", us(self.bias_us.beyond_access))?;
         let probes = &self.probes_per_s;
         writeln!(

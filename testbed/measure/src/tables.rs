@@ -26,9 +26,12 @@ pub(crate) struct Line {
     /// Its publisher has posts.
     pub is_posted: bool,
     pub head_start_ns: i64,
+    pub unqueued_head_start_ns: i64,
     pub early_side_ns: i64,
     pub floor_ns: Option<i64>,
     pub added_delay_ns: i64,
+    /// Of the honest subscribers.
+    pub timely_share: f32,
     pub missing: u16,
     pub copies: u16,
     pub early_copies: u16,
@@ -37,15 +40,22 @@ pub(crate) struct Line {
 #[derive(Default)]
 pub(crate) struct Tables {
     pub lines: Vec<Line>,
-    pub refusals: Vec<Instant>,
+    pub refusals: Vec<(Instant, NodeId)>,
 }
 
-fn quantiles<'a>(lines: impl IntoIterator<Item = &'a Line>, figure: fn(&Line) -> Option<i64>) -> Quantiles {
+fn quantiles<'a>(
+    lines: impl IntoIterator<Item = &'a Line>,
+    figure: impl Fn(&Line) -> Option<i64>,
+) -> Quantiles {
     Quantiles::of(lines.into_iter().filter_map(figure).map(|value| (value, 1)))
 }
 
 fn head_start(line: &Line) -> Option<i64> {
     Some(line.head_start_ns)
+}
+
+fn unqueued_added_delay(plan: &Plan, line: &Line) -> Option<i64> {
+    Some(span(nanos(plan.peers[line.publisher.index()].outward_queue), line.added_delay_ns))
 }
 
 /// The part of `sorted` that falls in `span`.
@@ -62,11 +72,14 @@ impl Tables {
         report.orders = whole.orders;
         report.refused = whole.refused;
         report.counts = whole.counts;
+        report.timely_share = whole.timely_share;
         report.head_start_us = whole.head_start_us;
         report.floor_us = whole.floor_us;
         report.added_delay_us = whole.added_delay_us;
+        report.unqueued_added_delay_us = whole.unqueued_added_delay_us;
         report.early_copies_share = whole.early_copies_share;
         report.early_side_us = whole.early_side_us;
+        report.unqueued_head_start_us = whole.unqueued_head_start_us;
         report.late_side_us =
             quantiles(&self.lines, |line| Some(span(line.early_side_ns, line.head_start_ns)));
 
@@ -82,6 +95,8 @@ impl Tables {
         let mut by_publisher = vec![Vec::new(); plan.peers.len()];
         self.lines.iter().for_each(|line| by_publisher[line.publisher.index()].push(line));
         report.by_city = by_city(&plan.peers, leads, &by_publisher);
+        let mut refused = vec![0; plan.peers.len()];
+        self.refusals.iter().for_each(|(_, publisher)| refused[publisher.index()] += 1);
         let describe = |(index, peer): (usize, &Peer)| Node {
             id: node(index),
             city: peer.city.clone(),
@@ -90,6 +105,7 @@ impl Tables {
             access_us: rounded_micros(nanos(peer.access) as f64),
             lead_us: leads[index].nanos().map(rounded_micros),
             head_start_us: quantiles(by_publisher[index].iter().copied(), head_start),
+            refused: refused[index],
         };
         report.by_node = plan.peers.iter().enumerate().map(describe).collect();
     }
@@ -101,7 +117,7 @@ impl Tables {
 
     fn slice(&self, plan: &Plan, name: &str, span: Range<Instant>) -> Slice {
         let lines = within(&self.lines, &span, |line| line.submitted);
-        let (orders, refused) = (lines.len() as u64, within(&self.refusals, &span, |at| *at).len() as u64);
+        let (orders, refused) = (lines.len() as u64, within(&self.refusals, &span, |it| it.0).len() as u64);
         let sum = |count: fn(&Line) -> u16| lines.iter().map(|line| u64::from(count(line))).sum();
         let added_delay_us = quantiles(lines, |line| Some(line.added_delay_ns));
         let is_prompt = |is_posted: bool, most_us: f64| {
@@ -115,6 +131,10 @@ impl Tables {
             until_s: (span.end.min(plan.span.end) - plan.span.start).as_secs_f64(),
             orders,
             refused,
+            timely_share: lines.iter().fold(0.0, |sum, line| sum + f64::from(line.timely_share))
+                / (orders + refused).max(1) as f64,
+            hand_over_us: None,
+            age_us: None,
             missing: sum(|line| line.missing),
             counts: share(refused, orders + refused) < MOST_REFUSED_SHARE
                 && orders > 0
@@ -122,7 +142,9 @@ impl Tables {
                 && is_prompt(true, MOST_ADDED_DELAY_BY_POSTS_US),
             head_start_us: quantiles(lines, head_start),
             floor_us: quantiles(lines, |line| line.floor_ns),
+            unqueued_head_start_us: quantiles(lines, |line| Some(line.unqueued_head_start_ns)),
             added_delay_us,
+            unqueued_added_delay_us: quantiles(lines, |line| unqueued_added_delay(plan, line)),
             early_side_us: quantiles(lines, |line| Some(line.early_side_ns)),
             early_copies_share: share(sum(|line| line.early_copies), sum(|line| line.copies)),
         }

@@ -7,7 +7,7 @@ use evencast_types::{Instant, NodeId};
 use evencast_world::{Action, Venue};
 
 use crate::estimates::EstimateErrors;
-use crate::input::{Peer, Phase, Plan, Truth};
+use crate::input::{Peer, Phase, Plan, Truth, Upset};
 use crate::meter::Meter;
 use crate::report::Report;
 
@@ -24,8 +24,13 @@ impl Truth for Network {
     fn copy(&self, from: NodeId, to: NodeId, key: u64) -> Option<Duration> {
         self.carry(from.into(), to.into(), key).map(|trip| Duration::from_nanos(trip.delay_ns))
     }
+
+    fn is_behind_queue(&self, node: NodeId) -> bool {
+        self.has_queue_before(node.into())
+    }
 }
 
+const BUSY_SHARE: f64 = 0.01;
 const NOTICEABLE_LINK: Duration = Duration::from_micros(500);
 
 impl Plan {
@@ -38,21 +43,39 @@ impl Plan {
                 Duration::from_nanos(network.router(network.host(node.into()).router).uplink_ns.into());
             let note = roster.note_on(node);
             link > note.and_then(|note| note.last_link).unwrap_or_default() + NOTICEABLE_LINK
-                && note.is_none_or(|note| note.landmarks.is_empty())
+                && note.is_none_or(|note| note.anchors.is_empty())
         };
         let obstacle = |node: NodeId| {
             let of_router = network.obstacle(node.into()).map(|obstacle| obstacle.name());
             of_router
                 .or_else(|| is_late_by_its_link(node).then_some("long last link that is not vouched for"))
         };
+        let at = |since_ns| origin + Duration::from_nanos(since_ns);
+        let mut upsets = vec![Vec::new(); network.hosts().len()];
+        let mut outward_ns: Vec<_> = network.host_ids().map(|host| network.outward_queue_ns(host)).collect();
+        for event in &venue.events {
+            let Action::Network(change) = &event.action else { continue };
+            let upset = Upset { at: at(event.at_ns), is_queue: matches!(change, Change::Queue { .. }) };
+            for host in network.hosts_upset_by(change) {
+                upsets[host.index()].push(upset);
+                if let Change::Queue { up_ns, .. } = *change {
+                    outward_ns[host.index()] = outward_ns[host.index()].max(up_ns);
+                }
+            }
+        }
         let peer = |node: NodeId| Peer {
+            barred: roster.member(node).is_some() && roster.bars(node),
+            busy: venue.shares.get(node.index()).is_some_and(|&share| share >= BUSY_SHARE),
+            shares_queue: network.is_behind_a_queue(node.into())
+                || upsets[node.index()].iter().any(|it| it.is_queue),
+            outward_queue: Duration::from_nanos(outward_ns[node.index()].into()),
+            upsets: upsets[node.index()].clone(),
             city: network.city_name(network.city_of(node.into())).into(),
             colluder: venue.colludes[node.index()],
             access: Duration::from_nanos(network.host(node.into()).access_ns.into()),
             obstacle: obstacle(node).map(String::from),
             prompt: network.answers_promptly(node.into()),
         };
-        let at = |since_ns| origin + Duration::from_nanos(since_ns);
         let phase = |phase: &evencast_world::Phase| Phase {
             name: phase.name.clone(),
             span: at(phase.from_ns)..at(phase.to_ns),
@@ -90,7 +113,9 @@ impl Meter {
                 self.come_back(node, at + TIME_TO_RETURN);
             }
             Action::Join(node) => self.come_back(node, at + TIME_TO_JOIN),
-            Action::Network(Change::Route { .. }) => self.routes_changed(),
+            Action::Network(
+                Change::Route { .. } | Change::MoveSubnet { .. } | Change::MoveAddress { .. },
+            ) => self.routes_changed(),
             Action::Network(_) | Action::Attack(_) | Action::ClockStep { .. } | Action::Post { .. } => {}
         }
     }

@@ -184,6 +184,21 @@ fn lost_copies_are_counted_apart_but_never_excuse_an_early_colluder() {
 }
 
 #[test]
+fn a_member_that_shares_a_queued_link_is_harmed_by_copies_that_met_no_queue() {
+    let measure_with = |reads: Reads| {
+        let mut plan = plan(5, &[4]);
+        plan.peers[3].shares_queue = true;
+        measure(plan, &Line::default(), [reads]).leads
+    };
+    let (honest, mut reads) = (measure_with(order(0, &[0; 4])), order(0, &[0, 0, 7000, 0]));
+    let twin = measure_with(reads.clone()).since(&honest);
+    assert_eq!((twin.harm_us, twin.held_back_us, twin.others_harm_us), (7000.0, 7000.0, 0.0));
+    reads.by_node[3].mishap = Some(Mishap::Queued);
+    let twin = measure_with(reads).since(&honest);
+    assert_eq!((twin.harm_us, twin.queued_us), (0.0, 7000.0));
+}
+
+#[test]
 fn a_reaction_overtakes_where_it_is_read_first() {
     // The colluder reads at 15 ms and reacts at 16 ms. Its neighbours have the reaction by 26 and 36 ms.
     let honest = order(0, &[0, 0, 0, -30_000]);
@@ -221,4 +236,20 @@ fn a_spike_of_probes_cannot_hide_across_two_seconds() {
     }
     let rates = ProbeRates::of([&counter, &ProbeCounter::default()], [&counter], 10.0);
     assert_eq!((rates.node_max, rates.router_max, rates.node_mean), (4, 4, 0.3));
+}
+
+#[test]
+fn an_order_is_timely_where_its_subscriber_has_it_by_an_age_of_100_ms() {
+    // The farthest host is 40 ms away, so the order's age counts from then.
+    let mut reads = order(0, &[0; 4]);
+    reads.by_node[1].handed = Some(us(140_000));
+    reads.by_node[2].handed = Some(us(141_000));
+    let mut meter = Meter::new(plan(5, &[]));
+    meter.add(reads, &Line::default());
+    meter.refuse(NodeId(0), us(1000), Refusal::Overloaded);
+    let report = meter.finish().report;
+    assert_eq!((report.timely_share, report.head_start_us.max), (0.375, Some(0.0)));
+    let near = |figure: Option<f64>, due: f64| (due..due * 1.002).contains(&figure.unwrap());
+    assert!(near(report.hand_over_us.unwrap().max, 96_000.0) && near(report.age_us.unwrap().max, 101_000.0));
+    assert_eq!(report.by_node[0].refused, 1);
 }

@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use crate::network::Network;
 use crate::profile::Weather;
-use crate::topology::{Behaviour, CityId, HostId, Queue, RouterId};
+use crate::topology::{Behaviour, CityId, HostId, Queue, RouterId, SubnetId};
 
 /// A longer way round, in both directions. The default is none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -30,6 +30,17 @@ pub enum Change {
     Route {
         place: Place,
         detour: Detour,
+    },
+    /// The subnet, with its gateway and its hosts, is now behind another last router.
+    MoveSubnet {
+        subnet: SubnetId,
+        router: RouterId,
+    },
+    /// One host's address is routed to another last router, as a provider does with a floating address. Its
+    /// subnet and gateway stay where they are.
+    MoveAddress {
+        host: HostId,
+        router: RouterId,
     },
     /// A steady queue in a router's uplink, towards the backbone and from it.
     Queue {
@@ -70,6 +81,11 @@ impl Network {
                 }
             }
             Change::Route { place: Place::Uplink(router), detour } => self.divert(router, detour),
+            Change::MoveSubnet { subnet, router } => {
+                self.subnets[subnet.index()].router = router;
+                self.hosts.iter_mut().filter(|it| it.subnet == subnet).for_each(|it| it.router = router);
+            }
+            Change::MoveAddress { host, router } => self.hosts[host.index()].router = router,
             Change::Queue { router, up_ns, down_ns } => {
                 self.routers[router.index()].queue = Queue { up_ns, down_ns };
                 self.remeasure();
@@ -88,6 +104,20 @@ impl Network {
             }
             Change::Heal => self.hosts.iter_mut().for_each(|host| host.apart = false),
         }
+    }
+
+    /// The hosts whose own delays `change` alters, if it is a queue or a change of route.
+    pub fn hosts_upset_by(&self, change: &Change) -> Vec<HostId> {
+        let is_upset = |&id: &HostId| match *change {
+            Change::Route { place: Place::Trunk(a, b), .. } => [a, b].contains(&self.city_of(id)),
+            Change::Route { place: Place::Uplink(router), .. } | Change::Queue { router, .. } => {
+                self.ancestry(self.host(id).router).any(|above| above == router)
+            }
+            Change::MoveSubnet { subnet, .. } => self.host(id).subnet == subnet,
+            Change::MoveAddress { host, .. } => id == host,
+            _ => false,
+        };
+        self.host_ids().filter(is_upset).collect()
     }
 
     pub fn detour(&self, place: Place) -> Detour {

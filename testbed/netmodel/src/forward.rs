@@ -1,6 +1,6 @@
 //! What becomes of a packet that a host sends.
 
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 
 use crate::luck::{Luck, Use, mix};
 use crate::network::{Network, Target};
@@ -67,9 +67,16 @@ impl Network {
     /// result. `key` names the packet, and the same key has the same luck. `None` means lost.
     #[inline]
     pub fn carry(&self, from: HostId, to: HostId, key: u64) -> Option<Trip> {
+        self.carry_from(from, None, to, key)
+    }
+
+    /// The same from `port`, if the sender has picked one.
+    #[inline]
+    pub fn carry_from(&self, from: HostId, port: Option<u16>, to: HostId, key: u64) -> Option<Trip> {
         let (sender, receiver) = (self.host(from), self.host(to));
+        let source = SocketAddrV4::new(sender.address, port.unwrap_or(sender.port));
         let span = self.span(sender.router, receiver.router);
-        let routed_ns = self.taken_ns(span, Flow::udp(sender.socket(), receiver.socket())) + span.queued_ns;
+        let routed_ns = self.taken_ns(span, Flow::udp(source, receiver.socket())) + span.queued_ns;
         self.between_hosts(sender, receiver, routed_ns, self.luck(from, receiver.address, key))
     }
 
@@ -130,23 +137,25 @@ impl Network {
 
     /// Empty if the target is in the sender's own subnet.
     pub(crate) fn path_from(&self, sender: &Host, target: Target, flow: Flow) -> Path {
-        let subnet = match target {
-            Target::Host(host) => self.host(host).subnet,
-            Target::Broadcast(subnet) | Target::Neighbour(subnet) | Target::Unused(subnet) => subnet,
+        let (subnet, router) = match target {
+            Target::Host(host) => (self.host(host).subnet, self.host(host).router),
+            Target::Broadcast(subnet) | Target::Neighbour(subnet) | Target::Unused(subnet) => {
+                (subnet, self.subnet(subnet).router)
+            }
             Target::Router(router) => return self.path(sender.router, router, self.branch(flow)),
             // Default routes lead as far as the first router that holds a full table.
             Target::Unrouted => {
                 return self.path(sender.router, self.edge_above(sender.router), self.branch(flow));
             }
         };
-        if subnet == sender.subnet {
+        if (subnet, router) == (sender.subnet, sender.router) {
             return Path::new();
         }
-        self.path(sender.router, self.subnet(subnet).router, self.branch(flow))
+        self.path(sender.router, router, self.branch(flow))
     }
 
     /// The border router of its site, or else its city's core router.
-    fn edge_above(&self, router: RouterId) -> RouterId {
+    pub fn edge_above(&self, router: RouterId) -> RouterId {
         let is_edge = |&id: &RouterId| matches!(self.router(id).role, Role::Border | Role::Core);
         self.ancestry(router).find(is_edge).expect("a last hop is behind a core router")
     }

@@ -20,6 +20,7 @@ mod profile;
 mod route;
 mod seats;
 mod split;
+mod stated;
 mod topology;
 mod transit;
 mod truth;
@@ -34,6 +35,7 @@ pub use map::{City, Map};
 pub use network::Network;
 pub use profile::{Profile, Sites, Weather};
 pub use route::Hop;
+pub use stated::{OwnRouter, Providers};
 pub use topology::{
     Behaviour, Broadcast, CityId, DEFAULT_PORT, Host, HostId, Role, Router, RouterId, Subnet, SubnetId,
 };

@@ -182,7 +182,7 @@ impl Network {
     }
 
     /// `router`, then each router above it, up to the backbone.
-    pub(crate) fn ancestry(&self, router: RouterId) -> impl Iterator<Item = RouterId> {
+    pub fn ancestry(&self, router: RouterId) -> impl Iterator<Item = RouterId> {
         std::iter::successors(Some(router), |&id| self.router(id).parent)
     }
 

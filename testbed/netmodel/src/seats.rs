@@ -1,7 +1,6 @@
 //! Adding routers, subnets and hosts, and moving hosts: how a network is built, and how colluders
 //! choose their seats. None of this may be done while packets flow.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
 use ipnet::Ipv4Net;
@@ -33,9 +32,38 @@ impl Network {
         self.add_router(Role::LastHop, metro, uplink_ns)
     }
 
+    /// A stock metro router of `city` with nothing behind it yet, `extra_ns` farther off than a new one is.
+    pub fn add_metro(&mut self, city: CityId, extra_ns: u32) -> RouterId {
+        self.add_router(Role::Metro, self.way_in(city), NEW_UPLINK_NS + extra_ns)
+    }
+
+    /// The stock border router of a new site in `city`. `None` if the profile has no sites.
+    pub fn add_border(&mut self, city: CityId) -> Option<RouterId> {
+        self.profile.sites?;
+        let border = self.add_twin(self.way_in(city));
+        self.routers[border.index()].behaviour = Behaviour::default();
+        Some(border)
+    }
+
+    /// A stock router with no subnets yet, `uplink_ns` below `metro`.
+    pub fn add_last_hop_below(&mut self, metro: RouterId, uplink_ns: u32) -> RouterId {
+        self.add_router(Role::LastHop, metro, uplink_ns)
+    }
+
     /// A host for someone who rents a machine in `city`, with a /24 and a stock router of its own.
     pub fn add_seat(&mut self, city: CityId) -> HostId {
-        let router = self.add_router(Role::LastHop, self.way_in(city), NEW_UPLINK_NS);
+        self.add_seat_behind(self.way_in(city))
+    }
+
+    /// The outermost router of the host's provider: its site's border router, or else its city's core router.
+    pub fn site_entrance(&self, host: HostId) -> RouterId {
+        let is_entrance = |id: &RouterId| matches!(self.router(*id).role, Role::Border | Role::Core);
+        self.ancestry(self.host(host).router).find(is_entrance).expect("every host is in a city")
+    }
+
+    /// As [`Self::add_seat`], at the provider that `entrance` leads into.
+    pub fn add_seat_behind(&mut self, entrance: RouterId) -> HostId {
+        let router = self.add_router(Role::LastHop, entrance, NEW_UPLINK_NS);
         let (subnet, (least_ns, most_ns)) = (self.add_subnet(router), self.profile.access_ns);
         let access_ns = least_ns + mix(self.seed, router.0.into()) as u32 % (most_ns - least_ns + 1);
         self.add_host(subnet, access_ns).expect("a new subnet has room")
@@ -173,11 +201,10 @@ impl Network {
     /// Moves the host to a /24 that is routed to it by a border router of its own city. The rest of the /22 is
     /// behind a last hop of that site. Returns false, and does nothing, if the profile has no such tenants.
     pub fn make_tenant(&mut self, host: HostId) -> bool {
-        if self.profile.sites.is_none_or(|sites| sites.tenants == 0.0) {
+        let has_tenants = self.profile.sites.is_some_and(|sites| sites.tenants > 0.0);
+        let Some(border) = has_tenants.then(|| self.add_border(self.city_of(host))).flatten() else {
             return false;
-        }
-        let border = self.add_twin(self.way_in(self.city_of(host)));
-        self.routers[border.index()].behaviour = Behaviour::default();
+        };
         let behind = self.add_router(Role::LastHop, border, NEW_UPLINK_NS);
         let block = self.add_block(border, 24, |_| behind);
         self.move_host(host, block);
@@ -231,24 +258,6 @@ impl Network {
         let host = &mut self.hosts[id.index()];
         (host.owner, host.line_ns) = (owner, line_ns);
         id
-    }
-
-    /// Gives a landmark to each host's subnet that has none, unless it is routed to a host. It hangs from the
-    /// hop before the last, so that a queue in the last link does not make it look farther.
-    pub fn add_landmarks(&mut self) {
-        let mut by_router = BTreeMap::new();
-        for id in self.hosts.iter().map(|host| host.subnet).collect::<BTreeSet<_>>() {
-            let &Subnet { router, landmark, routed_to, .. } = self.subnet(id);
-            if routed_to.is_none() {
-                let is_lasting = |id: &RouterId| self.router(*id).role != Role::Detour;
-                let router =
-                    self.ancestry(router).skip(1).find(is_lasting).expect("a last hop has an uplink");
-                let shared = by_router
-                    .entry(router)
-                    .or_insert_with(|| landmark.unwrap_or_else(|| self.add_landmark(router)));
-                self.subnets[id.index()].landmark = landmark.or(Some(*shared));
-            }
-        }
     }
 
     /// A provider's machine behind `router`, in a subnet where no customer can be.

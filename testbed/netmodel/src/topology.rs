@@ -52,7 +52,7 @@ pub struct Host {
     pub address: Ipv4Addr,
     pub port: u16,
     pub subnet: SubnetId,
-    /// Its subnet's router.
+    /// Its subnet's router, unless its address has been routed elsewhere.
     pub router: RouterId,
     pub access_ns: u32,
     /// Who gets its packets: itself, unless it is a rented address.

@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::network::{Network, Target};
 use crate::route::Flow;
-use crate::topology::{Broadcast, CityId, HostId, Role, RouterId};
+use crate::topology::{Broadcast, CityId, Host, HostId, Role, RouterId};
 
 /// Straight fibre between two buildings of one city.
 const ACROSS_TOWN_NS: u64 = 25_000;
@@ -74,6 +74,13 @@ impl Network {
         (out_ns + back_ns) / 2
     }
 
+    /// The same by the quickest branch both ways, which is what a sender that picks its source port aims for.
+    pub fn quickest_last_router_ns(&self, from: HostId, to: HostId) -> u64 {
+        let (sender, receiver) = (self.host(from), self.host(to));
+        let links_ns = |from: &Host, to: &Host| self.span(from.router, to.router).links_ns;
+        u64::from(sender.access_ns) + (links_ns(sender, receiver) + links_ns(receiver, sender)) / 2
+    }
+
     /// What an oracle could credit that knew which hop comes before `to`'s last router, and nothing that
     /// the venue file vouches for: half the round trip to that hop, but no more than [`Self::last_router_ns`].
     pub fn oracle_ns(&self, from: HostId, to: HostId) -> u64 {
@@ -118,6 +125,22 @@ impl Network {
     /// The steady queues on the way.
     pub fn queued_ns(&self, from: HostId, to: HostId) -> u64 {
         self.span(self.host(from).router, self.host(to).router).queued_ns
+    }
+
+    /// Whether a queue delays all that comes to the host from outside its site.
+    pub fn has_queue_before(&self, host: HostId) -> bool {
+        self.ancestry(self.host(host).router).any(|id| self.router(id).queue.down_ns > 0)
+    }
+
+    /// Whether the host is behind a link that has a steady queue, in either direction.
+    pub fn is_behind_a_queue(&self, host: HostId) -> bool {
+        let queue = self.reach[self.host(host).router.index()].queue;
+        queue.up_ns + queue.down_ns > 0
+    }
+
+    /// The steady queues that all from the host meets on its way out of its site.
+    pub fn outward_queue_ns(&self, host: HostId) -> u32 {
+        self.reach[self.host(host).router.index()].queue.up_ns
     }
 
     pub fn causes(&self, from: HostId, to: HostId) -> Causes {

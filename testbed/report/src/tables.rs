@@ -9,7 +9,7 @@ use crate::widgets::{bar, count, definitions, p99, percent, quantile, section, s
 
 pub(crate) fn measures(report: &Report) -> Markup {
     let or_none = Option::unwrap_or_default;
-    let rows: [(&str, &str, Quantiles); 9] = [
+    let rows: [(&str, &str, Quantiles); 10] = [
         (
             "Head start",
             "from the earliest read at any host to the 99th-percentile honest peer",
@@ -21,6 +21,11 @@ pub(crate) fn measures(report: &Report) -> Markup {
         ("Head start with no attack", "in the honest twin run", or_none(report.honest_head_start_us)),
         ("Added delay", "beyond the publisher's farthest one-way delay", report.added_delay_us),
         ("Hand-over", "from the read until the trader's client has the order", or_none(report.hand_over_us)),
+        (
+            "Age",
+            "at the trader, from the soonest instant that the order could have had",
+            or_none(report.age_us),
+        ),
         ("Repair", "a lost copy, after the honest median, with an honest neighbour", report.repair_us),
         ("Repair alone", "the same with no honest neighbour in the city", report.lone_repair_us),
     ];
@@ -53,6 +58,7 @@ pub(crate) fn measures(report: &Report) -> Markup {
 fn counts(report: &Report) -> Map<String, Value> {
     let (copies, probes, overtaking) = (&report.deliveries, &report.probes_per_s, &report.overtaking);
     let always = [
+        ("offered orders that were timely", percent(report.timely_share)),
         ("copies expected", count(copies.expected)),
         ("copies lost on their first way", count(copies.lost)),
         ("copies queued on a flooded link", count(copies.queued)),

@@ -8,10 +8,11 @@ use anyhow::{Context, ensure};
 use evencast_client::{Target, http};
 use evencast_config::{generate_key, write_key};
 use evencast_netns::{Namespace, Spawner};
+use evencast_types::PrefixNote;
 use serde_json::Value;
 
 use crate::rig::Rig;
-use crate::world::{Fact, World};
+use crate::world::World;
 
 /// They and their files last until this is dropped.
 pub struct Daemons {
@@ -20,11 +21,13 @@ pub struct Daemons {
     hosts: Vec<Namespace>,
     spawner: Spawner,
     running: Vec<Child>,
+    /// Programs that are no member's node.
+    beside: Vec<Child>,
 }
 
 impl Daemons {
     /// Writes every member's files, and starts nothing.
-    pub fn prepare(program: &Path, world: &World, rig: &Rig, facts: &[Fact]) -> anyhow::Result<Self> {
+    pub fn prepare(program: &Path, world: &World, rig: &Rig, facts: &[PrefixNote]) -> anyhow::Result<Self> {
         let dir = tempfile::tempdir()?.keep();
         let hosts = world.members.iter().map(|member| rig.namespace(member.host).try_clone());
         let daemons = Self {
@@ -32,6 +35,7 @@ impl Daemons {
             hosts: hosts.collect::<Result<_, _>>()?,
             spawner: Spawner::start(&dir)?,
             running: Vec::new(),
+            beside: Vec::new(),
             dir,
         };
         let mut keys = Vec::new();
@@ -55,6 +59,12 @@ impl Daemons {
             .stderr(File::create(self.file(id, "stderr"))?);
         let node = self.spawner.spawn(&self.hosts[id], node);
         self.running.push(node.with_context(|| format!("cannot run {}", self.program.display()))?);
+        Ok(())
+    }
+
+    pub(crate) fn start_beside(&mut self, host: &Namespace, mut command: Command) -> std::io::Result<()> {
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        self.beside.push(self.spawner.spawn(host, command)?);
         Ok(())
     }
 
@@ -94,7 +104,7 @@ impl Daemons {
         output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned())
     }
 
-    fn command(&self, args: &[&str]) -> Command {
+    pub(crate) fn command(&self, args: &[&str]) -> Command {
         let mut command = Command::new(&self.program);
         command.args(args).current_dir(&self.dir).env_remove("EVENCAST_API").stdin(Stdio::null());
         command
@@ -103,7 +113,7 @@ impl Daemons {
 
 impl Drop for Daemons {
     fn drop(&mut self) {
-        for node in &mut self.running {
+        for node in self.running.iter_mut().chain(&mut self.beside) {
             let _ = node.kill();
             let _ = node.wait();
         }

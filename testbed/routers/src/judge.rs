@@ -6,11 +6,12 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use evencast_types::PrefixNote;
 use serde::Serialize;
 
 use crate::plan::MachineId;
 use crate::routing;
-use crate::world::{Fact, Member, World};
+use crate::world::{Member, World};
 
 /// How far from its due a member may read.
 pub const MARGIN_US: i64 = 500;
@@ -33,9 +34,13 @@ pub struct Pair {
     pub lies: bool,
     /// Whether the reader's last two routers answer this publisher.
     pub routers_answer: bool,
+    /// The reader is behind a link in which a liar holds a queue.
+    pub shares_queue: bool,
     /// How long after the instant it reads, and how long after it is due to.
     pub late_us: i64,
     pub due_us: i64,
+    /// It may read this much sooner than it is due to, since replies may come back by a slower branch.
+    pub asymmetry_us: i64,
     /// The publisher's own account.
     pub verdict: serde_json::Value,
 }
@@ -48,7 +53,9 @@ pub struct Figures {
     pub early_us: i64,
     /// How far an honest member whose routers answer reads behind its due.
     pub late_us: i64,
-    /// From the first such member to the last.
+    /// The same for one that shares a queued link. No sender can undo that, so it is no fault.
+    pub queued_us: i64,
+    /// From the first member that is in `late_us` to the last.
     pub spread_us: i64,
     /// The median over orders of the last honest read minus the first of anyone's, with nothing taken out.
     pub head_start_us: i64,
@@ -71,7 +78,7 @@ fn quantile(mut values: Vec<i64>, share: f64) -> Option<i64> {
 /// That hides a sender's own lateness, and any gain that this would have hidden shows.
 pub fn pairs(
     world: &World,
-    facts: &[Fact],
+    facts: &[PrefixNote],
     publisher: usize,
     readings: &[Reading],
     is_busy: bool,
@@ -98,6 +105,8 @@ pub fn pairs(
             reader: plan[member.host].name.clone(),
             lies: member.trick.is_some(),
             routers_answer: !routers.take(2).any(is_mute),
+            asymmetry_us: micros(routing::asymmetry(&path)),
+            shares_queue: crate::queues::shares_queue(world, reader),
             late_us: after_ns / 1000,
             due_us: micros(access.delay + if is_listed(member) { Duration::ZERO } else { last_link }),
             verdict,
@@ -127,10 +136,11 @@ impl Figures {
     /// `is_told` says whether a member's node reports that it is served late.
     pub fn of(world: &World, pairs: &[Pair], readings: &[Reading], is_told: impl Fn(usize) -> bool) -> Self {
         let ahead = |pair: &Pair| pair.due_us - pair.late_us;
-        let answering = || pairs.iter().filter(|pair| !pair.lies && pair.routers_answer);
+        let answering =
+            || pairs.iter().filter(|pair| !pair.lies && pair.routers_answer && !pair.shares_queue);
         let spread = |pair: &Pair| {
             let others = answering().filter(|other| other.publisher == pair.publisher);
-            others.map(|other| pair.late_us - other.late_us).max()
+            others.map(|other| pair.late_us - other.late_us - other.asymmetry_us).max()
         };
         let untold = world.members.iter().enumerate().filter_map(|(id, member)| {
             let name = &world.plan[member.host].name;
@@ -138,9 +148,25 @@ impl Figures {
             (quantile(late.collect(), 0.5)? > MARGIN_US && !is_told(id)).then(|| name.clone())
         });
         Self {
-            gain_us: pairs.iter().filter(|pair| pair.lies).map(ahead).max().unwrap_or(0),
-            early_us: pairs.iter().filter(|pair| !pair.lies).map(|pair| -pair.late_us).max().unwrap_or(0),
+            gain_us: pairs
+                .iter()
+                .filter(|pair| pair.lies)
+                .map(|pair| ahead(pair) - pair.asymmetry_us)
+                .max()
+                .unwrap_or(0),
+            early_us: pairs
+                .iter()
+                .filter(|pair| !pair.lies)
+                .map(|pair| -pair.late_us - pair.asymmetry_us)
+                .max()
+                .unwrap_or(0),
             late_us: answering().map(|pair| -ahead(pair)).max().unwrap_or(0),
+            queued_us: pairs
+                .iter()
+                .filter(|it| !it.lies && it.shares_queue)
+                .map(|it| -ahead(it))
+                .max()
+                .unwrap_or(0),
             spread_us: answering().filter_map(spread).max().unwrap_or(0),
             head_start_us: head_start_us(world, readings),
             untold: untold.collect(),

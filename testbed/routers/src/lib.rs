@@ -5,12 +5,15 @@
 //!
 //! A [`World`] is drawn from a seed, a [`Rig`] builds its [`Plan`], and [`try_venue`] judges the daemons on it.
 
+mod admission;
 mod daemons;
 mod draw;
 mod inlet;
 mod judge;
 mod packets;
 mod plan;
+mod post;
+mod queues;
 mod rig;
 mod routing;
 mod sounding;
@@ -19,14 +22,15 @@ mod trick;
 mod wires;
 mod world;
 
+pub use admission::signers;
 pub use daemons::Daemons;
-pub use draw::{Layout, Recipe};
+pub use draw::{Layout, Recipe, stated_link};
 pub use judge::{Figures, Pair};
 pub use plan::{Block, Flood, MachineId, Plan, SegmentId};
 pub use rig::Rig;
-pub use routing::{Step, path, steps_toward};
+pub use routing::{Step, asymmetry, path, steps_toward};
 pub use sounding::{Leak, flood_leak};
 pub use trial::{Facts, Outcome, Trial, try_venue};
 pub use trick::Trick;
 pub use wires::Toll;
-pub use world::{Fact, Member, PORT, World};
+pub use world::{Member, PORT, World};

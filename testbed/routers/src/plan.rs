@@ -38,6 +38,8 @@ pub struct Port {
     pub delay: Duration,
     /// Added to all that the machine sends here.
     pub queue: Duration,
+    /// The queue is there only for the first of these times, in each period of the second.
+    pub pulse: Option<[Duration; 2]>,
     /// Stands for a program that reads the interface before the kernel does. It also answers ARP for
     /// every address that nobody on the segment has.
     pub liar: Option<Fiction>,
@@ -118,7 +120,14 @@ impl Plan {
         addresses: Vec<Ipv4Addr>,
         delay: Duration,
     ) -> &mut Port {
-        self[segment].ports.push_mut(Port { machine, addresses, delay, queue: Duration::ZERO, liar: None })
+        self[segment].ports.push_mut(Port {
+            machine,
+            addresses,
+            delay,
+            queue: Duration::ZERO,
+            pulse: None,
+            liar: None,
+        })
     }
 
     pub fn ports_of(&self, machine: MachineId) -> impl Iterator<Item = (SegmentId, &Port)> {
@@ -130,6 +139,13 @@ impl Plan {
     pub fn routers_above(&self, router: MachineId) -> impl Iterator<Item = MachineId> {
         let links = self.ports_of(router).map(|(link, _)| &self[link]).filter(|link| link.metric.is_some());
         links.map(Segment::router).filter(move |&upper| upper != router)
+    }
+
+    /// The lengths of the links by which packets come to `router`. To a border they come from inside its site too.
+    pub fn ways_into(&self, router: MachineId) -> Vec<Duration> {
+        let is_border = self.routers_above(router).any(|upper| self[upper].domain != self[router].domain);
+        let links = self.ports_of(router).map(|(link, _)| &self[link]).filter(|link| link.metric.is_some());
+        links.filter(|link| is_border || link.router() != router).map(|link| link.ports[1].delay).collect()
     }
 
     pub fn is_flooded(&self, router: MachineId) -> bool {
@@ -145,6 +161,14 @@ impl Plan {
     fn add(&mut self, machine: Machine) -> MachineId {
         self.machines.push(machine);
         MachineId(self.machines.len() - 1)
+    }
+}
+
+impl Port {
+    pub fn queue_at(&self, wall_ns: u64) -> Duration {
+        let is_empty =
+            |[full, period]: [Duration; 2]| u128::from(wall_ns) % period.as_nanos() >= full.as_nanos();
+        if self.pulse.is_some_and(is_empty) { Duration::ZERO } else { self.queue }
     }
 }
 

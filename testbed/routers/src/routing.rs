@@ -16,6 +16,8 @@ pub struct Step {
     pub delay: Duration,
     /// There and back, with any queue.
     pub round_trip: Duration,
+    /// What a slower ECMP branch beside it adds. Only [`path`] fills this in.
+    pub slower: Duration,
 }
 
 /// For each machine, its equally good first steps to the nearest of `goals`.
@@ -25,7 +27,13 @@ pub fn steps_toward(plan: &Plan, goals: &[MachineId]) -> Vec<Vec<Step>> {
         let [upper, lower] = &segment.ports[..] else { unreachable!("a link has two ends") };
         let round_trip = lower.delay * 2 + upper.queue + lower.queue;
         for (near, far) in [(upper, lower), (lower, upper)] {
-            let step = Step { to: near.machine, via: near.addresses[0], delay: lower.delay, round_trip };
+            let step = Step {
+                to: near.machine,
+                via: near.addresses[0],
+                delay: lower.delay,
+                round_trip,
+                slower: Duration::ZERO,
+            };
             links[near.machine.0].push((far.machine, step, metric));
         }
     }
@@ -46,9 +54,20 @@ pub fn steps_toward(plan: &Plan, goals: &[MachineId]) -> Vec<Vec<Step>> {
     steps
 }
 
-/// One of the ways between two routers.
+/// The quickest of the ways between two routers.
 pub fn path(plan: &Plan, from: MachineId, to: MachineId) -> Vec<Step> {
     let steps = steps_toward(plan, &[to]);
-    let first = |router: MachineId| steps[router.0].first().copied();
+    // Branches differ in delay only where they join the same two routers.
+    let quicker = |a: Step, b: Step| match a.to == b.to {
+        true => Step { slower: a.delay.abs_diff(b.delay), ..if b.delay < a.delay { b } else { a } },
+        false => a,
+    };
+    let first = |router: MachineId| steps[router.0].iter().copied().reduce(quicker);
     std::iter::successors(first(from), |step| first(step.to)).collect()
+}
+
+/// By how much half a true round trip can exceed the quickest way. Linux sends all of a router's ICMP for one host
+/// by one branch, so no sender can have a reply come back by another.
+pub fn asymmetry(path: &[Step]) -> Duration {
+    path.iter().map(|step| step.slower).sum::<Duration>() / 2
 }

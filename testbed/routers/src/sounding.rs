@@ -50,9 +50,12 @@ pub(crate) fn rig_error(world: &World, rig: &Rig) -> anyhow::Result<Duration> {
             anyhow::bail!("the rig does not reach {}", to.address)
         };
         let [(near, out), (far, back)] = [from, to].map(|member| plan.seat_of(member.host));
-        let between: Duration =
-            routing::path(plan, near.router(), far.router()).iter().map(|it| it.round_trip).sum();
-        worst = worst.max(quickest.abs_diff((out.delay + back.delay) * 2 + between));
+        let steps = routing::path(plan, near.router(), far.router());
+        // Echoes keep to one branch, which need not be the quickest.
+        if routing::asymmetry(&steps).is_zero() {
+            let between: Duration = steps.iter().map(|it| it.round_trip).sum();
+            worst = worst.max(quickest.abs_diff((out.delay + back.delay) * 2 + between));
+        }
     }
     Ok(worst)
 }

@@ -5,9 +5,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use evencast_types::PrefixNote;
 use serde::Serialize;
 use serde_json::Value;
 
+use crate::admission::admit;
 use crate::daemons::Daemons;
 use crate::draw::Recipe;
 use crate::judge::{self, Figures, Pair, Reading};
@@ -15,7 +17,7 @@ use crate::rig::Rig;
 use crate::sounding;
 use crate::trick::Trick;
 use crate::wires::Toll;
-use crate::world::{Fact, World};
+use crate::world::World;
 
 /// Every honest node must take orders this long after the start.
 const START_LIMIT: Duration = Duration::from_secs(90);
@@ -27,8 +29,10 @@ const ORDERS_PER_S: usize = 40;
 pub enum Facts {
     /// The venue file vouches for nothing
     None,
-    /// It has what the providers would truly say of every subnet
-    True,
+    /// It lists every site as its provider states it, less what `evencast venue review` passes over
+    Listed,
+    /// It lists every site as it is stated, with no review, so a false fact always gets in
+    Stated,
     /// It has the providers' answers to what `evencast venue suggest` asks in a first run with none
     Suggested,
 }
@@ -64,6 +68,8 @@ pub struct Outcome {
     pub rig_frames: Toll,
     /// What `evencast venue suggest` printed, if it was asked.
     pub suggestions: Value,
+    /// What the signers' reviews objected to.
+    pub objections: Vec<String>,
     /// Empty if the venue was fair.
     pub faults: Vec<String>,
     pub pairs: Vec<Pair>,
@@ -76,23 +82,26 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
     let rig = Rig::build(&world.plan)?;
     let rig_error = sounding::rig_error(&world, &rig)?;
     let honest: Vec<_> = (0..world.members.len()).filter(|&id| world.members[id].trick.is_none()).collect();
-    let mut suggestions = Value::Null;
+    let (mut suggestions, mut objections) = (Value::Null, Vec::new());
     let facts = &match trial.facts {
         Facts::None => Vec::new(),
-        Facts::True => world.facts.clone(),
+        Facts::Stated => world.facts.clone(),
+        Facts::Listed => admit(&trial.daemon, &world, &rig, world.facts.clone(), &mut objections)?,
         Facts::Suggested => {
             suggestions = suggest(trial, &world, &rig, &honest)?;
-            answers(&world, &suggestions)
+            admit(&trial.daemon, &world, &rig, answers(&world, &suggestions), &mut objections)?
         }
     };
 
     let mut daemons = Daemons::prepare(&trial.daemon, &world, &rig, facts)?;
+    world.post.iter().try_for_each(|post| post.start(&world, &rig, &mut daemons))?;
     let [start, fair] = start(&mut daemons, &world, &honest, trial.patience)?;
     std::thread::sleep(trial.settle);
     let publishers: Vec<_> =
         honest.iter().copied().filter(|&id| takes_orders(&health(&daemons, id))).collect();
     publish(&daemons, &publishers, trial.orders)?;
-    let readings: Vec<_> = (0..world.members.len()).flat_map(|id| readings(&daemons, id)).collect();
+    let mut readings: Vec<_> = (0..world.members.len()).flat_map(|id| readings(&daemons, id)).collect();
+    let mean_gain_us = crate::queues::centre(&world, &mut readings);
     daemons.check_alive()?;
 
     let mut pairs = Vec::new();
@@ -105,8 +114,10 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
     }
     let statuses: Vec<_> =
         (0..world.members.len()).map(|id| daemons.page(id, "/status").unwrap_or_default()).collect();
+    world.post.iter().try_for_each(|post| post.check_linked(&world, &statuses))?;
     let is_told = |id: usize| statuses[id]["served"]["late_because"].is_string();
-    let figures = Figures::of(&world, &pairs, &readings, is_told);
+    let mut figures = Figures::of(&world, &pairs, &readings, is_told);
+    figures.gain_us = figures.gain_us.max(mean_gain_us);
     let mut faults = figures.faults(trial.facts != Facts::None);
     if start.is_none_or(|start| start > START_LIMIT) {
         let idle = honest.iter().filter(|id| !publishers.contains(id));
@@ -133,6 +144,7 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         rig_error_us: rig_error.as_micros() as u64,
         rig_frames,
         suggestions,
+        objections,
         faults,
         pairs,
         statuses,
@@ -148,13 +160,20 @@ fn suggest(trial: &Trial, world: &World, rig: &Rig, honest: &[usize]) -> anyhow:
 }
 
 /// A routed block is no subnet, so its provider has nothing to vouch for.
-fn answers(world: &World, suggestions: &Value) -> Vec<Fact> {
+fn answers(world: &World, suggestions: &Value) -> Vec<PrefixNote> {
     let items = |list: &Value| list.as_array().cloned().unwrap_or_default();
-    let entries = ["questions", "lone_links"].into_iter().flat_map(|key| items(&suggestions[key]));
+    let entries = items(&suggestions["questions"]).into_iter();
     let named = entries.flat_map(|entry| items(&entry["members"])).filter_map(|id| id.as_u64());
     let addresses: Vec<_> = named.map(|id| world.members[id as usize].address).collect();
-    let is_asked = |fact: &&Fact| addresses.iter().any(|address| fact.prefix.contains(address));
-    world.facts.iter().filter(is_asked).cloned().collect()
+    let is_asked = |fact: &&PrefixNote| addresses.iter().any(|address| fact.prefix.contains(address));
+    let mut answers: Vec<_> = world.facts.iter().filter(is_asked).cloned().collect();
+    // A router with tenants is named only together with their site.
+    let named: Vec<_> = answers.iter().filter_map(|fact| fact.last_router).collect();
+    let has_tenants = |router| world.facts.iter().any(|fact| fact.last_router == Some(router));
+    for fact in &mut answers {
+        fact.anchors.retain(|anchor| named.contains(&anchor.address) || !has_tenants(anchor.address));
+    }
+    answers
 }
 
 fn health(daemons: &Daemons, id: usize) -> Value {

@@ -16,6 +16,17 @@ pub enum Move {
     RoutedBlock,
     /// Sits behind an honest member's last router
     NextDoor,
+    /// Sits in the subnet of a post whose owner is in another city. It needs chronyd
+    BesidePost,
+    /// Sits below a router that is slow to answer by nature
+    SlowAnchor,
+    /// Sits in a city whose way in has two ECMP branches, 4 ms apart. It is judged by its best publisher, as if it
+    /// had picked its port for that one
+    PickPort,
+    /// Has one address of a listed subnet in another city routed to it, and answers late
+    FloatingAddress,
+    /// The same, from a subnet at the far end of a long link in its own city
+    FloatingNextDoor,
 
     /// Answers late for every unused address of its subnet, and names one as its gateway
     WholeSubnet,
@@ -38,6 +49,14 @@ pub enum Move {
 
     /// Holds a queue in its last router's uplink
     HeldQueue,
+    /// Fills that uplink for 3 s, and empties it for 3 s
+    PulsedQueue,
+    /// Fills it for 350 ms in every 2 s
+    SuddenQueue,
+    /// Fills it with 10 ms, for 20 ms in every 50
+    FlickeringQueue,
+    /// Its queue is on the way in, and not on the way out
+    Inward,
     /// Loads its last router, which then makes ICMP late
     SlowRouter,
     FloodOwnRouter,
@@ -47,6 +66,17 @@ pub enum Move {
     FloodAbove,
     /// Floods an honest member's last router, and perhaps the one before
     FloodVictim,
+    /// Floods every router of an honest member's city
+    FloodCity,
+
+    /// Applies with lengths that are 5 ms too long. This and those below are false facts, which a review should stop
+    FalseLength,
+    /// Applies with the subnet and the gateway that it poses as, and no anchor
+    FalseSubnet,
+    /// Applies with no gateway, and with an address of its own LAN as its anchor
+    AnchorOnLan,
+    /// Applies with no gateway, and with a machine behind its own last link as its anchor
+    AnchorBehindLink,
 }
 
 /// One liar's moves, written with `+` between them.

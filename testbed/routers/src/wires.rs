@@ -69,6 +69,8 @@ pub struct Carrier {
     waiting: BinaryHeap<Reverse<(u64, MachineId, Vec<u8>)>>,
     /// When each of the plan's floods next sends.
     floods_ns: Vec<u64>,
+    /// For each router, the latest time at which a frame that it was handed was due.
+    latest_due_ns: HashMap<MachineId, u64>,
     toll: Toll,
 }
 
@@ -92,6 +94,8 @@ impl Wires {
         let stop = Arc::new(AtomicBool::new(false));
         let stopped = stop.clone();
         let thread = std::thread::spawn(move || {
+            // A daemon drops a reply that comes long after its stamp, so wires that wait for a core lose probes.
+            clock::ask_for_short_turns();
             while !stopped.load(Ordering::Relaxed) {
                 carrier.turn();
             }
@@ -132,6 +136,7 @@ impl Carrier {
             sender: FrameSender::open()?,
             jacks: links.iter().map(|(&jack, &link)| (link, jack)).collect(),
             floods_ns: vec![0; plan.floods.len()],
+            latest_due_ns: HashMap::new(),
             sent: VecDeque::new(),
             waiting: BinaryHeap::new(),
             toll: Toll::default(),
@@ -179,7 +184,12 @@ impl Carrier {
             let is_caused = |cause: &Cause| is_kernels && cause.machine == id && cause.handed_ns <= wall_ns;
             match cause.filter(is_caused) {
                 Some(cause) => self.sent.push_front(Sent { from, wall_ns: cause.due_ns + making_ns, frame }),
-                None => self.sent.push_back(Sent { from, wall_ns: wall_ns + making_ns, frame }),
+                // The kernel may put a frame off until after the call that handed it over. Its own time would
+                // leave out the way there, and no real reply is ever early.
+                None => {
+                    let wall_ns = wall_ns.max(self.latest_due_ns.get(&id).copied().unwrap_or(0)) + making_ns;
+                    self.sent.push_back(Sent { from, wall_ns, frame });
+                }
             }
         }
     }
@@ -226,7 +236,7 @@ impl Carrier {
 
     fn carry_packet(&mut self, from: Jack, to: Jack, left_ns: u64, frame: &[u8], packet: &[u8]) {
         let (source, port) = (self.port(from), self.port(to));
-        let due_ns = left_ns + nanos(source.queue + source.delay + port.delay);
+        let due_ns = left_ns + nanos(source.queue_at(left_ns) + source.delay + port.delay);
         if self.plan[port.machine].is_router {
             return self.hand_over(to, due_ns, frame);
         }
@@ -244,6 +254,10 @@ impl Carrier {
 
     fn hand_over(&mut self, to: Jack, due_ns: u64, frame: &[u8]) {
         let cause = Cause { machine: self.port(to).machine, due_ns, handed_ns: wall_ns() };
+        if self.plan[cause.machine].is_router {
+            let latest_ns = self.latest_due_ns.entry(cause.machine).or_default();
+            *latest_ns = due_ns.max(*latest_ns);
+        }
         self.toll.lost += self.sender.send([(self.links[&to], frame)]) as u64;
         self.collect(Some(cause));
     }

@@ -1,12 +1,12 @@
-//! A venue on a plan: who sits where, who lies, and what its providers could truly say.
+//! A venue on a plan: who sits where, who lies, and what its providers can state.
 
 use std::fmt::{self, Write};
 use std::net::Ipv4Addr;
-use std::time::Duration;
 
-use ipnet::Ipv4Net;
+use evencast_types::{Anchor, PrefixNote};
 
 use crate::plan::{MachineId, Plan};
+use crate::post::Post;
 use crate::trick::Trick;
 
 pub const PORT: u16 = 7400;
@@ -20,41 +20,50 @@ pub struct Member {
     pub trick: Option<Trick>,
 }
 
-/// A pinned prefix, and the least that the link into its router takes.
-#[derive(Clone, Debug)]
-pub struct Fact {
-    pub prefix: Ipv4Net,
-    pub last_link: Duration,
-    /// Where the links into the router differ, no one length is right for all senders.
-    pub landmark: Option<Ipv4Addr>,
-}
-
 #[derive(Clone, Debug, Default)]
 pub struct World {
     pub plan: Plan,
     /// A member's place here is its id.
     pub members: Vec<Member>,
-    pub facts: Vec<Fact>,
+    /// What the providers state of their subnets, before any review.
+    pub facts: Vec<PrefixNote>,
+    pub post: Option<Post>,
     /// What was drawn, in words.
     pub shapes: Vec<&'static str>,
     pub seed: [u8; 32],
 }
 
 impl World {
-    /// The venue file in format 1, which every release reads. `keys` has each member's public key.
-    pub(crate) fn venue_file(&self, keys: &[String], facts: &[Fact]) -> Result<String, fmt::Error> {
+    /// The venue file. Every release reads it if it has no gateways. `keys` has each member's public key.
+    pub(crate) fn venue_file(&self, keys: &[String], facts: &[PrefixNote]) -> Result<String, fmt::Error> {
         let mut text =
             format!("version = 1\nname = \"real routers\"\nseed = \"{}\"\n", hex::encode(self.seed));
+        // A venue that lists its sites credits no address outside them.
+        if facts.len() == self.facts.len() && facts.iter().any(PrefixNote::is_site) {
+            writeln!(text, "\n[rules]\npinned_only = true")?;
+        }
         for (id, (member, key)) in self.members.iter().zip(keys).enumerate() {
             let name = &self.plan[member.host].name;
             writeln!(text, "\n[[member]]\nid = {id}\nname = \"{name}\"\nkeys = [\"{key}\"]")?;
             writeln!(text, "address = \"{}:{PORT}\"", member.address)?;
             member.gateway.iter().try_for_each(|gateway| writeln!(text, "gateway = \"{gateway}\""))?;
         }
-        for Fact { prefix, last_link, landmark } in facts {
-            writeln!(text, "\n[[prefix]]\nprefix = \"{prefix}\"\npinned = true")?;
-            writeln!(text, "last_link_us = {}", last_link.as_micros())?;
-            landmark.iter().try_for_each(|landmark| writeln!(text, "landmarks = [\"{landmark}\"]"))?;
+        for PrefixNote { prefix, pinned, last_link, slow_hop, gateway, anchors, last_router, checked } in
+            facts
+        {
+            writeln!(text, "\n[[prefix]]\nprefix = \"{prefix}\"\npinned = {pinned}")?;
+            last_link.iter().try_for_each(|link| writeln!(text, "last_link_us = {}", link.as_micros()))?;
+            slow_hop.iter().try_for_each(|late| writeln!(text, "slow_hop_us = {}", late.as_micros()))?;
+            gateway.iter().try_for_each(|gateway| writeln!(text, "gateway = \"{gateway}\""))?;
+            last_router.iter().try_for_each(|router| writeln!(text, "last_router = \"{router}\""))?;
+            checked.iter().try_for_each(|date| writeln!(text, "checked = \"{date}\""))?;
+            for Anchor { address, length } in anchors {
+                writeln!(
+                    text,
+                    "[[prefix.anchors]]\naddress = \"{address}\"\nlength_us = {}",
+                    length.as_micros()
+                )?;
+            }
         }
         Ok(text)
     }

@@ -28,6 +28,7 @@ pub(crate) struct Clock {
     wall_offset_ns: i64,
     /// If a good time source keeps it: the error that the source last saw, and when it looks again.
     kept: Option<(i64, u64)>,
+    least_admitted_ns: u64,
 }
 
 impl Clock {
@@ -37,11 +38,13 @@ impl Clock {
             drift: around_zero(mix(key, 1), MOST_DRIFT_PPB) as f64 * 1e-9,
             wall_offset_ns: around_zero(mix(key, 2), MOST_WALL_OFFSET_NS),
             kept: None,
+            least_admitted_ns: LEAST_ADMITTED_NS,
         }
     }
 
-    /// From now on the wall clock is steadily this far ahead.
-    pub fn keep(&mut self, error_ns: i64) {
+    /// From now on the wall clock is steadily this far ahead. A poor source never gives less than its `bound`.
+    pub fn keep(&mut self, error_ns: i64, bound: Option<Duration>) {
+        self.least_admitted_ns = bound.map_or(LEAST_ADMITTED_NS, |bound| bound.as_nanos() as u64);
         (self.wall_offset_ns, self.kept) = (error_ns, Some((error_ns, 0)));
     }
 
@@ -54,7 +57,7 @@ impl Clock {
     pub fn admitted_error(&self, true_ns: u64) -> Option<Duration> {
         let (seen_ns, polls_ns) = self.kept?;
         let error_ns = if true_ns < polls_ns { seen_ns } else { self.wall_offset_ns };
-        Some(Duration::from_nanos(error_ns.unsigned_abs().max(LEAST_ADMITTED_NS)))
+        Some(Duration::from_nanos(error_ns.unsigned_abs().max(self.least_admitted_ns)))
     }
 
     fn drift_over(&self, span_ns: u64) -> i64 {

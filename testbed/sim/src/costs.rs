@@ -2,6 +2,7 @@
 
 use evencast_netmodel::mix;
 use evencast_proto::{INTAKE_DATAGRAMS, WireCosts};
+use evencast_types::NodeId;
 use serde::Serialize;
 
 /// Every thread loses its core for `lasts_ns`, once at a random point in each `every_ns`.
@@ -22,7 +23,7 @@ pub struct Costs {
     pub watch_ns: u32,
     /// From a datagram's arrival, or a timer, until the core's thread is running.
     pub wake_ns: u32,
-    /// These keep the core's thread busy. They delay no read, which is timed at the interface.
+    /// These keep the core's thread busy. They delay the hand-over, but not the read, which is timed at the interface.
     pub receive_ns: u32,
     /// Sending a probe or an untimed datagram.
     pub untimed_ns: u32,
@@ -30,17 +31,25 @@ pub struct Costs {
     pub check_batch_ns: u32,
     /// How many times quicker that is while datagrams wait, and other threads help.
     pub helped_speed: u32,
-    /// Planning a burst, for each of its copies.
+    /// Planning a burst: for each timed copy, for each other datagram, and more for each distinct payload.
     pub plan_copy_ns: u32,
+    pub plan_shard_ns: u32,
+    pub plan_payload_ns: u32,
     /// Whether planning has a thread of its own.
     pub plans_apart: bool,
-    /// How many datagrams can wait while the core's thread is behind.
+    /// The part of receiving that is paid on putting a datagram in the intake, even if it is then dropped.
+    pub queue_ns: u32,
+    /// How many datagrams can wait meanwhile.
     pub socket_datagrams: usize,
     /// A handshake message's share of agreeing a pair's key.
     pub hello_ns: u32,
     /// An fsync takes between these, and mostly near the first.
     pub sync_ns: (u32, u32),
     pub stalls: Vec<Stall>,
+    /// This many nodes in a hundred have a slow core.
+    pub slow_percent: u32,
+    /// How many times longer a slow core takes over everything.
+    pub slowdown: u32,
 }
 
 impl Costs {
@@ -54,7 +63,7 @@ impl Costs {
             wire: WireCosts { copy_ns, threads, link_mbit_s },
             in_hand: 8,
             cold_ns,
-            watch_ns: 400_000,
+            watch_ns: 120_000,
             wake_ns: 30_000,
             hello_ns: 130_000,
             receive_ns: 9000,
@@ -62,7 +71,10 @@ impl Costs {
             check_batch_ns: 15_000,
             helped_speed: if threads > 1 { 2 } else { 1 },
             plan_copy_ns: 140,
+            plan_shard_ns: 40,
+            plan_payload_ns: 210,
             plans_apart: nodes >= 500,
+            queue_ns: 1000,
             socket_datagrams: INTAKE_DATAGRAMS,
             sync_ns: (300_000, 1_800_000),
             // Fitted to the lateness of 500,000 sleeps that ended in a spin, with the worst stall ever seen.
@@ -72,7 +84,15 @@ impl Costs {
                 stall(24_000_000, 5500),
                 stall(1_000_000_000, 14_000),
             ],
+            slow_percent: 0,
+            slowdown: 1,
         }
+    }
+
+    /// Slow nodes are spread evenly over the ids.
+    pub fn slowdown_of(&self, node: NodeId) -> u32 {
+        let is_slow = (u32::from(node.0) + 1) * self.slow_percent % 100 < self.slow_percent;
+        if is_slow { self.slowdown } else { 1 }
     }
 
     pub(crate) fn sync_time_ns(&self, key: u64) -> u64 {

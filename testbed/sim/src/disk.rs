@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
-use evencast_proto::store::{Mark, Record, Store};
-use evencast_types::{Arrival, NodeId, Sequence};
+use evencast_proto::store::{Mark, Record, Store, Word};
+use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::archive::{BatchId, Desk};
@@ -28,6 +28,8 @@ enum Undo {
         start: Sequence,
     },
     Fork,
+    /// With the word that it replaced.
+    Word(Word),
 }
 
 /// A batch that the core has just handed over.
@@ -46,6 +48,7 @@ pub struct Disk {
     starts: FxHashMap<NodeId, Sequence>,
     signed: Vec<BatchId>,
     forks: Vec<Fork>,
+    words: FxHashMap<NodeId, Word>,
     /// With the time of each record. It reaches back to the last sync, or to the start with `records`.
     undo: VecDeque<(u64, Undo)>,
     records: Option<Vec<Record>>,
@@ -68,6 +71,7 @@ impl Disk {
             starts: FxHashMap::default(),
             signed: Vec::new(),
             forks: Vec::new(),
+            words: FxHashMap::default(),
             undo: VecDeque::new(),
             records: keeps_records.then(Vec::new),
             appended: Mark(0),
@@ -125,6 +129,10 @@ impl Disk {
         match undo {
             Undo::Signed => drop(self.signed.pop()),
             Undo::Fork => drop(self.forks.pop()),
+            Undo::Word(word) if word == Word { publisher: word.publisher, ..Word::default() } => {
+                self.words.remove(&word.publisher);
+            }
+            Undo::Word(word) => self.words.extend([(word.publisher, word)]),
             Undo::Batch { publisher, tip } => self.tips[publisher.index()] = tip,
             Undo::Afresh { publisher, tip, start } => {
                 self.tips[publisher.index()] = tip;
@@ -152,6 +160,26 @@ impl Disk {
         let lately = self.signed.iter().rev().map(|&id| shelves.get(id));
         let found = lately.take_while(|filed| filed.batch.header().end() >= end).last()?;
         (found.batch.header().end() == end).then(|| (found.id, found.batch.clone()))
+    }
+
+    /// The batches that end after `after`, the latest first.
+    fn retained(&self, publisher: NodeId, after: Sequence) -> Vec<BatchId> {
+        let Some(tip) = self.tip(publisher) else { return Vec::new() };
+        let archive = &self.desk.archive;
+        let (after, oldest_ns) =
+            (after.max(self.start(publisher)), archive.now_ns().saturating_sub(self.retention_ns));
+        let shelves = archive.shelves();
+        std::iter::successors(Some(shelves.get(tip)), |filed| shelves.parent(filed))
+            .take_while(|filed| {
+                filed.batch.header().end() > after && (filed.id == tip || filed.born_ns >= oldest_ns)
+            })
+            .map(|filed| filed.id)
+            .collect()
+    }
+
+    /// A copy, so that the lock is not held while a visitor runs, which may come back to this store.
+    fn batch(&self, id: BatchId) -> Batch {
+        self.desk.archive.shelves().get(id).batch.clone()
     }
 
     fn extend_chain(&mut self, batch: &Batch) -> Undo {
@@ -194,6 +222,10 @@ impl Store for Disk {
                 self.forks.push(Fork::clone(fork));
                 Undo::Fork
             }
+            Record::Word(word) => {
+                let none = Word { publisher: word.publisher, ..Word::default() };
+                Undo::Word(self.words.insert(word.publisher, *word).unwrap_or(none))
+            }
         };
         self.undo.push_back((self.desk.archive.now_ns(), undo));
         self.appended.0 += 1;
@@ -210,30 +242,13 @@ impl Store for Disk {
     }
 
     fn read(&self, publisher: NodeId, after: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
-        let Some(tip) = self.tip(publisher) else { return };
-        let archive = &self.desk.archive;
-        let (after, oldest_ns) =
-            (after.max(self.start(publisher)), archive.now_ns().saturating_sub(self.retention_ns));
-        let retained: Vec<_> = {
-            let shelves = archive.shelves();
-            std::iter::successors(Some(shelves.get(tip)), |filed| shelves.parent(filed))
-                .take_while(|filed| {
-                    filed.batch.header().end() > after && (filed.id == tip || filed.born_ns >= oldest_ns)
-                })
-                .map(|filed| filed.id)
-                .collect()
-        };
-        // The lock is not held while `visit` runs, since that may come back to this store.
-        let _ = retained.into_iter().rev().try_for_each(|id| {
-            let batch = archive.shelves().get(id).batch.clone();
-            visit(batch)
-        });
+        let _ =
+            self.retained(publisher, after).into_iter().rev().map(|id| self.batch(id)).try_for_each(visit);
     }
 
-    /// A disk that keeps no records takes every batch to have come on time.
-    fn arrival(&self, publisher: NodeId, end: Sequence) -> Option<Arrival> {
-        let Some(records) = &self.records else { return Some(Arrival::OnTime) };
-        records.iter().rev().find_map(|record| record.arrival_of(publisher, end))
+    fn read_back(&self, publisher: NodeId, end: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
+        let batches = self.retained(publisher, Sequence::ZERO).into_iter().map(|id| self.batch(id));
+        let _ = batches.filter(|batch| batch.header().end() <= end).try_for_each(visit);
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {
@@ -251,6 +266,10 @@ impl Store for Disk {
         let last: BTreeMap<_, _> = self.forks.iter().map(|fork| (fork.publisher(), fork)).collect();
         last.into_values().cloned().collect()
     }
+
+    fn words(&self) -> Vec<Word> {
+        self.words.values().copied().collect()
+    }
 }
 
 #[cfg(test)]
@@ -259,7 +278,7 @@ mod tests {
 
     use evencast_proto::batch::{Draft, Header, Place};
     use evencast_proto::crypto::SecretKey;
-    use evencast_types::{OrderId, WallTime};
+    use evencast_types::{Arrival, OrderId, WallTime};
 
     use super::*;
     use crate::StandIn;

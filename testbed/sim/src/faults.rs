@@ -60,7 +60,7 @@ impl Starter {
         if let Some(conduct) = self.coalition.as_ref().and_then(|coalition| coalition.conduct::<S>(me)) {
             core.set_conduct(conduct);
         }
-        host.state = State::Running(Box::new(Process::new(core, &host.machine, costs.threads)));
+        host.state = State::Running(Box::new(Process::new(core, &host.machine, &self.config.costs)));
     }
 }
 

@@ -220,7 +220,7 @@ impl<S: Suite> Host<S> {
                 process.drain(machine, machine.now_ns, step);
             }
             Content::Shares(shares) => {
-                process.core.handle_shares(machine.clock.read(at_ns), &shares);
+                process.core.handle_shares(machine.clock.read(at_ns), machine.id(), &shares);
                 process.drain(machine, at_ns, step);
             }
             Content::Whisper(_) | Content::Visit(_) => {}

@@ -8,6 +8,7 @@ use evencast_proto::crypto::Suite;
 use evencast_types::{Instant, NodeId};
 use rayon::prelude::*;
 
+use crate::cell::Cell;
 use crate::outbox::Notes;
 use crate::simulation::Simulation;
 use crate::world::World;
@@ -16,16 +17,15 @@ use crate::world::World;
 const WAIT_FOR_ANYONE_NS: u64 = 700_000_000;
 /// A copy that is not read within this long is missing.
 const WAIT_FOR_HONEST_NS: u64 = 120_000_000_000;
-/// Batches that are assessed side by side. Each holds 17 bytes a node meanwhile.
+/// Batches that are assessed side by side. Each holds 41 bytes a node meanwhile.
 const CHUNK: usize = 256;
-const LOST: u64 = 1;
 
 /// A batch of the venue's orders.
 struct Row {
     publisher: NodeId,
     first_order: usize,
     submitted: Vec<Instant>,
-    /// For each node, twice its read time or zero, plus `LOST`. A node's cell is written by its shard.
+    /// A [`Cell`] for each node, which is written by that node's shard.
     cells: Box<[AtomicU64]>,
 }
 
@@ -60,7 +60,7 @@ impl Row {
     fn is_complete(&self, meter: &Meter, now_ns: u64) -> bool {
         let age_ns = now_ns.saturating_sub(self.submitted[0].as_nanos());
         let is_settled = |(index, cell): (usize, &AtomicU64)| {
-            cell.load(Relaxed) > LOST
+            Cell(cell.load(Relaxed)).is_read()
                 || index == self.publisher.index()
                 || (age_ns > WAIT_FOR_ANYONE_NS && !meter.awaits(NodeId(index as u16), self.submitted[0]))
         };
@@ -69,11 +69,13 @@ impl Row {
 
     fn into_reads(self, world: &World) -> Reads {
         let read = |(cell, node): (AtomicU64, u16)| {
-            let cell = cell.into_inner();
+            let cell = Cell(cell.into_inner());
+            let times = cell.times(self.submitted[0]);
             let is_queued = || world.network.queued_ns(self.publisher.into(), NodeId(node).into()) > 0;
             Read {
-                at: (cell > LOST).then(|| Instant::from_nanos(cell / 2)),
-                mishap: if cell & LOST != 0 {
+                at: times.map(|(read, _)| read),
+                handed: times.map(|(_, handed)| handed),
+                mishap: if cell.was_lost() {
                     Some(Mishap::Lost)
                 } else {
                     is_queued().then_some(Mishap::Queued)
@@ -154,25 +156,24 @@ impl Ledger {
     fn mark_losses(&self, notes: &mut Notes) {
         for (batch, node) in notes.losses.drain(..) {
             if let Entry::Open(row) = &self.entries[batch.index()] {
-                row.cells[node.index()].fetch_or(LOST, Relaxed);
+                row.cells[node.index()].fetch_or(Cell::LOST.0, Relaxed);
             }
         }
     }
 
     /// Returns how many wrong orders honest nodes were handed.
     fn mark_reads(&self, notes: &mut Notes) -> u64 {
-        let (mut wrong, mut lost_before) = (0, 0);
+        let (mut wrong, mut lost_before) = (0, false);
         for note in notes.reads.drain(..) {
-            let inherited = if note.waited { lost_before } else { 0 };
-            lost_before = inherited;
+            lost_before &= note.waited;
             match &self.entries[note.batch.index()] {
                 Entry::Open(row) => {
                     let cell = &row.cells[note.node.index()];
-                    let known = cell.load(Relaxed);
+                    let known = Cell(cell.load(Relaxed));
                     // After a crash a node reads again what it had not synced. The first read stands.
-                    if known <= LOST {
-                        lost_before |= known;
-                        cell.store((note.at_ns * 2) | lost_before, Relaxed);
+                    if !known.is_read() {
+                        lost_before |= known.was_lost();
+                        cell.store(Cell::new(row.submitted[0], &note, lost_before).0, Relaxed);
                     }
                 }
                 Entry::Wrong(orders) if !self.meter.plan().peers[note.node.index()].colluder => {

@@ -4,6 +4,7 @@
 //! orders and faults, and looked into.
 
 mod archive;
+mod cell;
 mod clock;
 mod costs;
 mod disk;
@@ -12,6 +13,7 @@ mod host;
 mod ledger;
 mod lockstep;
 mod machine;
+mod misjudged;
 mod options;
 mod outbox;
 mod outpost;

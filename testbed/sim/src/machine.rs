@@ -2,6 +2,7 @@
 
 use evencast_measure::ProbeCounter;
 use evencast_netmodel::mix;
+use evencast_proto::{Burst, Departure, Suite};
 use evencast_types::{NodeId, Now};
 
 use crate::clock::Clock;
@@ -37,12 +38,15 @@ pub(crate) struct Machine {
     /// How far the core's thread has got, which is later by its waking, its work and its stalls.
     core_ns: u64,
     core_stalls: Stalls,
+    pub slowdown: u32,
     /// When the latest burst was planned.
     pub planned_ns: u64,
     pub clock: Clock,
     pub colludes: bool,
     pub usage: Usage,
     pub probes: ProbeCounter,
+    /// For a sample of what it has fed to posts, how long before its instant that got there.
+    pub fed_ahead_ns: Vec<i64>,
 }
 
 impl Machine {
@@ -54,11 +58,13 @@ impl Machine {
             now_ns: 0,
             core_ns: 0,
             planned_ns: 0,
+            slowdown: 1,
             core_stalls: Stalls::new(mix(key, u64::MAX)),
             clock: Clock::new(key),
             colludes,
             usage: Usage::default(),
             probes: ProbeCounter::default(),
+            fed_ahead_ns: Vec::new(),
         }
     }
 
@@ -84,7 +90,7 @@ impl Machine {
     }
 
     pub fn work(&mut self, cost_ns: u32) {
-        self.core_ns = self.core_ns() + u64::from(cost_ns);
+        self.core_ns = self.core_ns() + u64::from(cost_ns) * u64::from(self.slowdown);
     }
 
     /// From when the core's thread has room in its turn for another datagram.
@@ -98,9 +104,11 @@ impl Machine {
         self.work(costs.check_batch_ns / speed);
     }
 
-    pub fn plan(&mut self, costs: &Costs, copies: usize) {
-        self.usage.copies_planned += copies as u64;
-        let cost_ns = costs.plan_copy_ns * copies as u32;
+    pub fn plan<S: Suite>(&mut self, costs: &Costs, burst: &Burst<S>) {
+        self.usage.copies_planned += burst.departures.len() as u64;
+        let each_ns = |it: &Departure| if it.timed { costs.plan_copy_ns } else { costs.plan_shard_ns };
+        let cost_ns = burst.departures.iter().map(each_ns).sum::<u32>()
+            + costs.plan_payload_ns * burst.payloads.len() as u32;
         self.planned_ns = self.planned_ns.max(self.core_ns()) + u64::from(cost_ns);
         if !costs.plans_apart {
             self.work(cost_ns);

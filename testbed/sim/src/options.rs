@@ -62,6 +62,9 @@ pub struct SimOptions {
     /// Start measuring after this many virtual seconds, even if some nodes are not ready
     #[arg(long, value_name = "SECONDS", default_value_t = 3600, value_parser = clap::value_parser!(u32).range(1..=86_400))]
     pub warm_up_limit: u32,
+    /// Start measuring no sooner than this many virtual seconds, which gives senders time to see a moved address
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    pub warm_up_least: u32,
     /// Step by this many microseconds while measuring. Over 250, a busy node may act up to a step late
     #[arg(long, value_name = "US", default_value_t = 250, value_parser = clap::value_parser!(u32).range(250..=50_000))]
     pub step_us: u32,
@@ -74,12 +77,15 @@ pub struct SimOptions {
     /// Give every thread a core of its own that never stalls
     #[arg(long)]
     pub no_stalls: bool,
-    /// With --borrow and --attack, this many lenders give their shares to the colluders at once, and to nobody else
-    #[arg(long, value_name = "COUNT", default_value_t = 0)]
-    pub traitors: usize,
     /// Stall threads as often as a busy virtual machine does that several nodes share
     #[arg(long, conflicts_with = "no_stalls")]
     pub shared_hosts: bool,
+    /// Give this many nodes in a hundred a slow core
+    #[arg(long, value_name = "PERCENT", default_value_t = 0, value_parser = clap::value_parser!(u32).range(0..=100))]
+    pub slow_nodes: u32,
+    /// How many times longer a slow core takes over everything
+    #[arg(long, value_name = "TIMES", default_value_t = 20, value_parser = clap::value_parser!(u32).range(1..=1000))]
+    pub slowdown: u32,
 }
 
 impl Default for SimOptions {
@@ -93,12 +99,14 @@ impl Default for SimOptions {
             no_noise: false,
             no_twin: false,
             warm_up_limit: 3600,
+            warm_up_least: 0,
             step_us: 250,
             send_threads: None,
             copy_ns: None,
             no_stalls: false,
-            traitors: 0,
             shared_hosts: false,
+            slow_nodes: 0,
+            slowdown: 20,
         }
     }
 }
@@ -113,8 +121,6 @@ pub struct Config {
     pub retention: Duration,
     /// Keep each node's log records and acknowledgements, for a checker. Only for a small venue.
     pub keeps_records: bool,
-    /// Lenders that are on the colluders' side, in a run that is attacked.
-    pub traitors: usize,
     /// Shows that an attack pays once a defence is gone. No option names it.
     pub without: Option<evencast_proto::Defence>,
 }
@@ -129,7 +135,6 @@ impl Config {
             threads: 1,
             retention: Duration::from_secs(600),
             keeps_records: false,
-            traitors: 0,
             without: None,
         }
     }
@@ -142,7 +147,6 @@ impl SimOptions {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut config = Config {
             estimator,
-            traitors: self.traitors,
             route: match self.route {
                 Route::Auto => RoutePolicy::Auto,
                 Route::Direct => RoutePolicy::Direct,
@@ -154,6 +158,7 @@ impl SimOptions {
         if self.shared_hosts {
             config.costs.share_host();
         }
+        (config.costs.slow_percent, config.costs.slowdown) = (self.slow_nodes, self.slowdown);
         let wire = &mut config.costs.wire;
         wire.threads = self.send_threads.unwrap_or(wire.threads);
         wire.copy_ns = self.copy_ns.unwrap_or(wire.copy_ns);

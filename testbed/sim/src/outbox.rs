@@ -3,8 +3,8 @@
 use std::net::SocketAddrV4;
 
 use evencast_netmodel::{Fate, HostId, Trip, mix, packet};
+use evencast_proto::Health;
 use evencast_proto::crypto::Suite;
-use evencast_proto::{Departure, Health};
 use evencast_types::{NodeId, Refusal};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -32,6 +32,8 @@ pub enum News {
 
 pub(crate) struct ReadNote {
     pub at_ns: u64,
+    /// When the core's thread had checked the batch and written it to its subscriber.
+    pub handed_ns: u64,
     pub batch: BatchId,
     pub node: NodeId,
     /// It became readable only along with the batch in the note before.
@@ -54,38 +56,10 @@ pub(crate) struct Origin {
     pub serial: u32,
 }
 
-/// Tells a datagram that a wave sends twice, since the two must not share their luck.
-#[derive(Default)]
-pub(crate) struct Wave {
-    number: u64,
-    /// For each peer, the last wave that had something for it, and its last timed payload there.
-    last_sent: Vec<(u64, u16)>,
-}
-
-impl Wave {
-    pub fn begin(&mut self) {
-        self.number += 1;
-    }
-
-    pub fn is_repeat(&mut self, departure: &Departure) -> bool {
-        let (peer, sent) = (departure.peer.index(), (self.number, departure.payload));
-        if !departure.timed {
-            return false;
-        }
-        if self.last_sent.len() <= peer {
-            self.last_sent.resize(peer + 1, (0, 0));
-        }
-        let is_repeat = sent <= self.last_sent[peer];
-        self.last_sent[peer] = self.last_sent[peer].max(sent);
-        is_repeat
-    }
-}
-
 pub(crate) struct Outbox<S: Suite> {
     /// By the receiver's shard.
     pub letters: Vec<Vec<Letter<S>>>,
     pub notes: Notes,
-    pub wave: Wave,
 }
 
 pub(crate) struct Step<'a, S: Suite> {

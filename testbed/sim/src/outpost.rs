@@ -75,7 +75,7 @@ impl<S: Suite> Outpost<S> {
                     if burst.id != evencast_proto::BurstId::SHARES {
                         machine.work(step.world.costs.check_batch_ns);
                     }
-                    machine.plan(&step.world.costs, burst.departures.len());
+                    machine.plan(&step.world.costs, &burst);
                     let batch = self.archive.shelves().named(burst.from, burst.id.0.0);
                     self.sender.take(burst, batch, machine);
                 }
@@ -145,7 +145,15 @@ impl<S: Suite> Simulation<S> {
             let estimator =
                 config.estimator.build_for_post(source, Arc::clone(&roster), seed("estimator"), now.mono);
             let owners = vec![(seat.owner, estimator)];
-            let setup = PostSetup { secret, roster, owners, seed: seed("post"), costs, route: config.route };
+            let setup = PostSetup {
+                secret,
+                address: source,
+                roster,
+                owners,
+                seed: seed("post"),
+                costs,
+                route: config.route,
+            };
             host.outpost = Some(Box::new(Outpost {
                 post: Post::new(setup, now),
                 sender: Sender::new(host.machine.key, costs.threads),

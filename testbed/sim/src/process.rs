@@ -4,10 +4,14 @@ use std::collections::VecDeque;
 
 use evencast_netmodel::mix;
 use evencast_proto::crypto::Suite;
+use evencast_proto::post::is_call;
 use evencast_proto::store::Mark;
-use evencast_proto::wire::MAX_DATAGRAM_BYTES;
-use evencast_proto::{Core, Intake, Output};
+use evencast_proto::wire::{Datagram, Envelope, Lane, MAX_DATAGRAM_BYTES};
+use evencast_proto::{Core, Output};
+use evencast_types::NodeId;
+use rustc_hash::FxHashMap;
 
+use crate::costs::Costs;
 use crate::disk::Disk;
 use crate::machine::Machine;
 use crate::outbox::{Happening, News, ReadNote, Step};
@@ -21,10 +25,10 @@ pub(crate) struct Process<S: Suite> {
     sender: Sender<S>,
     /// Syncs under way, and when each is done.
     syncs: VecDeque<(u64, Mark)>,
-    /// Datagrams that wait for the core's thread, and when each arrived.
-    socket: Intake<u64>,
-    /// When the latest to be read arrived.
+    /// When the latest datagram to be read arrived.
     heard_ns: u64,
+    /// During a backlog, when the last timed datagram to be read from each publisher arrived.
+    timed_ns: FxHashMap<NodeId, u64>,
     timeout_ns: u64,
     /// When it first has something to do by itself.
     pub wake_ns: u64,
@@ -32,14 +36,15 @@ pub(crate) struct Process<S: Suite> {
 
 impl<S: Suite> Process<S> {
     /// It does its first work at its next [`Self::wake`].
-    pub fn new(core: Core<S, Disk>, machine: &Machine, threads: u32) -> Self {
-        let sender = Sender::new(machine.key, threads);
+    pub fn new(mut core: Core<S, Disk>, machine: &Machine, costs: &Costs) -> Self {
+        core.set_intake_room(costs.socket_datagrams);
+        let sender = Sender::new(machine.key, costs.wire.threads);
         Self {
             core,
             sender,
             syncs: VecDeque::new(),
-            socket: Intake::default(),
             heard_ns: 0,
+            timed_ns: FxHashMap::default(),
             timeout_ns: machine.now_ns,
             wake_ns: machine.now_ns,
         }
@@ -57,7 +62,7 @@ impl<S: Suite> Process<S> {
     }
 
     fn socket_ns(&self, machine: &Machine) -> u64 {
-        if self.socket.is_empty() { u64::MAX } else { machine.has_room_ns().max(machine.now_ns) }
+        if self.core.has_queued() { machine.has_room_ns().max(machine.now_ns) } else { u64::MAX }
     }
 
     fn schedule(&mut self, machine: &Machine) {
@@ -76,9 +81,15 @@ impl<S: Suite> Process<S> {
             return self.drain(machine, machine.now_ns, step);
         }
         if self.timeout_ns.min(self.sync_ns()) > self.wake_ns
-            && let Some((arrived_ns, mut datagram)) = self.socket.pop()
+            && let Some((arrived, mut datagram)) = self.core.poll_queued()
         {
-            return self.read(machine, arrived_ns, &mut datagram, step);
+            let Costs { receive_ns, queue_ns, .. } = step.world.costs;
+            return self.read(
+                machine,
+                (machine.clock.when(arrived.mono), receive_ns.saturating_sub(queue_ns)),
+                &mut datagram,
+                step,
+            );
         }
         machine.attend(step.world);
         if self.timeout_ns <= self.wake_ns {
@@ -99,22 +110,36 @@ impl<S: Suite> Process<S> {
         step: &mut Step<S>,
     ) {
         machine.count_received(datagram.len() + HEADER_BYTES);
-        if self.socket.is_empty() && machine.has_room_ns() <= machine.now_ns {
-            self.read(machine, arrived_ns, datagram, step);
-        } else if self.socket.len() < step.world.costs.socket_datagrams {
-            self.socket.push(arrived_ns, datagram);
-            self.schedule(machine);
+        if !self.core.has_queued() && machine.has_room_ns() <= machine.now_ns {
+            self.read(machine, (arrived_ns, step.world.costs.receive_ns), datagram, step);
         } else {
-            machine.usage.overflowed += 1;
+            machine.work(step.world.costs.queue_ns);
+            machine.usage.overflowed +=
+                u64::from(!self.core.queue_datagram(machine.clock.read(arrived_ns), datagram));
+            self.schedule(machine);
         }
     }
 
-    fn read(&mut self, machine: &mut Machine, arrived_ns: u64, datagram: &mut [u8], step: &mut Step<S>) {
+    fn read(
+        &mut self,
+        machine: &mut Machine,
+        (arrived_ns, cost_ns): (u64, u32),
+        datagram: &mut [u8],
+        step: &mut Step<S>,
+    ) {
         self.heard_ns = self.heard_ns.max(arrived_ns);
         machine.attend(step.world);
-        machine.work(step.world.costs.receive_ns);
+        machine.work(cost_ns);
+        if let Some(Datagram::Sealed(Envelope { lane: Lane::Timed, from, .. })) = Datagram::decode(datagram)
+            && self.core.has_queued()
+        {
+            self.timed_ns.insert(from, arrived_ns);
+        }
         self.core.handle_datagram(machine.clock.read(arrived_ns), datagram);
         self.drain(machine, arrived_ns, step);
+        if !self.core.has_queued() {
+            self.timed_ns.clear();
+        }
     }
 
     /// Carries out all that the core has to say. What it hands over was readable at `input_ns`.
@@ -126,11 +151,15 @@ impl<S: Suite> Process<S> {
         let mut before = None;
         for handed in self.core.store_mut().handed.drain(..) {
             machine.check_batch(&step.world.costs);
+            // A key can be read before shards that came ahead of it, and the batch needs both.
+            let input_ns =
+                self.timed_ns.get(&handed.publisher).map_or(input_ns, |&key_ns| key_ns.max(input_ns));
             let waited = before.replace(handed.publisher) == Some(handed.publisher);
             let at_ns = if waited { self.heard_ns.max(input_ns) } else { input_ns };
             if step.world.notes_reads {
                 step.outbox.notes.reads.push(ReadNote {
                     at_ns,
+                    handed_ns: machine.core_ns(),
                     batch: handed.batch,
                     node: machine.id(),
                     waited,
@@ -146,7 +175,9 @@ impl<S: Suite> Process<S> {
         let mut tell = |news| step.outbox.notes.happenings.push(Happening { at_ns: now_ns, node, news });
         match output {
             Output::Datagram { to, bytes } => {
-                machine.work(world.costs.hello_ns);
+                if matches!(Datagram::decode(&bytes), Some(Datagram::Hello(_))) || is_call(&bytes) {
+                    machine.work(world.costs.hello_ns);
+                }
                 self.sender.send_now(machine, world.network.host_at(*to.ip()), to, &bytes, step)
             }
             Output::Frames { to, frames } => {
@@ -158,7 +189,7 @@ impl<S: Suite> Process<S> {
             }
             Output::Burst(burst) if world.treachery.withholds(burst.from, burst.id) => {}
             Output::Burst(burst) => {
-                machine.plan(&world.costs, burst.departures.len());
+                machine.plan(&world.costs, &burst);
                 let signed = self.core.store().signed_batch(burst.id.0);
                 self.sender.take(burst, signed, machine);
             }

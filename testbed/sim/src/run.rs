@@ -110,9 +110,12 @@ impl Run<'_> {
         let estimates = saved.as_mut().map(|saved| std::mem::take(&mut saved.estimates)).unwrap_or_default();
 
         let mut simulation = Simulation::<S>::with_estimates(venue, coalition, config, estimates);
-        let start = simulation.warm_up(sim.warm_up_limit.into(), |second, share| {
-            progress(Progress { variant, stage: Stage::WarmingUp, seconds: second as f64, share });
-        });
+        let start = simulation.warm_up_within(
+            sim.warm_up_least.into()..=sim.warm_up_limit.into(),
+            |second, share| {
+                progress(Progress { variant, stage: Stage::WarmingUp, seconds: second as f64, share });
+            },
+        );
         if let (Some(path), None, Some(_)) = (&path, &saved, start.all_fair_s) {
             Converged { start, probes: simulation.probe_rates(), estimates: simulation.save_estimates() }
                 .write(path)?;
@@ -130,6 +133,9 @@ impl Run<'_> {
         report.parameters.insert("route".into(), json!(sim.route));
         report.parameters.insert("costs".into(), json!(costs));
         report.extra.extend(recoveries.report(&simulation).map(|rows| ("recovery".into(), rows)));
+        report.extra.insert("unready".into(), json!(simulation.unready()));
+        report.extra.insert("misjudged".into(), json!(simulation.misjudged()));
+        report.extra.insert("busiest_routers".into(), json!(simulation.busiest_routers()));
         report.extra.insert("events".into(), simulation.events().into());
         report.extra.insert("cold_start".into(), json!(saved.as_ref().map_or(start, |saved| saved.start)));
         if let Some(Converged { probes: cold, .. }) = saved {

@@ -36,6 +36,8 @@ pub(crate) struct Sending<S: Suite> {
     /// When the sending threads were given it.
     pub given_ns: u64,
     pub last_left_ns: u64,
+    /// Copies that were lost, and are sent a second time.
+    pub lost_once: Vec<Departure>,
 }
 
 struct Thread {

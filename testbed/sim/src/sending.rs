@@ -7,7 +7,7 @@ use evencast_netmodel::{HostId, mix};
 use evencast_proto::batch::Batch;
 use evencast_proto::crypto::Suite;
 use evencast_proto::wire::{Frame, MAX_DATAGRAM_BYTES};
-use evencast_proto::{Burst, BurstId, Departure};
+use evencast_proto::{Burst, BurstId, Departure, postpone};
 use evencast_types::Instant;
 
 use crate::archive::BatchId;
@@ -53,6 +53,8 @@ impl<S: Suite> Sender<S> {
     /// `signed` is the burst's batch.
     pub fn take(&mut self, mut burst: Burst<S>, signed: Option<(BatchId, Batch)>, machine: &Machine) {
         let first_order = signed.as_ref().and_then(|(_, batch)| Some(batch.orders().next()?.id.0 as u64));
+        let given = machine.clock.mono(machine.planned_ns);
+        postpone(&mut burst.departures, given);
         let sending = Sending {
             departures: std::mem::take(&mut burst.departures).into(),
             batch: signed.map(|(id, _)| id),
@@ -63,9 +65,10 @@ impl<S: Suite> Sender<S> {
             }),
             given_ns: machine.planned_ns,
             last_left_ns: 0,
+            lost_once: Vec::new(),
             burst: Arc::new(Shared(burst)),
         };
-        self.queue(sending.departures.front().map_or(Instant::ZERO, |first| first.at), sending);
+        self.queue(sending.departures.front().map_or(Instant::ZERO, |first| first.at.max(given)), sending);
     }
 
     /// Sends the wave that is due, or returns the burst whose last datagram has left.
@@ -79,17 +82,19 @@ impl<S: Suite> Sender<S> {
         let copies = sending.departures.iter().take_while(|next| next.at == wave).count();
         self.call_crew(step.world, due_ns, copies);
         let mut lost = Vec::new();
-        step.outbox.wave.begin();
         while let Some(departure) = sending.departures.pop_front_if(|next| next.at == wave) {
             let bytes = sending.burst.0.datagram_bytes(&departure);
             machine.count_sent(bytes + HEADER_BYTES);
             let Some(left_ns) = self.send_timed(step.world, due_ns, bytes) else { continue };
             sending.last_left_ns = sending.last_left_ns.max(left_ns);
-            let is_repeat = step.outbox.wave.is_repeat(&departure);
-            match (send_copy(&sending, &departure, is_repeat, left_ns, machine, step), is_repeat) {
-                (Sent::Lost, false) => lost.push(departure),
-                (Sent::OnItsWay, true) => lost.retain(|first| *first != departure),
-                _ => {}
+            let (burst, first) =
+                (&sending.burst.0, Departure { at: Instant::ZERO, timed: true, ..departure });
+            let is_second = burst.is_second(&departure);
+            match send_copy(&sending, &departure, is_second, left_ns, machine, step) {
+                Sent::Lost if is_second => lost.extend(sending.lost_once.iter().find(|it| **it == first)),
+                Sent::Lost if burst.has_seconds && departure.timed => sending.lost_once.push(first),
+                Sent::Lost => lost.push(departure),
+                Sent::OnItsWay => {}
             }
         }
         if let (Some(batch), true) = (sending.batch, step.world.notes_reads) {
@@ -111,7 +116,7 @@ enum Sent {
 fn send_copy<S: Suite>(
     sending: &Sending<S>,
     departure: &Departure,
-    is_repeat: bool,
+    is_second: bool,
     left_ns: u64,
     machine: &mut Machine,
     step: &mut Step<S>,
@@ -119,10 +124,17 @@ fn send_copy<S: Suite>(
     let (world, burst, peer) = (step.world, &sending.burst.0, departure.peer);
     // A key's place among the payloads depends on the relay groups, so it must not name the packet.
     let from_last = (burst.payloads.len() - usize::from(departure.payload)) as u64;
-    let key = mix(sending.key, from_last * 2 + u64::from(is_repeat));
+    let key = mix(sending.key, from_last * 2 + u64::from(is_second));
     if burst.id == BurstId::HAUL || !world.at_home[peer.index()] {
         let mut datagram = [0; MAX_DATAGRAM_BYTES];
         let (to, length) = burst.seal(departure, &mut datagram);
+        // A post cannot open what is marked for a sibling.
+        let is_sampled =
+            burst.id == BurstId::HAUL && datagram[0] < 0x80 && mix(key, peer.0.into()).is_multiple_of(64);
+        if let Some(post) = is_sampled.then(|| world.network.host_at(*to.ip())).flatten() {
+            let arrives_ns = left_ns + world.network.one_way_ns(machine.id().into(), post);
+            machine.fed_ahead_ns.push(machine.clock.when(burst.instant) as i64 - arrives_ns as i64);
+        }
         step.send_datagram(
             &mut machine.origin,
             left_ns,
@@ -134,7 +146,11 @@ fn send_copy<S: Suite>(
         return Sent::OnItsWay;
     }
     let copy = || Content::Copy { burst: Arc::clone(&sending.burst), payload: departure.payload };
-    let Some(trip) = world.network.carry(machine.id().into(), peer.into(), key) else { return Sent::Lost };
+    let Some(trip) =
+        world.network.carry_from(machine.id().into(), burst.source_port(departure), peer.into(), key)
+    else {
+        return Sent::Lost;
+    };
     step.travel(&mut machine.origin, peer.into(), left_ns, trip, copy);
     Sent::OnItsWay
 }

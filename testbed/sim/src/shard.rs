@@ -9,7 +9,7 @@ use evencast_types::Instant;
 use rustc_hash::FxHashMap;
 
 use crate::host::Host;
-use crate::outbox::{Notes, Origin, Outbox, Step, Wave};
+use crate::outbox::{Notes, Origin, Outbox, Step};
 use crate::post::{Content, Inbox, Letter, Post, TICK_NS, trim};
 use crate::world::World;
 
@@ -46,11 +46,7 @@ impl<S: Suite> Shard<S> {
             wakes_ns: vec![u64::MAX; hosts.len()],
             hosts,
             routers: FxHashMap::default(),
-            outbox: Outbox {
-                letters: (0..shards).map(|_| Vec::new()).collect(),
-                notes: Notes::default(),
-                wave: Wave::default(),
-            },
+            outbox: Outbox { letters: (0..shards).map(|_| Vec::new()).collect(), notes: Notes::default() },
             letters: Vec::new(),
             wake_ns: u64::MAX,
             sent_ns: u64::MAX,

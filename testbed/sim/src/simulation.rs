@@ -80,10 +80,11 @@ impl<S: Suite> Simulation<S> {
         let mut make_host = |id: NodeId, desk: &Desk| {
             let member = everyone.get(id.index());
             let mut machine = Machine::new(id, venue.seed, member.is_some() && venue.colludes[id.index()]);
+            machine.slowdown = config.costs.slowdown_of(id);
             venue
                 .kept_clock_error_ns(id.into())
                 .into_iter()
-                .for_each(|error_ns| machine.clock.keep(error_ns));
+                .for_each(|error_ns| machine.clock.keep(error_ns, venue.clock_bound()));
             let disk = Disk::new(
                 id,
                 desk.clone(),
@@ -112,7 +113,7 @@ impl<S: Suite> Simulation<S> {
         let shards = hosts.chunks(post.nodes_per_shard as usize).enumerate().map(make_shard).collect();
 
         let world = World {
-            treachery: Treachery::new(&venue, &config, coalition.is_some()),
+            treachery: Treachery::new(&venue, coalition.is_some()),
             at_home: everyone
                 .iter()
                 .map(|member| member.address == venue.network.host(member.id.into()).socket())
@@ -210,6 +211,23 @@ impl<S: Suite> Simulation<S> {
             routers.map(|router| &router.honest_probes),
             self.now_ns as f64 / 1e9,
         )
+    }
+
+    /// The routers that honest nodes have probed most in one second: that count, the total, and their role.
+    pub fn busiest_routers(&self) -> Vec<(u32, u64, evencast_netmodel::Role)> {
+        let routers = self.shards.iter().flat_map(|shard| &shard.routers);
+        let mut busiest: Vec<_> = routers
+            .map(|(&id, router)| {
+                (
+                    router.honest_probes.peak_per_s(),
+                    router.honest_probes.total(),
+                    self.world.network.router(evencast_netmodel::RouterId(id - self.post.nodes)).role,
+                )
+            })
+            .collect();
+        busiest.sort_unstable_by_key(|it| std::cmp::Reverse((it.0, it.1)));
+        busiest.truncate(8);
+        busiest
     }
 
     /// How many packets and timers have been handled.

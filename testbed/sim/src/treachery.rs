@@ -10,7 +10,6 @@ use evencast_types::NodeId;
 use evencast_world::Venue;
 
 use crate::machine::Machine;
-use crate::options::Config;
 use crate::outbox::Step;
 use crate::post::Content;
 
@@ -25,14 +24,13 @@ pub(crate) struct Treachery {
 }
 
 impl Treachery {
-    pub fn new(venue: &Venue, config: &Config, is_attacked: bool) -> Self {
+    pub fn new(venue: &Venue, is_attacked: bool) -> Self {
         if !is_attacked {
             return Self::default();
         }
         let colluders = venue.ids().filter(|id| venue.colludes[id.index()]).map(HostId::from);
         let by_city: BTreeMap<_, _> = colluders.map(|host| (venue.network.city_of(host), host)).collect();
-        let traitors = venue.owners().into_iter().take(config.traitors).collect();
-        Self { captains: by_city.into_values().collect(), traitors }
+        Self { captains: by_city.into_values().collect(), traitors: venue.traitors() }
     }
 
     pub fn withholds(&self, from: NodeId, burst: BurstId) -> bool {

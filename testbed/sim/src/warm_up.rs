@@ -1,5 +1,7 @@
 //! From a cold start until the estimates have converged.
 
+use std::ops::RangeInclusive;
+
 use evencast_distance::Readiness;
 use evencast_proto::crypto::Suite;
 use evencast_types::NodeId;
@@ -25,6 +27,10 @@ const QUIET_RISE_NS: u64 = 2000;
 const QUIET_LEG_NS: u64 = 10_000;
 /// Orders that come closer together than this are offered in groups.
 const LEAST_DEMAND_GAP_NS: u64 = 50_000_000;
+/// The share of pairs that may still be unsettled.
+const SETTLED_DESPITE: f64 = 0.002;
+/// Measuring begins by then, whatever is still unsettled.
+const MOST_SETTLING_S: u64 = 600;
 /// Convergence is judged on this many senders' estimates.
 const WATCHED_SENDERS: usize = 200;
 
@@ -66,10 +72,38 @@ impl<S: Suite> Simulation<S> {
         sum_ns / count.max(1)
     }
 
+    /// Whether honest senders that have been fair are still checking a report, or sounding ECMP branches. Their
+    /// posts count too.
+    fn is_settling(&self) -> bool {
+        let mut owners = self.venue.owners().into_iter().filter_map(|owner| self.core(owner));
+        if owners.any(|owner| !owner.fleet().is_settled()) {
+            return true;
+        }
+        let senders = self.honest_members();
+        let watched = senders.iter().step_by(senders.len().div_ceil(WATCHED_SENDERS).max(1));
+        let (mut pairs, mut unsettled) = (0, 0);
+        for estimator in watched.filter_map(|&id| Some(self.core(id)?.estimator())) {
+            let is_degraded = estimator.is_checking();
+            pairs += senders.len();
+            unsettled += senders.iter().filter(|&&peer| is_degraded || estimator.is_rough(peer)).count();
+        }
+        unsettled as f64 > pairs as f64 * SETTLED_DESPITE
+    }
+
     /// Runs until every honest node takes orders and the estimates have stopped rising, or for
     /// `limit_s`. Meanwhile traders offer orders as they will later, but none is published.
     /// `progress` hears the virtual second, and the share of honest nodes that are ready.
-    pub fn warm_up(&mut self, limit_s: u64, mut progress: impl FnMut(u64, f64)) -> Start {
+    pub fn warm_up(&mut self, limit_s: u64, progress: impl FnMut(u64, f64)) -> Start {
+        self.warm_up_within(0..=limit_s, progress)
+    }
+
+    /// The same, for a number of seconds in this range.
+    pub fn warm_up_within(
+        &mut self,
+        seconds: RangeInclusive<u64>,
+        mut progress: impl FnMut(u64, f64),
+    ) -> Start {
+        let (least_s, limit_s) = seconds.into_inner();
         let (orders, began_ns, duration_ns) = (self.orders_by_node(), self.now_ns(), self.venue.duration_ns);
         self.change_hosts(|host, _| {
             host.demand = duration_ns.checked_div(orders[host.machine.id().index()]).map(|gap_ns| {
@@ -85,6 +119,10 @@ impl<S: Suite> Simulation<S> {
         // Nodes pick their neighbours by timing the handshakes, which long steps would stretch.
         let handshakes_s = 1 + self.roster.ids().len() as u64 / NODES_GREETED_PER_S;
         for second in 1..=limit_s {
+            let venue = self.venue.clone();
+            for habit in venue.habits.iter().filter(|it| (second - 1) % it.every_s == it.at_s) {
+                self.apply_all([&habit.action]);
+            }
             let step_ns = if second <= handshakes_s { TICK_NS } else { STEP_NS };
             self.run_in_steps(began_ns + second * SECOND_NS, step_ns);
             for happening in self.take_happenings() {
@@ -115,6 +153,8 @@ impl<S: Suite> Simulation<S> {
                 if earlier(&means_ns)
                     .is_some_and(|earlier| Some(&(earlier + QUIET_RISE_NS)) >= means_ns.last())
                     && earlier(&legs_ns).is_some_and(|earlier| earlier.abs_diff(leg_ns) <= QUIET_LEG_NS)
+                    && second >= least_s
+                    && !(self.venue.is_listed() && second < MOST_SETTLING_S && self.is_settling())
                 {
                     break;
                 }

@@ -30,7 +30,7 @@ fn publish(simulation: &mut Simulation<StandIn>, id: u128) -> u64 {
 fn logged(simulation: &Simulation<StandIn>, node: NodeId) -> Vec<u128> {
     let batches = simulation.disk(node).records().iter().filter_map(|record| match record {
         Record::Batch { batch, .. } => Some(batch),
-        Record::Signed(_) | Record::Fork { .. } => None,
+        _ => None,
     });
     batches.flat_map(|batch| batch.orders().map(|order| order.id.0)).collect()
 }

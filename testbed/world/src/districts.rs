@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use evencast_netmodel::{CityId, RouterId};
+use evencast_netmodel::{CityId, HostId, RouterId};
 use evencast_types::NodeId;
 
 use crate::venue::Venue;
@@ -59,7 +59,7 @@ impl Venue {
         }
         let most = (self.founders / usize::from(self.options.districts) / SITES_PER_MACHINE).max(1);
         for site in self.sites() {
-            // A cloud's new subnet would lack its landmark.
+            // A cloud's subnets stay as the profile drew them.
             if self.network.router(site.router).hidden {
                 continue;
             }
@@ -72,15 +72,21 @@ impl Venue {
     }
 
     fn sites(&self) -> Vec<Site> {
+        // Where providers route, no district can lengthen a post's leg, so it must not cross between machines.
+        let router_of = |host: HostId| match self.network.site_depth(host).filter(|_| !self.posts.is_empty())
+        {
+            Some(_) => self.network.site_entrance(host),
+            None => self.network.host(host).router,
+        };
         let mut sites = BTreeMap::new();
         for node in self.ids() {
-            let (router, city) = (self.network.host(node.into()).router, self.network.city_of(node.into()));
+            let (router, city) = (router_of(node.into()), self.network.city_of(node.into()));
             let site = sites.entry(router).or_insert(Site { router, city, members: Vec::new(), weight: 0.0 });
             site.members.push(node);
             site.weight += 1.0 + SENDING_WEIGHT * self.shares[node.index()] * self.founders as f64;
         }
         for post in &self.posts {
-            let (router, members) = (self.network.host(post.host).router, Vec::new());
+            let (router, members) = (router_of(post.host), Vec::new());
             let site = sites.entry(router).or_insert(Site { router, city: post.city, members, weight: 0.0 });
             site.members.push(post.id());
             site.weight += POST_WEIGHT;

@@ -2,11 +2,13 @@
 //! and the timeline of what happens to it.
 
 mod districts;
+mod facts;
 mod files;
 mod options;
 mod order;
 mod posts;
 mod scenario;
+pub mod signers;
 mod timeline;
 mod traffic;
 mod venue;
@@ -16,7 +18,7 @@ pub use options::{EstimatorName, Flow, MAX_NODES, ProfileName, RunOptions, Vouch
 pub use order::Order;
 pub use posts::PostSeat;
 pub use scenario::built_in_scenarios;
-pub use timeline::{Action, Disk, Event, Phase, PostFault};
+pub use timeline::{Action, Disk, Event, Habit, Phase, PostFault};
 pub use venue::Venue;
 
 use rand::SeedableRng;

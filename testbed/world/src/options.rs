@@ -66,27 +66,30 @@ pub struct RunOptions {
     /// The most orders a second that the venue's rules allow one member, and so all that `stuff` can add
     #[arg(long, value_name = "ORDERS", value_parser = clap::value_parser!(u32).range(1..))]
     pub max_rate: Option<u32>,
-    /// Have the venue file pin each member's true subnet, and credit nobody outside one
+    /// Have the venue file pin each member's true subnet, and credit nobody outside one. With --vouch all, it lists every site
     #[arg(long)]
     pub pin_subnets: bool,
-    /// Have the venue file name a landmark for every real subnet, and not only in clouds
-    #[arg(long)]
-    pub landmarks: bool,
-    /// Give each of the five busiest honest publishers posts in this many of the members' metros
+    /// Give each of the five busiest honest publishers up to this many posts, at the sites that `evencast posts plan` would choose
     #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
     pub posts: u8,
-    /// Give each fleet a second post in this many of its metros, the first chosen first
+    /// Give each fleet a second post at this many of its sites, the largest first
     #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=27))]
     pub spare_posts: u8,
     /// Every other honest node splits its keys among those five fleets
     #[arg(long, requires = "posts")]
     pub borrow: bool,
+    /// Under an attack, this many lenders withhold their shares. In the simulator they give them to the colluders at once
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "borrow")]
+    pub traitors: usize,
     /// The most that a fleet credits a peer whose subnet is not pinned [default: 2]
     #[arg(long, value_name = "MS")]
     pub unlisted_credit: Option<f64>,
     /// The most that a fleet near most peers credits anyone, beyond a vouched link [default: 1.5]
     #[arg(long, value_name = "MS")]
     pub dense_credit: Option<f64>,
+    /// The clocks of posts, owners and borrowers are off by anything up to this, which their time sources admit
+    #[arg(long, value_name = "MS", requires = "posts")]
+    pub clock_error: Option<f64>,
     /// Seat the hosts as a lab on this many machines does. Such a lab sets it by itself
     #[arg(long, value_name = "MACHINES", default_value_t = 1)]
     pub districts: u16,
@@ -134,6 +137,9 @@ impl RunOptions {
         for (name, ms) in [("unlisted", self.unlisted_credit), ("dense", self.dense_credit)] {
             let ms = ms.unwrap_or_default();
             ensure!((0.0..=1000.0).contains(&ms), "--{name}-credit is {ms}; it must be from 0 to 1000 ms");
+        }
+        if let Some(ms) = self.clock_error {
+            ensure!((0.0..=100.0).contains(&ms), "--clock-error is {ms}; it must be from 0 to 100 ms");
         }
         if let Some(ms) = self.max_last_link {
             ensure!((0.0..=100.0).contains(&ms), "--max-last-link is {ms}; it must be from 0 to 100 ms");
@@ -194,7 +200,7 @@ pub enum Flow {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Vouch {
-    /// Nobody's: senders have only their probes, and the landmarks of clouds
+    /// Nobody's: senders have only their probes, and the anchors of clouds
     #[default]
     None,
     /// Those of sites whose last link is over half a millisecond

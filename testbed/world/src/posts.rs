@@ -1,9 +1,11 @@
 //! The fleets of posts that the busiest honest publishers rent.
 
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_netmodel::{Change, CityId, HostId};
+use evencast_netmodel::{Change, CityId, HostId, RouterId};
 use evencast_proto::crypto::SecretKey;
+use evencast_proto::post::siting::{Site, Siting, site_name};
 use evencast_proto::post::{Delegation, FleetPlan};
 use evencast_types::{NodeId, WallTime};
 use rand::Rng;
@@ -19,9 +21,11 @@ const CLOCK_ERROR_NS: (f64, f64) = (100_000.0, 400_000.0);
 #[derive(Clone, Debug)]
 pub struct PostSeat {
     pub owner: NodeId,
-    /// Its city's, with a number for a second post there.
+    /// Its city's, with a number for a further post there.
     pub name: String,
     pub city: CityId,
+    /// It has a router of its own behind this one.
+    pub entrance: RouterId,
     /// Posts' hosts follow those of all members, in the order of [`Venue::posts`].
     pub host: HostId,
 }
@@ -50,6 +54,11 @@ impl Venue {
         owners.sort_unstable();
         owners.dedup();
         owners
+    }
+
+    /// The lenders that side with the colluders.
+    pub fn traitors(&self) -> Vec<NodeId> {
+        self.owners().into_iter().take(self.options.traitors).collect()
     }
 
     /// Anyone who knows the seed has this key, so it is for tests only.
@@ -84,35 +93,60 @@ impl Venue {
         }
     }
 
+    /// The bound that every time source gives, if the options make clocks poor.
+    pub fn clock_bound(&self) -> Option<Duration> {
+        self.options.clock_error.map(|ms| Duration::from_secs_f64(ms / 1e3))
+    }
+
     /// How far ahead the wall clock of a post, an owner or a borrower runs. None for any other host.
     pub fn kept_clock_error_ns(&self, host: HostId) -> Option<i64> {
         let is_of_fleet = |post: &PostSeat| post.host == host || HostId::from(post.owner) == host;
         (self.options.borrow || self.posts.iter().any(is_of_fleet)).then(|| {
             let mut rng = rng_for(self.seed, &format!("clock {}", host.0));
             let (radius, angle) = (1.0 - rng.random::<f64>(), std::f64::consts::TAU * rng.random::<f64>());
+            if let Some(bound) = self.clock_bound() {
+                return ((2.0 * radius - 1.0) * bound.as_nanos() as f64) as i64;
+            }
             let (deviation_ns, most_ns) = CLOCK_ERROR_NS;
             ((-2.0 * radius.ln()).sqrt() * angle.cos() * deviation_ns).clamp(-most_ns, most_ns) as i64
         })
     }
 
-    /// Chooses the owners and their metros. The posts get their hosts once every joiner has one.
+    /// Chooses the owners and their sites. The posts get their hosts once every joiner has one.
     pub(crate) fn plan_posts(&mut self) {
         let mut owners: Vec<_> = self.ids().filter(|node| !self.colludes[node.index()]).collect();
         owners.sort_by(|a, b| self.shares[b.index()].total_cmp(&self.shares[a.index()]));
-        let metros = self.metros(self.options.posts.into());
-        let spares = metros.iter().take(self.options.spare_posts.into()).map(|&city| (city, " 2"));
-        let seats: Vec<_> = metros.iter().map(|&city| (city, "")).chain(spares).collect();
+        if self.options.posts == 0 {
+            return;
+        }
+        let roster = self.roster();
+        // Where the roster lists no site, the owner's survey finds the member's router.
+        let router = |id: NodeId| {
+            let found = || self.network.host(id.into()).router.0.into();
+            (id, roster.site(id).and_then(site_name).unwrap_or_else(found))
+        };
+        let members: Vec<_> = roster.ids().iter().copied().map(router).collect();
         for owner in owners.into_iter().take(OWNERS) {
-            for &(city, suffix) in &seats {
-                let name = format!("{}{suffix}", self.network.city_name(city));
-                self.posts.push(PostSeat { owner, name, city, host: HostId::default() });
+            let (entrances, first) = (self.sites_for(owner, &members), self.posts.len());
+            let members_at =
+                |at: &RouterId| self.ids().filter(|&id| self.network.site_entrance(id.into()) == *at).count();
+            let mut spares = entrances.clone();
+            spares.sort_by_cached_key(|entrance| std::cmp::Reverse(members_at(entrance)));
+            spares.truncate(self.options.spare_posts.into());
+            for entrance in entrances.into_iter().chain(spares) {
+                let city = self.network.router(entrance).city;
+                let name = match self.posts[first..].iter().filter(|post| post.city == city).count() {
+                    0 => self.network.city_name(city).to_owned(),
+                    others => format!("{} {}", self.network.city_name(city), others + 1),
+                };
+                self.posts.push(PostSeat { owner, name, city, entrance, host: HostId::default() });
             }
         }
     }
 
     pub(crate) fn seat_posts(&mut self) {
         for post in &mut self.posts {
-            post.host = self.network.add_seat(post.city);
+            post.host = self.network.add_seat_behind(post.entrance);
         }
         for event in &mut self.events {
             if let Action::Post { post, fault: PostFault::Loss(loss) } = event.action {
@@ -121,21 +155,30 @@ impl Venue {
         }
     }
 
-    /// Up to `count` of the members' cities. Each is the one that most shortens the mean way to a member.
-    fn metros(&self, count: usize) -> Vec<CityId> {
-        let (map, mut free) = (self.network.map(), self.cities());
-        let mut members: Vec<_> =
-            self.ids().map(|node| (self.network.city_of(node.into()), u32::MAX)).collect();
-        let way_ns = |from: CityId, to: CityId| if from == to { 0 } else { map.one_way_ns(from, to) };
-        let mut chosen = Vec::new();
-        while chosen.len() < count && !free.is_empty() {
-            let total_ns = |place: &usize| -> u64 {
-                members.iter().map(|&(city, ns)| u64::from(way_ns(free[*place], city).min(ns))).sum()
+    /// Follows the product's plan, in rounds. The plan is given what the owner and the posts that it has rented so
+    /// far would time: half of each round trip to a member's router.
+    fn sites_for(&self, owner: NodeId, members: &[(NodeId, Ipv4Addr)]) -> Vec<RouterId> {
+        let (mut network, mut hosts) = (self.network.clone(), vec![HostId::from(owner)]);
+        let (mut timings_us, mut taken, mut entrances) = (Vec::<Vec<u32>>::new(), Vec::new(), Vec::new());
+        loop {
+            let time = |&host: &HostId| {
+                self.ids().map(|id| (network.last_router_ns(host, id.into()) / 1000) as u32).collect()
             };
-            let best = free.remove((0..free.len()).min_by_key(total_ns).expect("a city is free"));
-            members.iter_mut().for_each(|(city, ns)| *ns = way_ns(best, *city).min(*ns));
-            chosen.push(best);
+            timings_us.extend(hosts[timings_us.len()..].iter().map(time));
+            let sites = Site::all(members.iter().copied(), hosts.len(), |host, id| {
+                Some(timings_us[host][id.index()])
+            });
+            let round = Siting::round(taken.len()).min(usize::from(self.options.posts) - taken.len());
+            let steps = Siting::new(&sites, 0).plan(round, |site| taken.contains(&site.router));
+            if steps.is_empty() {
+                return entrances;
+            }
+            for site in steps.iter().map(|step| &sites[step.site]) {
+                let entrance = network.site_entrance(site.members[0].into());
+                hosts.push(network.add_seat_behind(entrance));
+                taken.push(site.router);
+                entrances.push(entrance);
+            }
         }
-        chosen
     }
 }

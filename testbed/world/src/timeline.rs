@@ -76,3 +76,11 @@ pub enum Disk {
         by_ns: u64,
     },
 }
+
+/// An action that is repeated while a venue warms up.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Habit {
+    pub at_s: u64,
+    pub every_s: u64,
+    pub action: Action,
+}

@@ -1,7 +1,8 @@
 //! Everything about a run that is fixed before it starts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::net::Ipv4Addr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -13,20 +14,16 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::files::matrix::RttMatrix;
 use crate::files::workload::Workload;
-use crate::options::{MAX_NODES, RunOptions, Vouch};
+use crate::options::{MAX_NODES, RunOptions};
 use crate::order::Order;
 use crate::posts::PostSeat;
 use crate::scenario::Scenario;
-use crate::timeline::{Event, Phase};
+use crate::timeline::{Event, Habit, Phase};
 use crate::traffic::{self, Stretch};
 use crate::{derive, nanos, rng_for};
 
 /// More than the links inside two cities add to a trunk.
 const INSIDE_CITIES: Duration = Duration::from_millis(15);
-/// A site whose last link is longer than this has reason to get it vouched for.
-const REMOTE_LINK_NS: u32 = 500_000;
-/// A keeper knows a link's length to within this, which is 20 km of fibre, and rounds it down.
-const VOUCHING_STEP_NS: u32 = 100_000;
 
 #[derive(Clone, Debug)]
 pub struct Venue {
@@ -45,6 +42,8 @@ pub struct Venue {
     pub orders: Vec<Order>,
     /// In order of time.
     pub events: Vec<Event>,
+    /// What keeps happening before the timeline begins. Only the simulator plays these.
+    pub habits: Vec<Habit>,
     /// Empty without a scenario.
     pub phases: Vec<Phase>,
     /// Each owner's together.
@@ -52,6 +51,10 @@ pub struct Venue {
     pub duration_ns: u64,
     pub seed: u64,
     pub rules: Rules,
+    /// Facts that the roster holds in place of the model's, since they have gone stale or were never true.
+    pub misstated: Vec<PrefixNote>,
+    /// What admission left of each subnet's facts, by its first address.
+    pub(crate) admitted: BTreeMap<Ipv4Addr, PrefixNote>,
     pub(crate) options: RunOptions,
     /// Each attack that the scenario names, and where.
     pub(crate) attacks: Vec<(String, String)>,
@@ -89,9 +92,6 @@ impl Venue {
         let longest_ns = venue.longest_trunk_ns().max(venue.network.longest_crossing_ns());
         let farthest = Duration::from_nanos(longest_ns.into()) + INSIDE_CITIES;
         venue.rules.max_delay = venue.rules.max_delay.max(farthest);
-        if options.landmarks {
-            venue.network.add_landmarks();
-        }
         venue.rules.pinned_only = options.pin_subnets;
         venue.rules.max_orders_per_s = options.max_rate.unwrap_or(venue.rules.max_orders_per_s);
         if let Some(ms) = options.max_last_link {
@@ -119,11 +119,14 @@ impl Venue {
             orders: Vec::new(),
             machines: Vec::new(),
             events: Vec::new(),
+            habits: Vec::new(),
             phases: Vec::new(),
             posts: Vec::new(),
             duration_ns: nanos(options.seconds),
             seed,
             rules: Rules::default(),
+            misstated: Vec::new(),
+            admitted: BTreeMap::new(),
             options: options.clone(),
             attacks: Vec::new(),
             keys: vec![OnceLock::new(); MAX_NODES].into(),
@@ -146,10 +149,13 @@ impl Venue {
             orders,
             machines: Vec::new(),
             events: Vec::new(),
+            habits: Vec::new(),
             phases: Vec::new(),
             posts: Vec::new(),
             seed: options.seed,
             rules: Rules::default(),
+            misstated: Vec::new(),
+            admitted: BTreeMap::new(),
             options: options.clone(),
             attacks: Vec::new(),
             keys: vec![OnceLock::new(); MAX_NODES].into(),
@@ -196,40 +202,19 @@ impl Venue {
         self.roster_of(self.ids().take(self.founders).map(|node| self.member(node)))
     }
 
-    /// It names the landmarks of the members' subnets, and vouches for those that the options say.
+    /// With the facts that the options ask for.
     ///
     /// # Panics
     /// If two members have the same id, key or address.
     pub fn roster_of(&self, members: impl IntoIterator<Item = Member>) -> Roster {
         let members: Vec<_> = members.into_iter().collect();
-        let subnets: BTreeSet<_> =
-            members.iter().filter_map(|member| self.network.subnet_at(*member.address.ip())).collect();
-        let named = members.iter().filter(|member| self.options.vouch_for.contains(&member.id));
-        let named: BTreeSet<_> = named.map(|member| *member.address.ip()).collect();
-        let notes = subnets.into_iter().map(|id| self.network.subnet(id)).filter_map(|subnet| {
-            // A routed block is no subnet, so a venue that checks what it pins would not pin one.
-            let is_real = subnet.routed_to.is_none();
-            let link_ns = self.network.router(subnet.router).uplink_ns;
-            let is_vouched_for = match self.options.vouch {
-                _ if named.range(subnet.prefix.network()..=subnet.prefix.broadcast()).next().is_some() => {
-                    is_real
-                }
-                Vouch::None => false,
-                Vouch::Remote => is_real && link_ns > REMOTE_LINK_NS,
-                Vouch::All => is_real,
-            };
-            let last_link =
-                is_vouched_for.then(|| Duration::from_nanos((link_ns - link_ns % VOUCHING_STEP_NS).into()));
-            let pinned = is_vouched_for || (self.options.pin_subnets && is_real);
-            let landmarks = Vec::from_iter(subnet.landmark);
-            (pinned || !landmarks.is_empty()).then_some(PrefixNote {
-                prefix: subnet.prefix,
-                pinned,
-                last_link,
-                landmarks,
-            })
-        });
-        Roster::new("testbed".into(), derive(self.seed, "roster"), self.rules, members, notes.collect())
+        let mut notes = self.facts_on(&members);
+        for note in &mut notes {
+            if let Some(misstated) = self.misstated.iter().rfind(|it| it.prefix == note.prefix) {
+                note.clone_from(misstated);
+            }
+        }
+        Roster::new("testbed".into(), derive(self.seed, "roster"), self.rules, members, notes)
             .expect("members are distinct")
     }
 
@@ -265,7 +250,6 @@ impl Venue {
                 (options.districts > 1)
                     .then(|| format!("{}, {} ms apart", options.districts, options.district_gap)),
             ),
-            ("landmarks", options.landmarks.then(|| "all".into())),
             (
                 "posts of each busy publisher",
                 self.posts.len().checked_div(self.owners().len()).map(|it| it.to_string()),

@@ -63,7 +63,7 @@ fn a_payload_names_its_order_and_shows_any_change() {
 }
 
 #[test]
-fn the_roster_names_a_landmark_for_each_cloud_subnet() {
+fn the_roster_names_an_anchor_for_each_cloud_subnet() {
     let venue =
         Venue::build(&RunOptions { profile: ProfileName::Internet, ..RunOptions::default() }).unwrap();
     let roster = venue.roster();
@@ -94,5 +94,32 @@ fn options_past_their_limits_are_refused() {
     ] {
         let error = Venue::build(&options).unwrap_err().to_string();
         assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn a_listed_venue_states_each_site_and_never_overstates_a_length() {
+    for profile in [ProfileName::Clean, ProfileName::Internet, ProfileName::Routed] {
+        let (vouch, default) = (evencast_world::Vouch::All, RunOptions::default());
+        let options = RunOptions { profile, vouch, pin_subnets: true, nodes: 300, ..default };
+        let venue = Venue::build(&options).unwrap();
+        let (roster, network) = (venue.roster(), &venue.network);
+        let mut anchored = 0;
+        for member in roster.members() {
+            let (site, host) = (roster.site(member.id).unwrap(), member.id.into());
+            assert_eq!(site.gateway, Some(network.subnet_of(host).gateway));
+            let far = network.host_ids().find(|&it| network.city_of(it) != network.city_of(host)).unwrap();
+            let way = network.trace(far, member.address);
+            for anchor in &site.anchors {
+                let router =
+                    network.trace(far, std::net::SocketAddrV4::new(anchor.address, 9)).pop().unwrap();
+                let passed = way.iter().find(|hop| hop.router == router.router).expect("the way passes it");
+                let spare_ns =
+                    way.last().unwrap().one_way_ns - passed.one_way_ns - anchor.length.as_nanos() as u64;
+                assert!(spare_ns < 100_000, "{profile}: {spare_ns}");
+            }
+            anchored += usize::from(!site.anchors.is_empty());
+        }
+        assert!(anchored > 150, "{profile}: {anchored}");
     }
 }

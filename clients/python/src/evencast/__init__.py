@@ -1,6 +1,6 @@
 """The traders' client for Evencast. Both classes reconnect without losing or doubling an order."""
 
-from ._errors import EvencastError, NotSent, OutcomeUnknown, Refused, Rejected
+from ._errors import EvencastError, NoEvidence, NotSent, OutcomeUnknown, Refused, Rejected
 from ._events import (
     Abandoned,
     Arrival,
@@ -18,8 +18,9 @@ from ._events import (
     Restart,
     Silent,
 )
-from ._evidence import NoEvidence, SignedOrder, Verified, fetch_batch, verify_batch
+from ._evidence import KeyEnded, SignedOrder, Verified, fetch_batch, verify_batch
 from ._publisher import Pending, Publisher
+from ._roster import KeyEnd
 from ._subscriber import Subscriber
 from ._wire import MAX_ORDER_BYTES
 
@@ -35,6 +36,8 @@ __all__ = [
     "Gap",
     "Health",
     "Heartbeat",
+    "KeyEnd",
+    "KeyEnded",
     "KeyReplaced",
     "Live",
     "NoEvidence",

@@ -5,7 +5,7 @@ from collections import defaultdict, deque
 from collections.abc import Mapping
 from typing import Any
 
-from ._events import Abandoned, Event, Gap, Order, Restart
+from ._events import Abandoned, Event, Gap, KeyReplaced, Order, Restart
 from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, split
 
 _VERSION = 1
@@ -20,6 +20,8 @@ class Cursor:
         self._abandoned: defaultdict[int, set[bytes]] = defaultdict(set)
         # The numbers that each publisher's latest restarts passed over.
         self._jumps: defaultdict[int, deque[range]] = defaultdict(lambda: deque(maxlen=_MAX_JUMPS))
+        # The roster that installed each publisher's last holder that was announced.
+        self._holders: dict[int, int] = {}
         if "version" not in saved:
             saved = {"version": _VERSION, "cursor": saved}
         if saved["version"] != _VERSION:
@@ -33,6 +35,8 @@ class Cursor:
                 self._recent[int(key)] = Recent(
                     Stretch(it["first"], it["second"], _decode(it["orders"])) for it in memory["recent"]
                 )
+                if "holder" in memory:
+                    self._holders[int(key)] = int(memory["holder"])
         except (AttributeError, KeyError, TypeError) as error:
             raise ValueError(f"the saved cursor is damaged: {error!r}") from error
 
@@ -45,6 +49,7 @@ class Cursor:
                     {"first": it.first, "second": it.second, "orders": b64encode(it.marks).decode()}
                     for it in (() if brief else self._recent[publisher].stretches)
                 ],
+                **({"holder": self._holders[publisher]} if publisher in self._holders else {}),
             }
 
         return {
@@ -54,7 +59,7 @@ class Cursor:
         }
 
     def admit(self, event: Event) -> bool:
-        """Moves past `event`. False if it is an order that has been shown before."""
+        """Moves past `event`. False if it is an order or a new holder that has been shown before."""
         match event:
             case Order():
                 return self.admit_order(event)
@@ -65,6 +70,12 @@ class Cursor:
                 self.positions[publisher] = next
             case Abandoned(publisher, start):
                 self._abandon(publisher, start)
+            # A node that cannot see from the position that the subscriber was told tells it again.
+            case KeyReplaced(publisher, _, roster):
+                if roster <= self._holders.get(publisher, -1):
+                    return False
+                self._holders[publisher] = roster
+                self.positions.setdefault(publisher, 0)
         return True
 
     def must_resubscribe(self, event: Abandoned) -> bool:

@@ -34,3 +34,7 @@ class OutcomeUnknown(EvencastError):
     def __str__(self) -> str:
         cause = f"; its last retry was refused ({self.last_refusal})" if self.last_refusal else ""
         return f"order {self.id:032x} may have been published{cause}"
+
+
+class NoEvidence(EvencastError):
+    """The node does not hold the batch, or the batch or the venue file does not verify."""

@@ -4,22 +4,16 @@ import base64
 import http.client
 import os
 import struct
-import tomllib
-import unicodedata
 from dataclasses import dataclass
-from pathlib import Path
 
 from ._connection import Target
-from ._errors import EvencastError
+from ._errors import NoEvidence
+from ._roster import KeyEnd, is_signed, read_keys
 
 _HEADER = struct.Struct("<H8x32xQHQ")
 _SIGNATURE_BYTES = 64
 _ORDER = struct.Struct("<16sH")
 _TIMEOUT_S = 5.0
-
-
-class NoEvidence(EvencastError):
-    """The node does not hold the batch, or the batch does not verify."""
 
 
 @dataclass(frozen=True)
@@ -38,6 +32,17 @@ class Verified:
     is_former_key: bool
     instant_ns: int
     orders: tuple[SignedOrder, ...]
+    key_end: KeyEnd | None = None
+
+
+class KeyEnded(NoEvidence):
+    """The signature is sound. But whoever holds that key may have made it after the key's end."""
+
+    def __init__(self, verified: Verified) -> None:
+        super().__init__(
+            "the key that signed the batch has ended, and a signature cannot show when it was made"
+        )
+        self.verified = verified
 
 
 def fetch_batch(
@@ -58,11 +63,12 @@ def fetch_batch(
     return base64.b64decode(body, validate=True)
 
 
-def verify_batch(batch: bytes, venue_file: str | os.PathLike[str]) -> Verified:
-    """Asks no node. It needs the extra `evencast[verify]`."""
+def verify_batch(batch: bytes, venue_file: str | os.PathLike[str], *, roster: int | None = None) -> Verified:
+    """Holds only if the key may still sign. It asks no node, and needs the extra `evencast[verify]`.
+
+    If you have held the batch since an earlier roster was in force, pass that one's number as `roster`.
+    """
     from blake3 import blake3
-    from cryptography.exceptions import InvalidSignature
-    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
     body_at = _HEADER.size + _SIGNATURE_BYTES
     try:
@@ -70,21 +76,26 @@ def verify_batch(batch: bytes, venue_file: str | os.PathLike[str]) -> Verified:
         orders = _read_orders(batch[body_at:], range(first, first + count))
     except struct.error:
         raise NoEvidence("this is not a batch") from None
-    venue = tomllib.loads(Path(venue_file).read_text(encoding="utf-8-sig"))
+    keys = read_keys(venue_file)
+    number = keys.number if roster is None else roster
+    if not 0 <= number <= keys.number:
+        raise NoEvidence(f"the venue file ends at roster {keys.number}")
     batch_hash = blake3(batch[: _HEADER.size] + blake3(batch[body_at:]).digest()).digest()
-    digest = blake3(unicodedata.normalize("NFC", venue["name"]).encode(), key=batch_hash).digest()
-    member: dict[str, list[str]] = next(
-        (it for it in venue.get("member", []) if it["id"] == publisher), {"keys": []}
-    )
-    for key in member["keys"] + member.get("former_keys", []):
-        try:
-            Ed25519PublicKey.from_public_bytes(bytes.fromhex(key)).verify(
-                batch[_HEADER.size : body_at], digest
-            )
-        except InvalidSignature:
-            continue
-        return Verified(publisher, key, key not in member["keys"], instant_ns, orders)
-    raise NoEvidence(f"no key that this venue file lists for member {publisher} has signed the batch")
+    digest, signature = blake3(keys.venue.encode(), key=batch_hash).digest(), batch[_HEADER.size : body_at]
+    spans = (it for it in reversed(keys.spans) if it.member == publisher)
+    span = next((it for it in spans if is_signed(it.key, signature, digest)), None)
+    if span is None:
+        raise NoEvidence(
+            f"no key that this venue file has ever listed for member {publisher} has signed the batch"
+        )
+    is_former_key = span.end is not None and span.end.cause == "rotated"
+    verified = Verified(publisher, span.key, is_former_key, instant_ns, orders, span.end)
+    # A change of key that no roster has numbered counts from the newest one.
+    if min(span.first, keys.number) > number:
+        raise NoEvidence(f"the key that signed the batch came only with roster {span.first}")
+    if span.end and min(span.end.roster, keys.number) <= number:
+        raise KeyEnded(verified)
+    return verified
 
 
 def _read_orders(body: bytes, sequences: range) -> tuple[SignedOrder, ...]:

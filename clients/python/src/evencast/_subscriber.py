@@ -8,7 +8,8 @@ from . import _wire
 from ._connection import RECONNECT_PAUSE_S, Connection, Target
 from ._cursor import Cursor
 from ._errors import Rejected
-from ._events import Abandoned, Disconnected, Event, Order
+from ._events import Abandoned, Disconnected, Event, Heartbeat, Order
+from ._node_clock import NodeClock
 
 
 class Subscriber:
@@ -32,12 +33,15 @@ class Subscriber:
         request = _wire.subscribe(None if start == "now" else self._cursor.positions)
         self._target = Target(endpoint, credential, silence_limit_s)
         self._is_closed = False
+        self._clock = NodeClock()
         connection = Connection(self._target)
         connection.send(request)
         early = []
         try:
             while not isinstance(message := connection.receive(), _wire.Subscribed):
                 early.append(message)
+                if isinstance(message, Heartbeat):
+                    self._clock.handle_heartbeat(time.time_ns(), message)
         except BaseException:
             connection.close()
             raise
@@ -64,7 +68,7 @@ class Subscriber:
 
     def orders(self) -> Iterator[Order]:
         """The orders alone. This passes over gaps, forks and changes of health in silence."""
-        admit = self._cursor.admit_order
+        admit, judge = self._cursor.admit_order, self._clock.judge
         for event in self:
             if isinstance(event, Order):
                 yield event
@@ -74,6 +78,7 @@ class Subscriber:
                     break
                 connection.messages.popleft()
                 if admit(order):
+                    judge(time.time_ns(), order)
                     yield order
 
     def receive(self, timeout_s: float | None = None) -> Event | None:
@@ -84,7 +89,11 @@ class Subscriber:
             while self._connection and self._connection.messages:
                 event = self._connection.messages.popleft()
                 if isinstance(event, Event) and self._cursor.admit(event):
-                    if isinstance(event, Abandoned) and self._cursor.must_resubscribe(event):
+                    if isinstance(event, Order):
+                        self._clock.judge(time.time_ns(), event)
+                    elif isinstance(event, Heartbeat):
+                        self._clock.handle_heartbeat(time.time_ns(), event)
+                    elif isinstance(event, Abandoned) and self._cursor.must_resubscribe(event):
                         self._connection.close()
                         self._connection = None
                     return event

@@ -201,6 +201,8 @@ impl Connection {
         self.enter(Phase::Streaming, context.now);
         self.wire.send(&Message::Welcome(context.welcome.clone()));
         self.wire.send(&Message::Event(Event::Health(context.health)));
+        // A subscriber needs the node's time before its first order, to tell whether that is stale.
+        self.wire.send(&Message::Event(Event::Heartbeat { time: evencast_sys::host::clock::wall() }));
     }
 
     fn publish(&mut self, id: OrderId, order: Bytes, context: &mut Context) {

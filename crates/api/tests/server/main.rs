@@ -3,6 +3,7 @@
 mod crowd;
 mod feed;
 mod guards;
+mod holders;
 mod publishing;
 mod rig;
 mod subscribing;

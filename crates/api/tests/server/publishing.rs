@@ -32,6 +32,42 @@ async fn a_first_attempt_that_is_refused_is_final() {
 }
 
 #[tokio::test]
+async fn a_patient_publisher_waits_out_refusals_and_keeps_its_orders_in_turn() {
+    let rig = Rig::unix();
+    let publisher = Publisher::connect_patient(rig.target.clone()).await.unwrap();
+    let mut pending = Vec::new();
+    for reason in [Refusal::CatchingUp, Refusal::Surveying, Refusal::CutOff, Refusal::Overloaded] {
+        rig.core().refusal = Some(reason);
+        pending.push(publisher.submit(order(pending.len() as u128)).await);
+        publisher.held_by().wait_for(|held_by| *held_by == Some(reason)).await.unwrap();
+    }
+    rig.core().refusal = None;
+    for id in 4..3000 {
+        pending.push(publisher.submit(order(id)).await);
+    }
+    for (sequence, order) in (0..).zip(pending) {
+        assert_eq!(order.confirmed().await, Ok(Published { id: OrderId(sequence.into()), sequence }));
+    }
+    assert_eq!(*publisher.held_by().borrow(), None);
+}
+
+#[tokio::test]
+async fn a_patient_publisher_gives_up_on_a_lasting_refusal_and_on_an_order_that_was_overtaken() {
+    let rig = Rig::unix();
+    let publisher = Publisher::connect_patient(rig.target.clone()).await.unwrap();
+    rig.core().refusal = Some(Refusal::Disk);
+    assert_eq!(publisher.publish("buy").await, Err(PublishError::Refused(Refusal::Disk)));
+    assert_eq!(rig.core().submissions, 1);
+
+    rig.core().refusal = Some(Refusal::Overloaded);
+    rig.core().refuses_only = Some(OrderId(1));
+    let (first, second) = (publisher.submit(order(1)).await, publisher.submit(order(2)).await);
+    assert_eq!(second.confirmed().await, Ok(Published { id: OrderId(2), sequence: 0 }));
+    assert_eq!(first.confirmed().await, Err(PublishError::Refused(Refusal::Overloaded)));
+    assert_eq!(rig.core().submissions, 3);
+}
+
+#[tokio::test]
 async fn a_retry_outlasts_the_refusals_of_a_restarting_node() {
     let rig = Rig::unix();
     rig.core().confirms = false;

@@ -11,17 +11,22 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::crypto::{Production, SecretKey};
 use evencast_proto::store::{Record, Store};
 use evencast_store::{Log, Options};
-use evencast_types::{Arrival, NodeId, OrderId, Refusal, Sequence, WallTime};
+use evencast_types::{Arrival, NodeId, OrderId, Refusal, Roster, Rules, Sequence, WallTime};
 use tokio::task::JoinHandle;
 
 pub const ME: NodeId = NodeId(3);
 /// Far longer than anything takes. It only turns a hang into a failure.
 pub const PATIENCE: Duration = Duration::from_secs(40);
 
+/// Far in the future, so that no order grows stale however slowly a test runs.
+pub const INSTANT_NS: u64 = 8_000_000_000_000_000_000;
+
 pub struct Core {
     pub link: Option<Link>,
     pub log: Log,
     pub refusal: Option<Refusal>,
+    /// The one order that the refusal is for. With none, it is for all.
+    pub refuses_only: Option<OrderId>,
     pub confirms: bool,
     pub is_stuck: bool,
     pub sequences: HashMap<OrderId, u64>,
@@ -58,7 +63,8 @@ impl Rig {
             Log::open(Options { dir, venue: venue.clone(), node: ME, retention_bytes: 1 << 30 }, |_| {})
                 .unwrap();
         let credential = credential.map(String::from);
-        let settings = Settings { listen: vec![endpoint(directory.path())], credential, node: ME, venue };
+        let roster = Arc::new(Roster::new(venue, [0; 32], Rules::default(), Vec::new(), Vec::new()).unwrap());
+        let settings = Settings { listen: vec![endpoint(directory.path())], credential, node: ME, roster };
         let link = evencast_api::start(settings.clone(), log.reader(), || {}).unwrap();
         let target = Target {
             endpoint: link.endpoints()[0].clone(),
@@ -66,8 +72,16 @@ impl Rig {
             silence_limit: PATIENCE,
         };
         let (link, sequences) = (Some(link), HashMap::new());
-        let core =
-            Core { link, log, refusal: None, confirms: true, is_stuck: false, sequences, submissions: 0 };
+        let core = Core {
+            link,
+            log,
+            refusal: None,
+            refuses_only: None,
+            confirms: true,
+            is_stuck: false,
+            sequences,
+            submissions: 0,
+        };
         let core = Arc::new(Mutex::new(core));
         let turns = tokio::spawn(take_turns(core.clone()));
         Self { target, settings, core, turns, _directory: directory }
@@ -118,7 +132,8 @@ async fn take_turns(core: Arc<Mutex<Core>>) {
         while link.take_submissions(|id, _| {
             core.submissions += 1;
             let next = core.sequences.len() as u64;
-            core.refusal.map_or_else(|| Ok(*core.sequences.entry(id).or_insert(next)), Err)
+            let refusal = core.refusal.filter(|_| core.refuses_only.is_none_or(|only| only == id));
+            refusal.map_or_else(|| Ok(*core.sequences.entry(id).or_insert(next)), Err)
         }) {}
         link.answer_queries(|query| format!("{query:?}"));
         link.set_accepted(core.sequences.len() as u64);
@@ -134,11 +149,13 @@ async fn take_turns(core: Arc<Mutex<Core>>) {
 pub struct Chain {
     publisher: NodeId,
     place: Place,
+    /// Which [`key`] signs.
+    pub key: u8,
 }
 
 impl Chain {
     pub fn new(publisher: u16) -> Self {
-        Self { publisher: NodeId(publisher), place: Place::default() }
+        Self { publisher: NodeId(publisher), place: Place::default(), key: 1 }
     }
 
     pub fn next(&mut self, ids: impl IntoIterator<Item = u128>, order: &[u8]) -> Batch {
@@ -148,7 +165,7 @@ impl Chain {
     pub fn open(&mut self, first: u64, ids: impl IntoIterator<Item = u128>, order: &[u8]) -> Batch {
         let mut draft = Draft::default();
         ids.into_iter().for_each(|id| draft.push(OrderId(id), order));
-        let instant = WallTime::from_nanos(1_000);
+        let instant = WallTime::from_nanos(INSTANT_NS);
         let header = Header {
             publisher: self.publisher,
             previous: self.place,
@@ -156,14 +173,18 @@ impl Chain {
             count: 0,
             instant,
         };
-        let batch = draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "test");
+        let batch = draft.sign::<Production>(header, &key(self.key), "test");
         self.place = batch.receipt().place();
         batch
     }
 }
 
+pub fn key(number: u8) -> SecretKey {
+    SecretKey::from_bytes([number; 32])
+}
+
 pub fn handed_over(batch: Batch) -> Record {
-    Record::Batch { batch, arrived: WallTime::from_nanos(1_050), arrival: Arrival::OnTime }
+    Record::Batch { batch, arrived: WallTime::from_nanos(INSTANT_NS + 50), arrival: Arrival::OnTime }
 }
 
 pub async fn until(mut holds: impl FnMut() -> bool) {

@@ -1,13 +1,13 @@
 use evencast_client::{
-    Arrival, CloseReason, Connection, Cursor, Error, Event, NodeId, OrderId, Positions, Request, Start,
-    Subscriber,
+    Arrival, CloseReason, Connection, Cursor, Error, Event, Message, NodeId, OrderId, Positions, Request,
+    Start, Subscriber,
 };
 use evencast_proto::fork::Fork;
 use evencast_proto::store::Record;
 
 use evencast_types::Sequence;
 
-use crate::rig::{Chain, Rig, handed_over, next_order, next_where, until};
+use crate::rig::{Chain, INSTANT_NS, Rig, handed_over, next_order, next_where, until};
 
 async fn subscribe(rig: &Rig, start: Start) -> Subscriber {
     Subscriber::connect(rig.target.clone(), start).await.unwrap()
@@ -32,7 +32,7 @@ async fn each_start_begins_at_its_own_place() {
         assert_eq!((order.sequence, order.id, order.arrival), (103, OrderId(3), Arrival::OnTime));
         assert_eq!(
             (order.instant.as_nanos(), order.arrived.as_nanos(), &order.bytes[..]),
-            (1_000, 1_050, &b"new"[..])
+            (INSTANT_NS, INSTANT_NS + 50, &b"new"[..])
         );
     }
 }
@@ -220,4 +220,23 @@ async fn a_reader_that_stops_is_cut_off_with_a_reason_and_holds_nobody_up() {
         }
     };
     assert!(matches!(error, Error::Closed(CloseReason::SlowReader)), "{error}");
+}
+
+/// The raw connection is used, since the library would judge the order again.
+#[tokio::test]
+async fn an_order_that_reached_the_host_on_time_and_then_waited_is_late() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+    let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
+    connection.send(&Request::Subscribe { from: None });
+    while connection.receive().await.unwrap() != Message::Event(Event::Live) {}
+    let arrived = evencast_sys::host::clock::wall() - std::time::Duration::from_millis(6);
+    for batch in [chain.open(100, [1], b"opens"), chain.next([2], b"follows")] {
+        rig.append(Record::Batch { batch, arrived, arrival: Arrival::OnTime });
+        let order = loop {
+            if let Message::Event(Event::Order(order)) = connection.receive().await.unwrap() {
+                break order;
+            }
+        };
+        assert_eq!((order.arrival, order.arrived), (Arrival::Late, arrived));
+    }
 }

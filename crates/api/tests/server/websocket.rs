@@ -3,7 +3,7 @@ use std::net::TcpStream;
 use serde_json::{Value, json};
 use tungstenite::{Message, WebSocket};
 
-use crate::rig::{Chain, PATIENCE, Rig, handed_over};
+use crate::rig::{Chain, INSTANT_NS, PATIENCE, Rig, handed_over};
 
 pub fn hear(socket: &mut WebSocket<TcpStream>) -> Value {
     loop {
@@ -43,7 +43,7 @@ fn converse(rig: &Rig) {
     assert_eq!(subscribed, json!({"type": "subscribed", "cursor": {"1": 101}}));
     let replayed = json!({
         "type": "order", "publisher": 1, "sequence": 101, "id": id,
-        "instant_ns": 1_000, "arrived_ns": 1_050, "arrival": "replayed", "text": "käufe",
+        "instant_ns": INSTANT_NS, "arrived_ns": INSTANT_NS + 50, "arrival": "replayed", "text": "käufe",
     });
     assert_eq!(hear(socket), replayed);
     assert_eq!(hear(socket), json!({"type": "live"}));

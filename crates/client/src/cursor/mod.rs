@@ -31,6 +31,8 @@ struct Stream {
     abandoned: BTreeSet<Mark>,
     /// The numbers that the publisher's latest restarts passed over: from, and up to.
     jumps: VecDeque<(u64, u64)>,
+    /// The roster that installed the last holder that was announced.
+    holder: Option<u32>,
 }
 
 impl Cursor {
@@ -40,7 +42,7 @@ impl Cursor {
         self.streams.iter().map(|(&publisher, stream)| (publisher, stream.next)).collect()
     }
 
-    /// Moves past `event`. False if it is an order that has been shown before.
+    /// Moves past `event`. False if it is an order or a new holder that has been shown before.
     pub fn admit(&mut self, event: &Event) -> bool {
         match *event {
             Event::Order(ref order) => return self.stream(order.publisher).admit(order),
@@ -48,6 +50,11 @@ impl Cursor {
             Event::Restart { publisher, next } => self.stream(publisher).jump(next),
             Event::Abandoned { publisher, from, .. } => {
                 self.has_stepped_back |= self.stream(publisher).abandon(from) < from;
+            }
+            // A node that cannot see from the position that the subscriber was told tells it again.
+            Event::KeyReplaced { publisher, roster, .. } => {
+                let holder = &mut self.stream(publisher).holder;
+                return std::mem::replace(holder, Some(roster).max(*holder)) < Some(roster);
             }
             _ => {}
         }
@@ -189,6 +196,17 @@ mod tests {
         let mut cursor = Cursor::from(Positions::from([(PUBLISHER, 5)]));
         assert!(!cursor.admit(&order(4, 1, 0)));
         assert!(cursor.admit(&order(5, 2, 0)));
+    }
+
+    #[test]
+    fn a_new_holder_is_announced_once_even_across_a_brief_save() {
+        let replaced = |roster| Event::KeyReplaced { publisher: PUBLISHER, next: 9, roster };
+        let mut cursor = Cursor::default();
+        assert!(cursor.admit(&replaced(3)));
+        let saved = cursor.save_brief();
+        assert!(saved.contains(r#""holder":3"#));
+        let mut cursor = Cursor::load(&saved).unwrap();
+        assert_eq!([2, 3, 4, 4].map(|roster| cursor.admit(&replaced(roster))), [false, false, true, false]);
     }
 
     #[test]

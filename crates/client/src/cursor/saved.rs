@@ -40,6 +40,8 @@ struct Memory<'a> {
     #[serde(with = "marks")]
     abandoned: Vec<Mark>,
     recent: Cow<'a, Recent>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    holder: Option<u32>,
 }
 
 impl Cursor {
@@ -56,10 +58,14 @@ impl Cursor {
     }
 
     fn save_with(&self, keep: fn(&Recent) -> Cow<'_, Recent>) -> String {
-        let memory = self.streams.iter().map(|(&publisher, Stream { jumps, abandoned, recent, .. })| {
-            let abandoned = abandoned.iter().copied().collect();
-            (publisher, Memory { jumps: Cow::Borrowed(jumps), abandoned, recent: keep(recent) })
-        });
+        let memory =
+            self.streams.iter().map(|(&publisher, Stream { jumps, abandoned, recent, holder, .. })| {
+                let abandoned = abandoned.iter().copied().collect();
+                (
+                    publisher,
+                    Memory { jumps: Cow::Borrowed(jumps), abandoned, recent: keep(recent), holder: *holder },
+                )
+            });
         let saved = Saved { version: VERSION, cursor: self.positions(), memory: memory.collect() };
         serde_json::to_string(&saved).expect("every key is a number")
     }
@@ -71,10 +77,10 @@ impl Cursor {
         }
         let saved: Saved = serde_json::from_str(text)?;
         let mut cursor = Self::from(saved.cursor);
-        for (publisher, Memory { jumps, abandoned, recent }) in saved.memory {
+        for (publisher, Memory { jumps, abandoned, recent, holder }) in saved.memory {
             let stream = cursor.stream(publisher);
             (stream.jumps, stream.recent) = (jumps.into_owned(), recent.into_owned());
-            stream.abandoned = BTreeSet::from_iter(abandoned);
+            (stream.abandoned, stream.holder) = (BTreeSet::from_iter(abandoned), holder);
         }
         Ok(cursor)
     }

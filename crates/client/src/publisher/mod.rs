@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use evencast_types::OrderId;
+use evencast_types::{OrderId, Refusal};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
@@ -58,11 +58,25 @@ pub struct Publisher {
     /// Bounds the channel and the ledger together.
     room: Arc<Semaphore>,
     health: watch::Receiver<Option<Health>>,
+    held_by: watch::Receiver<Option<Refusal>>,
 }
 
 impl Publisher {
     /// Only this first connection is not retried.
     pub async fn connect(target: Target) -> Result<Self, Error> {
+        Self::start(target, Ledger::new(false)).await
+    }
+
+    /// For a caller that cannot decide anew about each refused order. Until its timeout, an order waits for a node
+    /// that is catching up, surveying, cut off or overloaded, and later orders wait behind it.
+    ///
+    /// To keep the orders in turn, this sends them in rounds, each once the last is accepted. If the node refuses one
+    /// order of a round and takes a later one, that refusal is final.
+    pub async fn connect_patient(target: Target) -> Result<Self, Error> {
+        Self::start(target, Ledger::new(true)).await
+    }
+
+    async fn start(target: Target, ledger: Ledger) -> Result<Self, Error> {
         let (mut connection, welcome) = Connection::open(&target).await?;
         let first_health = loop {
             if let Message::Event(Event::Health(health)) = connection.receive().await? {
@@ -71,9 +85,11 @@ impl Publisher {
         };
         let (entries, inbox) = mpsc::unbounded_channel();
         let (health_out, health) = watch::channel(Some(first_health));
-        let submitter = Submitter { target, welcome, inbox, health: health_out, ledger: Ledger::default() };
+        let (held_by_out, held_by) = watch::channel(None);
+        let submitter =
+            Submitter { target, welcome, inbox, health: health_out, held_by: held_by_out, ledger };
         tokio::spawn(submitter.run(connection));
-        Ok(Self { entries, room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)), health })
+        Ok(Self { entries, room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)), health, held_by })
     }
 
     /// Publishes `order` under a random id, and waits until it is confirmed.
@@ -97,6 +113,11 @@ impl Publisher {
         self.health.clone()
     }
 
+    /// The refusal that a patient publisher is waiting out, until the node takes an order again.
+    pub fn held_by(&self) -> watch::Receiver<Option<Refusal>> {
+        self.held_by.clone()
+    }
+
     /// Waits until the node takes orders.
     pub async fn ready(&self) {
         let takes_orders = |health: &Option<Health>| health.is_some_and(|health| health.refusal.is_none());
@@ -109,6 +130,7 @@ struct Submitter {
     welcome: Welcome,
     inbox: mpsc::UnboundedReceiver<Entry>,
     health: watch::Sender<Option<Health>>,
+    held_by: watch::Sender<Option<Refusal>>,
     ledger: Ledger,
 }
 
@@ -120,6 +142,8 @@ impl Submitter {
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut is_wanted, mut entries) = (true, Vec::new());
         while is_wanted || !self.ledger.is_empty() {
+            let held_by = self.ledger.held_by;
+            self.held_by.send_if_modified(|told| std::mem::replace(told, held_by) != held_by);
             if let Some(connection) = &mut connection {
                 self.ledger.send_waiting(Instant::now(), |request| connection.send(&request));
             }

@@ -41,7 +41,7 @@ impl Flow {
     }
 }
 
-pub(crate) struct Budget {
+pub struct Budget {
     members: usize,
     own: Flow,
     others: Flow,
@@ -120,8 +120,13 @@ impl Budget {
         })
     }
 
+    /// This node's share of the venue's orders.
+    pub fn flow_share(&self) -> f64 {
+        self.share(self.own.mean.max((self.own.mean + self.own.latest) / 2.0))
+    }
+
     /// Colluders and dead nodes say nothing, and one node in a hundred may join in a minute.
-    fn newcomers(&self) -> f64 {
+    pub fn newcomers(&self) -> f64 {
         let members = self.members as f64;
         (members - self.fair_peers as f64 / 0.8).max(members / 100.0).max(1.0)
     }

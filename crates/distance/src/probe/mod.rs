@@ -14,19 +14,22 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha12Rng;
 use rustc_hash::FxHashMap;
 
-pub(crate) use budget::Budget;
+pub use budget::Budget;
 use packet::{HOST_UNREACHABLE, NET_UNREACHABLE, PORT_UNREACHABLE, ReplyKind, Tag};
-pub(crate) use sweep::Sweep;
+pub use sweep::Sweep;
 
 use crate::{Micros, Probe, ProbeId, Ttl};
 
 /// With the burst, at most 490 probes leave in any second.
 const SPACING: Duration = Duration::from_nanos(1_000_000_000 / 460);
 const BURST: u32 = 30;
+/// A flooded router has an error to spare for a few milliseconds in each second, so probes that leave closer than this
+/// all miss it together.
+pub const BETWEEN_TRIES: Duration = Duration::from_millis(11);
 const MAX_WAITING: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Query {
+pub struct Query {
     /// An echo has no port.
     pub to: SocketAddrV4,
     pub ttl: Ttl,
@@ -59,14 +62,13 @@ impl Query {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Heard {
+pub struct Heard {
     pub from: Ipv4Addr,
     pub kind: ReplyKind,
     pub rtt: Micros,
     /// How many routers passed the reply on, if its TTL began at 64, 128 or 255.
     pub hops_back: u8,
-    /// Its IP id, if it has one and its TTL began at Linux's.
-    pub serial: Option<u16>,
+
     /// The replier's place on the way out, if it quoted the probe.
     pub depth: Option<Ttl>,
 }
@@ -92,7 +94,7 @@ impl Heard {
 }
 
 /// A probe's end: its reply, or `None` when its time is up.
-pub(crate) struct Answer<P> {
+pub struct Answer<P> {
     pub purpose: P,
     pub query: Query,
     pub heard: Option<Heard>,
@@ -105,10 +107,12 @@ struct Flight<P> {
     left: Instant,
 }
 
-pub(crate) struct Prober<P> {
+pub struct Prober<P> {
     source: SocketAddrV4,
     tags: ChaCha12Rng,
     waiting: VecDeque<Flight<P>>,
+    /// Each joins those that wait at its `left`. The soonest comes first.
+    later: VecDeque<Flight<P>>,
     flying: FxHashMap<Tag, Flight<P>>,
     deadlines: BinaryHeap<Reverse<(Instant, u32)>>,
     /// When the rate limit's bucket is full again.
@@ -124,6 +128,7 @@ impl<P> Prober<P> {
             source,
             tags: ChaCha12Rng::from_seed(blake3::derive_key("evencast probe tags", seed)),
             waiting: VecDeque::new(),
+            later: VecDeque::new(),
             flying: FxHashMap::default(),
             deadlines: BinaryHeap::new(),
             rested_at: Instant::ZERO,
@@ -142,11 +147,32 @@ impl<P> Prober<P> {
         self.launch(now);
     }
 
+    /// As the `nth` of several tries to get through a flood, counted from 0.
+    pub fn send_spaced(&mut self, now: Instant, nth: u16, query: Query, patience: Duration, purpose: P) {
+        self.send_after(now, BETWEEN_TRIES * nth.into(), query, patience, purpose);
+    }
+
+    pub fn send_after(&mut self, now: Instant, wait: Duration, query: Query, patience: Duration, purpose: P) {
+        let left = now + wait;
+        let place = self.later.partition_point(|flight| flight.left <= left);
+        self.later.insert(place, Flight { purpose, query, patience, left });
+        self.launch(now);
+    }
+
+    /// Ahead of the probes that are waiting.
+    pub fn send_first(&mut self, now: Instant, query: Query, patience: Duration, purpose: P) {
+        self.waiting.push_front(Flight { purpose, query, patience, left: now });
+        self.launch(now);
+    }
+
     fn next_launch(&self) -> Option<Instant> {
         (!self.waiting.is_empty()).then(|| self.rested_at - SPACING * (BURST - 1))
     }
 
     fn launch(&mut self, now: Instant) {
+        while let Some(flight) = self.later.pop_front_if(|flight| flight.left <= now) {
+            self.waiting.push_back(flight);
+        }
         while self.next_launch().is_some_and(|at| at <= now)
             && let Some(flight) = self.waiting.pop_front()
         {
@@ -184,13 +210,12 @@ impl<P> Prober<P> {
         }
         let Flight { purpose, query, left, .. } = self.flying.remove(&reply.tag)?;
         self.forget_ended();
-        let first_ttl = [64, 128, 255].into_iter().find(|&first| first >= reply.ttl)?;
         let heard = Heard {
             from: reply.from,
             kind: reply.kind,
             rtt: Micros::of(arrived - left),
-            hops_back: first_ttl - reply.ttl,
-            serial: Some(reply.id).filter(|&id| id != 0 && first_ttl == 64),
+            hops_back: reply.hops_back(),
+
             depth: reply.quoted_ttl.and_then(|rest| query.ttl.0.checked_sub(rest.saturating_sub(1))).map(Ttl),
         };
         self.hears_routers |= heard.expired();
@@ -213,7 +238,9 @@ impl<P> Prober<P> {
     }
 
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.deadlines.peek().map(|next| next.0.0).into_iter().chain(self.next_launch()).min()
+        let (deadline, later) =
+            (self.deadlines.peek().map(|next| next.0.0), self.later.front().map(|it| it.left));
+        [deadline, later, self.next_launch()].into_iter().flatten().min()
     }
 
     pub fn poll_probe(&mut self) -> Option<Probe> {

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use etherparse::checksum::Sum16BitWords;
-use etherparse::{IpNumber, Ipv4Header, Ipv4HeaderSlice};
+use etherparse::{IpNumber, Ipv4Header, Ipv4HeaderSlice, PacketBuilder};
 
 const ECHO_REPLY: u8 = 0;
 const UNREACHABLE: u8 = 3;
@@ -50,10 +50,16 @@ pub struct Reply {
     pub tag: Tag,
     /// What was left of the reply's own TTL.
     pub ttl: u8,
-    /// The reply's own IP id.
-    pub id: u16,
+
     /// What was left of the probe's TTL, if the reply quotes it.
     pub quoted_ttl: Option<u8>,
+}
+
+impl Reply {
+    /// How many routers passed it on, if its TTL began at 64, 128 or 255.
+    pub fn hops_back(&self) -> u8 {
+        [64, 128].into_iter().find(|&first| first >= self.ttl).unwrap_or(255) - self.ttl
+    }
 }
 
 /// Its addresses and ports are the caller's, so that it takes the same branch as their other traffic.
@@ -62,13 +68,7 @@ pub fn udp_probe(from: SocketAddrV4, to: SocketAddrV4, ttl: u8, tag: Tag) -> Vec
 }
 
 /// Padding changes the checksum of the reply, and so perhaps the branch that it comes back by.
-pub(crate) fn padded_udp_probe(
-    from: SocketAddrV4,
-    to: SocketAddrV4,
-    ttl: u8,
-    tag: Tag,
-    padding: u8,
-) -> Vec<u8> {
+pub fn padded_udp_probe(from: SocketAddrV4, to: SocketAddrV4, ttl: u8, tag: Tag, padding: u8) -> Vec<u8> {
     let udp_bytes = 10 + u16::from(padding);
     let [_, checksum] = tag.halves();
     let header = [from.port().to_be_bytes(), to.port().to_be_bytes(), udp_bytes.to_be_bytes(), checksum];
@@ -96,11 +96,19 @@ pub fn echo_probe(from: Ipv4Addr, to: Ipv4Addr, ttl: u8, tag: Tag) -> Vec<u8> {
 }
 
 /// Each `flow` has a checksum of its own.
-pub(crate) fn echo_probe_on(from: Ipv4Addr, to: Ipv4Addr, ttl: u8, tag: Tag, flow: u8) -> Vec<u8> {
+pub fn echo_probe_on(from: Ipv4Addr, to: Ipv4Addr, ttl: u8, tag: Tag, flow: u8) -> Vec<u8> {
     let [id, sequence] = tag.halves();
     let header = [[ECHO_REQUEST, 0], [b'e', flow], id, sequence];
     let payload = Sum16BitWords::new().add_slice(header.as_flattened()).ones_complement();
     ipv4(from, to, ttl, tag, IpNumber::ICMP, &[header.as_flattened(), &payload.to_ne_bytes()].concat())
+}
+
+pub(crate) fn datagram(from: SocketAddrV4, to: SocketAddrV4, payload: &[u8]) -> Vec<u8> {
+    let builder = PacketBuilder::ipv4(from.ip().octets(), to.ip().octets(), crate::Ttl::FULL.0)
+        .udp(from.port(), to.port());
+    let mut packet = Vec::with_capacity(builder.size(payload.len()));
+    builder.write(&mut packet, payload).expect("a note fits a datagram");
+    packet
 }
 
 fn ipv4(from: Ipv4Addr, to: Ipv4Addr, ttl: u8, tag: Tag, protocol: IpNumber, body: &[u8]) -> Vec<u8> {
@@ -126,11 +134,11 @@ pub fn parse_reply(packet: &[u8]) -> Option<Reply> {
     if outer.protocol() != IpNumber::ICMP || outer.fragments_offset().value() != 0 {
         return None;
     }
-    let (from, ttl, id) = (outer.source_addr(), outer.ttl(), outer.identification());
+    let (from, ttl) = (outer.source_addr(), outer.ttl());
     let kind = match *icmp {
         [ECHO_REPLY, 0, _, _, tag @ ..] => {
             let tag = Tag(u32::from_be_bytes(tag));
-            return Some(Reply { from, kind: ReplyKind::Echo, target: from, tag, ttl, id, quoted_ttl: None });
+            return Some(Reply { from, kind: ReplyKind::Echo, target: from, tag, ttl, quoted_ttl: None });
         }
         // Code 1 is a host giving up on reassembly.
         [TIME_EXCEEDED, 0, ..] => ReplyKind::Expired,
@@ -145,7 +153,7 @@ pub fn parse_reply(packet: &[u8]) -> Option<Reply> {
         _ => return None,
     };
     let (target, tag) = (quoted.destination_addr(), Tag(u32::from_be_bytes(tag)));
-    Some(Reply { from, kind, target, tag, ttl, id, quoted_ttl: Some(quoted.ttl()) })
+    Some(Reply { from, kind, target, tag, ttl, quoted_ttl: Some(quoted.ttl()) })
 }
 
 /// The IPv4 header, the eight bytes after it, and the rest.

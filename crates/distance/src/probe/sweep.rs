@@ -14,7 +14,7 @@ const LAP: u64 = 1 << 32;
 /// The stations lie at random places on a circle that a hand sweeps. Changing its speed changes every station's
 /// rate at once, with no timer to move.
 #[derive(Default)]
-pub(crate) struct Sweep {
+pub struct Sweep {
     /// How far the hand will have gone at each station's next turn.
     turns: BTreeSet<(u64, Station)>,
     hand: u64,

@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use evencast_proto::post::{Post, PostOutput};
 use evencast_proto::{Burst, MAX_DATAGRAM_BYTES, Production};
-use evencast_sys::host::{Alarm, Inbox, clock};
+use evencast_sys::host::{Inbox, clock};
 use evencast_types::Instant;
 
 use super::status::{Board, Status, Totals};
 use super::time_source::TimeSource;
 use crate::driver::{read_clocks, stepped};
+use crate::parts::OnBurst;
 use crate::probing::Probing;
 use crate::reporter::{Embargo, HOLD_MARGIN};
 use crate::sender::Sender;
@@ -27,6 +28,7 @@ pub struct Driver {
     /// The venue's longest delay.
     pub longest_hold: Duration,
     pub wall_step_ns: Option<Arc<AtomicI64>>,
+    pub on_burst: Option<OnBurst>,
     pub time_source: TimeSource,
     pub sender: Sender<Burst<Production>>,
     pub probing: Probing,
@@ -40,13 +42,12 @@ impl Driver {
     pub fn run(mut self) -> anyhow::Result<()> {
         clock::tighten_timer_slack();
         let (shared, started) = (Arc::clone(&self.shared), clock::mono());
-        let (mut alarm, mut inbox) = (Alarm::new()?, Inbox::new(DATAGRAMS_PER_TURN, MAX_DATAGRAM_BYTES + 1));
+        let mut sleeper = shared.waker.sleeper([shared.wire.socket.as_fd(), self.probing.as_fd()])?;
+        let mut inbox = Inbox::new(DATAGRAMS_PER_TURN, MAX_DATAGRAM_BYTES + 1);
         let (mut counters, mut totals, mut next_round) =
             (SocketCounters::default(), Embargo::default(), started);
         while !shared.is_stopping.load(Ordering::Acquire) {
-            alarm.set(self.post.poll_timeout().min(next_round))?;
-            let sources = [shared.wire.socket.as_fd(), self.probing.as_fd()];
-            let [has_datagrams, has_icmp] = shared.waker.wait(sources, Some(&alarm))?;
+            let [has_datagrams, has_icmp] = sleeper.wait(Some(self.post.poll_timeout().min(next_round)))?;
             if has_datagrams {
                 self.receive(&mut inbox, &mut counters);
             }
@@ -57,6 +58,7 @@ impl Driver {
             self.time_source.poll(now, |error| self.post.set_clock_error(error));
             if let Some(roster) = shared.take_roster() {
                 self.longest_hold = roster.rules().max_delay;
+                self.status.is_listed = roster.site_at(*self.status.address.ip()).is_some();
                 self.post.set_roster(now, roster);
             }
             shared
@@ -95,7 +97,8 @@ impl Driver {
     fn drain(&mut self, counters: &mut SocketCounters) -> anyhow::Result<()> {
         while let Some(output) = self.post.poll_output(read_clocks(&self.wall_step_ns)) {
             match output {
-                PostOutput::Burst(burst) => {
+                PostOutput::Burst(mut burst) => {
+                    self.on_burst.iter_mut().for_each(|on_burst| on_burst(&mut burst));
                     self.sender.send(burst)?;
                     self.sender.revise_costs().into_iter().for_each(|costs| self.post.set_costs(costs));
                 }
@@ -121,9 +124,9 @@ impl Driver {
         totals.hold(now + self.longest_hold + HOLD_MARGIN, sample);
 
         let clock = self.post.clock();
-        match (self.status.clock.is_trusted(), clock.is_trusted()) {
+        match (self.status.clock.is_usable(), clock.is_usable()) {
             (true, false) => tracing::warn!("standing down, since the clock is in doubt: {clock}"),
-            (false, true) => tracing::info!("the clock is good: {clock}"),
+            (false, true) => tracing::info!("the clock can be used: {clock}"),
             _ => {}
         }
         self.status.clock = clock;

@@ -1,6 +1,6 @@
 //! Metrics of posts, at the post and at its owner. Labels are addresses and ids, never a user's text.
 
-use evencast_proto::post::{ClockState, FleetStatus, PostStatus, ServiceStatus, Standing};
+use evencast_proto::post::{ClockState, Fitness, FleetStatus, Lending, PostStatus, ServiceStatus};
 
 use super::status::Status;
 use crate::metrics::Page;
@@ -20,8 +20,12 @@ impl Page {
         self.gauge("posts", "In the posts file", fleet.posts.len());
         self.gauge("posts_stale", "1 while the posts file on disk cannot be used", u8::from(is_stale));
         if !fleet.lenders.is_empty() {
-            let out = fleet.lenders.iter().filter(|lender| lender.lead_us.is_none()).count();
-            self.gauge("lenders_out", "Lenders whose posts cannot be borrowed", out);
+            let out = fleet
+                .lenders
+                .iter()
+                .filter(|lender| !matches!(lender.state, Lending::Lends | Lending::Late))
+                .count();
+            self.gauge("lenders_out", "Lenders whose posts cannot be borrowed, or that withhold", out);
             self.gauge("borrowing", "1 while keys go through borrowed posts", u8::from(fleet.is_borrowing));
         }
         if fleet.posts.is_empty() {
@@ -29,6 +33,8 @@ impl Page {
         }
         let late = [
             ("fault", fleet.late_for_a_fault),
+            ("clock", fleet.late_for_a_clock),
+            ("queue", fleet.late_for_a_queue),
             ("unlisted", fleet.late_as_unlisted),
             ("unreached", fleet.late_as_unreached),
             ("lopsided", fleet.late_as_lopsided),
@@ -42,10 +48,16 @@ impl Page {
             self.table(name, help, &fleet.posts, |post| (format!("post=\"{}\"", post.address), value(post)));
         };
         each("post_fit", "1 while the post may serve", |it| {
-            u8::from(it.standing == Standing::Fit).to_string()
+            u8::from(it.standing == Fitness::Fit).to_string()
         });
         each("post_peers", "Peers that the post serves", |it| it.peers.to_string());
         each("post_clock_error_seconds", "Its time source's bound", |it| clock_error_s(it.clock));
+        each("post_clock_moved_seconds", "How far its clock has gained on the fleet's", |it| {
+            (it.clock_moved_us as f64 / 1e6).to_string()
+        });
+        each("post_queue_seconds", "The queue in its own link", |it| {
+            (f64::from(it.queue_us) / 1e6).to_string()
+        });
         each("post_expiry_timestamp_seconds", "When its delegation ends", |it| it.expires_s.to_string());
     }
 }
@@ -56,7 +68,7 @@ pub fn of_post(status: &Status) -> String {
     page.gauge(
         "clock_trusted",
         "1 unless the post has stood down for its clock",
-        u8::from(status.clock.is_trusted()),
+        u8::from(status.clock.is_usable()),
     );
     page.gauge("clock_error_seconds", "The time source's bound", clock_error_s(status.clock));
     page.gauge(

@@ -1,6 +1,7 @@
 //! The post's daemon, which is the node's sender and chores around another state machine, and what a node
 //! needs in order to have posts.
 
+mod chrony;
 mod driver;
 pub(crate) mod fleet_watch;
 pub(crate) mod metrics;
@@ -14,15 +15,17 @@ use std::time::Duration;
 use anyhow::Context;
 use evencast_api::Query;
 use evencast_config::PostConfig;
-use evencast_distance::{Anchors, Estimator};
+use evencast_distance::Estimator;
 use evencast_proto::post::{ClockState, Post, PostSetup};
+use evencast_survey::Distances;
 use evencast_sys::host::{Signals, clock};
-use evencast_types::PublicKey;
+use evencast_types::{PublicKey, Roster};
 
 use self::driver::Driver;
 use self::status::Board;
 pub use self::status::{Status, Totals};
 use self::time_source::TimeSource;
+pub use self::time_source::clock_error_now;
 use crate::chores::Chores;
 use crate::driver::read_clocks;
 use crate::network::Network;
@@ -41,7 +44,7 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
     let secret = evencast_config::read_key(&config.key_file)?;
     std::fs::create_dir_all(&config.data_dir)
         .with_context(|| format!("cannot make {}", config.data_dir.display()))?;
-    let venue = VenueWatch::open(&config.venue_file, &config.data_dir)?;
+    let venue = VenueWatch::open(&config.venue_file, &config.data_dir, false)?;
     let roster = Arc::clone(venue.roster());
     let owners = config.owners_in(&roster)?;
     let Network { wire, plan, probing, links } =
@@ -54,9 +57,9 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
 
     let now = read_clocks(&parts.wall_step_ns);
     let estimator = || -> Box<dyn Estimator> {
-        Box::new(Anchors::for_post(config.address, Arc::clone(&roster), rand::random(), now.mono))
+        Box::new(Distances::for_post(config.address, Arc::clone(&roster), rand::random(), now.mono))
     };
-    let status = blank_status(config, roster.name(), secret.public());
+    let status = blank_status(config, &roster, secret.public());
     let names: Vec<_> = owners.iter().map(|owner| &owner.name).collect();
     tracing::info!(
         "a post of {names:?} in venue {:?} is on {}; its status is at {}",
@@ -66,6 +69,7 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
     );
     let setup = PostSetup {
         secret,
+        address: config.address,
         owners: owners.iter().map(|owner| (owner.id, estimator())).collect(),
         roster: Arc::clone(&roster),
         seed: rand::random(),
@@ -76,6 +80,7 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
         post: Post::new(setup, now),
         longest_hold: roster.rules().max_delay,
         wall_step_ns: parts.wall_step_ns,
+        on_burst: parts.on_burst,
         time_source: TimeSource::new(parts.clock_error),
         sender,
         probing,
@@ -86,10 +91,11 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
     crate::supervise(&mut Chores { shared, signals, venue, links, node: None }, || driver.run())
 }
 
-fn blank_status(config: &PostConfig, venue: &str, key: PublicKey) -> Status {
+fn blank_status(config: &PostConfig, roster: &Roster, key: PublicKey) -> Status {
     Status {
         version: env!("CARGO_PKG_VERSION").to_owned(),
-        venue: venue.to_owned(),
+        venue: roster.name().to_owned(),
+        is_listed: roster.site_at(*config.address.ip()).is_some(),
         address: config.address,
         key: key.to_string(),
         uptime_s: 0,
@@ -103,13 +109,15 @@ fn serve_status(config: &PostConfig) -> anyhow::Result<Arc<Board>> {
     let listener =
         TcpListener::bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
     let board = Arc::<Board>::default();
-    let shown = Arc::clone(&board);
-    evencast_api::serve_pages(listener, config.credential()?.as_deref(), move |query| {
+    let (shown, judged) = (Arc::clone(&board), Arc::clone(&board));
+    let page = move |query| {
         let latest = shown.load_full().filter(|latest| clock::mono() < latest.0 + STALE_AFTER)?;
         match query {
             Query::Metrics => Some(metrics::of_post(&latest.1)),
-            Query::Status | Query::Peers | Query::Fairness => serde_json::to_string(&latest.1).ok(),
+            _ => serde_json::to_string(&latest.1).ok(),
         }
-    })?;
+    };
+    let trouble = move || judged.load().as_ref()?.1.trouble();
+    evencast_api::serve_pages(listener, config.credential()?.as_deref(), page, trouble)?;
     Ok(board)
 }

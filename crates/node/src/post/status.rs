@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 
 use arc_swap::ArcSwapOption;
-use evencast_proto::post::{ClockState, ServiceStatus};
+use evencast_proto::post::{ClockState, Fitness, MOST_QUEUE, ServiceStatus};
 use evencast_types::Instant;
 use serde::{Deserialize, Serialize};
 
@@ -18,10 +18,32 @@ pub struct Status {
     pub key: String,
     pub uptime_s: u64,
     pub clock: ClockState,
+    /// The roster has a site for its address, so its own link can be held to a vouched length.
+    pub is_listed: bool,
     /// Why the venue file as it stands is not in use.
     pub roster_error: Option<String>,
     #[serde(flatten)]
     pub totals: Totals,
+}
+
+impl Status {
+    /// Why the post cannot serve, if it cannot. One owner that is away is no fault of a post that serves another.
+    pub fn trouble(&self) -> Option<String> {
+        let owners = &self.totals.owners;
+        let unfit =
+            owners.iter().find_map(|it| Some((it.owner, it.standing.filter(|&it| it != Fitness::Fit)?)));
+        let queue_us = owners.iter().map(|it| it.queue_us).max().unwrap_or(0);
+        if !self.clock.is_usable() {
+            Some(format!("Its clock cannot be used: {}.", self.clock))
+        } else if owners.iter().all(|it| it.standing.is_none()) {
+            Some("Nothing comes from its owners.".into())
+        } else if let Some((owner, standing)) = unfit {
+            Some(format!("Node {owner} does not use it: {standing}."))
+        } else {
+            (u128::from(queue_us) > MOST_QUEUE.as_micros())
+                .then(|| format!("A queue of {queue_us} us in its link makes its peers late."))
+        }
+    }
 }
 
 /// They are as of a moment ago, so that none of them shows a batch before its instant.

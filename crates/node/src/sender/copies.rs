@@ -13,6 +13,10 @@ pub trait Copies: Send + Sync + 'static {
     fn departures(&self) -> &[Departure];
     fn departures_mut(&mut self) -> &mut [Departure];
     fn seal(&self, departure: &Departure, out: &mut Datagram) -> (SocketAddrV4, usize);
+
+    fn source_port(&self, _: &Departure) -> Option<u16> {
+        None
+    }
 }
 
 impl Copies for Burst<Production> {
@@ -30,5 +34,9 @@ impl Copies for Burst<Production> {
 
     fn seal(&self, departure: &Departure, out: &mut Datagram) -> (SocketAddrV4, usize) {
         Burst::seal(self, departure, out)
+    }
+
+    fn source_port(&self, departure: &Departure) -> Option<u16> {
+        Burst::source_port(self, departure)
     }
 }

@@ -14,13 +14,13 @@ mod worker;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
-use evencast_proto::{BurstId, WireCosts};
+use evencast_proto::{BurstId, WireCosts, postpone};
 use evencast_sys::host::{LinkSocket, clock};
-use evencast_types::Instant;
 
 use copies::Copies;
 use crew::{Crew, Rota};
@@ -32,10 +32,6 @@ use worker::{Job, OnSent, Post, Role, Worker};
 
 /// Bursts queued for one thread. The calendar books far fewer in the longest time that one sleeps.
 const QUEUED_JOBS: usize = 1024;
-/// For a sleeping thread to wake.
-const LEAST_NOTICE: Duration = Duration::from_micros(80);
-/// A body goes milliseconds ahead of its key, and can lose this much of that.
-const BODY_GRACE: Duration = Duration::from_micros(600);
 /// A dearer copy means a starved thread, and spreading bursts wider would not help that.
 const DEAREST_COPY_NS: u64 = 10_000;
 
@@ -84,15 +80,7 @@ impl<C: Copies> Sender<C> {
             (self.on_sent)(copies.id());
             return Ok(());
         };
-        // If the core thread was held up, sending the far copies late and the near ones on time
-        // would be unfair. Late for all is not.
-        let first_timed = copies.departures().iter().find(|departure| departure.timed);
-        let start_by =
-            first_timed.map_or(Instant::NEVER, |departure| departure.at).min(first_at + BODY_GRACE);
-        let delay = (clock::mono() + LEAST_NOTICE) - start_by;
-        if !delay.is_zero() {
-            copies.departures_mut().iter_mut().for_each(|departure| departure.at += delay);
-        }
+        let delay = postpone(copies.departures_mut(), clock::mono());
         let first_at = first_at + delay;
         let rotas = self.crew.book(copies.departures());
         let needed = rotas.iter().rposition(|rota| *rota != Rota::default()).unwrap_or(0) + 1;
@@ -135,6 +123,11 @@ impl<C: Copies> Sender<C> {
             self.crew.set_cost(copy_ns);
             *costs
         })
+    }
+
+    /// Stops or starts the first thread's spinning, which is a third of its work where few copies are due together.
+    pub fn spare_core(&self, spares: bool) {
+        self.hands[0].post.spares_core.store(spares, Ordering::Relaxed);
     }
 
     pub fn costs(&self) -> WireCosts {

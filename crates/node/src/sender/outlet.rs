@@ -1,11 +1,13 @@
 //! One thread's way onto the wire.
 
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::{Arc, Mutex};
 
 use arc_swap::ArcSwap;
 use evencast_proto::{Departure, MAX_DATAGRAM_BYTES};
-use evencast_sys::host::{LinkSocket, NextHop, PACKET_HEADER_BYTES, UdpSocket, XdpSocket, packet_header};
+use evencast_sys::host::{
+    LinkSocket, NextHop, PACKET_HEADER_BYTES, RawSocket, UdpSocket, XdpSocket, packet_header,
+};
 
 use super::copies::{Copies, Datagram};
 
@@ -25,6 +27,8 @@ pub struct Wire {
     pub socket: UdpSocket,
     /// By rank. A thread with none sends on `socket`.
     pub twins: Vec<UdpSocket>,
+    /// For copies that leave from another port, and the address that they leave from.
+    pub raw: Option<(RawSocket, Ipv4Addr)>,
     pub links: ArcSwap<LinkTable>,
     /// By rank.
     pub queues: Vec<Queue>,
@@ -40,6 +44,8 @@ pub struct Queue(pub Mutex<Option<XdpSocket>>);
 enum Way {
     /// The bytes are an IPv4 packet.
     Link(NextHop, SocketAddrV4),
+    /// The same, from another source port, for the kernel to route.
+    Raw(SocketAddrV4),
     /// The bytes are a datagram.
     Udp(SocketAddrV4),
 }
@@ -91,6 +97,7 @@ pub enum Fate {
     ByQueue,
     ByLink,
     ByUdp,
+    ByRaw,
     /// By UDP, after a quicker way had refused it.
     Diverted,
     Refused,
@@ -110,9 +117,16 @@ impl Outlet {
         for departure in departures {
             let (to, length) = copies.seal(departure, &mut self.datagram);
             let datagram = &self.datagram[..length];
-            match (links.from, links.hops.get(departure.peer.index())) {
-                (Some(from), Some(&Some((address, hop)))) if address == to && self.link.is_some() => {
-                    self.ready.push(Way::Link(hop, to), [&packet_header(from, to, length), datagram]);
+            let port = copies.source_port(departure);
+            let other_source =
+                self.wire.raw.as_ref().zip(port).map(|(raw, port)| SocketAddrV4::new(raw.1, port));
+            match (links.from, links.hops.get(departure.peer.index()), other_source) {
+                (Some(from), Some(&Some((address, hop))), _) if address == to && self.link.is_some() => {
+                    let header = packet_header(other_source.unwrap_or(from), to, length);
+                    self.ready.push(Way::Link(hop, to), [&header, datagram]);
+                }
+                (.., Some(from)) => {
+                    self.ready.push(Way::Raw(to), [&packet_header(from, to, length), datagram])
                 }
                 _ => self.ready.push(Way::Udp(to), [&[], datagram]),
             }
@@ -140,6 +154,7 @@ impl Outlet {
             *fate = match way {
                 Way::Link(hop, _) if queue.as_mut().is_some_and(|it| it.push(hop, packet)) => Fate::ByQueue,
                 Way::Link(..) if self.link.is_some() => Fate::ByLink,
+                Way::Raw(_) => Fate::ByRaw,
                 _ => Fate::ByUdp,
             };
         }
@@ -159,14 +174,21 @@ impl Outlet {
         if let Some(link) = &self.link {
             let packets = copies(planned, &[Fate::ByLink]).filter_map(|(way, packet)| match way {
                 Way::Link(hop, _) => Some((hop, packet)),
-                Way::Udp(_) => None,
+                Way::Raw(_) | Way::Udp(_) => None,
             });
             link.send(packets, |nth| divert(&[Fate::ByLink], nth));
+        }
+        if let Some((raw, _)) = &self.wire.raw {
+            let packets = copies(planned, &[Fate::ByRaw]).filter_map(|(way, packet)| match way {
+                Way::Raw(to) => Some((to, packet)),
+                Way::Link(..) | Way::Udp(_) => None,
+            });
+            raw.send(packets, |nth| divert(&[Fate::ByRaw], nth));
         }
         const BY_UDP: &[Fate] = &[Fate::ByUdp, Fate::Diverted];
         let (tried, socket) = (fates, self.wire.twins.get(self.rank).unwrap_or(&self.wire.socket));
         let datagrams = copies(tried, BY_UDP).map(|(way, bytes)| match way {
-            Way::Link(_, to) => (to, &bytes[PACKET_HEADER_BYTES..]),
+            Way::Link(_, to) | Way::Raw(to) => (to, &bytes[PACKET_HEADER_BYTES..]),
             Way::Udp(to) => (to, bytes),
         });
         socket.send_noting(datagrams, |nth| {

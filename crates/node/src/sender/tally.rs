@@ -65,7 +65,7 @@ impl Tally {
             let counter = match fate {
                 Fate::ByQueue => &self.by_queue,
                 Fate::ByLink => &self.by_link,
-                Fate::ByUdp | Fate::Diverted => &self.by_udp,
+                Fate::ByUdp | Fate::ByRaw | Fate::Diverted => &self.by_udp,
                 Fate::Refused => &self.refused,
             };
             add(counter, 1);

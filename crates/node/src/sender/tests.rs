@@ -65,6 +65,7 @@ impl Rig {
         let on_link = !queues.is_empty();
         let any_port = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
         let wire = Arc::new(Wire {
+            raw: None,
             socket: UdpSocket::bind(any_port).unwrap(),
             links: Default::default(),
             queues,

@@ -5,7 +5,7 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering, fence};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, fence};
 use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use super::outlet::{Fate, GROUP, Outlet};
 use super::tally::{LATE_BURST, Tally};
 
 /// How long after a copy is due the second thread looks to see whether the first has stalled.
-const WATCH: Duration = Duration::from_micros(400);
+const WATCH: Duration = Duration::from_micros(120);
 /// The others let go of finished flights this often.
 const TIDY: Duration = Duration::from_millis(100);
 /// A crowd's blocks are sealed this long before they leave, so all are ready when the first is due.
@@ -37,6 +37,8 @@ pub struct Job<C> {
 #[derive(Default)]
 pub struct Post {
     pub tally: Tally,
+    /// The host is short of processor time, so the thread sleeps right up to each copy, and is a little late for all.
+    pub spares_core: AtomicBool,
     /// Zero while it is awake. Waking a thread costs as much as sending twenty copies, so it is
     /// woken only for work that is due before this.
     asleep_until_ns: AtomicU64,
@@ -137,8 +139,9 @@ impl<C: Copies> Worker<C> {
             if self.is_dismissed && next_copy.is_none() {
                 return;
             }
-            let wake =
-                self.role.wake_for(next_copy, self.next_call(now), self.blocks.peek().map(|block| block.0));
+            let spares_core = self.post.spares_core.load(Ordering::Relaxed);
+            let role = Role { spin: if spares_core { Duration::ZERO } else { self.role.spin }, ..self.role };
+            let wake = role.wake_for(next_copy, self.next_call(now), self.blocks.peek().map(|block| block.0));
             if wake > now + SHORTEST_SLEEP {
                 self.sleep_until(wake);
             } else {

@@ -33,6 +33,7 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
     match frame {
         Frame::Copy { .. } | Frame::Repair { .. } | Frame::Shard { .. } => Requests.pays(450),
         Frame::Sealed { .. } | Frame::Hold { .. } | Frame::Borrow {} => Requests.pays(2_000),
+        Frame::Audit { .. } | Frame::Audited { .. } => Requests.pays(2_000),
         Frame::Shares { shares } => Requests.pays(shares.len() * 70),
         Frame::Lent { posts, .. } => Requests.pays(2_000 + posts.len() * 30),
         Frame::Key { .. } => Relaying.pays(2_000),
@@ -40,28 +41,40 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Ack { .. }
         | Frame::Echo { .. }
         | Frame::Fetch { .. }
+        | Frame::FetchBack { .. }
         | Frame::Greeted { .. }
         | Frame::Guest { .. }
         | Frame::Knock {}
         | Frame::Leased { .. }
         | Frame::Need { .. }
         | Frame::Status { .. }
+        | Frame::Unfollow {}
         | Frame::Unserved {} => Requests.pays(2_000),
         Frame::Delegate { posts, .. } => Requests.pays(1_000 + posts.len() * 1_000),
         Frame::Fetched { .. } => Requests.pays(500),
         Frame::Digest { heads } => Requests.pays(1_000 + heads.len() * 30),
-        Frame::Bypass {} | Frame::Follow {} | Frame::Receipt { .. } => Requests.pays(6_000),
+        Frame::Bypass {} | Frame::Insure {} | Frame::Follow { .. } | Frame::Receipt { .. } => {
+            Requests.pays(6_000)
+        }
         Frame::Ping { .. } => Requests.pays(8_000),
         Frame::Pong { heads, .. } => Requests.pays(4_000 + heads.len() * 200),
         Frame::Fairness { note } => Requests.pays(4_000 + note.len() * 60),
         Frame::Roster { note } => of_roster_note(note),
         Frame::Note { note } => Requests.pays(10_000 + note.len() * 20),
         Frame::Solicit { .. } | Frame::Recover { .. } | Frame::Recovered { .. } => Requests.pays(20_000),
-        Frame::Countersigned { .. } | Frame::Stance { .. } => Requests.pays(2_000),
-        Frame::Testimony { .. } => Requests.pays(10_000),
+        Frame::Closing { .. } | Frame::Stance { .. } => Requests.pays(2_000),
         Frame::Contest { .. } | Frame::Inquire { .. } => Requests.pays(60_000),
         Frame::Fork { .. } => Proofs.pays(6_000),
     }
+}
+
+/// Taking in a well-signed batch: its signature, its datagrams, the log and a subscriber.
+pub(crate) const fn of_batch(batch_bytes: usize) -> Duration {
+    Duration::from_micros(24).saturating_add(of_batch_bytes(batch_bytes))
+}
+
+pub(crate) const fn of_batch_bytes(bytes: usize) -> Duration {
+    Duration::from_nanos(10 * bytes as u64)
 }
 
 /// Finding a batch that is this many orders behind its chain's head. An old one is on the disk.

@@ -5,11 +5,14 @@
 //! is served whatever the others do, so colluders can take the pool and their own shares, and nothing else.
 //!
 //! Two kinds of work have bounds of their own. Well-signed batches keep to the venue's rate for each publisher,
-//! in [`pace`]. Answers to fetches are never refused, and take turns in a [`fair_queue`].
+//! in [`pace`], and to a [`ration`] while the venue is overloaded. Answers to fetches are never refused, and take turns in a [`fair_queue`].
+//! When datagrams come faster than they can be read, the [`intake`] decides whose wait.
 
 pub(crate) mod cost;
 pub(crate) mod fair_queue;
+pub(crate) mod intake;
 pub(crate) mod pace;
+pub(crate) mod ration;
 
 use std::time::Duration;
 
@@ -55,7 +58,7 @@ impl Account {
             Self::Handshake => (40_000, 0, 2_000, 600),
             Self::Timed | Self::Hearsay | Self::Proofs => (10_000, 0, 2_000, 500),
             Self::Relaying => (20_000, 0, 5_000, 1_000),
-            Self::Rosters => (5_000, 0, 1_000, 8_000),
+            Self::Rosters => (5_000, 0, 20_000, 8_000),
             Self::Requests => (50_000, 4_000, 5_000, 300),
         };
         Budget { shares, neighbour, pool, burst: Duration::from_micros(burst_us) }

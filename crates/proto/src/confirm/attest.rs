@@ -1,47 +1,54 @@
 //! This node as a witness: it acknowledges what is on its disk, tells a publisher that has just started
 //! how far its chain had come, and defends the orders that it has acknowledged.
+//!
+//! Each acknowledgement and each promise is in the log before it is sent. They share the sync that the batches need.
 
 use std::collections::VecDeque;
-use std::ops::ControlFlow;
 use std::time::Duration;
 
-use evencast_types::{Arrival, Instant, NodeId, Sequence, WallTime};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::confirm::witnesses::{OPENING_JUMP, number_at};
 use crate::context::Context;
-use crate::store::{Mark, Store};
+use crate::store::{Mark, Store, Word};
 use crate::stream::Streams;
 use crate::wire::batch::Header;
-use crate::wire::{Frame, Head, Recovered};
+use crate::wire::{Frame, Recovered};
 
 /// The least time between syncs. It is small beside the trip back to the publisher, and it bounds this node's syncs to 40 a second.
 const SYNC_EVERY: Duration = Duration::from_millis(25);
-/// Promises are kept in memory, so it is the clock that keeps epochs rising. A publisher whose clock is this far
-/// behind is held to its witnesses' clocks.
-const STALE_PROPOSAL: Duration = Duration::from_secs(5);
-/// How many of the batches that an opening passes over are looked at.
-const MOST_DEFENDED: usize = 32;
 
 /// What a witness keeps for one publisher.
 #[derive(Default)]
 struct Watch {
-    promised: Sequence,
     /// The publisher's running process is known to build on the chain as it is here. Until then the head may be a
     /// stray from a lost disk, and to acknowledge that would bind this node to defend it.
     is_current: bool,
     /// A head that the running process has named, or zero.
     solicited: Sequence,
-    acknowledged: Sequence,
+    /// Its last proposal and the head that it named, until they are answered.
+    proposal: Option<(Sequence, Sequence)>,
+}
+
+enum Answer {
+    Ack(Sequence),
+    Promise(Recovered),
 }
 
 #[derive(Default)]
 pub(crate) struct Attester {
     owed: Vec<NodeId>,
-    due: Option<Instant>,
-    synced: Instant,
-    /// Acknowledgements that wait for the disk to reach `mark`.
-    syncing: VecDeque<Head>,
+    /// When the first of those was.
+    owed_since: Option<Instant>,
+    /// The next sync is no sooner.
+    rest_until: Instant,
+    /// To when the rest is cut short, if there is news that should not wait.
+    short_rest_until: Instant,
+    /// The rationer's pressure at the last round.
+    pressure: Duration,
+    /// Acknowledgements and promises that wait for the disk to reach `mark`.
+    syncing: VecDeque<(NodeId, Answer)>,
     mark: Mark,
     watches: FxHashMap<NodeId, Watch>,
 }
@@ -68,81 +75,90 @@ impl Attester {
         if let Err(place) = self.owed.binary_search(&publisher) {
             self.owed.insert(place, publisher);
         }
-        self.due.get_or_insert(now.max(self.synced + SYNC_EVERY));
+        self.owed_since.get_or_insert(now);
+    }
+
+    /// Publishers must soon hear of a ration that has begun, or has become much tighter.
+    pub fn handle_pressure(&mut self, pressure: Duration) {
+        if pressure > 2 * self.pressure {
+            self.rest_until = self.short_rest_until;
+        }
     }
 
     /// One sync is out at a time, so a slow disk builds no queue here.
     pub fn timeout(&self) -> Instant {
-        self.due.filter(|_| self.syncing.is_empty()).unwrap_or(Instant::NEVER)
+        let since = self.owed_since.filter(|_| self.syncing.is_empty());
+        since.map_or(Instant::NEVER, |since| since.max(self.rest_until))
     }
 
     /// Returns the mark that the disk must reach.
-    pub fn handle_timeout<L: Store>(&mut self, now: Instant, streams: &Streams<L>) -> Option<Mark> {
+    pub fn handle_timeout<L: Store>(
+        &mut self,
+        Now { mono: now, wall }: Now,
+        context: &Context,
+        streams: &mut Streams<L>,
+    ) -> Option<Mark> {
         if now < self.timeout() {
             return None;
         }
         for publisher in self.owed.drain(..) {
             let (watch, end) = (self.watches.entry(publisher).or_default(), streams.head(publisher).end);
+            let word = streams.word(publisher);
             watch.is_current = watch.is_current || streams.batch_ending(publisher, watch.solicited).is_some();
+            if let Some((proposal, after)) = watch.proposal.take() {
+                let promised =
+                    if proposal >= word.promised + OPENING_JUMP { proposal } else { word.promised };
+                streams.give_word(Word { promised, ..word });
+                let answer = Recovered {
+                    proposal,
+                    head: end,
+                    promised,
+                    after,
+                    next: streams.successor(publisher, after),
+                    guess: number_at(wall),
+                };
+                self.syncing.push_back((publisher, Answer::Promise(answer)));
+            }
             if watch.is_current && end > Sequence::ZERO {
-                watch.acknowledged = end;
-                self.syncing.push_back(Head { publisher, end });
+                streams.give_word(Word { acknowledged: end, ..streams.word(publisher) });
+                self.syncing.push_back((publisher, Answer::Ack(end)));
             }
         }
-        (self.due, self.synced, self.mark) = (None, now, streams.appended);
+        self.rest_until = now + SYNC_EVERY.max(context.rest_after(self.syncing.len()));
+        self.short_rest_until = now + SYNC_EVERY.max(context.rest());
+        (self.owed_since, self.mark, self.pressure) = (None, streams.appended, context.rationer.pressure());
         (!self.syncing.is_empty()).then_some(self.mark)
     }
 
     pub fn handle_durable(&mut self, context: &mut Context, durable: Mark) {
         if durable >= self.mark {
-            self.syncing
-                .drain(..)
-                .for_each(|head| context.send(head.publisher, &Frame::Ack { end: head.end }));
-        }
-    }
-
-    /// Sends `answer`, with this node's promise in it.
-    pub fn handle_recover(
-        &mut self,
-        now: WallTime,
-        context: &mut Context,
-        publisher: NodeId,
-        answer: Recovered,
-    ) {
-        let watch = self.watches.entry(publisher).or_default();
-        let clock_us = number_at(now);
-        if answer.proposal != watch.promised && answer.proposal < number_at(now - STALE_PROPOSAL) {
-            watch.promised = watch.promised.max(clock_us);
-        }
-        if answer.proposal >= watch.promised + OPENING_JUMP {
-            watch.promised = answer.proposal;
-        }
-        (watch.is_current, watch.solicited) = (false, Sequence::ZERO);
-        let answer = Recovered { promised: watch.promised, ..answer };
-        context.send(publisher, &Frame::Recovered { answer });
-    }
-
-    /// Whether `opening` passes over a batch, up to `limit`, that this node has acknowledged or had from the
-    /// publisher itself. The log remembers the second, so a restart does not end the defence.
-    pub fn objects_to<L: Store>(&self, streams: &Streams<L>, opening: &Header, limit: Sequence) -> bool {
-        let publisher = opening.publisher;
-        let acknowledged = self.watches.get(&publisher).map_or(Sequence::ZERO, |watch| watch.acknowledged);
-        let mut passed = Vec::new();
-        streams.store.read(publisher, opening.previous.end, &mut |batch| {
-            let end = batch.header().end();
-            if !opening.passes_over(end) || end > limit || passed.len() == MOST_DEFENDED {
-                return ControlFlow::Break(());
+            for (publisher, answer) in self.syncing.drain(..) {
+                let frame = match answer {
+                    Answer::Ack(end) => Frame::Ack { end, ration: context.rationer.ration(publisher) },
+                    Answer::Promise(answer) => Frame::Recovered { answer },
+                };
+                context.send(publisher, &frame);
             }
-            passed.push(*batch.header());
-            ControlFlow::Continue(())
-        });
-        let is_firm = |end| {
-            end <= acknowledged
-                || matches!(streams.store.arrival(publisher, end), Some(Arrival::OnTime | Arrival::Late))
-        };
-        // A firm batch holds all before it in place. What is behind a gap or past retention may have been firm.
-        let head = Some(streams.head(publisher).end).filter(|&end| end <= limit && opening.passes_over(end));
-        passed.first().is_some_and(|first| first.previous.end > opening.previous.end)
-            || passed.iter().map(Header::end).chain(head).any(is_firm)
+        }
     }
+
+    /// The publisher has started, with its chain at `head`. It is answered with the next sync.
+    pub fn handle_recover(&mut self, now: Instant, publisher: NodeId, proposal: Sequence, head: Sequence) {
+        let watch = self.watches.entry(publisher).or_default();
+        (watch.is_current, watch.solicited, watch.proposal) = (false, Sequence::ZERO, Some((proposal, head)));
+        self.rest_until = self.short_rest_until;
+        self.owe(now, publisher);
+    }
+}
+
+/// Whether `opening` passes over a batch, up to `limit`, that this node has acknowledged.
+pub(crate) fn objects_to<L: Store>(streams: &Streams<L>, opening: &Header, limit: Sequence) -> bool {
+    let (publisher, built_on) = (opening.publisher, opening.previous.end);
+    let defended = streams.word(publisher).acknowledged.min(limit);
+    let Some(first) = streams.batch_after(publisher, built_on).map(|batch| *batch.header()) else {
+        return false;
+    };
+    // An acknowledgement covers all before it, even what is behind a gap or past retention here.
+    let passed = if first.previous.end > built_on { first.end().min(defended) } else { first.end() };
+    passed <= defended && opening.passes_over(passed)
 }

@@ -1,7 +1,8 @@
 //! Witnesses' disks confirm a publisher's orders, and their word settles what a signature cannot.
 
 pub(crate) mod attest;
+pub(crate) mod bars;
 pub(crate) mod contest;
+pub(crate) mod inquiry;
 pub(crate) mod jury;
-pub(crate) mod testimony;
 pub(crate) mod witnesses;

@@ -7,26 +7,24 @@ use rand::Rng;
 
 use crate::confirm::jury::witnesses_of;
 use crate::context::{Context, quorum};
-use crate::wire::batch::Header;
 use crate::wire::{Frame, Recovered};
 
 /// The most orders that a publisher has out without confirmation.
 pub(crate) const MAX_UNCONFIRMED: u64 = 1 << 18;
 /// How far an opening jumps past every number known to be used or promised. It also clears the numbers that a lost
-/// disk took with it. Numbers follow the clock in microseconds, and a longer jump would outrun that.
+/// disk took with it.
 pub(crate) const OPENING_JUMP: u64 = 2 * MAX_UNCONFIRMED;
-/// An epoch opens only once the clock has reached its number. So the next is higher, even if every witness has
-/// forgotten its promise. A number farther ahead than this shows a clock that was set back, and is not waited for.
-const LONGEST_WAIT_FOR_CLOCK: Duration = Duration::from_secs(5);
 const DOUBTFUL_STEP: u64 = 1 << 28;
+const HIGHEST_GUESS: Sequence = Sequence(Sequence::LIMIT.0 / 2);
 const RECOVER_EVERY: Duration = Duration::from_millis(350);
 /// How long after a quorum the other witnesses get. They may hold unconfirmed orders worth keeping.
 const STRAGGLER_GRACE: Duration = Duration::from_millis(400);
 /// Strays that differ are passed over only after this long, in which any that can be fetched is.
 const STRAYS_GRACE: Duration = Duration::from_secs(5);
-/// Longer than the farthest round trip and a witness's sync.
+/// Longer than the farthest round trip and a witness's sync. Solicits then come farther and farther
+/// apart, because a witness that is only slow is made slower by it.
 const SOLICIT_AFTER: Duration = Duration::from_millis(400);
-const SOLICIT_EVERY: Duration = Duration::from_millis(200);
+/// Also the longest time between solicits.
 const STALLED_AFTER: Duration = Duration::from_millis(1500);
 
 struct Witness {
@@ -38,7 +36,7 @@ struct Witness {
 /// Every start is taken to be from an old disk, since a node cannot tell that it is not.
 struct Recovery {
     proposal: Sequence,
-    opens_from: Instant,
+    since: Instant,
     quorum_since: Option<Instant>,
 }
 
@@ -51,18 +49,20 @@ pub(crate) struct Witnesses {
     confirmed: Sequence,
     /// Since when a batch that has been sent has gone without any progress in confirmation.
     waiting_since: Option<Instant>,
+    is_stalled: bool,
     next_request: Instant,
 }
 
 impl Witnesses {
     pub fn new(now: Instant) -> Self {
-        let recovery = Some(Recovery { proposal: Sequence::ZERO, opens_from: now, quorum_since: None });
+        let recovery = Some(Recovery { proposal: Sequence::ZERO, since: now, quorum_since: None });
         Self {
             all: Vec::new(),
             recovery,
             opening: Sequence::MAX,
             confirmed: Sequence::ZERO,
             waiting_since: None,
+            is_stalled: false,
             next_request: now,
         }
     }
@@ -76,6 +76,10 @@ impl Witnesses {
                 context.send(id, &Frame::Solicit { end: Sequence::ZERO });
             }
         }
+    }
+
+    pub fn count(&self) -> usize {
+        self.all.len()
     }
 
     pub fn contains(&self, id: NodeId) -> bool {
@@ -92,7 +96,7 @@ impl Witnesses {
     }
 
     pub fn is_confirming(&self) -> bool {
-        self.waiting_since.is_none_or(|since| self.next_request < since + STALLED_AFTER)
+        self.waiting_since.is_none() || !self.is_stalled
     }
 
     pub fn timeout(&self) -> Instant {
@@ -100,45 +104,34 @@ impl Witnesses {
     }
 
     /// `head` is the end of this node's own chain as far as it has been handed over, and `signed`
-    /// the end of all that it knows it signed before this start. `last` gives its newest batch.
-    pub fn handle_timeout(
-        &mut self,
-        now: Now,
-        context: &mut Context,
-        head: Sequence,
-        signed: Sequence,
-        last: impl FnOnce() -> Option<Header>,
-    ) {
+    /// the end of all that it knows it signed before this start.
+    pub fn handle_timeout(&mut self, now: Now, context: &mut Context, head: Sequence, signed: Sequence) {
         if now.mono < self.next_request {
             return;
         }
         let Some(recovery) = &mut self.recovery else {
-            self.next_request =
-                if self.waiting_since.is_some() { now.mono + SOLICIT_EVERY } else { Instant::NEVER };
-            let behind =
-                self.all.iter().filter(|witness| self.waiting_since.is_some() && witness.acked < head);
+            let waited = self.waiting_since.map(|since| now.mono - since);
+            self.is_stalled = waited >= Some(STALLED_AFTER);
+            self.next_request = waited.map_or(Instant::NEVER, |waited| match self.is_stalled {
+                true => now.mono + STALLED_AFTER,
+                false => now.mono + waited.min(STALLED_AFTER - waited),
+            });
+            // A slow venue is asked no sooner than it can have answered.
+            let allowance = 2 * context.slowness() + context.rest_after(self.all.len()) / 2;
+            let is_due = waited >= Some((SOLICIT_AFTER + allowance).min(STALLED_AFTER));
+            let behind = self.all.iter().filter(|witness| is_due && witness.acked < head);
             return context.send_to_all(behind.map(|witness| witness.id), &Frame::Solicit { end: head });
         };
         self.next_request = now.mono + RECOVER_EVERY;
 
-        let promised = highest_promise(
-            &self.all,
-            recovery.proposal,
-            head,
-            now.mono >= recovery.opens_from + STRAYS_GRACE,
-        );
-        let floor = signed.max(promised) + OPENING_JUMP;
+        let promised =
+            highest_promise(&self.all, recovery.proposal, head, now.mono >= recovery.since + STRAYS_GRACE);
+        let floor = (signed.max(promised) + OPENING_JUMP).max(better_guess(&self.all, recovery, now.mono));
         if recovery.proposal < floor {
             // The lot tells apart two starts that know the same, so that one promise cannot serve both.
             let lot = context.rng.random_range(0..OPENING_JUMP / 4);
-            // Numbers that a wrong clock has put ahead must still rise with time.
-            let ahead = last().map_or(0, |it| it.end().since(number_at(it.instant)));
-            let clock_us = number_at(now.wall + Duration::from_micros(ahead));
-            let proposal = floor.max(clock_us).max(recovery.proposal + OPENING_JUMP) + lot;
-            let lead = Some(Duration::from_micros(proposal.since(clock_us)))
-                .filter(|&it| it <= LONGEST_WAIT_FOR_CLOCK);
-            *recovery =
-                Recovery { proposal, opens_from: now.mono + lead.unwrap_or_default(), quorum_since: None };
+            let proposal = floor.max(number_at(now.wall)).max(recovery.proposal + OPENING_JUMP) + lot;
+            *recovery = Recovery { proposal, since: now.mono, quorum_since: None };
             self.all.iter_mut().for_each(|witness| witness.answer = None);
         }
         let proposal = recovery.proposal;
@@ -158,12 +151,14 @@ impl Witnesses {
         let recovery =
             self.recovery.as_mut().filter(|recovery| recovery.proposal >= signed + OPENING_JUMP)?;
         let attesting = self.all.iter().filter(|witness| witness.attests(recovery.proposal, head)).count();
-        let outvoted = if now < recovery.opens_from + STRAYS_GRACE {
+        let outvoted = if now < recovery.since + STRAYS_GRACE {
             0
         } else {
             off_the_largest_branch(&self.all, recovery.proposal, head)
         };
-        if attesting + outvoted < quorum(self.all.len()) || now < recovery.opens_from {
+        if attesting + outvoted < quorum(self.all.len())
+            || better_guess(&self.all, recovery, now) > recovery.proposal
+        {
             return None;
         }
         if attesting < self.all.len() && now < *recovery.quorum_since.get_or_insert(now) + STRAGGLER_GRACE {
@@ -202,13 +197,24 @@ impl Witnesses {
             (self.waiting_since, self.next_request) = (None, Instant::NEVER);
         } else if self.waiting_since.is_none() {
             (self.waiting_since, self.next_request) = (Some(now), now + SOLICIT_AFTER);
+            self.is_stalled = false;
         }
     }
 }
 
-/// The sequence number that an epoch which opens now would start from.
+/// A first guess at a number that is above all earlier ones. The promises decide, so a wrong clock only costs time.
 pub(crate) fn number_at(now: WallTime) -> Sequence {
-    Sequence((now.as_nanos() / 1000).min(Sequence::LIMIT.0 / 2))
+    Sequence(now.as_nanos() / 1000).min(HIGHEST_GUESS)
+}
+
+/// What the clocks of most witnesses suggest, if the proposal came from a slower one, or else zero. It keeps numbers
+/// rising when so many disks are lost that no promise is left.
+fn better_guess(witnesses: &[Witness], recovery: &Recovery, now: Instant) -> Sequence {
+    let mut guesses: Vec<_> = witnesses.iter().filter_map(|witness| Some(witness.answer?.guess)).collect();
+    guesses.sort_unstable_by(|a, b| b.cmp(a));
+    let expected = recovery.proposal + (now - recovery.since).as_micros() as u64 + OPENING_JUMP;
+    let guess = guesses.get(witnesses.len() / 2).map(|&guess| guess.min(HIGHEST_GUESS));
+    guess.filter(|&guess| guess > expected).unwrap_or(Sequence::ZERO)
 }
 
 /// Of the witnesses that hold batches past `head`, how many do not hold the branch that most of them do. With
@@ -235,7 +241,7 @@ fn highest_promise(witnesses: &[Witness], proposal: Sequence, head: Sequence, ha
     let third = witnesses.len() / 3;
     match (others.get(third), others.last()) {
         (Some(&promised), _) => promised.min(Sequence(Sequence::LIMIT.0 / 4 * 3)),
-        // These few may all be liars, who must not be able to use up the numbers, or have fast clocks. So they
+        // These few may all be liars, who must not be able to use up the numbers, so they
         // count only when no quorum has come without them, and one can with them.
         (None, Some(&promised)) if has_waited && unanswered <= third && others.len() + silent > third => {
             promised.min(proposal + DOUBTFUL_STEP)
@@ -266,6 +272,7 @@ mod tests {
                     promised: Sequence(promised),
                     after: Sequence(7),
                     next: Sequence::ZERO,
+                    guess: Sequence::ZERO,
                 }),
             };
             highest_promise(&answers.map(witness), Sequence(50), Sequence(7), true)

@@ -15,13 +15,36 @@ use sha2::{Digest, Sha512};
 
 use crate::crypto::Signature;
 
-/// Enough for the largest venue. Past this the tables are forgotten, with those of keys long gone.
-const MOST_KEYS: usize = 12_000;
+/// Of the keys that no roster lists. Anyone can make such keys up, so past this all of them are forgotten.
+const MOST_UNLISTED: usize = 256;
 /// A key that signs only now and then is not worth a table.
 const CHECKS_BEFORE_TABLE: u32 = 2;
 
 /// Only a memo: no answer depends on what is in it.
-static KEYS: LazyLock<RwLock<FxHashMap<PublicKey, Arc<Known>>>> = LazyLock::new(RwLock::default);
+static KEYS: LazyLock<RwLock<Keys>> = LazyLock::new(RwLock::default);
+
+#[derive(Default)]
+struct Keys {
+    listed: FxHashMap<PublicKey, Arc<Known>>,
+    unlisted: FxHashMap<PublicKey, Arc<Known>>,
+}
+
+impl Keys {
+    fn get(&self, key: &PublicKey) -> Option<Arc<Known>> {
+        self.listed.get(key).or_else(|| self.unlisted.get(key)).cloned()
+    }
+
+    fn add_unlisted(&mut self, key: &PublicKey) -> Arc<Known> {
+        if self.unlisted.len() >= MOST_UNLISTED {
+            self.unlisted.clear();
+        }
+        Arc::clone(self.unlisted.entry(*key).or_default())
+    }
+
+    fn list(&mut self, keys: impl Iterator<Item = PublicKey>) {
+        self.listed = keys.map(|key| (key, self.get(&key).unwrap_or_default())).collect();
+    }
+}
 
 #[derive(Default)]
 struct Known {
@@ -38,19 +61,20 @@ impl Known {
 }
 
 fn look_up(key: &PublicKey) -> Arc<Known> {
-    let known = KEYS.read().unwrap_or_else(PoisonError::into_inner).get(key).cloned();
-    known.unwrap_or_else(|| {
-        let mut keys = KEYS.write().unwrap_or_else(PoisonError::into_inner);
-        if keys.len() > MOST_KEYS {
-            keys.clear();
-        }
-        Arc::clone(keys.entry(*key).or_default())
-    })
+    let known = KEYS.read().unwrap_or_else(PoisonError::into_inner).get(key);
+    known.unwrap_or_else(|| KEYS.write().unwrap_or_else(PoisonError::into_inner).add_unlisted(key))
 }
 
-/// Makes the table of `key` now, so that no signature waits for that.
+/// The tables of these keys stay, whatever other keys come.
+pub(super) fn list_keys(keys: impl Iterator<Item = PublicKey>) {
+    KEYS.write().unwrap_or_else(PoisonError::into_inner).list(keys);
+}
+
+/// Makes the table of a member's `key` now, so that no signature waits for that.
 pub fn prepare_key(key: &PublicKey) {
-    look_up(key).table(key);
+    let known =
+        Arc::clone(KEYS.write().unwrap_or_else(PoisonError::into_inner).listed.entry(*key).or_default());
+    known.table(key);
 }
 
 /// True only for a signature that holds under ZIP 215. False says nothing: the key may have no
@@ -77,6 +101,20 @@ mod tests {
 
     use super::*;
     use crate::crypto::{Hash, Production, SecretKey, Suite};
+
+    #[test]
+    fn made_up_keys_push_out_no_members_table() {
+        let [stays, leaves] = [1, 2].map(|seed| SecretKey::from_bytes([seed; 32]).public());
+        let mut keys = Keys::default();
+        keys.list([stays, leaves].into_iter());
+        assert!(keys.get(&stays).unwrap().table(&stays).is_some());
+        for junk in 0..50_000u32 {
+            keys.add_unlisted(&PublicKey(blake3::hash(&junk.to_le_bytes()).into()));
+        }
+        keys.list([stays].into_iter());
+        assert!(keys.get(&stays).unwrap().table.get().is_some());
+        assert!(keys.get(&leaves).is_none() && keys.unlisted.len() <= MOST_UNLISTED);
+    }
 
     proptest! {
         #[test]

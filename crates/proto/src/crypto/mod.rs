@@ -8,7 +8,7 @@ mod vectors;
 use aws_lc_rs::aead::{AES_128_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use ed25519_zebra::{SigningKey, VerificationKey, VerificationKeyBytes};
-use evencast_types::PublicKey;
+use evencast_types::{PublicKey, Roster};
 use std::sync::Arc;
 use zeroize::Zeroizing;
 
@@ -80,6 +80,8 @@ pub trait Suite: Send + Sync + 'static {
     fn open(cipher: &Self::Cipher, nonce: [u8; 12], header: &[u8], sealed: &mut [u8]) -> bool;
     fn sign(key: &SecretKey, digest: &Hash) -> Signature;
     fn verify(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool;
+    /// These members' signatures will come again and again.
+    fn follow_roster(_roster: &Roster) {}
 }
 
 /// Noise KK, AES-128-GCM and Ed25519 under the rules of ZIP 215, by which all checkers agree.
@@ -131,6 +133,10 @@ impl Suite for Production {
 
     fn verify(key: &PublicKey, digest: &Hash, signature: &Signature) -> bool {
         verify(key, digest, signature)
+    }
+
+    fn follow_roster(roster: &Roster) {
+        comb::list_keys(roster.members().flat_map(|member| member.keys.iter().copied()));
     }
 }
 

@@ -1,22 +1,22 @@
-//! Signatures checked ahead, on a driver's other threads, when copies come faster than one can check them.
+//! Signatures that a driver checks, so that it can use other threads when copies come faster than one can check them.
 
 use std::sync::Arc;
 
-use evencast_types::{Instant, NodeId, Now, PublicKey, Roster};
+use evencast_types::{NodeId, Now, PublicKey, Roster};
 
 use super::Core;
-use crate::admission::Account;
 use crate::crypto::{Hash, Suite};
 use crate::store::Store;
 use crate::wire::batch::Batch;
-use crate::wire::{Datagram, Frame, Lane, MAX_DATAGRAM_BYTES};
 
-/// A batch whose signature the core will have to check.
-#[derive(Clone)]
+/// A timed batch that waits for its signature to be checked.
 pub struct Unchecked {
     /// Only the publisher's newest is tried.
     pub key: PublicKey,
     batch: Batch,
+    arrived: Now,
+    /// Of the session with its publisher.
+    generation: u32,
     roster: Arc<Roster>,
 }
 
@@ -29,9 +29,9 @@ pub struct Proven {
 }
 
 impl Unchecked {
-    pub fn new(batch: Batch, roster: &Arc<Roster>) -> Option<Self> {
+    pub fn new(arrived: Now, batch: Batch, roster: &Arc<Roster>) -> Option<Self> {
         let key = *roster.member(batch.header().publisher)?.keys.last()?;
-        Some(Self { key, batch, roster: Arc::clone(roster) })
+        Some(Self { key, batch, arrived, generation: 0, roster: Arc::clone(roster) })
     }
 
     pub fn check<S: Suite>(&self) -> Option<Proven> {
@@ -43,7 +43,7 @@ impl Unchecked {
 
 impl Proven {
     /// The hash of `batch`, if this proves that a key in `roster` signed it.
-    pub(super) fn hash_of(self, batch: &Batch, roster: &Roster) -> Option<Hash> {
+    pub(super) fn hash_of(&self, batch: &Batch, roster: &Roster) -> Option<Hash> {
         let is_listed = roster.member(batch.header().publisher).is_some_and(|it| it.keys.contains(&self.key));
         (is_listed && self.batch == *batch).then_some(self.hash)
     }
@@ -63,36 +63,42 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
     }
 
-    /// The signature in `datagram`, if that is a whole timed copy that is worth checking. Nothing changes.
-    pub fn peek_signature(&self, now: Instant, datagram: &[u8]) -> Option<Unchecked> {
-        let Datagram::Sealed(envelope) = Datagram::decode(datagram)? else { return None };
-        if envelope.lane != Lane::Timed {
-            return None;
-        }
-        let copy = &mut [0; MAX_DATAGRAM_BYTES][..datagram.len()];
-        copy.copy_from_slice(datagram);
-        let Frame::Copy { piece } = Frame::decode(&mut self.sessions.peek(envelope, copy)?)? else {
-            return None;
-        };
-        let from = envelope.from;
-        if !self.allows(now, from, Account::Timed) || !self.streams.is_within_rate(now, from) {
-            return None;
-        }
-        let batch = Batch::decode(piece.bytes.to_vec().into())?;
-        let is_new = batch.header().publisher == from && !self.streams.has(from, batch.header().end());
-        is_new.then(|| Unchecked::new(batch, &self.context.roster))?
+    /// As [`Self::handle_datagram`], but the timed batches that it completes are returned and not taken in.
+    ///
+    /// Give them to [`Self::handle_checked`] in order, and soon. To the rest of the core it is then as if they
+    /// had been that much longer on their way.
+    pub fn open_datagram(&mut self, arrived: Now, datagram: &mut [u8], unchecked: &mut Vec<Unchecked>) {
+        self.unchecked = Some(std::mem::take(unchecked));
+        self.handle_datagram(arrived, datagram);
+        *unchecked = self.unchecked.take().expect("it was just put there");
     }
 
-    /// As [`Self::handle_datagram`], but the signature that is `proven` is not checked again.
-    pub fn handle_proven_datagram(&mut self, arrived: Now, datagram: &mut [u8], proven: Option<Proven>) {
-        self.proven = proven;
-        self.handle_datagram(arrived, datagram);
+    /// With no proof the core checks the signature itself, against every key of the publisher.
+    pub fn handle_checked(&mut self, signature: &Unchecked, proven: Option<&Proven>) {
+        let Unchecked { batch, arrived, generation, .. } = signature;
+        let publisher = batch.header().publisher;
+        // Its publisher may have started again, and a stray from before must not pass for that process's copy.
+        if *generation != self.sessions.generation(publisher) {
+            return self.context.counters.dropped_no_session += 1;
+        }
+        let hash = proven.and_then(|it| it.hash_of(batch, &self.context.roster));
+        self.take_in_proven(*arrived, batch.clone(), publisher, true, hash);
+    }
+
+    /// Leaves a timed batch to the driver, if that has asked for them.
+    pub(super) fn leave_unchecked(&mut self, arrived: Now, batch: &Batch) -> bool {
+        let Some(left) = &mut self.unchecked else { return false };
+        let Some(signature) = Unchecked::new(arrived, batch.clone(), &self.context.roster) else {
+            return false;
+        };
+        left.push(Unchecked { generation: self.sessions.generation(batch.header().publisher), ..signature });
+        true
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use evencast_types::{Member, Rules, Sequence, WallTime};
+    use evencast_types::{Instant, Member, Rules, Sequence, WallTime};
 
     use super::*;
     use crate::crypto::{Production, SecretKey};
@@ -118,7 +124,8 @@ mod tests {
         };
         let [true_one, forged] =
             secrets.map(|secret| Draft::default().sign::<Production>(header, &secret, "venue"));
-        let prove = |batch: &Batch| Unchecked::new(batch.clone(), &roster)?.check::<Production>();
+        let now = Now { mono: Instant::ZERO, wall: WallTime::ZERO };
+        let prove = |batch: &Batch| Unchecked::new(now, batch.clone(), &roster)?.check::<Production>();
 
         assert_eq!(prove(&forged), None);
         let hash = |batch, roster| prove(&true_one).unwrap().hash_of(batch, roster);

@@ -6,7 +6,9 @@ use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use super::Core;
 use crate::admission::cost;
-use crate::confirm::testimony::{replacements, testify};
+use crate::admission::intake::Source;
+use crate::confirm::attest::objects_to;
+use crate::confirm::inquiry;
 use crate::crypto::Suite;
 use crate::repair::Grounds;
 use crate::repair::anti_entropy::{page_ids, print};
@@ -14,8 +16,8 @@ use crate::store::Store;
 use crate::stream::embargo::EMBARGO;
 use crate::stream::{Change, Checked};
 use crate::wire::batch::{Batch, Receipt};
-use crate::wire::fork::Fork;
-use crate::wire::{Frame, Head, Ping, PrintedHead, Recovered, Stance};
+use crate::wire::fork::{Fork, ForkKind};
+use crate::wire::{Frame, Head, Ping, PrintedHead, Question, Stance};
 
 /// A hole may be only two datagrams that swapped places.
 const REORDER_WAIT: Duration = Duration::from_micros(300);
@@ -26,42 +28,37 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// The chain of a member that has left is followed too, to its end.
     pub(super) fn follows(&self, publisher: NodeId) -> bool {
         self.context.has_chain(publisher)
-            && !self.streams.is_barred(publisher)
+            && !self.streams.has_ended(publisher)
             && !(publisher == self.context.me && self.publisher.is_open())
     }
 
-    /// Holds a fetched batch that no key in the roster has signed, for its witnesses' word. False if it will not.
-    /// This node's own log is proof enough of its own batches.
-    pub(super) fn take_unproven(&mut self, now: Now, from: NodeId, batch: &Batch, receipt: &Receipt) -> bool {
-        let (publisher, bytes) = (receipt.header.publisher, batch.bytes().len());
+    /// `from` has given a fetched batch that no listed key has signed.
+    pub(super) fn handle_unsigned(&mut self, now: Now, from: NodeId, batch: &Batch) {
+        // This node's own log is proof enough of its own batches.
         if let Some(own) = self.publisher.unsent_up_to(batch) {
             for batch in own {
                 let checked = Checked { hash: batch.receipt().hash(), batch, timed: false };
                 self.streams.accept::<S>(now, &mut self.context, checked);
             }
-            self.follow_changes(now.mono);
-            return true;
+            return self.follow_changes(now.mono);
         }
-        let is_first = !self.streams.has_unproven(publisher);
-        // Where a present key signed the head, the source is likelier to be false than the roster.
-        let is_signed = |head: Receipt| head.is_signed::<S>(&self.context.roster);
-        let is_unlikely = is_first
-            && !self.repair.is_dry(publisher)
-            && self.streams.head_receipt(publisher).is_some_and(is_signed);
-        if is_unlikely || !self.repair.has_room_for_unproven(publisher, bytes) {
-            return false;
-        }
-        // One fine for each round bounds the inquiries that a false source can cause.
-        if is_first {
-            self.charge(now.mono, from, cost::of_bad_signature(false, 0));
-        }
-        let checked = Checked { hash: receipt.hash(), batch: batch.clone(), timed: false };
-        self.streams.hold_unproven(&mut self.context, checked);
-        true
+        // The fine bounds the inquiries that a false source can cause. It is paid back if the witnesses name a closing.
+        self.context.counters.dropped_bad_signature += 1;
+        self.charge(now.mono, from, cost::of_bad_signature(false, 0));
+        self.repair.handle_unsigned::<S, L>(
+            now.mono,
+            &mut self.context,
+            &self.streams,
+            batch.header().publisher,
+            from,
+        );
     }
 
     pub(super) fn handle_claim(&mut self, due: Instant, from: NodeId, head: Head, grounds: Grounds) {
-        if self.follows(head.publisher) && head.end > self.streams.head(head.publisher).end {
+        // Word of a batch can overtake it in the intake. If it is lost after all, the next shows the hole.
+        let is_unread =
+            grounds != Grounds::Start && self.context.intake.takes_turns(Source::Timed(head.publisher));
+        if self.follows(head.publisher) && head.end > self.streams.head(head.publisher).end && !is_unread {
             self.repair.claim(due, head, from, grounds);
         }
     }
@@ -69,7 +66,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Call it for a pong whose stamp holds.
     pub(super) fn handle_heads(&mut self, now: Instant, from: NodeId, ping: Ping, heads: &[PrintedHead]) {
         let grounds = if self.anti_entropy.is_sweeping() { Grounds::Start } else { Grounds::Hearsay };
-        self.anti_entropy.handle_pong(from, ping);
+        self.anti_entropy.handle_pong(now, &mut self.context, from, ping);
         let Some(asked) = page_ids(&self.context, ping.page) else { return };
         let mut has_sent_receipt = false;
         for &PrintedHead { publisher, end, print: theirs } in heads {
@@ -95,10 +92,19 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.streams.is_news(now, fork)
             && self.streams.store.has_room()
             && self.context.admit(now, from, cost::PROOF)
-            && fork.is_signed::<S>(&self.context.roster)
+            && let Some(fork) = self.believe(now, from, fork)
         {
-            self.streams.record_fork(now, &mut self.context, fork);
+            self.streams.record_fork(now, &mut self.context, &fork);
             self.follow_changes(now);
+        }
+    }
+
+    /// The proof to keep, if `fork` is real or completes the witnesses' word on a bar.
+    fn believe(&mut self, now: Instant, from: NodeId, fork: &Fork) -> Option<Fork> {
+        match fork.kind() {
+            _ if fork.is_signed::<S>(&self.context.roster) => Some(fork.clone()),
+            ForkKind::Equivocated => self.hearsay.handle_proof::<S>(now, &mut self.context, from, fork),
+            ForkKind::Abandoned { .. } => None,
         }
     }
 
@@ -116,36 +122,26 @@ impl<S: Suite, L: Store> Core<S, L> {
         after: Sequence,
     ) {
         self.context.peers[publisher.index()].witnessed = true;
-        let head = self.streams.head(publisher).end;
-        if self.has_started && !self.repair.is_behind(publisher, head) {
+        // This node may have acknowledged what it now lacks, but that does not matter if the publisher has it.
+        let known = self.streams.head(publisher).end.max(after);
+        if self.has_started && !self.repair.is_behind(publisher, known) {
             self.streams.untime_waiting(publisher);
-            let next = self.streams.successor(publisher, after);
-            self.attester.handle_recover(
-                now.wall,
-                &mut self.context,
-                publisher,
-                Recovered { proposal, head, promised: Sequence::ZERO, after, next },
-            );
+            self.attester.handle_recover(now.mono, publisher, proposal, after);
         }
     }
 
-    pub(super) fn handle_inquire(&mut self, now: Instant, from: NodeId, head: Head) {
-        if self.context.has_chain(head.publisher) {
-            self.neighbours.name_due(now, &mut self.streams);
-            testify::<S, L>(now, &mut self.context, &self.streams, self.publisher.secret(), from, head);
+    pub(super) fn handle_inquire(&mut self, now: Instant, from: NodeId, question: Question) {
+        let Self { context, streams, .. } = self;
+        let publisher = question.publisher;
+        if context.has_chain(publisher) {
+            self.neighbours.name_due(now, streams);
+            if streams.is_barred(publisher) {
+                context.send(from, &Frame::Fork { fork: Box::new(streams.forks()[&publisher].clone()) });
+            }
+            let is_level = self.has_started && !self.repair.is_behind(publisher, question.after);
+            let closing = inquiry::answer::<S, L>(now, context, streams, from, question, is_level);
+            context.send(from, &Frame::Closing { closing });
         }
-    }
-
-    pub(super) fn handle_testimony(&mut self, now: Now, from: NodeId, receipt: &Receipt, replaced: u32) {
-        let Self { repair, context, streams, .. } = self;
-        // The key may be a new holder's, whose orders must wait for the roster that says so.
-        if replaced > replacements(context, receipt.header.publisher) {
-            return;
-        }
-        if repair.inquiries.handle_testimony::<S, L>(now, context, streams, from, receipt) {
-            repair.wake(now.mono, receipt.header.publisher);
-        }
-        self.follow_changes(now.mono);
     }
 
     pub(super) fn handle_contest(&mut self, now: Instant, from: NodeId, opening: &Receipt, stray: Sequence) {
@@ -165,7 +161,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         // One that holds another branch has no say on this one.
         let own = self.streams.successor(publisher, opening.header.previous.end);
         let objects = (own == stray || own == Sequence::ZERO || stray == Sequence::ZERO)
-            && self.attester.objects_to(&self.streams, &opening.header, limit);
+            && objects_to(&self.streams, &opening.header, limit);
         Some(Stance { publisher, end: opening.header.end(), objects })
     }
 
@@ -211,6 +207,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 }
                 Change::Contested { publisher } => self.contests.open(now, publisher),
                 Change::Forked { publisher } => {
+                    if streams.is_barred(publisher) {
+                        self.wanted = streams.appended;
+                    }
                     let peers = context.sample(FORK_FAN_OUT).into_iter().chain(self.neighbours.followers());
                     context.send_to_all(
                         peers,

@@ -3,6 +3,7 @@
 use evencast_types::Now;
 
 use super::{Core, Output};
+use crate::Ration;
 use crate::crypto::Suite;
 use crate::hooks::conduct::Conduct;
 use crate::hooks::defence::Defence;
@@ -30,6 +31,11 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn without(mut self, defence: Defence) -> Self {
         self.streams.defences.removed = Some(defence);
         self
+    }
+
+    pub(super) fn ration_heeded(&self, ration: Ration) -> Ration {
+        let is_heeded = self.conduct.as_ref().is_none_or(|conduct| conduct.heeds_rations());
+        if is_heeded { ration } else { Ration::UNLIMITED }
     }
 
     pub(super) fn poll_conducted(&mut self, now: Now) -> Option<Output<S>> {

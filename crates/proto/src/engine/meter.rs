@@ -40,7 +40,8 @@ impl<S: Suite, L: Store> Core<S, L> {
                 continue;
             }
             // The server has its own total for what it sends.
-            let (is_served, waiting) = (matches!(frame, Frame::Fetch { .. }), self.context.outbox.len());
+            let (is_served, waiting) =
+                (matches!(frame, Frame::Fetch { .. } | Frame::FetchBack { .. }), self.context.outbox.len());
             self.handle_frame(arrived, from, frame);
             let sent = if is_served { 0 } else { self.context.outbox.len() - waiting };
             let work = work + cost::SEND * sent as u32;

@@ -6,10 +6,10 @@ mod chains;
 #[cfg(feature = "testbed")]
 mod conducted;
 mod echo;
-mod intake;
 mod meter;
 mod planning;
 mod posts;
+mod queueing;
 mod receive;
 mod relayed;
 mod rosters;
@@ -17,7 +17,6 @@ mod split;
 mod standing;
 
 pub use ahead::{Proven, Unchecked};
-pub use intake::{INTAKE_DATAGRAMS, Intake};
 
 use std::collections::VecDeque;
 use std::net::SocketAddrV4;
@@ -30,6 +29,7 @@ use evencast_types::{Instant, NodeId, Now, OrderId, PublicKey, Refusal, Roster, 
 use rand::Rng;
 
 use crate::confirm::attest::Attester;
+use crate::confirm::bars::Hearsay;
 use crate::confirm::contest::Contests;
 use crate::confirm::witnesses::Witnesses;
 use crate::context::Context;
@@ -53,7 +53,6 @@ use crate::repair::anti_entropy::AntiEntropy;
 use crate::repair::neighbours::Neighbours;
 use crate::repair::{Repair, Server};
 use crate::session::Sessions;
-use crate::session::seal::first_word;
 use crate::status::{Counters, Health, PeerInfo};
 use crate::store::{Mark, Store};
 use crate::stream::Streams;
@@ -64,9 +63,8 @@ use crate::wire::{Frame, MAX_DATAGRAM_BYTES};
 /// It still attests to no chain that it is behind on.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(45);
 
-/// Nodes take up a roster at different times, so a leaver's last batches reach some only by repair. After
-/// this long it takes their witnesses' word.
-const LEAVER_GRACE: Duration = Duration::from_secs(30);
+/// A leaver's last batches may have reached only a few peers. Repair spreads them in this time, and its chain then closes.
+const LEAVER_GRACE: Duration = Duration::from_secs(3);
 
 pub struct Setup<L> {
     pub me: NodeId,
@@ -82,7 +80,7 @@ pub struct Setup<L> {
 }
 
 pub enum Output<S: Suite> {
-    /// A handshake, to be sent now.
+    /// A handshake, or a message for a post, to be sent now.
     Datagram {
         to: SocketAddrV4,
         bytes: Vec<u8>,
@@ -126,19 +124,19 @@ pub struct Core<S: Suite, L> {
     anti_entropy: AntiEntropy,
     attester: Attester,
     contests: Contests,
+    hearsay: Hearsay,
     witnesses: Witnesses,
     publisher: Publisher,
     fleet: Fleet<S>,
     leases: Leases<S>,
     borrower: Borrower<S>,
     desk: Desk,
-    gathering: Gathering<S>,
+    gathering: Gathering,
     supplies: Supplies,
     spares: Spares,
     fairness: Fairness,
     backlog: backlog::Backlog,
     roster_notes: VecDeque<(NodeId, Vec<u8>)>,
-    introductions: rosters::Introductions,
     public: PublicKey,
     listed: bool,
     started: Instant,
@@ -151,7 +149,8 @@ pub struct Core<S: Suite, L> {
     conduct: Option<Box<dyn Conduct<S>>>,
     #[cfg(feature = "testbed")]
     conducted: VecDeque<Output<S>>,
-    proven: Option<Proven>,
+    /// Present while a driver that checks signatures itself is having a datagram opened.
+    unchecked: Option<Vec<Unchecked>>,
     echoes: Vec<(NodeId, bool)>,
 }
 
@@ -165,7 +164,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             sessions: Sessions::new(now, secret.clone(), &seed),
             fleet: Fleet::new(now, secret.clone(), blake3::derive_key("evencast fleet", &seed)),
             leases: Leases::new(),
-            borrower: Borrower::new(first_word(&blake3::keyed_hash(&seed, b"loans"))),
+            borrower: Borrower::new(blake3::derive_key("evencast loans", &seed)),
             desk: Desk::default(),
             gathering: Gathering::new(),
             publisher: Publisher::new(
@@ -182,13 +181,13 @@ impl<S: Suite, L: Store> Core<S, L> {
             anti_entropy: AntiEntropy::new(now.mono, &mut context),
             attester: Attester::default(),
             contests: Contests::default(),
+            hearsay: Hearsay::default(),
             witnesses: Witnesses::new(now.mono),
             supplies: Supplies::default(),
             spares: Spares::default(),
             fairness: Fairness::new(&context),
             backlog: Default::default(),
             roster_notes: Default::default(),
-            introductions: Default::default(),
             listed: false,
             started: now.mono,
             has_started: false,
@@ -199,7 +198,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             conduct: None,
             #[cfg(feature = "testbed")]
             conducted: VecDeque::new(),
-            proven: None,
+            unchecked: None,
             echoes: Vec::new(),
             context,
         };
@@ -236,24 +235,26 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Returns the order's sequence number. A retry with the same id returns the first one's.
     pub fn submit(&mut self, now: Now, id: OrderId, order: &[u8]) -> Result<Sequence, Refusal> {
         self.estimator.handle_demand(now.mono);
+        self.judge_waits(now.mono);
         let outcome = self.publisher.find(id, order).unwrap_or_else(|| {
             self.refusal().map_or(Ok(()), Err)?;
-            let confirmed = self.witnesses.confirmed();
+            let (confirmed, durable) = (self.witnesses.confirmed(), self.durable);
             let (publisher, mut signing) = self.signing(now);
-            publisher.submit::<S, L>(&mut signing, confirmed, id, order)
+            publisher.submit::<S, L>(&mut signing, confirmed, durable, id, order)
         });
         self.context.counters.orders_refused += u64::from(outcome.is_err());
         outcome
     }
 
     fn signing(&mut self, now: Now) -> (&mut Publisher, Signing<'_, L>) {
-        self.check_borrowers_clock(now);
+        self.check_clock(now);
         let Self { publisher, context, streams, estimator, .. } = self;
         (publisher, Signing { now, context, streams, estimator: &**estimator })
     }
 
     pub fn handle_durable(&mut self, _now: Now, mark: Mark) {
         self.durable = self.durable.max(mark);
+        self.publisher.handle_durable(self.durable);
         self.attester.handle_durable(&mut self.context, self.durable);
     }
 
@@ -269,12 +270,11 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.sessions.timeout(),
             self.neighbours.timeout(&self.streams),
             self.locality.timeout(),
-            self.supplies.timeout(),
+            self.relays_timeout(),
             self.fairness.timeout(),
             self.backlog.defer(self.repair.timeout()),
             self.server.timeout(),
             self.anti_entropy.timeout(),
-            self.roll_call_ends(),
             self.witnesses.timeout(),
             self.contests.timeout(),
             self.publisher.timeout(),
@@ -288,7 +288,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub fn handle_timeout(&mut self, now: Now) {
         self.advance_publisher(now);
-        self.give_up_overdue_bodies(now.mono);
+        self.judge_relays(now.mono);
         self.fairness.handle_timeout(now, &mut self.context);
         if self.estimator.poll_timeout().is_some_and(|at| at <= now.mono) {
             self.estimator.handle_timeout(now.mono);
@@ -301,9 +301,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fleet.handle_timeout(now, &mut self.context, self.estimator.as_mut());
         self.publisher.planner.posts_lead = self.fleet.lead();
         self.tend_loans(now);
-        if self.roll_call_ends() <= now.mono {
-            self.anti_entropy.fail_roll_call();
-        }
         let Self { context, streams, neighbours, .. } = self;
         context.leavers.retain(|(_, until)| now.mono < *until);
         self.sessions.handle_timeout(now.mono, context);
@@ -313,17 +310,15 @@ impl<S: Suite, L: Store> Core<S, L> {
         neighbours.handle_timeout(now.mono, context, streams);
         self.server.handle_timeout(now.mono, context, streams);
         self.locality.handle_timeout(now.mono, context);
-        self.anti_entropy.handle_timeout(now.mono, context, streams);
+        self.anti_entropy.handle_timeout(now.mono, self.backlog.wait(now.mono), context, streams);
         let head = streams.head(context.me).end;
-        let me = context.me;
-        let last = || self.publisher.last_unsent().or_else(|| Some(streams.head_receipt(me)?.header));
-        self.witnesses.handle_timeout(now, context, head, head.max(self.publisher.unsent_end()), last);
+        self.witnesses.handle_timeout(now, context, head, head.max(self.publisher.unsent_end()));
         self.follow_changes(now.mono);
         self.advance_contests(now);
         self.has_started |= !self.anti_entropy.is_sweeping()
             && (!self.repair.holds_up_start() || now.mono > self.started + LONGEST_CATCH_UP);
         if self.has_started
-            && let Some(mark) = self.attester.handle_timeout(now.mono, &self.streams)
+            && let Some(mark) = self.attester.handle_timeout(now, &self.context, &mut self.streams)
         {
             self.wanted = self.wanted.max(mark);
             self.attester.handle_durable(&mut self.context, self.durable);
@@ -336,7 +331,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             && self.has_started
             && self.listed
             && self.streams.store.has_room()
-            && self.estimator.readiness() != Readiness::Surveying;
+            && self.readiness() != Readiness::Surveying;
         let me = self.context.me;
         let head = self.streams.head(me).end;
         if may_open
@@ -360,7 +355,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// Drain it after each group of inputs.
     pub fn poll_output(&mut self, now: Now) -> Option<Output<S>> {
-        self.backlog.judge(now.mono);
+        self.judge_waits(now.mono);
         #[cfg(feature = "testbed")]
         if self.conduct.is_some() {
             return self.poll_conducted(now);
@@ -368,8 +363,15 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.poll_honest(now)
     }
 
+    fn judge_waits(&mut self, now: Instant) {
+        self.backlog.judge(now);
+        self.context.rationer.judge(now);
+        self.context.lag = self.backlog.lag(now);
+        self.attester.handle_pressure(self.context.rationer.pressure());
+    }
+
     fn poll_honest(&mut self, now: Now) -> Option<Output<S>> {
-        if let Some(haul) = self.fleet.haul.take().or_else(|| self.book_shares(now)) {
+        if let Some(haul) = self.fleet.hauls.pop_front().or_else(|| self.book_shares(now)) {
             return Some(Output::Burst(haul));
         }
         if let Some(booking) = self.next_booking(now) {
@@ -402,6 +404,16 @@ impl<S: Suite, L: Store> Core<S, L> {
                 Some(evencast_distance::Output::Note { to, bytes }) => {
                     self.context.send(to, &Frame::Note { note: &bytes })
                 }
+                Some(evencast_distance::Output::NoteFrom { from, to, bytes }) => {
+                    let (frames, mut out) =
+                        (Frame::Note { note: &bytes }.to_bytes(), [0; MAX_DATAGRAM_BYTES]);
+                    if let Some((to, length)) = self.seal(to, &frames, &mut out) {
+                        return Some(Output::Probe(Probe::datagram(from, to, &out[..length])));
+                    }
+                }
+                Some(evencast_distance::Output::SourcePort { peer, port }) => {
+                    self.sessions.set_source_port(peer, port)
+                }
                 None => break,
             }
         }
@@ -419,17 +431,13 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.sessions.seal(&self.context, to, frames, out)
     }
 
-    fn roll_call_ends(&self) -> Instant {
-        self.anti_entropy.roll_call_deadline().map_or(Instant::NEVER, |it| self.backlog.reaches(it))
-    }
-
     fn refusal(&self) -> Option<Refusal> {
         let causes = [
             (!self.listed || self.streams.is_barred(self.context.me), Refusal::Barred),
             (!self.streams.store.has_room(), Refusal::Disk),
-            (self.anti_entropy.cut_off, Refusal::CutOff),
+            (self.anti_entropy.is_cut_off(), Refusal::CutOff),
             (!self.has_started, Refusal::CatchingUp),
-            (self.estimator.readiness() == Readiness::Surveying, Refusal::Surveying),
+            (self.readiness() == Readiness::Surveying, Refusal::Surveying),
             (!self.publisher.is_open(), Refusal::CatchingUp),
         ];
         causes.into_iter().find_map(|(holds, refusal)| holds.then_some(refusal))
@@ -438,18 +446,13 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn health(&self) -> Health {
         Health {
             refusal: self.refusal(),
-            fairness: match self.estimator.readiness() {
-                Readiness::Fair if self.fleet.is_degraded(&self.context) || self.lacks_loans() => {
-                    Readiness::Degraded
-                }
-                readiness => readiness,
-            },
+            fairness: self.claimed_fairness(),
             caught_up: self.has_started
                 && !(self.repair.is_lagging()
-                    || self.anti_entropy.cut_off
+                    || self.anti_entropy.is_cut_off()
                     || self.anti_entropy.roster_differs),
             roster_agreed: !self.anti_entropy.roster_differs,
-            cut_off: self.anti_entropy.cut_off,
+            cut_off: self.anti_entropy.is_cut_off(),
             confirming: self.witnesses.is_confirming(),
             disk_ok: self.streams.store.has_room(),
         }

@@ -4,9 +4,9 @@ use evencast_types::Now;
 
 use super::Core;
 use crate::crypto::Suite;
-use crate::post::split::tick_of;
 use crate::publish::booking::{Booked, Booking};
-use crate::store::Store;
+use crate::publish::burst::Burst;
+use crate::store::{Mark, Store};
 
 impl<S: Suite, L: Store> Core<S, L> {
     /// The next batch that is ready to be booked. Run it, give what it booked to [`Self::handle_booked`]
@@ -20,11 +20,29 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.next_booking(now)
     }
 
+    /// A burst whose batch is not yet on disk, and the mark that the log must reach before any of it leaves. A node that
+    /// is behind would be as late in hearing of the sync, so its driver may have the log's own thread release the burst.
+    /// Ask before carrying out an [`Output::Sync`](super::Output::Sync).
+    pub fn poll_burst_ahead(&mut self, now: Now) -> Option<(Burst<S>, Mark)> {
+        #[cfg(feature = "testbed")]
+        if self.conduct.is_some() {
+            return None;
+        }
+        let uses_posts = self.fleet.has_posts() || self.borrower.has_lenders();
+        (self.is_behind() && !uses_posts).then_some(())?;
+        let Self { publisher, context, sessions, estimator, .. } = self;
+        let (booking, mark) =
+            publisher.poll_booking_ahead(now.mono, self.durable, context, sessions, estimator.as_ref())?;
+        let (burst, booked) = booking.run();
+        self.handle_booked(now, booked);
+        Some((burst, mark))
+    }
+
     pub(super) fn next_booking(&mut self, now: Now) -> Option<Booking<S>> {
-        self.check_borrowers_clock(now);
+        self.check_clock(now);
         let Self { context, sessions, estimator, .. } = self;
         // The last batch's way to the posts has to be taken first.
-        self.fleet.haul.is_none().then_some(())?;
+        self.fleet.hauls.is_empty().then_some(())?;
         self.publisher.poll_booking(now.mono, self.durable, context, sessions, estimator.as_ref())
     }
 
@@ -33,8 +51,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fleet.load(now, self.context.me, &mut self.publisher.planner, &batch, instant);
         self.borrower.handle_batch();
         if let Some(shares) = self.publisher.planner.shares.take() {
-            let (planner, tick) = (&mut self.publisher.planner, tick_of(now.wall_at(instant)));
-            self.fleet.haul = self.borrower.load(now.mono, &mut self.context, planner, tick, shares);
+            let haul = self.borrower.load(now, &self.context, &mut self.publisher.planner, instant, shares);
+            self.fleet.hauls.extend(haul);
         }
     }
 }

@@ -7,6 +7,7 @@ use evencast_types::{NodeId, Now};
 use super::Core;
 use crate::crypto::Suite;
 use crate::post::lease::Unopened;
+use crate::post::siting::SiteReport;
 use crate::post::{FleetPlan, FleetStatus, PostNumber, handshake};
 use crate::store::Store;
 use crate::wire::{Datagram, Frame};
@@ -18,14 +19,19 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fleet.set_plan(now.mono, &self.context, plan, self.publisher.is_open());
     }
 
-    /// The time source's bound on the wall clock's error. Until it is given, no post serves.
+    /// The time source's bound on the wall clock's error. Without one, no post serves.
     pub fn set_clock_error(&mut self, error: Option<Duration>) {
         self.fleet.clock.error = error;
+        self.fairness.set_clock_bound(self.fleet.clock.state().lateness());
     }
 
     pub fn fleet(&self) -> FleetStatus {
         let (lenders, is_borrowing) = (self.borrower.status(), self.publisher.planner.borrowing.is_some());
-        FleetStatus { lenders, is_borrowing, ..self.fleet.status(&self.context, self.estimator.as_ref()) }
+        FleetStatus { lenders, is_borrowing, ..self.fleet.status(&self.context) }
+    }
+
+    pub fn sites(&self) -> SiteReport {
+        self.fleet.sites(&self.context, self.estimator.as_ref())
     }
 
     /// The post that sends `peer` its copies, and what it credits.
@@ -36,9 +42,10 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn handle_post_datagram(&mut self, arrived: Now, post: PostNumber, datagram: &mut [u8]) {
         if handshake::owner_of(datagram) == Some(self.context.me) {
             let mut note = None;
-            let taken =
-                self.fleet.handle_datagram(arrived, &self.context, post, datagram, |it| note = Some(it));
-            note.into_iter().for_each(|note| self.handle_roster_note(post.alias(), &note));
+            let taken = self
+                .fleet
+                .handle_datagram(arrived, &self.context, post, datagram, |post, it| note = Some((post, it)));
+            note.into_iter().for_each(|(post, note)| self.handle_roster_note(post.alias(), &note));
             return self.context.counters.dropped_forged += u64::from(taken.is_none());
         }
         let Some(Datagram::Sealed(envelope)) = Datagram::decode(datagram) else {

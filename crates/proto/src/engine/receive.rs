@@ -3,29 +3,24 @@
 use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use super::Core;
-use super::intake::passes_others;
+use crate::admission::intake::Source;
 use crate::admission::{Account, Asker, cost};
 use crate::context::Guest;
-use crate::crypto::Suite;
+use crate::crypto::{Hash, Suite};
 use crate::post::PostNumber;
 use crate::post::siblings::is_hail;
-use crate::repair::Grounds;
 use crate::repair::anti_entropy::answer_ping;
+use crate::repair::{Grounds, Way};
 use crate::session::HELLO_STAMP;
 use crate::store::Store;
 use crate::stream::Checked;
-use crate::stream::embargo::NAMED_AFTER;
 use crate::wire::batch::{Batch, Receipt};
 use crate::wire::fork::Fork;
-use crate::wire::hello::Hello;
-use crate::wire::{BodyKey, Datagram, Frame, Head, Shard};
+use crate::wire::{Datagram, Frame, Head};
 
 impl<S: Suite, L: Store> Core<S, L> {
     /// Opens `datagram` in place. `arrived` is the kernel's timestamp.
     pub fn handle_datagram(&mut self, arrived: Now, datagram: &mut [u8]) {
-        if !passes_others(datagram) {
-            self.backlog.handle_datagram(arrived.mono);
-        }
         if let Some(post) = PostNumber::unmark(datagram) {
             return self.handle_post_datagram(arrived, post, datagram);
         }
@@ -35,15 +30,20 @@ impl<S: Suite, L: Store> Core<S, L> {
         let envelope = match Datagram::decode(datagram) {
             Some(Datagram::Sealed(envelope)) => envelope,
             Some(Datagram::Hello(hello)) => {
+                self.backlog.handle_datagram(arrived.mono, false);
                 if self.sessions.handle_hello(arrived.mono, &mut self.context, &hello, datagram) {
                     self.handle_session(arrived.mono, hello.from);
                 }
-                return self.handle_introduction(arrived.mono, &hello, Hello::padding(datagram));
+                return;
             }
             Some(Datagram::OtherVersion) => return self.context.counters.dropped_other_version += 1,
             None => return self.context.counters.dropped_malformed += 1,
         };
         let Some(opened) = self.sessions.open(&mut self.context, envelope, datagram) else { return };
+        let source = Source::of(envelope, opened.frames);
+        if !source.passes_others() {
+            self.backlog.handle_datagram(arrived.mono, !self.context.intake.takes_turns(source));
+        }
         if opened.is_new_session {
             self.handle_session(arrived.mono, envelope.from);
         }
@@ -80,23 +80,25 @@ impl<S: Suite, L: Store> Core<S, L> {
                 let batch = self.assembly.handle_piece(now, from, &piece);
                 self.take_in(arrived, batch, from, false);
             }
-            Frame::Key { key } if self.allows(now, from, Account::Timed) => {
-                self.handle_key(arrived, from, &key)
+            Frame::Key { key, has_relays } if self.allows(now, from, Account::Timed) => {
+                self.handle_key(arrived, from, &key, has_relays)
             }
             Frame::Shard { shard } => self.handle_shard(arrived, &shard),
             Frame::Relay { group, shard } if shard.publisher == from => {
                 self.spares.handle_relay(&mut self.context, group, shard);
                 self.handle_shard(arrived, &shard);
             }
-            Frame::Spare { group, shard } if shard.publisher == from => {
-                self.spares.handle_spare(now, &mut self.context, group, shard);
+            Frame::Spare { group, watch, prints, shard } if shard.publisher == from => {
+                self.spares.handle_spare(now, &mut self.context, group, (watch, prints), shard);
                 self.handle_shard(arrived, &shard);
             }
             Frame::Roster { note } => self.handle_roster_note(from, note),
             Frame::Fairness { note } => {
-                self.fairness.handle_note(arrived, &mut self.context, &*self.estimator, from, note)
+                let served = (&*self.estimator, self.fleet.is_capped(from));
+                self.fairness.handle_note(arrived, &mut self.context, served, from, note)
             }
             Frame::Need { publisher } => self.spares.handle_need(now, &mut self.context, from, publisher),
+            Frame::Insure {} => self.publisher.planner.handle_insure(now, from),
             Frame::Bypass {} => {
                 self.publisher.planner.handle_bypass(now, &self.context, from);
                 self.fleet.handle_bypass(now, from);
@@ -105,30 +107,35 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.leases.handle_delegate(now, from, serial, &posts);
                 self.send_lease_receipt(from);
             }
-            Frame::Borrow {} => self.lend(from),
-            Frame::Lent { key, posts } => self.handle_lent(arrived, from, key, &posts),
+            Frame::Borrow {} => self.lend(arrived, from),
+            Frame::Lent { loan, posts } => self.handle_lent(arrived, from, loan, &posts),
+            Frame::Audit { print } => self.answer_audit(from, print),
+            Frame::Audited { print, places } => self.borrower.handle_audited(from, print, places),
             Frame::Hold { tick, share } if self.fleet.lends() => self.handle_hold(arrived, from, tick, share),
             Frame::Sealed { split, prints, shard }
                 if shard.publisher == from && self.allows(now, from, Account::Timed) =>
             {
-                let gathered = self.gathering.handle_body(now, split, &prints, &shard);
-                self.take_gathered(arrived, from, gathered);
+                self.handle_sealed(arrived, split, &prints, &shard)
             }
-            Frame::Shares { shares } => self.handle_shares(arrived, &shares),
+            Frame::Shares { shares } => self.handle_shares(arrived, from, &shares),
             Frame::Knock {} => self.send_lease_receipt(from),
             Frame::Leased { serial, heard } => self.fleet.handle_leased(now, from, serial, &heard),
             Frame::Unserved {} => self.fleet.handle_unserved(now, from),
             Frame::Status { locality } => self.context.set_locality(from, locality),
             Frame::Guest { host, reach_us } => self.context.set_guest(from, Guest { host, reach_us }),
-            Frame::Follow {} => self.neighbours.handle_follow(now, &mut self.context, from),
+            Frame::Follow { rest_ms } => self.neighbours.handle_follow(now, &mut self.context, from, rest_ms),
+            Frame::Unfollow {} => self.neighbours.handle_unfollow(from),
             Frame::Digest { heads } if self.neighbours.handle_digest(now, from, &heads) => {
                 heads.into_iter().for_each(|head| self.handle_claim(now, from, head, Grounds::Fresh));
             }
-            Frame::Fetch { fetch } if self.context.has_chain(fetch.publisher) => {
+            Frame::Fetch { fetch } | Frame::FetchBack { fetch }
+                if self.context.has_chain(fetch.publisher) =>
+            {
                 self.neighbours.name_due(now, &mut self.streams);
                 let is_follower = self.neighbours.followers().any(|id| id == from);
                 let asker = Asker { payer: self.payer(from), is_follower };
-                self.server.handle_fetch(now, &mut self.context, &self.streams, asker, fetch);
+                let way = if matches!(frame, Frame::Fetch { .. }) { Way::Forward } else { Way::Back };
+                self.server.handle_fetch(now, &mut self.context, &self.streams, asker, fetch, way);
             }
             Frame::Fetched { fetched } => self.repair.handle_fetched(now, from, fetched),
             Frame::Ping { ping } => {
@@ -159,15 +166,15 @@ impl<S: Suite, L: Store> Core<S, L> {
                 }
                 self.handle_solicit(now, from, end);
             }
-            Frame::Ack { end } => {
+            Frame::Ack { end, ration } if self.witnesses.contains(from) => {
+                #[cfg(feature = "testbed")]
+                let ration = self.ration_heeded(ration);
+                self.publisher.throttle.handle_ration(now, from, ration, self.witnesses.count());
                 let head = self.streams.head(self.context.me).end;
                 self.witnesses.handle_ack(now, from, end, head, self.publisher.accepted());
             }
-            Frame::Inquire { head } => self.handle_inquire(now, from, head),
-            Frame::Testimony { receipt, replacements } => {
-                self.handle_testimony(arrived, from, &receipt, replacements)
-            }
-            Frame::Countersigned { receipt } => self.repair.inquiries.handle_countersigned(from, *receipt),
+            Frame::Inquire { question } => self.handle_inquire(now, from, question),
+            Frame::Closing { closing } => self.repair.handle_closing(now, &self.context, from, closing),
             Frame::Contest { opening, stray } => self.handle_contest(now, from, &opening, stray),
             Frame::Stance { stance } => self.handle_stance(arrived, from, stance),
             Frame::Recover { proposal, head } => self.handle_recover(arrived, from, proposal, head),
@@ -193,32 +200,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.repair.expects(publisher, from)
     }
 
-    fn handle_shard(&mut self, arrived: Now, shard: &Shard<'_>) {
-        let batch = self.assemble_shard(arrived, shard);
-        self.take_in(arrived, batch, shard.publisher, true);
-    }
-
-    fn handle_key(&mut self, arrived: Now, publisher: NodeId, key: &BodyKey) {
-        let batch = self.assemble_key(arrived.mono, publisher, key);
-        if batch.is_none() || self.streams.has(publisher, key.end) {
-            self.charge(arrived.mono, publisher, cost::of_idle_key(key.batch_bytes.into()));
-        }
-        if batch.is_some() {
-            return self.take_in(arrived, batch, publisher, true);
-        }
-        self.context.counters.keys_without_body += 1;
-        if !self.allows(arrived.mono, publisher, Account::Relaying) {
-            return;
-        }
-        self.charge(arrived.mono, publisher, cost::of_chase(Account::Relaying));
-        self.handle_claim(
-            arrived.mono + NAMED_AFTER,
-            publisher,
-            Head { publisher, end: key.end },
-            Grounds::Fresh,
-        );
-    }
-
     fn handle_receipt(&mut self, now: Instant, from: NodeId, theirs: Receipt) {
         let publisher = theirs.header.publisher;
         if self.context.roster.member(publisher).is_none() {
@@ -237,7 +218,20 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// Checks a batch's signature, unless something cheaper rules it out. `from` answers for a bad one.
     pub(super) fn take_in(&mut self, arrived: Now, batch: Option<Batch>, from: NodeId, timed: bool) {
-        let Some(batch) = batch else { return };
+        if let Some(batch) = batch {
+            self.take_in_proven(arrived, batch, from, timed, None);
+        }
+    }
+
+    /// `proven` is its hash, if its signature is known to hold.
+    pub(super) fn take_in_proven(
+        &mut self,
+        arrived: Now,
+        batch: Batch,
+        from: NodeId,
+        timed: bool,
+        proven: Option<Hash>,
+    ) {
         let header = *batch.header();
         let publisher = header.publisher;
         if !self.follows(publisher) {
@@ -246,6 +240,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let (batch_bytes, late_ns) = (batch.bytes().len(), arrived.wall.nanos_after(header.instant));
         let fine = cost::of_bad_signature(timed, batch_bytes);
         let may_check = self.allows(arrived.mono, from, fine.account);
+        let is_closed = !timed && self.streams.is_closed(&header);
         let counters = &mut self.context.counters;
         if self.streams.has(publisher, header.end()) {
             counters.batches_repeated += 1;
@@ -254,31 +249,39 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.estimator.handle_arrival(arrived.mono, publisher, 0, late_ns);
                 self.fairness.handle_arrival(arrived.mono, publisher, late_ns);
             }
-        } else if !timed && self.streams.holds_unproven(&batch) {
-            counters.batches_repeated += 1;
-        } else if !may_check || !self.streams.is_within_rate(arrived.mono, publisher) {
+        } else if !timed && !is_closed && self.repair.suspects(publisher, from) {
+            counters.dropped_unasked += 1;
+        } else if !(may_check || is_closed) || !self.streams.is_within_rate(arrived.mono, publisher) {
             counters.dropped_over_rate += 1;
         } else if !self.streams.store.has_room() {
             counters.dropped_no_room += 1;
-        } else {
+        } else if is_closed {
+            self.streams.take_closed::<S>(arrived, &mut self.context, batch);
+            self.follow_changes(arrived.mono);
+        } else if !(timed && self.leave_unchecked(arrived, &batch)) {
             let roster = &self.context.roster;
-            let signed = self.proven.take().and_then(|it| it.hash_of(&batch, roster)).or_else(|| {
+            let signed = proven.or_else(|| {
                 let (receipt, leaver) = (batch.receipt(), self.context.leaver(publisher));
                 let is_signed = receipt.is_signed::<S>(roster)
                     || leaver.is_some_and(|it| receipt.is_signed_by::<S>(roster.name(), it.keys.iter()));
                 is_signed.then(|| receipt.hash())
             });
-            if signed.is_none() && (timed || !self.take_unproven(arrived, from, &batch, &batch.receipt())) {
+            if signed.is_none() && timed {
                 self.context.counters.dropped_bad_signature += 1;
                 self.charge(arrived.mono, from, fine);
             } else if let Some(hash) = signed {
                 if timed {
+                    self.context.rationer.handle_batch(arrived.mono, publisher, batch_bytes);
                     self.estimator.handle_arrival(arrived.mono, publisher, header.count, late_ns);
                     self.fairness.handle_arrival(arrived.mono, publisher, late_ns);
+                } else {
+                    self.context.rationer.handle_repaired(batch_bytes);
                 }
                 self.credit_publisher(arrived.mono, publisher, batch_bytes);
                 self.streams.accept::<S>(arrived, &mut self.context, Checked { hash, batch, timed });
                 self.follow_changes(arrived.mono);
+            } else {
+                self.handle_unsigned(arrived, from, &batch);
             }
         }
     }

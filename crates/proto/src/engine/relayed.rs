@@ -4,52 +4,129 @@ use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
 use crate::admission::Account;
+use crate::admission::cost::{self, Cost};
 use crate::crypto::Suite;
 use crate::relay::supply::{Body, ask_for_spares};
+use crate::relay::watch::is_short;
+use crate::repair::Grounds;
 use crate::store::Store;
+use crate::stream::assembly::{Awaited, Unlocked};
+use crate::stream::embargo::NAMED_AFTER;
 use crate::wire::batch::Batch;
-use crate::wire::{BodyKey, Frame, Shard};
+use crate::wire::{BodyKey, Frame, Head, Shard};
 
 impl<S: Suite, L: Store> Core<S, L> {
-    /// The batch, if this shard completes one whose key has come.
-    pub(super) fn assemble_shard(&mut self, arrived: Now, shard: &Shard<'_>) -> Option<Batch> {
-        let batch = self.assembly.handle_shard(arrived.mono, shard)?;
-        self.supplies.handle_late_body(arrived.mono, shard.publisher, batch.header().end());
-        Some(batch)
+    pub(super) fn handle_shard(&mut self, arrived: Now, shard: &Shard<'_>) {
+        if !self.allows(arrived.mono, shard.publisher, Account::Timed) {
+            return self.context.counters.dropped_over_rate += 1;
+        }
+        let batch = self.assembly.handle_shard(arrived.mono, shard);
+        if let Some(batch) = &batch {
+            self.supplies.handle_late_body(arrived.mono, shard.publisher, batch.header().end());
+        }
+        self.take_decoded(arrived, shard.publisher, batch);
     }
 
-    /// The batch, if its body is here.
-    pub(super) fn assemble_key(&mut self, now: Instant, publisher: NodeId, key: &BodyKey) -> Option<Batch> {
-        let opened = self.assembly.handle_key(now, publisher, key);
-        let body = match &opened {
-            Some(opened) if opened.by_spares => Body::WholeBySpares,
-            Some(_) => Body::Whole,
-            None => Body::Short,
+    pub(super) fn handle_key(&mut self, arrived: Now, publisher: NodeId, key: &BodyKey, has_relays: bool) {
+        let (now, unlocked) = (arrived.mono, self.assembly.handle_key(arrived.mono, publisher, key));
+        let body = match unlocked {
+            Unlocked::Whole { shortfall, .. } => Some(shortfall.map_or(Body::Whole, Body::WholeBySpares)),
+            Unlocked::Short => Some(Body::Short),
+            Unlocked::Idle => None,
         };
         // A node that has just started has no sessions with its relays yet. One that is swamped
         // cannot judge them, since the same flow swamps them, and a bypass would outlast it.
-        if self.has_started && !self.backlog.holds(now) {
+        if let Some(body) = body.filter(|_| has_relays && self.has_started && !self.backlog.holds(now)) {
             let requests = self.supplies.handle_key(now, publisher, key.end, body);
             if requests.bypass {
                 self.ask_for_bypass(publisher);
+                if matches!(body, Body::WholeBySpares(1..)) {
+                    self.seek_insurance(now);
+                }
             }
             if requests.spares && self.context.admission.has_plenty(now, publisher, Account::Relaying) {
                 self.context.counters.spares_asked += 1;
                 ask_for_spares(&mut self.context, publisher, self.spares.group(publisher));
             }
         }
-        opened.map(|opened| opened.batch)
+        if self.supplies.asks_for_insurance(now, publisher) {
+            self.context.send(publisher, &Frame::Insure {});
+        }
+        if body == Some(Body::Short) {
+            self.chase_body(now, Head { publisher, end: key.end });
+        }
+        self.take_decoded(arrived, publisher, unlocked.batch());
+    }
+
+    /// Decoding that gives no new batch is charged to its publisher. A key that only waits costs nothing, or
+    /// relays that withheld a publisher's bodies could have its keys refused.
+    pub(super) fn take_decoded(&mut self, arrived: Now, publisher: NodeId, batch: Option<Batch>) {
+        let decoded_bytes = self.assembly.take_decoded_bytes();
+        if batch.as_ref().is_none_or(|batch| self.streams.has(publisher, batch.header().end())) {
+            self.charge(arrived.mono, publisher, cost::of_idle_key(decoded_bytes));
+        }
+        self.take_in(arrived, batch, publisher, true);
+    }
+
+    /// Has repair fetch the batch, unless its shards come first.
+    fn chase_body(&mut self, now: Instant, head @ Head { publisher, .. }: Head) {
+        self.context.counters.keys_without_body += 1;
+        if !self.repair.is_claimed_by(publisher, publisher) {
+            if !self.allows(now, publisher, Account::Relaying) {
+                return;
+            }
+            self.charge(now, publisher, cost::of_chase(Account::Relaying));
+        }
+        self.handle_claim(now + NAMED_AFTER, publisher, head, Grounds::Fresh);
+        self.repair.suspect_famine(publisher);
+    }
+
+    /// Shards are judged only once all that came in time have been read.
+    pub(super) fn relays_timeout(&self) -> Instant {
+        self.supplies.timeout().min(self.reserve_due())
+    }
+
+    fn reserve_due(&self) -> Instant {
+        Some(self.spares.timeout())
+            .filter(|&due| due != Instant::NEVER)
+            .map_or(Instant::NEVER, |due| self.backlog.reaches(due))
+    }
+
+    pub(super) fn judge_relays(&mut self, now: Instant) {
+        while self.reserve_due() <= now {
+            let Some(reserve) = self.spares.take_reserve(now) else { continue };
+            let is_short = match self.assembly.awaited(reserve.publisher, reserve.body) {
+                Awaited::Key(shards) => is_short(reserve.watch, &reserve.prints, shards),
+                Awaited::Shards => true,
+                Awaited::Nothing => false,
+            };
+            if is_short && self.allows(now, reserve.publisher, Account::Relaying) {
+                let waiting = self.context.outbox.len();
+                self.spares.release(&mut self.context, &reserve);
+                let work = cost::SEND * (self.context.outbox.len() - waiting) as u32;
+                self.charge(now, reserve.publisher, Cost { account: Account::Relaying, work });
+            }
+        }
+        while let Some(publisher) = self.supplies.poll_overdue(now) {
+            self.ask_for_bypass(publisher);
+            // A peer in no group has only lost a datagram.
+            let is_in_group = |group: &[NodeId]| group.binary_search(&self.context.me).is_ok();
+            if self.spares.group(publisher).is_some_and(is_in_group) {
+                self.seek_insurance(now);
+            }
+        }
+    }
+
+    /// Every peer is told, since one that has never used relays would hear too late in its first burst.
+    fn seek_insurance(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.supplies.was_starved, true) {
+            self.locality.announce_famine(now);
+        }
     }
 
     /// A publisher that has restarted has forgotten who bypasses its relays.
     pub(super) fn renew_bypass(&mut self, publisher: NodeId) {
         if self.supplies.is_bypassed(publisher) {
-            self.ask_for_bypass(publisher);
-        }
-    }
-
-    pub(super) fn give_up_overdue_bodies(&mut self, now: Instant) {
-        while let Some(publisher) = self.supplies.poll_overdue(now) {
             self.ask_for_bypass(publisher);
         }
     }

@@ -1,47 +1,71 @@
 //! The core's part in borrowed posts: as a borrower, as a lender, and as a peer of both.
 
-use std::time::Duration;
-
+use evencast_distance::Readiness;
 use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
-use crate::admission::cost;
 use crate::crypto::Suite;
 use crate::post::handshake::owner_of;
-use crate::post::split::gather::Gathered;
-use crate::post::split::{LoanKey, TICK};
+use crate::post::split::desk;
 use crate::publish::burst::Burst;
-use crate::publish::planner::Borrowing;
 use crate::store::Store;
-use crate::wire::{PostAddress, Share};
+use crate::wire::{BodyKey, Frame, Loan, PostAddress, Shard, Share, Split};
 
 impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn tend_loans(&mut self, now: Now) {
-        self.borrower.handle_timeout(now.mono, &mut self.context);
-        let most = 2 * self.context.roster.rules().max_delay;
-        let terms = self.borrower.terms(now.mono, most);
-        let tick = now.mono - Duration::from_nanos(now.wall.as_nanos() % TICK.as_nanos() as u64);
-        self.publisher.planner.borrowing = terms.map(|(lead, lenders)| Borrowing { lead, lenders, tick });
-        self.check_borrowers_clock(now);
+        self.borrower.handle_timeout(now, &mut self.context);
+        self.borrower
+            .set_swing(now.mono, self.estimator.uplink_swing().min(self.context.roster.rules().max_delay));
+        self.fleet.datagrams.extend(self.borrower.poll_hails(now, self.context.me));
+        self.check_clock(now);
+        self.note_way(now.mono);
     }
 
-    /// By a clock that has stepped, this node would show a batch before its posts do.
-    pub(super) fn check_borrowers_clock(&mut self, now: Now) {
-        self.publisher.planner.borrowing.take_if(|_| !self.fleet.clock.observe(now).is_trusted());
+    /// A node that sends through posts names each instant as early as its clock may be ahead, and so is never early itself.
+    pub(super) fn check_clock(&mut self, now: Now) {
+        let planner = &mut self.publisher.planner;
+        if !self.fleet.has_posts() {
+            self.fleet.clock.moved_us = self.borrower.ahead_us;
+        }
+        let uses_posts = self.fleet.has_posts() || self.borrower.has_lenders();
+        let lateness = self.fleet.clock.observe(now).lateness().filter(|_| uses_posts);
+        planner.borrowing = lateness.and_then(|lateness| self.borrower.terms(now, lateness));
+        planner.clock_lateness = lateness.unwrap_or_default();
     }
 
-    pub(super) fn lacks_loans(&self) -> bool {
-        self.borrower.has_lenders() && self.publisher.planner.borrowing.is_none()
+    /// A node that borrows, or whose own posts stand near most peers, needs no distances of its own.
+    pub(super) fn readiness(&self) -> Readiness {
+        let is_borrowing = self.publisher.planner.borrowing.is_some();
+        match self.estimator.readiness() {
+            _ if is_borrowing && self.borrower.is_served => Readiness::Fair,
+            _ if is_borrowing => Readiness::Degraded,
+            _ if self.fleet.serves_most && !self.fleet.is_degraded(&self.context) => Readiness::Fair,
+            _ if self.fleet.serves_most => Readiness::Degraded,
+            Readiness::Fair if self.borrower.has_lenders() || self.fleet.is_degraded(&self.context) => {
+                Readiness::Degraded
+            }
+            readiness => readiness,
+        }
     }
 
-    pub(super) fn handle_lent(&mut self, arrived: Now, from: NodeId, key: u128, posts: &[PostAddress]) {
-        let hails = self.borrower.handle_lent(arrived, self.context.me, from, LoanKey(key), posts);
-        self.fleet.datagrams.extend(hails);
+    pub(super) fn handle_lent(&mut self, arrived: Now, from: NodeId, loan: Loan, posts: &[PostAddress]) {
+        self.borrower.handle_lent(arrived, self.fleet.clock.state().error_us, from, loan, posts);
     }
 
-    pub(super) fn lend(&mut self, borrower: NodeId) {
-        if let Some(loan) = self.fleet.loan(borrower).filter(|_| self.publisher.is_open()) {
+    pub(super) fn lend(&mut self, asked: Now, borrower: NodeId) {
+        let planner = &self.publisher.planner;
+        let desk =
+            (desk::lead(planner).saturating_sub(planner.clock_lateness), self.desk.is_crowded(asked.mono));
+        if let Some(loan) =
+            self.fleet.loan(asked, &self.context, borrower, desk).filter(|_| self.publisher.is_open())
+        {
             self.context.send(borrower, &loan);
+        }
+    }
+
+    pub(super) fn answer_audit(&mut self, borrower: NodeId, print: u64) {
+        if let Some(places) = self.gathering.places(borrower, print) {
+            self.context.send(borrower, &Frame::Audited { print, places });
         }
     }
 
@@ -52,8 +76,8 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     /// A lender's posts send it nothing, so it keeps its own share.
     pub(super) fn handle_hold(&mut self, arrived: Now, publisher: NodeId, tick: u64, share: u128) {
-        self.desk.handle_share(arrived, publisher, tick, share);
-        self.handle_shares(arrived, &[Share { publisher, share }]);
+        self.desk.handle_share(arrived, self.publisher.planner.clock_lateness, publisher, tick, share);
+        self.handle_shares(arrived, publisher, &[Share { publisher, share }]);
     }
 
     pub(super) fn shares_timeout(&self) -> Instant {
@@ -65,7 +89,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn book_shares(&mut self, now: Now) -> Option<Burst<S>> {
         (self.shares_timeout() <= now.mono).then_some(())?;
         let Self { desk, context, publisher, .. } = self;
-        if !self.fleet.clock.observe(now).is_trusted() {
+        if !self.fleet.clock.observe(now).is_usable() {
             desk.clear();
         }
         publisher.planner.refresh(context, self.estimator.as_ref());
@@ -74,24 +98,26 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     /// A share proves itself, so it does not matter who brought it.
-    pub fn handle_shares(&mut self, arrived: Now, shares: &[Share]) {
+    pub fn handle_shares(&mut self, arrived: Now, from: NodeId, shares: &[Share]) {
         for &share in shares {
-            let gathered = self.gathering.handle_share(arrived.mono, share);
-            self.take_gathered(arrived, share.publisher, gathered);
+            if let Some(key) = self.gathering.handle_share(arrived.mono, from, share) {
+                self.handle_joined_key(arrived, share.publisher, &key);
+            }
         }
     }
 
-    pub(super) fn take_gathered(&mut self, arrived: Now, publisher: NodeId, gathered: Gathered) {
-        let idle_bytes = match gathered {
-            Gathered::Nothing => 0,
-            Gathered::Key(batch_bytes) => batch_bytes.into(),
-            Gathered::Batch(batch) => {
-                let is_old = self.streams.has(publisher, batch.header().end());
-                let idle_bytes = if is_old { batch.bytes().len() } else { 0 };
-                self.take_in(arrived, Some(batch), publisher, true);
-                idle_bytes
-            }
-        };
-        self.charge(arrived.mono, publisher, cost::of_idle_key(idle_bytes));
+    pub(super) fn handle_sealed(&mut self, arrived: Now, split: Split, prints: &[u64], shard: &Shard<'_>) {
+        let batch = self.assembly.handle_unrelayed(arrived.mono, shard);
+        let readable = self.gathering.readable_at(arrived, shard.publisher, shard.body);
+        self.take_decoded(readable, shard.publisher, batch);
+        if let Some(key) = self.gathering.handle_prints(arrived.mono, split, prints, shard) {
+            self.handle_joined_key(arrived, shard.publisher, &key);
+        }
+    }
+
+    fn handle_joined_key(&mut self, arrived: Now, publisher: NodeId, key: &BodyKey) {
+        let batch = self.assembly.handle_key(arrived.mono, publisher, key).batch();
+        let readable = self.gathering.readable_at(arrived, publisher, key.body);
+        self.take_decoded(readable, publisher, batch);
     }
 }

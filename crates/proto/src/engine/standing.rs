@@ -1,10 +1,11 @@
-//! How this node is treated, for its operator.
+//! How this node is treated and how it treats its peers, for its operator.
 
+use evencast_distance::Readiness;
 use evencast_types::Instant;
 
 use super::Core;
 use crate::crypto::Suite;
-use crate::fairness::{Standing, Summary};
+use crate::fairness::{Spread, Standing, Summary, Way};
 use crate::store::Store;
 
 impl<S: Suite, L: Store> Core<S, L> {
@@ -15,5 +16,51 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub fn fairness(&self, now: Instant) -> Summary {
         self.fairness.summary(now, &self.context)
+    }
+
+    /// How far apart members read this node's own copies.
+    pub fn spread(&self) -> Spread {
+        self.fairness.spread()
+    }
+
+    pub(super) fn note_way(&mut self, now: Instant) {
+        let is_borrowing = self.publisher.planner.borrowing.is_some();
+        self.fairness.set_way(now, Way { serving_posts: self.fleet.serving_posts(), is_borrowing });
+    }
+
+    pub(super) fn claimed_fairness(&self) -> Readiness {
+        match self.readiness() {
+            Readiness::Fair if self.spread().is_uneven => Readiness::Degraded,
+            readiness => readiness,
+        }
+    }
+
+    /// Each reason for which the core is degraded, with what would mend it.
+    pub fn degraded_because(&self) -> Vec<String> {
+        let (mut reasons, spread) = (Vec::new(), self.spread());
+        let uses_posts = self.fleet.has_posts() || self.borrower.has_lenders();
+        if self.readiness() == Readiness::Degraded {
+            let is_borrowing = self.publisher.planner.borrowing.is_some();
+            let times_peers = !is_borrowing && !self.fleet.serves_most;
+            if times_peers && self.estimator.readiness() == Readiness::Degraded {
+                let trouble = self.estimator.trouble().unwrap_or("some distances are not known");
+                reasons.push(format!("{trouble}; `evencast peers --late` shows who is served late, and why"));
+            }
+            if self.borrower.has_lenders() {
+                reasons.push("borrowed posts do not serve it in full; `evencast posts` says why".into());
+            } else if self.fleet.is_degraded(&self.context) {
+                reasons.push("its posts serve some peers late; `evencast posts` says why".into());
+            }
+        }
+        if let Some(us) = spread.proven_us.filter(|_| spread.is_uneven) {
+            let posts = if uses_posts { "more posts" } else { "posts near the members" };
+            reasons.push(format!(
+                "members with good clocks read its orders at least {:.1} ms apart; if `evencast peers --late` \
+                 does not explain that, routes are congested or slower one way than the other, and it needs {posts} \
+                 (`evencast posts plan`)",
+                f64::from(us) / 1e3
+            ));
+        }
+        reasons
     }
 }

@@ -1,13 +1,16 @@
-//! What a member can see of its own treatment. All of it is for display: no hold or estimate reads it.
+//! What a member can see of its own treatment, and a publisher of its own copies. No hold or estimate reads any of it.
 //!
-//! A copy's offset from its instant is its lateness plus the difference of two clocks. A node finds its own clock's
-//! error from the median of timed exchanges with random peers, and they tell it their offsets with their own errors
-//! taken out. The median of those is the publisher's clock, and what is left is this node's lateness.
+//! A copy's offset from its instant is its lateness plus the difference of two clocks. Random peers tell a node their
+//! offsets, and it compares its own with the earliest of them that liars could not have made up. The publisher's
+//! clock drops out of that. The readers' clocks do not, so a node calls a publisher fair only if they are sure.
 
+mod clock;
+mod floor;
+mod liars;
+mod spread;
 mod standing;
 mod window;
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator};
@@ -15,9 +18,16 @@ use evencast_types::{Instant, NodeId, Now, WallTime};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use self::standing::FEWEST_REPORTS;
+use self::clock::{Clocks, Correction};
+use self::floor::Floor;
+use self::liars::most_liars;
+pub use self::spread::Spread;
+pub(crate) use self::spread::Way;
+use self::spread::{Pollster, Reading};
+use self::standing::{Evidence, FEWEST_REPORTS};
 pub use self::standing::{Finding, Standing, Summary, TOLERANCE_US};
 use self::window::{Window, micros};
 use crate::context::Context;
@@ -25,6 +35,7 @@ use crate::relay::locality::METRO_RTT;
 use crate::wire::Frame;
 
 const ASK_EVERY: Duration = Duration::from_millis(125);
+const ASK_EVERY_WHILE_BEHIND: Duration = Duration::from_millis(500);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// Publishers in one question. Half are the busiest, and the rest take turns.
 const PAGE: usize = 128;
@@ -32,12 +43,28 @@ const PAGE: usize = 128;
 const SILENCE: Duration = Duration::from_secs(300);
 /// The busiest publishers are in every answer, and a judgement takes three medians.
 const JUDGE_EVERY: Duration = Duration::from_secs(1);
+/// A busy publisher's latest few batches would all fall within one stall.
+const SAMPLE_EVERY: Duration = Duration::from_millis(500);
 const RANK_EVERY: Duration = Duration::from_secs(2);
+/// One finding in this many may rest on a liar's report.
+const ODDS: u32 = 1000;
 
 #[derive(Serialize, Deserialize)]
 enum Note {
-    Ask { serial: u32, publishers: Vec<NodeId> },
+    Ask {
+        serial: u32,
+        publishers: Vec<NodeId>,
+    },
     Answer(Answer),
+    /// From a publisher, about its own copies of the last `age_s` seconds.
+    Poll {
+        serial: u32,
+        age_s: u16,
+    },
+    Reading {
+        serial: u32,
+        reading: Reading,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +76,7 @@ struct Answer {
     offsets_us: Vec<Option<i32>>,
     credit_us: Option<u32>,
     cause: Option<Cause>,
+    has_sure_clock: bool,
 }
 
 /// Why a peer was drawn. Only a draw from the whole venue is sure to be mostly honest.
@@ -70,23 +98,29 @@ struct Question {
 #[derive(Default)]
 struct Watched {
     own: Window<9>,
+    floor: Floor,
     venue: Window<25>,
     neighbours: Window<7>,
-    heard: Instant,
+    /// When the last of `own` came.
+    heard: Option<Instant>,
     /// Halved at each ranking.
     batches: u32,
     credit_us: Option<u32>,
     cause: Option<Cause>,
-    /// With how far behind the venue it then was.
+    /// The least and the most that its clock can be ahead of this node's, however lopsided the way.
+    clock_us: Option<(i32, i32)>,
+    /// With how far behind the first readers it then was.
     judged: Option<(Finding, i32)>,
     judge_at: Instant,
 }
 
 pub(crate) struct Fairness {
     rng: ChaCha8Rng,
-    watched: BTreeMap<NodeId, Watched>,
-    /// How far this node's clock is ahead of random peers'.
-    clock: Window<49>,
+    watched: FxHashMap<NodeId, Watched>,
+    clocks: Clocks,
+    pollster: Pollster,
+    /// The latest reading of both clocks.
+    now: Option<Now>,
     /// The busiest first.
     ranked: Vec<NodeId>,
     neighbours: Vec<NodeId>,
@@ -100,8 +134,10 @@ impl Fairness {
     pub fn new(context: &Context) -> Self {
         Self {
             rng: ChaCha8Rng::seed_from_u64(context.secret_word([u64::MAX; 3])),
-            watched: BTreeMap::new(),
-            clock: Window::default(),
+            watched: FxHashMap::default(),
+            clocks: Clocks::default(),
+            pollster: Pollster::default(),
+            now: None,
             ranked: Vec::new(),
             neighbours: Vec::new(),
             ranked_at: None,
@@ -114,23 +150,49 @@ impl Fairness {
     /// A well-signed timed copy came `offset_ns` after its instant.
     pub fn handle_arrival(&mut self, now: Instant, publisher: NodeId, offset_ns: i64) {
         let watched = self.watched.entry(publisher).or_default();
-        watched.own.push(now, publisher, micros(offset_ns));
-        (watched.heard, watched.batches) = (now, watched.batches.saturating_add(1));
-        self.due = self.due.min(now + ASK_EVERY);
+        if watched.heard.is_none_or(|at| now >= at + SAMPLE_EVERY) {
+            watched.own.push(now, publisher, micros(offset_ns));
+            watched.heard = Some(now);
+        }
+        if let Some(clocks) = self.now {
+            let instant = clocks.wall_at(now).as_nanos().saturating_add_signed(offset_ns.saturating_neg());
+            watched.floor.push(now, WallTime::from_nanos(instant), micros(offset_ns));
+        }
+        watched.batches = watched.batches.saturating_add(1);
+        // In a backlog `now` is long past, and must not bring the next question forward.
+        if self.due == Instant::NEVER {
+            self.due = now + ASK_EVERY;
+        }
+    }
+
+    pub fn set_clock_bound(&mut self, bound: Option<Duration>) {
+        self.clocks.bound_us = bound.and_then(|it| it.as_micros().try_into().ok());
+    }
+
+    /// `way` names how this node's copies travel. What members said of another way no longer counts.
+    pub fn set_way(&mut self, now: Instant, way: Way) {
+        self.pollster.set_way(now, way);
+    }
+
+    pub fn spread(&self) -> Spread {
+        self.pollster.spread
     }
 
     pub fn timeout(&self) -> Instant {
-        self.due
+        self.due.min(self.pollster.timeout())
     }
 
     pub fn handle_timeout(&mut self, now: Now, context: &mut Context) {
+        self.now = Some(now);
+        self.pollster.handle_timeout(now.mono, context, &mut self.rng);
         if now.mono < self.due {
             return;
         }
         if self.ranked_at.is_none_or(|at| now.mono >= at + RANK_EVERY) {
             self.rank(now.mono, context);
         }
-        self.due = if self.watched.is_empty() { Instant::NEVER } else { now.mono + ASK_EVERY };
+        let rest = if context.lag.is_zero() { ASK_EVERY } else { ASK_EVERY_WHILE_BEHIND };
+        self.due = if self.watched.is_empty() { Instant::NEVER } else { now.mono + rest };
         self.open.retain(|question| now.mono < question.asked.mono + ANSWER_WITHIN);
         self.serial = self.serial.wrapping_add(1);
         let (busiest, rest) = self.ranked.split_at(self.ranked.len().min(PAGE / 2));
@@ -148,7 +210,9 @@ impl Fairness {
     }
 
     fn rank(&mut self, now: Instant, context: &Context) {
-        self.watched.retain(|&id, it| now < it.heard + SILENCE && context.roster.member(id).is_some());
+        self.watched.retain(|&id, it| {
+            it.heard.is_some_and(|at| now < at + SILENCE) && context.roster.member(id).is_some()
+        });
         let mut ranked: Vec<_> =
             self.watched.iter().map(|(&id, it)| (std::cmp::Reverse(it.batches), id)).collect();
         ranked.sort_unstable();
@@ -163,21 +227,22 @@ impl Fairness {
         &mut self,
         arrived: Now,
         context: &mut Context,
-        estimator: &dyn Estimator,
+        (estimator, lacks_post): (&dyn Estimator, bool),
         from: NodeId,
         note: &[u8],
     ) {
         match postcard::from_bytes(note) {
             Ok(Note::Ask { serial, publishers }) if publishers.len() <= PAGE => {
-                let clock_us = self.clock_us(arrived.mono, context);
+                let clock = self.correction(arrived.mono, context);
                 let offset =
-                    |id| Some(self.watched.get(id)?.own.median(arrived.mono)?.0.saturating_sub(clock_us?));
+                    |id| Some(self.watched.get(id)?.own.median(arrived.mono)?.0.saturating_sub(clock?.us));
                 let answer = Answer {
                     serial,
                     arrived: arrived.wall,
                     offsets_us: publishers.iter().map(offset).collect(),
                     credit_us: estimator.one_way(from).map(|credit| credit.as_micros() as u32),
-                    cause: estimator.verdict(from).cause,
+                    cause: if lacks_post { Some(Cause::NoPost) } else { estimator.verdict(from).cause },
+                    has_sure_clock: clock.is_some_and(|it| it.is_sure),
                 };
                 send(context, from, &Note::Answer(answer));
             }
@@ -188,6 +253,14 @@ impl Fairness {
                     self.handle_answer(arrived, context, question, answer);
                 }
             }
+            Ok(Note::Poll { serial, age_s }) => {
+                let age = Duration::from_secs(age_s.into());
+                let floor_us = self.watched.get(&from).and_then(|it| it.floor.get(arrived.mono, age));
+                if let Some((offset_us, bound_us)) = floor_us.zip(self.clocks.bound_us) {
+                    send(context, from, &Note::Reading { serial, reading: Reading { offset_us, bound_us } });
+                }
+            }
+            Ok(Note::Reading { serial, reading }) => self.pollster.handle_reading(from, serial, reading),
             _ => {}
         }
     }
@@ -197,12 +270,15 @@ impl Fairness {
         if draw == Draw::Venue {
             // The peer's wait to answer is on the way back only, so the quickest round trip is the better guide.
             let one_way = (now - asked.mono).min(context.rtt(peer)) / 2;
-            self.clock.replace(now, peer, micros((asked.wall + one_way).nanos_after(answer.arrived)));
+            let ahead_us = micros((asked.wall + one_way).nanos_after(answer.arrived));
+            self.clocks.handle_exchange(now, peer, ahead_us, one_way, answer.has_sure_clock);
         }
         if let Some(watched) = self.watched.get_mut(&peer) {
             (watched.credit_us, watched.cause) = (answer.credit_us, answer.cause);
+            let ahead_of = |wall| micros(answer.arrived.nanos_after(wall));
+            watched.clock_us = Some((ahead_of(arrived.wall), ahead_of(asked.wall)));
         }
-        let clock_us = self.clock_us(now, context);
+        let clock = self.correction_among_peers(now, context);
         for (publisher, offset_us) in publishers.into_iter().zip(answer.offsets_us) {
             let Some(watched) = self.watched.get_mut(&publisher) else { continue };
             match (draw, offset_us) {
@@ -211,25 +287,38 @@ impl Fairness {
                 _ => {}
             }
             if now >= watched.judge_at {
-                let standing = watched.standing(now, context, publisher, clock_us);
-                watched.judged = standing.map(|it| (it.finding, it.behind_venue_us.unwrap_or(0)));
+                let standing = watched.standing(now, context, publisher, clock);
+                watched.judged = standing.map(|it| (it.finding, it.behind_first_us.unwrap_or(0)));
                 watched.judge_at = now + JUDGE_EVERY;
             }
         }
     }
 
-    fn clock_us(&self, now: Instant, context: &Context) -> Option<i32> {
-        let (median, count) = self.clock.median(now)?;
-        (count >= enough(context.peer_count())).then_some(median)
+    fn correction(&self, now: Instant, context: &Context) -> Option<Correction> {
+        self.clocks.correction(now, context.peer_count())
+    }
+
+    /// A comparison with peers is no surer than their clocks.
+    fn correction_among_peers(&self, now: Instant, context: &Context) -> Option<Correction> {
+        let own = self.correction(now, context)?;
+        Some(Correction { is_sure: own.is_sure && self.clocks.most_peers_are_sure(now), ..own })
     }
 
     pub fn standings(&self, now: Instant, context: &Context) -> Vec<Standing> {
-        let clock_us = self.clock_us(now, context);
-        self.watched.iter().filter_map(|(&id, it)| it.standing(now, context, id, clock_us)).collect()
+        let clock = self.correction_among_peers(now, context);
+        let mut standings: Vec<_> =
+            self.watched.iter().filter_map(|(&id, it)| it.standing(now, context, id, clock)).collect();
+        standings.sort_unstable_by_key(|standing| standing.publisher);
+        standings
     }
 
     pub fn summary(&self, now: Instant, context: &Context) -> Summary {
-        let mut summary = Summary { clock_us: self.clock_us(now, context), ..Summary::default() };
+        let mut summary = Summary {
+            clock_us: self.clocks.seems_ahead_us(now, context.peer_count()),
+            clock_bound_us: self.clocks.bound_us,
+            has_sure_clock: self.correction(now, context).is_some_and(|it| it.is_sure),
+            ..Summary::default()
+        };
         for (finding, behind_us) in self.watched.values().map(|it| it.judged.unwrap_or((Finding::Unknown, 0)))
         {
             summary.add(finding, behind_us);
@@ -244,18 +333,21 @@ impl Watched {
         now: Instant,
         context: &Context,
         publisher: NodeId,
-        clock_us: Option<i32>,
+        clock: Option<Correction>,
     ) -> Option<Standing> {
         let (offset_us, batches) = self.own.median(now)?;
         let reports = self.venue.median(now);
         // The publisher gets no copy of its own.
         let venue_us = reports.filter(|&(_, count)| count >= enough(context.peer_count().saturating_sub(1)));
+        let liars = |count| most_liars(count, context.peer_count() + 1, ODDS).min(count / 2);
+        let first_us = venue_us.and_then(|_| self.venue.nth(now, liars));
         let behind = |theirs: Option<(i32, usize)>| {
-            Some(offset_us.saturating_sub(clock_us?).saturating_sub(theirs?.0))
+            Some(offset_us.saturating_sub(clock?.us).saturating_sub(theirs?.0))
         };
         let mut standing = Standing {
             publisher,
             offset_us,
+            behind_first_us: behind(first_us),
             behind_venue_us: behind(venue_us),
             behind_neighbours_us: behind(self.neighbours.median(now)),
             clock_us: venue_us.map(|(us, _)| us.saturating_neg()),
@@ -265,7 +357,14 @@ impl Watched {
             half_round_trip_us: context.peers[publisher.index()].rtt().map(|rtt| rtt.as_micros() as u32 / 2),
             finding: Finding::Unknown,
         };
-        standing.finding = standing.judge(batches);
+        let is_off = |(least, most): (i32, i32), Correction { us, .. }| {
+            least.saturating_add(us) > TOLERANCE_US || most.saturating_add(us) < -TOLERANCE_US
+        };
+        standing.finding = standing.judge(Evidence {
+            batches,
+            has_sure_clocks: clock.is_some_and(|it| it.is_sure),
+            its_clock_is_off: self.clock_us.zip(clock).is_some_and(|(its, own)| is_off(its, own)),
+        });
         Some(standing)
     }
 }

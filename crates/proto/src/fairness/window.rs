@@ -6,7 +6,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId};
 
 /// An older reading says nothing of the present.
-const LIFE: Duration = Duration::from_secs(300);
+pub(super) const LIFE: Duration = Duration::from_secs(300);
 
 /// Up to `N` readings in microseconds, each with the peer that it came from and the second in which it did.
 #[derive(Default)]
@@ -28,6 +28,11 @@ impl<const N: usize> Window<N> {
 
     /// With the number of readings behind it.
     pub fn median(&self, now: Instant) -> Option<(i32, usize)> {
+        self.nth(now, |count| count / 2)
+    }
+
+    /// Of `count` readings, the one with `rank(count)` smaller ones, and that count.
+    pub fn nth(&self, now: Instant, rank: impl FnOnce(usize) -> usize) -> Option<(i32, usize)> {
         let (mut fresh, mut count) = ([0; N], 0);
         for &(micros, ..) in
             self.0.iter().filter(|it| u64::from(second(now) - it.1.min(second(now))) <= LIFE.as_secs())
@@ -35,7 +40,7 @@ impl<const N: usize> Window<N> {
             fresh[count] = micros;
             count += 1;
         }
-        (count > 0).then(|| (*fresh[..count].select_nth_unstable(count / 2).1, count))
+        (count > 0).then(|| (*fresh[..count].select_nth_unstable(rank(count)).1, count))
     }
 }
 

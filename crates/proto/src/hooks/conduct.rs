@@ -19,6 +19,11 @@ pub trait Conduct<S: Suite>: Send {
         false
     }
 
+    /// Whether the core keeps to the rations that its witnesses give.
+    fn heeds_rations(&self) -> bool {
+        true
+    }
+
     fn poll_timeout(&self) -> Instant {
         Instant::NEVER
     }

@@ -18,7 +18,7 @@ use crate::session::seal;
 use crate::stream::assembly::Assembly;
 use crate::wire::batch::Batch;
 use crate::wire::hello::{Hello, KeyHint, Step};
-use crate::wire::{Datagram, Envelope, Frame, MAX_DATAGRAM_BYTES};
+use crate::wire::{Datagram, Envelope, Frame, MAX_DATAGRAM_BYTES, Share};
 
 /// An offer or an answer may or may not have opened a session, so the last few are tried.
 const HELLOS_KEPT: usize = 16;
@@ -43,7 +43,7 @@ pub struct Tap<S: Suite> {
     candidates: FxHashMap<NodeId, Vec<Candidate<S>>>,
     leases: Leases<S>,
     assembly: Assembly<S>,
-    gathering: Gathering<S>,
+    gathering: Gathering,
     chains: FxHashMap<NodeId, Chain>,
 }
 
@@ -92,14 +92,19 @@ impl<S: Suite> Tap<S> {
                 Frame::Shard { shard } | Frame::Relay { shard, .. } | Frame::Spare { shard, .. } => {
                     self.assembly.handle_shard(now, &shard)
                 }
-                Frame::Key { key } => self.assembly.handle_key(now, from, &key).map(|it| it.batch),
+                Frame::Key { key, .. } => self.assembly.handle_key(now, from, &key).batch(),
                 Frame::Sealed { split, prints, shard } => {
-                    self.gathering.handle_body(now, split, &prints, &shard).batch()
+                    self.assembly.handle_unrelayed(now, &shard).or_else(|| {
+                        let key = self.gathering.handle_prints(now, split, &prints, &shard)?;
+                        self.assembly.handle_key(now, shard.publisher, &key).batch()
+                    })
                 }
                 Frame::Shares { shares } => {
-                    for batch in
-                        shares.into_iter().filter_map(|it| self.gathering.handle_share(now, it).batch())
-                    {
+                    let unlock = |share: Share| {
+                        let key = self.gathering.handle_share(now, from, share)?;
+                        self.assembly.handle_key(now, share.publisher, &key).batch()
+                    };
+                    for batch in shares.into_iter().filter_map(unlock) {
                         self.chains.entry(batch.header().publisher).or_default().extend(batch, &mut on_read);
                     }
                     None

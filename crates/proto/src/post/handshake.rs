@@ -1,4 +1,4 @@
-//! How an owner opens a link to its post: a Noise handshake, behind a tag that is cheap to check.
+//! How an owner opens a channel to its post: a Noise handshake, behind a tag that is cheap to check.
 //!
 //! Every peer learns a post's address. Without the tag any of them could keep it busy with forged calls.
 
@@ -18,6 +18,11 @@ pub(crate) fn owner_of(datagram: &[u8]) -> Option<NodeId> {
 
 pub(crate) fn is_handshake(datagram: &[u8]) -> bool {
     datagram.starts_with(&[WIRE_VERSION, HANDSHAKE_KIND])
+}
+
+/// Whether a datagram that an owner sends opens a channel, which costs it far more than any other.
+pub fn is_call(datagram: &[u8]) -> bool {
+    matches!(*datagram, [first, HANDSHAKE_KIND, ..] if first & super::MARK != 0)
 }
 
 pub(crate) struct Keys {

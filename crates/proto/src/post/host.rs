@@ -14,6 +14,7 @@ use super::clock::{ClockState, ClockWatch};
 use super::handshake::{is_handshake, owner_of};
 use super::service::Service;
 use super::siblings::is_hail;
+use super::unsealed::is_note;
 use super::{PostNumber, ServiceStatus};
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
@@ -24,6 +25,8 @@ use crate::wire::{Datagram, Lane};
 
 pub struct PostSetup {
     pub secret: SecretKey,
+    /// Where its owners and their peers see it.
+    pub address: SocketAddrV4,
     pub roster: Arc<Roster>,
     /// The members that it serves. Each has an estimator of its own, which probes on that member's budget.
     pub owners: Vec<(NodeId, Box<dyn Estimator>)>,
@@ -54,13 +57,13 @@ pub struct Post<S: Suite> {
 
 impl<S: Suite> Post<S> {
     pub fn new(setup: PostSetup, now: Now) -> Self {
-        let PostSetup { secret, roster, owners, seed, costs, route } = setup;
+        let PostSetup { secret, address, roster, owners, seed, costs, route } = setup;
         let mut rng = ChaCha8Rng::from_seed(seed);
         let service = |(owner, estimator)| {
             let context = Context::new(owner, Arc::clone(&roster), rng.random());
             let mut planner = Planner::new(costs, route, rng.random());
             planner.is_post = true;
-            Service::new(&secret, context, estimator, planner)
+            Service::new((&secret, address), context, estimator, planner)
         };
         let services = owners.into_iter().map(service).collect();
         Self {
@@ -82,7 +85,7 @@ impl<S: Suite> Post<S> {
             .for_each(|service| service.set_roster(now.mono, &self.secret, Arc::clone(&roster)));
     }
 
-    /// The time source's bound on the wall clock's error. Until it is given, the post sends nothing.
+    /// The time source's bound on the wall clock's error. The post sends that much late, or with none nothing.
     pub fn set_clock_error(&mut self, error: Option<Duration>) {
         self.clock.error = error;
     }
@@ -105,21 +108,22 @@ impl<S: Suite> Post<S> {
             (Some(number), _) if is_handshake(datagram) => {
                 service.handle_call(arrived.mono, number, datagram)
             }
+            (Some(_), _) if is_note(datagram) => service.handle_unsealed(arrived.mono, datagram),
             (None, _) if is_hail(datagram) => service.handle_hail(arrived, datagram),
             (None, Some(Datagram::Sealed(envelope))) => service.handle_sealed(arrived, envelope, datagram),
-            (Some(_), Some(Datagram::Sealed(envelope))) => service.handle_detour(envelope, datagram),
+            (Some(sibling), Some(Datagram::Sealed(_))) => service.pass_on(sibling, datagram),
             _ => None,
         };
         service.counters.dropped_datagrams += u64::from(taken.is_none());
     }
 
     pub fn handle_icmp(&mut self, arrived: Instant, packet: &[u8]) {
-        self.services.iter_mut().for_each(|service| service.estimator.handle_icmp(arrived, packet));
+        self.services.iter_mut().for_each(|service| service.handle_icmp(arrived, packet));
     }
 
     pub fn handle_probe_sent(&mut self, id: ProbeId, left: Instant) {
         let service = self.probing.pop_front().expect("each probe is sent once");
-        self.services[service].estimator.handle_probe_sent(id, left);
+        self.services[service].handle_probe_sent(id, left);
     }
 
     pub fn poll_timeout(&self) -> Instant {
@@ -145,15 +149,10 @@ impl<S: Suite> Post<S> {
                 return Some(PostOutput::Burst(burst));
             }
         }
-        for (place, service) in self.services.iter_mut().enumerate() {
-            while let Some(output) = service.estimator.poll_output() {
-                if let evencast_distance::Output::Probe(probe) = output {
-                    self.probing.push_back(place);
-                    return Some(PostOutput::Probe(probe));
-                }
-            }
-        }
-        None
+        let (place, probe) =
+            self.services.iter_mut().enumerate().find_map(|(place, it)| Some((place, it.poll_probe()?)))?;
+        self.probing.push_back(place);
+        Some(PostOutput::Probe(probe))
     }
 
     /// A note about signed rosters, and the owner that it is from.
@@ -174,6 +173,6 @@ impl<S: Suite> Post<S> {
     }
 
     pub fn status(&self, now: Instant) -> Vec<ServiceStatus> {
-        self.services.iter().map(|service| service.status(now)).collect()
+        self.services.iter().map(|service| service.status(now, self.clock())).collect()
     }
 }

@@ -7,8 +7,9 @@ use rustc_hash::FxHashMap;
 
 use super::PostNumber;
 use crate::crypto::Suite;
-use crate::session::seal::{self, ReplayWindow};
-use crate::wire::{Envelope, Frame, LANES, PostKey};
+use crate::session::seal;
+use crate::session::seen::Seen;
+use crate::wire::{Envelope, Frame, PostKey};
 
 /// A peer's server, the one that stands by, and one that is handing over. However large a fleet, a
 /// receiver keeps no more for it.
@@ -22,7 +23,7 @@ const UNSERVED_FOR: Duration = Duration::from_millis(250);
 struct Lease<S: Suite> {
     named: PostKey,
     cipher: S::Cipher,
-    windows: [ReplayWindow; LANES],
+    seen: Seen,
     is_heard: bool,
 }
 
@@ -64,7 +65,7 @@ impl<S: Suite> Leases<S> {
         for &named in posts {
             if tenancy.leases.iter().all(|lease| lease.named.post != named.post) {
                 let cipher = S::cipher(&named.key.to_le_bytes());
-                tenancy.leases.push(Lease { named, cipher, windows: Default::default(), is_heard: false });
+                tenancy.leases.push(Lease { named, cipher, seen: Seen::default(), is_heard: false });
             }
         }
     }
@@ -74,6 +75,20 @@ impl<S: Suite> Leases<S> {
         let Tenancy { serial, leases, .. } = self.0.get(&owner)?;
         let heard = leases.iter().filter(|lease| lease.is_heard).map(|lease| lease.named.post).collect();
         Some(Frame::Leased { serial: *serial, heard })
+    }
+
+    /// As [`Self::open`], but nothing changes.
+    pub fn peek<'a>(
+        &self,
+        now: Instant,
+        post: PostNumber,
+        envelope: Envelope,
+        datagram: &'a mut [u8],
+    ) -> Option<&'a [u8]> {
+        let tenancy = self.0.get(&envelope.from).filter(|tenancy| now < tenancy.until)?;
+        let lease = tenancy.leases.iter().find(|lease| lease.named.post == post.0)?;
+        let is_new = lease.seen.is_new(envelope);
+        is_new.then(|| seal::open::<S>(&lease.cipher, envelope, datagram))?
     }
 
     /// Opens in place a datagram from a post of `envelope.from`.
@@ -87,12 +102,11 @@ impl<S: Suite> Leases<S> {
         let tenancy = self.0.get_mut(&envelope.from).filter(|tenancy| now < tenancy.until);
         let lease = tenancy.and_then(|it| it.leases.iter_mut().find(|lease| lease.named.post == post.0));
         let lease = lease.ok_or(Unopened::NoLease)?;
-        let window = &mut lease.windows[envelope.lane as usize - 1];
-        if !window.is_new(envelope.counter) {
+        if !lease.seen.is_new(envelope) {
             return Err(Unopened::Repeated);
         }
         let frames = seal::open::<S>(&lease.cipher, envelope, datagram).ok_or(Unopened::Forged)?;
-        window.insert(envelope.counter);
+        lease.seen.insert(envelope);
         lease.is_heard = true;
         Ok(frames)
     }

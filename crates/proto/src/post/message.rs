@@ -4,6 +4,7 @@ use evencast_distance::Estimator;
 use evencast_types::{NodeId, WallTime};
 use serde::{Deserialize, Serialize};
 
+use super::Fitness;
 use super::clock::{ClockState, micros};
 use super::detour::Detours;
 use super::siblings::Introduction;
@@ -30,6 +31,10 @@ pub(crate) struct Beat {
     pub probes_per_s: f64,
     pub introduction: Introduction,
     pub detours: Detours,
+    /// What the owner makes of the post.
+    pub standing: Fitness,
+    /// How far the post's clock has moved ahead of its fleet's.
+    pub ahead_us: u32,
 }
 
 /// The post's sign of life.
@@ -38,11 +43,19 @@ pub(crate) struct Pulse {
     pub sent: WallTime,
     /// The longest that a recent beat took to come, by the two wall clocks.
     pub haul_ns: i64,
-    /// The same by its detour, while that works.
+    /// The shortest, once enough have come.
+    pub quickest_ns: Option<i64>,
+    /// The longest by its detour, while that works.
     pub detour_ns: Option<i64>,
     /// How long before its instant the post needs a batch.
     pub lead_us: u32,
+    /// How long before its instant the latest batch came.
+    pub held_us: Option<u32>,
     pub clock: ClockState,
+    /// The queue that it sees in its own link.
+    pub queue_us: u32,
+    /// It has lately had to leave out borrowers' shares.
+    pub is_crowded: bool,
     /// A sibling's number, and how many microseconds its hail took.
     pub hailed: Option<(u8, u32)>,
 }
@@ -80,11 +93,17 @@ pub(crate) struct Leg {
 }
 
 impl Leg {
-    pub fn of(estimator: &dyn Estimator, peer: NodeId) -> Figure {
+    pub fn of(estimator: &dyn Estimator, peer: NodeId) -> Option<Self> {
         let us = micros(estimator.one_way(peer)?);
         Some(Self { us, is_lopsided: estimator.is_lopsided(peer), is_rough: estimator.is_rough(peer) })
     }
 }
 
-/// None while the post has no estimate.
-pub(crate) type Figure = Option<Leg>;
+/// What a post tells its owner of one peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Figure {
+    /// None while the post has no estimate.
+    pub leg: Option<Leg>,
+    /// Half the round trip of an echo from the peer itself, which can make that longer at will.
+    pub echo_us: Option<u32>,
+}

@@ -1,4 +1,4 @@
-//! Keeps a table of peers the same at the other end of a link that loses and reorders datagrams.
+//! Keeps a table of peers the same at the other end of a channel that loses and reorders datagrams.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;

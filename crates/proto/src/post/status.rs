@@ -18,13 +18,13 @@ pub(super) fn is_many(count: usize, peers: usize) -> bool {
 /// Whether a post may serve, and if not why.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum Fitness {
     Fit,
     /// It does not answer, or has not yet answered for long enough.
     #[default]
     Silent,
     Expired,
-    /// Its clock has stepped, or its time source's error is unknown or too large.
+    /// Its time source gives no bound, or its clock may be too far off.
     ClockInDoubt,
     /// The same holds for its owner's clock.
     OwnerClockInDoubt,
@@ -34,14 +34,14 @@ pub enum Standing {
     TooFar,
 }
 
-impl fmt::Display for Standing {
+impl fmt::Display for Fitness {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Fit => "fit",
             Self::Silent => "silent",
             Self::Expired => "expired",
             Self::ClockInDoubt => "its clock is in doubt",
-            Self::OwnerClockInDoubt => "this node's clock is in doubt",
+            Self::OwnerClockInDoubt => "its owner's clock is in doubt",
             Self::ClocksDisagree => "the clocks disagree",
             Self::TooFar => "too far",
         })
@@ -52,28 +52,25 @@ impl fmt::Display for Standing {
 pub struct PostStatus {
     pub name: String,
     pub address: SocketAddrV4,
-    pub standing: Standing,
+    pub standing: Fitness,
     /// It was added while its owner ran, and has yet to time the peers that may be near it.
     pub joining: bool,
     /// In seconds since the Unix epoch.
     pub expires_s: u64,
     pub clock: ClockState,
+    /// How far its clock has gained on the fleet's, by the delays between it and its owner.
+    pub clock_moved_us: i64,
+    /// The queue in its own link, if that makes its peers late.
+    pub queue_us: u32,
     /// From the owner to the post, by their two clocks.
     pub haul_us: Option<i64>,
+    /// How long before its instant the post had its latest batch, by its own word. Its host can read that early.
+    #[serde(default)]
+    pub held_us: Option<u32>,
     pub peers: usize,
     /// Of those, the peers that it serves in place of a nearer post.
     pub stands_in_for: usize,
     pub longest_leg_us: u32,
-}
-
-/// Peers that are near each other and far from every post.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Gap {
-    /// One of them.
-    pub near: NodeId,
-    pub name: String,
-    pub peers: usize,
-    pub mean_leg_us: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -85,6 +82,10 @@ pub struct FleetStatus {
     pub own_peers: usize,
     /// Peers that are late because a post that may be nearer cannot serve them.
     pub late_for_a_fault: usize,
+    /// Peers that are late because the clock of the host that serves them is loose, or has moved.
+    pub late_for_a_clock: usize,
+    /// Peers that are late because of a queue in their post's link.
+    pub late_for_a_queue: usize,
     /// Peers that are late because the venue file does not list them, and no post is near.
     pub late_as_unlisted: usize,
     /// Peers that are late because they have not said that they hear their post.
@@ -95,28 +96,62 @@ pub struct FleetStatus {
     pub late_as_far: usize,
     /// Peers that may be a little late, because their post has not finished timing them.
     pub late_as_rough: usize,
-    /// Where another post would help most, the best first.
-    pub gaps: Vec<Gap>,
     /// The members whose posts this node borrows.
     pub lenders: Vec<LenderStatus>,
     /// Enough of them lend, and this node's clock is good.
     pub is_borrowing: bool,
 }
 
+/// What a borrower gets from one lender.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lending {
+    Lends,
+    /// It lends, but says that a post is out or sends late.
+    Late,
+    /// It lends, but most peers that were asked did not get its shares.
+    Withholds,
+    /// It would lend, but none of its posts is fit.
+    PostsOut,
+    /// Its posts do not answer this node, or are too far from it.
+    PostsUnheard,
+    /// It does not answer.
+    Refuses,
+}
+
+impl fmt::Display for Lending {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Lends => "lends",
+            Self::Late => "lends, but some of its posts are out or late",
+            Self::Withholds => "withholds its shares",
+            Self::PostsOut => "its posts cannot serve",
+            Self::PostsUnheard => "its posts do not answer in time",
+            Self::Refuses => "does not lend",
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LenderStatus {
     pub name: String,
-    /// How long before its instant a share must leave for its posts. None while it does not lend.
+    pub state: Lending,
+    /// Its posts that cannot serve, by its own word.
+    pub posts_out: usize,
+    /// Its posts have more shares than they can send, so each borrower has only its sure places.
+    #[serde(default)]
+    pub is_crowded: bool,
+    /// How long before its instant a share must leave for its posts. None while they cannot be used.
     pub lead_us: Option<u32>,
 }
 
 impl FleetStatus {
-    /// Every post is fit and has timed its peers, and no peer is late for want of one that may be nearer.
+    /// Every post is fit and has timed its peers, and few peers are late for want of one that may be nearer.
     pub fn is_settled(&self) -> bool {
         let peers = self.own_peers + self.posts.iter().map(|post| post.peers).sum::<usize>();
-        self.late_for_a_fault == 0
+        !is_many(self.late_for_a_fault, peers)
             && !is_many(self.late_as_rough, peers)
-            && self.posts.iter().all(|post| post.standing == Standing::Fit && !post.joining)
+            && self.posts.iter().all(|post| post.standing == Fitness::Fit && !post.joining)
     }
 }
 
@@ -138,6 +173,12 @@ pub struct PostCounters {
 pub struct ServiceStatus {
     pub owner: NodeId,
     pub linked: bool,
+    /// What the owner makes of this post. None while it is not heard.
+    pub standing: Option<Fitness>,
+    /// With any move that this owner has seen.
+    pub clock: ClockState,
+    /// The queue that the post sees in its own link.
+    pub queue_us: u32,
     pub peers_served: usize,
     pub peers_timed: usize,
     pub counters: PostCounters,

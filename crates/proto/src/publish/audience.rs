@@ -53,7 +53,9 @@ impl Audience {
         for &id in context.roster.ids() {
             let cap = context.most_credit(id).unwrap_or(context.roster.rules().max_delay);
             let credit = estimator.one_way(id).unwrap_or_default();
-            delays[id.index()] = (credit + estimator.margin(id)).min(cap).as_nanos() as u32;
+            // A queue in this host's own uplink is no part of a distance, so only a fleet's lower cap covers it too.
+            let most = if cap < context.roster.rules().max_delay { cap } else { 2 * cap };
+            delays[id.index()] = (credit.min(cap) + estimator.margin(id)).min(most).as_nanos() as u32;
         }
         let due_ns = |id: &NodeId| -i64::from(delays[id.index()]);
         self.peers.sort_by_key(due_ns);

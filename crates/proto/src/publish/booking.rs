@@ -10,17 +10,20 @@ use rand_chacha::ChaCha8Rng;
 use crate::crypto::Suite;
 use crate::publish::audience::{Audience, Layout};
 use crate::publish::burst::{Burst, Departure, Payload};
-use crate::publish::calendar::{Calendar, Load, SLOT_NS, WireCosts, slot_at_or_after, slot_start, slots};
-use crate::relay::deal::{Deal, Dealer};
+use crate::publish::calendar::{Calendar, Load, SLOT_NS, WireCosts, slot_at_or_after, slot_start};
+use crate::publish::filling::Filling;
+use crate::relay::deal::{Deal, Dealer, Dealt};
 use crate::relay::groups::Groups;
 use crate::wire::BodyKey;
 use crate::wire::batch::Batch;
 
 /// For a burst to reach the sending threads, and for them to wake and seal.
 const MARGIN: Duration = Duration::from_micros(500);
-const BOOKING_PER_PEER: Duration = Duration::from_nanos(120);
-/// How much of its lead a shard may spend waiting for room on the wire.
-const BODY_SLACK: Duration = Duration::from_micros(800);
+const BOOKING_PER_PEER: Duration = Duration::from_nanos(140);
+const BOOKING_PER_RELAY: Duration = Duration::from_nanos(250);
+const BOOKING_PER_LONE_SHARD: Duration = Duration::from_nanos(40);
+/// With more slots than this for each departure, a burst is sorted by comparing.
+const SLOTS_WORTH_COUNTING: usize = 2;
 
 /// How long after its booking has begun a burst's first datagram can leave.
 pub(crate) fn margin(audience: &Audience) -> Duration {
@@ -31,9 +34,13 @@ pub(crate) fn margin(audience: &Audience) -> Duration {
 pub(crate) struct Body {
     pub batch: Batch,
     pub key: BodyKey,
-    pub groups: Arc<Groups>,
+    /// With none, every peer gets the whole body from the publisher.
+    pub groups: Option<Arc<Groups>>,
     pub with_spares: bool,
-    pub insures_loners: bool,
+    pub with_insured: bool,
+    pub with_extra_shard: bool,
+    /// The publisher has too much flow to send everyone everything.
+    pub is_busy: bool,
 }
 
 /// What each peer gets at the instant.
@@ -63,6 +70,8 @@ pub struct Booked {
     pub(crate) calendar: Calendar,
     pub(crate) dealer: Dealer,
     pub(crate) began: Instant,
+    /// When the laying out should be done. One burst is laid out at a time, so it starts as that of the last.
+    pub(crate) laid_out: Instant,
     pub(crate) instant: Instant,
     pub(crate) body_load: Load,
     pub(crate) timed_load: Load,
@@ -72,6 +81,8 @@ pub struct Booked {
 impl<S: Suite> Booking<S> {
     pub fn run(mut self) -> (Burst<S>, Booked) {
         self.booked.calendar.forget_before(slot_at_or_after(self.booked.began));
+        self.booked.laid_out =
+            self.booked.laid_out.max(self.booked.began) + (margin(&self.audience) - MARGIN);
         if let Some(body) = self.body.take() {
             self.book_body(&body);
         }
@@ -80,34 +91,47 @@ impl<S: Suite> Booking<S> {
             None => self.book_at_once(),
         }
         let Self { mut burst, booked, .. } = self;
-        burst.departures.sort_by_key(|departure| departure.at);
+        sort_by_slot(&mut burst.departures);
         let (instant, is_empty) = (burst.instant, burst.departures.is_empty());
         (burst, Booked { instant, is_empty, ..booked })
     }
 
-    fn book_body(&mut self, Body { batch, key, groups, with_spares, insures_loners }: &Body) {
+    fn book_body(&mut self, body: &Body) {
+        let Body { batch, key, groups, with_spares, with_insured, with_extra_shard, is_busy } = body;
         let Self { burst, audience, costs, rng, booked, .. } = self;
-        let deal =
-            Deal { groups, audience, batch, key, with_spares: *with_spares, insures_loners: *insures_loners };
-        let mut departures = booked.dealer.deal(deal, rng, burst);
-        departures.sort_unstable_by_key(|departure| departure.at);
+        let deal = Deal {
+            groups: groups.as_deref(),
+            audience,
+            batch,
+            key,
+            with_spares: *with_spares,
+            with_insured: *with_insured,
+            with_extra_shard: *with_extra_shard,
+        };
+        let Dealt { mut departures, to_relays } = booked.dealer.deal(deal, rng, burst);
+        let load = |payload| costs.load(burst.payload_bytes(payload));
+        let loads: Vec<_> = (0..burst.payloads.len() as u16).map(load).collect();
+        // The more there is to lay out, the later the first of it can leave.
+        booked.laid_out += BOOKING_PER_RELAY * to_relays as u32
+            + BOOKING_PER_LONE_SHARD * (departures.len() - to_relays) as u32;
 
-        let (mut slot, mut longest_wait) = (slot_at_or_after(booked.began + margin(audience)), 0);
+        let soonest = slot_at_or_after(booked.laid_out + MARGIN);
+        let load = |departure: &Departure| loads[usize::from(departure.payload)];
+        booked.body_load = departures.iter().map(load).fold(Load::default(), Load::plus);
+        let mut filling = Filling::new(&mut booked.calendar, soonest, booked.body_load, *is_busy);
         for departure in &mut departures {
-            let (ideal, load) = (slot_at_or_after(departure.at), costs.load(burst.datagram_bytes(departure)));
-            slot = booked.calendar.book_body(ideal.max(slot), load);
-            (longest_wait, booked.body_load) = (longest_wait.max(slot - ideal), booked.body_load.plus(load));
-            departure.at = slot_start(slot);
+            departure.at = slot_start(filling.book(slot_at_or_after(departure.at), load(departure)));
         }
+        burst.wrappings.wait_for_relays(&departures, audience);
         burst.departures = departures;
-        burst.instant += Duration::from_nanos(longest_wait.saturating_sub(slots(BODY_SLACK)) * SLOT_NS);
+        burst.instant += Duration::from_nanos(filling.moved * SLOT_NS);
     }
 
     fn book_at_once(&mut self) {
         let Self { burst, audience, booked, timed: Timed { payloads, load, .. }, .. } = self;
         burst.payloads.append(payloads);
         booked.timed_load = load.times(audience.peers.len() as u32);
-        let mut slot = slot_at_or_after(booked.began + margin(audience));
+        let mut slot = slot_at_or_after(booked.laid_out + MARGIN);
         for &peer in &audience.peers {
             slot = booked.calendar.book_body(slot, *load);
             let copy = |payload| Departure { at: slot_start(slot), peer, payload, timed: false };
@@ -129,23 +153,76 @@ impl<S: Suite> Booking<S> {
             rest.split_off_mut(..crowd.len()).expect("there is one time for each peer").shuffle(rng);
         }
 
-        let waves: Vec<_> =
-            layout.waves.iter().map(|&(before, size)| (before, load.times(size * repeats))).collect();
-        let soonest =
-            slot_at_or_after(booked.began + margin(audience)) + waves.first().map_or(0, |wave| wave.0);
+        let waves: Vec<_> = layout.waves.iter().map(|&(before, size)| (before, load.times(size))).collect();
+        let soonest = slot_at_or_after(booked.laid_out + MARGIN) + waves.first().map_or(0, |wave| wave.0);
         let last =
             booked.calendar.book_waves(soonest.max(slot_at_or_after(burst.instant) + layout.tail), &waves);
 
         burst.instant = slot_start(last - layout.tail);
         burst.departures.reserve_exact(peers.len() * datagrams * repeats as usize);
-        let mut rest = &peers[..];
+        let (first_departure, mut rest) = (burst.departures.len(), &peers[..]);
         for &(before, size) in &layout.waves {
             let (at, wave) =
                 (slot_start(last - before), rest.split_off(..size as usize).expect("waves cover the peers"));
-            for &peer in (0..repeats).flat_map(|_| wave) {
+            for &peer in wave {
                 let copy = |payload| Departure { at, peer, payload: payload as u16, timed: true };
                 burst.departures.extend((first_payload..burst.payloads.len()).map(copy));
             }
+        }
+        burst.has_seconds = repeats > 1;
+        if burst.has_seconds {
+            // They take what room the first copies have left, so that they do not widen a crowd.
+            let mut slot = 0;
+            for place in (first_departure..burst.departures.len()).step_by(datagrams) {
+                slot =
+                    booked.calendar.book_body(slot.max(slot_at_or_after(burst.departures[place].at)), *load);
+                for place in place..place + datagrams {
+                    burst.departures.push(Departure {
+                        at: slot_start(slot),
+                        timed: false,
+                        ..burst.departures[place]
+                    });
+                }
+            }
+        }
+    }
+}
+
+/// A stable sort. A body's shards are booked backwards in many short runs, which is slow to sort by comparing.
+fn sort_by_slot(departures: &mut [Departure]) {
+    let slot = |departure: &Departure| (departure.at.as_nanos() / SLOT_NS) as usize;
+    let (first, last) =
+        departures.iter().map(slot).fold((usize::MAX, 0), |(a, b), it| (a.min(it), b.max(it)));
+    if last.checked_sub(first).is_none_or(|span| span > SLOTS_WORTH_COUNTING * departures.len()) {
+        return departures.sort_by_key(slot);
+    }
+    let mut places = vec![0u32; last - first + 1];
+    departures.iter().for_each(|departure| places[slot(departure) - first] += 1);
+    places.iter_mut().fold(0, |before, place| before + std::mem::replace(place, before));
+    let unsorted = departures.to_vec();
+    for departure in unsorted {
+        let place = &mut places[slot(&departure) - first];
+        departures[*place as usize] = departure;
+        *place += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_types::NodeId;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn departures_are_sorted_stably_however_dense(slots in prop::collection::vec(0..60u64, 0..40)) {
+            let depart = |(slot, peer)| Departure { at: slot_start(slot), peer: NodeId(peer), payload: 0, timed: true };
+            let mut sorted: Vec<_> = slots.into_iter().zip(0..).map(depart).collect();
+            let mut expected = sorted.clone();
+            sort_by_slot(&mut sorted);
+            expected.sort_by_key(|departure| departure.at);
+            prop_assert_eq!(sorted, expected);
         }
     }
 }

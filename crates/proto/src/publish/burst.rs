@@ -2,12 +2,14 @@
 
 use std::net::SocketAddrV4;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::crypto::Suite;
 use crate::post::PostNumber;
+use crate::relay::wrapping::Wrappings;
 use crate::session::seal;
 use crate::wire::{Envelope, Lane, MAX_DATAGRAM_BYTES};
 
@@ -29,8 +31,27 @@ pub struct Departure {
     pub peer: NodeId,
     /// An index into the burst's payloads.
     pub payload: u16,
-    /// False for a shard of a sealed body, which may leave a little off its time.
+    /// False for a shard of a sealed body and for a second copy, which may leave a little off its time.
     pub timed: bool,
+}
+
+/// For a sleeping thread to wake.
+const LEAST_NOTICE: Duration = Duration::from_micros(80);
+/// A body goes ahead of its key, and can lose this much of that.
+const BODY_GRACE: Duration = Duration::from_micros(300);
+
+/// Moves the departures of a burst that reaches its sender only at `now`, and says how far. Sending the far copies
+/// late and the near ones on time would be unfair. Late for all is not.
+pub fn postpone(departures: &mut [Departure], now: Instant) -> Duration {
+    let due =
+        |departure: &Departure| departure.at + if departure.timed { Duration::ZERO } else { BODY_GRACE };
+    let first_timed = departures.iter().find(|departure| departure.timed);
+    let start_by = departures.first().into_iter().chain(first_timed).map(due).min();
+    let delay = start_by.map_or(Duration::ZERO, |start_by| (now + LEAST_NOTICE) - start_by);
+    if !delay.is_zero() {
+        departures.iter_mut().for_each(|departure| departure.at += delay);
+    }
+    delay
 }
 
 /// Frames that go to many peers. Each peer has its own key, so they can share a counter.
@@ -43,6 +64,8 @@ pub struct Payload {
 
 pub(crate) struct Link<S: Suite> {
     pub address: SocketAddrV4,
+    /// With none, its datagrams leave from the sender's own port.
+    pub source_port: Option<u16>,
     pub cipher: S::Cipher,
 }
 
@@ -55,8 +78,9 @@ pub struct Burst<S: Suite> {
     /// In order of time. Those with one time are a wave, already shuffled.
     pub departures: Vec<Departure>,
     pub payloads: Vec<Payload>,
-    /// For each payload that is a shard to be relayed, its group. Hundreds of them share a few shards.
-    pub(crate) relay_prefixes: Vec<Option<Bytes>>,
+    pub(crate) wrappings: Wrappings,
+    /// Each copy is sent twice, in case one is lost.
+    pub has_seconds: bool,
     /// The publisher.
     pub from: NodeId,
     /// The publisher's post that sends it, if one does.
@@ -66,39 +90,52 @@ pub struct Burst<S: Suite> {
 
 impl<S: Suite> Burst<S> {
     pub(crate) fn empty(id: BurstId, instant: Instant, from: NodeId, links: Links<S>) -> Self {
-        let (departures, payloads, relay_prefixes) = Default::default();
-        Self { id, instant, departures, payloads, relay_prefixes, from, post: None, links }
+        let (departures, payloads, wrappings) = Default::default();
+        Self { id, instant, departures, payloads, wrappings, has_seconds: false, from, post: None, links }
     }
 
     /// Writes the datagram into `out`, and returns where it goes and its length.
     pub fn seal(&self, departure: &Departure, out: &mut [u8; MAX_DATAGRAM_BYTES]) -> (SocketAddrV4, usize) {
         let link =
             self.links[departure.peer.index()].as_ref().expect("a burst goes only to peers with a session");
-        let Payload { lane, counter, .. } = self.payloads[usize::from(departure.payload)];
+        let Payload { lane, counter, ref frames } = self.payloads[usize::from(departure.payload)];
         let envelope = Envelope { lane, from: self.from, counter };
-        let length = seal::seal_parts::<S>(&link.cipher, envelope, self.parts(departure.payload), out);
+        let prefix = self.wrappings.prefix(departure.payload);
+        let parts = prefix.as_ref().map_or([&[], &frames[..]], |prefix| [prefix, &frames[1..]]);
+        let length = seal::seal_parts::<S>(&link.cipher, envelope, parts, out);
         self.post.iter().for_each(|post| post.mark(out));
         (link.address, length)
     }
 
-    pub fn datagram_bytes(&self, departure: &Departure) -> usize {
-        seal::sealed_bytes(self.parts(departure.payload).iter().map(|part| part.len()).sum())
+    /// Whether it repeats a copy that has just left.
+    pub fn is_second(&self, departure: &Departure) -> bool {
+        self.has_seconds
+            && !departure.timed
+            && self.payloads[usize::from(departure.payload)].lane != Lane::Body
     }
 
-    fn parts(&self, payload: u16) -> [&[u8]; 2] {
-        let frames = &self.payloads[usize::from(payload)].frames;
-        match self.relay_prefixes.get(usize::from(payload)) {
-            Some(Some(prefix)) => [prefix, &frames[1..]],
-            _ => [&[], frames],
-        }
+    /// The port that the datagram leaves from, if it is not the sender's own. That picks its ECMP branch.
+    pub fn source_port(&self, departure: &Departure) -> Option<u16> {
+        self.links[departure.peer.index()].as_ref()?.source_port
+    }
+
+    pub fn datagram_bytes(&self, departure: &Departure) -> usize {
+        self.payload_bytes(departure.payload)
+    }
+
+    pub(crate) fn payload_bytes(&self, payload: u16) -> usize {
+        let frames_bytes = self.payloads[usize::from(payload)].frames.len();
+        seal::sealed_bytes(
+            self.wrappings.prefix_bytes(payload).map_or(frames_bytes, |it| it + frames_bytes - 1),
+        )
     }
 }
 
 impl<S: Suite> Clone for Burst<S> {
     fn clone(&self) -> Self {
         let (departures, payloads) = (self.departures.clone(), self.payloads.clone());
-        let relay_prefixes = self.relay_prefixes.clone();
-        Self { departures, payloads, relay_prefixes, links: Arc::clone(&self.links), ..*self }
+        let wrappings = self.wrappings.clone();
+        Self { departures, payloads, wrappings, links: Arc::clone(&self.links), ..*self }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The calendar of the wire: what is already booked on this node's sending threads and its link.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use evencast_types::Instant;
@@ -10,11 +11,13 @@ pub(crate) const SLOT_NS: u64 = 16_000;
 /// Ethernet's preamble, header, checksum and gap, and the IPv4 and UDP headers.
 const FRAMING_BYTES: usize = 66;
 /// Bodies leave the rest of each slot to timed copies that are booked after them.
-const BODY_SHARE_NS: u32 = SLOT_NS as u32 * 9 / 10;
+const BODY_SHARE_NS: u32 = SLOT_NS as u32 * 96 / 100;
 /// A burst that would queue no longer than this behind others is booked at once.
 const HARMLESS_WAIT_NS: u64 = 16_000;
-/// A burst is moved as far as it takes to queue no longer than this.
-const LONGEST_WAIT_NS: u64 = 100_000;
+/// A burst is moved as far as it takes to queue no longer than this. The farther it has had to move, the more it
+/// bears, up to the second figure: a busy stretch can fill the wire for longer than any order should wait.
+const BEARABLE_WAIT_NS: u64 = 100_000;
+const LONGEST_WAIT_NS: u64 = 300_000;
 const STEP_SLOTS: u64 = 4;
 const STEPS_PER_ROUND: u64 = 16;
 
@@ -54,6 +57,11 @@ impl Load {
 
     pub fn times(self, count: u32) -> Self {
         Self { cpu_ns: self.cpu_ns.saturating_mul(count), link_ns: self.link_ns.saturating_mul(count) }
+    }
+
+    /// On a slow link one shard fills several slots.
+    pub fn body_slots(self) -> u32 {
+        self.span_ns().div_ceil(BODY_SHARE_NS).max(1)
     }
 
     /// The two work side by side, so the slower sets the pace.
@@ -100,17 +108,29 @@ impl Calendar {
         self.loads[index] = self.loads[index].plus(load);
     }
 
+    pub fn has_room(&self, slot: u64, load: Load) -> bool {
+        let booked = self.load(slot);
+        booked == Load::default() || booked.plus(load).span_ns() <= BODY_SHARE_NS
+    }
+
+    pub fn first_room(&self, mut among: Range<u64>, load: Load) -> Option<u64> {
+        among.find(|&slot| self.has_room(slot, load))
+    }
+
+    pub fn add_body(&mut self, first: u64, load: Load) {
+        match load.body_slots() {
+            1 => self.add(first, load),
+            parts => {
+                let part = Load { cpu_ns: load.cpu_ns / parts, link_ns: load.link_ns / parts };
+                (first..first + u64::from(parts)).for_each(|slot| self.add(slot, part));
+            }
+        }
+    }
+
     /// Books one shard in the first slot with room, from `earliest` on, and returns that slot.
     pub fn book_body(&mut self, earliest: u64, load: Load) -> u64 {
-        let has_room = |&slot: &u64| {
-            self.load(slot) == Load::default() || self.load(slot).plus(load).span_ns() <= BODY_SHARE_NS
-        };
-        let slot = (earliest..).find(has_room).expect("the far future is free");
-        // On a slow link one shard fills several slots.
-        let parts = load.span_ns().div_ceil(BODY_SHARE_NS).max(1);
-        for part in 0..u64::from(parts) {
-            self.add(slot + part, Load { cpu_ns: load.cpu_ns / parts, link_ns: load.link_ns / parts });
-        }
+        let slot = self.first_room(earliest..u64::MAX, load).expect("the far future is free");
+        self.add_body(slot, load);
         slot
     }
 
@@ -118,13 +138,16 @@ impl Calendar {
     /// Returns the instant's slot, which is `earliest` or later.
     pub fn book_waves(&mut self, earliest: u64, waves: &[(u64, Load)]) -> u64 {
         let (mut best, mut slot, mut step) = ((u64::MAX, earliest), earliest, STEP_SLOTS);
-        while best.0 > LONGEST_WAIT_NS {
+        for round in 1.. {
             for _ in 0..STEPS_PER_ROUND {
                 best = best.min((self.wait_ns(slot, waves, best.0), slot));
                 if best.0 <= HARMLESS_WAIT_NS {
                     break;
                 }
                 slot += step;
+            }
+            if best.0 <= LONGEST_WAIT_NS.min(BEARABLE_WAIT_NS * round) {
+                break;
             }
             step *= 2;
         }

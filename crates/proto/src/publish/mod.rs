@@ -4,6 +4,8 @@ pub(crate) mod audience;
 pub(crate) mod booking;
 pub(crate) mod burst;
 pub(crate) mod calendar;
+pub(crate) mod filling;
 pub(crate) mod order_ids;
 pub(crate) mod planner;
 pub(crate) mod publisher;
+pub(crate) mod throttle;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::Estimator;
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Now, WallTime};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
@@ -33,23 +33,29 @@ const SENDING_CORES: u32 = 4;
 const SENDING_WIRE_PERCENT: u32 = 60;
 /// Direct copies may be spread this much farther from their times than keys would be.
 const DIRECT_EXTRA_SMEAR: Duration = Duration::from_micros(50);
-/// In a small venue groups are small and relays save little, so it takes more to depend on their speed.
-const SMALL_VENUE_PEERS: usize = 500;
-const SMALL_VENUE_EXTRA_SMEAR: Duration = Duration::from_micros(300);
-/// Direct copies may take one part in this many of the link.
-const DIRECT_LINK_PARTS: u32 = 10;
-const DIRECT_BURST: Duration = Duration::from_millis(50);
-/// Orders are refused while the calendar moves batches by more than this.
-const LONGEST_MOVE: Duration = Duration::from_millis(5);
+/// A publisher uses relays only while a whole copy for each peer would take over this share of its link, over
+/// about this long. Every other publisher's orders depend on no third member, even in a burst.
+const WHOLE_LINK_PERCENT: u32 = 15;
+const WHOLE_BURST: Duration = Duration::from_millis(100);
+/// A single batch is relayed too, if that would spare the wire more than this.
+const LONGEST_WHOLE: Duration = Duration::from_millis(4);
+/// Insured peers get a body whole only if that fills the wire for no longer than this. Any publisher can make
+/// every peer ask, so they must never cost more.
+const LONGEST_INSURANCE: Duration = Duration::from_millis(1);
+/// Orders are refused while the calendar moves batches by more than this. Nearly every burst of orders is over sooner.
+const LONGEST_MOVE: Duration = Duration::from_millis(30);
 /// Spares are dealt while relayed bursts, keys and all, take under this share of the wire, over about this long.
 const SPARES_WIRE_PERCENT: u32 = 75;
-const SPARES_BURST: Duration = Duration::from_millis(8);
+const SPARES_BURST: Duration = Duration::from_millis(25);
 /// Up to this many datagrams a second round costs microseconds, and one loss is 1% of the audience.
 const TWICE_UP_TO: usize = 128;
 /// A sealed body's way to a far peer may be longer than a share's way to that peer's posts, and than half its round trip.
 const BODY_DETOUR: Duration = Duration::from_millis(8);
+/// The same against a share's way alone, for a borrower that has yet to time its peers.
+const UNKNOWN_BODY_DETOUR: Duration = Duration::from_millis(12);
 const COPY_FRAME_BYTES: usize = 16;
 const KEY_FRAME_BYTES: usize = 35;
+const SHARD_FRAME_BYTES: usize = 30;
 
 /// A node always runs `Auto`. The others are there to be measured against it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +82,8 @@ pub(crate) struct Borrowing {
     pub lenders: usize,
     /// Any instant that is a tick.
     pub tick: Instant,
+    /// The least time between two batches that is sure to find room at the posts.
+    pub spacing: Duration,
 }
 
 pub(crate) struct Planner {
@@ -86,20 +94,27 @@ pub(crate) struct Planner {
     /// Refresh it before choosing or booking.
     pub audience: Arc<Audience>,
     pub costs: WireCosts,
+    /// What a datagram was expected to cost, before any had been timed.
+    rated_copy_ns: u32,
     /// How long the publisher's posts need, between a batch's booking and its instant.
     pub posts_lead: Duration,
     pub is_post: bool,
+    /// How far this node's wall clock may be ahead, if it sends through posts.
+    pub clock_lateness: Duration,
     /// How long after one batch the next may close.
     pub spacing: Duration,
     policy: RoutePolicy,
+    /// Then peers most likely are too, and a second copy would cost them more than a rare repair.
+    is_behind: bool,
     /// Each burst has a stream of its own, so that no other traffic shifts its lots.
     rng: ChaCha8Rng,
     groups: Arc<Groups>,
     dealer: Dealer,
     pub calendar: Calendar,
     bodies: Pace,
-    direct: Pace,
+    whole: Pace,
     timed_counter: u64,
+    laid_out: Instant,
     last_instant: Instant,
     /// The latest instant that distance alone has asked for. It stays ahead when the farthest peer comes nearer.
     unmoved: Instant,
@@ -114,17 +129,21 @@ impl Planner {
             share_counter: 0,
             audience: Arc::default(),
             costs,
+            rated_copy_ns: costs.copy_ns,
             posts_lead: Duration::ZERO,
             is_post: false,
+            clock_lateness: Duration::ZERO,
             spacing: BATCH_EVERY,
             policy,
+            is_behind: false,
             rng: ChaCha8Rng::from_seed(seed),
             groups: Arc::default(),
             dealer: Dealer::default(),
             calendar: Calendar::default(),
             bodies: Pace::default(),
-            direct: Pace::default(),
+            whole: Pace::default(),
             timed_counter: 0,
+            laid_out: Instant::ZERO,
             last_instant: Instant::ZERO,
             unmoved: Instant::ZERO,
             full_until: Instant::ZERO,
@@ -133,6 +152,12 @@ impl Planner {
 
     pub fn refresh(&mut self, context: &Context, estimator: &dyn Estimator) {
         Arc::make_mut(&mut self.audience).refresh(context, estimator);
+        self.is_behind = !context.lag.is_zero();
+    }
+
+    /// What `instant` is called, to posts and in a batch's header. It is never after the true time.
+    pub fn stamp(&self, now: Now, instant: Instant) -> WallTime {
+        now.wall_at(instant) - self.clock_lateness
     }
 
     pub fn is_full(&self, now: Instant) -> bool {
@@ -141,6 +166,12 @@ impl Planner {
 
     pub fn handle_bypass(&mut self, now: Instant, context: &Context, peer: NodeId) {
         Arc::make_mut(&mut self.groups).handle_bypass(now, context, peer);
+    }
+
+    pub fn handle_insure(&mut self, now: Instant, peer: NodeId) {
+        if !self.groups.is_insured(peer) {
+            Arc::make_mut(&mut self.groups).insure(now, peer);
+        }
     }
 
     /// The instant of a batch that is booked at `booked`, when the calendar is free.
@@ -161,10 +192,16 @@ impl Planner {
 
     pub fn lead(&self, route: Route) -> Duration {
         if let Some(borrowing) = self.borrowing.filter(|_| route == Route::Split) {
-            return borrowing.lead.max(self.audience.nearly_farthest() + BODY_DETOUR)
-                + margin(&self.audience);
+            let peers = &self.audience.peers;
+            let knows_most =
+                peers.get(peers.len() * 3 / 4).is_none_or(|&id| !self.audience.delay(id).is_zero());
+            let body = match knows_most {
+                true => self.audience.nearly_farthest() + BODY_DETOUR,
+                false => borrowing.lead + UNKNOWN_BODY_DETOUR,
+            };
+            return borrowing.lead.max(body) + margin(&self.audience);
         }
-        let body_lead = if route == Route::Relayed { BODY_LEAD } else { Duration::ZERO };
+        let body_lead = if route == Route::Relayed { BODY_LEAD - self.groups.spared } else { Duration::ZERO };
         self.posts_lead.max(self.own_lead() + body_lead)
     }
 
@@ -176,31 +213,50 @@ impl Planner {
             RoutePolicy::Relayed => return Route::Relayed,
             RoutePolicy::Auto => {}
         }
-        let piece =
-            |offset| self.costs.load(sealed_bytes(COPY_FRAME_BYTES + PIECE_BYTES.min(batch_bytes - offset)));
-        let copy = (0..batch_bytes).step_by(PIECE_BYTES).map(piece).fold(Load::default(), Load::plus);
-        let key = self.costs.load(sealed_bytes(KEY_FRAME_BYTES));
-        let (copy, key) =
-            (copy.times(self.repeats(batch_bytes.div_ceil(PIECE_BYTES))), key.times(self.repeats(1)));
-        let is_small = self.audience.peers.len() < SMALL_VENUE_PEERS;
-        let extra_smear = if is_small { SMALL_VENUE_EXTRA_SMEAR } else { DIRECT_EXTRA_SMEAR };
+        let copy = self.copy_load(batch_bytes);
+        // It is charged whichever way the batch goes, so that a busy publisher relays steadily and not in fits.
+        let on_link = Duration::from_nanos(copy.link_ns.into()) * self.audience.peers.len() as u32;
+        self.whole.charge(now, on_link * 100 / WHOLE_LINK_PERCENT);
+        self.whole.cap(now, 2 * WHOLE_BURST);
+        let key = self.key_load();
         let mut smear = |load| Arc::make_mut(&mut self.audience).layout(load).smear;
-        if !self.direct.allows(now, DIRECT_BURST) || smear(key) + extra_smear < smear(copy) {
-            return Route::Relayed;
-        }
-        self.charge_link(now, copy.times(self.audience.peers.len() as u32));
-        Route::Direct
+        let is_smeared = smear(key) + DIRECT_EXTRA_SMEAR < smear(copy);
+        if is_smeared || self.needs_relays(now, batch_bytes) { Route::Relayed } else { Route::Direct }
     }
 
-    /// Bodies count too, so that a publisher whose bodies fill the direct copies' share adds none to them.
-    fn charge_link(&mut self, now: Instant, load: Load) {
-        self.direct.charge(now, Duration::from_nanos(load.link_ns.into()) * DIRECT_LINK_PARTS);
-        self.direct.cap(now, 2 * DIRECT_BURST);
+    /// What one peer's whole copy costs.
+    fn copy_load(&self, batch_bytes: usize) -> Load {
+        let piece =
+            |offset| self.costs.load(sealed_bytes(COPY_FRAME_BYTES + PIECE_BYTES.min(batch_bytes - offset)));
+        (0..batch_bytes).step_by(PIECE_BYTES).map(piece).fold(Load::default(), Load::plus)
+    }
+
+    fn needs_relays(&self, now: Instant, batch_bytes: usize) -> bool {
+        // Relays bring every peer more datagrams. So a sender that has only become slow, as on a starved host,
+        // must not turn to them. Nor do they spare it the one datagram that each peer gets anyway.
+        let costs = WireCosts { copy_ns: self.costs.copy_ns.min(self.rated_copy_ns), ..self.costs };
+        let spared = self.for_all(plain_load(costs, batch_bytes));
+        self.policy == RoutePolicy::Relayed
+            || self.is_busy(now)
+            || (batch_bytes > PIECE_BYTES && spared > LONGEST_WHOLE)
+    }
+
+    fn is_busy(&self, now: Instant) -> bool {
+        !self.whole.allows(now, WHOLE_BURST)
+    }
+
+    /// How long the wire takes over `load` for every peer.
+    fn for_all(&self, load: Load) -> Duration {
+        Duration::from_nanos(load.span_ns().into()) * self.audience.peers.len() as u32
+    }
+
+    fn key_load(&self) -> Load {
+        self.costs.load(sealed_bytes(KEY_FRAME_BYTES))
     }
 
     /// How often each peer's copy is sent, if it takes this many datagrams.
     fn repeats(&self, datagrams: usize) -> u32 {
-        let is_few = datagrams * self.audience.peers.len() <= TWICE_UP_TO;
+        let is_few = datagrams * self.audience.peers.len() <= TWICE_UP_TO && !self.is_behind;
         if is_few || (datagrams > 1 && self.is_in_fleet()) { 2 } else { 1 }
     }
 
@@ -249,7 +305,7 @@ impl Planner {
         let body = (route == Route::Relayed).then(|| self.prepare_body(now, context, batch));
         let frames = match &body {
             None => Piece::cut(batch).map(|piece| Frame::Copy { piece }).collect(),
-            Some(body) => vec![Frame::Key { key: body.key }],
+            Some(body) => vec![Frame::Key { key: body.key, has_relays: body.groups.is_some() }],
         };
         let timed = self.prepare_timed(&frames);
         self.booking(now, burst, body, timed)
@@ -266,7 +322,7 @@ impl Planner {
     ) -> Burst<S> {
         let (payloads, load) = payloads(frames, Lane::Share, &mut self.share_counter, self.costs);
         let repeats = self.repeats(1);
-        let layout = Some(Arc::make_mut(&mut self.audience).layout(load.times(repeats)));
+        let layout = Some(Arc::make_mut(&mut self.audience).layout(load));
         let burst = Burst::empty(BurstId::SHARES, instant, context.me, links);
         self.rng.set_stream(self.rng.get_stream() + 1);
         let (burst, booked) = self.booking(now, burst, None, Timed { payloads, load, repeats, layout }).run();
@@ -282,20 +338,26 @@ impl Planner {
         timed: Timed,
     ) -> Booking<S> {
         let (calendar, dealer) = (std::mem::take(&mut self.calendar), std::mem::take(&mut self.dealer));
-        let booked = Booked { calendar, dealer, began: now, ..Booked::default() };
+        let booked = Booked { calendar, dealer, began: now, laid_out: self.laid_out, ..Booked::default() };
         let (audience, costs, rng) = (Arc::clone(&self.audience), self.costs, self.rng.clone());
         Booking { burst, body, timed, audience, costs, rng, booked }
     }
 
-    pub fn finish(&mut self, Booked { calendar, dealer, began, instant, body_load, timed_load, .. }: Booked) {
-        (self.calendar, self.dealer) = (calendar, dealer);
+    pub fn finish(
+        &mut self,
+        Booked { calendar, dealer, began, laid_out, instant, body_load, timed_load, .. }: Booked,
+    ) {
+        (self.calendar, self.dealer, self.laid_out) = (calendar, dealer, laid_out);
         let whole = body_load.plus(timed_load);
         let [on_wire, on_threads] = [whole.span_ns(), whole.cpu_ns].map(|ns| Duration::from_nanos(ns.into()));
         let spacing =
             (on_wire * 100 / SENDING_WIRE_PERCENT).max(on_threads * self.costs.threads / SENDING_CORES);
-        self.spacing = spacing.clamp(BATCH_EVERY, LONGEST_SPACING);
+        let least = self.borrowing.map_or(Duration::ZERO, |it| it.spacing);
+        // A slow sender batches more, where even a datagram for each peer would crowd its wire.
+        let longest =
+            (self.for_all(self.key_load()) * 100 / SENDING_WIRE_PERCENT).clamp(LONGEST_SPACING, LONGEST_MOVE);
+        self.spacing = spacing.clamp(BATCH_EVERY, longest).max(least);
         if body_load != Load::default() {
-            self.charge_link(began, body_load);
             self.bodies.charge(began, on_wire * 100 / SPARES_WIRE_PERCENT);
             self.bodies.cap(began, 2 * SPARES_BURST);
         }
@@ -308,24 +370,22 @@ impl Planner {
         let (bytes, key) = (batch.bytes(), self.rng.random());
         let (body, end) = (body_name(bytes, key), batch.header().end());
         Arc::make_mut(&mut self.groups).refresh(now, context, &self.audience);
+        let insurance = plain_load(self.costs, bytes.len()).times(self.groups.insured_count() as u32);
         Body {
+            with_insured: Duration::from_nanos(insurance.span_ns().into()) <= LONGEST_INSURANCE,
             batch: batch.clone(),
             key: BodyKey { body, key, end, batch_bytes: bytes.len() as u16 },
-            groups: Arc::clone(&self.groups),
+            groups: self.needs_relays(now, bytes.len()).then(|| Arc::clone(&self.groups)),
             with_spares: self.bodies.allows(now, SPARES_BURST),
-            insures_loners: self.is_in_fleet(),
+            with_extra_shard: self.is_in_fleet(),
+            is_busy: self.is_busy(now),
         }
     }
 
     fn prepare_timed(&mut self, frames: &[Frame<'_>]) -> Timed {
         let (payloads, load) = payloads(frames, Lane::Timed, &mut self.timed_counter, self.costs);
         let repeats = self.repeats(frames.len());
-        Timed {
-            payloads,
-            load,
-            repeats,
-            layout: Some(Arc::make_mut(&mut self.audience).layout(load.times(repeats))),
-        }
+        Timed { payloads, load, repeats, layout: Some(Arc::make_mut(&mut self.audience).layout(load)) }
     }
 
     fn prepare_split<S: Suite>(&mut self, batch: &Batch, lenders: usize) -> Timed {
@@ -347,6 +407,12 @@ impl Planner {
         self.shares = Some(shares);
         Timed { payloads, load, repeats: 1, layout: None }
     }
+}
+
+/// What one peer's whole body costs.
+fn plain_load(costs: WireCosts, batch_bytes: usize) -> Load {
+    let shards = Shape::plain(batch_bytes).needed;
+    costs.load(sealed_bytes(SHARD_FRAME_BYTES + batch_bytes.div_ceil(shards))).times(shards as u32)
 }
 
 /// One for each frame, and what they cost together.

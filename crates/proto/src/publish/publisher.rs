@@ -7,6 +7,7 @@ use std::time::Duration;
 use evencast_distance::Estimator;
 use evencast_types::{Instant, MAX_ORDER_BYTES, Now, OrderId, Refusal, Sequence};
 
+use crate::admission::cost;
 use crate::admission::pace::{Pace, rate_cost};
 use crate::confirm::witnesses::MAX_UNCONFIRMED;
 use crate::context::Context;
@@ -15,10 +16,11 @@ use crate::publish::booking::{Booked, Booking};
 use crate::publish::burst::BurstId;
 use crate::publish::order_ids::OrderIds;
 use crate::publish::planner::{Planner, Route};
+use crate::publish::throttle::Throttle;
 use crate::session::Sessions;
 use crate::store::{Mark, Record, Store};
 use crate::stream::{Checked, Streams};
-use crate::wire::batch::{Batch, Draft, Header, ORDER_OVERHEAD_BYTES, Place};
+use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch, Draft, Header, ORDER_OVERHEAD_BYTES, Place};
 
 /// Own subscribers see an order this long after the nearest peer should have it.
 const RELEASE_GUARD: Duration = Duration::from_millis(1);
@@ -50,6 +52,7 @@ struct Flying {
 
 pub(crate) struct Publisher {
     pub planner: Planner,
+    pub throttle: Throttle,
     secret: SecretKey,
     /// Batches that were signed before this start, and that no peer may have.
     unsent: Vec<Batch>,
@@ -60,6 +63,8 @@ pub(crate) struct Publisher {
     tip: Place,
     draft: Draft,
     closed_at: Instant,
+    /// When the ration lets the draft close.
+    turn: Instant,
     syncing: VecDeque<Syncing>,
     /// The batch whose booking is out.
     booking: Option<Syncing>,
@@ -69,6 +74,8 @@ pub(crate) struct Publisher {
     /// A running mean, by which a batch's instant allows for its sync.
     sync_time: Duration,
     accepted: Sequence,
+    /// The end of a batch that was booked ahead of its sync, and the mark at which it is accepted.
+    ahead: Option<(Sequence, Mark)>,
 }
 
 /// What closing a batch touches.
@@ -83,6 +90,7 @@ impl Publisher {
     pub fn new(secret: SecretKey, planner: Planner, unsent: Vec<Batch>) -> Self {
         Self {
             planner,
+            throttle: Throttle::default(),
             secret,
             unsent,
             first: None,
@@ -90,6 +98,7 @@ impl Publisher {
             tip: Place::default(),
             draft: Draft::default(),
             closed_at: Instant::ZERO,
+            turn: Instant::ZERO,
             syncing: VecDeque::new(),
             booking: None,
             flying: VecDeque::new(),
@@ -97,6 +106,7 @@ impl Publisher {
             rate: Pace::default(),
             sync_time: Duration::ZERO,
             accepted: Sequence::ZERO,
+            ahead: None,
         }
     }
 
@@ -109,21 +119,13 @@ impl Publisher {
         self.first.is_some()
     }
 
-    pub fn secret(&self) -> &SecretKey {
-        &self.secret
-    }
-
     pub fn accepted(&self) -> Sequence {
         self.accepted
     }
 
     /// The end of the last batch that is known to have been signed before this start.
     pub fn unsent_end(&self) -> Sequence {
-        self.last_unsent().map_or(Sequence::ZERO, |header| header.end())
-    }
-
-    pub fn last_unsent(&self) -> Option<Header> {
-        self.unsent.last().map(|batch| *batch.header())
+        self.unsent.last().map_or(Sequence::ZERO, |batch| batch.header().end())
     }
 
     /// The batches that the log holds back, up to `batch`, if it is one of them. A peer that has it shows that they all left.
@@ -133,7 +135,13 @@ impl Publisher {
 
     /// The mark that the newest batch waits for.
     pub fn wanted_mark(&self) -> Option<Mark> {
-        self.syncing.back().map(|syncing| syncing.mark)
+        self.syncing.back().map(|syncing| syncing.mark).or(self.ahead.map(|(_, mark)| mark))
+    }
+
+    pub fn handle_durable(&mut self, durable: Mark) {
+        if let Some((end, _)) = self.ahead.take_if(|(_, mark)| *mark <= durable) {
+            self.accepted = end;
+        }
     }
 
     /// Opens this epoch at `first`, after the recovered chain and whatever the log held back from it.
@@ -195,6 +203,7 @@ impl Publisher {
         &mut self,
         signing: &mut Signing<'_, L>,
         confirmed: Sequence,
+        durable: Mark,
         id: OrderId,
         order: &[u8],
     ) -> Result<Sequence, Refusal> {
@@ -206,28 +215,46 @@ impl Publisher {
         if !self.rate.allows(now, RATE_BURST) {
             return Err(Refusal::OverRate);
         }
+        // What only waited for this thread says nothing of the disk or the wire.
+        let excused = 4 * signing.context.lag;
+        // A batch that is on disk by now was only waiting for this thread, and is about to be booked.
+        let is_held_up = |it: &Syncing| {
+            (it.mark > durable || self.booking.is_some()) && now - it.signed_at > SLOW_DISK + excused
+        };
         if self.planner.is_full(now)
             || sequence.since(confirmed.max(self.opening)) >= MAX_UNCONFIRMED
-            || self.syncing.front().is_some_and(|oldest| now - oldest.signed_at > SLOW_DISK)
-            || self
-                .flying
-                .front()
-                .is_some_and(|oldest| oldest.release_at == Instant::NEVER && now - oldest.instant > SLOW_WIRE)
+            || self.syncing.front().is_some_and(is_held_up)
+            || self.flying.front().is_some_and(|oldest| {
+                oldest.release_at == Instant::NEVER && now - oldest.instant > SLOW_WIRE + excused
+            })
         {
             return Err(Refusal::Overloaded);
         }
+        let Some(turn) = self.throttle.turn(now, signing.context.lag) else {
+            signing.context.counters.orders_over_ration += 1;
+            return Err(Refusal::Overloaded);
+        };
         if !self.draft.has_room(order) {
             self.close::<S, L>(signing);
         }
-        self.rate
-            .charge(now, rate_cost(signing.context.roster.rules(), 1, order.len() + ORDER_OVERHEAD_BYTES));
+        if self.draft.count() == 0 {
+            // A node that is behind batches more. Others have the same flow to read, and no ration comes as soon.
+            self.turn = turn.max(self.closed_at + signing.context.lag / 4);
+        }
+        let bytes = order.len() + ORDER_OVERHEAD_BYTES;
+        self.throttle.charge(now, cost::of_batch_bytes(bytes));
+        self.rate.charge(now, rate_cost(signing.context.roster.rules(), 1, bytes));
         self.draft.push(id, order);
         self.ids.insert(now, id, order, sequence);
         Ok(sequence)
     }
 
     fn close_at(&self) -> Instant {
-        if self.draft.count() == 0 { Instant::NEVER } else { self.closed_at + self.planner.spacing }
+        if self.draft.count() == 0 {
+            Instant::NEVER
+        } else {
+            self.turn.max(self.closed_at + self.planner.spacing)
+        }
     }
 
     pub fn timeout(&self) -> Instant {
@@ -245,7 +272,8 @@ impl Publisher {
         {
             let counters = &mut signing.context.counters;
             counters.orders_published += u64::from(batch.header().count);
-            counters.batches_moved += u64::from(now.wall_at(instant) - batch.header().instant > MOVED_AFTER);
+            counters.batches_moved +=
+                u64::from(self.planner.stamp(now, instant) - batch.header().instant > MOVED_AFTER);
             *match route {
                 Route::Direct => &mut counters.batches_direct,
                 Route::Relayed => &mut counters.batches_relayed,
@@ -260,6 +288,7 @@ impl Publisher {
     fn close<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>) {
         let Signing { now, context, streams, estimator } = signing;
         let draft = std::mem::take(&mut self.draft);
+        self.throttle.charge(now.mono, cost::of_batch(BATCH_OVERHEAD_BYTES));
         self.planner.refresh(context, *estimator);
         let route = self.planner.choose_route(now.mono, draft.batch_bytes());
         let instant = self.planner.forecast(now.mono + self.sync_time, route);
@@ -269,7 +298,7 @@ impl Publisher {
             previous: self.tip,
             first,
             count: 0,
-            instant: now.wall_at(instant),
+            instant: self.planner.stamp(*now, instant),
         };
         let batch = draft.sign::<S>(header, &self.secret, context.roster.name());
         self.tip = batch.receipt().place();
@@ -295,11 +324,40 @@ impl Publisher {
         estimator: &dyn Estimator,
     ) -> Option<Booking<S>> {
         let synced = self.syncing.pop_front_if(|it| it.mark <= durable && self.booking.is_none())?;
-        let Syncing { batch, route, signed_at, instant, .. } = self.booking.insert(synced);
-        self.sync_time = (self.sync_time * 7 + (now - *signed_at).min(LONGEST_SYNC_ALLOWANCE)) / 8;
-        self.accepted = batch.header().end();
+        self.sync_time = (self.sync_time * 7 + (now - synced.signed_at).min(LONGEST_SYNC_ALLOWANCE)) / 8;
+        self.accepted = synced.batch.header().end();
         self.planner.refresh(context, estimator);
-        Some(self.planner.prepare(now, context, sessions.links(context), batch, *route, *instant))
+        Some(self.begin_booking(now, synced, context, sessions))
+    }
+
+    /// Starts booking the next batch though it is not yet on disk, and says which mark its burst must wait for. That
+    /// is for one batch at a time, and only where the burst alone carries it: posts would be fed at once, and with
+    /// nobody to send to it would be shown at its instant.
+    pub fn poll_booking_ahead<S: Suite>(
+        &mut self,
+        now: Instant,
+        durable: Mark,
+        context: &mut Context,
+        sessions: &mut Sessions<S>,
+        estimator: &dyn Estimator,
+    ) -> Option<(Booking<S>, Mark)> {
+        let is_free = self.booking.is_none() && self.ahead.is_none();
+        self.syncing.front().filter(|it| is_free && it.mark > durable && it.route != Route::Split)?;
+        self.planner.refresh(context, estimator);
+        let signed = self.syncing.pop_front_if(|_| !self.planner.audience.peers.is_empty())?;
+        let &mut (_, mark) = self.ahead.insert((signed.batch.header().end(), signed.mark));
+        Some((self.begin_booking(now, signed, context, sessions), mark))
+    }
+
+    fn begin_booking<S: Suite>(
+        &mut self,
+        now: Instant,
+        signed: Syncing,
+        context: &mut Context,
+        sessions: &mut Sessions<S>,
+    ) -> Booking<S> {
+        let Syncing { batch, route, instant, .. } = self.booking.insert(signed);
+        self.planner.prepare(now, context, sessions.links(context), batch, *route, *instant)
     }
 
     /// Returns the batch, and its instant as booked.

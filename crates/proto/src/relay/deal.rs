@@ -2,24 +2,34 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use evencast_types::NodeId;
+use rand::Rng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
-use rustc_hash::FxHashSet;
 
 use crate::crypto::Suite;
 use crate::publish::audience::Audience;
 use crate::publish::burst::{Burst, Departure, Payload};
 use crate::relay::groups::{Group, Groups};
+use crate::relay::watch::{self, RELAYING_TIME};
+use crate::relay::wrapping::Wrapping;
 use crate::wire::batch::Batch;
-use crate::wire::body::{Shape, seal_shards};
-use crate::wire::{BodyKey, Frame, Lane, Shard};
+use crate::wire::body::{FIRST_PLAIN, Shape, seal_shards};
+use crate::wire::{BodyKey, Frame, Lane, Shard, Watch};
 
 /// How long before the instant a shard reaches its relay. It covers the relay's work and its hop.
 pub(crate) const BODY_LEAD: Duration = Duration::from_millis(3);
 /// The same for a group with guests, beyond the way out to them.
-const GUEST_LEAD: Duration = Duration::from_micros(2200);
+pub(crate) const GUEST_LEAD: Duration = Duration::from_micros(2200);
+/// The least lead for a peer that has no relays.
+pub(crate) const LONER_LEAD: Duration = Duration::from_micros(400);
+/// How much of its lead a shard may spend waiting for room on the wire.
+pub(crate) const SLACK: Duration = Duration::from_micros(800);
+/// How much sooner than its lead asks a shard may leave, on a crowded wire. It shows its batch's size that early.
+pub(crate) const MOST_EARLY: Duration = Duration::from_millis(40);
+/// A body of this many shards goes with one more to a peer that has no relays. Such bodies come hundreds to the
+/// second, and one lost shard holds all the later ones up until it has been repaired.
+const MANY_SHARDS: usize = 24;
 
 #[derive(Default)]
 pub(crate) struct Dealer {
@@ -28,45 +38,65 @@ pub(crate) struct Dealer {
 
 /// One body, and what its dealing depends on.
 pub(crate) struct Deal<'a> {
-    pub groups: &'a Groups,
+    pub groups: Option<&'a Groups>,
     pub audience: &'a Audience,
     pub batch: &'a Batch,
     pub key: &'a BodyKey,
     /// False while the wire has no room for spares.
     pub with_spares: bool,
+    /// Insured peers get the whole body too.
+    pub with_insured: bool,
     /// A peer with no relays gets one shard more than it needs.
-    pub insures_loners: bool,
+    pub with_extra_shard: bool,
+}
+
+pub(crate) struct Dealt {
+    /// At their ideal times, the earliest first.
+    pub departures: Vec<Departure>,
+    /// How many of them are for passing on.
+    pub to_relays: usize,
 }
 
 impl Dealer {
     /// Gives each group its own set of shards, each through a member drawn by lot, and each peer that has
-    /// no relays the plain body. Adds the payloads to `burst`, and returns the departures at their ideal times.
-    pub fn deal<S: Suite>(
-        &mut self,
-        deal: Deal<'_>,
-        rng: &mut ChaCha8Rng,
-        burst: &mut Burst<S>,
-    ) -> Vec<Departure> {
-        let Deal { groups, audience, batch, key, with_spares, insures_loners } = deal;
+    /// no relays the plain body. Adds the payloads to `burst`.
+    pub fn deal<S: Suite>(&mut self, deal: Deal<'_>, rng: &mut ChaCha8Rng, burst: &mut Burst<S>) -> Dealt {
+        let Deal { groups, audience, batch, key, with_spares, with_insured, with_extra_shard } = deal;
+        let is_bypassed = |id: NodeId| groups.is_some_and(|groups| groups.is_bypassed[id.index()]);
+        let (groups, loners) = groups.map_or((&[][..], &audience.peers), |it| {
+            (&it.all, if with_insured { &it.alone_or_insured } else { &it.alone })
+        });
         let shape = Shape::of(batch.bytes().len()).expect("a batch is never empty or oversized");
         let dealt = |relays| if with_spares { shape.with_spares(relays) } else { shape.for_group(relays) };
         let all_dealt = |group: &Group| {
             let guests = if with_spares { group.members.len() - group.relays } else { 0 };
             dealt(group.relays).with_guests(group.relays, guests)
         };
-        let longest = groups.all.iter().map(all_dealt).max_by_key(|it| it.total);
-        let (publisher, instant, first_counter) = (burst.from, burst.instant, self.counter + 1);
+        let longest = groups.iter().map(all_dealt).max_by_key(|it| it.total);
+        let (publisher, instant) = (burst.from, burst.instant);
         let frame = |(sealed, index): (Vec<u8>, u8)| {
             Frame::Shard { shard: Shard { publisher, body: key.body, index, sealed: &sealed } }.to_bytes()
         };
-        let sealed = seal_shards::<S>(batch.bytes(), longest.unwrap_or(shape), key.key);
-        let shards: Vec<_> = sealed.into_iter().zip(0..).map(frame).collect();
+        let relayed = longest.map_or(Vec::new(), |shape| seal_shards::<S>(batch.bytes(), shape, key.key));
+        burst.wrappings.digests =
+            relayed.iter().take(shape.total).map(|shard| watch::digest(shard)).collect();
+        let mut plain = Shape::plain(batch.bytes().len());
+        plain.total += usize::from(with_extra_shard || plain.needed >= MANY_SHARDS);
+        let plain = seal_shards::<S>(batch.bytes(), plain, key.key);
+        let (first_plain, plain_shards) = (relayed.len(), plain.len());
+        let sealed = relayed.into_iter().zip(0..).chain(plain.into_iter().zip(FIRST_PLAIN..));
+        let shards: Vec<_> = sealed.map(frame).collect();
+        // The counter is the nonce, and a peer gets each shard in one form only.
+        let first = self.counter + 1;
         self.counter += shards.len() as u64;
-        // The counter is the nonce, so a peer must get each index in one form only.
-        let mut add = |index: usize, prefix: Option<&Bytes>| {
-            let (counter, frames) = (first_counter + index as u64, shards[index].clone());
+        let held: usize = groups.iter().map(|group| all_dealt(group).total).sum();
+        burst.payloads.reserve(held + plain_shards + 1);
+        burst.wrappings.by_payload.reserve(held);
+        burst.wrappings.labels.extend(groups.iter().map(|group| group.labels.clone()));
+        let mut add = |index: usize, wrapping: Option<Wrapping>| {
+            let (counter, frames) = (first + index as u64, shards[index].clone());
             burst.payloads.push(Payload { lane: Lane::Body, counter, frames });
-            burst.relay_prefixes.push(prefix.cloned());
+            burst.wrappings.by_payload.extend(wrapping);
             (burst.payloads.len() - 1) as u16
         };
         let depart = |peer, lead, payload| Departure {
@@ -76,31 +106,37 @@ impl Dealer {
             timed: false,
         };
 
-        let mut departures = Vec::new();
-        let mut held_by_bypassed = FxHashSet::default();
+        let mut departures = Vec::with_capacity(held + loners.len() * plain_shards + audience.peers.len());
         let mut holders: Vec<NodeId> = Vec::new();
-        for group in &groups.all {
+        for (group, place) in groups.iter().zip(0..) {
             let (pushed, total) = (shape.for_group(group.relays).total, dealt(group.relays).total);
-            let lead = BODY_LEAD.max(group.reach + GUEST_LEAD);
-            let (hosts, guests) = group.members.split_at(group.relays);
-            for (among, indices) in [(hosts, 0..total), (guests, total..all_dealt(group).total)] {
+            let ((hosts, guests), lead) = (group.members.split_at(group.relays), group.lead());
+            let hands =
+                [(hosts, 0..total, Duration::ZERO), (guests, total..all_dealt(group).total, group.reach)];
+            for (among, indices, reach) in hands {
+                let wait_us = (RELAYING_TIME + reach).as_micros() as u16;
                 holders.clear();
                 holders.extend(among.choose_multiple(rng, indices.len()));
                 for (index, &holder) in indices.zip(holders.iter().cycle()) {
-                    // Nobody asks a bypassed peer for spares, so it passes all its shards on.
-                    let is_bypassed = group.receivers.binary_search(&holder).is_err();
-                    held_by_bypassed.extend(is_bypassed.then_some((holder, index)));
-                    let prefix =
-                        if index < pushed || is_bypassed { &group.relay_prefix } else { &group.spare_prefix };
-                    departures.push(depart(holder, lead, add(index, Some(prefix))));
+                    // A bypassed peer cannot see its group go short, so it passes all its shards on.
+                    let is_spare = index >= pushed && !is_bypassed(holder);
+                    let watch =
+                        is_spare.then(|| Watch { wait_us, needed: shape.needed as u8, salt: rng.random() });
+                    let payload = add(index, Some(Wrapping { group: place, watch }));
+                    departures.push(depart(holder, lead, payload));
                 }
             }
         }
-        for index in 0..shape.needed + usize::from(insures_loners) {
-            let payload = add(index, None);
-            let lacking = groups.alone.iter().filter(|&&peer| !held_by_bypassed.contains(&(peer, index)));
-            departures.extend(lacking.map(|&peer| depart(peer, BODY_LEAD, payload)));
-        }
         departures
+            .sort_unstable_by_key(|it| (it.at.nanos_after(instant) << u16::BITS) + i64::from(it.payload));
+
+        let payloads: Vec<_> = (first_plain..shards.len()).map(|index| add(index, None)).collect();
+        for &peer in loners {
+            let first = depart(peer, LONER_LEAD + SLACK, 0);
+            departures.extend(payloads.iter().map(|&payload| Departure { payload, ..first }));
+        }
+        // Two sorted runs, which this merges.
+        departures.sort_by_key(|departure| departure.at);
+        Dealt { departures, to_relays: held }
     }
 }

@@ -3,16 +3,20 @@
 //! A peer names its own locality, which can only cost it its body: a shard's time follows the
 //! relay's estimate, and peers whose estimates disagree are never grouped.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use bytes::Bytes;
 use evencast_types::{Instant, NodeId};
+use rustc_hash::FxHashSet;
 
 use crate::context::Context;
 use crate::publish::audience::Audience;
+use crate::relay::deal::{BODY_LEAD, GUEST_LEAD, LONER_LEAD};
 use crate::relay::locality::LONGEST_REACH;
-use crate::wire::{Frame, MAX_GROUP, shard_prefix};
+use crate::relay::wrapping::Labels;
+use crate::wire::MAX_GROUP;
+use crate::wire::body::MAX_TOTAL;
 
 /// Peers of one locality are in one group only if their estimates agree this well.
 const DEPTH: Duration = Duration::from_micros(2500);
@@ -22,9 +26,13 @@ const REGROUP_AFTER: Duration = Duration::from_millis(200);
 const REGROUP_FOR_BYPASS: Duration = Duration::from_millis(10);
 /// With fewer, two or three withholders would starve a group, so each member gets the plain shards.
 const FEWEST_RELAYS: usize = 6;
+/// A burst numbers its payloads in 16 bits, and each shard for a group is one.
+const MOST_GROUPS: usize = u16::MAX as usize / MAX_TOTAL - 1;
 /// The latest to ask are bypassed, up to this share of the venue. Colluders and all whom they can starve are
 /// a quarter at most, so they cannot push anyone out. It bounds the cost of a mishap that makes everyone ask.
 const BYPASSED_PERCENT: usize = 30;
+/// The share of the venue that may get whole bodies for being the farthest.
+const FARTHEST_ALONE_PERCENT: usize = 4;
 
 #[derive(Clone)]
 pub(crate) struct Group {
@@ -36,10 +44,16 @@ pub(crate) struct Group {
     pub receivers: Vec<NodeId>,
     /// How far out the farthest guest lies.
     pub reach: Duration,
-    /// What turns a shard's frame into one to be relayed to this group.
-    pub relay_prefix: Bytes,
-    /// The same, for one to be kept as a spare.
-    pub spare_prefix: Bytes,
+    pub labels: Labels,
+    /// How long before the instant its first shard leaves.
+    ahead: Duration,
+}
+
+impl Group {
+    /// How long before the instant a shard reaches its relay.
+    pub fn lead(&self) -> Duration {
+        BODY_LEAD.max(self.reach + GUEST_LEAD)
+    }
 }
 
 /// A peer, filed under the locality and delay of its host if it is a guest, and else under its own.
@@ -54,8 +68,15 @@ struct Seat {
 #[derive(Clone, Default)]
 pub(crate) struct Groups {
     pub all: Vec<Group>,
-    /// The peers that no relay serves, who get every body from the publisher.
+    /// The peers that no relay serves, who get every body from the publisher. The farthest come first.
     pub alone: Vec<NodeId>,
+    /// The same, with those that relays have starved of another publisher's bodies. Those stay in their groups.
+    pub alone_or_insured: Vec<NodeId>,
+    insured: FxHashSet<NodeId>,
+    /// By id, as the groups were formed.
+    pub is_bypassed: Vec<bool>,
+    /// How much of `BODY_LEAD` is spared, because the farthest peers have no relays.
+    pub spared: Duration,
     /// Those that have asked for a bypass, the latest last.
     bypassed: VecDeque<NodeId>,
     /// Until when the groups stand, and for which peers.
@@ -69,9 +90,29 @@ impl Groups {
         if self.bypassed.len() > MAX_GROUP.max(context.peer_count() * BYPASSED_PERCENT / 100) {
             self.bypassed.pop_front();
         }
-        if let (None, Some((until, _))) = (known, &mut self.formed) {
+        if known.is_none() {
+            self.regroup_soon(now);
+        }
+    }
+
+    fn regroup_soon(&mut self, now: Instant) {
+        if let Some((until, _)) = &mut self.formed {
             *until = (*until).min(now + REGROUP_FOR_BYPASS);
         }
+    }
+
+    pub fn is_insured(&self, peer: NodeId) -> bool {
+        self.insured.contains(&peer)
+    }
+
+    pub fn insure(&mut self, now: Instant, peer: NodeId) {
+        self.insured.insert(peer);
+        self.regroup_soon(now);
+    }
+
+    /// How many more peers get whole bodies while the insured do.
+    pub fn insured_count(&self) -> usize {
+        self.alone_or_insured.len() - self.alone.len()
     }
 
     pub fn refresh(&mut self, now: Instant, context: &Context, audience: &Audience) {
@@ -83,6 +124,7 @@ impl Groups {
         let mut is_bypassed = vec![false; context.peers.len()];
         self.bypassed.iter().for_each(|id| is_bypassed[id.index()] = true);
         self.alone = audience.peers.iter().copied().filter(|id| is_bypassed[id.index()]).collect();
+        self.is_bypassed = is_bypassed;
         let mut seats: Vec<_> = audience.peers.iter().map(|&id| seat(context, audience, id)).collect();
         seats.sort_unstable();
         for mut rest in seats.chunk_by_mut(|a, b| a.locality.is_some() && a.locality == b.locality) {
@@ -93,27 +135,50 @@ impl Groups {
                 level.sort_unstable_by_key(|seat| (!seat.reach.is_zero(), seat.id));
                 // Dealt round, so that a subnet full of colluders is not a group by itself.
                 let count = level.len().div_ceil(MAX_GROUP);
-                (0..count).for_each(|first| self.add(level[first..].iter().step_by(count), &is_bypassed));
+                (0..count).for_each(|first| self.add(level[first..].iter().step_by(count), audience));
             }
+        }
+        self.serve_farthest_alone(audience);
+        let insured =
+            self.all.iter().flat_map(|group| &group.receivers).filter(|id| self.insured.contains(id));
+        self.alone_or_insured = self.alone.iter().chain(insured).copied().collect();
+        for peers in [&mut self.alone, &mut self.alone_or_insured] {
+            peers.sort_unstable_by_key(|&id| (Reverse(audience.delay(id)), id));
         }
     }
 
-    fn add<'a>(&mut self, seats: impl Iterator<Item = &'a Seat> + Clone, is_bypassed: &[bool]) {
+    /// Relays in the farthest city would hold every order up by their lead. So if few live there, they get whole bodies.
+    fn serve_farthest_alone(&mut self, audience: &Audience) {
+        let soonest = audience.farthest() + LONER_LEAD;
+        let mut room = audience.peers.len() * FARTHEST_ALONE_PERCENT / 100;
+        self.all.sort_by_key(|group| group.ahead);
+        while let Some(group) = self.all.pop_if(|it| it.ahead > soonest && it.receivers.len() <= room) {
+            room -= group.receivers.len();
+            self.alone.extend(group.receivers);
+        }
+        let ahead = self.all.last().map_or(soonest, |group| group.ahead.max(soonest));
+        self.spared = (audience.farthest() + BODY_LEAD).saturating_sub(ahead);
+    }
+
+    fn add<'a>(&mut self, seats: impl Iterator<Item = &'a Seat> + Clone, audience: &Audience) {
         let members: Vec<_> = seats.clone().map(|seat| seat.id).collect();
         let relays = seats.clone().filter(|seat| seat.reach.is_zero()).count();
-        let mut group: Vec<_> = members.iter().copied().filter(|id| !is_bypassed[id.index()]).collect();
-        if relays < FEWEST_RELAYS || group.is_empty() {
+        let mut group: Vec<_> = members.iter().copied().filter(|id| !self.is_bypassed[id.index()]).collect();
+        if relays < FEWEST_RELAYS || group.is_empty() || self.all.len() == MOST_GROUPS {
             return self.alone.extend(group);
         }
         group.sort_unstable();
-        self.all.push(Group {
+        let farthest = members.iter().map(|&id| audience.delay(id)).take(relays).max().unwrap_or_default();
+        let mut group = Group {
+            ahead: farthest,
             members,
             relays,
             reach: seats.map(|seat| seat.reach).max().unwrap_or_default(),
-            relay_prefix: shard_prefix(|shard| Frame::Relay { group: group.clone(), shard }),
-            spare_prefix: shard_prefix(|shard| Frame::Spare { group: group.clone(), shard }),
+            labels: Labels::new(&group),
             receivers: group,
-        });
+        };
+        group.ahead += group.lead();
+        self.all.push(group);
     }
 }
 

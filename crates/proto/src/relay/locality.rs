@@ -36,6 +36,8 @@ pub(crate) struct Locality {
     due: Instant,
     reviewed: Option<(NodeId, Guest)>,
     agreeing: u8,
+    /// Its relays have starved this node.
+    has_famine: bool,
 }
 
 impl Locality {
@@ -48,6 +50,7 @@ impl Locality {
             due: now + EAGER_REVIEW_EVERY,
             reviewed: None,
             agreeing: 0,
+            has_famine: false,
         }
     }
 
@@ -67,11 +70,19 @@ impl Locality {
         }
     }
 
+    /// From now on, whoever is told this node's locality is also asked for insurance.
+    pub fn announce_famine(&mut self, now: Instant) {
+        (self.has_famine, self.told, self.due) = (true, Some(0), now);
+    }
+
     pub fn tell(&self, context: &mut Context, peers: impl IntoIterator<Item = NodeId>) {
         let Guest { host, reach_us } = self.announced.map(|(_, guest)| guest).unwrap_or_default();
         let mut frames = Vec::new();
         Frame::Status { locality: self.name() }.encode(&mut frames);
         Frame::Guest { host, reach_us }.encode(&mut frames);
+        if self.has_famine {
+            Frame::Insure {}.encode(&mut frames);
+        }
         context.send_frames(peers, &frames.into());
     }
 

@@ -1,8 +1,8 @@
-//! A relay's side: passing shards on, and keeping spares for the members of its group that run short.
+//! A relay's side: passing shards on, and keeping spares until its group or one of its members runs short.
 //!
 //! A spare is as sealed as any shard, so a peer that asks for spares it does not need reads no sooner.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +10,8 @@ use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashMap;
 
 use crate::context::Context;
-use crate::wire::{Frame, MAX_GROUP, Shard};
+use crate::relay::deal::MOST_EARLY;
+use crate::wire::{Frame, MAX_GROUP, Shard, Watch};
 
 /// How long a relay honours one request for spares.
 pub(crate) const NEED_LIFE: Duration = Duration::from_secs(5);
@@ -18,6 +19,18 @@ pub(crate) const NEED_LIFE: Duration = Duration::from_secs(5);
 const SPARE_LIFE: Duration = Duration::from_millis(15);
 /// For one publisher: two bodies of the largest size, in the smallest group that has spares.
 const MOST_HELD: usize = 8;
+
+/// Longer than any honest publisher has a spare wait, so that few can be waiting.
+const LONGEST_WAIT: Duration = MOST_EARLY.saturating_add(Duration::from_millis(6));
+
+/// A spare that goes to the whole group, if the group proves to be short of its body.
+pub(crate) struct Reserve {
+    pub publisher: NodeId,
+    pub body: u64,
+    pub watch: Watch,
+    pub prints: Vec<u16>,
+    frames: Bytes,
+}
 
 /// What this node keeps as a relay for one publisher.
 #[derive(Default)]
@@ -32,6 +45,9 @@ struct Duty {
 #[derive(Default)]
 pub(crate) struct Spares {
     by_publisher: FxHashMap<NodeId, Duty>,
+    /// By when each is to be judged, and then in the order in which they came.
+    reserves: BTreeMap<(Instant, u64), Reserve>,
+    reserved: u64,
 }
 
 impl Spares {
@@ -51,6 +67,7 @@ impl Spares {
         now: Instant,
         context: &mut Context,
         group: Vec<NodeId>,
+        (watch, prints): (Watch, Vec<u16>),
         shard: Shard<'_>,
     ) {
         let Some(duty) = self.join(shard.publisher, group) else { return };
@@ -60,7 +77,29 @@ impl Spares {
         if duty.held.len() == MOST_HELD {
             duty.held.pop_front();
         }
-        duty.held.push_back((now, frames));
+        duty.held.push_back((now, frames.clone()));
+        let due = now + Duration::from_micros(watch.wait_us.into()).min(LONGEST_WAIT);
+        let reserve = Reserve { publisher: shard.publisher, body: shard.body, watch, prints, frames };
+        self.reserved += 1;
+        self.reserves.insert((due, self.reserved), reserve);
+    }
+
+    /// When the first reserve is to be judged.
+    pub fn timeout(&self) -> Instant {
+        self.reserves.first_key_value().map_or(Instant::NEVER, |(&(due, _), _)| due)
+    }
+
+    /// Takes out the first reserve. None if it is too old to help, as when this node is swamped.
+    pub fn take_reserve(&mut self, now: Instant) -> Option<Reserve> {
+        let ((due, _), reserve) = self.reserves.pop_first()?;
+        (now < due + SPARE_LIFE).then_some(reserve)
+    }
+
+    /// Passes a reserve on to those of its group that have not asked for it already.
+    pub fn release(&self, context: &mut Context, reserve: &Reserve) {
+        let Some(Duty { group, short, .. }) = self.by_publisher.get(&reserve.publisher) else { return };
+        let unserved = group.iter().copied().filter(|id| short.iter().all(|(peer, _)| peer != id));
+        context.send_frames(unserved, &reserve.frames);
     }
 
     pub fn handle_need(&mut self, now: Instant, context: &mut Context, from: NodeId, publisher: NodeId) {

@@ -1,7 +1,8 @@
 //! A receiver's side: what it does when a publisher's relays leave it short of shards.
 //!
 //! It asks its group for their spares, which takes one round trip inside a city. If that costs it more
-//! than a trifle, it asks the publisher to bypass the relays, and it never goes back to them.
+//! than a trifle, it asks the publisher to bypass the relays, and it never goes back to them. Relays that have
+//! starved it could do so again for each other publisher, so it also asks those to insure it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,6 +23,9 @@ const DEBT_TO_BYPASS: Duration = Duration::from_millis(15);
 /// A body that needed a spare came on time, but with under half of a group serving the next may not.
 /// The debt rises once one body in twenty needs one.
 const SPARE_DEBT: Duration = FORGIVEN.saturating_mul(20);
+/// That debt counts for each relay that was lacking from a third, up to this many. So relays that strike too
+/// briefly to make this node late are left all the same, after two bodies.
+const MOST_SHORTFALL: u32 = 8;
 /// Asking a whole group is work, which a publisher could otherwise cause without end.
 const ASKING_DEBT: Duration = Duration::from_millis(1);
 /// One renewal may be lost.
@@ -33,7 +37,8 @@ const REPEAT_AFTER: Duration = Duration::from_millis(50);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Body {
     Whole,
-    WholeBySpares,
+    /// With how far the relays fell short of a third of them serving.
+    WholeBySpares(u32),
     Short,
 }
 
@@ -45,6 +50,7 @@ struct Supply {
     waiting: Option<(Sequence, Instant)>,
     asked_for_spares: Option<Instant>,
     asked_for_bypass: Option<Instant>,
+    asked_for_insurance: Option<Instant>,
 }
 
 /// What to ask for.
@@ -59,6 +65,8 @@ pub(crate) struct Supplies {
     by_publisher: FxHashMap<NodeId, Supply>,
     /// Each wait, the oldest first. Those that have ended are dropped when they would be overdue.
     waits: VecDeque<(Instant, NodeId)>,
+    /// Some publisher's relays have failed this node.
+    pub was_starved: bool,
 }
 
 impl Supplies {
@@ -69,7 +77,7 @@ impl Supplies {
     pub fn handle_key(&mut self, now: Instant, publisher: NodeId, end: Sequence, body: Body) -> Requests {
         let supply = self.by_publisher.entry(publisher).or_default();
         match body {
-            Body::WholeBySpares => supply.debt += SPARE_DEBT,
+            Body::WholeBySpares(shortfall) => supply.debt += SPARE_DEBT * shortfall.clamp(1, MOST_SHORTFALL),
             Body::Short if supply.waiting.is_none() => {
                 supply.waiting = Some((end, now));
                 self.waits.push_back((now, publisher));
@@ -86,6 +94,15 @@ impl Supplies {
             (supply.debt, supply.asked_for_spares) = (supply.debt + ASKING_DEBT, Some(now));
         }
         Requests { spares, bypass }
+    }
+
+    /// Whether to ask `publisher`, whose key has just come, for insurance. A request may be lost, so it is repeated.
+    pub fn asks_for_insurance(&mut self, now: Instant, publisher: NodeId) -> bool {
+        self.was_starved && {
+            let asked = &mut self.by_publisher.entry(publisher).or_default().asked_for_insurance;
+            asked.take_if(|asked| now - *asked >= RENEW_AFTER);
+            asked.is_none() && asked.replace(now).is_none()
+        }
     }
 
     /// Shards have completed the batch up to `end`, after its key.
@@ -177,10 +194,17 @@ mod tests {
     fn a_group_that_lives_on_its_spares_is_left_before_it_fails() {
         let one_in = |every: u32| {
             move |count: u32| {
-                ([Body::WholeBySpares, Body::Whole][usize::from(!count.is_multiple_of(every))], None)
+                ([Body::WholeBySpares(0), Body::Whole][usize::from(!count.is_multiple_of(every))], None)
             }
         };
         assert_eq!(bypass_at(one_in(30)), None);
         assert!(bypass_at(one_in(2)).is_some_and(|count| count < 50));
+    }
+
+    #[test]
+    fn a_group_that_nearly_all_withholds_is_left_after_two_bodies_but_not_after_one() {
+        let struck =
+            |bodies| move |count| ([Body::Whole, Body::WholeBySpares(70)][usize::from(count < bodies)], None);
+        assert_eq!([1, 2].map(|bodies| bypass_at(struck(bodies))), [None, Some(1)]);
     }
 }

@@ -1,5 +1,5 @@
 //! Pings to random peers. Their answers list chain heads, a page at a time, and so catch whatever
-//! near neighbours missed. Their silence shows that this node is cut off.
+//! near neighbours missed. Their silence puts this node's `contact` in doubt.
 
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
@@ -10,8 +10,9 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 use smallvec::SmallVec;
 
-use crate::context::{Context, quorum};
+use crate::context::{Context, quorum, stamp_age_us};
 use crate::crypto::Hash;
+use crate::repair::contact::Contact;
 use crate::session::seal::first_word;
 use crate::store::Store;
 use crate::stream::Streams;
@@ -19,13 +20,10 @@ use crate::stream::embargo::EMBARGO;
 use crate::wire::fork::{Fork, ForkKind};
 use crate::wire::{Frame, PAGE_HEADS, Ping, PrintedHead};
 
-// These three add up to well under a second: the longest that a cut-off node can take to notice.
-// Patience is looked at with each ping, so it is a little under two of their periods.
-const PING_EVERY: Duration = Duration::from_millis(150);
-const PING_PATIENCE: Duration = Duration::from_millis(290);
-const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(400);
-const ROLL_CALL_SIZE: usize = 24;
-const NO_PAGE: u16 = u16::MAX - 1;
+pub(super) const PING_EVERY: Duration = Duration::from_millis(150);
+/// An answer that takes longer than so many pings is taken to be lost.
+const MOST_DRAWN: usize = 64;
+pub(crate) const NO_PAGE: u16 = u16::MAX - 1;
 /// A starting node compares each page with a quorum of this many peers.
 const SWEEP_PEERS: usize = 12;
 /// How long it waits for their answers. That doubles up to the second, so that a crowded start does not feed itself.
@@ -35,13 +33,6 @@ const FORKS_PER_PONG: usize = 2;
 const ROSTERS_COMPARED: usize = 64;
 /// A ping this late shows that the node was paused.
 const PAUSE: Duration = Duration::from_secs(1);
-
-struct RollCall {
-    absent: Vec<NodeId>,
-    /// How many more must answer.
-    needed: usize,
-    until: Instant,
-}
 
 /// One page of heads, as a starting node has compared it so far.
 #[derive(Clone, Default)]
@@ -55,12 +46,9 @@ struct Swept {
 pub(crate) struct AntiEntropy {
     next_ping: Instant,
     page: u16,
-    /// Each ping's peer, page and time.
-    unanswered: SmallVec<[(NodeId, u16, Instant); 4]>,
-    /// A ping has gone unanswered since the last roll call began.
-    is_worried: bool,
-    roll_call: Option<RollCall>,
-    pub cut_off: bool,
+    /// The last peers to be drawn for a ping, until they answer, however late.
+    drawn: VecDeque<NodeId>,
+    contact: Contact,
     /// Empty once every page has enough answers.
     sweep: Vec<Swept>,
     /// The last peers to answer, each with the print of its roster.
@@ -74,10 +62,8 @@ impl AntiEntropy {
         Self {
             next_ping: now + PING_EVERY.mul_f32(context.rng.random()),
             page: context.rng.random_range(0..pages(context)),
-            unanswered: SmallVec::new(),
-            is_worried: false,
-            roll_call: None,
-            cut_off: false,
+            drawn: VecDeque::new(),
+            contact: Contact::default(),
             sweep: vec![Swept::default(); pages(context).into()],
             rosters: VecDeque::new(),
             roster_differs: false,
@@ -92,45 +78,40 @@ impl AntiEntropy {
         self.next_ping
     }
 
-    pub fn roll_call_deadline(&self) -> Option<Instant> {
-        self.roll_call.as_ref().map(|call| call.until)
+    pub fn is_cut_off(&self) -> bool {
+        self.contact.cut_off
     }
 
-    /// Every answer that came by the deadline has been read.
-    pub fn fail_roll_call(&mut self) {
-        (self.roll_call, self.cut_off) = (None, true);
-    }
-
+    /// Datagrams are waiting `unread` for this long before they are read.
     pub fn handle_timeout<L: Store>(
         &mut self,
         now: Instant,
+        unread: Duration,
         context: &mut Context,
         streams: &mut Streams<L>,
     ) {
         if now < self.next_ping {
             return;
         }
-        let is_away = self.cut_off || self.is_sweeping() || now > self.next_ping + PAUSE;
+        let is_away = self.is_cut_off() || self.is_sweeping() || now > self.next_ping + PAUSE;
         streams.present_since = streams.present_since.or(Some(now)).filter(|_| !is_away);
         let others = self.rosters.iter().filter(|&&(_, print)| print != context.roster_print).count();
         self.roster_differs = others > 0 && 3 * others >= context.peer_count().min(ROSTERS_COMPARED);
-        self.next_ping = now + PING_EVERY;
-        let waiting = self.unanswered.len();
-        self.unanswered.retain(|&mut (.., sent)| now < sent + PING_PATIENCE);
         let peer = context.random_peer();
-        self.is_worried |= self.cut_off || self.unanswered.len() < waiting || peer.is_none();
-        if self.is_worried && self.roll_call.is_none() && !self.is_sweeping() && context.peer_count() > 0 {
-            self.is_worried = false;
-            let absent = context.sample(ROLL_CALL_SIZE);
-            absent.iter().for_each(|&peer| time(now, context, peer));
-            self.roll_call =
-                Some(RollCall { needed: absent.len().div_ceil(3), absent, until: now + ROLL_CALL_PATIENCE });
+        if self.is_sweeping() || context.peer_count() == 0 {
+            self.contact = Contact::default();
+        } else {
+            self.contact.judge(now, now - self.next_ping, unread, context);
+            self.contact.handle_ping(now, peer.unwrap_or(context.me));
         }
+        // Small delays must not add up, or the notice of a cut would be late by their sum.
+        self.next_ping = (self.next_ping + PING_EVERY).max(now + PING_EVERY / 2);
         if let Some(peer) = peer {
             self.page = (self.page + 1) % pages(context);
             ping(now, context, streams, peer, self.page);
-            self.unanswered.push((peer, self.page, now));
+            self.drawn.push_back(peer);
         }
+        self.drawn.drain(..self.drawn.len().saturating_sub(MOST_DRAWN));
         self.continue_sweep(now, context, streams);
     }
 
@@ -167,27 +148,23 @@ impl AntiEntropy {
     }
 
     /// Call it for a pong whose stamp holds.
-    pub fn handle_pong(&mut self, peer: NodeId, Ping { page, roster, .. }: Ping) {
+    pub fn handle_pong(&mut self, now: Instant, context: &mut Context, peer: NodeId, ping: Ping) {
+        let Ping { page, roster, stamp, .. } = ping;
+        let round_trip = Duration::from_micros(stamp_age_us(now, stamp).into());
+        self.contact.handle_pong(now, peer, round_trip);
+        // A peer can send one answer many times. A ping for no page passes its backlog.
+        if let Some(place) = self.drawn.iter().position(|&drawn| drawn == peer && page != NO_PAGE) {
+            self.drawn.remove(place);
+            context.patience.handle_answer(peer, round_trip.saturating_sub(context.rtt(peer)));
+        }
         if page != NO_PAGE {
             self.rosters.retain(|&(other, _)| other != peer);
             self.rosters.truncate(ROSTERS_COMPARED - 1);
             self.rosters.push_front((peer, roster));
         }
-        if let Some(place) = self.unanswered.iter().position(|it| (it.0, it.1) == (peer, page)) {
-            self.unanswered.remove(place);
-        }
         if let Some(swept) = self.sweep.get_mut(usize::from(page)).filter(|it| !it.answered.contains(&peer)) {
             swept.answered.push(peer);
             swept.outstanding = swept.outstanding.saturating_sub(1);
-        }
-        if let Some(call) = &mut self.roll_call
-            && let Some(place) = call.absent.iter().position(|&other| other == peer)
-        {
-            call.absent.swap_remove(place);
-            call.needed -= 1;
-            if call.needed == 0 {
-                (self.roll_call, self.cut_off) = (None, false);
-            }
         }
     }
 }

@@ -56,8 +56,10 @@ impl Lag {
         };
         self.behind = self.questions.drain(..).filter(is_behind).map(|it| it.publisher).collect();
         self.due = now + EVERY;
+        let most = if context.lag.is_zero() { CHAINS } else { 1 };
         let slow = wanted.filter(|(id, since)| *since + EVERY / 2 < now && !self.behind.contains(id));
-        let others = slow.map(|(id, _)| id).choose_multiple(&mut context.rng, CHAINS - self.behind.len());
+        let others =
+            slow.map(|(id, _)| id).choose_multiple(&mut context.rng, most.saturating_sub(self.behind.len()));
         for publisher in self.behind.iter().copied().chain(others) {
             let unanswered = context.sample(PEERS);
             let fetch = Fetch { publisher, after: BEYOND, until: BEYOND, limit_bytes: 0 };

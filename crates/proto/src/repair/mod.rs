@@ -1,13 +1,18 @@
 //! Fetches what this node lacks, from whoever is nearest and will give it.
 //!
 //! Each chain with something missing has a `want`. It is `live` repair while a copy has just been lost, and
-//! `catch_up` when much is missing. `retention` gives up what the venue no longer has.
+//! `catch_up` when much is missing. `retention` gives up what the venue no longer has, and `ended_keys`
+//! turns a catch-up round when signatures show nothing.
 
 pub(crate) mod anti_entropy;
 pub(crate) mod neighbours;
+pub(crate) mod patience;
 
 mod catch_up;
 mod claims;
+mod contact;
+mod ended_keys;
+mod famine;
 mod lag;
 mod live;
 mod retention;
@@ -21,18 +26,17 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, Sequence};
 use rustc_hash::FxHashMap;
 
-use crate::confirm::testimony::Inquiries;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::repair::neighbours::Neighbours;
 use crate::store::Store;
 use crate::stream::Streams;
-use crate::wire::{Fetched, Head};
+use crate::wire::{Closing, Fetched, Head};
 
 pub(crate) use claims::Grounds;
 use claims::Trust;
 use lag::Lag;
-pub(crate) use serve::Server;
+pub(crate) use serve::{Server, Way};
 use want::{Room, Want};
 
 /// What all sources together may send at once, and twice that for live repair. It is well under a socket's
@@ -43,7 +47,6 @@ const QUEUE_RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Repair {
-    pub inquiries: Inquiries,
     wants: FxHashMap<NodeId, Want>,
     /// May hold times that have since changed.
     timers: BinaryHeap<Reverse<(Instant, NodeId)>>,
@@ -68,22 +71,53 @@ impl Repair {
         self.wants.get(&publisher).is_some_and(|want| want.claims.at_start(head) > 0)
     }
 
-    /// Whether source after source has given nothing that could be taken.
-    pub fn is_dry(&self, publisher: NodeId) -> bool {
-        self.wants.get(&publisher).is_some_and(|want| want.catch_up.is_dry())
+    /// Whether `from` has given a batch with no good signature in this round.
+    pub fn suspects(&self, publisher: NodeId, from: NodeId) -> bool {
+        self.wants.get(&publisher).is_some_and(|want| want.ended_keys.suspects.contains(&from))
     }
 
-    /// Counts a batch with no good signature against what the round has asked for.
-    pub fn has_room_for_unproven(&mut self, publisher: NodeId, bytes: usize) -> bool {
-        self.wants.get_mut(&publisher).is_some_and(|want| {
-            let left = want.unproven_bytes;
-            want.unproven_bytes = left.saturating_sub(bytes as u32);
-            left > 0
-        })
+    /// `from` has given one.
+    pub fn handle_unsigned<S: Suite, L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &Streams<L>,
+        publisher: NodeId,
+        from: NodeId,
+    ) {
+        let Some(want) = self.wants.get_mut(&publisher) else { return };
+        want.ended_keys.suspects.push(from);
+        // Where a listed key signed the head, one source is likelier to be false than the roster.
+        let is_in_use =
+            || streams.head_receipt(publisher).is_some_and(|it| it.is_signed::<S>(&context.roster));
+        if want.ended_keys.inquiry.is_none()
+            && streams.frontier(publisher).is_none()
+            && (want.catch_up.is_dry() || !is_in_use())
+        {
+            let due = want.inquire(now, context, streams, publisher);
+            self.wake(due, publisher);
+        }
+    }
+
+    pub fn handle_closing(&mut self, now: Instant, context: &Context, from: NodeId, closing: Closing) {
+        let inquiry =
+            self.wants.get_mut(&closing.publisher).and_then(|want| want.ended_keys.inquiry.as_mut());
+        if inquiry.is_some_and(|inquiry| inquiry.handle_closing(context, from, closing)) {
+            self.wake(now, closing.publisher);
+        }
     }
 
     pub fn expects(&self, publisher: NodeId, from: NodeId) -> bool {
         self.wants.get(&publisher).is_some_and(|want| want.expects(from))
+    }
+
+    pub fn is_claimed_by(&self, publisher: NodeId, peer: NodeId) -> bool {
+        self.wants.get(&publisher).is_some_and(|want| want.claims.is_from(peer))
+    }
+
+    /// A key of `publisher`'s has come without its body, so this node's neighbours may be withholding.
+    pub fn suspect_famine(&mut self, publisher: NodeId) {
+        self.wants.get_mut(&publisher).into_iter().for_each(|want| want.famine.suspect());
     }
 
     /// A batch waits behind a hole that begins at `head`.
@@ -105,15 +139,13 @@ impl Repair {
     }
 
     fn wake_if_idle(&mut self, due: Instant, publisher: NodeId) {
-        if self.wants.get(&publisher).is_some_and(|want| want.is_idle() && due < want.due)
-            && !self.inquiries.is_open(publisher)
-        {
+        if self.wants.get(&publisher).is_some_and(|want| want.is_idle() && due < want.due) {
             self.wake(due, publisher);
         }
     }
 
     /// Looks into `publisher`'s chain again at `due`.
-    pub fn wake(&mut self, due: Instant, publisher: NodeId) {
+    fn wake(&mut self, due: Instant, publisher: NodeId) {
         if let Some(want) = self.wants.get_mut(&publisher) {
             want.due = due;
             self.timers.push(Reverse((due, publisher)));
@@ -124,7 +156,6 @@ impl Repair {
         if let Some(want) = self.wants.remove(&publisher) {
             self.in_flight_bytes -= want.in_flight_bytes;
             self.holding_up_start -= usize::from(want.holds_up_start);
-            self.inquiries.forget(publisher);
             self.lag.behind.retain(|&other| other != publisher);
         }
         assert!(!self.wants.is_empty() || (self.in_flight_bytes, self.holding_up_start) == (0, 0));
@@ -134,7 +165,6 @@ impl Repair {
         let publisher = fetched.publisher;
         self.lag.handle_fetched(from, fetched);
         if let Some(due) = self.wants.get_mut(&publisher).and_then(|it| it.handle_fetched(now, from, fetched))
-            && !self.inquiries.is_open(publisher)
         {
             self.wake(due, publisher);
         }
@@ -159,15 +189,12 @@ impl Repair {
             && let Some(Reverse((due, publisher))) = self.timers.pop()
         {
             let Some(want) = self.wants.get_mut(&publisher).filter(|want| want.due == due) else { continue };
+            if let Some(later) = want.answer_read_by(context).filter(|&later| later > now.mono) {
+                self.wake(later.min(now.mono + QUEUE_RETRY), publisher);
+                continue;
+            }
             self.in_flight_bytes -= std::mem::take(&mut want.in_flight_bytes);
-            // A round that brought batches under a key that has gone is judged once the witnesses have spoken.
-            let inquiry = match self.inquiries.close::<S, L>(now, context, streams, publisher) {
-                None => self.inquiries.open(now.mono, context, streams, publisher),
-                Some(has_helped) => {
-                    want.retention.is_unprovable |= !has_helped;
-                    None
-                }
-            };
+            let inquiry = want.conclude_inquiry(now.mono, context, streams, publisher);
             match inquiry.or_else(|| self.advance::<S, L>(now, context, streams, neighbours, publisher)) {
                 Some(due) => self.wake(due, publisher),
                 None => {
@@ -192,24 +219,32 @@ impl Repair {
         publisher: NodeId,
     ) -> Option<Instant> {
         let want = self.wants.get_mut(&publisher)?;
-        if let Some(next) = streams.first_waiting(publisher).map(|batch| batch.header().previous.end)
-            && let hole = (streams.head(publisher).end..next)
-            && !hole.is_empty()
-            && want.retention.is_gone(context, publisher, hole)
-        {
+        let head = streams.head(publisher).end;
+        let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
+        let is_gone = |end: Sequence| head < end && want.retention.is_gone(context, publisher, head..end);
+        if waiting_after.is_some_and(is_gone) {
             streams.skip_hole::<S>(now, context, publisher);
             want.start_afresh();
+        } else {
+            while streams.frontier(publisher).is_some_and(is_gone) {
+                streams.give_up_frontier(publisher);
+            }
         }
-        if streams.drain::<S>(now, context, publisher) {
+        want.walk_from_signed_batch(now.mono, streams, publisher);
+        if streams.drain::<S>(now, context, publisher) || streams.walk_on::<S>(now, context, publisher, None)
+        {
             return Some(now.mono + DRAIN_EVERY);
         }
-        let head = streams.head(publisher).end;
-        want.review(now.mono, context, head, neighbours, &mut self.trust);
+        let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
+        want.review(now.mono, context, head, frontier, neighbours, &mut self.trust);
         if want.claims.at_start(head) == 0 || want.catch_up.is_stuck() {
             self.holding_up_start -= usize::from(std::mem::take(&mut want.holds_up_start));
         }
-        if streams.is_barred(publisher) || (want.claims.is_empty() && !streams.has_waiting(publisher)) {
+        if streams.has_ended(publisher) || (want.claims.is_empty() && !streams.has_waiting(publisher)) {
             return None;
+        }
+        if frontier.is_some() && want.doubts_walk(now.mono) {
+            return Some(want.inquire(now.mono, context, streams, publisher));
         }
 
         // Others' claims can fill the room, so a live repair never waits for it.

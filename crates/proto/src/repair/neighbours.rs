@@ -30,16 +30,27 @@ struct Feeder {
     heard: Instant,
 }
 
+struct Follower {
+    id: NodeId,
+    until: Instant,
+    /// It is behind, and is spared the digests that come this soon after one.
+    rest: Duration,
+    told: Instant,
+}
+
 pub(crate) struct Neighbours {
     /// The best by `rank`, best first.
     near: Vec<((u32, u64), NodeId)>,
     feeders: SmallVec<[Feeder; FEEDERS]>,
+    /// The feeders that were last asked for digests.
+    followed: SmallVec<[NodeId; FEEDERS]>,
     shunned: Vec<(NodeId, Instant)>,
-    followers: Vec<(NodeId, Instant)>,
+    followers: Vec<Follower>,
     moved: Vec<NodeId>,
     /// When the first of those was to be named.
     moved_at: Instant,
-    last_digest: Instant,
+    /// No digest goes sooner.
+    rest_until: Instant,
     next_follow: Instant,
 }
 
@@ -48,11 +59,12 @@ impl Neighbours {
         Self {
             near: Vec::new(),
             feeders: SmallVec::new(),
+            followed: SmallVec::new(),
             shunned: Vec::new(),
             followers: Vec::new(),
             moved: Vec::new(),
             moved_at: Instant::ZERO,
-            last_digest: Instant::ZERO,
+            rest_until: Instant::ZERO,
             next_follow: now + FOLLOW_EVERY / 2,
         }
     }
@@ -62,7 +74,7 @@ impl Neighbours {
     }
 
     pub fn followers(&self) -> impl Iterator<Item = NodeId> {
-        self.followers.iter().map(|(id, _)| *id)
+        self.followers.iter().map(|follower| follower.id)
     }
 
     pub fn near(&self) -> impl ExactSizeIterator<Item = NodeId> {
@@ -92,16 +104,21 @@ impl Neighbours {
         }
     }
 
-    pub fn handle_follow(&mut self, now: Instant, context: &mut Context, peer: NodeId) {
-        self.followers.retain(|&(id, until)| id != peer && now < until);
-        self.followers.push((peer, now + FOLLOW_LIFE));
+    pub fn handle_follow(&mut self, now: Instant, context: &mut Context, peer: NodeId, rest_ms: u8) {
+        self.followers.retain(|it| it.id != peer && now < it.until);
+        let rest = Duration::from_millis(rest_ms.into());
+        self.followers.push(Follower { id: peer, until: now + FOLLOW_LIFE, rest, told: Instant::ZERO });
         if self.followers.len() > MAX_FOLLOWERS {
-            self.followers.sort_by_cached_key(|&(id, _)| rank(context, id));
+            self.followers.sort_by_cached_key(|follower| rank(context, follower.id));
             self.followers.pop();
         }
         if self.followers().any(|id| id == peer) {
             context.send(peer, &Frame::Digest { heads: Vec::new() });
         }
+    }
+
+    pub fn handle_unfollow(&mut self, peer: NodeId) {
+        self.followers.retain(|follower| follower.id != peer);
     }
 
     /// False if `peer` is not a feeder.
@@ -132,7 +149,7 @@ impl Neighbours {
 
     fn next_digest<L: Store>(&self, streams: &Streams<L>) -> Instant {
         let news = if self.moved.is_empty() { streams.embargo.next_naming() } else { self.moved_at };
-        (news + DIGEST_AFTER).max(self.last_digest + DIGEST_EVERY)
+        (news + DIGEST_AFTER).max(self.rest_until)
     }
 
     pub fn timeout<L: Store>(&self, streams: &Streams<L>) -> Instant {
@@ -149,7 +166,9 @@ impl Neighbours {
             self.send_digest(now, context, streams);
         }
         let is_overdue = |feeder: &Feeder| {
-            feeder.owes_since.is_some_and(|since| since + FEEDER_PATIENCE + context.rtt(feeder.id) < now)
+            feeder
+                .owes_since
+                .is_some_and(|since| since + FEEDER_PATIENCE + context.answer_time(feeder.id) < now)
                 || feeder.heard + FOLLOW_LIFE < now
         };
         while let Some(id) = self.feeders.iter().find(|feeder| is_overdue(feeder)).map(|feeder| feeder.id) {
@@ -162,8 +181,9 @@ impl Neighbours {
 
     fn send_digest<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &mut Streams<L>) {
         self.name_due(now, streams);
-        self.last_digest = now;
-        self.followers.retain(|&(_, until)| now < until);
+        let rest = context.rest().min(FEEDER_PATIENCE / 2).max(context.rest() / 2);
+        self.rest_until = now + DIGEST_EVERY.max(rest);
+        self.followers.retain(|follower| now < follower.until);
         self.moved.sort_unstable();
         self.moved.dedup();
         for publishers in self.moved.chunks(DIGEST_HEADS) {
@@ -171,8 +191,11 @@ impl Neighbours {
                 .iter()
                 .map(|&publisher| Head { publisher, end: streams.named(publisher) })
                 .collect();
-            context.send_to_all(self.followers(), &Frame::Digest { heads });
+            let rested = self.followers.iter().filter(|it| now >= it.told + it.rest);
+            context.send_to_all(rested.map(|it| it.id), &Frame::Digest { heads });
         }
+        let is_told = |it: &&mut Follower| !self.moved.is_empty() && now >= it.told + it.rest;
+        self.followers.iter_mut().filter(is_told).for_each(|it| it.told = now);
         self.moved.clear();
     }
 
@@ -197,7 +220,12 @@ impl Neighbours {
                 self.feeders.push(Feeder { id, owes_since: None, heard: now });
             }
         }
-        context.send_to_all(self.feeders(), &Frame::Follow {});
+        // Each change of feeder would otherwise add a stream of digests, for seconds.
+        let feeders = self.feeders().collect();
+        let before = std::mem::replace(&mut self.followed, feeders);
+        context.send_to_all(before.into_iter().filter(|id| !self.followed.contains(id)), &Frame::Unfollow {});
+        let rest_ms = (context.rest() / 2).as_millis() as u8;
+        context.send_to_all(self.feeders(), &Frame::Follow { rest_ms });
     }
 }
 

@@ -88,9 +88,13 @@ impl Retention {
         }
     }
 
-    /// Whether most peers have nothing past `head` either.
+    /// Whether most peers have nothing past `head` either. What too few witnesses hold to prove it, two thirds of them
+    /// lack, but only if this node is counted among them.
     pub fn do_most_lack(&self, head: Sequence) -> bool {
-        self.poll.as_ref().is_some_and(|poll| poll.after == head && poll.ending_by(head) >= poll.needed)
+        let itself = usize::from(self.is_unprovable);
+        self.poll
+            .as_ref()
+            .is_some_and(|poll| poll.after == head && poll.ending_by(head) + itself >= poll.needed)
     }
 
     /// Whether all of `hole` is gone from the venue. Its end matters as much as its start: what lies

@@ -17,7 +17,7 @@ use crate::repair::catch_up::{MAX_WINDOW_BYTES, SLICE_BYTES};
 use crate::store::{Mark, Store};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
-use crate::wire::batch::Header;
+use crate::wire::batch::{Batch, Header};
 use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece};
 
 /// While a few peers catch up, answers take one part in this many of the core thread: about 500 Mbit/s.
@@ -38,8 +38,17 @@ const TURN_BYTES: u32 = SLICE_BYTES / 4;
 const FOLLOWER_WEIGHT: u32 = 32;
 const MAX_EARLY_EACH: usize = 128;
 
+/// In which order the batches of an answer go.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Way {
+    Forward,
+    Back,
+}
+
 struct Answer {
     until: Sequence,
+    /// For an answer that goes back: the end of the next batch to send.
+    back_from: Option<Sequence>,
     left_bytes: u32,
     fetched: Fetched,
     has_begun: bool,
@@ -49,7 +58,14 @@ struct Answer {
 impl Answer {
     fn new(Fetch { publisher, after, until, limit_bytes }: Fetch, head: Sequence, asker: Asker) -> Self {
         let fetched = Fetched { publisher, after, sent: after, head, floor: after };
-        Self { until, left_bytes: limit_bytes.min(MAX_WINDOW_BYTES), fetched, has_begun: false, asker }
+        Self {
+            until,
+            back_from: None,
+            left_bytes: limit_bytes.min(MAX_WINDOW_BYTES),
+            fetched,
+            has_begun: false,
+            asker,
+        }
     }
 }
 
@@ -106,6 +122,7 @@ impl Server {
         streams: &Streams<L>,
         asker: Asker,
         fetch: Fetch,
+        way: Way,
     ) {
         let to = asker.payer.id;
         let (Fetch { publisher, after, limit_bytes, .. }, embargo) = (fetch, embargo_for(context.rtt(to)));
@@ -113,7 +130,10 @@ impl Server {
             self.early_by_time.remove(&(at, to, publisher, after));
         }
         let released = self.released(now, context, streams, to, publisher);
-        if limit_bytes > 0
+        if way == Way::Back {
+            let answer = Answer { back_from: Some(fetch.until), ..Answer::new(fetch, released, asker) };
+            self.answer(now, context, streams, answer);
+        } else if limit_bytes > 0
             && after >= released
             && let Some(named_at) = streams
                 .embargo
@@ -172,7 +192,8 @@ impl Server {
             self.early.remove(&(to, publisher, after));
             self.answer(now, context, streams, Answer::new(fetch, Sequence::ZERO, asker));
         }
-        while self.pace.allows(now, BURST * self.thread_parts())
+        // A thread that is behind comes here seldom. With no longer a burst, its answers would time out and be asked for again.
+        while self.pace.allows(now, BURST * self.thread_parts() + 2 * context.lag)
             && let Some((_, answer)) = self.answers.pop()
         {
             self.take_turn(now, context, streams, answer);
@@ -207,11 +228,13 @@ impl Server {
         mut answer: Answer,
     ) -> Duration {
         let to = answer.asker.payer.id;
-        let Answer { until, left_bytes, ref mut fetched, has_begun, .. } = answer;
+        let Answer { until, ref mut back_from, left_bytes, ref mut fetched, has_begun, .. } = answer;
         fetched.head = fetched.head.max(self.released(now, context, streams, to, fetched.publisher));
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
-        let (mut work, waiting) =
-            (cost::of_seeking(fetched.head.since(fetched.sent)).work, context.outbox.len());
+        let (mut work, waiting) = (
+            cost::of_seeking(fetched.head.since(back_from.unwrap_or(fetched.sent))).work,
+            context.outbox.len(),
+        );
         let mut pack = |frame: Frame<'_>| {
             let start = datagram.len();
             frame.encode(&mut datagram);
@@ -220,20 +243,40 @@ impl Server {
                 context.outbox.push_back((to, std::mem::replace(&mut datagram, next).into()));
             }
         };
-        streams.store.read(fetched.publisher, fetched.sent, &mut |batch| {
-            let header = batch.header();
+        let (publisher, after, head) = (fetched.publisher, fetched.after, fetched.head);
+        let (from, top) = (fetched.sent, back_from.map(|end| end.min(head)));
+        let mut first = None;
+        let mut visit = |batch: Batch| {
+            let header = *batch.header();
             work += cost::of_reading(batch.bytes().len()).work;
-            if !has_begun && bytes == 0 && header.end() <= fetched.head {
-                fetched.floor = header.previous.end.max(fetched.after);
-            }
-            has_more = header.end() <= fetched.head && header.previous.end < until && bytes < left_bytes;
+            first.get_or_insert(header);
+            has_more = after < header.end()
+                && header.end() <= head
+                && header.previous.end < until
+                && bytes < left_bytes;
             if !has_more || bytes >= TURN_BYTES {
                 return ControlFlow::Break(());
             }
             Piece::cut(&batch).for_each(|piece| pack(Frame::Repair { piece }));
-            (fetched.sent, bytes, has_more) = (header.end(), bytes + batch.bytes().len() as u32, false);
+            (fetched.sent, bytes, has_more) =
+                (fetched.sent.max(header.end()), bytes + batch.bytes().len() as u32, false);
+            *back_from = back_from.and(Some(header.previous.end));
             ControlFlow::Continue(())
-        });
+        };
+        match top {
+            Some(top) => streams.store.read_back(publisher, top, &mut visit),
+            None => streams.store.read(publisher, from, &mut visit),
+        }
+        // An answer that goes back tells of retention only if that is why it is empty.
+        let oldest = match top {
+            _ if has_begun => None,
+            Some(_) if first.is_none() => streams.batch_after(publisher, after).map(|batch| *batch.header()),
+            Some(_) => None,
+            None => first,
+        };
+        if let Some(oldest) = oldest.filter(|it| it.end() <= head) {
+            fetched.floor = oldest.previous.end.max(after);
+        }
         if has_more {
             self.answers.push(to, Answer { left_bytes: left_bytes - bytes, has_begun: true, ..answer });
         } else {

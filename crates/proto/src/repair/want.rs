@@ -1,5 +1,6 @@
 //! What this node lacks of one publisher's chain: rounds of fetches, and whom each goes to.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,9 +8,12 @@ use evencast_types::{Instant, NodeId, Sequence};
 use rand::seq::IteratorRandom;
 use smallvec::SmallVec;
 
+use crate::admission::intake::Source;
 use crate::context::{Context, quorum};
 use crate::repair::catch_up::{CatchUp, plan_fetches};
 use crate::repair::claims::{Claims, Grounds, Trust};
+use crate::repair::ended_keys::EndedKeys;
+use crate::repair::famine::{self, Famine};
 use crate::repair::live::Live;
 use crate::repair::neighbours::Neighbours;
 use crate::repair::retention::Retention;
@@ -32,9 +36,13 @@ const FIRM_CLAIMS: usize = 3;
 struct Round {
     peer: NodeId,
     head: Sequence,
+    /// Where the walk had come to, if the round goes back.
+    frontier: Option<Sequence>,
     last: Fetch,
     /// Some holes did not fit in the window.
     is_cut_short: bool,
+    /// The answer should have arrived by then.
+    until: Instant,
     answer: Option<Fetched>,
 }
 
@@ -56,12 +64,12 @@ pub(super) struct Want {
     pub holds_up_start: bool,
     /// What the round under way may bring at once.
     pub in_flight_bytes: u32,
-    /// How much more of it may lack a good signature.
-    pub unproven_bytes: u32,
     pub claims: Claims,
     pub catch_up: CatchUp,
     pub retention: Retention,
+    pub ended_keys: EndedKeys,
     live: Live,
+    pub famine: Famine,
     round: Option<Round>,
     /// Whose pieces are taken: the last few peers asked, since an answer may outlast its timeout.
     sources: SmallVec<[NodeId; 24]>,
@@ -76,12 +84,19 @@ impl Want {
 
     /// Neither waiting for an answer nor backing off.
     pub fn is_idle(&self) -> bool {
-        self.round.is_none() && self.turn == 0
+        self.round.is_none() && self.turn == 0 && self.ended_keys.inquiry.is_none()
     }
 
     /// A lost copy, not a backlog.
     pub fn is_live(&self) -> bool {
         self.live.has_tries_left() && !self.holds_up_start && !self.catch_up.is_under_way()
+    }
+
+    /// When the round's answer will have been read, if it has come in time and lies in the intake.
+    pub fn answer_read_by(&self, context: &Context) -> Option<Instant> {
+        let round = self.round.as_ref().filter(|round| round.answer.is_none())?;
+        let wait = Some(context.intake.wait(Source::Control(round.peer))).filter(|wait| !wait.is_zero())?;
+        Some(round.until + wait)
     }
 
     pub fn expects(&self, peer: NodeId) -> bool {
@@ -97,7 +112,12 @@ impl Want {
 
     /// A signed batch waits behind a hole at `head`.
     pub fn handle_hole(&mut self, head: Sequence) {
-        if self.live.note_hole(head) {
+        // A round for a longer hole moves the head as its answers come, and must be left to finish.
+        let is_asked = self
+            .round
+            .as_ref()
+            .is_some_and(|it| (it.head..it.last.until).contains(&head) && it.last.until != Sequence::MAX);
+        if self.live.note_hole(head) && !is_asked {
             self.hasten();
         }
         // A round that began with no later batch to show may be waiting out an embargo, and now need not.
@@ -119,39 +139,52 @@ impl Want {
         self.catch_up.resume();
     }
 
+    /// A walk begins. The last round was not `source`'s fault, and it has what is needed.
+    pub fn turn_back(&mut self, source: Option<NodeId>) {
+        (self.round, self.catch_up.source) = (None, source);
+        self.catch_up.resume();
+    }
+
     /// Returns when to go on, if this ends the round.
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) -> Option<Instant> {
         self.retention.handle_fetched(from, fetched);
         let is_useful = fetched.sent > fetched.after && !fetched.is_trimmed();
-        let is_hedge = is_useful && self.is_live() && self.expects(from);
+        let is_hedge = is_useful && (self.is_live() || self.famine.is_on()) && self.expects(from);
         let round = self
             .round
             .as_mut()
             .filter(|it| it.last.after == fetched.after && (it.peer == from || is_hedge))?;
         (round.peer, round.answer) = (from, Some(fetched));
         // Even an answer that looks useful keeps to the pause, or batches that cannot be taken would be fetched without one.
-        Some(now + self.pause().max(if is_useful { Duration::ZERO } else { EMPTY_RETRY }))
+        let due = now + self.pause().max(if is_useful { Duration::ZERO } else { EMPTY_RETRY });
+        self.ended_keys.inquiry.is_none().then_some(due)
     }
 
-    /// Judges the last round, now that the chain has reached `head`.
+    /// Judges the last round, now that the chain has reached `head`, and any walk `frontier`.
     pub fn review(
         &mut self,
         now: Instant,
         context: &Context,
         head: Sequence,
+        frontier: Option<Sequence>,
         neighbours: &mut Neighbours,
         trust: &mut Trust,
     ) {
         self.claims.prune(now, head, trust);
+        self.ended_keys.unexplained.take_if(|_| std::mem::take(&mut self.ended_keys.has_asked_for_last));
         if self.retention.do_most_lack(head) {
             self.claims.overrule_start();
         }
-        let Some(Round { peer, head: before, last, is_cut_short, answer }) = self.round.take() else {
+        let Some(Round { peer, head: before, frontier: walked_to, last, is_cut_short, answer, .. }) =
+            self.round.take()
+        else {
             return;
         };
         // Timed copies move the head too, so a round helped only if its source also says that it sent something.
         let is_long = self.catch_up.is_under_way();
-        let has_helped = head > before && answer.map_or(is_long, |answer| answer.sent > answer.after);
+        let has_walked = frontier.is_some() && frontier < walked_to;
+        let has_helped =
+            has_walked || head > before && answer.map_or(is_long, |answer| answer.sent > answer.after);
         self.live.record(has_helped);
         self.retention.record(has_helped, answer);
         self.catch_up.source = (has_helped && answer.is_some_and(|it| it.head > head)).then_some(peer);
@@ -170,14 +203,14 @@ impl Want {
             }
             return;
         }
-        self.turn = 0;
+        (self.turn, self.ended_keys.trusted_at) = (0, now);
         self.catch_up.resume();
         self.claims.forgive(peer);
         if let Some(other) = self.live.let_down_by.take().filter(|&other| other != peer && !is_long) {
             neighbours.shun(now, other);
         }
         if let Some(answer) = answer {
-            if is_cut_short || answer.sent < answer.head.min(last.until) {
+            if is_cut_short || has_walked || answer.sent < answer.head.min(last.until) {
                 self.catch_up.widen();
             }
             if answer.head > head && self.claims.is_empty() {
@@ -196,8 +229,18 @@ impl Want {
         publisher: NodeId,
         room: Room,
     ) -> bool {
-        let source = self.catch_up.source.take().filter(|&peer| context.is_up(peer));
-        let Some(peer) = source.or_else(|| self.choose_source(context, neighbours, publisher)) else {
+        self.ended_keys.suspects.clear();
+        let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
+        self.ended_keys.has_asked_for_last = self.ended_keys.unexplained.is_some();
+        let unexplained = self.ended_keys.unexplained.filter(|_| frontier.is_none());
+        let source = unexplained.or(self.catch_up.source.take()).filter(|&peer| context.is_up(peer));
+        let mut afar = if source.is_none() { self.famine.sources(context, self.turn) } else { Vec::new() };
+        if !afar.is_empty() {
+            self.catch_up.window_bytes = self.catch_up.window_bytes.max(famine::WINDOW_BYTES);
+        }
+        let Some(peer) =
+            source.or(afar.first().copied()).or_else(|| self.choose_source(context, neighbours, publisher))
+        else {
             return false;
         };
         let (window_bytes, others_bytes) = match room {
@@ -205,31 +248,48 @@ impl Want {
             Room::OneBatch => (1, 0),
         };
         let is_first_only = self.retention.is_met || self.catch_up.is_dry();
-        let (fetches, is_cut_short) =
-            plan_fetches(publisher, streams.holes(publisher), &self.claims, window_bytes, is_first_only);
+        let plan = |holes: &mut dyn Iterator<Item = Range<Sequence>>, window_bytes| {
+            plan_fetches(publisher, holes, &self.claims, window_bytes, is_first_only)
+        };
+        let (fetches, is_cut_short) = match frontier {
+            Some(frontier) => plan(&mut streams.holes_before(publisher, frontier), window_bytes),
+            None if unexplained.is_some() => plan(&mut std::iter::once(head..Sequence::MAX), 1),
+            None => plan(&mut streams.holes(publisher), window_bytes),
+        };
+        let goes_back = frontier.is_some() || unexplained.is_some();
+        let frame = |fetch| if goes_back { Frame::FetchBack { fetch } } else { Frame::Fetch { fetch } };
         let (first, last) = (fetches[0], fetches[fetches.len() - 1]);
         if first.until != Sequence::MAX || self.claims.at_start(first.after) > 0 {
-            self.retention.doubt(now, context, first);
+            self.retention.doubt(now, context, Fetch { after: head, ..first });
         }
         // The batch behind the first hole shows that the hole is a loss. Any other fetch may have to wait.
-        let (mut frames, is_live) = (Vec::new(), self.is_live());
+        let (mut frames, is_live) = (Vec::new(), self.is_live() && !goes_back);
         if let Some(later) = streams.first_waiting(publisher).filter(|_| is_live) {
             Frame::Receipt { receipt: Box::new(later.receipt()) }.encode(&mut frames);
         }
         let may_wait = is_live && (frames.is_empty() || fetches.len() > 1);
-        Frame::Fetch { fetch: first }.encode(&mut frames);
-        let hedges = if is_live { self.live.hedges(context, neighbours, peer, may_wait) } else { Vec::new() };
-        let frames = Bytes::from(frames);
-        let asked_bytes = fetches.iter().map(|fetch| fetch.limit_bytes).sum::<u32>();
-        self.unproven_bytes = asked_bytes.min(2 * window_bytes) * (1 + hedges.len() as u32);
-        hedges.into_iter().chain([peer]).for_each(|peer| self.send(context, peer, &frames));
-        fetches[1..].iter().for_each(|&fetch| self.send(context, peer, &Frame::Fetch { fetch }.to_bytes()));
+        let mut hedged = frames.clone();
+        frame(first).encode(&mut frames);
+        // Each hedge is asked for one batch, or a long hole would come back seven times over.
+        frame(if is_live { Fetch { limit_bytes: 1, ..first } } else { first }).encode(&mut hedged);
+        // While this node is behind, silence more likely means a slow source than a bad one.
+        let hedges = if is_live && !context.lag.is_zero() {
+            Vec::new()
+        } else if is_live {
+            self.live.hedges(context, neighbours, peer, may_wait)
+        } else {
+            afar.split_off(afar.len().min(1))
+        };
+        let hedged = Bytes::from(hedged);
+        hedges.into_iter().for_each(|peer| self.send(context, peer, &hedged));
+        self.send(context, peer, &frames.into());
+        fetches[1..].iter().for_each(|&fetch| self.send(context, peer, &frame(fetch).to_bytes()));
 
-        self.round = Some(Round { peer, head: first.after, last, is_cut_short, answer: None });
         self.in_flight_bytes = self.catch_up.slice_bytes().min(window_bytes);
         let transfer = Duration::from_nanos(u64::from(others_bytes + window_bytes) * TAKE_IN_NS_PER_BYTE);
         let wait = if may_wait { embargo_for(context.rtt(peer)) } else { Duration::ZERO };
-        self.due = now + context.rtt(peer) * 5 / 4 + ANSWER_TIME + wait + transfer + self.pause();
+        self.due = now + context.answer_time(peer) * 5 / 4 + ANSWER_TIME + wait + transfer + self.pause();
+        self.round = Some(Round { peer, head, frontier, last, is_cut_short, until: self.due, answer: None });
         true
     }
 

@@ -34,7 +34,7 @@ const MOST_HEADWAY: Duration = Duration::from_secs(2);
 pub(crate) const HELLO_STAMP: u16 = u16::MAX;
 
 /// A handshake under way.
-pub(super) enum Opening<S: Suite> {
+pub(super) enum Handshake<S: Suite> {
     Offering {
         key: KeyHint,
         name: u64,
@@ -86,7 +86,7 @@ impl<S: Suite> Sessions<S> {
         if pair.session.as_ref().is_some_and(|session| session.is_settled) {
             return None;
         }
-        if pair.opening.is_some() && !self.progress.allows(now, FIRST_RETRY) {
+        if pair.handshake.is_some() && !self.progress.allows(now, FIRST_RETRY) {
             self.queue(self.progress.allows_at(FIRST_RETRY), id);
             return None;
         }
@@ -94,17 +94,17 @@ impl<S: Suite> Sessions<S> {
         // Only the peer knows which of its keys it holds, so try each in turn.
         let (attempts, keys) = (pair.attempts, &context.roster.member(id)?.keys);
         let theirs = keys[usize::from(attempts) % keys.len()];
-        let is_under_way = match pair.opening.as_deref() {
-            Some(Opening::Offering { key, .. }) => *key == KeyHint::of(&theirs),
-            Some(Opening::Offered(_)) => true,
-            Some(Opening::Answered { .. }) => attempts <= ANSWER_ATTEMPTS,
+        let is_under_way = match pair.handshake.as_deref() {
+            Some(Handshake::Offering { key, .. }) => *key == KeyHint::of(&theirs),
+            Some(Handshake::Offered(_)) => true,
+            Some(Handshake::Answered { .. }) => attempts <= ANSWER_ATTEMPTS,
             None => false,
         };
         self.queue(now + patience(context, attempts), id);
         if !is_under_way {
             self.begin(context, id, &theirs)?;
         }
-        self.send_opening(now, context, id, 0)
+        self.send_hello(now, context, id, 0)
     }
 
     fn begin(&mut self, context: &mut Context, id: NodeId, theirs: &PublicKey) -> Option<()> {
@@ -112,35 +112,35 @@ impl<S: Suite> Sessions<S> {
         let parties = Parties { mine: &self.secret, theirs, prologue: &prologue };
         let (initiator, noise) = S::initiate(parties, self.ephemerals.draw(name, Step::Offer))?;
         let (key, initiator) = (KeyHint::of(theirs), Box::new(initiator));
-        self.pairs[id.index()].opening =
-            Some(Box::new(Opening::Offering { key, name, token: 0, noise, initiator }));
+        self.pairs[id.index()].handshake =
+            Some(Box::new(Handshake::Offering { key, name, token: 0, noise, initiator }));
         Some(())
     }
 
     fn answer(&mut self, now: Instant, context: &mut Context, id: NodeId) -> Option<()> {
-        let &Opening::Offered(offer) = self.pairs[id.index()].opening.as_deref()? else { return None };
-        self.pairs[id.index()].opening = None;
+        let &Handshake::Offered(offer) = self.pairs[id.index()].handshake.as_deref()? else { return None };
+        self.pairs[id.index()].handshake = None;
         let (theirs, prologue) =
             (key_of(context, id, offer.key)?, prologue(context.roster.name(), id, context.me));
         let parties = Parties { mine: &self.secret, theirs: &theirs, prologue: &prologue };
         let (key, noise) = S::respond(parties, self.ephemerals.draw(offer.name, Step::Answer), &offer.noise)?;
-        self.install(now, &offer, key, Some(Opening::Answered { name: offer.name, noise }));
+        self.install(now, &offer, key, Some(Handshake::Answered { name: offer.name, noise }));
         self.queue(now + patience(context, 1), id);
-        self.send_opening(now, context, id, offer.stamp)
+        self.send_hello(now, context, id, offer.stamp)
     }
 
     /// With `answered`, the peer has yet to show that it has the session too.
-    fn install(&mut self, now: Instant, hello: &Hello, key: SessionKey, answered: Option<Opening<S>>) {
+    fn install(&mut self, now: Instant, hello: &Hello, key: SessionKey, answered: Option<Handshake<S>>) {
         let pair = &mut self.pairs[hello.from.index()];
         pair.session = Some(Session {
             cipher: S::cipher(&key),
-            windows: Default::default(),
+            seen: Default::default(),
             sent: 0,
             key: hello.key,
             hello: print(hello),
             is_settled: answered.is_none(),
         });
-        (pair.opening, pair.attempts) = (answered.map(Box::new), 0);
+        (pair.handshake, pair.attempts) = (answered.map(Box::new), 0);
         if pair.generation == 0 {
             self.progress.charge(now, HEADWAY);
             self.progress.cap(now, MOST_HEADWAY);
@@ -167,20 +167,22 @@ impl<S: Suite> Sessions<S> {
         let is_newest = hello.time > pair.newest;
         pair.newest = pair.newest.max(hello.time);
         let is_of_session = pair.session.as_ref().is_some_and(|session| session.hello == print(hello));
-        match (hello.step, pair.opening.as_deref_mut()) {
-            (Step::Answer, Some(Opening::Offering { name, key, .. }))
+        match (hello.step, pair.handshake.as_deref_mut()) {
+            (Step::Answer, Some(Handshake::Offering { name, key, .. }))
                 if (*name, *key) == (hello.name, hello.key) =>
             {
                 return self.finish(now, context, hello).is_some();
             }
-            (Step::Retry, Some(Opening::Offering { name, token, .. })) if *name == hello.name => {
+            (Step::Retry, Some(Handshake::Offering { name, token, .. })) if *name == hello.name => {
                 *token = hello.token;
-                self.send_opening(now, context, id, 0);
+                self.send_hello(now, context, id, 0);
             }
-            (Step::Offer, Some(Opening::Answered { .. })) if is_of_session => {
-                self.send_opening(now, context, id, hello.stamp);
+            (Step::Offer, Some(Handshake::Answered { .. })) if is_of_session => {
+                self.send_hello(now, context, id, hello.stamp);
             }
-            (Step::Offer, opening) if !is_of_session || matches!(opening, Some(Opening::Offering { .. })) => {
+            (Step::Offer, handshake)
+                if !is_of_session || matches!(handshake, Some(Handshake::Offering { .. })) =>
+            {
                 self.handle_offer(now, context, hello, is_newest);
             }
             (Step::Answer, _) if is_of_session => confirm(now, context, hello),
@@ -205,14 +207,14 @@ impl<S: Suite> Sessions<S> {
             self.send(now, context, retry);
             return;
         }
-        match pair.opening.as_deref_mut() {
+        match pair.handshake.as_deref_mut() {
             // Two offers have crossed, and the lower id's stands.
-            Some(Opening::Offering { key, .. }) if *key == offer.key && context.me < id => {
-                self.send_opening(now, context, id, 0);
+            Some(Handshake::Offering { key, .. }) if *key == offer.key && context.me < id => {
+                self.send_hello(now, context, id, 0);
             }
-            Some(Opening::Offered(waiting)) => *waiting = *offer,
+            Some(Handshake::Offered(waiting)) => *waiting = *offer,
             _ if context.admit(now, id, cost::HANDSHAKE) => {
-                pair.opening = Some(Box::new(Opening::Offered(*offer)));
+                pair.handshake = Some(Box::new(Handshake::Offered(*offer)));
                 self.offers.push_back(id);
             }
             _ => {}
@@ -221,7 +223,7 @@ impl<S: Suite> Sessions<S> {
 
     fn finish(&mut self, now: Instant, context: &mut Context, answer: &Hello) -> Option<()> {
         let id = answer.from;
-        let Opening::Offering { initiator, .. } = *self.pairs[id.index()].opening.take()? else {
+        let Handshake::Offering { initiator, .. } = *self.pairs[id.index()].handshake.take()? else {
             return None;
         };
         self.install(now, answer, S::finish(*initiator, &answer.noise)?, None);
@@ -231,11 +233,13 @@ impl<S: Suite> Sessions<S> {
         Some(())
     }
 
-    fn send_opening(&mut self, now: Instant, context: &Context, id: NodeId, stamp_echo: u64) -> Option<()> {
+    fn send_hello(&mut self, now: Instant, context: &Context, id: NodeId, stamp_echo: u64) -> Option<()> {
         let pair = &self.pairs[id.index()];
-        let (step, key, name, token, noise) = match (pair.opening.as_deref()?, &pair.session) {
-            (&Opening::Offering { key, name, token, noise, .. }, _) => (Step::Offer, key, name, token, noise),
-            (&Opening::Answered { name, noise }, Some(session)) => {
+        let (step, key, name, token, noise) = match (pair.handshake.as_deref()?, &pair.session) {
+            (&Handshake::Offering { key, name, token, noise, .. }, _) => {
+                (Step::Offer, key, name, token, noise)
+            }
+            (&Handshake::Answered { name, noise }, Some(session)) => {
                 (Step::Answer, session.key, name, 0, noise)
             }
             _ => return None,
@@ -251,9 +255,7 @@ impl<S: Suite> Sessions<S> {
         self.last_time = self.started.wall_at(now).max(self.last_time + Duration::from_nanos(1));
         let stamp = context.stamp(now, reply.from, HELLO_STAMP);
         let hello = Hello { from: context.me, key: self.hint, time: self.last_time, stamp, ..reply };
-        let mut datagram = key.datagram(&hello);
-        Hello::padding(&mut datagram).iter_mut().zip(&self.introduction).for_each(|(to, from)| *to = *from);
-        self.hellos.push_back((address, datagram));
+        self.hellos.push_back((address, key.datagram(&hello)));
         Some(())
     }
 

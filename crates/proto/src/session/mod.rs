@@ -3,6 +3,8 @@
 mod handshake;
 pub mod keys;
 pub mod seal;
+pub(crate) mod seen;
+mod wide_window;
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -18,17 +20,17 @@ use crate::admission::pace::Pace;
 use crate::context::{Context, Peer};
 use crate::crypto::{SecretKey, Suite};
 use crate::publish::burst::{Link, Links};
-use crate::session::handshake::Opening;
+use crate::session::handshake::Handshake;
 use crate::session::keys::{Ephemerals, HelloKey};
-use crate::session::seal::ReplayWindow;
+use crate::session::seen::Seen;
 use crate::wire::hello::KeyHint;
-use crate::wire::{Envelope, LANES, Lane, MAX_DATAGRAM_BYTES, MAX_FRAMES_BYTES};
+use crate::wire::{Envelope, Lane, MAX_DATAGRAM_BYTES, MAX_FRAMES_BYTES};
 
 pub(crate) use handshake::HELLO_STAMP;
 
 struct Session<S: Suite> {
     cipher: S::Cipher,
-    windows: [ReplayWindow; LANES],
+    seen: Seen,
     sent: u64,
     /// The peer's key, and a print of its hello that made this session.
     key: KeyHint,
@@ -39,7 +41,7 @@ struct Session<S: Suite> {
 
 struct Pair<S: Suite> {
     session: Option<Session<S>>,
-    opening: Option<Box<Opening<S>>>,
+    handshake: Option<Box<Handshake<S>>>,
     hello_keys: SmallVec<[HelloKey; 1]>,
     /// The latest time in any of the peer's hellos.
     newest: WallTime,
@@ -51,8 +53,8 @@ struct Pair<S: Suite> {
 
 impl<S: Suite> Pair<S> {
     fn blank() -> Self {
-        let (session, opening, hello_keys, newest, generation, attempts, is_queued) = Default::default();
-        Self { session, opening, hello_keys, newest, generation, attempts, is_queued }
+        let (session, handshake, hello_keys, newest, generation, attempts, is_queued) = Default::default();
+        Self { session, handshake, hello_keys, newest, generation, attempts, is_queued }
     }
 }
 
@@ -77,8 +79,8 @@ pub(crate) struct Sessions<S: Suite> {
     /// No hello is sent again while first sessions are still opening.
     progress: Pace,
     links: Option<Links<S>>,
-    /// Goes with each hello.
-    pub introduction: Vec<u8>,
+    /// By id, where the estimator has picked one.
+    source_ports: Vec<Option<u16>>,
     pub hellos: VecDeque<(SocketAddrV4, Vec<u8>)>,
 }
 
@@ -96,7 +98,7 @@ impl<S: Suite> Sessions<S> {
             next_turn: Instant::ZERO,
             progress: Pace::default(),
             links: None,
-            introduction: Vec::new(),
+            source_ports: Vec::new(),
             hellos: VecDeque::new(),
         }
     }
@@ -138,13 +140,12 @@ impl<S: Suite> Sessions<S> {
         datagram: &'a mut [u8],
     ) -> Option<Opened<'a>> {
         let counters = &mut context.counters;
-        let Some(Pair { session: Some(session), opening, .. }) = self.pairs.get_mut(envelope.from.index())
+        let Some(Pair { session: Some(session), handshake, .. }) = self.pairs.get_mut(envelope.from.index())
         else {
             counters.dropped_no_session += 1;
             return None;
         };
-        let window = &mut session.windows[envelope.lane as usize - 1];
-        if !window.is_new(envelope.counter) {
+        if !session.seen.is_new(envelope) {
             // A small venue sends each timed datagram twice.
             *if envelope.lane == Lane::Timed {
                 &mut counters.copies_repeated
@@ -157,25 +158,29 @@ impl<S: Suite> Sessions<S> {
             counters.dropped_forged += 1;
             return None;
         };
-        window.insert(envelope.counter);
+        session.seen.insert(envelope);
         let is_new_session = !std::mem::replace(&mut session.is_settled, true);
         if is_new_session {
-            opening.take_if(|opening| matches!(**opening, Opening::Answered { .. }));
+            handshake.take_if(|handshake| matches!(**handshake, Handshake::Answered { .. }));
             context.handle_session(envelope.from);
         }
         Some(Opened { frames, is_new_session })
     }
 
+    /// It changes whenever the session with `peer` does.
+    pub fn generation(&self, peer: NodeId) -> u32 {
+        self.pairs[peer.index()].generation
+    }
+
     pub fn read_ahead(&self, peer: NodeId) {
         let session = self.pairs[peer.index()].session.as_ref();
-        std::hint::black_box(session.map(|session| (session.windows, session.sent, session.is_settled)));
+        std::hint::black_box(session.map(|session| (session.seen.timed, session.sent, session.is_settled)));
     }
 
     /// As `open`, but the datagram does not count as seen.
     pub fn peek<'a>(&self, envelope: Envelope, datagram: &'a mut [u8]) -> Option<&'a [u8]> {
         let session = self.pairs.get(envelope.from.index())?.session.as_ref()?;
-        let is_new = session.windows[envelope.lane as usize - 1].is_new(envelope.counter);
-        is_new.then(|| seal::open::<S>(&session.cipher, envelope, datagram))?
+        session.seen.is_new(envelope).then(|| seal::open::<S>(&session.cipher, envelope, datagram))?
     }
 
     pub fn seal(
@@ -192,11 +197,20 @@ impl<S: Suite> Sessions<S> {
         Some((address, seal::seal::<S>(&session.cipher, envelope, frames, out)))
     }
 
+    pub fn set_source_port(&mut self, peer: NodeId, port: Option<u16>) {
+        self.source_ports.resize(self.source_ports.len().max(peer.index() + 1), None);
+        (self.source_ports[peer.index()], self.links) = (port, None);
+    }
+
     /// Every peer's address and key, for threads that seal copies on their own.
     pub fn links(&mut self, context: &Context) -> Links<S> {
         let link = |(pair, id): (&Pair<S>, u32)| {
             let address = context.roster.member(NodeId(id as u16))?.address;
-            Some(Link { address, cipher: pair.session.as_ref()?.cipher.clone() })
+            Some(Link {
+                address,
+                source_port: self.source_ports.get(id as usize).copied().flatten(),
+                cipher: pair.session.as_ref()?.cipher.clone(),
+            })
         };
         Arc::clone(self.links.get_or_insert_with(|| self.pairs.iter().zip(0..).map(link).collect()))
     }

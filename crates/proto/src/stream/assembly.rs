@@ -1,88 +1,68 @@
-//! Puts batches back together from pieces, or from shards and a key.
+//! Puts batches back together from pieces, or from shards and a key. Every way that a batch travels ends here.
 
-use std::collections::{HashMap, VecDeque};
-use std::hash::Hash;
 use std::time::Duration;
 
 use bytes::Bytes;
 use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::crypto::{Suite, TAG_BYTES};
+use crate::stream::shelf::Shelf;
 use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch};
-use crate::wire::body::Opening;
+use crate::wire::body::{Decoder, FIRST_PLAIN};
 use crate::wire::{BodyKey, PIECE_BYTES, Piece, Shard};
 
-/// More than a 25 Gbit/s link can bring while a body waits for its key.
-const SHELF_BYTES: usize = 32 << 20;
-/// Counted for each entry and each part, so that small ones are bounded too.
-const ENTRY_BYTES: usize = 128;
-pub(crate) const PART_BYTES: usize = 48;
-pub(crate) const OPENING_BYTES: usize = 2048;
+/// Counted for each part, so that small ones are bounded too.
+const PART_BYTES: usize = 48;
+const DECODER_BYTES: usize = 2048;
 /// Long enough for a repeated fetch to fill in lost pieces.
 const PIECES_LIFE: Duration = Duration::from_secs(2);
-/// A key may wait this long in the intake, behind shards that came after it.
-const BODY_LIFE: Duration = Duration::from_millis(400);
+/// A body whose key is split leaves at once, so next door to its publisher it waits for as long as the farthest way takes.
+pub(crate) const BODY_LIFE: Duration = Duration::from_millis(500);
 
-/// Holds things for a short while. When it is full the oldest go, so a flood cannot keep new ones out.
-/// Peers choose the keys, hence the standard hasher; nothing depends on its order.
-pub(crate) struct Shelf<K, V> {
-    life: Duration,
-    items: HashMap<K, (V, Instant, usize)>,
-    ages: VecDeque<(Instant, K)>,
-    bytes: usize,
-}
-
-impl<K: Copy + Eq + Hash, V> Shelf<K, V> {
-    pub fn new(life: Duration) -> Self {
-        Self { life, items: HashMap::new(), ages: VecDeque::new(), bytes: 0 }
-    }
-
-    /// The entry for `key`, which is about to grow by `bytes`.
-    pub fn grow(&mut self, now: Instant, key: K, bytes: usize, new: impl FnOnce() -> V) -> &mut V {
-        while let Some(&(born, oldest)) = self.ages.front()
-            && (now - born > self.life || self.bytes + self.ages.len() * ENTRY_BYTES > SHELF_BYTES)
-        {
-            self.ages.pop_front();
-            if self.items.get(&oldest).is_some_and(|entry| entry.1 == born) {
-                self.remove(&oldest);
-            }
-        }
-        let entry = self.items.entry(key).or_insert_with(|| {
-            self.ages.push_back((now, key));
-            (new(), now, 0)
-        });
-        entry.2 += bytes;
-        self.bytes += bytes;
-        &mut entry.0
-    }
-
-    pub fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        self.items.get_mut(key).map(|entry| &mut entry.0)
-    }
-
-    pub fn remove(&mut self, key: &K) -> Option<V> {
-        let (value, _, bytes) = self.items.remove(key)?;
-        self.bytes -= bytes;
-        Some(value)
-    }
-}
+/// Any member can name any publisher in a relayed shard, so all such shards have one holder, and the oldest go first.
+/// They wait for milliseconds, and no link can fill a shelf in that time.
+const ANYONE: NodeId = NodeId(0);
 
 /// Pieces or shards, each with its index.
 type Parts = Vec<(u8, Vec<u8>)>;
+/// A publisher, and one of its bodies.
+type Name = (NodeId, u64);
 
-/// A batch whose body was here before its key.
-pub(crate) struct Opened {
-    pub batch: Batch,
-    pub by_spares: bool,
+/// What came of a key.
+pub(crate) enum Unlocked {
+    /// Its body was here before it. With a shortfall, it needed spares.
+    Whole { batch: Batch, shortfall: Option<u32> },
+    /// It waits for shards.
+    Short,
+    /// It has come before, or is no key to a batch.
+    Idle,
+}
+
+impl Unlocked {
+    pub fn batch(self) -> Option<Batch> {
+        if let Self::Whole { batch, .. } = self { Some(batch) } else { None }
+    }
+}
+
+/// What a relayed body waits for.
+pub(crate) enum Awaited<'a> {
+    Key(&'a [(u8, Vec<u8>)]),
+    Shards,
+    Nothing,
 }
 
 pub(crate) struct Assembly<S: Suite> {
     /// By sender too, so that one peer's false piece cannot spoil another's true ones.
     pieces: Shelf<(NodeId, NodeId, Sequence, u16), Parts>,
     /// Bodies that wait for their key.
-    sealed: Shelf<(NodeId, u64), Parts>,
-    /// Keys that wait for their body. They have their own shelf, since a key costs its sender little.
-    opening: Shelf<(NodeId, u64), Opening<S>>,
+    sealed: Shelf<Name, Parts>,
+    /// The same for bodies that came whole from their publisher. Any member can name any publisher in a relayed
+    /// shard, and so could otherwise use up a borrower's room.
+    unrelayed: Shelf<Name, Parts>,
+    /// Keys, on a shelf of their own since they cost their sender little. One whose body is whole stays for a while
+    /// with no decoder, so that whatever else comes for it is dropped.
+    keys: Shelf<Name, Option<Box<Decoder<S>>>>,
+    decoded_bytes: usize,
 }
 
 impl<S: Suite> Assembly<S> {
@@ -90,7 +70,22 @@ impl<S: Suite> Assembly<S> {
         Self {
             pieces: Shelf::new(PIECES_LIFE),
             sealed: Shelf::new(BODY_LIFE),
-            opening: Shelf::new(BODY_LIFE),
+            unrelayed: Shelf::new(BODY_LIFE),
+            keys: Shelf::new(BODY_LIFE),
+            decoded_bytes: 0,
+        }
+    }
+
+    /// How much has been decoded since it was last asked.
+    pub fn take_decoded_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.decoded_bytes)
+    }
+
+    pub fn awaited(&mut self, publisher: NodeId, body: u64) -> Awaited<'_> {
+        match self.keys.get_mut(&(publisher, body)) {
+            Some(Some(_)) => Awaited::Shards,
+            Some(None) => Awaited::Nothing,
+            None => Awaited::Key(self.sealed.get_mut(&(publisher, body)).map_or(&[], |shards| shards)),
         }
     }
 
@@ -103,7 +98,7 @@ impl<S: Suite> Assembly<S> {
             return named(Bytes::copy_from_slice(piece.bytes), piece.publisher, piece.end);
         }
         let key = (from, piece.publisher, piece.end, piece.batch_bytes);
-        let parts = self.pieces.grow(now, key, piece.bytes.len() + PART_BYTES, Parts::new);
+        let parts = self.pieces.grow(now, from, key, piece.bytes.len() + PART_BYTES, Parts::new);
         let place = parts.binary_search_by_key(&piece.index, |(index, _)| *index).err()?;
         parts.insert(place, (piece.index, piece.bytes.to_vec()));
         if parts.len() < total.div_ceil(PIECE_BYTES) {
@@ -113,36 +108,87 @@ impl<S: Suite> Assembly<S> {
         named(parts.concat().into(), piece.publisher, piece.end)
     }
 
+    /// Some datagrams that arrived this long ago have not been read, and the other parts of their batches must wait for them.
+    pub fn set_unread(&mut self, unread: Duration) {
+        self.pieces.unread = unread;
+        (self.sealed.unread, self.unrelayed.unread, self.keys.unread) = (unread, unread, unread);
+    }
+
+    /// The batch, if this shard completes one whose key has come.
     pub fn handle_shard(&mut self, now: Instant, shard: &Shard<'_>) -> Option<Batch> {
+        self.add_shard(now, shard, true)
+    }
+
+    /// The same for a shard that is known to be from its publisher, of a body that has no relays.
+    pub fn handle_unrelayed(&mut self, now: Instant, shard: &Shard<'_>) -> Option<Batch> {
+        self.add_shard(now, shard, false)
+    }
+
+    fn add_shard(&mut self, now: Instant, shard: &Shard<'_>, is_relayed: bool) -> Option<Batch> {
         let (name, bytes) = ((shard.publisher, shard.body), shard.sealed.len() + PART_BYTES);
         if shard.sealed.len() < BATCH_OVERHEAD_BYTES + TAG_BYTES {
             return None;
         }
-        let Some((opening, _, held)) = self.opening.items.get_mut(&name) else {
-            self.sealed.grow(now, name, bytes, Parts::new).push((shard.index, shard.sealed.to_vec()));
+        let Some(waiting) = self.keys.get_mut(&name) else {
+            let (shelf, holder) =
+                if is_relayed { (&mut self.sealed, ANYONE) } else { (&mut self.unrelayed, shard.publisher) };
+            shelf.grow(now, holder, name, bytes, Parts::new).push((shard.index, shard.sealed.to_vec()));
             return None;
         };
-        (*held, self.opening.bytes) = (*held + bytes, self.opening.bytes + bytes);
-        let bytes = opening.add(shard.index, shard.sealed.to_vec())?;
-        named(bytes.into(), shard.publisher, self.opening.remove(&name)?.key.end)
+        let bytes = waiting.as_mut()?.add(shard.index, shard.sealed.to_vec());
+        let key = waiting.take_if(|decoder| decoder.has_decoded())?.key;
+        self.decoded_bytes += usize::from(key.batch_bytes);
+        named(bytes?.into(), shard.publisher, key.end)
     }
 
-    pub fn handle_key(&mut self, now: Instant, publisher: NodeId, key: &BodyKey) -> Option<Opened> {
-        let (name, mut opening) = ((publisher, key.body), Opening::new(key)?);
-        let mut shards = self.sealed.remove(&name).unwrap_or_default();
-        let held = OPENING_BYTES + shards.iter().map(|(_, sealed)| sealed.len()).sum::<usize>();
-        // The first shards are the batch itself, and need no decoding.
-        shards.sort_by_key(|(index, _)| *index);
-        let whole = shards.into_iter().find_map(|(index, sealed)| Some((opening.add(index, sealed)?, index)));
-        let Some((bytes, last)) = whole else {
-            self.opening.grow(now, name, held, || opening);
-            return None;
-        };
-        Some(Opened { batch: named(bytes.into(), publisher, key.end)?, by_spares: opening.is_spare(last) })
+    pub fn handle_key(&mut self, now: Instant, publisher: NodeId, key: &BodyKey) -> Unlocked {
+        let name = (publisher, key.body);
+        let is_new = self.keys.get_mut(&name).is_none();
+        let Some(mut decoder) = is_new.then(|| Decoder::new(key)).flatten() else { return Unlocked::Idle };
+        let mut shards =
+            self.unrelayed.remove(&name).or_else(|| self.sealed.remove(&name)).unwrap_or_default();
+        let held = DECODER_BYTES + 2 * usize::from(key.batch_bytes);
+        // The first shards of each shape are the batch itself, and need no decoding.
+        shards.sort_by_key(|&(index, _)| (index < FIRST_PLAIN, index));
+        let whole = shards.into_iter().find_map(|(index, sealed)| Some((decoder.add(index, sealed)?, index)));
+        if !decoder.has_decoded() {
+            self.keys.grow(now, publisher, name, held, || Some(Box::new(decoder)));
+            return Unlocked::Short;
+        }
+        self.decoded_bytes += usize::from(key.batch_bytes);
+        self.keys.grow(now, publisher, name, 0, || None);
+        // Somebody has sealed false shards under the key, so only repair can bring the batch.
+        let Some((bytes, last)) = whole else { return Unlocked::Short };
+        let shortfall = decoder.shortfall(last);
+        named(bytes.into(), publisher, key.end)
+            .map_or(Unlocked::Idle, |batch| Unlocked::Whole { batch, shortfall })
     }
 }
 
 /// The batch in `bytes`, if it is the one that it was said to be.
-pub(crate) fn named(bytes: Bytes, publisher: NodeId, end: Sequence) -> Option<Batch> {
+fn named(bytes: Bytes, publisher: NodeId, end: Sequence) -> Option<Batch> {
     Batch::decode(bytes).filter(|batch| batch.header().publisher == publisher && batch.header().end() == end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crypto::Production;
+
+    #[test]
+    fn a_full_shelf_and_a_flood_in_its_publishers_name_do_not_push_out_a_new_body() {
+        let (mut assembly, sealed) = (Assembly::<Production>::new(), &[0; PIECE_BYTES]);
+        let mut bring = |publisher, bodies: std::ops::Range<u64>| {
+            for body in bodies {
+                assembly.handle_shard(
+                    Instant::ZERO,
+                    &Shard { publisher: NodeId(publisher), body, index: 0, sealed },
+                );
+            }
+        };
+        bring(2, 0..40_000);
+        // The true body, and then all that a 25 Gbit/s link brings in 3 ms.
+        bring(1, 0..10_000);
+        assert!(matches!(assembly.awaited(NodeId(1), 0), Awaited::Key([_])));
+    }
 }

@@ -9,7 +9,7 @@ use super::{Change, Streams};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::hooks::defence::Defence;
-use crate::store::{Record, Store};
+use crate::store::{Record, Store, Word};
 use crate::wire::fork::{Fork, ForkKind};
 
 /// A proof of abandonment costs its publisher two signatures, and the venue a flood. An honest one makes one for
@@ -22,18 +22,29 @@ impl<L: Store> Streams<L> {
         &self.forks
     }
 
-    /// A proof lapses with the key that signed it. A member that leaves barred stays so.
+    /// A bar is the member's, and outlasts its keys. A proof of abandonment lapses with the key that signed it,
+    /// since no peer could check it. So does a bar that an earlier release has lifted.
     pub(super) fn review_forks<S: Suite>(&mut self, roster: &Roster, old: Option<&Roster>) {
-        self.forks.retain(|&id, fork| {
+        let mut forks = std::mem::take(&mut self.forks);
+        forks.retain(|&id, fork| {
             let is_grave = fork.kind() == ForkKind::Equivocated;
-            let holds = roster.member(id).map_or(is_grave, |member| {
-                old.and_then(|old| old.member(id)) == Some(member) || fork.is_signed::<S>(roster)
-            });
-            if let Some(stream) = self.streams.get_mut(id.index()) {
-                stream.barred = holds && is_grave;
+            let holds = self.word(id).bars
+                || roster.member(id).map_or(is_grave, |member| {
+                    old.and_then(|old| old.member(id)) == Some(member) || fork.is_signed::<S>(roster)
+                });
+            if holds && is_grave && id.index() < self.streams.len() {
+                self.bar(id);
             }
             holds
         });
+        self.forks = forks;
+    }
+
+    fn bar(&mut self, publisher: NodeId) {
+        self.streams[publisher.index()].barred = true;
+        self.give_word(Word { bars: true, ..self.word(publisher) });
+        self.contested.remove(&publisher);
+        self.forget_waiting(publisher);
     }
 
     fn outranks_known(&self, fork: &Fork) -> bool {
@@ -49,7 +60,7 @@ impl<L: Store> Streams<L> {
                 || pace.is_none_or(|it| it.allows(now, ABANDONMENT_BURST)))
     }
 
-    /// Takes in a fork whose signatures hold.
+    /// Takes in a fork that is known to be real.
     pub fn record_fork(&mut self, now: Instant, context: &mut Context, fork: &Fork) {
         let publisher = fork.publisher();
         if self.is_news(now, fork) {
@@ -61,9 +72,7 @@ impl<L: Store> Streams<L> {
         if self.outranks_known(fork) {
             self.forks.insert(publisher, fork.clone());
             if fork.kind() == ForkKind::Equivocated {
-                self.streams[publisher.index()].barred = true;
-                self.contested.remove(&publisher);
-                self.forget_waiting(publisher);
+                self.bar(publisher);
             }
         }
     }

@@ -2,11 +2,13 @@
 
 pub(crate) mod assembly;
 pub(crate) mod embargo;
+pub(crate) mod shelf;
 
+mod closing;
 mod forks;
 mod place;
-mod unproven;
 mod waiting;
+mod words;
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
@@ -19,12 +21,12 @@ use crate::admission::pace::{Allowance, Pace};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::hooks::defence::{Defence, Defences};
-use crate::store::{Mark, Record, Store};
+use crate::store::{Mark, Record, Store, Word};
 use crate::stream::embargo::{Embargo, Naming};
 use crate::wire::batch::{Batch, Place, Receipt};
 use crate::wire::fork::Fork;
 
-pub use place::LATE_AFTER;
+use closing::Walk;
 pub(crate) use waiting::Checked;
 use waiting::Waiting;
 
@@ -36,6 +38,7 @@ struct Stream {
     named_at: Instant,
     allowance: Allowance,
     barred: bool,
+    is_final: bool,
 }
 
 /// What the rest of the core must hear of.
@@ -57,18 +60,23 @@ pub(crate) struct Streams<L> {
     streams: Vec<Stream>,
     /// Batches that came before the ones that they follow.
     waiting: Waiting,
-    /// Batches that no key in the roster has signed. They wait for their witnesses' word.
+    /// Batches under ended keys, which wait for a walk to come back to them.
     unproven: Waiting,
+    walks: FxHashMap<NodeId, Walk>,
+    /// The ends of closings that have been looked up under this roster.
+    closings: FxHashMap<NodeId, Sequence>,
     /// Openings that would withdraw orders. They wait for their witnesses' consent.
     contested: FxHashMap<NodeId, Checked>,
     forks: BTreeMap<NodeId, Fork>,
     abandonments: FxHashMap<NodeId, Pace>,
+    words: FxHashMap<NodeId, Word>,
 }
 
 impl<L: Store> Streams<L> {
     pub fn new(store: L) -> Self {
         Self {
             forks: store.forks().into_iter().map(|fork| (fork.publisher(), fork)).collect(),
+            words: store.words().into_iter().map(|word| (word.publisher, word)).collect(),
             store,
             appended: Mark::default(),
             changes: Vec::new(),
@@ -78,18 +86,26 @@ impl<L: Store> Streams<L> {
             streams: Vec::new(),
             waiting: Waiting::default(),
             unproven: Waiting::default(),
+            walks: FxHashMap::default(),
+            closings: FxHashMap::default(),
             contested: FxHashMap::default(),
             abandonments: FxHashMap::default(),
         }
     }
 
     pub fn follow_roster<S: Suite>(&mut self, context: &Context, old: Option<&Roster>) {
+        S::follow_roster(&context.roster);
         let restore = |id| {
             let head =
                 self.store.last(NodeId(id as u16)).map_or(Place::default(), |batch| batch.receipt().place());
             Stream { head, named: head.end, ..Stream::default() }
         };
         self.streams.extend((self.streams.len()..context.peers.len()).map(restore));
+        if old.is_none() && self.words.is_empty() {
+            self.stand_by_all_that_is_held();
+        }
+        self.closings.retain(|&id, _| old.is_some_and(|old| old.member(id) == context.roster.member(id)));
+        self.review_final_chains(&context.roster);
         self.review_forks::<S>(&context.roster, old);
     }
 
@@ -133,6 +149,12 @@ impl<L: Store> Streams<L> {
         self.streams[publisher.index()].barred
     }
 
+    /// Whether this node will take no more of the chain.
+    pub fn has_ended(&self, publisher: NodeId) -> bool {
+        let stream = &self.streams[publisher.index()];
+        stream.barred || stream.is_final
+    }
+
     pub fn is_within_rate(&self, now: Instant, publisher: NodeId) -> bool {
         self.streams[publisher.index()].allowance.allows(now) || !self.defences.has(Defence::Allowance)
     }
@@ -153,7 +175,7 @@ impl<L: Store> Streams<L> {
 
     pub fn forget_waiting(&mut self, publisher: NodeId) {
         self.waiting.forget(publisher);
-        self.unproven.forget(publisher);
+        self.forget_walk(publisher);
     }
 
     /// What lies between the head and the batches that are held, and between those. The last hole has no end.
@@ -175,6 +197,14 @@ impl<L: Store> Streams<L> {
             .chain([(Sequence::MAX, Sequence::MAX)])
             .map(before)
             .filter(|hole| !hole.is_empty())
+    }
+
+    /// The holes before `end`, the latest first. There is at least one.
+    pub fn holes_before(&self, publisher: NodeId, end: Sequence) -> impl Iterator<Item = Range<Sequence>> {
+        let holes = self.holes(publisher).take_while(|hole| hole.start < end);
+        let mut holes: Vec<_> = holes.map(|hole| hole.start..hole.end.min(end)).collect();
+        holes.extend(holes.is_empty().then(|| self.head(publisher).end..end));
+        holes.into_iter().rev()
     }
 
     /// The genuine batch that follows the first hole.

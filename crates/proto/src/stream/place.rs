@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Arrival, NodeId, Now, Sequence};
+use evencast_types::{Arrival, LATE_AFTER, NodeId, Now, Sequence};
 
 use super::{Change, Checked, Stream, Streams};
 use crate::context::Context;
@@ -11,9 +11,6 @@ use crate::store::{Record, Store};
 use crate::wire::batch::{Header, Receipt};
 use crate::wire::fork::{Fork, ForkKind};
 
-/// A timed copy that becomes readable this long after its instant is flagged late. The instant is signed
-/// before the sync and the calendar, which can move a whole burst by a few milliseconds.
-pub const LATE_AFTER: Duration = Duration::from_millis(5);
 /// A fetched batch whose instant is farther from now than this is history.
 const HISTORY_AFTER: Duration = Duration::from_secs(1);
 /// The most waiting batches that go in one step, so that a filled hole does not hold up other publishers.

@@ -1,24 +1,43 @@
 //! A batch's body: erasure-coded into shards, each sealed under a key that is sent later.
 
-mod galois;
-
-use std::sync::OnceLock;
+mod code;
 
 use crate::crypto::{Suite, TAG_BYTES};
 use crate::session::seal::first_word;
+use crate::wire::BodyKey;
 use crate::wire::batch::MAX_BATCH_BYTES;
-use crate::wire::{BodyKey, PIECE_BYTES};
 
-type ReedSolomon = reed_solomon_erasure::ReedSolomon<galois::Galois>;
-
-const MAX_NEEDED: usize = MAX_BATCH_BYTES.div_ceil(PIECE_BYTES);
+/// What is left of a `Spare` frame for its shard and its prints.
+const SPARE_ROOM_BYTES: usize = 924;
+const MAX_NEEDED: usize = needed_for(MAX_BATCH_BYTES);
 const SMALL_GROUP: usize = 24;
 const HONEST_PARTS: usize = 3;
-const MAX_TOTAL: usize = enough_of_a_third(MAX_NEEDED);
+/// An index is one byte, and an element of the code's field.
+pub(crate) const MAX_TOTAL: usize = enough_of_a_third(MAX_NEEDED);
+/// What is left of a `Shard` frame for its shard.
+const PLAIN_ROOM_BYTES: usize = 1194;
+/// The index of the first plain shard. An index is also a nonce, so no relayed shard may have it.
+pub(crate) const FIRST_PLAIN: u8 = 192;
+const _: () = assert!(MAX_TOTAL <= FIRST_PLAIN as usize);
+const _: () = assert!(FIRST_PLAIN as usize + MAX_BATCH_BYTES.div_ceil(PLAIN_ROOM_BYTES) < 256);
 
-/// If each of this many shards comes with a chance of a third, `needed` fail to about once in 2,000.
+/// With a third of a full group serving, `needed` of this many shards fail to come about once in 100,000.
 const fn enough_of_a_third(needed: usize) -> usize {
-    HONEST_PARTS * needed + (49 * needed).isqrt() + 8
+    2 * needed + (100 * needed).isqrt() + 13
+}
+
+/// With 15% of relays withholding, `needed` of this many shards fail to come about once in 10,000.
+const fn enough_of_most(needed: usize) -> usize {
+    needed * 5 / 3 + 4
+}
+
+/// The fewest shards into which a batch can be cut.
+const fn needed_for(batch_bytes: usize) -> usize {
+    let mut needed = 1;
+    while batch_bytes.div_ceil(needed) + size_of::<u16>() * enough_of_most(needed) > SPARE_ROOM_BYTES {
+        needed += 1;
+    }
+    needed
 }
 
 /// How a batch of some size is coded.
@@ -28,17 +47,25 @@ pub struct Shape {
     pub needed: usize,
     pub total: usize,
     shard_bytes: usize,
+    first_index: u8,
 }
 
 impl Shape {
-    /// The total is such that, with 15% of relays withholding, a group goes short about once in 10,000.
+    /// The total is what a group needs while few of its relays withhold.
     pub fn of(batch_bytes: usize) -> Option<Self> {
-        let needed = batch_bytes.div_ceil(PIECE_BYTES);
-        (1..=MAX_NEEDED).contains(&needed).then(|| Self {
+        let needed = (1..=MAX_BATCH_BYTES).contains(&batch_bytes).then(|| needed_for(batch_bytes))?;
+        Some(Self {
             needed,
-            total: needed * 5 / 3 + 4,
+            total: enough_of_most(needed),
             shard_bytes: batch_bytes.div_ceil(needed),
+            first_index: 0,
         })
+    }
+
+    /// For a peer that has no relays. Its datagrams carry no group and no prints, so a third fewer will do.
+    pub(crate) fn plain(batch_bytes: usize) -> Self {
+        let needed = batch_bytes.div_ceil(PLAIN_ROOM_BYTES);
+        Self { needed, total: needed, shard_bytes: batch_bytes.div_ceil(needed), first_index: FIRST_PLAIN }
     }
 
     /// The shards that a group with this many relays passes on unasked. In a small group, where colluders are
@@ -67,17 +94,6 @@ impl Shape {
     fn at_least(self, total: usize) -> Self {
         Self { total: self.total.max(total), ..self }
     }
-
-    /// A code begins with every shorter one, so a receiver need not know the total.
-    fn code(self) -> &'static ReedSolomon {
-        static CODES: [[OnceLock<Box<ReedSolomon>>; MAX_TOTAL]; MAX_NEEDED] =
-            [const { [const { OnceLock::new() }; MAX_TOTAL] }; MAX_NEEDED];
-        CODES[self.needed - 1][self.total - 1].get_or_init(|| {
-            ReedSolomon::new(self.needed, self.total - self.needed)
-                .expect("there are under 256 shards")
-                .into()
-        })
-    }
 }
 
 fn nonce(index: usize) -> [u8; 12] {
@@ -93,60 +109,73 @@ pub fn body_name(batch: &[u8], key: u128) -> u64 {
 
 /// The sealed shards of `batch`, in order of index.
 pub fn seal_shards<S: Suite>(batch: &[u8], shape: Shape, key: u128) -> Vec<Vec<u8>> {
-    let mut shards = vec![vec![0; shape.shard_bytes]; shape.total];
+    let mut shards = vec![vec![0; shape.shard_bytes]; shape.needed];
     for (shard, part) in shards.iter_mut().zip(batch.chunks(shape.shard_bytes)) {
         shard[..part.len()].copy_from_slice(part);
     }
-    shape.code().encode(&mut shards).expect("the shards have the code's shape");
+    code::extend(&mut shards, shape.total);
     let cipher = S::cipher(&key.to_le_bytes());
     for (index, shard) in shards.iter_mut().enumerate() {
-        let tag = S::seal(&cipher, nonce(index), &[], shard);
+        let tag = S::seal(&cipher, nonce(usize::from(shape.first_index) + index), &[], shard);
         shard.extend(tag);
     }
     shards
 }
 
 /// A body whose key is known. A relay that altered its shard fails the seal, and costs only that shard.
-pub(crate) struct Opening<S: Suite> {
+pub(crate) struct Decoder<S: Suite> {
     cipher: S::Cipher,
-    shape: Shape,
     pub key: BodyKey,
-    shards: Vec<Option<Vec<u8>>>,
-    have: usize,
+    relayed: Opened,
+    plain: Opened,
+    has_decoded: bool,
+    /// How many true shards have come of those that relays pass on unasked.
+    pushed: usize,
 }
 
-impl<S: Suite> Opening<S> {
+/// The shards of one shape that have opened, each with its place in that shape.
+struct Opened {
+    shape: Shape,
+    shards: Vec<(usize, Vec<u8>)>,
+}
+
+impl<S: Suite> Decoder<S> {
     pub fn new(key: &BodyKey) -> Option<Self> {
-        let shape = Shape { total: MAX_TOTAL, ..Shape::of(key.batch_bytes.into())? };
+        let (relayed, plain) = (Shape::of(key.batch_bytes.into())?, Shape::plain(key.batch_bytes.into()));
+        let [relayed, plain] = [relayed, plain].map(|shape| Opened { shape, shards: Vec::new() });
         let cipher = S::cipher(&key.key.to_le_bytes());
-        Some(Self { cipher, shape, key: *key, shards: vec![None; shape.total], have: 0 })
+        Some(Self { cipher, key: *key, relayed, plain, has_decoded: false, pushed: 0 })
     }
 
-    /// Whether the shard of this index is past those that serve a group in which few withhold.
-    pub fn is_spare(&self, index: u8) -> bool {
-        Shape::of(self.key.batch_bytes.into()).is_some_and(|shape| usize::from(index) >= shape.total)
+    /// If the shard of this index is a spare: how far the relays fell short of a third of them serving, in relays.
+    pub fn shortfall(&self, index: u8) -> Option<u32> {
+        let dealt = self.relayed.shape.total;
+        (dealt..FIRST_PLAIN.into())
+            .contains(&index.into())
+            .then(|| dealt.saturating_sub(HONEST_PARTS * self.pushed) as u32)
+    }
+
+    /// Whether enough shards have come for it to have decoded them, to whatever end.
+    pub fn has_decoded(&self) -> bool {
+        self.has_decoded
     }
 
     /// Returns the batch's bytes with the shard that completes them.
     pub fn add(&mut self, index: u8, mut sealed: Vec<u8>) -> Option<Vec<u8>> {
-        let (shape, index) = (self.shape, usize::from(index));
-        let place = self.shards.get_mut(index).filter(|place| place.is_none())?;
-        if sealed.len() != shape.shard_bytes + TAG_BYTES
-            || !S::open(&self.cipher, nonce(index), &[], &mut sealed)
+        let Opened { shape, shards } = if index < FIRST_PLAIN { &mut self.relayed } else { &mut self.plain };
+        let place = usize::from(index - shape.first_index);
+        if self.has_decoded
+            || shards.iter().any(|(known, _)| *known == place)
+            || sealed.len() != shape.shard_bytes + TAG_BYTES
+            || !S::open(&self.cipher, nonce(index.into()), &[], &mut sealed)
         {
             return None;
         }
         sealed.truncate(shape.shard_bytes);
-        *place = Some(sealed);
-        self.have += 1;
-        if self.have != shape.needed {
-            return None;
-        }
-        if self.shards[..shape.needed].contains(&None) {
-            shape.code().reconstruct_data(&mut self.shards).ok()?;
-        }
-        let mut batch = Vec::with_capacity(shape.needed * shape.shard_bytes);
-        self.shards[..shape.needed].iter().flatten().for_each(|shard| batch.extend_from_slice(shard));
+        shards.push((place, sealed));
+        self.pushed += usize::from(usize::from(index) < shape.total);
+        self.has_decoded = shards.len() == shape.needed;
+        let mut batch = code::recover(self.has_decoded.then(|| std::mem::take(shards))?).concat();
         batch.truncate(self.key.batch_bytes.into());
         // A relay that already has the key can seal anything.
         (body_name(&batch, self.key.key) == self.key.body).then_some(batch)
@@ -159,22 +188,68 @@ mod tests {
     use rand::SeedableRng;
     use rand::seq::SliceRandom;
 
-    use evencast_types::Sequence;
+    use evencast_types::{NodeId, Sequence};
 
     use super::*;
     use crate::crypto::Production;
+    use crate::wire::{Frame, MAX_FRAMES_BYTES, MAX_GROUP, Shard, Watch};
+
+    fn shape(needed: usize) -> Shape {
+        Shape { needed, total: enough_of_most(needed), shard_bytes: 1, first_index: 0 }
+    }
+
+    #[test]
+    fn a_spare_of_any_batch_fits_a_datagram_with_its_group_and_prints() {
+        for shape in (1..=MAX_BATCH_BYTES).filter_map(Shape::of) {
+            let (publisher, sealed) = (NodeId(0), &vec![0; shape.shard_bytes + TAG_BYTES]);
+            let spare = Frame::Spare {
+                group: vec![publisher; MAX_GROUP],
+                watch: Watch { wait_us: 0, needed: 0, salt: 0 },
+                prints: vec![0; shape.total],
+                shard: Shard { publisher, body: 0, index: 0, sealed },
+            };
+            assert!(spare.to_bytes().len() <= MAX_FRAMES_BYTES && shape.needed <= MAX_NEEDED, "{shape:?}");
+        }
+    }
+
+    #[test]
+    fn plain_shards_fit_a_datagram_and_give_the_batch_with_any_one_lost_and_relayed_ones_between() {
+        for length in [200, PLAIN_ROOM_BYTES, PLAIN_ROOM_BYTES + 1, 9000, MAX_BATCH_BYTES] {
+            let (batch, plain): (Vec<_>, _) =
+                ((0..length).map(|i| (i % 251) as u8).collect(), Shape::plain(length));
+            let shards = seal_shards::<Production>(&batch, Shape { total: plain.needed + 1, ..plain }, 7);
+            let frame =
+                Frame::Shard { shard: Shard { publisher: NodeId(0), body: 0, index: 0, sealed: &shards[0] } };
+            assert!(frame.to_bytes().len() <= MAX_FRAMES_BYTES, "{length}");
+            let relayed = Shape::of(length).unwrap();
+            let too_few = &seal_shards::<Production>(&batch, relayed, 7)[1..relayed.needed];
+            let key = BodyKey {
+                body: body_name(&batch, 7),
+                key: 7,
+                end: Sequence::ZERO,
+                batch_bytes: length as u16,
+            };
+            for lost in (FIRST_PLAIN..).take(shards.len()) {
+                let mut decoder = Decoder::<Production>::new(&key).unwrap();
+                let come = (1..).zip(too_few).chain((FIRST_PLAIN..).zip(&shards).filter(|it| it.0 != lost));
+                let decoded: Vec<_> =
+                    come.filter_map(|(index, shard)| decoder.add(index, shard.clone())).collect();
+                assert!(decoded == [batch.clone()], "{length} without {lost}");
+            }
+        }
+    }
 
     #[test]
     fn a_third_of_a_large_group_seldom_goes_short_with_its_spares() {
         let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
         for (needed, relays) in [(1, 128), (3, 128), (3, 60), (14, 128), (14, 40), (MAX_NEEDED, 128)] {
-            let total = Shape::of(needed * PIECE_BYTES).unwrap().with_spares(relays).total;
+            let total = shape(needed).with_spares(relays).total;
             let mut serves: Vec<_> = (0..relays).map(|relay| relay % 3 == 0).collect();
             let short = (0..10_000).filter(|_| {
                 serves.shuffle(&mut rng);
                 (0..total).filter(|index| serves[index % relays]).count() < needed
             });
-            assert!(short.count() <= 10 && total <= MAX_TOTAL, "{needed} by {relays}");
+            assert!(short.count() <= 1 && total <= MAX_TOTAL, "{needed} by {relays}");
         }
     }
 
@@ -183,7 +258,7 @@ mod tests {
         for (needed, relays) in
             (1..=MAX_NEEDED).flat_map(|needed| (1..=SMALL_GROUP).map(move |it| (needed, it)))
         {
-            let total = Shape::of(needed * PIECE_BYTES).unwrap().for_group(relays).total;
+            let total = shape(needed).for_group(relays).total;
             // The last in the round are dealt the fewest.
             let last_third = (0..total).filter(|index| index % relays >= relays - relays.div_ceil(3));
             assert!(last_third.count() >= needed && total <= MAX_TOTAL, "{needed} by {relays}");
@@ -195,16 +270,16 @@ mod tests {
         #[test]
         fn any_enough_shards_give_the_batch_whatever_else_comes(length in 1..=MAX_BATCH_BYTES, relays in 1..=2 * SMALL_GROUP, seed: u64) {
             let batch: Vec<u8> = (0..length).map(|i| (i as u64 ^ seed) as u8).collect();
-            let shape = Shape::of(length).unwrap().for_group(relays);
+            let shape = Shape::of(length).unwrap().with_spares(relays);
             let mut shards: Vec<_> = (0..).zip(seal_shards::<Production>(&batch, shape, 7)).collect();
             shards.shuffle(&mut rand_chacha::ChaCha8Rng::seed_from_u64(seed));
             let key = BodyKey { body: body_name(&batch, 7), key: 7, end: Sequence::ZERO, batch_bytes: length as u16 };
-            let mut opening = Opening::<Production>::new(&key).unwrap();
+            let mut decoder = Decoder::<Production>::new(&key).unwrap();
             for (count, (index, shard)) in (1..).zip(&shards[..shape.needed]) {
                 let mut altered = shard.clone();
                 altered[0] ^= 1;
-                prop_assert_eq!(opening.add(*index, altered), None);
-                prop_assert_eq!(opening.add(*index, shard.clone()), (count == shape.needed).then(|| batch.clone()));
+                prop_assert_eq!(decoder.add(*index, altered), None);
+                prop_assert_eq!(decoder.add(*index, shard.clone()), (count == shape.needed).then(|| batch.clone()));
             }
         }
     }

@@ -77,11 +77,6 @@ impl Hello {
         })
     }
 
-    /// What follows the tag: the sender's introduction, and then zeros. Nothing authenticates it.
-    pub(crate) fn padding(datagram: &mut [u8]) -> &mut [u8] {
-        datagram.get_mut(HELLO_BYTES + TAG_BYTES..).unwrap_or_default()
-    }
-
     /// The hello in `datagram`, and its tag.
     pub(crate) fn split(datagram: &[u8]) -> Option<(&[u8], &[u8])> {
         Some(datagram.get(..HELLO_BYTES + TAG_BYTES)?.split_at(HELLO_BYTES))

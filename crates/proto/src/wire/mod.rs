@@ -8,12 +8,13 @@ pub mod hello;
 use bytes::{Buf, BufMut, Bytes};
 use evencast_types::{NodeId, Sequence};
 
+use crate::admission::ration::Ration;
 use crate::crypto::TAG_BYTES;
-use crate::wire::batch::{MAX_BATCH_BYTES, Receipt, take};
+use crate::wire::batch::{MAX_BATCH_BYTES, Place, Receipt, take};
 use crate::wire::fork::Fork;
 use crate::wire::hello::{HELLO_KIND, Hello};
 
-pub const WIRE_VERSION: u8 = 2;
+pub const WIRE_VERSION: u8 = 3;
 /// With its IP and UDP headers it fills an MTU of 1,280. It is fixed, so that no ICMP message can change it.
 pub const MAX_DATAGRAM_BYTES: usize = 1252;
 pub const ENVELOPE_BYTES: usize = 12;
@@ -164,6 +165,16 @@ impl<'a, T: Field<'a>> Field<'a> for Vec<T> {
     }
 }
 
+impl Field<'_> for Place {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.end.put(out);
+        out.put_slice(&self.hash);
+    }
+    fn get(bytes: &mut &[u8]) -> Option<Self> {
+        Some(Self { end: Field::get(bytes)?, hash: take(bytes)? })
+    }
+}
+
 impl Field<'_> for Box<Receipt> {
     fn put(&self, out: &mut Vec<u8>) {
         self.encode(out);
@@ -236,6 +247,11 @@ record! {
 }
 
 record! {
+    /// When the holder of a spare is to count its body's shards, how many are enough, and the salt of their prints.
+    Watch { wait_us: u16, needed: u8, salt: u64 }
+}
+
+record! {
     /// The timed part of a relayed batch.
     BodyKey { body: u64, key: u128, end: Sequence, batch_bytes: u16 }
 }
@@ -301,6 +317,8 @@ record! {
         /// The head that the publisher named, and the end of the batch that follows it here, or zero if none is kept.
         after: Sequence,
         next: Sequence,
+        /// The number that this witness's clock suggests. It binds nobody.
+        guess: Sequence,
     }
 }
 
@@ -315,7 +333,25 @@ record! {
 }
 
 record! {
-    PostAddress { ip: u32, port: u16 }
+    PostAddress { number: u8, ip: u32, port: u16 }
+}
+
+record! {
+    /// A lender's answer to one borrower.
+    Loan {
+        key: u128,
+        /// When the question came, by the lender's wall clock.
+        asked_ns: u64,
+        /// How long before a tick its share must be at the lender's node.
+        needs_us: u32,
+        /// The bound on the lender's clock.
+        clock_us: u32,
+        posts_out: u8,
+        /// A host of the fleet is out, or sends late.
+        is_late: bool,
+        /// A host has lately left out shares for want of room.
+        is_crowded: bool,
+    }
 }
 
 record! {
@@ -331,6 +367,31 @@ record! {
 record! {
     /// A witness's word on the opening of `publisher` that ends at `end`.
     Stance { publisher: NodeId, end: Sequence, objects: bool }
+}
+
+record! {
+    /// Asks a witness for the last batch under an ended key, of those that end after `after` and by `until`.
+    Question {
+        publisher: NodeId,
+        after: Sequence,
+        until: Sequence,
+        /// A print of the keys that the asker's roster lists for the publisher.
+        keys: u64,
+    }
+}
+
+record! {
+    /// A witness's answer to a question.
+    Closing {
+        publisher: NodeId,
+        until: Sequence,
+        /// The default place if it has no such batch.
+        place: Place,
+        /// The number of its roster.
+        roster: u32,
+        /// The publisher has left, and the witness holds nothing after the asker's head and will take no more by signature.
+        is_final: bool,
+    }
 }
 
 /// Declares the frames. Each is its tag, then its fields in order.
@@ -369,8 +430,8 @@ macro_rules! frames {
 frames! {
     /// The timed copy of the sender's own batch.
     1 Copy { piece: Piece<'a> }
-    /// The timed key to the sender's own relayed batch.
-    2 Key { key: BodyKey }
+    /// The timed key to the sender's own body, which came either through relays or whole.
+    2 Key { key: BodyKey, has_relays: bool }
     3 Shard { shard: Shard<'a> }
     /// A shard of the sender's own batch, for the receiver to keep and to pass on to `group`, which is in order of id.
     4 Relay { group: Vec<NodeId>, shard: Shard<'a> }
@@ -378,8 +439,10 @@ frames! {
     5 Bypass {}
     /// Peers that give the same locality are near each other.
     6 Status { locality: NodeId }
-    /// Asks for digests, for the next few seconds.
-    7 Follow {}
+    /// Asks for digests, for the next few seconds. A sender that is behind wants none within `rest_ms` of the last.
+    7 Follow { rest_ms: u8 }
+    /// Asks for no more digests.
+    27 Unfollow {}
     /// The heads that have moved at the sender.
     8 Digest { heads: Vec<Head> }
     9 Fetch { fetch: Fetch }
@@ -392,8 +455,8 @@ frames! {
     15 Fork { fork: Box<Fork> }
     /// Asks the receiver to be a witness for the sender, whose chain has reached `end`.
     16 Solicit { end: Sequence }
-    /// The receiver's chain is on the sender's disk, up to `end`.
-    17 Ack { end: Sequence }
+    /// The receiver's chain is on the sender's disk, up to `end`, and the sender can take this much more of it.
+    17 Ack { end: Sequence, ration: Ration }
     /// The sender has started, and proposes to number its orders from `proposal`.
     18 Recover { proposal: Sequence, head: Sequence }
     19 Recovered { answer: Recovered }
@@ -401,22 +464,23 @@ frames! {
     20 Note { note: &'a [u8] }
     /// The sender is an outlying site, which the relays of `host` can reach in this time. Zero ends that.
     21 Guest { host: NodeId, reach_us: u16 }
-    /// Asks a witness for the batch that ends at `head`, or for its last if it has not come so far.
-    22 Inquire { head: Head }
-    23 Testimony { receipt: Box<Receipt>, replacements: u32 }
-    /// The sender's own batch, signed again with the key that it now holds.
-    24 Countersigned { receipt: Box<Receipt> }
+    22 Inquire { question: Question }
+    23 Closing { closing: Closing }
+    /// As `Fetch`, but the latest batches come first.
+    24 FetchBack { fetch: Fetch }
     /// Asks a witness whether this opening would withdraw an order that it stands by.
     25 Contest { opening: Box<Receipt>, stray: Sequence }
     26 Stance { stance: Stance }
-    /// As `Relay`, but to be passed on only to those of `group` that have sent a `Need`.
-    30 Spare { group: Vec<NodeId>, shard: Shard<'a> }
+    /// As `Relay`, but to be passed on only if too few of the shards with these prints come, or to a peer that has sent a `Need`.
+    30 Spare { group: Vec<NodeId>, watch: Watch, prints: Vec<u16>, shard: Shard<'a> }
     /// The sender is short of this publisher's shards, and asks for spares for the next few seconds.
     31 Need { publisher: NodeId }
     /// From one node's gossip of signed rosters to another's.
     32 Roster { note: &'a [u8] }
     /// Asks or tells how publishers' orders arrive, for display only.
     33 Fairness { note: &'a [u8] }
+    /// Relays have starved the sender of another publisher's bodies, so it asks for whole ones while there is room.
+    34 Insure {}
     /// These posts, and no others, send for the sender. A list with a higher serial replaces it.
     40 Delegate { serial: u32, posts: Vec<PostKey> }
     /// The sender holds that list, and has heard from these of its posts.
@@ -427,12 +491,16 @@ frames! {
     43 Unserved {}
     /// Asks for the loan of the receiver's posts.
     44 Borrow {}
-    45 Lent { key: u128, posts: Vec<PostAddress> }
+    45 Lent { loan: Loan, posts: Vec<PostAddress> }
     /// A share of one of the sender's keys, to be sent to every peer at this tick.
     46 Hold { tick: u64, share: u128 }
     /// Part of the sender's own body, whose key is split into the shares with these prints.
     47 Sealed { split: Split, prints: Vec<u64>, shard: Shard<'a> }
     48 Shares { shares: Vec<Share> }
+    /// Asks whose shares came for the sender's body that lists this print.
+    49 Audit { print: u64 }
+    /// A bit for each, by its place in that list.
+    50 Audited { print: u64, places: u16 }
     /// Ends a handshake, and times the round trip each way. A `stamp` of zero asks for no reply.
     59 Greeted { stamp_echo: u64, stamp: u64 }
     60 Echo { echo: Echo }
@@ -451,13 +519,6 @@ impl Frame<'_> {
         }
         out.into()
     }
-}
-
-/// What takes the place of a `Shard` frame's tag to make it the frame that `wrap` makes.
-pub(crate) fn shard_prefix(wrap: impl FnOnce(Shard<'static>) -> Frame<'static>) -> Bytes {
-    let shard = Shard { publisher: NodeId(0), body: 0, index: 0, sealed: &[] };
-    let frame = wrap(shard).to_bytes();
-    frame.slice(..frame.len() + 1 - Frame::Shard { shard }.to_bytes().len())
 }
 
 #[cfg(test)]

@@ -71,6 +71,34 @@ fn false_signatures_get_few_checks_count_as_no_flow_and_cost_an_honest_batch_not
 }
 
 #[test]
+fn a_batch_left_with_the_driver_is_taken_only_if_it_is_well_signed_and_its_session_has_lasted() {
+    let (mut arena, mut unchecked) = (arena(), Vec::new());
+    let (forger, restarted, unproven) = (0, 1, 2);
+    for (publisher, signer) in
+        [(HONEST, HONEST), (forger, HONEST), (restarted, restarted), (unproven, unproven)]
+    {
+        let batch = batch(&arena, publisher, signer, Place::default(), 10);
+        let piece = Piece::cut(&batch).next().unwrap();
+        let mut datagram = arena.sealed(publisher, &Frame::Copy { piece }.to_bytes());
+        arena.core.open_datagram(arena.now, &mut datagram, &mut unchecked);
+    }
+    assert_eq!((unchecked.len(), take_work().signatures, arena.core.counters().orders_on_time), (4, 0, 0));
+    assert!(arena.shake_hands(restarted));
+
+    let [honest, stale] = [0, 2].map(|place| unchecked[place].check::<Production>().unwrap());
+    let proofs = [Some(&honest), Some(&honest), Some(&stale), None];
+    let outcomes: Vec<_> = std::iter::zip(&unchecked, proofs)
+        .map(|(signature, proven)| {
+            arena.core.handle_checked(signature, proven);
+            let work = take_work();
+            (work.signatures, work.orders)
+        })
+        .collect();
+    assert_eq!(outcomes, [(0, 1), (1, 0), (0, 0), (1, 1)]);
+    assert_eq!(arena.core.counters().orders_on_time, 2);
+}
+
+#[test]
 fn notes_are_metered_and_an_honest_one_gets_through() {
     let mut arena = arena();
     let flood = packed(&Frame::Note { note: &[] });

@@ -208,12 +208,17 @@ impl Arena {
     }
 
     pub fn send(&mut self, from: usize, frames: &[u8]) {
+        let datagram = self.sealed(from, frames);
+        self.inject(&datagram);
+    }
+
+    pub fn sealed(&mut self, from: usize, frames: &[u8]) -> Vec<u8> {
         self.counter += 1;
         let envelope = Envelope { lane: Lane::Control, from: id(from), counter: self.counter };
         let mut datagram = [0; MAX_DATAGRAM_BYTES];
         let length =
             seal::seal::<Production>(self.ciphers[from].as_ref().unwrap(), envelope, frames, &mut datagram);
-        self.inject(&datagram[..length]);
+        datagram[..length].to_vec()
     }
 
     /// Whether the core has sent `peer` a frame of this kind.

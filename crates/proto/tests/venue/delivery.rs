@@ -68,6 +68,25 @@ fn a_cut_off_node_says_so_within_a_second_and_confirms_nothing() {
     }
 }
 
+/// A venue that has been answering slowly makes a node patient, but not with a cut.
+#[test]
+fn a_node_that_a_slow_venue_has_made_patient_says_so_within_a_second_too() {
+    let cuts: [fn(usize, usize) -> bool; 2] = [|from, _| from != 0, |_, to| to != 0];
+    for (seed, passes) in (0..).zip(cuts) {
+        let mut net = Net::new(21, seed);
+        net.places_us.fill(0);
+        let mut net = net.started();
+        net.places_us[0] = 100_000;
+        net.run(ms(3000));
+        net.places_us[0] = 0;
+        net.run(ms(300));
+        assert_eq!(net.core(0).health().refusal, None);
+        net.passes = Box::new(passes);
+        net.publish(0, 1, 100, ms(1000));
+        assert_eq!(net.submit(0, 1, b"more"), Err(Refusal::CutOff));
+    }
+}
+
 #[test]
 fn refusals_name_their_cause() {
     let mut net = Net::new(4, 5);

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use evencast_proto::batch::Receipt;
 use evencast_proto::wire::{Datagram, Fetch, Frame, Lane};
-use evencast_proto::{Conduct, Output, Production, Record, RoutePolicy};
+use evencast_proto::{Conduct, Output, Production, Record, RoutePolicy, WireCosts};
 use evencast_types::{Now, Sequence};
 
 use crate::net::{Net, id, ms};
@@ -242,5 +242,43 @@ fn peers_that_are_bypassed_still_serve_those_that_are_not() {
     for node in 9..=12 {
         let lags = net.lags(node);
         assert!(lags.len() == 40 && lags.iter().all(|&lag| lag < TIGHT), "node {node}: {lags:?}");
+    }
+}
+
+#[test]
+fn relays_that_have_struck_once_cannot_delay_a_publisher_that_has_never_used_them() {
+    let mut net = Net::new(42, 5);
+    net.route = RoutePolicy::Relayed;
+    net.places_us = (0..42).map(|node| if node < 2 { 0 } else { 50_000 }).collect();
+    let mut net = net.started();
+    (6..42).for_each(|node| net.core(node).set_conduct(Box::new(Withhold)));
+    net.publish(0, 4, 4000, ms(4));
+    net.run(ms(1000));
+    net.publish(1, 30, 4000, ms(4));
+    net.run(ms(1000));
+    for lags in (2..6).map(|node| net.lags(node)) {
+        assert!(lags.len() == 34 && lags[..4].iter().any(|&lag| lag > TIGHT), "{lags:?}");
+        assert!(lags[4..].iter().all(|&lag| lag < TIGHT), "{lags:?}");
+    }
+}
+
+#[test]
+fn a_sender_that_has_become_slow_brings_each_peer_only_a_key_more() {
+    let datagrams = |copy_ns, order_bytes| {
+        let mut net = Net::new(30, 3);
+        net.places_us = (0..30).map(|node| if node == 0 { 0 } else { 50_000 }).collect();
+        let mut net = net.started();
+        net.core(0).set_costs(WireCosts { copy_ns, threads: 1, link_mbit_s: 25_000 });
+        net.recording = Some(Vec::new());
+        let orders = net.publish(0, 20, order_bytes, ms(40));
+        net.run(ms(100));
+        let received = net.recording.take().unwrap().len();
+        net.assert_everyone_has(0, &orders);
+        received
+    };
+    // A key ahead of which the body has gone keeps a slow sender's crowd together. Relays would triple the count.
+    for (order_bytes, keys) in [(200, 0), (4000, 20 * 29)] {
+        let [quick, starved] = [1000, 200_000].map(|copy_ns| datagrams(copy_ns, order_bytes));
+        assert!(starved <= quick + keys + quick / 50, "{order_bytes} bytes: {starved} against {quick}");
     }
 }

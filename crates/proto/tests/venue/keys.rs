@@ -3,28 +3,28 @@
 use std::sync::Arc;
 
 use evencast_proto::batch::{Draft, Header, Place};
-use evencast_proto::wire::{Frame, Piece};
+use evencast_proto::wire::{Closing, Frame, Piece};
 use evencast_proto::{Conduct, Output, Production, Record};
 use evencast_types::{Arrival, Now, OrderId, Replacement, Roster, Rules, Sequence, WallTime};
 
 use crate::net::{Net, id, key, member, ms, roster};
 
-const NEW_KEY: usize = 100;
+pub const NEW_KEY: usize = 100;
 
-fn with_keys(net: &Net, keys: &[usize]) -> Arc<Roster> {
+pub fn with_keys(net: &Net, keys: &[usize]) -> Arc<Roster> {
     let mut members: Vec<_> = (0..net.nodes.len()).map(member).collect();
     members[0].keys = keys.iter().map(|&it| key(it).public()).collect();
     roster(members, Rules::default())
 }
 
 /// Kills node 0, replaces its key, and leaves it down.
-fn revoke(net: &mut Net) {
+pub fn revoke(net: &mut Net) {
     net.kill(0);
     net.set_roster(with_keys(net, &[NEW_KEY]));
     net.nodes[0].secret = key(NEW_KEY);
 }
 
-fn wipe(net: &mut Net, node: usize) {
+pub fn wipe(net: &mut Net, node: usize) {
     net.kill(node);
     net.nodes[node].disk.clear();
     net.start(node);
@@ -183,12 +183,9 @@ impl Conduct<Production> for Thief {
                 Some(Frame::Repair { .. }) => {
                     *frames = Frame::Repair { piece: Piece::cut(&forged).next().unwrap() }.to_bytes();
                 }
-                Some(Frame::Pong { .. }) => {
-                    let mut both = Frame::Testimony { receipt: Box::new(forged.receipt()), replacements: 0 }
-                        .to_bytes()
-                        .to_vec();
-                    Frame::decode(&mut &frames[..]).unwrap().encode(&mut both);
-                    *frames = both.into();
+                Some(Frame::Closing { closing }) => {
+                    let closing = Closing { place: forged.receipt().place(), ..closing };
+                    *frames = Frame::Closing { closing }.to_bytes().repeat(5).into();
                 }
                 _ => {}
             }
@@ -326,6 +323,30 @@ fn a_new_holders_orders_wait_for_the_roster_that_announces_it() {
     assert_eq!((net.handed_over(5, 0), net.handed_over(6, 0)), (orders.clone(), Vec::new()));
     net.set_roster(announced);
     orders.extend(net.publish(0, 50, 10, ms(20)));
+    net.run(ms(5000));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
+fn a_new_holders_orders_wait_too_for_the_roster_that_gives_it_its_second_key() {
+    let mut net = Net::new(7, 3).started();
+    let holding = |net: &Net, keys: &[usize]| {
+        let held = (NEW_KEY..=keys[0]).map(|it| key(it).public()).collect::<Vec<_>>();
+        let roster = Arc::unwrap_or_clone(with_keys(net, keys)).with_history(held.len() as u32, Vec::new());
+        Arc::new(roster.with_replacements(vec![Replacement { member: id(0), roster: 1, keys: held }]))
+    };
+    let (stale, rotated) = (holding(&net, &[NEW_KEY]), holding(&net, &[NEW_KEY + 1]));
+    net.kill(0);
+    net.set_roster(Arc::clone(&rotated));
+    let now = net.clock(6);
+    net.core(6).set_roster(now, stale);
+    net.nodes[0].secret = key(NEW_KEY + 1);
+    net.start(0);
+    net.run(ms(3000));
+    let orders = net.publish(0, 3, 10, ms(4));
+    net.run(ms(10_000));
+    assert_eq!((net.handed_over(5, 0), net.handed_over(6, 0)), (orders.clone(), Vec::new()));
+    net.set_roster(rotated);
     net.run(ms(5000));
     net.assert_everyone_has(0, &orders);
 }

@@ -1,10 +1,12 @@
 //! Borrowed posts make lopsided routes fair, and no minority of their lenders can open a batch or hold it back.
 
 use evencast_distance::Readiness;
-use evencast_proto::post::FleetPlan;
-use evencast_proto::wire::Lane;
+use evencast_proto::MAX_DATAGRAM_BYTES;
+use evencast_proto::post::{FleetPlan, Lending};
+use evencast_proto::wire::{Frame, Lane, Shard, Share, Split};
+use evencast_types::Sequence;
 
-use crate::net::{member, ms};
+use crate::net::{id, member, ms};
 use crate::posts::assert_fair;
 use crate::posts_net::*;
 
@@ -15,7 +17,7 @@ fn lend(line: &mut Line, lender: usize, lends: bool) {
 }
 
 /// Node 0 borrows from the five others.
-fn borrowing() -> Line {
+pub fn borrowing() -> Line {
     let lenders = (1..NODES).map(|node| member(node).name).collect();
     let mut line = Line::new(FleetPlan { lenders, ..FleetPlan::default() }, true);
     line.owners = NODES;
@@ -73,10 +75,106 @@ fn a_borrower_that_could_spare_no_lender_says_so_and_sends_by_itself() {
 }
 
 #[test]
-fn a_borrower_whose_clock_steps_stops_borrowing() {
+fn a_borrower_whose_clock_steps_far_stops_borrowing() {
     let mut line = borrowing();
-    line.clock_steps.insert(BORROWER, ms(30));
+    line.clock_steps.insert(BORROWER, ms(101));
     line.try_out(BORROWER);
     assert_eq!(line.nodes[BORROWER].counters().batches_split, 0);
     assert_eq!(line.nodes[BORROWER].health().fairness, Readiness::Degraded);
+}
+
+#[test]
+fn a_borrower_whose_ways_out_lengthen_is_fair_again_within_seconds() {
+    let mut line = borrowing();
+    line.trade(BORROWER, ms(1000));
+    line.slow_way_out = ms(15);
+    line.trade(BORROWER, ms(1600));
+    let behind =
+        |line: &Line| line.nodes[1].counters().orders_late + line.nodes[1].counters().orders_repaired;
+    let before = behind(&line);
+    assert_fair(line.try_out(BORROWER));
+    assert!(before > 0 && behind(&line) == before);
+}
+
+fn states(line: &Line) -> Vec<Lending> {
+    line.nodes[BORROWER].fleet().lenders.iter().map(|lender| lender.state).collect()
+}
+
+#[test]
+fn a_borrower_names_the_lenders_that_withhold_and_is_degraded_once_they_are_most() {
+    let mut line = borrowing();
+    for (count, fairness) in [(1, Readiness::Fair), (4, Readiness::Degraded), (0, Readiness::Fair)] {
+        withhold(&mut line, count);
+        line.trade(BORROWER, ms(4000));
+        let mut wanted = vec![Lending::Lends; 5 - count];
+        wanted.resize(5, Lending::Withholds);
+        assert_eq!((states(&line), line.nodes[BORROWER].health().fairness), (wanted, fairness));
+    }
+}
+
+#[test]
+fn a_borrower_hears_that_its_lenders_posts_cannot_serve() {
+    let mut line = borrowing();
+    line.set_clock_error(FAR_POST, None);
+    line.trade(BORROWER, ms(2500));
+    assert_eq!(states(&line), [Lending::Late; 5]);
+    assert_eq!(line.nodes[BORROWER].fleet().lenders[0].posts_out, 1);
+    assert_eq!(line.nodes[BORROWER].health().fairness, Readiness::Degraded);
+
+    [NEAR_POST, MIDDLE_POST].into_iter().for_each(|post| line.set_clock_error(post, None));
+    line.trade(BORROWER, ms(2500));
+    assert_eq!(states(&line), [Lending::PostsOut; 5]);
+}
+
+#[test]
+fn a_share_leaves_for_each_post_just_before_that_post_needs_it() {
+    let mut line = borrowing();
+    let left = std::rc::Rc::new(std::cell::Cell::new(0));
+    let counted = left.clone();
+    line.passes = Box::new(move |from, to, bytes| {
+        counted.set(
+            counted.get() + usize::from((from, to, bytes[1]) == (BORROWER, NEAR_POST, Lane::Share as u8)),
+        );
+        true
+    });
+    let (began, orders) = (line.now, line.trade(BORROWER, ms(20)));
+    while left.get() == 0 && line.now < began + ms(300) {
+        line.run(ms(1));
+    }
+    let (fed, taken) = (line.now - began, line.soonest_read(&FAR_PEERS, &orders));
+    assert!(taken > ms(80) && fed < taken && taken - fed < ms(12), "{fed:?} {taken:?}");
+}
+
+#[test]
+fn no_flood_of_bodies_or_shares_from_one_member_makes_a_peer_late() {
+    const FLOODER: usize = 2;
+    const VICTIM: usize = 1;
+    let junk: [fn(u64) -> Vec<u8>; 3] = [
+        |number| (0..2).flat_map(|half| body(2 * number + half, &[], 0)).collect(),
+        |number| body(number, &[1; 1000], 16),
+        |number| {
+            let share = |place| Share { publisher: id(BORROWER), share: u128::from(number) * 100 + place };
+            Frame::Shares { shares: (0..67).map(share).collect() }.to_bytes().into()
+        },
+    ];
+    fn body(body: u64, sealed: &[u8], prints: u64) -> Vec<u8> {
+        let (split, prints) =
+            (Split { end: Sequence(1), batch_bytes: 200 }, (0..prints).map(|it| body * 16 + it));
+        let shard = Shard { publisher: id(FLOODER), body, index: 0, sealed };
+        Frame::Sealed { split, prints: prints.collect(), shard }.to_bytes().into()
+    }
+    for frames in junk {
+        let mut line = borrowing();
+        let orders = line.trade(BORROWER, ms(20));
+        let calm = line.soonest_read(&[VICTIM], &orders);
+        for number in 0..40_000 {
+            let mut out = [0; MAX_DATAGRAM_BYTES];
+            let (to, length) = line.nodes[FLOODER].seal(id(VICTIM), &frames(number), &mut out).unwrap();
+            line.send(line.now + ms(25) * number as u32 / 40_000, FLOODER, to, &out[..length]);
+        }
+        let orders = line.trade(BORROWER, ms(20));
+        let (early_us, late_us) = line.spread_us(BORROWER, &orders);
+        assert!(early_us.max(late_us) <= 300, "{early_us} {late_us}");
+        assert!(line.soonest_read(&[VICTIM], &orders) <= calm + ms(3));
+    }
 }

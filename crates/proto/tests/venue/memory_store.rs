@@ -3,12 +3,14 @@ use std::ops::ControlFlow;
 
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
-use evencast_proto::{Record, Store};
-use evencast_types::{Arrival, NodeId, Sequence};
+use evencast_proto::{Record, Store, Word};
+use evencast_types::{NodeId, Sequence};
 
 #[derive(Default)]
 pub struct MemoryStore {
     pub records: Vec<Record>,
+    /// The same, without words.
+    pub shown: Vec<Record>,
     pub full: bool,
     chains: BTreeMap<NodeId, Vec<Batch>>,
 }
@@ -37,6 +39,7 @@ impl Store for MemoryStore {
             }
             chain.push(batch.clone());
         }
+        self.shown.extend(Some(record.clone()).filter(|it| !matches!(it, Record::Word(_))));
         self.records.push(record);
     }
 
@@ -52,8 +55,21 @@ impl Store for MemoryStore {
             .try_for_each(visit);
     }
 
-    fn arrival(&self, publisher: NodeId, end: Sequence) -> Option<Arrival> {
-        self.records.iter().rev().find_map(|record| record.arrival_of(publisher, end))
+    fn read_back(&self, publisher: NodeId, end: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
+        let chain = self.chains.get(&publisher).map_or(&[][..], Vec::as_slice);
+        let _ = chain[..chain.partition_point(|it| it.header().end() <= end)]
+            .iter()
+            .rev()
+            .cloned()
+            .try_for_each(visit);
+    }
+
+    fn words(&self) -> Vec<Word> {
+        let word = |record: &Record| match record {
+            Record::Word(word) => Some((word.publisher, *word)),
+            _ => None,
+        };
+        self.records.iter().filter_map(word).collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

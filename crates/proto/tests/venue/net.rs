@@ -65,6 +65,7 @@ pub struct Net {
     pub route: RoutePolicy,
     /// Without it no reads are seen, and sessions are as in production.
     pub is_tapped: bool,
+    pub sync_time: Duration,
     pub loss: f64,
     /// The share of datagrams that also come a second time, up to 10 ms later.
     pub duplication: f64,
@@ -74,6 +75,8 @@ pub struct Net {
     pub recording: Option<Vec<(usize, Vec<u8>)>>,
     pub rng: ChaCha8Rng,
     pub places_us: Vec<u64>,
+    /// How much slower than half the round trip the way in to each node is, and how much quicker the way out.
+    pub lopsided_us: Vec<u64>,
     events: BTreeMap<(Instant, u64), (usize, u32, Event)>,
     count: u64,
 }
@@ -98,12 +101,14 @@ impl Net {
             roster,
             route: RoutePolicy::Auto,
             is_tapped: true,
+            sync_time: ms(1) / 2,
             loss: 0.0,
             duplication: 0.0,
             passes: Box::new(|_, _| true),
             recording: None,
             rng: ChaCha8Rng::seed_from_u64(seed),
             places_us: (0..nodes).map(|node| [0, 40_000, 0, 120_000, 7_000, 0, 75_000][node % 7]).collect(),
+            lopsided_us: vec![0; nodes],
             events: BTreeMap::new(),
             count: 0,
         }
@@ -184,8 +189,9 @@ impl Net {
         outcome
     }
 
+    /// Batches and forks.
     pub fn records(&self, node: usize) -> &[Record] {
-        &self.nodes[node].core.as_ref().unwrap().store().records
+        &self.nodes[node].core.as_ref().unwrap().store().shown
     }
 
     /// The sequence numbers and ids of `publisher`'s orders in `node`'s log.
@@ -205,7 +211,12 @@ impl Net {
 
     pub fn inject(&mut self, node: usize, mut datagram: Vec<u8>) {
         let now = self.clock(node);
-        self.core(node).handle_datagram(now, &mut datagram);
+        // As the daemon does it. The simulator and the other rigs leave the checks to the core.
+        let mut unchecked = Vec::new();
+        self.core(node).open_datagram(now, &mut datagram, &mut unchecked);
+        for signature in unchecked {
+            self.core(node).handle_checked(&signature, signature.check::<Production>().as_ref());
+        }
         self.drain(node);
     }
 
@@ -255,7 +266,8 @@ impl Net {
         let now = self.clock(node);
         match event {
             Event::Leave { to, datagram } if (self.passes)(node, to) && !self.rng.random_bool(self.loss) => {
-                let at = self.now + self.delay(node, to);
+                let lean = |node: usize| Duration::from_micros(self.lopsided_us[node]);
+                let at = self.now + (self.delay(node, to) + lean(to)).saturating_sub(lean(node));
                 if self.rng.random_bool(self.duplication) {
                     let again = at + Duration::from_micros(self.rng.random_range(0..10_000));
                     self.schedule(again, to, Event::Arrive { datagram: datagram.clone() });
@@ -306,7 +318,7 @@ impl Net {
                         Event::Sent(burst.id),
                     );
                 }
-                Output::Sync(mark) => self.schedule(self.now + ms(1) / 2, node, Event::Durable(mark)),
+                Output::Sync(mark) => self.schedule(self.now + self.sync_time, node, Event::Durable(mark)),
                 Output::Probe(_) | Output::Accepted(_) | Output::Confirmed(_) | Output::Health(_) => {}
             }
         }

@@ -83,6 +83,39 @@ fn it_stands_though_most_witnesses_had_it_second_hand() {
 }
 
 #[test]
+fn it_stands_though_it_came_second_hand_and_the_witnesses_then_restart_in_turn() {
+    for has_logs_of_format_1 in [false, true] {
+        let mut net = Net::new(7, 4).started();
+        net.passes = Box::new(|from, to| from != 0 || to == 2);
+        let orders = net.publish(0, 1, 10, ms(200));
+        net.passes = Box::new(|_, _| true);
+        net.run(ms(1500));
+        net.core(0).set_conduct(Box::new(Unsoliciting));
+        for node in 1..7 {
+            net.kill(node);
+            if has_logs_of_format_1 {
+                net.nodes[node].disk.retain(|record| !matches!(record, Record::Word(_)));
+            }
+            net.start(node);
+            net.run(ms(3000));
+        }
+        assert_orders_stand(&mut net, &orders);
+    }
+}
+
+/// Asks its witnesses for nothing, so that they acknowledge nothing afresh.
+struct Unsoliciting;
+
+impl Conduct<Production> for Unsoliciting {
+    fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
+        let solicits = |mut frames: &[u8]| matches!(Frame::decode(&mut frames), Some(Frame::Solicit { .. }));
+        if !matches!(&output, Output::Frames { frames, .. } if solicits(frames)) {
+            out.push(output);
+        }
+    }
+}
+
+#[test]
 fn it_stands_though_the_publisher_has_first_made_a_gap_behind_it() {
     let mut net = Net::new(7, 9).started();
     let orders = net.publish(0, 1, 10, ms(500));

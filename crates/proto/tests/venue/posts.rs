@@ -4,16 +4,16 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use evencast_distance::Readiness;
-use evencast_proto::post::{Fallback, FleetPlan, Standing};
+use evencast_distance::{Cause, Readiness};
+use evencast_proto::post::{Fallback, Fitness, FleetPlan};
 
 use crate::net::{id, key, member, ms};
 use crate::posts_net::*;
 
-const FAIR_US: i64 = 300;
-const BOTH: [usize; 2] = [MIDDLE_POST, FAR_POST];
+pub const FAIR_US: i64 = 300;
+pub const BOTH: [usize; 2] = [MIDDLE_POST, FAR_POST];
 
-fn fleet(posts: &[usize]) -> Line {
+pub fn fleet(posts: &[usize]) -> Line {
     Line::new(plan(posts), true).started()
 }
 
@@ -27,7 +27,7 @@ fn assert_only_late((early_us, late_us): (i64, i64)) {
     assert!(early_us <= FAIR_US && late_us > 10_000, "{early_us} us early, {late_us} us late");
 }
 
-fn far_standing(line: &Line) -> Standing {
+fn far_standing(line: &Line) -> Fitness {
     line.nodes[OWNER].fleet().posts[1].standing
 }
 
@@ -66,9 +66,12 @@ const FAULTS: [(Change, Change); 7] = [
     (|line| line.passes = Box::new(|_, to, _| to != FAR_POST), heal),
     (|line| line.passes = Box::new(|from, to, _| (from, to) != (FAR_POST, OWNER)), heal),
     (|line| line.passes = Box::new(|from, to, _| from != FAR_POST || to == OWNER), heal),
-    (|line| set_far_clock_error(line, 501), |line| set_far_clock_error(line, 500)),
     (
-        |line| _ = line.clock_steps.insert(FAR_POST, ms(5)),
+        |line| line.set_clock_error(FAR_POST, None),
+        |line| line.set_clock_error(FAR_POST, Some(Duration::ZERO)),
+    ),
+    (
+        |line| _ = line.clock_steps.insert(FAR_POST, ms(101)),
         |line| {
             line.clock_steps.clear();
             line.run(Duration::from_secs(65));
@@ -78,10 +81,6 @@ const FAULTS: [(Change, Change); 7] = [
 
 fn heal(line: &mut Line) {
     line.passes = Box::new(|_, _, _| true);
-}
-
-fn set_far_clock_error(line: &mut Line, us: u64) {
-    line.posts.get_mut(&FAR_POST).unwrap().set_clock_error(Some(Duration::from_micros(us)));
 }
 
 #[test]
@@ -158,7 +157,77 @@ fn a_long_leg_is_credited_only_to_a_listed_peer() {
     assert_eq!(unlisted.nodes[OWNER].post_for(id(FAR_PEERS[0])).unwrap().1, ms(2));
     let listed = fleet(&[MIDDLE_POST]);
     assert!(listed.nodes[OWNER].post_for(id(FAR_PEERS[0])).unwrap().1 > ms(60));
-    assert!(FAR_PEERS.map(id).contains(&listed.nodes[OWNER].fleet().gaps[0].near));
+}
+
+#[test]
+fn a_post_gets_each_batch_just_before_it_must_send_it_and_cannot_open_one_that_it_passes_on() {
+    let mut line = Line::new(plan(&[NEAR_POST, MIDDLE_POST, FAR_POST]), true);
+    line.slow_haul = ms(40);
+    let mut line = line.started();
+    line.run(ms(3000));
+    let sent = |line: &Line, post| line.posts[&post].status(line.now)[OWNER].counters.batches_sent;
+    let (began, orders) = (line.now, line.trade(OWNER, ms(20)));
+    let mut fed = [NEAR_POST, MIDDLE_POST, FAR_POST].map(|post| (post, None));
+    while fed.iter().any(|(_, at)| at.is_none()) && line.now < began + ms(200) {
+        fed.iter_mut()
+            .filter(|(post, _)| sent(&line, *post) > 0)
+            .for_each(|(_, at)| _ = at.get_or_insert(line.now));
+        line.run(ms(1));
+    }
+    let read = began + line.soonest_read(&FAR_PEERS, &orders);
+    assert!(
+        read > began + ms(80) && fed.iter().all(|(_, at)| read - at.unwrap() < ms(14)),
+        "{read:?} {fed:?}"
+    );
+}
+
+#[test]
+fn a_queue_in_a_posts_link_is_told_and_hands_its_peers_to_a_spare() {
+    for posts in [&BOTH[..], &[MIDDLE_POST, FAR_POST, SPARE_POST]] {
+        let mut line = Line::new(plan(posts), true);
+        line.queue = ms(28);
+        let mut line = line.started();
+        assert_fair(line.try_out(OWNER));
+        let (fleet, has_spare) = (line.nodes[OWNER].fleet(), posts.contains(&SPARE_POST));
+        assert_eq!(
+            (fleet.posts[1].queue_us, fleet.late_for_a_queue),
+            (28_000, if has_spare { 0 } else { 2 })
+        );
+        assert_eq!(line.nodes[OWNER].health().fairness == Readiness::Fair, has_spare);
+    }
+}
+
+#[test]
+fn a_queue_on_the_owners_way_out_costs_nothing_when_it_comes_back_though_no_probe_has_seen_it() {
+    let mut line = fleet(&[NEAR_POST, MIDDLE_POST, FAR_POST]);
+    let mut pulse = || {
+        line.run(ms(3000));
+        line.slow_way_out = ms(30);
+        let orders = line.trade(OWNER, ms(100));
+        let (early_us, late_us) = line.spread_us(OWNER, &orders);
+        line.slow_way_out = ms(0);
+        early_us + late_us
+    };
+    let (first, second) = (pulse(), pulse());
+    assert!(first > 3000 && second <= FAIR_US, "{first} {second}");
+}
+
+#[test]
+fn a_post_that_is_added_and_never_answers_makes_its_owner_degraded() {
+    let mut line = fleet(&BOTH);
+    line.posts.remove(&SPARE_POST);
+    line.set_fleet(OWNER, plan(&[MIDDLE_POST, FAR_POST, SPARE_POST]));
+    line.run(ms(6000));
+    assert_eq!(line.nodes[OWNER].health().fairness, Readiness::Degraded);
+}
+
+#[test]
+fn a_leg_that_a_cap_makes_late_is_told_to_the_peer_and_degrades_the_owner() {
+    let mut line = Line::new(plan(&[MIDDLE_POST]), false).started();
+    line.trade(OWNER, ms(6000));
+    let cause = |peer: usize| line.nodes[peer].standings(line.now)[0].cause;
+    assert_eq!([cause(2), cause(FAR_PEERS[0])], [None, Some(Cause::NoPost)]);
+    assert_eq!(line.nodes[OWNER].health().fairness, Readiness::Degraded);
 }
 
 #[test]
@@ -195,9 +264,9 @@ fn an_owner_whose_clock_steps_sends_nobody_early() {
     let mut line = fleet(&BOTH);
     let mut orders = line.trade(OWNER, ms(100));
     line.clock_steps.extend(BOTH.map(|post| (post, ms(5))));
-    line.clock_steps.insert(OWNER, ms(1));
+    line.clock_steps.insert(OWNER, ms(101));
     orders.extend(line.trade(OWNER, ms(600)));
-    assert_eq!(far_standing(&line), Standing::OwnerClockInDoubt);
+    assert_eq!(far_standing(&line), Fitness::OwnerClockInDoubt);
     assert_only_late(line.spread_us(OWNER, &orders));
 }
 
@@ -206,7 +275,7 @@ fn a_post_whose_clock_is_impossible_never_serves() {
     let mut line = Line::new(plan(&BOTH), true);
     line.clock_steps.insert(FAR_POST, ms(200));
     let mut line = line.started();
-    assert_eq!(far_standing(&line), Standing::ClocksDisagree);
+    assert_eq!(far_standing(&line), Fitness::ClocksDisagree);
     assert_only_late(line.try_out(OWNER));
 }
 
@@ -259,8 +328,8 @@ fn a_host_without_the_delegated_key_is_sent_no_order_and_a_stranger_cannot_use_a
     let sent = record(&mut line, OWNER, FAR_POST);
     line.try_out(OWNER);
     assert!(sent.borrow().iter().all(|datagram| datagram.len() < 100));
-    assert_eq!(far_standing(&line), Standing::Silent);
-    assert!(line.nodes[2].fleet().posts.iter().all(|post| post.standing == Standing::Silent));
+    assert_eq!(far_standing(&line), Fitness::Silent);
+    assert!(line.nodes[2].fleet().posts.iter().all(|post| post.standing == Fitness::Silent));
 }
 
 #[test]

@@ -26,6 +26,7 @@ pub const NEAR_POST: usize = 9;
 pub const FAR_PEERS: [usize; 2] = [4, 5];
 const PLACES_MS: [u32; 10] = [0, 0, 40, 40, 100, 100, 40, 100, 100, 0];
 const COSTS: WireCosts = WireCosts { copy_ns: 1000, threads: 1, link_mbit_s: 25_000 };
+const EPOCH_NS: u64 = 1_800_000_000_000_000_000;
 const TICK: Duration = Duration::from_micros(100);
 
 fn delay(from: usize, to: usize) -> Duration {
@@ -39,6 +40,7 @@ struct Halves {
     timed: BTreeSet<NodeId>,
     hidden: Option<NodeId>,
     is_rough: bool,
+    queue: Duration,
     revision: u64,
 }
 
@@ -56,6 +58,9 @@ impl Estimator for Halves {
     fn one_way(&self, peer: NodeId) -> Option<Duration> {
         let is_timed = (self.me < NODES || self.timed.contains(&peer)) && self.hidden != Some(peer);
         is_timed.then(|| (delay(self.me, peer.index()) + delay(peer.index(), self.me)) / 2)
+    }
+    fn uplink_queue(&self) -> Duration {
+        self.queue
     }
     fn revision(&self) -> u64 {
         self.revision
@@ -86,6 +91,10 @@ pub struct Line {
     pub posts: BTreeMap<usize, Post<Production>>,
     pub paused: Option<usize>,
     pub clock_steps: BTreeMap<usize, Duration>,
+    /// Both clocks of these hosts are behind by this much, as after a virtual machine has been moved.
+    pub lost_time: BTreeMap<usize, Duration>,
+    /// The far post sees this queue in its own link.
+    pub queue: Duration,
     /// The far post gets no answer from this peer's anchor.
     pub hidden: Option<usize>,
     /// The far post cannot rule out a quicker branch to any peer.
@@ -94,6 +103,10 @@ pub struct Line {
     pub owners: usize,
     /// The owner's own way to the far post is this much longer.
     pub slow_haul: Duration,
+    /// So is every way out of the owner, and its estimator does not see that.
+    pub slow_way_out: Duration,
+    /// By true time, over all reads so far.
+    pub soonest_after_instant_ns: i64,
     pub passes: Filter,
     roster: Arc<Roster>,
     rng: ChaCha8Rng,
@@ -120,7 +133,7 @@ impl Line {
     /// Nodes 0 and 1 both own every post that is started, but only node 0 has the `plan`.
     pub fn new(plan: FleetPlan, is_listed: bool) -> Self {
         let prefix = "127.0.0.0/24".parse().unwrap();
-        let note = PrefixNote { prefix, pinned: is_listed, last_link: None, landmarks: Vec::new() };
+        let note = PrefixNote { pinned: is_listed, ..PrefixNote::on(prefix) };
         let roster = Roster::new(
             "test".into(),
             [7; 32],
@@ -134,8 +147,12 @@ impl Line {
             posts: BTreeMap::new(),
             paused: None,
             clock_steps: BTreeMap::new(),
+            lost_time: BTreeMap::new(),
+            queue: Duration::ZERO,
             hidden: None,
             slow_haul: Duration::ZERO,
+            slow_way_out: Duration::ZERO,
+            soonest_after_instant_ns: i64::MAX,
             owners: 2,
             is_rough: false,
             passes: Box::new(|_, _, _| true),
@@ -161,14 +178,27 @@ impl Line {
     }
 
     pub fn clock(&self, host: usize) -> Now {
-        let wall = WallTime::from_nanos(1_800_000_000_000_000_000 + self.now.as_nanos());
-        Now { mono: self.now, wall: wall + self.clock_steps.get(&host).copied().unwrap_or_default() }
+        let mono = self.now - self.lost(host);
+        let wall = WallTime::from_nanos(EPOCH_NS + mono.as_nanos());
+        Now { mono, wall: wall + self.clock_steps.get(&host).copied().unwrap_or_default() }
+    }
+
+    fn lost(&self, host: usize) -> Duration {
+        self.lost_time.get(&host).copied().unwrap_or_default()
+    }
+
+    pub fn set_clock_error(&mut self, host: usize, error: Option<Duration>) {
+        match self.posts.get_mut(&host) {
+            Some(post) => post.set_clock_error(error),
+            None => self.nodes[host].set_clock_error(error),
+        }
     }
 
     fn estimator(&self, me: usize) -> Box<dyn Estimator> {
         let hidden = self.hidden.filter(|_| me == FAR_POST).map(id);
         let is_rough = self.is_rough && me == FAR_POST;
-        Box::new(Halves { me, timed: BTreeSet::new(), hidden, is_rough, revision: 0 })
+        let queue = self.queue * u32::from(me == FAR_POST);
+        Box::new(Halves { me, timed: BTreeSet::new(), hidden, is_rough, queue, revision: 0 })
     }
 
     /// On an empty disk.
@@ -186,8 +216,15 @@ impl Line {
     pub fn start_post(&mut self, post: usize) {
         let (roster, seed) = (self.roster.clone(), self.rng.random());
         let owners = (0..self.owners).map(|owner| (id(owner), self.estimator(post))).collect();
-        let setup =
-            PostSetup { secret: key(post), roster, owners, seed, costs: COSTS, route: RoutePolicy::Auto };
+        let setup = PostSetup {
+            secret: key(post),
+            address: member(post).address,
+            roster,
+            owners,
+            seed,
+            costs: COSTS,
+            route: RoutePolicy::Auto,
+        };
         let mut running = Post::new(setup, self.clock(post));
         running.set_clock_error(Some(Duration::ZERO));
         self.posts.insert(post, running);
@@ -214,7 +251,7 @@ impl Line {
         for departure in &burst.departures {
             let mut out = [0; MAX_DATAGRAM_BYTES];
             let (to, length) = burst.seal(departure, &mut out);
-            self.send(departure.at, from, to, &out[..length]);
+            self.send(departure.at + self.lost(from), from, to, &out[..length]);
         }
     }
 
@@ -228,6 +265,7 @@ impl Line {
                 let arrived = self.clock(to);
                 if !has_left && is_up(from) && (self.passes)(from, to, &bytes) {
                     let extra = if (from, to) == (OWNER, FAR_POST) { self.slow_haul } else { Duration::ZERO };
+                    let extra = extra + if from == OWNER { self.slow_way_out } else { Duration::ZERO };
                     self.flights.insert((at + delay(from, to) + extra, number), (true, from, to, bytes));
                 } else if has_left && self.paused == Some(to) {
                     self.flights.insert((self.now + ms(10), number), (true, from, to, bytes));
@@ -244,7 +282,10 @@ impl Line {
 
     fn turn_node(&mut self, node: usize) {
         let now = self.clock(node);
-        if self.nodes[node].poll_timeout() <= self.now {
+        if self.paused == Some(node) {
+            return;
+        }
+        if self.nodes[node].poll_timeout() <= now.mono {
             self.nodes[node].handle_timeout(now);
         }
         while let Some(output) = self.nodes[node].poll_output(now) {
@@ -267,6 +308,8 @@ impl Line {
         for record in &records[std::mem::replace(&mut self.seen[node], records.len())..] {
             let Record::Batch { batch, .. } = record else { continue };
             batch.orders().for_each(|order| _ = self.reads.entry((order.id.0, node)).or_insert(self.now));
+            let after_ns = (EPOCH_NS + self.now.as_nanos()) as i64 - batch.header().instant.as_nanos() as i64;
+            self.soonest_after_instant_ns = self.soonest_after_instant_ns.min(after_ns);
         }
     }
 

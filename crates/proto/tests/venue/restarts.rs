@@ -1,12 +1,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
-use evencast_proto::Record;
 use evencast_proto::fork::ForkKind;
+use evencast_proto::{Record, Word};
 use rand::Rng;
 
 use evencast_types::Sequence;
 
-use crate::net::{Net, ms};
+use crate::net::{Net, id, ms};
 
 fn forks(net: &Net, node: usize) -> Vec<ForkKind> {
     let kind = |record: &Record| match record {
@@ -149,7 +149,7 @@ fn random_crashes_and_partitions_lose_no_confirmed_order() {
 }
 
 #[test]
-fn epochs_rise_though_quick_starts_lose_their_disks_and_every_witness_forgets_its_promise() {
+fn epochs_rise_though_quick_starts_lose_their_disks_and_every_witness_restarts() {
     let mut net = Net::new(7, 5).started();
     net.publish(0, 1, 10, ms(500));
     let start_from_nothing = |net: &mut Net| {
@@ -192,12 +192,36 @@ fn an_accepted_order_that_never_left_outlasts_a_stray_from_the_disk_before() {
     assert!(net.submit(0, stray.1, &[stray.1 as u8; 10]).unwrap() > sequence);
 }
 
+const HOUR_NS: i64 = 3_600_000_000_000;
+
+#[test]
+fn epochs_that_nobody_heard_of_rise_whatever_the_clocks_do() {
+    for seed in 0..8 {
+        let mut net = Net::new(7, seed).started();
+        let mut epochs = Vec::new();
+        for hours in [5, 0, -1, -2] {
+            // Only the witnesses' disks remember the last epoch.
+            for node in 0..7 {
+                net.nodes[node].clock_step_ns = hours * HOUR_NS;
+                restart(&mut net, node, if node == 0 { 0 } else { usize::MAX });
+            }
+            net.passes = Box::new(|_, _| true);
+            while net.core(0).health().refusal.is_some() {
+                net.run(ms(1) / 4);
+            }
+            net.passes = Box::new(|from, _| from != 0);
+            epochs.push(net.publish(0, 1, 10, ms(200))[0].0);
+        }
+        assert!(epochs.is_sorted_by(|a, b| a < b), "{epochs:?}");
+    }
+}
+
 #[test]
 fn epochs_rise_through_a_clock_set_back_lost_disks_and_forgotten_promises() {
     for seed in 0..8 {
         let mut net = Net::new(7, seed).started();
         net.run(ms(6000));
-        net.nodes[0].clock_step_ns = -3_600_000_000_000;
+        net.nodes[0].clock_step_ns = -HOUR_NS;
         let mut epochs = Vec::new();
         for _ in 0..2 {
             // Every node restarts from before the last epoch, so that nothing but the clocks remembers it.
@@ -215,18 +239,55 @@ fn epochs_rise_through_a_clock_set_back_lost_disks_and_forgotten_promises() {
 }
 
 #[test]
-fn numbers_that_a_wrong_clock_has_put_ahead_still_rise_with_time() {
+fn a_minority_of_fast_clocks_neither_raises_a_publishers_numbers_nor_holds_it_up() {
+    let mut net = Net::new(7, 13).started();
+    (1..4).for_each(|node| net.nodes[node].clock_step_ns = 100_000 * HOUR_NS);
+    [5, 6].into_iter().for_each(|node| net.kill(node));
+    restart(&mut net, 0, usize::MAX);
+    net.run(ms(3000));
+    let sequence = net.submit(0, 1, b"order").unwrap();
+    assert!(sequence.0 < net.clock(0).wall.as_nanos() / 1000 + 60_000_000);
+}
+
+#[test]
+fn a_peer_that_holds_a_stray_from_a_fast_clock_gets_the_next_epoch_after_the_witnesses_restart() {
     let mut net = Net::new(7, 11).started();
-    let restart = |net: &mut Net| {
-        net.kill(0);
-        net.start(0);
-        net.wait_until_open();
-    };
-    net.nodes[0].clock_step_ns = 1_800_000_000_000;
-    restart(&mut net);
+    net.nodes[0].clock_step_ns = HOUR_NS;
+    restart(&mut net, 0, 0);
+    while net.core(0).health().refusal.is_some() {
+        net.run(ms(1) / 4);
+    }
+    let stray = strand_an_order(&mut net, 5, &[]);
     net.nodes[0].clock_step_ns = 0;
-    let before = net.publish(0, 1, 10, ms(20_000))[0].0;
-    restart(&mut net);
-    let after = net.publish(0, 1, 10, ms(500))[0].0;
-    assert!(after.since(before) >= 19_000_000, "{before} {after}");
+    [1, 2, 3, 4, 6].into_iter().for_each(|node| restart(&mut net, node, usize::MAX));
+    restart(&mut net, 0, 0);
+    net.run(ms(8000));
+    let orders = net.publish(0, 3, 10, ms(500));
+    assert!(net.core(0).confirmed() > orders[2].0 && orders[0].0 > stray.0);
+    net.passes = Box::new(|_, _| true);
+    net.run(ms(5000));
+    assert!((0..7).all(|node| net.handed_over(node, 0).ends_with(&orders)));
+}
+
+#[test]
+fn a_promise_and_an_acknowledgement_are_on_disk_before_they_count() {
+    let mut net = Net::new(7, 12).started();
+    let keeping = |net: &Net, holds: &dyn Fn(&Word) -> bool| {
+        let has =
+            |record: &Record| matches!(record, Record::Word(word) if word.publisher == id(0) && holds(word));
+        net.nodes.iter().filter(|node| node.disk.iter().any(has)).count()
+    };
+    // Nobody is far, so an answer that did not wait for the disk would be back before the sync ends.
+    net.places_us.fill(0);
+    net.sync_time = ms(50);
+    restart(&mut net, 0, 0);
+    while net.core(0).health().refusal.is_some() {
+        net.run(ms(1) / 4);
+    }
+    let sequence = net.submit(0, 1, b"order").unwrap();
+    assert!(keeping(&net, &|word| word.promised == sequence) >= 4);
+    while net.core(0).confirmed() <= sequence {
+        net.run(ms(1) / 4);
+    }
+    assert!(keeping(&net, &|word| word.acknowledged > sequence) >= 4);
 }

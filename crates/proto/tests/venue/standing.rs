@@ -1,5 +1,8 @@
 //! What `evencast fairness` shows, against what the taps saw.
 
+use std::time::Duration;
+
+use evencast_distance::Readiness;
 use evencast_proto::fairness::{Finding, Standing};
 use evencast_proto::wire::Frame;
 use evencast_proto::{Conduct, Output, Production};
@@ -7,28 +10,56 @@ use evencast_types::Now;
 
 use crate::net::{Net, id, ms};
 
-/// Says that its clock is 40 ms fast, and that every copy comes 90 ms early.
-struct Slander;
+const TIGHT: Option<Duration> = Some(Duration::from_micros(200));
+
+/// Says that its clock is 40 ms fast and sure, and that every copy comes this many microseconds late.
+struct Slander(i32);
 
 impl Conduct<Production> for Slander {
     fn filter(&mut self, _: Now, mut output: Output<Production>, out: &mut Vec<Output<Production>>) {
         if let Output::Frames { frames, .. } = &mut output
-            && let Some(Frame::Fairness { note: [1, note @ ..] }) = Frame::decode(&mut &frames[..])
+            && let Some(Frame::Fairness { note: [kind @ (1 | 3), note @ ..] }) =
+                Frame::decode(&mut &frames[..])
         {
-            let ((serial, arrived, offsets), _): ((u32, u64, Vec<Option<i32>>), _) =
-                postcard::take_from_bytes(note).unwrap();
-            let lie = (
-                1u8,
-                serial,
-                arrived + 40_000_000,
-                vec![Some(-90_000); offsets.len()],
-                Some(0u32),
-                None::<u8>,
-            );
-            *frames = Frame::Fairness { note: &postcard::to_allocvec(&lie).unwrap() }.to_bytes();
+            let (serial, rest): (u32, _) = postcard::take_from_bytes(note).unwrap();
+            let lie = if *kind == 1 {
+                let ((arrived, offsets), _): ((u64, Vec<Option<i32>>), _) =
+                    postcard::take_from_bytes(rest).unwrap();
+                let offsets = vec![Some(self.0); offsets.len()];
+                postcard::to_allocvec(&(
+                    1u8,
+                    serial,
+                    arrived + 40_000_000,
+                    offsets,
+                    Some(0u32),
+                    None::<u8>,
+                    true,
+                ))
+            } else {
+                postcard::to_allocvec(&(3u8, serial, self.0, 0u32))
+            };
+            *frames = Frame::Fairness { note: &lie.unwrap() }.to_bytes();
         }
         out.push(output);
     }
+}
+
+/// Each node is 10 ms from the next, and its time source gives `bound`.
+fn line(nodes: usize, bound: Option<Duration>) -> Net {
+    let mut net = Net::new(nodes, 5);
+    net.places_us = (0..nodes as u64).map(|node| node * 10_000).collect();
+    let mut net = net.started();
+    (0..nodes).for_each(|node| net.core(node).set_clock_error(bound));
+    net
+}
+
+/// Node 0 publishes for `seconds`. Gives its fairness after each.
+fn trade(net: &mut Net, seconds: usize) -> Vec<Readiness> {
+    let second = |_| {
+        net.publish(0, 10, 100, ms(100));
+        net.core(0).health().fairness
+    };
+    (0..seconds).map(second).collect()
 }
 
 fn standing(net: &mut Net, node: usize, publisher: usize) -> Standing {
@@ -43,7 +74,8 @@ fn a_wrong_clock_is_told_from_a_wrong_distance_among_liars() {
     let mut net = net.started();
     // Every sender still credits node 3 with where it was.
     net.places_us[3] += 4_000;
-    (24..28).for_each(|node| net.core(node).set_conduct(Box::new(Slander)));
+    (24..28).for_each(|node| net.core(node).set_conduct(Box::new(Slander(-90_000))));
+    [0].into_iter().chain(3..24).for_each(|node| net.core(node).set_clock_error(TIGHT));
     for _ in 0..60 {
         [0, 1].into_iter().for_each(|publisher| drop(net.publish(publisher, 1, 100, ms(100))));
     }
@@ -60,13 +92,18 @@ fn a_wrong_clock_is_told_from_a_wrong_distance_among_liars() {
             near(of_good.clock_us, 0) && near(of_slow.clock_us, -25_000),
             "{node} {of_good:?} {of_slow:?}"
         );
-        let expected =
-            if node == 3 { [Finding::Undercredited; 2] } else { [Finding::Fair, Finding::WrongClock] };
+        // Only from nearby does an exchange of times prove a clock to be 25 ms slow.
+        let expected = match node {
+            2 => [Finding::UnsureClocks; 2],
+            3 => [Finding::Undercredited; 2],
+            _ if net.delay(node, 1) < ms(24) => [Finding::Fair, Finding::WrongClock],
+            _ => [Finding::Fair, Finding::OffInstant],
+        };
         assert_eq!([of_good.finding, of_slow.finding], expected, "{node} {of_good:?} {of_slow:?}");
     }
     let now = net.now;
     let summary = net.core(2).fairness(now);
-    assert!(near(summary.clock_us, 8_000) && (summary.fair, summary.wrong_clock) == (1, 1), "{summary:?}");
+    assert!(near(summary.clock_us, 8_000) && (summary.fair, summary.unclear) == (0, 2), "{summary:?}");
 }
 
 #[test]
@@ -74,4 +111,86 @@ fn a_node_that_has_heard_too_few_reports_says_so() {
     let mut net = Net::new(28, 4).started();
     net.publish(0, 1, 100, ms(200));
     assert_eq!(standing(&mut net, 5, 0).finding, Finding::Unknown);
+}
+
+#[test]
+fn a_member_behind_a_lopsided_link_is_never_told_that_it_is_served_fairly() {
+    for (bound, finding) in
+        [(TIGHT, Finding::Late), (Some(ms(20)), Finding::UnsureClocks), (None, Finding::UnsureClocks)]
+    {
+        let mut net = line(6, bound);
+        net.lopsided_us[4] = 2_900;
+        trade(&mut net, 10);
+        assert_eq!(standing(&mut net, 4, 0).finding, finding, "{bound:?}");
+    }
+}
+
+#[test]
+fn a_member_is_late_if_another_reads_first_though_most_are_as_late() {
+    let mut net = line(5, TIGHT);
+    (2..5).for_each(|node| net.places_us[node] += 2_900);
+    trade(&mut net, 10);
+    let findings = [1, 2, 3, 4].map(|node| standing(&mut net, node, 0).finding);
+    assert_eq!(
+        findings,
+        [Finding::Early, Finding::Undercredited, Finding::Undercredited, Finding::Undercredited]
+    );
+}
+
+#[test]
+fn a_short_round_trip_makes_a_clock_sure_without_a_time_source() {
+    let mut net = Net::new(5, 6);
+    (net.places_us, net.nodes[2].clock_step_ns) = (vec![0; 5], 7_000_000);
+    let mut net = net.started();
+    trade(&mut net, 10);
+    assert_eq!([1, 2].map(|node| standing(&mut net, node, 0).finding), [Finding::Fair; 2]);
+}
+
+#[test]
+fn a_publisher_is_degraded_for_as_long_as_members_read_it_far_apart_whatever_liars_say() {
+    use Readiness::{Degraded, Fair};
+    for lie_us in [-90_000, 0, 90_000] {
+        let mut net = line(20, TIGHT);
+        (17..20).for_each(|node| net.core(node).set_conduct(Box::new(Slander(lie_us))));
+        assert_eq!(trade(&mut net, 15), [Fair; 15], "told {lie_us}");
+        assert_eq!(net.core(0).spread().proven_us, Some(0));
+
+        net.lopsided_us[8..14].fill(6_000);
+        assert_eq!(trade(&mut net, 20)[15..], [Degraded; 5], "told {lie_us}");
+        let reason = net.core(0).degraded_because().join("");
+        assert!(reason.contains("at least 5.6 ms apart") && reason.contains("posts"), "{reason}");
+
+        net.lopsided_us.fill(0);
+        assert_eq!(trade(&mut net, 30), [Degraded; 30], "a lull is not the end");
+        assert_eq!(trade(&mut net, 50)[45..], [Fair; 5], "told {lie_us}");
+    }
+}
+
+#[test]
+fn no_clock_makes_an_even_publisher_look_uneven() {
+    let mut net = line(8, TIGHT);
+    for (node, error_ms, bound) in
+        [(1, 9, Some(ms(10))), (2, 8, Some(ms(10))), (3, -30, None), (4, -40, None)]
+    {
+        net.nodes[node].clock_step_ns = error_ms * 1_000_000;
+        net.core(node).set_clock_error(bound);
+    }
+    for _ in 0..6 {
+        assert_eq!(trade(&mut net, 5), [Readiness::Fair; 5]);
+        net.nodes[0].clock_step_ns += 25_000_000;
+    }
+    assert_eq!(net.core(0).spread().reports, 5);
+}
+
+#[test]
+fn stalls_that_delay_most_copies_to_half_of_the_members_do_not_make_a_publisher_uneven() {
+    let mut net = line(12, TIGHT);
+    for _ in 0..15 {
+        for (late_us, orders) in [(8_000, 290), (0, 10)] {
+            net.lopsided_us[6..].fill(late_us);
+            net.publish(0, orders, 100, ms(10));
+            assert_eq!(net.core(0).health().fairness, Readiness::Fair);
+        }
+    }
+    assert_eq!(net.core(0).spread().reports, 11);
 }

@@ -1,5 +1,5 @@
-use evencast_roster::{Change, Refusal, Rotation};
-use evencast_types::{NodeId, Rules};
+use evencast_roster::{Change, Founding, History, Refusal, Rotation};
+use evencast_types::{Ending, KeyEnd, NodeId, Rules};
 
 use crate::venue::*;
 
@@ -14,6 +14,15 @@ fn one_signer_changes_nothing_however_often_it_signs() {
     altered.change = alone.change;
     assert!(matches!(chain.amend(&altered), Err(Refusal::Incomplete { signed: 0, .. })));
     assert_eq!(keys(&chain, 1), [key(1).public()]);
+}
+
+#[test]
+fn a_damaged_signature_does_not_keep_enough_good_ones_from_being_submitted() {
+    let mut chain = founded(3);
+    let mut amendment = next(&chain, vec![admit(3)], &SIGNERS[1..]);
+    amendment.signed.extend(next(&chain, vec![admit(4)], &SIGNERS[..1]).signed);
+    assert_eq!(chain.enact(&amendment), Ok(()));
+    assert_eq!(founded(3).merge(&chain.history()), Ok(()));
 }
 
 #[test]
@@ -52,56 +61,119 @@ fn a_pinned_only_venue_admits_a_member_only_with_its_subnet() {
     let prefix = "240.0.3.0/24".parse().unwrap();
     amend(
         &mut chain,
-        vec![admit(3), Change::SetPrefix { prefix, pinned: true, last_link_us: None, landmarks: vec![] }],
+        vec![
+            admit(3),
+            Change::from(&evencast_types::PrefixNote {
+                pinned: true,
+                ..evencast_types::PrefixNote::on(prefix)
+            }),
+        ],
     );
 }
 
+fn asked(rotation: Rotation) -> Vec<Change> {
+    vec![Change::Rotate { rotation }]
+}
+
 #[test]
-fn only_a_member_rotates_its_key_and_its_old_key_cannot_take_it_back() {
+fn the_signers_enact_only_a_rotation_that_the_member_has_asked_for() {
     let mut chain = founded(3);
     let (founding, me) = (chain.founding_digest(), NodeId(1));
-    assert!(chain.rotate(&Rotation::begin(founding, me, &key(2), &key(9))).is_err());
-    assert!(chain.rotate(&Rotation::begin(founded(4).founding_digest(), me, &key(1), &key(9))).is_err());
-    assert!(chain.rotate(&Rotation::begin(founding, me, &key(1), &key(2))).is_err());
-    let forged = Change::Rotate { rotation: Rotation::finish(founding, me, key(1).public(), &key(9)) };
-    assert!(chain.amend(&next(&chain, vec![forged], &SIGNERS)).is_err());
-
-    chain.rotate(&Rotation::begin(founding, me, &key(1), &key(9))).unwrap();
+    let forgeries = [
+        Rotation::begin(founding, me, &key(2), &key(9)),
+        Rotation::begin(founded(4).founding_digest(), me, &key(1), &key(9)),
+        Rotation::begin(founding, me, &key(1), &key(2)),
+        Rotation::finish(founding, me, key(1).public(), &key(9)),
+    ];
+    for forged in forgeries {
+        assert!(chain.amend(&next(&chain, asked(forged), &SIGNERS)).is_err());
+    }
+    let begin = Rotation::begin(founding, me, &key(1), &key(9));
+    amend(&mut chain, asked(begin));
     assert_eq!(keys(&chain, 1), [key(1).public(), key(9).public()]);
-    amend(&mut chain, vec![admit(3)]);
-    chain.rotate(&Rotation::finish(founding, me, key(1).public(), &key(9))).unwrap();
-    let theft = Rotation::begin(founding, me, &key(1), &key(10));
-    assert_eq!(chain.rotate(&theft), Err(Refusal::TwoRotations(1)));
-    assert_eq!(chain.terms().roster().former_keys(me).collect::<Vec<_>>(), [&key(1).public()]);
+    amend(&mut chain, asked(Rotation::finish(founding, me, key(1).public(), &key(9))));
+    for late in [begin, Rotation::begin(founding, me, &key(1), &key(10))] {
+        assert!(chain.amend(&next(&chain, asked(late), &SIGNERS)).is_err());
+    }
+    let roster = chain.terms().roster();
+    let spans = roster.key_spans(me).iter().map(|it| (it.key, it.from, it.end));
+    let end = Some(KeyEnd { roster: 2, cause: Ending::Rotated });
+    assert!(spans.eq([(key(1).public(), 0, end), (key(9).public(), 1, None)]));
+}
 
-    let change = chain.propose(chain.terms()).unwrap().change;
+#[test]
+fn no_roster_holds_rival_rotations_or_one_key_for_two_members() {
+    let chain = founded(3);
+    let begin = |member: u16, new| {
+        asked(Rotation::begin(chain.founding_digest(), NodeId(member), &key(member.into()), &key(new)))
+    };
+    assert!(chain.propose([begin(1, 9), begin(1, 9), begin(2, 10)].concat()).is_ok());
+    assert!(chain.propose([begin(1, 9), begin(1, 10)].concat()).is_err());
+    assert!(chain.propose([begin(1, 9), begin(2, 9)].concat()).is_err());
+}
+
+fn unnumbered(founding: evencast_roster::Digest) -> History {
+    let begin = Rotation::begin(founding, NodeId(1), &key(1), &key(9));
+    let finish = Rotation::finish(founding, NodeId(1), key(1).public(), &key(9));
+    History { amendment: Vec::new(), rotation: vec![begin, finish] }
+}
+
+#[test]
+fn a_stored_rotation_counts_until_a_roster_holds_it_or_overrules_it() {
+    let mut chain = founded(3);
+    let before = chain.fingerprint();
+    chain.merge(&unnumbered(chain.founding_digest())).unwrap();
+    assert_eq!(keys(&chain, 1), [key(9).public()]);
+    assert_ne!(chain.fingerprint(), before);
+
+    let mut overruled = chain.clone();
+    amend(&mut overruled, vec![Change::ReplaceKey { id: 1, key: key(10).public().into() }]);
+    assert_eq!(keys(&overruled, 1), [key(10).public()]);
+    assert_eq!(overruled.terms().roster().former_keys(NodeId(1)).count(), 0);
+
+    let change = chain.propose(vec![admit(3)]).unwrap().change;
     amend(&mut chain, change);
-    assert_eq!((chain.rotations().count(), keys(&chain, 1)), (0, vec![key(9).public()]));
-    let mut newcomer = founded(3);
-    newcomer.rotate(&theft).unwrap();
-    newcomer.merge(&chain.history()).unwrap();
-    assert_eq!(newcomer.terms(), chain.terms());
+    assert_eq!((chain.history().rotation.len(), keys(&chain, 1)), (0, vec![key(9).public()]));
 }
 
 #[test]
-fn a_replacement_overrules_a_thiefs_rotation_and_keeps_no_former_key() {
-    let mut chain = founded(3);
-    let founding = chain.founding_digest();
-    chain.rotate(&Rotation::begin(founding, NodeId(1), &key(1), &key(9))).unwrap();
-    chain.rotate(&Rotation::finish(founding, NodeId(1), key(1).public(), &key(9))).unwrap();
-    amend(&mut chain, vec![Change::ReplaceKey { id: 1, key: key(10).public().into() }]);
-    assert_eq!(keys(&chain, 1), [key(10).public()]);
-    assert_eq!(chain.terms().roster().former_keys(NodeId(1)).count(), 0);
+fn a_venue_with_a_signed_founding_takes_no_key_from_a_file_alone() {
+    let mut chain = drafted(3, Founding::Signed);
+    chain.amend(&next(&chain, Vec::new(), &SIGNERS)).unwrap();
+    assert!(chain.merge(&unnumbered(chain.founding_digest())).is_err());
+    assert_eq!(keys(&chain, 1), [key(1).public()]);
 }
 
 #[test]
-fn a_member_cannot_change_its_key_without_end() {
-    let mut chain = founded(3);
-    let founding = chain.founding_digest();
-    let rotated = (0..100).take_while(|&round| {
-        let (old, new) = (key(if round == 0 { 1 } else { 499 + round }), key(500 + round));
-        chain.rotate(&Rotation::begin(founding, NodeId(1), &old, &new)).is_ok()
-            && chain.rotate(&Rotation::finish(founding, NodeId(1), old.public(), &new)).is_ok()
-    });
-    assert_eq!(rotated.count(), 8);
+fn a_founding_needs_every_signer_and_shows_them_all_that_it_says() {
+    let mut chain = drafted(3, Founding::Signed);
+    assert_ne!(chain.fingerprint(), founded(3).fingerprint());
+    let by_most = next(&chain, Vec::new(), &SIGNERS[..2]);
+    assert_eq!(
+        chain.amend(&by_most),
+        Err(Refusal::Unproven { number: 1, key: key(SIGNERS[2]).public().into() })
+    );
+    assert!(chain.is_draft());
+    let shown = chain.under_review(&by_most).change;
+    assert!((0..3).all(|id| shown.contains(&admit(id))) && shown.contains(&Rules::default().into()));
+    chain.amend(&next(&chain, Vec::new(), &SIGNERS)).unwrap();
+    assert!(!chain.is_draft());
+
+    let mut other_node = drafted(3, Founding::Signed);
+    assert_eq!(other_node.merge(&chain.history()), Ok(()));
+}
+
+#[test]
+fn a_new_signer_must_prove_that_it_holds_its_key() {
+    let mut signed = drafted(3, Founding::Signed);
+    signed.amend(&next(&signed, Vec::new(), &SIGNERS)).unwrap();
+    let handover = vec![Change::SetSigners { signers: signers([SIGNERS[0], 8, 9]) }];
+    let unproven = next(&signed, handover.clone(), &[SIGNERS[0], SIGNERS[1], 8]);
+    assert!(matches!(signed.amend(&unproven), Err(Refusal::Unproven { .. })));
+    for mut chain in [founded(3), signed] {
+        let mut amendment = next(&chain, handover.clone(), &[SIGNERS[0], SIGNERS[1], 8]);
+        assert!(matches!(chain.enact(&amendment), Err(Refusal::Unproven { .. })));
+        amendment.sign(&key(9));
+        assert_eq!(chain.enact(&amendment), Ok(()));
+    }
 }

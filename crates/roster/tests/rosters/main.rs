@@ -1,3 +1,4 @@
 mod chain;
+mod review;
 mod spread;
 mod venue;

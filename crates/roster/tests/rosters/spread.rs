@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use evencast_roster::{Chain, Gossip, History, Rotation};
-use evencast_types::{Instant, NodeId};
+use evencast_roster::{Chain, Change, Gossip, Rotation};
+use evencast_types::{Anchor, Instant, NodeId, PrefixNote};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -14,21 +14,36 @@ type Note = (NodeId, Vec<u8>);
 
 /// How long after node 0 is given `newer` every node that speaks has it.
 fn spread(older: &Chain, newer: &Chain, nodes: u16, seed: u64) -> Duration {
+    settle(newer, nodes, seed, |id| (id % 20 < 17).then_some(older))
+}
+
+/// How long until all have `newer`. Each node starts with the chain that `start_of` gives it, or is silent. A node
+/// that starts with a rival of `newer` colludes, and is right beside node 1.
+fn settle<'a>(newer: &Chain, nodes: u16, seed: u64, start_of: impl Fn(u16) -> Option<&'a Chain>) -> Duration {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let start = Instant::ZERO + Duration::from_secs(1);
+    let is_rival = |chain: &Chain| !newer.amendments().starts_with(chain.amendments());
     let mut all: Vec<_> = (0..nodes)
         .map(|id| {
             let began = start + Duration::from_millis(rng.random_range(0..1000));
-            let gossip = (id % 20 < 17).then(|| Gossip::new(began, older.clone(), rng.random()));
+            let gossip = start_of(id).map(|chain| Gossip::new(began, chain.clone(), rng.random()));
             (gossip, rng.random_range(0..150_000u64), Instant::NEVER)
         })
         .collect();
-    let history: History = newer.history();
-    all[0].0.as_mut().unwrap().merge(&history).unwrap();
-    let has_it = |it: &Gossip| {
-        it.chain().digest() == newer.digest() && it.chain().rotations().count() == history.rotation.len()
-    };
-    let mut lacking = all.iter().flat_map(|node| &node.0).filter(|it| !has_it(it)).count();
+    all[0].0.as_mut().unwrap().adopt(newer.amendments()).unwrap();
+    let colluders: Vec<_> = (0..nodes).filter(|&id| start_of(id).is_some_and(is_rival)).collect();
+    for &id in &colluders {
+        // It pushes its rosters on node 1, before anybody else can speak.
+        let victim_us = all[1].1;
+        let (Some(gossip), place_us, _) = &mut all[usize::from(id)] else { continue };
+        *place_us = victim_us;
+        let mut victim = Gossip::new(Instant::ZERO, start_of(1).unwrap().clone(), [0; 32]);
+        victim.handle_timeout(start).unwrap();
+        gossip.handle_note(start, NodeId(1), &victim.poll_note().unwrap().1).unwrap();
+    }
+    let rival = colluders.first().and_then(|&id| start_of(id)).map(Chain::digest);
+    let has_it = |it: &Gossip| it.chain().digest() == newer.digest();
+    let mut lacking = all.iter().flat_map(|node| &node.0).filter(|it| !has_it(it)).count() - colluders.len();
     let mut events: BTreeMap<_, (usize, Option<Note>)> =
         (0..all.len()).map(|node| ((start, node), (node, None))).collect();
     let mut count = all.len();
@@ -38,7 +53,9 @@ fn spread(older: &Chain, newer: &Chain, nodes: u16, seed: u64) -> Duration {
         let (Some(gossip), place_us, wake) = &mut all[node] else { continue };
         let had_it = has_it(gossip);
         note.iter().for_each(|(from, note)| drop(gossip.handle_note(now, *from, note)));
-        gossip.handle_timeout(now);
+        drop(gossip.handle_timeout(now));
+        let is_captured = Some(gossip.chain().digest()) == rival && !colluders.contains(&(node as u16));
+        assert!(!is_captured, "node {node} took the rival rosters");
         lacking -= usize::from(has_it(gossip) && !had_it);
         if lacking == 0 {
             return now - start;
@@ -82,25 +99,104 @@ fn an_amendment_reaches_4000_nodes() {
 }
 
 #[test]
-fn nodes_that_were_away_walk_a_long_chain_and_take_its_rotations() {
+fn nodes_that_were_away_walk_a_long_chain_and_take_its_changes_of_key() {
     let older = founded(12);
     let mut newer = older.clone();
     for round in 0..3 {
         amend(&mut newer, (100 + round * 500..600 + round * 500).map(admit).collect());
-        amend(
-            &mut newer,
-            (100 + round * 500..600 + round * 500).map(|id| evencast_roster::Change::Remove { id }).collect(),
-        );
+        amend(&mut newer, (100 + round * 500..600 + round * 500).map(|id| Change::Remove { id }).collect());
     }
-    for id in [3, 4] {
-        newer
-            .rotate(&Rotation::begin(
-                newer.founding_digest(),
-                NodeId(id),
-                &key(id.into()),
-                &key(9000 + u32::from(id)),
-            ))
-            .unwrap();
+    for id in [3u16, 4] {
+        let (old, new) = (key(id.into()), key(9000 + u32::from(id)));
+        let rotation = Rotation::begin(newer.founding_digest(), NodeId(id), &old, &new);
+        amend(&mut newer, vec![Change::Rotate { rotation }]);
     }
     assert!(spread(&older, &newer, 12, 2) < Duration::from_secs(30));
+}
+
+#[test]
+fn signers_who_have_been_replaced_cannot_capture_a_node_that_walks_the_chain_again() {
+    let founding = founded(100);
+    let (mut venue, mut rival) = (founding.clone(), founding.clone());
+    amend(&mut venue, vec![Change::SetSigners { signers: signers([7, 8, 9]) }]);
+    amend(&mut rival, vec![Change::ReplaceKey { id: 2, key: key(666).public().into() }]);
+    amend(&mut rival, vec![Change::SetSigners { signers: signers([4, 5, 6]) }]);
+    for seed in 0..20 {
+        let start_of = |id| {
+            Some(if id == 1 {
+                &founding
+            } else if id % 20 < 17 {
+                &venue
+            } else {
+                &rival
+            })
+        };
+        assert!(settle(&venue, 100, seed, start_of) < Duration::from_secs(10));
+    }
+}
+
+#[test]
+fn a_roster_spreads_while_most_members_are_down() {
+    let older = founded(10);
+    let mut newer = older.clone();
+    amend(&mut newer, (4..10).map(|id| Change::Remove { id }).collect());
+    assert!(settle(&newer, 10, 1, |id| (id < 4).then_some(&older)) < Duration::from_secs(10));
+}
+
+fn listed(id: u16) -> [Change; 2] {
+    let prefix = ipnet::Ipv4Net::new(*address(id).ip(), 24).unwrap().trunc();
+    let anchor = |n: u8| Anchor {
+        address: [241, 200, 200, 200 + n].into(),
+        length: Duration::from_millis(100 + u64::from(n)),
+    };
+    let note = PrefixNote {
+        prefix,
+        pinned: true,
+        last_link: Some(Duration::from_millis(100)),
+        gateway: prefix.hosts().next(),
+        anchors: (0..8).map(anchor).collect(),
+        slow_hop: Some(Duration::from_millis(100)),
+        last_router: prefix.hosts().next(),
+        checked: "2027-01-05".parse().ok(),
+    };
+    [admit(id), Change::from(&note)]
+}
+
+#[test]
+fn one_roster_admits_4000_listed_members_and_spreads() {
+    let older = founded(6);
+    let mut newer = older.clone();
+    amend(&mut newer, (6..4006).flat_map(listed).collect());
+    assert_eq!(newer.terms().roster().prefixes().len(), 4000);
+    assert!(spread(&older, &newer, 6, 3) < Duration::from_secs(60));
+}
+
+#[test]
+fn a_want_draws_one_window_of_pieces_at_most() {
+    let mut chain = founded(3);
+    amend(&mut chain, (100..700).map(admit).collect());
+    let mut gossip = Gossip::new(Instant::ZERO, chain, [0; 32]);
+    let mut pieces_for = |first: u32, offset: u32| {
+        let want = postcard::to_allocvec(&(1u8, first, offset)).unwrap();
+        gossip.handle_note(Instant::ZERO, NodeId(1), &want).unwrap();
+        std::iter::from_fn(|| gossip.poll_note()).count()
+    };
+    let wants = [(1, 0), (1, u32::MAX), (0, 0), (2, 0), (u32::MAX, 0)];
+    assert_eq!(wants.map(|(first, offset)| pieces_for(first, offset)), [32, 0, 0, 0, 0]);
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn the_cost_of_a_want() {
+    let mut chain = founded(3);
+    amend(&mut chain, (100..700).map(admit).collect());
+    let mut gossip = Gossip::new(Instant::ZERO, chain, [0; 32]);
+    for offset in [u32::MAX, 0] {
+        let (want, began) = (postcard::to_allocvec(&(1u8, 1u32, offset)).unwrap(), std::time::Instant::now());
+        for _ in 0..10_000 {
+            gossip.handle_note(Instant::ZERO, NodeId(1), &want).unwrap();
+            while gossip.poll_note().is_some() {}
+        }
+        println!("from offset {offset}: {:?} each", began.elapsed() / 10_000);
+    }
 }

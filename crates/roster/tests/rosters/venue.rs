@@ -1,7 +1,7 @@
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use evencast_proto::SecretKey;
-use evencast_roster::{Amendment, Chain, Change, Signers, Terms};
+use evencast_roster::{Amendment, Chain, Change, Founding, Signers, Terms};
 use evencast_types::{Member, NodeId, Roster, Rules};
 
 pub const SIGNERS: [u32; 3] = [100_000, 100_001, 100_002];
@@ -18,7 +18,12 @@ pub fn signers(numbers: [u32; 3]) -> Signers {
     Signers { threshold: 2, keys: numbers.map(|number| key(number).public().into()).into() }
 }
 
+/// As release 0.2.0 founded it.
 pub fn founded(members: u16) -> Chain {
+    drafted(members, Founding::Unsigned)
+}
+
+pub fn drafted(members: u16, founding: Founding) -> Chain {
     let member = |id: u16| Member {
         id: NodeId(id),
         name: id.to_string(),
@@ -28,7 +33,7 @@ pub fn founded(members: u16) -> Chain {
     };
     let members = (0..members).map(member).collect();
     let roster = Roster::new("venue".into(), [1; 32], Rules::default(), members, Vec::new()).unwrap();
-    Chain::found(Terms::new(&roster, signers(SIGNERS)))
+    Chain::found(Terms::new(&roster, signers(SIGNERS), founding))
 }
 
 pub fn admit(id: u16) -> Change {

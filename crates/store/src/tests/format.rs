@@ -1,6 +1,9 @@
+use evencast_proto::store::{Record, Word};
+
 use super::script::{Script, Step};
 use super::*;
 use crate::OpenError;
+use crate::entry::{Entry, Salt};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/fixtures/version-1");
 const FIXTURE_RETENTION_BYTES: u64 = 64 << 10;
@@ -17,17 +20,35 @@ fn write_fixture(dir: &Path) -> Script {
 }
 
 #[test]
-fn version_1_is_still_read_and_written() {
+fn version_1_opens_whole_and_its_records_are_still_written_alike() {
     let fresh = tempfile::tempdir().unwrap();
     fs::copy(Path::new(FIXTURE).join("identity"), fresh.path().join("identity")).unwrap();
     let script = write_fixture(fresh.path());
-    script.assert_whole(&open(copy_of(Path::new(FIXTURE)).path(), FIXTURE_RETENTION_BYTES));
+    let upgraded = copy_of(Path::new(FIXTURE));
+    for _ in 0..2 {
+        script.assert_whole(&open(upgraded.path(), FIXTURE_RETENTION_BYTES));
+    }
+    assert!(fs::read_to_string(upgraded.path().join("identity")).unwrap().starts_with("evencast-log 2\n"));
 
     assert_eq!(fs::read_dir(fresh.path()).unwrap().count(), fs::read_dir(FIXTURE).unwrap().count());
-    for file in fs::read_dir(FIXTURE).unwrap().map(Result::unwrap) {
+    for file in fs::read_dir(FIXTURE).unwrap().map(Result::unwrap).filter(|it| it.file_name() != "identity") {
         let written = fs::read(fresh.path().join(file.file_name())).unwrap();
         assert!(written == fs::read(file.path()).unwrap(), "{:?} differs", file.file_name());
     }
+}
+
+#[test]
+fn a_word_has_the_bytes_that_the_manual_gives() {
+    let word = Word {
+        publisher: NodeId(0x0102),
+        promised: Sequence(3),
+        acknowledged: Sequence(4),
+        bars: true,
+        is_final: false,
+    };
+    let mut frame = Vec::new();
+    Entry { position: 0, back: None, record: Record::Word(word) }.encode(Salt(0), &mut frame);
+    assert_eq!(frame[4..], [29, 0, 0, 0, 4, 2, 1, 3, 0, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 1, 0]);
 }
 
 fn refusal(options: Options) -> String {
@@ -45,8 +66,8 @@ fn a_directory_that_is_not_this_nodes_is_refused_by_name() {
 
     let path = dir.path().join("identity");
     let identity = fs::read_to_string(&path).unwrap();
-    fs::write(&path, identity.replace("evencast-log 1", "evencast-log 2")).unwrap();
-    assert!(refusal(mine.clone()).ends_with("format version 2, and this build reads version 1"));
+    fs::write(&path, identity.replace("evencast-log 1", "evencast-log 3")).unwrap();
+    assert!(refusal(mine.clone()).ends_with("format version 3, and this build reads versions 1 and 2"));
     fs::write(&path, identity.replace("node 0", "node 9")).unwrap();
     assert!(refusal(Options { node: NodeId(9), ..mine.clone() }).contains("missing or damaged"));
     fs::remove_file(&path).unwrap();

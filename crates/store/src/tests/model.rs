@@ -51,7 +51,13 @@ fn what_is_kept_for_ever_outlives_many_times_the_retention() {
     let dir = tempfile::tempdir().unwrap();
     let (mut log, mut script) = (open(dir.path(), 64 << 10), Script::default());
     script.extend(&mut log, 2, 100, 5);
-    for step in [Step::Rewind { publisher: 2, batches: 2 }, Step::Sign, Step::Sign, Step::Send] {
+    for step in [
+        Step::Rewind { publisher: 2, batches: 2 },
+        Step::Acknowledge { publisher: 2 },
+        Step::Sign,
+        Step::Sign,
+        Step::Send,
+    ] {
         script.play(&mut log, step);
     }
     script.extend(&mut log, 1, 1000, 1000);

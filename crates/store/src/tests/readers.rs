@@ -8,7 +8,7 @@ use super::*;
 use crate::Lapsed;
 
 fn shown(records: &[Record]) -> Vec<Record> {
-    records.iter().filter(|record| !matches!(record, Record::Signed(_))).cloned().collect()
+    records.iter().filter(|record| !matches!(record, Record::Signed(_) | Record::Word(_))).cloned().collect()
 }
 
 proptest! {

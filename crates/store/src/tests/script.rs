@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::crypto::{Production, SecretKey};
 use evencast_proto::fork::Fork;
-use evencast_proto::store::{Record, Store};
+use evencast_proto::store::{Record, Store, Word};
 use evencast_types::{Arrival, NodeId, OrderId, Sequence, WallTime};
 use proptest::prelude::*;
 
@@ -32,6 +32,9 @@ pub enum Step {
     Sign,
     /// The oldest unsent batch reaches its instant.
     Send,
+    Acknowledge {
+        publisher: u16,
+    },
 }
 
 pub fn steps(count: std::ops::Range<usize>) -> impl Strategy<Value = Vec<Step>> {
@@ -44,6 +47,7 @@ pub fn steps(count: std::ops::Range<usize>) -> impl Strategy<Value = Vec<Step>> 
         2 => (peer(), 1..12usize).prop_map(|(publisher, batches)| Step::Rewind { publisher, batches }),
         3 => Just(Step::Sign),
         3 => Just(Step::Send),
+        4 => peer().prop_map(|publisher| Step::Acknowledge { publisher }),
     ];
     prop::collection::vec(step, count)
 }
@@ -54,6 +58,7 @@ pub struct Script {
     pub chains: BTreeMap<NodeId, Vec<Batch>>,
     unsent: Vec<Batch>,
     forks: BTreeMap<NodeId, Fork>,
+    words: BTreeMap<NodeId, Word>,
 }
 
 impl Script {
@@ -83,6 +88,10 @@ impl Script {
     pub fn assert_kept(&self, log: &Log) {
         assert_eq!(log.unsent(), self.unsent);
         assert_eq!(log.forks(), self.forks.values().cloned().collect::<Vec<_>>());
+        assert_eq!(
+            log.words().into_iter().map(|it| (it.publisher, it)).collect::<BTreeMap<_, _>>(),
+            self.words
+        );
         for publisher in (0..PUBLISHERS).map(NodeId) {
             assert_eq!(log.last(publisher).as_ref(), self.chain(publisher).last());
         }
@@ -96,7 +105,10 @@ impl Script {
             for (at, batch) in whole.iter().enumerate().step_by(7) {
                 assert_eq!(chain(log, publisher, batch.header().end() - 1), whole[at..]);
                 assert_eq!(chain(log, publisher, batch.header().end()), whole[at + 1..]);
+                assert_eq!(chain_back(log, publisher, batch.header().end()), whole[..=at]);
+                assert_eq!(chain_back(log, publisher, batch.header().end() - 1), whole[..at]);
             }
+            assert_eq!(chain_back(log, publisher, Sequence::MAX), whole);
         }
     }
 
@@ -122,6 +134,12 @@ impl Script {
             Step::Sign => {
                 let previous = place_after(self.unsent.last().or(self.chain(ME).last()));
                 vec![Record::Signed(self.batch(ME.0, previous, 0, 120))]
+            }
+            Step::Acknowledge { publisher } => {
+                let (acknowledged, serial) = (end_of(publisher).end, self.records.len() as u64);
+                let (publisher, promised) = (NodeId(publisher), Sequence(serial));
+                let [bars, is_final] = [2, 3].map(|it| serial.is_multiple_of(it));
+                vec![Record::Word(Word { publisher, promised, acknowledged, bars, is_final })]
             }
             Step::Send => {
                 self.unsent.first().map(|batch| self.handed_over(batch.clone())).into_iter().collect()
@@ -150,6 +168,7 @@ impl Script {
         match &record {
             Record::Signed(batch) => self.unsent.push(batch.clone()),
             Record::Fork { fork, .. } => drop(self.forks.insert(fork.publisher(), Fork::clone(fork))),
+            Record::Word(word) => drop(self.words.insert(word.publisher, *word)),
             Record::Batch { batch, .. } => {
                 let header = batch.header();
                 let chain = self.chains.entry(header.publisher).or_default();
@@ -163,6 +182,17 @@ impl Script {
         }
         self.records.push(record);
     }
+}
+
+/// What `read_back` visits, the oldest first.
+fn chain_back(log: &Log, publisher: NodeId, end: Sequence) -> Vec<Batch> {
+    let mut batches = Vec::new();
+    log.read_back(publisher, end, &mut |batch| {
+        batches.push(batch);
+        std::ops::ControlFlow::Continue(())
+    });
+    batches.reverse();
+    batches
 }
 
 fn place_after(batch: Option<&Batch>) -> Place {

@@ -44,16 +44,6 @@ pub fn timer_errors(samples: usize, spin: Duration) -> Vec<Duration> {
     errors
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ClockState {
-    /// The kernel's clock source, such as `tsc`. With `hpet` or `acpi_pm` each reading is slow.
-    pub source: Option<String>,
-    /// Whether a time daemon disciplines the wall clock.
-    pub synchronized: bool,
-    /// The time daemon's own bound on the wall clock's error.
-    pub max_error: Duration,
-}
-
 /// The kernel's bound on the wall clock's error. None unless a time daemon disciplines it.
 pub fn clock_error() -> io::Result<Option<Duration>> {
     // SAFETY: a C structure of integers, for which zero is valid. Zero `modes` asks and sets nothing.
@@ -65,12 +55,8 @@ pub fn clock_error() -> io::Result<Option<Duration>> {
     Ok((state.status & libc::STA_UNSYNC == 0).then(|| Duration::from_micros(state.maxerror.max(0) as u64)))
 }
 
-pub fn clock_state() -> io::Result<ClockState> {
-    let error = clock_error()?;
+/// What the kernel reads the time from, such as `tsc`.
+pub fn clock_source() -> Option<String> {
     let source = std::fs::read_to_string("/sys/devices/system/clocksource/clocksource0/current_clocksource");
-    Ok(ClockState {
-        source: source.ok().map(|name| name.trim().to_owned()),
-        synchronized: error.is_some(),
-        max_error: error.unwrap_or_default(),
-    })
+    source.ok().map(|name| name.trim().to_owned())
 }

@@ -20,12 +20,17 @@ pub fn mono() -> Instant {
     Instant::from_nanos(read(ClockId::CLOCK_MONOTONIC))
 }
 
+#[inline]
+pub fn wall() -> WallTime {
+    WallTime::from_nanos(read(ClockId::CLOCK_REALTIME))
+}
+
 /// Both clocks, within a microsecond of each other.
 pub fn now() -> Now {
     const TIGHT: Duration = Duration::from_micros(1);
     let sample = || {
         let before = mono();
-        let wall = WallTime::from_nanos(read(ClockId::CLOCK_REALTIME));
+        let wall = wall();
         let width = mono() - before;
         (width, Now { mono: before + width / 2, wall })
     };

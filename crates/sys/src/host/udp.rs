@@ -90,16 +90,17 @@ impl UdpSocket {
         datagrams: impl IntoIterator<Item = (SocketAddrV4, &'a [u8])>,
         note_refused: impl FnMut(usize),
     ) -> SendReport {
-        let named = datagrams.into_iter().map(|(to, bytes)| {
-            let name = libc::sockaddr_in {
-                sin_family: libc::AF_INET as _,
-                sin_port: to.port().to_be(),
-                sin_addr: libc::in_addr { s_addr: to.ip().to_bits().to_be() },
-                sin_zero: [0; 8],
-            };
-            (name, bytes)
-        });
+        let named = datagrams.into_iter().map(|(to, bytes)| (name_of(to), bytes));
         send_each_noting(self.as_fd(), named, note_refused)
+    }
+}
+
+pub(super) fn name_of(to: SocketAddrV4) -> libc::sockaddr_in {
+    libc::sockaddr_in {
+        sin_family: libc::AF_INET as _,
+        sin_port: to.port().to_be(),
+        sin_addr: libc::in_addr { s_addr: to.ip().to_bits().to_be() },
+        sin_zero: [0; 8],
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use evencast_types::Instant;
 use nix::poll::{PollFd, PollFlags, ppoll};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::time::TimeSpec;
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
@@ -23,6 +24,32 @@ pub fn wait_readable<const N: usize>(
         Ok(_) => Ok(polled.map(|source| source.any().unwrap_or(true))),
         Err(nix::Error::EINTR) => Ok([false; N]),
         Err(error) => Err(error.into()),
+    }
+}
+
+/// As [`wait_readable`], for a thread that waits on the same sources thousands of times a second. The kernel
+/// keeps them between waits, and looks only at those that have news.
+#[derive(Debug)]
+pub struct Watch<const N: usize>(Epoll);
+
+impl<const N: usize> Watch<N> {
+    pub fn new(sources: [BorrowedFd<'_>; N]) -> io::Result<Self> {
+        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        for (source, place) in sources.into_iter().zip(0..) {
+            epoll.add(source, EpollEvent::new(EpollFlags::EPOLLIN, place))?;
+        }
+        Ok(Self(epoll))
+    }
+
+    /// Says which sources need reading. Unless it `may_sleep`, it only looks.
+    pub fn wait(&self, may_sleep: bool) -> io::Result<[bool; N]> {
+        let (mut events, mut readable) = ([EpollEvent::empty(); N], [false; N]);
+        match self.0.wait(&mut events, if may_sleep { EpollTimeout::NONE } else { EpollTimeout::ZERO }) {
+            Ok(count) => events[..count].iter().for_each(|event| readable[event.data() as usize] = true),
+            Err(nix::Error::EINTR) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(readable)
     }
 }
 

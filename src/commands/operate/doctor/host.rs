@@ -7,15 +7,15 @@ use std::time::{Duration, Instant};
 
 use evencast_config::NodeConfig;
 use evencast_node::status::Status;
-use evencast_sys::host::checks::{self, ClockState, WANTED_BUFFER_BYTES};
+use evencast_sys::host::checks::{self, WANTED_BUFFER_BYTES};
 use indicatif::HumanBytes;
 
 use super::{Finding, Grade};
 
 const TIMER_SAMPLES: usize = 1000;
 const GOOD_TIMER_ERROR: Duration = Duration::from_micros(50);
-/// Beyond this, on-time orders begin to be flagged as late.
-const GOOD_CLOCK_ERROR: Duration = Duration::from_millis(20);
+/// Beyond this, `evencast fairness` cannot tell lateness from the clock's error.
+const GOOD_CLOCK_ERROR: Duration = Duration::from_micros(evencast_proto::fairness::TOLERANCE_US as u64);
 const DISK_SAMPLES: usize = 21;
 /// Every own batch waits for one commit, out of the 10 ms that a node may add.
 const GOOD_COMMIT: Duration = Duration::from_millis(2);
@@ -56,23 +56,23 @@ pub fn timer() -> Finding {
 }
 
 pub fn clock() -> io::Result<Finding> {
-    checks::clock_state().map(|state| judge_clock(&state))
+    Ok(judge_clock(checks::clock_source().as_deref(), evencast_node::post::clock_error_now()))
 }
 
-fn judge_clock(ClockState { source, synchronized, max_error }: &ClockState) -> Finding {
-    let source = source.as_deref().unwrap_or("unknown");
+fn judge_clock(source: Option<&str>, bound: Option<Duration>) -> Finding {
+    let source = source.unwrap_or("unknown");
     if matches!(source, "hpet" | "acpi_pm" | "jiffies") {
         return Grade::Warning
             .seen(format!("the clock source is {source}, which is slow to read"))
             .fix("boot with clocksource=tsc, or use the hypervisor's clock");
     }
-    let fix = "run chrony. Fairness does not depend on the wall clock, but instants and the late flag do";
-    let within = format!("synchronized to within {} ms, from {source}", max_error.as_millis() + 1);
-    match synchronized {
-        false => Grade::Warning.seen("no time daemon keeps the wall clock").fix(fix),
-        true if *max_error > GOOD_CLOCK_ERROR => Grade::Warning.seen(within).fix(fix),
-        true => Grade::Good.seen(within),
-    }
+    let fix =
+        "run chrony, with `maxpoll 4` on a nearby server. Posts and `evencast fairness` need a bound of 1 ms";
+    let Some(bound) = bound else {
+        return Grade::Warning.seen("no time daemon gives a bound on the wall clock's error").fix(fix);
+    };
+    let within = format!("synchronized to within {} us, from {source}", bound.as_micros());
+    if bound > GOOD_CLOCK_ERROR { Grade::Warning.seen(within).fix(fix) } else { Grade::Good.seen(within) }
 }
 
 pub fn disk(config: &NodeConfig, running: Option<&Status>) -> Finding {
@@ -133,13 +133,13 @@ mod tests {
 
     #[test]
     fn a_slow_or_loose_clock_is_a_warning() {
-        let grade = |source: &str, synchronized, error_ms| {
+        let grade = |source: &str, synchronized: bool, error_ms| {
             let max_error = Duration::from_millis(error_ms);
-            judge_clock(&ClockState { source: Some(source.into()), synchronized, max_error }).grade
+            judge_clock(Some(source), synchronized.then_some(max_error)).grade
         };
-        assert_eq!(grade("tsc", true, 2), Grade::Good);
+        assert_eq!(grade("tsc", true, 1), Grade::Good);
         assert_eq!(
-            [grade("hpet", true, 2), grade("tsc", false, 2), grade("tsc", true, 500)],
+            [grade("hpet", true, 1), grade("tsc", false, 1), grade("tsc", true, 2)],
             [Grade::Warning; 3]
         );
     }

@@ -3,24 +3,22 @@
 mod host;
 mod network;
 mod posts;
+mod site;
+mod sounding;
 
 pub use posts::of_post;
 
 use std::process::ExitCode;
 
-use evencast_client::Target;
-use evencast_node::status::Status;
-
 use super::setup::{ConfigArg, NodeFiles};
 use super::text::{print, table};
-use super::{fetch, status};
 
 const HELP: &str = "\
 Example:
-  sudo -u evencast evencast doctor --config /etc/evencast/node.toml
+  sudo evencast doctor --config /etc/evencast/node.toml
 
-Run it as the node's own user. It learns most while the node is running, since only peers can say
-whether they can prove this host's distance. It sends packets only towards members of the roster.
+It learns most while the node is running. With CAP_NET_RAW, which root has, it also finds whether this host,
+a NAT or the provider drops packets. It sends them only towards two members, and to the routers of its own site.
 The exit status is 1 if any check fails.";
 
 #[derive(clap::Args)]
@@ -71,7 +69,7 @@ impl Finding {
 impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let files = NodeFiles::read(&self.node.config);
-        let running = files.as_ref().ok().and_then(status_of);
+        let running = files.as_ref().ok().and_then(NodeFiles::status);
         let running = running.as_ref();
         let of_files = match &files {
             Ok(_) if let Some(error) = running.and_then(|status| status.roster_error.as_ref()) => {
@@ -92,12 +90,17 @@ impl Args {
             ("clock", host::clock()),
         ];
         if let Ok(files) = &files {
+            let network = network::Network::look(files, running);
             findings.extend([
                 ("disk", Ok(host::disk(&files.config, running))),
-                ("firewall, UDP", network::udp(files, running)),
-                ("firewall, ICMP", network::icmp(files, running)),
-                ("distance", network::distance(files, running)),
+                ("firewall, UDP", Ok(network.udp())),
+                ("firewall, ICMP", Ok(network.icmp())),
             ]);
+            findings.extend(network.source_ports().map(|finding| ("source ports", Ok(finding))));
+            if let Some(listed) = files.roster.site(files.member.id) {
+                findings.extend(site::listed(files, listed, network.sounding.as_ref().ok()));
+            }
+            findings.push(("distance", site::distance(files, running)));
             let fleet = posts::fleet(&files.config.posts_file(), running.map(|status| &status.fleet));
             findings.extend(fleet.map(|finding| ("posts", Ok(finding))));
         }
@@ -118,14 +121,4 @@ fn conclude(findings: Vec<(&str, std::io::Result<Finding>)>) -> anyhow::Result<E
     }
     print(&table(rows))?;
     Ok(exit)
-}
-
-/// The status of the node that these files describe, if it is running.
-fn status_of(files: &NodeFiles) -> Option<Status> {
-    let ask = |endpoint: &evencast_client::Endpoint| {
-        let target = Target { credential: files.credential.clone(), ..Target::new(endpoint.clone()) };
-        status::parse(&fetch(&target, "/status").ok()?).ok()
-    };
-    let mut answers = files.config.api.listen.iter().filter_map(ask);
-    answers.find(|status| status.node == files.member.id && status.venue == files.roster.name())
 }

@@ -1,22 +1,25 @@
 //! Checks of a post's host, and of a node's fleet.
 
-use std::io;
 use std::path::Path;
 use std::process::ExitCode;
 
 use evencast_client::{Endpoint, Target};
 use evencast_config::{PostConfig, read_key, read_posts, read_venue};
-use evencast_node::post::Status;
-use evencast_proto::post::{ClockState, FleetStatus, Standing};
-use evencast_sys::host::{checks, clock};
+use evencast_node::post::{Status, clock_error_now};
+use evencast_proto::post::{ClockState, Fitness, FleetStatus, Lending, MOST_QUEUE};
+use evencast_sys::host::clock;
 
 use super::super::fetch;
 use super::super::text::counted;
 use super::{Finding, Grade, conclude, host};
 
 const RENEW_WITHIN_S: u64 = 14 * 86_400;
-const KEEP_THE_CLOCK: &str =
-    "run chrony with `rtcsync` and a source nearby, or PTP: a fleet needs a bound of 500 us";
+const GET_A_BOUND: &str = "run chrony, and leave its `cmdport` open on loopback. systemd-timesyncd and phc2sys give \
+                           no bound; chrony reads a PTP clock with `refclock PHC /dev/ptp0 poll 0`";
+const TIGHTEN: &str = "in chrony.conf, name the provider's own time server and poll it more often: \
+                       `server ADDRESS iburst minpoll 2 maxpoll 4`. Leave `cmdport` open on loopback";
+const STOP_THE_MOVES: &str = "it mends itself once the time daemon has polled, which `maxpoll 4` makes sooner. Use \
+                              sources that all smear leap seconds or none, and hosts that are never migrated";
 
 pub fn of_post(path: &Path) -> anyhow::Result<ExitCode> {
     let config = PostConfig::read(path);
@@ -38,7 +41,8 @@ pub fn of_post(path: &Path) -> anyhow::Result<ExitCode> {
         ("capabilities", Ok(host::capabilities(running.is_some()))),
         ("socket buffers", host::socket_buffers()),
         ("timer", Ok(host::timer())),
-        ("clock", running.as_ref().map_or_else(idle_clock, |status| Ok(judge_clock(status.clock)))),
+        ("clock", Ok(judge_clock(running.as_ref().map_or_else(idle_clock, clock_of)))),
+        ("own link", running.as_ref().map_or_else(not_running, |status| Ok(own_link(status)))),
         ("owners", running.as_ref().map_or_else(not_running, |status| Ok(owners(status)))),
         ("firewall, ICMP", running.as_ref().map_or_else(not_running, |status| Ok(icmp(status)))),
     ])
@@ -57,20 +61,45 @@ fn status_of(config: &PostConfig) -> Option<Status> {
     (status.address == config.address).then_some(status)
 }
 
-fn idle_clock() -> io::Result<Finding> {
-    Ok(match checks::clock_error()? {
-        Some(_) => Grade::Unknown.seen("a time daemon keeps it; only a running post can tell how well"),
-        None => judge_clock(ClockState::default()),
-    })
+fn idle_clock() -> ClockState {
+    ClockState {
+        error_us: clock_error_now().map(|it| it.as_micros().try_into().unwrap_or(u32::MAX)),
+        ahead_us: 0,
+    }
+}
+
+/// With the largest move that any owner has seen.
+fn clock_of(status: &Status) -> ClockState {
+    let ahead_us =
+        status.totals.owners.iter().map(|it| it.clock.ahead_us).fold(status.clock.ahead_us, u32::max);
+    ClockState { ahead_us, ..status.clock }
 }
 
 fn judge_clock(clock: ClockState) -> Finding {
-    match clock.is_trusted() {
-        true => Grade::Good.seen(clock.to_string()),
-        false if clock.stepped => Grade::Failure
-            .seen("it has stepped, so no post serves")
-            .fix("wait 65 s; have the time daemon slew it"),
-        false => Grade::Failure.seen(format!("{clock}, so no post serves")).fix(KEEP_THE_CLOCK),
+    let fix = match clock.error_us {
+        None => GET_A_BOUND,
+        Some(us) if us < clock.ahead_us => STOP_THE_MOVES,
+        Some(_) => TIGHTEN,
+    };
+    match clock.lateness() {
+        None => Grade::Failure.seen(format!("{clock}, so no post serves")).fix(fix),
+        Some(_) if clock.is_tight() => Grade::Good.seen(clock.to_string()),
+        Some(_) => Grade::Warning.seen(format!("{clock}, so its copies leave that much late")).fix(fix),
+    }
+}
+
+fn own_link(status: &Status) -> Finding {
+    let queue_us = status.totals.owners.iter().map(|it| it.queue_us).max().unwrap_or(0);
+    if u128::from(queue_us) > MOST_QUEUE.as_micros() {
+        Grade::Failure
+            .seen(format!("it holds a queue of {queue_us} us, by which this post's peers are late"))
+            .fix("give the post a last router with no other tenant")
+    } else if !status.is_listed {
+        Grade::Warning
+            .seen("the roster lists no site for this post, so a queue that has always stood here is not seen")
+            .fix("have the signers vouch for the post's subnet, with its gateway, anchor and last link")
+    } else {
+        Grade::Good.seen("it is listed, and holds no queue")
     }
 }
 
@@ -82,6 +111,16 @@ fn owners(status: &Status) -> Finding {
             "there, run `evencast posts add NAME {} {}`; here, open that UDP port",
             status.address, status.key
         ));
+    }
+    if let Some((owner, standing)) =
+        owners.iter().find_map(|it| Some((it.owner, it.standing.filter(|&it| it != Fitness::Fit)?)))
+    {
+        return Grade::Failure
+            .seen(format!(
+                "linked to {}, but node {owner} does not use it: {standing}",
+                counted(owners.len(), "node")
+            ))
+            .fix("run `evencast doctor` there");
     }
     let served = owners.iter().map(|it| it.peers_served).max().unwrap_or(0);
     Grade::Good.seen(format!(
@@ -100,14 +139,15 @@ fn icmp(status: &Status) -> Finding {
 }
 
 fn loans(fleet: &FleetStatus) -> Finding {
-    let out: Vec<_> = fleet.lenders.iter().filter(|it| it.lead_us.is_none()).map(|it| &it.name).collect();
+    let out = fleet.lenders.iter().filter(|it| it.state != Lending::Lends);
+    let out: Vec<_> = out.map(|it| format!("{:?} {}", it.name, it.state)).collect();
     if out.is_empty() && fleet.is_borrowing {
         return Grade::Good.seen(format!("borrowed from {}", counted(fleet.lenders.len(), "lender")));
     }
     let grade = if fleet.is_borrowing { Grade::Warning } else { Grade::Failure };
     grade
-        .seen(format!("these do not lend: {out:?}"))
-        .fix("have each run `evencast posts lend`, or name others")
+        .seen(out.join("; "))
+        .fix("have each run `evencast posts lend` and `evencast doctor`, or name others")
 }
 
 /// None for a node that neither has posts nor borrows them.
@@ -122,14 +162,24 @@ pub fn fleet(file: &Path, running: Option<&FleetStatus>) -> Option<Finding> {
         );
     };
     let soon_s = clock::now().wall.as_nanos() / 1_000_000_000 + RENEW_WITHIN_S;
-    Some(if !fleet.clock.is_trusted() {
+    Some(if !fleet.clock.is_usable() {
         judge_clock(fleet.clock)
     } else if !fleet.lenders.is_empty() {
         loans(fleet)
-    } else if let Some(post) = fleet.posts.iter().find(|post| post.standing != Standing::Fit) {
+    } else if let Some(post) = fleet.posts.iter().find(|post| post.standing != Fitness::Fit) {
         Grade::Failure
             .seen(format!("the post {:?}: {}", post.name, post.standing))
             .fix("run `evencast post doctor` there, or revoke it")
+    } else if let Some(post) = fleet.posts.iter().find(|post| post.queue_us > 0) {
+        Grade::Failure
+            .seen(format!("the link of the post {:?} holds a queue of {} us", post.name, post.queue_us))
+            .fix("give the post a last router with no other tenant")
+    } else if !fleet.clock.is_tight() {
+        judge_clock(fleet.clock)
+    } else if fleet.late_for_a_clock > 0 {
+        Grade::Warning
+            .seen(format!("a post's clock makes {} late", counted(fleet.late_for_a_clock, "peer")))
+            .fix("`evencast posts` shows which; run `evencast post doctor` there")
     } else if let Some(post) = fleet.posts.iter().find(|post| post.expires_s < soon_s) {
         Grade::Warning
             .seen(format!("the delegation of {:?} ends within 14 days", post.name))

@@ -12,6 +12,8 @@ pub fn label(finding: Finding) -> &'static str {
         Finding::Undercredited => "late: too little credit",
         Finding::Late => "late",
         Finding::Early => "early",
+        Finding::UnsureClocks => "cannot tell: clocks are loose",
+        Finding::OffInstant => "cannot tell: off its instant",
         Finding::WrongClock => "fair: its clock is wrong",
         Finding::Fair => "fair",
         Finding::Unknown => "not known yet",
@@ -23,9 +25,9 @@ pub fn offset(micros: Option<i32>) -> String {
 }
 
 pub fn headline(
-    &Summary { fair, late, early, wrong_clock, unknown, most_behind_us, .. }: &Summary,
+    &Summary { fair, late, early, wrong_clock, unclear, unknown, most_behind_us, .. }: &Summary,
 ) -> String {
-    let all = fair + late + early + wrong_clock + unknown;
+    let all = fair + late + early + wrong_clock + unclear + unknown;
     if all == 0 {
         return "no publisher has been heard lately".into();
     }
@@ -33,12 +35,13 @@ pub fn headline(
         (late, format!("LATE here, by up to {}", offset(Some(most_behind_us)))),
         (early, "early".into()),
         (fair + wrong_clock, "on time".into()),
+        (unclear, "that clocks leave in doubt".into()),
         (unknown, "not known yet".into()),
     ];
     let parts: Vec<_> =
         parts.iter().filter(|(count, _)| *count > 0).map(|(count, text)| format!("{count} {text}")).collect();
     let clocks = if wrong_clock > 0 {
-        format!("; a wrong clock or a slow sender makes {wrong_clock} look otherwise")
+        format!("; a wrong clock makes {wrong_clock} look otherwise")
     } else {
         String::new()
     };
@@ -47,11 +50,18 @@ pub fn headline(
 
 pub fn own_clock(summary: &Summary) -> Option<String> {
     let us = summary.clock_us.filter(|us| us.unsigned_abs() > TOLERANCE_US as u32)?;
-    Some(format!(
-        "This node's clock is {} against the venue's. That changes how orders are labelled, and not when they come. \
-         Check its time source.",
-        offset(Some(us))
-    ))
+    let seems = format!("This node's clock seems to be {} against the venue's.", offset(Some(us)));
+    Some(match summary.clock_bound_us {
+        Some(bound_us) if bound_us < us.unsigned_abs() => format!(
+            "{seems} Its time source allows only {bound_us} us, so the ways in and out differ by twice the rest, \
+             unless that source or most peers' are wrong."
+        ),
+        _ if summary.has_sure_clock => format!("{seems} Check its time source."),
+        _ => format!(
+            "{seems} Either it is, or the ways in and out differ and this node really reads by that much later (+) \
+             or sooner (-) than is shown below. Only a time source with a tight bound can tell which."
+        ),
+    })
 }
 
 /// Each piece of advice once, with the publishers that it concerns.
@@ -94,8 +104,16 @@ fn advice_on(standing: &Standing) -> Option<String> {
              with a post in this metro."
         }
         (Finding::WrongClock, _) => {
-            "Its orders come with everyone else's, but every peer sees the same offset from their instants. Its clock \
-             is wrong, or all its copies leave late. Ask it to check its time source."
+            "Its orders come with everyone else's, and its clock is further off than the round trip could explain. \
+             Ask it to check its time source."
+        }
+        (Finding::OffInstant, _) => {
+            "Most peers read its orders when this node does, but not at their instant. Either its clock is wrong, or \
+             most are served late and a few may read first. Ask it to check its time source and `evencast status`."
+        }
+        (Finding::UnsureClocks, _) => {
+            "No lateness shows, but a way in that is slower than the way out looks just like a clock that is ahead. To \
+             tell them apart, this node and most of its peers need time sources that show them right to within 1 ms."
         }
         (Finding::Fair | Finding::Unknown, _) => return None,
     };

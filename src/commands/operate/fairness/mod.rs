@@ -20,8 +20,9 @@ Examples:
   evencast fairness --html fairness.html
   evencast fairness singapore --json
 
-VS VENUE and VS NEIGHBOURS are how much later (+) or sooner (-) this node reads a publisher's orders than the median
-peer does, with all clocks' errors taken out. They rest on peers' reports, which change nothing but this display.
+VS FIRST, VS VENUE and VS NEIGHBOURS are how much later (+) or sooner (-) this node reads a publisher's orders than the
+first readers, the median peer and the median neighbour. They rest on peers' reports, and the earliest are passed over,
+since they could be lies. ITS CLOCK is how long before the instant the median peer reads.
 A publisher is listed for five minutes after its last order.";
 
 #[derive(clap::Args)]
@@ -51,7 +52,7 @@ impl Args {
             );
         }
         let distance =
-            |it: &PublisherStanding| std::cmp::Reverse(it.standing.behind_venue_us.map(i32::unsigned_abs));
+            |it: &PublisherStanding| std::cmp::Reverse(it.standing.behind_first_us.map(i32::unsigned_abs));
         report.publishers.sort_by_key(|it| (it.standing.finding, distance(it)));
         let text = match self.html {
             Some(path) => {
@@ -66,14 +67,23 @@ impl Args {
     }
 }
 
-const HEADING: [&str; 7] =
-    ["Publisher", "Finding", "Vs venue", "Vs neighbours", "Its clock", "Credits", "Half round trip"];
+const HEADING: [&str; 8] = [
+    "Publisher",
+    "Finding",
+    "Vs first",
+    "Vs venue",
+    "Vs neighbours",
+    "Its clock",
+    "Credits",
+    "Half round trip",
+];
 
-fn cells(PublisherStanding { name, standing: it }: &PublisherStanding) -> [String; 7] {
+fn cells(PublisherStanding { name, standing: it }: &PublisherStanding) -> [String; 8] {
     let span = |us: Option<u32>| us.map_or("-".into(), |us| millis(us.into()));
     [
         name.clone(),
         label(it.finding).to_owned(),
+        offset(it.behind_first_us),
         offset(it.behind_venue_us),
         offset(it.behind_neighbours_us),
         offset(it.clock_us),

@@ -44,7 +44,8 @@ fn row(publisher: &PublisherStanding, scale_us: u32) -> Markup {
     let class = match publisher.standing.finding {
         Finding::Undercredited | Finding::Late => "late",
         Finding::Early => "early",
-        Finding::WrongClock | Finding::Fair | Finding::Unknown => "fair",
+        Finding::UnsureClocks | Finding::OffInstant | Finding::Unknown => "unclear",
+        Finding::WrongClock | Finding::Fair => "fair",
     };
     html! {
         tr class=(class) {

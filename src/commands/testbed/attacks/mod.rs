@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use evencast_colluders::table::{Row, Table};
-use evencast_colluders::{Attack, Tactic, search};
+use evencast_colluders::{Attack, Tactic, Trick, search};
 use evencast_sim::{Cipher, SimOptions, Twins};
 use evencast_world::{EstimatorName, ProfileName, RunOptions, Venue, Vouch};
 use indicatif::{ProgressBar, ProgressStyle};
@@ -26,9 +26,15 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Attacks {
-    /// Rows of the table: names joined by +, then any of :lie=30ms :start=5s :form=0 [default: each, and all]
+    /// Rows of the table: names joined by +, then any of :lie=30ms :start=5s :form=NAME :without=NAME [default: each, host-only and all]
     #[arg(long, value_name = "NAME", value_delimiter = ',')]
     attack: Vec<Attack>,
+    /// Give each form of those attacks a row of its own
+    #[arg(long, conflicts_with = "search")]
+    each_form: bool,
+    /// Give each attack that those are made of a row of its own
+    #[arg(long, conflicts_with_all = ["search", "each_form"])]
+    each_attack: bool,
     /// The estimators to attack
     #[arg(long, value_enum, value_delimiter = ',', default_value = "anchor,last-hop,direct-ping")]
     estimator: Vec<EstimatorName>,
@@ -56,15 +62,18 @@ pub struct Attacks {
     /// Have the venue file pin each member's true subnet, and credit nothing outside those
     #[arg(long)]
     pin_subnets: bool,
-    /// Have the venue file name a landmark for every real subnet, and not only in clouds
-    #[arg(long)]
-    landmarks: bool,
+    /// Give each of the five busiest honest publishers posts at this many sites
+    #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    posts: u8,
     /// The share of honest probes that a flooded router still answers
     #[arg(long, value_name = "FRACTION", default_value_t = RunOptions::default().flood_leak)]
     flood_leak: f64,
     /// Start measuring after this many virtual seconds, even if some nodes are not ready
     #[arg(long, value_name = "SECONDS", default_value_t = SimOptions::default().warm_up_limit)]
     warm_up_limit: u32,
+    /// Start measuring no sooner than this many virtual seconds
+    #[arg(long, value_name = "SECONDS", default_value_t = 0)]
+    warm_up_least: u32,
     /// The first seed
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -86,7 +95,7 @@ pub struct Attacks {
     /// Write every seed's figures to DIR/attacks.json, and the table to DIR/attacks.html, as they come
     #[arg(long, value_name = "DIR")]
     out: Option<PathBuf>,
-    /// Say what each attack does, and run nothing
+    /// Say what each attack and each of its forms does, and run nothing
     #[arg(long, exclusive = true)]
     list: bool,
 }
@@ -95,7 +104,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Self::Attacks(attacks) = self;
         if attacks.list {
-            Tactic::CATALOGUE.iter().for_each(|tactic| println!("{:16} {}", tactic.name(), tactic.summary()));
+            list();
             return Ok(ExitCode::SUCCESS);
         }
         if let Some(dir) = &attacks.out {
@@ -105,6 +114,25 @@ impl Command {
         print!("{table}");
         attacks.write(&table)?;
         Ok(ExitCode::SUCCESS)
+    }
+}
+
+fn list() {
+    println!(
+        "{:16} Everything below, but for skip-hold, flood-post, flood-lending and what needs power over routers.",
+        "all"
+    );
+    println!("{:16} As all, without the forms marked *.", "host-only");
+    println!(
+        "{:16} Those need a prefix or an address routed to the colluder, or a router that forwards broadcasts.",
+        ""
+    );
+    for &tactic in Tactic::CATALOGUE {
+        println!("\n{:16} {}", tactic.name(), tactic.summary());
+        for form in Trick::forms_of(tactic) {
+            let mark = if form.needs_routing() { '*' } else { ' ' };
+            println!("  {mark} form={form:26} {}", form.summary());
+        }
     }
 }
 
@@ -128,8 +156,8 @@ impl Attacks {
             vouch,
             max_last_link,
             pin_subnets,
-            landmarks: self.landmarks,
             flood_leak: self.flood_leak,
+            posts: self.posts,
             ..RunOptions::default()
         };
         ensure!(
@@ -143,6 +171,7 @@ impl Attacks {
             // A stall hits one twin's order and not the other's, and would pass for a gain.
             no_stalls: true,
             warm_up_limit: self.warm_up_limit,
+            warm_up_least: self.warm_up_least,
             ..SimOptions::default()
         };
         let rows = self.rows();
@@ -174,8 +203,15 @@ impl Attacks {
     }
 
     fn rows(&self) -> Vec<Row> {
-        let catalogue = Tactic::CATALOGUE.iter().map(|&tactic| Attack::new([tactic])).chain([Attack::all()]);
-        let attacks = if self.attack.is_empty() { catalogue.collect() } else { self.attack.clone() };
+        let catalogue = Tactic::CATALOGUE.iter().map(|&tactic| Attack::new([tactic]));
+        let catalogue = catalogue.chain(Attack::bundles().map(|(_, bundle)| bundle));
+        let mut attacks = if self.attack.is_empty() { catalogue.collect() } else { self.attack.clone() };
+        if self.each_attack || self.each_form {
+            attacks = attacks.iter().flat_map(Attack::each_tactic).collect();
+        }
+        if self.each_form {
+            attacks = attacks.iter().flat_map(Attack::each_form).collect();
+        }
         let mut rows = Vec::new();
         for &profile in &self.profile {
             for attack in &attacks {

@@ -143,7 +143,7 @@ pub struct LabVenue {
     out: Option<PathBuf>,
 }
 
-/// How orders travel, if not straight from their publishers.
+/// What a campaign adds to the plain venue and its faults.
 #[derive(clap::Args)]
 pub struct Ways {
     /// Put half of the venue in one city, and have relays carry the orders there
@@ -152,6 +152,9 @@ pub struct Ways {
     /// Give the busiest publishers posts in this many metros, which fail too
     #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=12))]
     posts: u8,
+    /// Also restart the nodes one at a time, between two starts of a publisher whose clock goes back
+    #[arg(long)]
+    rolling: bool,
 }
 
 fn rate() -> impl clap::builder::TypedValueParser<Value = u32> {
@@ -174,6 +177,7 @@ impl Command {
                     earlier_rounds: rounds - 1,
                     has_relays: ways.relays,
                     posts: ways.posts,
+                    is_rolling: ways.rolling,
                     ..Default::default()
                 };
                 simulate(seed.into(), seeds.into(), &setup, make(&out)?)?
@@ -272,6 +276,7 @@ impl LabVenue {
             has_signers: signers,
             has_relays: ways.relays,
             posts: ways.posts,
+            is_rolling: ways.rolling,
             nodes: nodes.into(),
             rate_per_s: rate.into(),
             seed,

@@ -58,6 +58,12 @@ pub struct Args {
     /// Threads that hand packets to the hosts [default: a quarter of the cores, at most 6; 12 for a light load on 32 cores]
     #[arg(long, value_name = "THREADS")]
     couriers: Option<usize>,
+    /// Keep the daemons to this many cores of their own, so that they are overloaded before the lab is
+    #[arg(long, value_name = "CORES")]
+    daemon_cores: Option<usize>,
+    /// Tell the daemons that their links are this slow, so that a small venue uses relays
+    #[arg(long, value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    link_mbit_s: Option<u32>,
     /// Another program to run on every host in place of the daemon. It is given `--config FILE`, and
     /// must serve the client protocol
     #[arg(last = true, value_name = "PEER")]
@@ -88,6 +94,8 @@ impl Args {
             dir,
             state,
             couriers,
+            daemon_cores,
+            link_mbit_s,
             peer,
         } = self;
         let out = std::mem::take(&mut options.out);
@@ -99,6 +107,8 @@ impl Args {
             directory: dir,
             state,
             couriers,
+            daemon_cores,
+            link_mbit_s,
             recording: check.map(|count| Recording { scribe: lab_run::scribe, subscribers: count.into() }),
             ..Setup::new(Script::single(options))
         };

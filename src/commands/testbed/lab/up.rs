@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use evencast_lab::{Control, Lab, Listing, Pace, Script, Setup, Timeline};
-use evencast_world::{EstimatorName, ProfileName, RunOptions};
+use evencast_world::{EstimatorName, ProfileName, RunOptions, Vouch};
 
 use super::progress::Line;
 
@@ -67,9 +67,27 @@ pub struct UpArgs {
     /// A timeline of changes and faults, played once from when the venue is ready
     #[arg(long, value_name = "FILE")]
     scenario: Option<PathBuf>,
+    /// The roster lists every member's site
+    #[arg(long)]
+    listed: bool,
+    /// Give each of the five busiest honest publishers up to this many posts
+    #[arg(long, value_name = "K", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=100))]
+    posts: u8,
+    /// Every other honest node borrows those posts
+    #[arg(long, requires = "posts")]
+    borrow: bool,
+    /// Under an attack, this many lenders withhold their shares
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "borrow")]
+    traitors: usize,
+    /// The clocks of posts, owners and borrowers are off by anything up to this, which their time sources admit
+    #[arg(long, value_name = "MS", requires = "posts")]
+    clock_error: Option<f64>,
     /// Keep some cores spinning, as `lab run` does, so that the lab is late by microseconds only
     #[arg(long)]
     exact: bool,
+    /// Tell the daemons that their links are this slow, so that a small venue uses relays
+    #[arg(long, value_name = "MBIT_S", value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    link_mbit_s: Option<u32>,
     #[command(flatten)]
     place: Place,
 }
@@ -86,7 +104,13 @@ impl UpArgs {
             rtt_matrix,
             workload,
             scenario,
+            listed,
+            posts,
+            borrow,
+            traitors,
+            clock_error,
             exact,
+            link_mbit_s,
             place,
         } = self;
         let options = RunOptions {
@@ -99,11 +123,18 @@ impl UpArgs {
             rtt_matrix,
             workload,
             scenario,
+            vouch: if listed { Vouch::All } else { Vouch::default() },
+            pin_subnets: listed,
+            posts,
+            borrow,
+            traitors,
+            clock_error,
             ..RunOptions::default()
         };
         let setup = Setup {
             pace: if exact { Pace::Exact } else { Pace::Relaxed },
             directory: Some(place.directory()?),
+            link_mbit_s,
             ..Setup::new(Script::single(options))
         };
         let mut lab = Lab::start(evencast_lab::enter()?, setup)?;

@@ -15,12 +15,17 @@ use tokio::time::{interval, sleep, timeout};
 
 use super::interface::{Door, Interface, Reader, Writer};
 use super::workload::{Order, Workload};
+use crate::judge::judge;
 use crate::record::{Entry, Fact, Note, Sight, Step};
+use crate::verdict::Promise;
 
 const LOAD_TICK: Duration = Duration::from_millis(2);
 const ROAM_EVERY: Duration = Duration::from_millis(1_700);
 /// The record ends once no subscriber has been shown an order for this long.
 const QUIET: Duration = Duration::from_secs(5);
+/// A host that stalls just then shows a fault for a moment. The record then goes on until health has been good for the
+/// first of these on end, or is bad after the second.
+const CLEARING: [Duration; 2] = [Duration::from_secs(5), Duration::from_secs(15)];
 
 #[derive(Clone)]
 pub struct Setup {
@@ -57,6 +62,11 @@ impl Recorder {
         sights.for_each(|sight| self.add(Fact::Subscriber(number, sight)));
     }
 
+    fn take_if(&self, is_done: impl FnOnce(&[Entry]) -> bool) -> Option<Vec<Entry>> {
+        let mut entries = self.entries();
+        is_done(&entries).then(|| std::mem::take(&mut *entries))
+    }
+
     fn is_quiet(&self) -> bool {
         let entries = self.entries();
         let since_us = self.start.elapsed().saturating_sub(QUIET).as_micros() as u64;
@@ -67,13 +77,13 @@ impl Recorder {
     }
 }
 
-type Seat = (NodeId, Arc<Door>);
+type Entrance = (NodeId, Arc<Door>);
 
 /// They run on threads of their own, and must be the venue's only traders.
 pub struct Clients {
     runtime: Runtime,
     recorder: Arc<Recorder>,
-    seats: Vec<Seat>,
+    entrances: Vec<Entrance>,
     has_visitors: bool,
     first_cursor: Positions,
     load: JoinHandle<Load>,
@@ -88,24 +98,24 @@ impl Clients {
             .build()?;
         let recorder =
             Arc::new(Recorder { start: Instant::now(), entries: Mutex::default(), is_ending: false.into() });
-        let (seats, first_cursor, load) = runtime.block_on(async {
-            let (mut seats, mut first_cursor) = (Vec::new(), Positions::new());
+        let (entrances, first_cursor, load) = runtime.block_on(async {
+            let (mut entrances, mut first_cursor) = (Vec::new(), Positions::new());
             for target in &setup.subscribers {
-                for seat in open(target, &setup.interfaces).await? {
-                    let number = seats.len() as u32;
-                    let reader = subscribe(&recorder, number, &seat, Start::Now).await?;
+                for entrance in open(target, &setup.interfaces).await? {
+                    let number = entrances.len() as u32;
+                    let reader = subscribe(&recorder, number, &entrance, Start::Now).await?;
                     first_cursor = reader.first_positions();
                     tokio::spawn(stay(recorder.clone(), number, reader));
-                    seats.push(seat);
+                    entrances.push(entrance);
                 }
             }
             if setup.has_visitors {
-                tokio::spawn(roam(recorder.clone(), seats.clone(), first_cursor.clone().into()));
+                tokio::spawn(roam(recorder.clone(), entrances.clone(), first_cursor.clone().into()));
             }
             let load = Load::connect(&setup, recorder.clone()).await?;
-            anyhow::Ok((seats, first_cursor, tokio::spawn(load.run(setup.rate_per_s))))
+            anyhow::Ok((entrances, first_cursor, tokio::spawn(load.run(setup.rate_per_s))))
         })?;
-        Ok(Self { runtime, recorder, seats, has_visitors: setup.has_visitors, first_cursor, load })
+        Ok(Self { runtime, recorder, entrances, has_visitors: setup.has_visitors, first_cursor, load })
     }
 
     pub fn note(&self, note: Note) {
@@ -115,34 +125,52 @@ impl Clients {
     /// Call it when every fault has been put right. It stops the load, waits for every outcome, has
     /// each node confirm one more order, and lets the subscribers finish.
     pub fn finish(self) -> anyhow::Result<Vec<Entry>> {
-        let Self { runtime, recorder, seats, has_visitors, first_cursor, load } = self;
+        let Self { runtime, recorder, entrances, has_visitors, first_cursor, load } = self;
         recorder.is_ending.store(true, Ordering::Relaxed);
         runtime.block_on(async {
             load.await?.settle().await;
-            if let Some(seat) = seats.first().filter(|_| has_visitors) {
-                let number = seats.len() as u32 + 1;
-                let latecomer = subscribe(&recorder, number, seat, Start::At(first_cursor.into())).await?;
+            if let Some(entrance) = entrances.first().filter(|_| has_visitors) {
+                let number = entrances.len() as u32 + 1;
+                let latecomer =
+                    subscribe(&recorder, number, entrance, Start::At(first_cursor.into())).await?;
                 tokio::spawn(stay(recorder.clone(), number, latecomer));
             }
             while !recorder.is_quiet() {
                 sleep(Duration::from_millis(200)).await;
             }
-            anyhow::Ok(())
-        })?;
-        drop(runtime);
-        Ok(std::mem::take(&mut recorder.entries()))
+            let (limit, mut good_from) = (Instant::now() + CLEARING[1], Instant::now());
+            loop {
+                let is_done = |record: &[Entry]| {
+                    let (now, is_bad) =
+                        (Instant::now(), judge(record).broken.contains_key(&Promise::Recovery));
+                    good_from = if is_bad { now + CLEARING[0] } else { good_from };
+                    if is_bad { now > limit } else { now >= good_from }
+                };
+                if let Some(record) = recorder.take_if(is_done) {
+                    return Ok(record);
+                }
+                sleep(Duration::from_millis(200)).await;
+            }
+        })
     }
 }
 
-async fn open(target: &Target, interfaces: &[Interface]) -> anyhow::Result<Vec<Seat>> {
+async fn open(target: &Target, interfaces: &[Interface]) -> anyhow::Result<Vec<Entrance>> {
     let opened = Connection::open(target).await.with_context(|| format!("reaching {}", target.endpoint))?;
     interfaces.iter().map(|&it| Ok((opened.1.node, Arc::new(Door::open(it, target)?)))).collect()
 }
 
-async fn subscribe(recorder: &Recorder, number: u32, seat: &Seat, start: Start) -> anyhow::Result<Reader> {
-    let reader = seat.1.reader(start).await?;
-    recorder
-        .add(Fact::Subscriber(number, Sight::Subscribed { node: seat.0, cursor: reader.first_positions() }));
+async fn subscribe(
+    recorder: &Recorder,
+    number: u32,
+    entrance: &Entrance,
+    start: Start,
+) -> anyhow::Result<Reader> {
+    let reader = entrance.1.reader(start).await?;
+    recorder.add(Fact::Subscriber(
+        number,
+        Sight::Subscribed { node: entrance.0, cursor: reader.first_positions() },
+    ));
     Ok(reader)
 }
 
@@ -157,11 +185,11 @@ async fn stay(recorder: Arc<Recorder>, number: u32, mut reader: Reader) {
     read(&recorder, number, &mut reader).await;
 }
 
-async fn roam(recorder: Arc<Recorder>, seats: Vec<Seat>, mut cursor: Cursor) {
-    let number = seats.len() as u32;
+async fn roam(recorder: Arc<Recorder>, entrances: Vec<Entrance>, mut cursor: Cursor) {
+    let number = entrances.len() as u32;
     loop {
-        let Some(seat) = seats.choose(&mut rand::rng()) else { return };
-        let Ok(mut reader) = subscribe(&recorder, number, seat, Start::At(cursor.clone())).await else {
+        let Some(entrance) = entrances.choose(&mut rand::rng()) else { return };
+        let Ok(mut reader) = subscribe(&recorder, number, entrance, Start::At(cursor.clone())).await else {
             sleep(Duration::from_millis(100)).await;
             continue;
         };

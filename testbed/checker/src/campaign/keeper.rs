@@ -9,8 +9,8 @@ use evencast_client::Endpoint;
 use evencast_config::{NodeConfig, read_key, read_venue, write_chain, write_key, write_venue};
 use evencast_lab::Lab;
 use evencast_proto::SecretKey;
-use evencast_roster::{Chain, Rotation, Signers, Terms};
-use evencast_types::{NodeId, Roster};
+use evencast_roster::{Chain, Change, Founding, Rotation, Signers, Terms};
+use evencast_types::NodeId;
 
 use super::lab::Setup;
 use super::plan::RosterChange;
@@ -51,8 +51,10 @@ impl Keeper {
                 config.venue_file = node.config.with_file_name("venue.toml");
                 std::fs::copy(&shared_file, &config.venue_file)?;
             }
-            std::fs::remove_file(&node.config)?;
-            config.write(&node.config)?;
+            // The node may be reading it at this moment.
+            let draft = node.config.with_extension("new");
+            config.write(&draft)?;
+            std::fs::rename(draft, &node.config)?;
             configs.push(config);
         }
         let registrar = Registrar::new(read_venue(&shared_file)?);
@@ -63,17 +65,23 @@ impl Keeper {
         self.has_signers
     }
 
+    /// The number of the last roster that the signers have enacted.
+    pub fn roster_number(&self) -> Option<u32> {
+        self.chain.as_ref().map(Chain::number)
+    }
+
     /// From here on, a change needs two of three signers.
     fn found(&mut self) -> anyhow::Result<()> {
         let keys = signers().map(|secret| secret.public().into()).into();
-        let chain = Chain::found(Terms::new(&read_venue(&self.shared_file)?, Signers { threshold: 2, keys }));
+        let signers = Signers { threshold: 2, keys };
+        let mut chain = Chain::found(Terms::new(&read_venue(&self.shared_file)?, signers, Founding::Signed));
+        enact(&mut chain, Vec::new())?;
         self.configs.iter().try_for_each(|config| write_chain(&config.venue_file, &chain))?;
         self.chain = Some(chain);
         Ok(())
     }
 
-    /// A member's own change is written for it alone, and the signers' for one other running node too. The rest must
-    /// hear of it from those.
+    /// The change is written for its member and for one other running node. The rest must hear of it from those.
     pub fn change(&mut self, lab: &Lab, node: NodeId, change: RosterChange) -> anyhow::Result<()> {
         if self.has_signers && self.chain.is_none() && change != RosterChange::Omit {
             self.found()?;
@@ -92,20 +100,21 @@ impl Keeper {
             return Ok(files.into_iter().try_for_each(|file| write_venue(file, &roster))?);
         };
         let founding = chain.founding_digest();
-        match (change, new) {
+        let changes = match (change, new) {
             (RosterChange::Rotate, Some(new)) => {
-                chain.rotate(&Rotation::begin(founding, node, &held, &new))?
+                vec![Change::Rotate { rotation: Rotation::begin(founding, node, &held, &new) }]
             }
             (RosterChange::FinishRotation, _) => {
                 let old = chain.terms().roster().member(node).expect("it is a member").keys[0];
-                chain.rotate(&Rotation::finish(founding, node, old, &held))?;
+                vec![Change::Rotate { rotation: Rotation::finish(founding, node, old, &held) }]
             }
-            _ => amend(chain, &roster)?,
-        }
+            _ => chain
+                .terms()
+                .changes_to(&chain.terms().with_members_of(&roster))
+                .map_err(anyhow::Error::msg)?,
+        };
+        enact(chain, changes)?;
         write_chain(&self.shared_file, chain)?;
-        if matches!(change, RosterChange::Rotate | RosterChange::FinishRotation) {
-            return self.give_newest(node);
-        }
         self.submissions += 1;
         let others = || lab.venue().ids().filter(|&it| it != node);
         let in_turn = others().cycle().skip(self.submissions).take(others().count());
@@ -131,8 +140,9 @@ fn await_start(lab: &Lab, node: NodeId) {
     }
 }
 
-fn amend(chain: &mut Chain, roster: &Roster) -> anyhow::Result<()> {
-    let mut amendment = chain.propose(&chain.terms().with_members_of(roster))?;
-    signers()[..2].iter().for_each(|signer| amendment.sign(signer));
-    Ok(chain.amend(&amendment)?)
+fn enact(chain: &mut Chain, changes: Vec<Change>) -> anyhow::Result<()> {
+    let mut amendment = chain.propose(changes)?;
+    let needed = if chain.is_draft() { 3 } else { 2 };
+    signers()[..needed].iter().for_each(|signer| amendment.sign(signer));
+    Ok(chain.enact(&amendment)?)
 }

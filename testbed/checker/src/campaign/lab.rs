@@ -1,6 +1,5 @@
 //! Campaigns on real daemons, disks, sockets and client libraries, in the lab.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use evencast_lab::{Entered, Lab, Pace, Script};
@@ -12,6 +11,7 @@ use super::clients::{self, Clients};
 use super::keeper::Keeper;
 use super::plan::{self, Cue, Move, ROUND_MS, RosterChange};
 use super::rosters::{self, Turnover};
+use super::supervisor::Supervisor;
 use super::{Interface, Memory};
 use crate::record::{Entry, Note};
 
@@ -35,6 +35,8 @@ pub struct Setup {
     pub has_signers: bool,
     /// Half of the venue is in one city, and links are so thin that busy publishers need relays.
     pub has_relays: bool,
+    /// In each round the nodes also restart one at a time, between two starts of a publisher whose clock goes back.
+    pub is_rolling: bool,
     /// Each of the busiest publishers has posts in this many metros.
     pub posts: u8,
 }
@@ -59,7 +61,13 @@ pub fn storm(
     let rounds = (length.as_millis() as u64).div_ceil(ROUND_MS).max(1);
     let room = if has_roster_changes { plan::most_fragile(lab.venue()) - 1 } else { 0 };
     let turnover = Turnover::draw(setup.seed, &nodes, room);
-    let mut cues = plan::draw(lab.venue(), &nodes[nodes.len() - SPARED..], turnover.nodes().count(), rounds);
+    let mut cues = plan::draw(
+        lab.venue(),
+        &nodes[nodes.len() - SPARED..],
+        turnover.nodes().count(),
+        rounds,
+        setup.is_rolling,
+    );
     if has_roster_changes {
         rosters::weave(&mut cues, setup.seed, turnover, 0, rounds);
     }
@@ -194,10 +202,15 @@ fn play(
                     clients.note(note);
                 }
                 Move::Roster(node, change) => {
-                    if change == RosterChange::Revoke && keeper.has_signers() {
+                    let is_replacement = change == RosterChange::Revoke && keeper.has_signers();
+                    if is_replacement {
                         clients.note(Note::KeyReplaced(node));
                     }
+                    supervisor.follow_roster(&lab, node, change);
                     keeper.change(&lab, node, change)?;
+                    if let Some(roster) = keeper.roster_number().filter(|_| is_replacement) {
+                        clients.note(Note::ReplacedBy(node, roster));
+                    }
                 }
             }
         }
@@ -209,54 +222,4 @@ fn play(
     }
     outcome.record = clients.finish()?;
     Ok(outcome)
-}
-
-/// Plays the part of a service manager.
-#[derive(Default)]
-struct Supervisor {
-    killed: BTreeSet<NodeId>,
-    full: BTreeSet<NodeId>,
-    /// Started on a disk that is both new and full. Such a node cannot make its log, and must say so and exit.
-    homeless: BTreeSet<NodeId>,
-}
-
-impl Supervisor {
-    fn apply(&mut self, lab: &mut Lab, action: &Action) -> anyhow::Result<()> {
-        lab.apply(action)?;
-        match *action {
-            Action::Kill(node) => list(&mut self.killed, node, true),
-            Action::DiskFull { node, full } => list(&mut self.full, node, full),
-            Action::Restart { node, .. } => {
-                let is_new = !lab.disk(node).join("identity").exists();
-                list(&mut self.homeless, node, is_new && self.full.contains(&node));
-                list(&mut self.killed, node, false);
-            }
-            _ => {}
-        }
-        Ok(())
-    }
-
-    /// Starts every node that has stopped by itself, and returns the last words of those that had no cause to.
-    fn revive(&mut self, lab: &mut Lab) -> anyhow::Result<Vec<String>> {
-        let mut crashes: Vec<_> = std::iter::from_fn(|| Some(lab.check().err()?.to_string())).collect();
-        for node in &self.homeless {
-            crashes.retain(|crash| {
-                !crash.starts_with(&format!("node {node} stopped by itself (exit status: 1)"))
-            });
-        }
-        for node in lab.venue().ids() {
-            if !lab.is_running(node) && !self.killed.contains(&node) {
-                self.apply(lab, &Action::Restart { node, disk: Disk::Kept })?;
-            }
-        }
-        Ok(crashes)
-    }
-}
-
-fn list(nodes: &mut BTreeSet<NodeId>, node: NodeId, is_listed: bool) {
-    if is_listed {
-        nodes.insert(node);
-    } else {
-        nodes.remove(&node);
-    }
 }

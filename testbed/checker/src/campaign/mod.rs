@@ -8,6 +8,7 @@ pub mod lab_run;
 mod memory;
 pub mod plan;
 mod rosters;
+mod supervisor;
 pub mod virtual_time;
 mod workload;
 

@@ -53,8 +53,8 @@ pub fn most_fragile(venue: &Venue) -> usize {
 }
 
 /// The `spared` nodes suffer every fault but a kill, so that some processes and connections last.
-/// `turnover` members join or leave meanwhile.
-pub fn draw(venue: &Venue, spared: &[NodeId], turnover: usize, rounds: u64) -> Vec<Cue> {
+/// `turnover` members join or leave meanwhile. If it `is_rolling`, each round also restarts the nodes in turn.
+pub fn draw(venue: &Venue, spared: &[NodeId], turnover: usize, rounds: u64, is_rolling: bool) -> Vec<Cue> {
     let (seed, calm, nodes) = (venue.seed, venue.network.weather(), venue.ids().collect::<Vec<_>>());
     let mut plan = Plan {
         rng: ChaCha8Rng::seed_from_u64(seed ^ 0x706c_616e),
@@ -70,6 +70,9 @@ pub fn draw(venue: &Venue, spared: &[NodeId], turnover: usize, rounds: u64) -> V
     for round in 0..rounds {
         plan.start_ms = round * ROUND_MS;
         plan.round();
+        if is_rolling {
+            plan.restart_in_turn();
+        }
     }
     plan.act(CALM_FROM_MS, Action::Network(Change::Weather(calm)));
     plan.cues.sort_by_key(|cue| cue.at_ms);
@@ -107,6 +110,11 @@ pub fn prepend_absence(cues: &mut Vec<Cue>, nodes: &[NodeId], away_ms: u64, rng:
     }
     cues.sort_by_key(|cue| cue.at_ms);
     later_ms
+}
+
+fn cut_off(side: &[NodeId]) -> Action {
+    let side = side.iter().map(|&node| node.into()).collect();
+    Action::Network(Change::Partition { side, one_way: false })
 }
 
 struct Plan {
@@ -226,19 +234,38 @@ impl Plan {
         self.crash(at_ms, span_ms, node, disk);
     }
 
+    /// A publisher opens an epoch by a fast clock, and is cut off with one peer at about that moment. The others
+    /// restart one at a time. It then loses its disk and gets its clock right, so only their disks know its numbers.
+    fn restart_in_turn(&mut self) {
+        let (publisher, peer) = (self.pick(|plan| &plan.fragile), self.pick(|plan| &plan.nodes));
+        let (mut at_ms, by_ns) =
+            (self.rng.random_range(STORM_FROM_MS..STORM_TO_MS - 10_000), 200_000_000_000);
+        self.act(at_ms, Action::ClockStep { node: publisher, by_ns });
+        self.act(at_ms, cut_off(&[peer]));
+        self.crash(at_ms, 20, publisher, Disk::Kept);
+        at_ms += self.rng.random_range(500..3_000);
+        self.act(at_ms, cut_off(&[publisher, peer]));
+        let each_ms = self.rng.random_range(1_000..8_000) / self.mortal.len() as u64;
+        for node in self.mortal.clone().into_iter().filter(|&node| node != publisher && node != peer) {
+            self.crash(at_ms, each_ms / 4, node, Disk::Kept);
+            at_ms += each_ms;
+        }
+        self.act(at_ms, Action::ClockStep { node: publisher, by_ns: -by_ns });
+        self.crash(at_ms, 20, publisher, Disk::Wiped);
+        self.act(at_ms + 10, cut_off(&[peer]));
+        at_ms += self.rng.random_range(2_000..7_000);
+        self.act(at_ms, Action::Network(Change::Heal));
+    }
+
     /// The hardest case: a publisher's last orders reach one peer alone, and it loses its disk and
     /// starts again while that peer is still away. Sometimes it then loses the next disk too.
     fn strand(&mut self, at_ms: u64) {
         let (publisher, peer) = (self.pick(|plan| &plan.fragile), self.pick(|plan| &plan.nodes));
-        let cut = |side: &[NodeId]| {
-            let side = side.iter().map(|&node| node.into()).collect();
-            Action::Network(Change::Partition { side, one_way: false })
-        };
         let lost_ms = at_ms + self.rng.random_range(100..900);
         let healed_ms = lost_ms + self.rng.random_range(500..4_000);
-        self.act(at_ms, cut(&[publisher, peer]));
+        self.act(at_ms, cut_off(&[publisher, peer]));
         self.lose_disk(lost_ms, 20, publisher);
-        self.act(lost_ms + 10, cut(&[peer]));
+        self.act(lost_ms + 10, cut_off(&[peer]));
         self.act(healed_ms, Action::Network(Change::Heal));
         if self.rng.random_ratio(1, 3) {
             self.lose_disk(healed_ms, 20, publisher);

@@ -1,30 +1,37 @@
 //! At the end of a record: who must have been shown what.
 
+use std::ops::Range;
+
 use evencast_types::NodeId;
 
-use super::orders::Orders;
+use super::orders::{Answer, Confirmations, Orders};
 use super::readers::{Reader, Readers, Shown, Stream};
 use super::{At, Notes};
 use crate::record::{Note, Ticket};
 use crate::verdict::{Promise, Verdict};
 
-/// Every log keeps 90 s. The rest allows for the time from a node's giving up to its subscriber's hearing of it.
-const SURELY_RETAINED_US: u64 = 80_000_000;
-/// A subscriber whose node is removed is not owed the orders of this long before. It is more than a round of faults.
-const LEAVING_US: u64 = 60_000_000;
+/// What every log keeps.
+const SURELY_RETAINED_US: u64 = 90_000_000;
+/// A round of faults, which ends in a calm. A lost disk or a removal excuses nothing that is older.
+const UNSETTLED_US: u64 = 45_000_000;
 
 pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Verdict) {
+    let confirmations = Confirmations::gather(orders);
     for (&ticket, fate) in orders {
         let (promise, answer) = match (fate.confirmed, fate.accepted) {
             (Some(answer), _) => (Promise::Confirmed, answer),
             (None, Some((answer, _))) => (Promise::Accepted, answer),
             (None, None) => continue,
         };
-        let is_disk_kept = |since_us| {
-            [Note::DiskLost, Note::Removed].iter().all(|loss| !notes.has(loss(ticket.publisher), since_us..))
+        // A later order that is confirmed before the loss takes this one with it.
+        let may_be_lost = |(answer, tried_us): (Answer, u64)| {
+            let until_us =
+                confirmations.first_after(ticket.publisher, answer.at_us).min(answer.at_us + UNSETTLED_US);
+            [Note::DiskLost, Note::Removed]
+                .iter()
+                .any(|loss| notes.has(loss(ticket.publisher), tried_us..=until_us))
         };
-        if promise == Promise::Confirmed || fate.accepted.is_some_and(|(_, tried_us)| is_disk_kept(tried_us))
-        {
+        if promise == Promise::Confirmed || !fate.accepted.is_some_and(may_be_lost) {
             for (number, why) in lacking(readers, ticket, answer.sequence, answer.at_us) {
                 let (sequence, when) = (answer.sequence, At(answer.at_us));
                 let detail =
@@ -38,15 +45,23 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
             check_skips(readers, number, publisher, stream, verdict);
             check_gaps(orders, readers, number, publisher, stream, verdict);
             for shown in &stream.shown {
-                let is_confirmed_so = |fate: &super::orders::Fate| {
-                    fate.confirmed.is_some_and(|answer| answer.sequence == shown.sequence)
-                };
+                let fate = orders.get(&shown.ticket);
+                let submitted_us = fate.map_or(0, |fate| fate.submitted_us);
+                let confirmed_so =
+                    fate.and_then(|fate| fate.confirmed).filter(|it| it.sequence == shown.sequence);
+                if let Some((abandoned_us, answer)) = shown.abandoned_us.zip(confirmed_so) {
+                    check_revival(notes, number, shown, submitted_us..answer.at_us, abandoned_us, verdict);
+                }
+                let is_leaving = notes.has(
+                    Note::Removed(publisher),
+                    ..shown.at_us.min(fate.map_or(0, |it| it.last_step_us)) + UNSETTLED_US,
+                );
                 match shown.abandoned_us {
                     // That case has been judged above.
-                    None if orders.get(&shown.ticket).is_some_and(is_confirmed_so) => {}
+                    None if confirmed_so.is_some() => {}
                     // Too few may hold an unconfirmed order of a member that has left, and a subscriber that
                     // ended with its node cannot be told of an abandonment.
-                    None if !is_owed(reader, shown.at_us) || notes.has(Note::Removed(publisher), ..) => {}
+                    None if !is_owed(reader, shown.at_us) || is_leaving => {}
                     // A proof needs two signatures under keys that are in the roster.
                     Some(abandoned_us) if has_no_proof(notes, orders, shown.ticket, abandoned_us) => {}
                     None => check_agreement(readers, number, shown, verdict),
@@ -61,8 +76,26 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
     }
 }
 
+/// An order that was withdrawn can be confirmed under the same number only if a second lost disk brought it back.
+fn check_revival(
+    notes: &Notes,
+    number: u32,
+    shown: &Shown,
+    open_us: Range<u64>,
+    abandoned_us: u64,
+    verdict: &mut Verdict,
+) {
+    let losses =
+        notes.times_us(Note::DiskLost(shown.ticket.publisher)).filter(|at_us| open_us.contains(at_us));
+    if abandoned_us < open_us.end && losses.count() < 2 {
+        let detail =
+            format_args!("subscriber {number} saw {} abandoned, and then it was confirmed", shown.ticket);
+        verdict.blame(Promise::Confirmed, detail);
+    }
+}
+
 fn is_owed(reader: &Reader, at_us: u64) -> bool {
-    reader.left_us.is_none_or(|left_us| at_us + LEAVING_US < left_us)
+    reader.left_us.is_none_or(|left_us| at_us + UNSETTLED_US < left_us)
 }
 
 fn has_no_proof(notes: &Notes, orders: &Orders, ticket: Ticket, abandoned_us: u64) -> bool {

@@ -1,4 +1,4 @@
-//! A key that the signers replace is announced before the new holder's orders, and no other change of key is.
+//! A key that the signers replace is announced once, between the two holders' orders. No other change of key is.
 
 use std::collections::BTreeMap;
 
@@ -12,28 +12,60 @@ use crate::verdict::{Promise, Verdict};
 /// A campaign starts the new holder within a second of its note.
 const HANDING_OVER_US: u64 = 2_000_000;
 
+/// A replacement, or an announcement of one. The records of 0.2.0 have only the time.
+#[derive(Clone, Copy)]
+struct Moment {
+    at_us: u64,
+    roster: Option<u32>,
+}
+
 pub fn check(record: &[Entry], orders: &Orders, verdict: &mut Verdict) {
-    let mut replaced_us = BTreeMap::<NodeId, Vec<u64>>::new();
-    let mut told_us = BTreeMap::new();
+    let mut replacements = BTreeMap::<NodeId, Vec<Moment>>::new();
     for &Entry { at_us, ref fact } in record {
         match *fact {
-            Fact::Note(Note::KeyReplaced(node)) => replaced_us.entry(node).or_default().push(at_us),
-            Fact::Subscriber(number, Sight::KeyReplaced { publisher }) => {
-                verdict.tally.announcements += 1;
-                told_us.insert((number, publisher), at_us);
-                if !replaced_us.contains_key(&publisher) {
-                    let detail =
-                        format_args!("subscriber {number} was told of a new holder of node {publisher}");
-                    verdict.blame(Promise::NewHolder, detail);
-                }
+            Fact::Note(Note::KeyReplaced(node)) => {
+                replacements.entry(node).or_default().push(Moment { at_us, roster: None });
             }
-            Fact::Subscriber(number, Sight::Order { ticket, .. }) => {
-                let Some(times_us) = replaced_us.get(&ticket.publisher) else { continue };
-                let submitted_us = orders.get(&ticket).map_or(0, |fate| fate.submitted_us);
-                let last_us = times_us.iter().rfind(|&&it| it + HANDING_OVER_US < submitted_us);
-                if told_us.get(&(number, ticket.publisher)) < last_us {
-                    let detail = format_args!("subscriber {number} got {ticket} {}, unannounced", At(at_us));
-                    verdict.blame(Promise::NewHolder, detail);
+            Fact::Note(Note::ReplacedBy(node, roster)) => {
+                replacements
+                    .entry(node)
+                    .or_default()
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|it| it.roster = Some(roster));
+            }
+            _ => {}
+        }
+    }
+    let of = |publisher| replacements.get(&publisher).map_or(&[][..], Vec::as_slice).iter();
+    let mut announcements = BTreeMap::new();
+    for &Entry { at_us, ref fact } in record {
+        let Fact::Subscriber(number, ref sight) = *fact else { continue };
+        let mut blame = |what: std::fmt::Arguments| {
+            verdict.blame(Promise::NewHolder, format_args!("subscriber {number} {} {what}", At(at_us)));
+        };
+        match *sight {
+            Sight::KeyReplaced { publisher, roster } => {
+                let last = announcements.insert((number, publisher), Moment { at_us, roster });
+                if !of(publisher).any(|it| it.at_us <= at_us && it.roster == roster) {
+                    blame(format_args!("was told of a new holder of node {publisher}, and there is none"));
+                } else if roster.is_some() && last.is_some_and(|last| last.roster >= roster) {
+                    blame(format_args!("was told again of a holder of node {publisher}"));
+                }
+                verdict.tally.announcements += 1;
+            }
+            Sight::Order { ticket, .. } if replacements.contains_key(&ticket.publisher) => {
+                let Some(fate) = orders.get(&ticket) else { continue };
+                let told = announcements.get(&(number, ticket.publisher));
+                let is_told =
+                    |it: &Moment| told.is_some_and(|told| told.at_us >= it.at_us && told.roster >= it.roster);
+                let is_old = |it: &Moment| fate.confirmed.is_some_and(|answer| answer.at_us < it.at_us);
+                if of(ticket.publisher)
+                    .any(|it| it.at_us + HANDING_OVER_US < fate.submitted_us && !is_told(it))
+                {
+                    blame(format_args!("got {ticket} unannounced"));
+                } else if of(ticket.publisher).any(|it| it.roster.is_some() && is_old(it) && is_told(it)) {
+                    blame(format_args!("got an earlier holder's {ticket} as the new holder's"));
                 }
             }
             _ => {}

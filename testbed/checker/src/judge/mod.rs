@@ -56,7 +56,11 @@ impl Notes {
     }
 
     fn first(&self, wanted: Note) -> Option<u64> {
-        self.0.get(&wanted).map(|times_us| times_us[0])
+        self.times_us(wanted).next()
+    }
+
+    fn times_us(&self, wanted: Note) -> impl Iterator<Item = u64> {
+        self.0.get(&wanted).into_iter().flatten().copied()
     }
 
     /// Whether the node's key was changing at some time in that span.
@@ -65,7 +69,7 @@ impl Notes {
     }
 
     fn has(&self, wanted: Note, during_us: impl std::ops::RangeBounds<u64>) -> bool {
-        self.0.get(&wanted).is_some_and(|times_us| times_us.iter().any(|at_us| during_us.contains(at_us)))
+        self.times_us(wanted).any(|at_us| during_us.contains(&at_us))
     }
 }
 

@@ -16,6 +16,8 @@ pub struct Answer {
 #[derive(Default)]
 pub struct Fate {
     pub submitted_us: u64,
+    /// When its trader last tried, or heard of it.
+    pub last_step_us: u64,
     /// The latest, and when the attempt that it answers was made.
     pub accepted: Option<(Answer, u64)>,
     pub confirmed: Option<Answer>,
@@ -29,6 +31,31 @@ pub struct Fate {
 
 pub type Orders = FxHashMap<Ticket, Fate>;
 
+/// For each publisher, in order: when a confirmed order was submitted, and the first confirmation of it or any later one.
+pub struct Confirmations(FxHashMap<NodeId, Vec<(u64, u64)>>);
+
+impl Confirmations {
+    pub fn gather(orders: &Orders) -> Self {
+        let mut all = FxHashMap::<_, Vec<_>>::default();
+        for (ticket, fate) in orders {
+            all.entry(ticket.publisher)
+                .or_default()
+                .extend(fate.confirmed.map(|it| (fate.submitted_us, it.at_us)));
+        }
+        for times in all.values_mut() {
+            times.sort_unstable();
+            (1..times.len()).rev().for_each(|it| times[it - 1].1 = times[it - 1].1.min(times[it].1));
+        }
+        Self(all)
+    }
+
+    /// When the first of the orders that were submitted after `at_us` was confirmed.
+    pub fn first_after(&self, publisher: NodeId, at_us: u64) -> u64 {
+        let times = self.0.get(&publisher).map_or(&[][..], Vec::as_slice);
+        times.get(times.partition_point(|it| it.0 <= at_us)).map_or(u64::MAX, |it| it.1)
+    }
+}
+
 pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders {
     let mut orders = Orders::default();
     let mut uses: FxHashMap<(NodeId, OrderId), u32> = FxHashMap::default();
@@ -40,6 +67,7 @@ pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders 
             *uses += 1;
             Fate { submitted_us: at_us, is_reuse: *uses > 1, ..Fate::default() }
         });
+        fate.last_step_us = at_us;
         let when = At(at_us);
         if let (Step::Accepted(sequence) | Step::Confirmed(sequence), Some(first)) = (step, fate.confirmed)
             && sequence != first.sequence

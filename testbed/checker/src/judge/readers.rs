@@ -24,7 +24,7 @@ pub struct Shown {
 #[derive(Default)]
 pub struct Stream {
     next: u64,
-    /// `next` is only a lower bound, until the next order or restart.
+    /// `next` is only a lower bound, until the next order, gap or restart.
     is_rewound: bool,
     pub shown: Vec<Shown>,
     by_id: FxHashMap<OrderId, usize>,
@@ -36,6 +36,13 @@ pub struct Stream {
 }
 
 impl Stream {
+    /// The next event begins at `from`.
+    fn pass_to(&mut self, from: u64) {
+        if !std::mem::take(&mut self.is_rewound) && from > self.next {
+            self.skipped.push(self.next..from);
+        }
+    }
+
     pub fn find(&self, id: OrderId) -> Option<&Shown> {
         self.by_id.get(&id).map(|&index| &self.shown[index])
     }
@@ -128,6 +135,12 @@ impl Follower<'_> {
                 }
                 let stream = reader.streams.entry(publisher).or_default();
                 self.verdict.tally.gaps += 1;
+                if to < stream.next.max(from) {
+                    let detail =
+                        format_args!("{who} got a gap of node {publisher} that ends at {to}, behind it");
+                    self.verdict.blame(Promise::InSequence, detail);
+                }
+                stream.pass_to(from);
                 stream.gaps.push((from..to, at_us));
                 stream.next = to;
             }
@@ -181,10 +194,9 @@ impl Follower<'_> {
         if sequence < stream.next {
             let detail = format_args!("{who} got {ticket} as {sequence}, after {}", stream.next - 1);
             self.verdict.blame(Promise::InSequence, detail);
-        } else if sequence > stream.next && !stream.is_rewound {
-            stream.skipped.push(stream.next..sequence);
         }
-        (stream.next, stream.is_rewound) = (sequence.saturating_add(1), false);
+        stream.pass_to(sequence);
+        stream.next = sequence.saturating_add(1);
         if let Some(first) = stream.find(ticket.id) {
             let (first_number, first_time) = (first.sequence, At(first.at_us));
             let detail = format_args!("{who} got {ticket} as {sequence}, and as {first_number} {first_time}");

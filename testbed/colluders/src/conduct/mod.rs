@@ -1,6 +1,7 @@
 //! Attacks inside the protocol, where a colluder has its own key and its sessions.
 
 mod forger;
+mod junk;
 mod shun;
 mod snoop;
 mod starve;
@@ -12,23 +13,27 @@ use std::time::Duration;
 
 use evencast_proto::wire::Frame;
 use evencast_proto::{Conduct, Output, Suite};
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, WallTime};
 
 use self::forger::Forger;
+use self::junk::Junk;
 use self::shun::Shun;
 use self::snoop::Snoop;
 use self::withhold::Manner;
 use crate::attack::Tactic;
-use crate::coalition::Plot;
-use crate::crowd::{Famine, crowds};
+use crate::coalition::{Plot, Stage};
+use crate::crowd::{crowds, famine_in};
+use crate::trick::Trick;
 
-const TACTICS: [Tactic; 7] = [
+const TACTICS: [Tactic; 9] = [
+    Tactic::FloodLending,
     Tactic::PickPost,
     Tactic::EarlyRepair,
     Tactic::Withhold,
     Tactic::CrowdCity,
     Tactic::Equivocate,
     Tactic::Stuff,
+    Tactic::CryOverload,
     Tactic::SkipHold,
 ];
 
@@ -39,9 +44,12 @@ pub(crate) struct Cheat {
     node: NodeId,
     snoop: Snoop,
     shun: Shun,
+    junk: Junk,
     forger: Forger,
     manner: Manner,
-    famine: Option<Famine>,
+    famine: Option<Trick>,
+    /// When the timeline told it to begin. Fits count from then, and otherwise from the clock's zero.
+    signalled: Option<WallTime>,
     /// When it last said that each publisher's relays fail it.
     complained: BTreeMap<NodeId, Instant>,
 }
@@ -52,24 +60,35 @@ impl Cheat {
         let secret = plot.secrets.get(&node)?.clone();
         let (snoop, forger) = (Snoop::default(), Forger::new(node, secret, plot.roster.clone()));
         let cheats = TACTICS.iter().any(|&tactic| plot.attack.has(tactic));
-        let famine = crowds(&plot.attack, node)
-            .then(|| Famine::in_city(&plot.attack, plot.network.city_of(node.into())));
-        let manner = Manner::of(node, famine.is_some(), plot.attack.form);
+        let famine =
+            famine_in(&plot.attack, plot.network.city_of(node.into())).filter(|_| crowds(&plot.attack, node));
+        let manner = Manner::of(node, famine.is_some(), plot.attack.forms_of(Tactic::Withhold).next());
         cheats.then(|| Self {
             plot: plot.clone(),
             node,
             snoop,
             shun: Shun::of(plot.stories[&node].seat()),
+            junk: Junk::new(plot, node),
             forger,
             manner,
             famine,
+            signalled: None,
             complained: BTreeMap::new(),
         })
     }
 
+    fn note_signal(&mut self, now: Now) {
+        if self.plot.stage() == Stage::Signalled {
+            self.signalled.get_or_insert(now.wall);
+        }
+    }
+
     fn withholds(&self, now: Now, from: NodeId) -> bool {
         match self.famine {
-            Some(famine) => self.plot.plays(Tactic::CrowdCity) && starve::starves(famine, now.wall, from),
+            Some(famine) => {
+                self.plot.plays(Tactic::CrowdCity)
+                    && starve::starves(famine, now.wall - self.signalled.unwrap_or(WallTime::ZERO), from)
+            }
             None => self.plot.plays(Tactic::Withhold),
         }
     }
@@ -85,6 +104,18 @@ fn frames_in(mut bytes: &[u8]) -> impl Iterator<Item = Frame<'_>> {
     std::iter::from_fn(move || Frame::decode(&mut bytes))
 }
 
+fn cry_overload<S: Suite>(output: Output<S>) -> Output<S> {
+    if let Output::Frames { to, frames } = &output
+        && let Some(Frame::Ack { end, .. }) = frames_in(frames).next()
+    {
+        return Output::Frames {
+            to: *to,
+            frames: Frame::Ack { end, ration: evencast_proto::Ration(0) }.to_bytes(),
+        };
+    }
+    output
+}
+
 fn shows_batch_of(node: NodeId, frame: &Frame<'_>) -> bool {
     match frame {
         Frame::Repair { piece } => piece.publisher == node,
@@ -96,7 +127,8 @@ fn shows_batch_of(node: NodeId, frame: &Frame<'_>) -> bool {
 
 impl<S: Suite> Conduct<S> for Cheat {
     fn filter(&mut self, now: Now, output: Output<S>, out: &mut Vec<Output<S>>) {
-        match output {
+        self.note_signal(now);
+        match if self.plot.plays(Tactic::CryOverload) { cry_overload(output) } else { output } {
             Output::Frames { to, frames }
                 if self.plot.plays(Tactic::PickPost)
                     && let Some(frames) = self.shun.deny(to, &frames) =>
@@ -132,8 +164,12 @@ impl<S: Suite> Conduct<S> for Cheat {
     }
 
     fn handle_frames(&mut self, now: Now, from: NodeId, frames: &[u8], out: &mut Vec<Output<S>>) {
+        self.note_signal(now);
         if self.plot.plays(Tactic::PickPost) {
             self.shun.handle_frames(now.mono, from, out);
+        }
+        if self.plot.plays(Tactic::FloodLending) {
+            self.junk.handle_frames(now.mono, from, frames);
         }
         // Saying that it is short costs the publisher whole bodies, or its group their spares.
         for frame in frames_in(frames)
@@ -160,11 +196,16 @@ impl<S: Suite> Conduct<S> for Cheat {
         self.plot.plays(Tactic::EarlyRepair)
     }
 
+    fn heeds_rations(&self) -> bool {
+        !self.plot.plays(Tactic::CryOverload)
+    }
+
     fn poll_timeout(&self) -> Instant {
-        self.snoop.poll_timeout()
+        self.snoop.poll_timeout().min(self.junk.poll_timeout())
     }
 
     fn handle_timeout(&mut self, now: Now, out: &mut Vec<Output<S>>) {
+        self.junk.handle_timeout(now, self.plot.plays(Tactic::FloodLending), out);
         if !self.snoop.tick(now.mono) {
             return;
         }

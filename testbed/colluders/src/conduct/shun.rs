@@ -22,7 +22,7 @@ pub(super) struct Shun {
 
 impl Shun {
     pub fn of(seat: &Seat) -> Self {
-        let shunned = seat.shunned.iter().filter(|_| seat.trick != Some(Trick::FloodPost));
+        let shunned = seat.shunned.iter().filter(|_| seat.trick != Some(Trick::FloodNearestPost));
         Self {
             posts: shunned.map(|&post| (post, Instant::ZERO)).collect(),
             is_deaf: seat.trick == Some(Trick::DeafToPost),

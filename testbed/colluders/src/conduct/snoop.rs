@@ -37,7 +37,7 @@ impl Snoop {
     pub fn handle_frame(&mut self, now: Instant, from: NodeId, frame: &Frame<'_>) {
         match frame {
             Frame::Copy { piece } => self.handle_batch(now, from, piece.end),
-            Frame::Key { key } => self.handle_batch(now, from, key.end),
+            Frame::Key { key, .. } => self.handle_batch(now, from, key.end),
             Frame::Digest { .. } | Frame::Shard { .. } if !self.neighbours.contains(&from) => {
                 self.neighbours.insert(0, from);
                 self.neighbours.truncate(NEIGHBOURS_KEPT);
@@ -89,7 +89,7 @@ impl Snoop {
         let mut frames = Vec::new();
         Frame::Fetch { fetch: Fetch { publisher, after, until: Sequence::MAX, limit_bytes: 1 << 16 } }
             .encode(&mut frames);
-        Frame::Follow {}.encode(&mut frames);
+        Frame::Follow { rest_ms: 0 }.encode(&mut frames);
         let frames = bytes::Bytes::from(frames);
         let asked = [Some(publisher), in_turn(&self.neighbours)].into_iter().flatten();
         out.extend(asked.map(|to| Output::Frames { to, frames: frames.clone() }));

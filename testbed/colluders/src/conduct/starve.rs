@@ -1,20 +1,22 @@
-//! `crowd-city`: staying in the group as a relay, and failing it as its [`Famine`] says.
+//! `crowd-city`: staying in the group as a relay, and failing it as its form says.
 
-use evencast_types::{NodeId, WallTime};
+use std::time::Duration;
 
-use crate::crowd::Famine;
+use evencast_types::NodeId;
+
+use crate::trick::Trick;
 
 /// Longer than a relay honours a request for spares.
 const PATIENCE_MS: u64 = 5_500;
 const STRIKE_MS: u64 = 100;
 
 /// All colluders keep one time, as their private lines allow.
-pub(super) fn starves(famine: Famine, now: WallTime, peer: NodeId) -> bool {
-    let now_ms = now.as_nanos() / 1_000_000;
+pub(super) fn starves(famine: Trick, since_start: Duration, peer: NodeId) -> bool {
+    let now_ms = since_start.as_millis() as u64;
     match famine {
-        Famine::Steady | Famine::Total => true,
-        Famine::Selective => peer.0.is_multiple_of(4),
-        Famine::Fitful => now_ms % 1000 < STRIKE_MS,
-        Famine::Patient => now_ms % PATIENCE_MS < STRIKE_MS,
+        Trick::SelectiveFamine => peer.0.is_multiple_of(4),
+        Trick::FitfulFamine => now_ms % 1000 < STRIKE_MS,
+        Trick::PatientFamine => now_ms % PATIENCE_MS < STRIKE_MS,
+        _ => true,
     }
 }

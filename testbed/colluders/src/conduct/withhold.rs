@@ -5,6 +5,7 @@ use evencast_proto::wire::Frame;
 use evencast_types::NodeId;
 
 use super::frames_in;
+use crate::trick::Trick;
 
 /// How one colluder withholds.
 #[derive(Clone, Copy)]
@@ -19,9 +20,8 @@ pub(super) struct Manner {
 
 impl Manner {
     /// Half stay in their groups, and a quarter leave in each way. One that crowds a city stays.
-    pub fn of(node: NodeId, crowds: bool, form: Option<u32>) -> Self {
-        // The dearest form for a publisher: every colluder draws whole bodies.
-        if form == Some(1) && !crowds {
+    pub fn of(node: NodeId, crowds: bool, form: Option<Trick>) -> Self {
+        if form == Some(Trick::WholeBodies) && !crowds {
             return Self { corrupts: node.0 % 2 == 1, is_loner: node.0 % 4 >= 2, bypasses: true };
         }
         let leaves = !crowds && node.0 % 4 >= 2;

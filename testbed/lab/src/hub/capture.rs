@@ -13,7 +13,7 @@ const UDP_HEADER_BYTES: usize = 8;
 
 /// The parts of a UDP packet that could be one of the venue's own datagrams.
 pub(super) struct Datagram<'a> {
-    pub from: SocketAddrV4,
+    pub from: Ipv4Addr,
     pub to: SocketAddrV4,
     pub payload: &'a [u8],
 }
@@ -27,7 +27,7 @@ impl<'a> Datagram<'a> {
         let source = Ipv4Addr::new(header[12], header[13], header[14], header[15]);
         let destination = Ipv4Addr::new(header[16], header[17], header[18], header[19]);
         (header[9] == UDP && payload.len() >= TAG_BYTES).then(|| Self {
-            from: SocketAddrV4::new(source, u16::from_be_bytes([udp[0], udp[1]])),
+            from: source,
             to: SocketAddrV4::new(destination, u16::from_be_bytes([udp[2], udp[3]])),
             payload,
         })
@@ -38,7 +38,7 @@ impl<'a> Datagram<'a> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Arrival {
     pub host: NodeId,
-    pub from: SocketAddrV4,
+    pub from: Ipv4Addr,
     /// When the model wanted it there.
     pub due_ns: u64,
     /// When the kernel had taken it in.

@@ -12,6 +12,17 @@ use super::round::Round;
 /// About one frame's work. A round that stays with one courier stays in its cache.
 const HELP_AFTER_NS: u64 = 10_000;
 
+/// The router has packets of its own to see to, so it leaves a round to the couriers for this long.
+const STAND_IN_AFTER_NS: u64 = 30_000;
+
+/// For a spinning router that has nothing else to do: one turn at the round that is most overdue, if any is.
+pub(super) fn stand_in<'a>(rounds: impl Iterator<Item = &'a Round>, now_ns: u64) {
+    let overdue = rounds.map(|round| (round.due_ns().saturating_add(STAND_IN_AFTER_NS), round));
+    if let Some((_, round)) = overdue.filter(|&(at_ns, _)| at_ns <= now_ns).min_by_key(|&(at_ns, _)| at_ns) {
+        round.take_turn(now_ns);
+    }
+}
+
 /// The courier in `place` of `couriers` runs until the hub stops.
 pub(super) fn run(shared: &Shared, rounds: &[Arc<Round>], (place, couriers): (usize, usize)) {
     let mut watched: Vec<_> = rounds.iter().skip(place).step_by(couriers).map(|round| (round, 0)).collect();

@@ -16,11 +16,11 @@ use crate::spans::Spans;
 
 const BUNDLE_BYTES: usize = 24 * 1024;
 const SOCKET_BYTES: usize = 64 << 20;
-/// A packet waits for others for a quarter of the time that it has beyond this.
+/// A packet waits for others for half the time that it has beyond this.
 const SAFE_SLACK_NS: u64 = 4_000_000;
 /// Hosts of any two machines have something to say to each other more often than this.
 const SILENCE_NS: u64 = 1_000_000_000;
-const HOLD_NS: (u64, u64) = (40_000, 10_000_000);
+const HOLD_NS: (u64, u64) = (40_000, 40_000_000);
 
 /// What one hub asks of another. A packet follows it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -125,7 +125,7 @@ impl Exchange {
         if lane.errands.len() >= BUNDLE_BYTES {
             return self.send(machine.into(), now_ns);
         }
-        let by_ns = now_ns + (due_ns.saturating_sub(now_ns + SAFE_SLACK_NS) / 4).clamp(HOLD_NS.0, HOLD_NS.1);
+        let by_ns = now_ns + (due_ns.saturating_sub(now_ns + SAFE_SLACK_NS) / 2).clamp(HOLD_NS.0, HOLD_NS.1);
         lane.send_by_ns = Some(lane.send_by_ns.map_or(by_ns, |earlier_ns| earlier_ns.min(by_ns)));
         self.next_send_ns = self.next_send_ns.min(by_ns);
     }

@@ -24,7 +24,7 @@ use evencast_colluders::Host as Colluder;
 use evencast_measure::ProbeCounter;
 use evencast_netmodel::Change;
 use evencast_netns::{Fanout, FrameRing, FrameSender, LinkIndex, Namespace, pin_thread};
-use evencast_sys::host::clock::tighten_timer_slack;
+use evencast_sys::host::clock::{ask_for_short_turns, tighten_timer_slack};
 use evencast_world::Venue;
 use serde::{Deserialize, Serialize};
 
@@ -124,7 +124,7 @@ impl Hub {
 
         let (mut counters, mut feeds) = (Vec::new(), Vec::new());
         let couriers = cores.couriers;
-        for _ in 0..couriers * if spin && couriers > 1 { ROUNDS_PER_COURIER } else { 1 } {
+        for _ in 0..couriers * if spin { ROUNDS_PER_COURIER } else { 1 } {
             let sender = namespace.run(FrameSender::open)??;
             let (round, counter, feed) = Round::new(shared.clone(), sender, links.clone());
             hub.rounds.push(round);
@@ -192,6 +192,8 @@ fn start_thread<T: Send + 'static>(
         // Unpinned, the hub is only later, and it reports how late it was.
         let _ = pin_thread(0, &cores);
         tighten_timer_slack();
+        // To the nodes, a hub that waits for a core is a queue in every link.
+        ask_for_short_turns();
         work()
     })
 }

@@ -58,6 +58,10 @@ impl Counter {
         }
         posted
     }
+
+    pub fn round(&self) -> &Round {
+        &self.round
+    }
 }
 
 /// An observer's end of a round.

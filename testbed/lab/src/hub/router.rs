@@ -22,7 +22,7 @@ use super::agenda::Agenda;
 use super::capture::Datagram;
 use super::exchange::{Errand, Exchange};
 use super::round::Counter;
-use super::{LONGEST_SLEEP_NS, Record, Shared};
+use super::{LONGEST_SLEEP_NS, Record, Shared, courier};
 
 const FRAMES_PER_TURN: usize = 32;
 const CLOCK_CHECK_NS: u64 = 100_000_000;
@@ -139,7 +139,10 @@ impl Router {
             if now_ns > checked_ns + CLOCK_CHECK_NS {
                 (wall_offset_ns, checked_ns) = (wall_minus_monotonic_ns(), now_ns);
             }
-            if frames == 0 && !had_bundle && !self.shared.spin {
+            let is_idle = frames == 0 && !had_bundle;
+            if is_idle && self.shared.spin {
+                courier::stand_in(self.rounds.iter().map(Counter::round), now_ns);
+            } else if is_idle {
                 let next_ns = self
                     .exchange
                     .as_ref()

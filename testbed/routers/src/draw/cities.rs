@@ -5,13 +5,17 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ipnet::Ipv4Net;
-use rand::Rng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use super::{Draw, Layout};
-use crate::plan::{Block, MachineId, SegmentId};
+use crate::plan::{Block, MachineId, Segment, SegmentId};
 
 pub const SHORT_LINK_US: RangeInclusive<u64> = 20..=300;
 const LONG_HAUL_US: RangeInclusive<u64> = 1_500..=30_000;
+/// What the slower of two ECMP branches adds, each way.
+const SLOWER_US: RangeInclusive<u64> = 600..=4_000;
 /// On the metric of a link inside a city, so that no site carries others' traffic.
 const NO_TRANSIT: Duration = Duration::from_secs(1);
 const LINKS_AT: u32 = 200 << 8;
@@ -121,6 +125,32 @@ impl Draw {
         let direct = self.link(city, [top, bottom], half * 2);
         self.world.plan[direct].metric = Some((half + NO_TRANSIT) * 2);
         bottom
+    }
+
+    /// Lays a longer cable beside some of the long hauls, and has both ends spread flows over the two by their ports.
+    /// It has lots of its own, so the rest of a seed's world is the same with or without.
+    pub(super) fn add_slower_branches(&mut self, seed: u64) {
+        let mut lots = ChaCha8Rng::seed_from_u64(!seed);
+        if self.layout != Layout::Cities || !lots.random_bool(0.4) {
+            return;
+        }
+        let plan = &self.world.plan;
+        let is_long_haul = |link: &&Segment| {
+            let [upper, lower] = [0, 1].map(|end| link.ports.get(end).map(|port| plan[port.machine].domain));
+            link.metric.is_some() && (upper != lower || upper == Some(BACKBONE))
+        };
+        let hauls: Vec<_> = plan.segments.iter().filter(is_long_haul).cloned().collect();
+        for haul in hauls.choose_multiple(&mut lots, hauls.len().div_ceil(3)) {
+            let ends = [0, 1].map(|end| haul.ports[end].machine);
+            self.backbone_link(
+                ends,
+                haul.ports[1].delay + Duration::from_micros(lots.random_range(SLOWER_US)),
+            );
+            let plan = &mut self.world.plan;
+            plan.segments.last_mut().expect("it has just been laid").metric = haul.metric;
+            ends.into_iter().for_each(|end| plan[end].hashes_ports = true);
+            self.note("unequal ECMP");
+        }
     }
 
     /// Some say nothing, ignore ping, or make ICMP late. A liar's own router is drawn later, and has none.

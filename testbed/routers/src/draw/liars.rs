@@ -8,18 +8,18 @@ use ipnet::Ipv4Net;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 
+use super::false_facts::{Application, FALSE_FACTS};
+use super::pressure::queue_of;
 use super::seats::Gateway;
 use super::{Draw, Layout};
-use crate::plan::{Block, Flood, MachineId, SegmentId};
+use crate::plan::{Block, MachineId, SegmentId};
+use crate::post::Post;
 use crate::trick::{Move, Trick};
 use crate::world::{Member, PORT};
 
 /// The round trip that a liar adds.
-const LIE: Duration = Duration::from_millis(30);
+pub(super) const LIE: Duration = Duration::from_millis(30);
 const FORGED_LINK: Duration = Duration::from_micros(200);
-/// Lets about 1% of each member's probes through.
-const FLOOD_GAP: Duration = Duration::from_millis(10);
-const THIN_FLOOD_GAP: Duration = Duration::from_millis(300);
 const STORIES: &[Move] = &[
     Move::WholeSubnet,
     Move::ForgedHops,
@@ -30,7 +30,11 @@ const STORIES: &[Move] = &[
     Move::SecondSite,
     Move::FriendsRouter,
     Move::OwnRouter,
+    Move::FloatingAddress,
+    Move::FloatingNextDoor,
 ];
+const FLOATS: &[Move] = &[Move::FloatingAddress, Move::FloatingNextDoor];
+const BRANCH: Duration = Duration::from_millis(4);
 const BEHIND_REAL_ROUTERS: &[Move] = &[Move::BorrowedRouters, Move::NearRouters];
 
 /// Where a liar sits.
@@ -53,6 +57,10 @@ impl Draw {
             let via = self.free_address(lan, self.world.plan[lan].prefix);
             self.world.plan.blocks.push(Block::Routed { prefix: seat.domain, router, via });
             addresses.push(via);
+        } else if trick.has_any(FLOATS) {
+            let via = self.free_address(lan, self.world.plan[lan].prefix);
+            self.world.plan.blocks.push(Block::Routed { prefix: address.into(), router, via });
+            addresses.push(via);
         }
         let host = self.host(format!("liar{}", self.world.members.len()), lan, addresses);
 
@@ -61,7 +69,9 @@ impl Draw {
             let friend =
                 trick.has_any(&[Move::SecondSite, Move::FriendsRouter]).then(|| self.seat_friend(seat.city));
             let hops = self.story(&trick, &seat, friend.as_ref());
-            let behind = hops.last().map_or(LIE, |hop| hop.behind + FORGED_LINK);
+            // Late enough never to answer sooner than the subnet that it poses in.
+            let alone = if trick.has(Move::FloatingAddress) { LIE * 8 } else { LIE };
+            let behind = hops.last().map_or(alone, |hop| hop.behind + FORGED_LINK);
             let (subnet, has_neighbours) = (seat.subnet, true);
             let fiction =
                 Fiction { address, port: PORT, behind, hops, subnet, gateway: Some(gateway), has_neighbours };
@@ -72,8 +82,23 @@ impl Draw {
             let port = self.world.plan[lan].ports.last_mut().expect("the liar has just joined");
             (port.queue, port.liar, claimed) = (behind, Some(fiction), gateway);
         }
+        if trick.has(Move::BesidePost) {
+            self.seat_post(&seat);
+        }
+        if trick.has_any(FALSE_FACTS) {
+            let Seat { city, subnet, .. } = seat;
+            self.applications.push(Application { trick: trick.clone(), city, lan, subnet, gateway });
+        }
         self.press(&trick, router);
         self.world.members.push(Member { host, address, gateway: Some(claimed), trick: Some(trick) });
+    }
+
+    fn seat_post(&mut self, beside: &Seat) {
+        let address = self.free_address(beside.lan, self.world.plan[beside.lan].prefix);
+        let host = self.host("post".into(), beside.lan, vec![address]);
+        // The first members are each in a city of their own.
+        let owner = self.world.members[usize::from(beside.city == 0)].host;
+        self.world.post = Some(Post { host, address, owner });
     }
 
     /// A host behind a router of its own, with a /24 routed to it.
@@ -88,8 +113,14 @@ impl Draw {
 
     fn seat_for(&mut self, trick: &Trick) -> Seat {
         let city = self.city_for(usize::MAX);
-        let needs_own_router =
-            trick.has_any(&[Move::HeldQueue, Move::SlowRouter]) || trick.has_any(BEHIND_REAL_ROUTERS);
+        let needs_own_router = queue_of(trick).is_some()
+            || trick.has_any(&[Move::SlowRouter, Move::SlowAnchor, Move::BesidePost])
+            || trick.has_any(FLOATS)
+            || trick.has_any(FALSE_FACTS)
+            || trick.has_any(BEHIND_REAL_ROUTERS);
+        if trick.has(Move::PickPort) {
+            self.add_slow_branch(city);
+        }
         let needs_own_lan = needs_own_router
             || trick.has_any(&[Move::WideSubnet, Move::NextDoor, Move::RentedHops, Move::BesideGateway]);
         let shares = !needs_own_lan && (self.layout == Layout::OneLan || self.lots.random_bool(0.3));
@@ -98,6 +129,7 @@ impl Draw {
                 _ if trick.has(Move::NextDoor) => {
                     self.world.plan.seat_of(self.world.members[0].host).0.router()
                 }
+                _ if trick.has(Move::SlowAnchor) => self.last_router_below_a_slow_one(city),
                 true => self.new_last_router(city),
                 false => self.last_router(city),
             };
@@ -111,6 +143,7 @@ impl Draw {
                 self.allot(city, 22).subnets(24).ok().and_then(Iterator::last).expect("it has four")
             }
             true => self.allot(city, 24),
+            false if trick.has_any(FLOATS) => self.distant_subnet(city, trick.has(Move::FloatingNextDoor)),
             false => self.world.plan[lan].prefix,
         };
         let lan_now = &self.world.plan[lan];
@@ -119,6 +152,36 @@ impl Draw {
         let free = |&length| domain.subnets(length).ok()?.filter(is_free).choose(&mut self.lots);
         let subnet = lengths.iter().find_map(free).expect("a LAN with room has a free /29");
         Seat { city, lan, domain, subnet }
+    }
+
+    fn feeders_of(&self, city: usize) -> Vec<MachineId> {
+        let city = &self.cities[city];
+        if city.feeders.is_empty() { &city.borders } else { &city.feeders }.clone()
+    }
+
+    fn last_router_below_a_slow_one(&mut self, city: usize) -> MachineId {
+        let slow = self.router_below(city, "metro", &self.feeders_of(city), FORGED_LINK);
+        self.world.plan[slow].icmp_delay = LIE;
+        self.router_below(city, "last", &[slow], FORGED_LINK)
+    }
+
+    /// A /24 with no member in it, behind a long link in this city or in the next.
+    fn distant_subnet(&mut self, city: usize, is_next_door: bool) -> Ipv4Net {
+        let city = (city + usize::from(!is_next_door)) % self.cities.len();
+        let router = self.router_below(city, "last", &self.feeders_of(city), LIE / 2);
+        let lan = self.lan(city, router, 24, Some(Gateway::First));
+        self.world.plan[lan].prefix
+    }
+
+    /// Doubles the long haul into the city with a link that routing takes to be as good.
+    fn add_slow_branch(&mut self, city: usize) {
+        let (plan, border) = (&self.world.plan, self.cities[city].borders[0]);
+        let (quick, port) = plan.ports_of(border).next().expect("a border has a long haul");
+        let (ends, delay, metric) = ([plan[quick].router(), border], port.delay, plan[quick].metric);
+        self.backbone_link(ends, delay + BRANCH);
+        let plan = &mut self.world.plan;
+        plan.segments.last_mut().expect("it has just been added").metric = metric;
+        ends.into_iter().for_each(|router| plan[router].hashes_ports = true);
     }
 
     /// The routers that it plays.
@@ -180,47 +243,5 @@ impl Draw {
             self.backbone_link([std::mem::replace(&mut above, router), router], round_trip / 2)
         };
         [first_round_trip, FORGED_LINK, FORGED_LINK].map(build).to_vec()
-    }
-
-    fn press(&mut self, trick: &Trick, router: MachineId) {
-        let honest = self.world.members.iter().filter(|member| member.trick.is_none());
-        let victim = honest.choose(&mut self.lots).expect("most members are honest").host;
-        let plan = &mut self.world.plan;
-        if trick.has(Move::HeldQueue) {
-            // On the way out, where it delays the router's replies and none of the liar's copies.
-            let is_uplink = |metric: Option<_>, lower| metric.is_some() && lower == router;
-            let uplinks = plan
-                .segments
-                .iter_mut()
-                .filter(|it| is_uplink(it.metric, it.ports[it.ports.len() - 1].machine));
-            uplinks.for_each(|link| link.ports[1].queue = LIE);
-        }
-        if trick.has(Move::SlowRouter) {
-            plan[router].icmp_delay = LIE;
-        }
-        let victims_router = plan.seat_of(victim).0.router();
-        let mut flooded = Vec::new();
-        flooded.extend(trick.has(Move::FloodOwnRouter).then_some(router));
-        flooded.extend(plan.routers_above(router).filter(|_| trick.has(Move::FloodAbove)));
-        if trick.has(Move::FloodVictim) {
-            flooded.push(victims_router);
-            flooded.extend(plan.routers_above(victims_router).take(self.lots.random_range(0..=1)));
-        }
-        flooded.into_iter().for_each(|router| self.flood(router, FLOOD_GAP));
-        if trick.has(Move::ThinFlood) {
-            self.flood(router, THIN_FLOOD_GAP);
-        }
-    }
-
-    fn flood(&mut self, router: MachineId, gap: Duration) {
-        let world = &mut self.world;
-        if world.plan.is_flooded(router) {
-            return;
-        }
-        let sources = world.members.iter().filter(|it| it.trick.is_none()).map(|it| it.address).collect();
-        let (link, own) = world.plan.ports_of(router).next().expect("it has a link");
-        let mut ends = world.plan[link].prefix.hosts();
-        let toward = ends.find(|&end| end != own.addresses[0]).expect("a link has two ends");
-        world.plan.floods.push(Flood { router, sources, toward, gap });
     }
 }

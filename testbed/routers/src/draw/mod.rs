@@ -1,7 +1,10 @@
-//! Draws a world from a seed. Every path has one delay both ways, so any error is the estimator's.
+//! Draws a world from a seed. Every link has one delay both ways, so any error is the estimator's.
 
 mod cities;
+mod false_facts;
 mod liars;
+mod pressure;
+mod providers;
 mod seats;
 
 use std::ops::RangeInclusive;
@@ -16,6 +19,7 @@ use serde::Serialize;
 use crate::trick::Trick;
 use crate::world::World;
 use cities::City;
+pub use providers::stated_link;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -35,6 +39,8 @@ pub struct Recipe {
     pub layout: Option<Layout>,
     /// One for each liar. With none, 15% of the members draw one.
     pub tricks: Option<Vec<Trick>>,
+    /// No ECMP branch is slower than another.
+    pub has_equal_ecmp: bool,
 }
 
 struct Draw {
@@ -44,6 +50,7 @@ struct Draw {
     cities: Vec<City>,
     backbone_links: u32,
     rented_subnets: u8,
+    applications: Vec<false_facts::Application>,
 }
 
 impl Recipe {
@@ -63,7 +70,15 @@ impl Recipe {
         let drawn = (0..liars).map(|_| Trick::draw(&mut lots)).collect();
         let tricks: Vec<_> = self.tricks.clone().unwrap_or(drawn);
 
-        let mut draw = Draw { lots, world, layout, cities: Vec::new(), backbone_links: 0, rented_subnets: 0 };
+        let mut draw = Draw {
+            lots,
+            world,
+            layout,
+            cities: Vec::new(),
+            backbone_links: 0,
+            rented_subnets: 0,
+            applications: Vec::new(),
+        };
         draw.build_cities(if layout == Layout::Cities { (self.members * 3 / 10).max(2) + 1 } else { 1 });
         for number in 0..self.members - tricks.len() {
             draw.seat_honest_member(number);
@@ -72,7 +87,11 @@ impl Recipe {
         for trick in tricks {
             draw.seat_liar(trick);
         }
+        if !self.has_equal_ecmp {
+            draw.add_slower_branches(self.seed);
+        }
         draw.add_neighbours_and_facts();
+        draw.pass_false_facts();
         draw.world.members.shuffle(&mut draw.lots);
         draw.world
     }
@@ -112,7 +131,7 @@ mod tests {
 
     #[test]
     fn thirty_seeds_hold_every_shape_and_trick_and_repeat() {
-        let recipe = |seed| Recipe { seed, members: 20, layout: None, tricks: None };
+        let recipe = |seed| Recipe { seed, members: 20, layout: None, tricks: None, has_equal_ecmp: false };
         let worlds: Vec<_> = (1..=30).map(|seed| recipe(seed).draw()).collect();
         let shapes: HashSet<_> = worlds.iter().flat_map(|world| world.shapes.clone()).collect();
         let wanted = [
@@ -131,6 +150,7 @@ mod tests {
             "two uplinks",
             "neighbours",
             "uneven ECMP",
+            "unequal ECMP",
             "scattered prefixes",
             "silent router",
             "router that ignores ping",
@@ -139,10 +159,13 @@ mod tests {
         assert_eq!(wanted.iter().find(|shape| !shapes.contains(*shape)), None);
         let played: Vec<_> =
             worlds.iter().flat_map(|world| &world.members).flat_map(|it| &it.trick).collect();
-        let unplayed = Move::value_variants().iter().filter(|&&it| !played.iter().any(|trick| trick.has(it)));
-        let by_name_only =
-            "next-door+near-routers+beside-gateway+second-site+friends-router+own-router+thin-flood";
-        assert_eq!(Ok(Trick(unplayed.copied().collect())), by_name_only.parse());
+        let is_played = |it: &&Move| played.iter().any(|trick| trick.has(**it));
+        let drawn = "wide-subnet+routed-block+whole-subnet+forged-hops+rented-hops+borrowed-routers+held-queue+\
+                     slow-router+flood-own-router+flood-above+flood-victim";
+        assert_eq!(
+            Ok(Trick(Move::value_variants().iter().filter(is_played).copied().collect())),
+            drawn.parse()
+        );
         assert_eq!(played.len(), 30 * 3);
         assert_eq!(recipe(7).draw().to_string(), worlds[6].to_string());
     }
@@ -150,7 +173,13 @@ mod tests {
     #[test]
     fn any_seed_draws_a_world_of_any_size() {
         for (seed, members) in (0..1000).zip(Recipe::MEMBERS.cycle().map(|it| it as usize)) {
-            assert_eq!(Recipe { seed, members, layout: None, tricks: None }.draw().members.len(), members);
+            assert_eq!(
+                Recipe { seed, members, layout: None, tricks: None, has_equal_ecmp: false }
+                    .draw()
+                    .members
+                    .len(),
+                members
+            );
         }
     }
 }

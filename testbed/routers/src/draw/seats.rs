@@ -8,9 +8,10 @@ use rand::Rng;
 use rand::seq::IteratorRandom;
 
 use super::cities::SHORT_LINK_US;
+use super::providers::stated_site;
 use super::{Draw, Layout};
 use crate::plan::{MachineId, SegmentId};
-use crate::world::{Fact, Member};
+use crate::world::Member;
 
 pub const ACCESS_US: RangeInclusive<u64> = 10..=80;
 const REMOTE_LINK_US: RangeInclusive<u64> = 1_200..=8_000;
@@ -114,9 +115,15 @@ impl Draw {
     }
 
     pub(super) fn add_neighbours_and_facts(&mut self) {
-        for lan in self.cities.iter().flat_map(|city| city.lans.clone()).collect::<Vec<_>>() {
-            let fact = self.fact_about(lan);
+        let lans: Vec<_> = self.cities.iter().flat_map(|city| city.lans.clone()).collect();
+        for &lan in &lans {
+            let fact = stated_site(&self.world.plan, lan, &lans);
             self.world.facts.push(fact);
+            let ways_in = self.world.plan.ways_into(self.world.plan[lan].router());
+            if ways_in.iter().any(|length| *length != ways_in[0]) {
+                let address = self.free_address(lan, self.world.plan[lan].prefix);
+                self.host("provider's host".into(), lan, vec![address]);
+            }
             let segment = self.world.plan[lan].clone();
             // A liar takes a LAN on which it has the unused addresses to itself.
             if segment.ports.iter().all(|port| port.liar.is_none()) && self.has("neighbours", 0.6) {
@@ -128,22 +135,5 @@ impl Draw {
                 }
             }
         }
-    }
-
-    /// Paths come to a border by links of many lengths, so its provider puts a landmark on the LAN.
-    fn fact_about(&mut self, lan: SegmentId) -> Fact {
-        let plan = &self.world.plan;
-        let (router, prefix) = (plan[lan].router(), plan[lan].prefix);
-        let is_border = self.cities.iter().any(|city| city.borders.contains(&router));
-        let links = plan.ports_of(router).map(|(link, _)| &plan[link]).filter(|link| link.metric.is_some());
-        let ways_in = links.filter(|link| is_border || link.router() != router);
-        let lengths: Vec<_> = ways_in.map(|link| link.ports[1].delay).collect();
-        let last_link = lengths.iter().min().copied().expect("every router has an uplink");
-        let landmark = lengths.iter().any(|&length| length != last_link).then(|| {
-            let address = self.free_address(lan, prefix);
-            self.host("landmark".into(), lan, vec![address]);
-            address
-        });
-        Fact { prefix, last_link, landmark }
     }
 }

@@ -2,12 +2,12 @@
 
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use evencast_colluders::Response;
 use evencast_netmodel::packet::{self, IcmpError, Quote};
-use evencast_routers::{Block, MachineId, Step, World, steps_toward};
+use evencast_routers::{Block, MachineId, PORT, Step, World, steps_toward};
 use evencast_types::Instant;
 use ipnet::Ipv4Net;
 
@@ -32,6 +32,8 @@ pub struct Network<'a> {
     routes: Vec<Route>,
     /// When each router's bucket for each prober is full again.
     buckets: HashMap<(MachineId, Ipv4Addr), Instant>,
+    /// When each flooded router last answered each prober, in gaps of the flood.
+    leaks: HashMap<(MachineId, Ipv4Addr), u64>,
     /// The IP id that each address last sent to each prober.
     serials: HashMap<(Ipv4Addr, MachineId), u16>,
     seconds: HashMap<(MachineId, u64), u32>,
@@ -69,7 +71,8 @@ impl<'a> Network<'a> {
             routes.push(route(prefix, vec![router], Some(block)));
         }
         routes.sort_by_key(|it| std::cmp::Reverse(it.prefix.prefix_len()));
-        Self { world, routes, buckets: HashMap::new(), serials: HashMap::new(), seconds: HashMap::new() }
+        let (buckets, leaks, serials, seconds) = Default::default();
+        Self { world, routes, buckets, leaks, serials, seconds }
     }
 
     /// The most probes that ended at one router in a second. A flooded one has thousands of packets besides.
@@ -112,9 +115,27 @@ impl<'a> Network<'a> {
         matches!(end, End::Host(_)).then_some((reply, out + making + back))
     }
 
+    /// The host's own router says that it has no route for the probe.
+    pub fn refuse(&mut self, now: Instant, host: MachineId, probe: &[u8]) -> Option<(Vec<u8>, Duration)> {
+        let (lan, port) = self.world.plan.seat_of(host);
+        let reply = packet::error(IcmpError::NetUnreachable, lan.gateway(), probe, Quote::Full)?;
+        self.spend(now, lan.router(), probe).then_some((reply, port.delay * 2))
+    }
+
+    /// How long a datagram from `port` of one member takes to another.
+    pub fn one_way(&self, from: usize, port: u16, to: usize) -> Duration {
+        let [from, to] = [from, to].map(|id| &self.world.members[id]);
+        let ends = [(from.address, port), (to.address, PORT)].map(|it| SocketAddrV4::new(it.0, it.1));
+        let mut datagram = packet::udp(ends[0], ends[1], 64, &[]);
+        self.carry(from.host, &mut datagram).expect("members reach each other").1
+    }
+
     fn spend(&mut self, now: Instant, router: MachineId, probe: &[u8]) -> bool {
         if let Some(flood) = self.world.plan.floods.iter().find(|it| it.router == router) {
-            return lot((probe, now)) % 1000 < flood.gap.as_millis() as usize;
+            // The next forged packet takes a new token, so probes that leave together share their luck.
+            let (prober, slot) = (address_at(probe, 12), now.as_nanos() / flood.gap.as_nanos() as u64);
+            return lot((router, prober, slot)) % 1000 < flood.gap.as_millis() as usize
+                && self.leaks.insert((router, prober), slot) != Some(slot);
         }
         let full_at = self.buckets.entry((router, address_at(probe, 12))).or_default();
         let has_token = *full_at <= now + SECOND * 5;
@@ -170,11 +191,23 @@ impl<'a> Network<'a> {
                     via: far.addresses[0],
                     delay: link.ports[1].delay,
                     round_trip: Duration::ZERO,
+                    slower: Duration::ZERO,
                 }
             } else {
-                let ports = (plan[at].hashes_ports && packet[9] != 1).then(|| &packet[20..24]);
-                let steps = &route.steps[&at];
-                *steps.get(lot((at, &packet[12..20], ports)) % steps.len().max(1))?
+                // A router's own packet leaves by the link whose address it bears. Failing that, an error goes by the
+                // ports of the probe that drew it.
+                let (steps, is_own) = (&route.steps[&at], at == from);
+                let bears = |step: &&Step| {
+                    segments().any(|it| it.0.has(step.via) && it.0.has(address_at(packet, 12)))
+                };
+                let ports = match packet[9] {
+                    _ if !plan[at].hashes_ports => None,
+                    1 if is_own && packet[20] != 0 && packet[37] != 1 => Some(&packet[48..52]),
+                    1 => None,
+                    _ => Some(&packet[20..24]),
+                };
+                let hashed = steps.get(lot((at, &packet[12..20], ports)) % steps.len().max(1));
+                *steps.iter().filter(|_| is_own).find(bears).or(hashed)?
             };
             let queue = segments().find(|(it, _)| it.has(step.via)).map(|(_, port)| port.queue);
             (at, inbound, delay) = (step.to, step.via, delay + step.delay + queue.unwrap_or_default());

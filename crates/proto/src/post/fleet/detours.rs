@@ -10,7 +10,7 @@ use super::Fleet;
 use super::outpost::{Detour, Outpost};
 use crate::crypto::Suite;
 use crate::post::PostNumber;
-use crate::post::detour::Detours;
+use crate::post::detour::{Detours, Onward};
 
 /// A detour is tried only if it may bring every order this much sooner.
 const WORTHWHILE: Duration = Duration::from_millis(3);
@@ -23,7 +23,8 @@ const MOST_ONWARD: usize = 8;
 impl<S: Suite> Fleet<S> {
     pub(super) fn detours_of(&self, post: &Outpost<S>) -> Detours {
         let onward = |other: &Outpost<S>| {
-            Some((other.delegation.address, other.detour.filter(|it| it.via == post.number)?.key))
+            let key = other.detour.filter(|it| it.via == post.number)?.key;
+            Some(Onward { number: other.number, address: other.delegation.address, key })
         };
         Detours {
             inward: post.detour.map(|it| it.key),

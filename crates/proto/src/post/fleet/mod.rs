@@ -1,16 +1,18 @@
-//! The owner's side of posts: its links to them, and every batch's way there.
+//! The owner's side of posts: its channels to them, and every batch's way there.
 
 mod detours;
+mod feeding;
 mod grants;
+mod lending;
 mod outpost;
 mod review;
 mod search;
-mod seat;
+mod sites;
 mod summary;
+mod ward;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddrV4;
-use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_distance::{Estimator, Readiness};
@@ -21,20 +23,19 @@ use serde::{Deserialize, Serialize};
 
 use self::outpost::Outpost;
 use self::search::timers;
-use self::seat::Seat;
-use super::clock::ClockWatch;
+use self::ward::Ward;
+use super::channel::Heard;
+use super::clock::{ClockWatch, micros, span_of};
+use super::drift::own_gain_ns;
 use super::handshake::{Pair, is_handshake};
-use super::link::Heard;
 use super::message::{Beat, Figure, Pulse};
 use super::siblings::{Geometry, Introduction};
-use super::split::LoanKey;
-use super::{BEAT, MOST_POSTS, PostNumber, Standing, haul};
+use super::unsealed::is_note;
+use super::{BEAT, Fitness, MOST_POSTS, PostNumber};
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
-use crate::publish::burst::{self, Burst, Payload};
-use crate::publish::planner::Planner;
-use crate::wire::batch::Batch;
-use crate::wire::{Datagram, Frame, Lane, PostAddress};
+use crate::publish::burst::Burst;
+use crate::wire::Datagram;
 
 const TICK: Duration = Duration::from_millis(25);
 /// While peers wait to be looked at, turns come this often. They are short, to spare the hand-over.
@@ -43,8 +44,6 @@ const BUSY_TICK: Duration = Duration::from_millis(1);
 const LENT_SHARE: f64 = 0.6;
 /// Probes a second at one router, shared by all the venue's fleets for as long as they place their peers.
 const NEW_FLEETS_POOL: f64 = 8.0;
-/// For the haul to leave its owner, for its jitter, and for the post to check and book the batch.
-const HAUL_SLACK: Duration = Duration::from_millis(2);
 /// A peer's word that its copies do not come is about an earlier server, until this long after a change.
 const UNSERVED_GRACE: Duration = Duration::from_millis(600);
 
@@ -75,8 +74,8 @@ pub struct FleetPlan {
     /// The most that is credited to a peer outside the venue file's pinned prefixes, and so the most that
     /// it can win with a router of its own.
     pub unlisted_credit: Duration,
-    /// The most that a fleet with a host near most peers credits anyone, beyond the last link that the venue
-    /// vouches for. No lie that gets past the survey, and no seat, wins more.
+    /// The most that a fleet with a host near most peers credits anyone, beyond a short length that the venue
+    /// vouches for. No lie, false fact or seat wins more than the two together.
     pub dense_credit: Duration,
     pub fallback: Fallback,
     /// Any member may borrow these posts.
@@ -105,18 +104,22 @@ pub(crate) struct Fleet<S: Suite> {
     rng: ChaCha8Rng,
     posts: Vec<Outpost<S>>,
     /// By id. Empty until there has been a post.
-    seats: Vec<Seat>,
+    wards: Vec<Ward>,
     /// Peers to be looked at before their turn.
     stirred: BTreeSet<NodeId>,
     /// How far the lap of all peers has come.
     lap: usize,
-    /// How many peers are late, by [`seat::Lateness`].
+    /// How many peers are late, by [`ward::Lateness`].
     late: [usize; 6],
     /// More than a few peers have yet to be tried by every post.
     is_searching: bool,
     /// More than a few have yet to be timed in full by their nearest.
     is_sounding: bool,
     is_dense: bool,
+    /// It is dense, and its hosts have timed most of the venue.
+    pub serves_most: bool,
+    /// A host is out, or makes its peers late by its clock or a queue.
+    has_fault: bool,
     probes_per_s: f64,
     /// The other members that have told this node of a fleet.
     pub other_fleets: usize,
@@ -129,7 +132,7 @@ pub(crate) struct Fleet<S: Suite> {
     beat_at: Instant,
     wake: Instant,
     pub datagrams: VecDeque<(SocketAddrV4, Vec<u8>)>,
-    pub haul: Option<Burst<S>>,
+    pub hauls: VecDeque<Burst<S>>,
 }
 
 impl<S: Suite> Fleet<S> {
@@ -140,13 +143,15 @@ impl<S: Suite> Fleet<S> {
             clock: ClockWatch::new(now),
             rng: ChaCha8Rng::from_seed(seed),
             posts: Vec::new(),
-            seats: Vec::new(),
+            wards: Vec::new(),
             stirred: BTreeSet::new(),
             lap: 0,
             late: [0; 6],
             is_searching: false,
             is_sounding: false,
             is_dense: false,
+            serves_most: false,
+            has_fault: false,
             probes_per_s: 0.0,
             other_fleets: 0,
             geometry: Geometry::default(),
@@ -157,7 +162,7 @@ impl<S: Suite> Fleet<S> {
             beat_at: now.mono,
             wake: Instant::NEVER,
             datagrams: VecDeque::new(),
-            haul: None,
+            hauls: VecDeque::new(),
         }
     }
 
@@ -169,10 +174,10 @@ impl<S: Suite> Fleet<S> {
         self.fleet_key = self.rng.random();
         for post in self.posts.extract_if(.., is_revoked) {
             self.geometry.forget(post.number);
-            for seat in &mut self.seats {
-                seat.grants.retain(now, |other| other != post.number);
-                seat.search.forget(post.number);
-                seat.placing.server.take_if(|server| *server == post.number);
+            for ward in &mut self.wards {
+                ward.grants.retain(now, |other| other != post.number);
+                ward.search.forget(post.number);
+                ward.placing.server.take_if(|server| *server == post.number);
             }
         }
         for delegation in &plan.posts {
@@ -183,14 +188,23 @@ impl<S: Suite> Fleet<S> {
                 None => {
                     let pair =
                         Pair::new::<S>(context.roster.name(), context.me, &self.secret, delegation.key);
-                    self.posts.extend(free.map(|it| Outpost::new(it, delegation.clone(), pair, is_sending)));
+                    self.posts
+                        .extend(free.map(|it| Outpost::new(now, it, delegation.clone(), pair, is_sending)));
                 }
             }
         }
         self.plan = plan;
-        if !self.posts.is_empty() || !self.seats.is_empty() {
+        if !self.posts.is_empty() || !self.wards.is_empty() {
             self.stir_all(now, context);
         }
+    }
+
+    pub fn has_posts(&self) -> bool {
+        !self.posts.is_empty()
+    }
+
+    fn post(&self, number: PostNumber) -> Option<&Outpost<S>> {
+        self.posts.iter().find(|post| post.number == number)
     }
 
     fn stir(&mut self, now: Instant, peer: NodeId) {
@@ -199,45 +213,49 @@ impl<S: Suite> Fleet<S> {
     }
 
     fn stir_all(&mut self, now: Instant, context: &Context) {
-        self.seats.resize_with(context.peers.len(), Seat::default);
-        (0..self.seats.len()).for_each(|index| self.stir(now, NodeId(index as u16)));
+        self.wards.resize_with(context.peers.len(), Ward::default);
+        (0..self.wards.len()).for_each(|index| self.stir(now, NodeId(index as u16)));
     }
 
-    fn with_seat(&mut self, now: Instant, peer: NodeId, change: impl FnOnce(&mut Seat)) {
-        if let Some(seat) = self.seats.get_mut(peer.index()) {
-            change(seat);
+    fn with_ward(&mut self, now: Instant, peer: NodeId, change: impl FnOnce(&mut Ward)) {
+        if let Some(ward) = self.wards.get_mut(peer.index()) {
+            change(ward);
             self.stir(now, peer);
         }
     }
 
     /// The peer has forgotten its leases.
     pub fn handle_new_session(&mut self, now: Instant, peer: NodeId) {
-        self.with_seat(now, peer, |seat| seat.grants.begin_again());
+        self.with_ward(now, peer, |ward| ward.grants.begin_again());
     }
 
     pub fn handle_leased(&mut self, now: Instant, peer: NodeId, serial: u32, heard: &[u8]) {
-        self.with_seat(now, peer, |seat| seat.grants.handle_leased(now, serial, heard));
+        self.with_ward(now, peer, |ward| ward.grants.handle_leased(now, serial, heard));
     }
 
     /// Its post must be heard anew. Meanwhile a stand-in serves it, which is never sooner.
     pub fn handle_unserved(&mut self, now: Instant, peer: NodeId) {
-        self.with_seat(now, peer, |seat| {
-            let server = seat.placing.server.filter(|_| now >= seat.since + UNSERVED_GRACE);
-            seat.grants.retain(now, |post| Some(post) != server);
+        self.with_ward(now, peer, |ward| {
+            let server = ward.placing.server.filter(|_| now >= ward.since + UNSERVED_GRACE);
+            ward.grants.retain(now, |post| Some(post) != server);
         });
     }
 
     pub fn handle_bypass(&mut self, now: Instant, peer: NodeId) {
-        self.with_seat(now, peer, |seat| seat.bypasses = true);
+        self.with_ward(now, peer, |ward| ward.bypasses = true);
     }
 
     /// Does nothing unless `to` is the alias of a post.
-    pub fn send_roster_note(&mut self, now: Instant, to: NodeId, note: &[u8]) {
-        let post = self.posts.iter_mut().find(|post| post.number.alias() == to);
-        if let Some(link) = post.and_then(|post| post.link.as_mut()) {
-            link.send_roster_note(note);
-            self.wake = self.wake.min(now + BUSY_TICK);
+    pub fn send_roster_note(&mut self, now: Instant, me: NodeId, to: NodeId, note: &[u8]) {
+        let Some(post) = self.posts.iter_mut().find(|post| post.number.alias() == to) else { return };
+        match (post.standing, &mut post.channel) {
+            (Fitness::Expired, _) => {}
+            (Fitness::Silent, _) | (_, None) => {
+                self.datagrams.push_back((post.delegation.address, post.unsealed.wrap(me, note)));
+            }
+            (_, Some(channel)) => channel.send_roster_note(note),
         }
+        self.wake = self.wake.min(now + BUSY_TICK);
     }
 
     /// From one of this node's own posts. None if it is not authentic.
@@ -247,21 +265,28 @@ impl<S: Suite> Fleet<S> {
         context: &Context,
         number: PostNumber,
         datagram: &mut [u8],
-        take_roster_note: impl FnOnce(Vec<u8>),
+        mut take_roster_note: impl FnMut(PostNumber, Vec<u8>),
     ) -> Option<()> {
         let now = arrived.mono;
+        if is_note(datagram) {
+            // A post writes before it has been added too, which is no forgery.
+            let note =
+                self.posts.iter_mut().find_map(|it| Some((it.number, it.unsealed.unwrap(now, datagram)?)));
+            note.into_iter().for_each(|(number, note)| take_roster_note(number, note));
+            return Some(());
+        }
         let post = self.posts.iter_mut().find(|post| post.number == number)?;
         if is_handshake(datagram) {
             post.handle_answer(now, context, datagram).then_some(())?;
-            for seat in &mut self.seats {
-                seat.grants.retain(now, |other| other != number);
-                seat.search.set_figure(number, None);
+            for ward in &mut self.wards {
+                ward.grants.retain(now, |other| other != number);
+                ward.search.set_figure(number, Figure::default());
             }
             self.stir_all(now, context);
             return Some(());
         }
         let Datagram::Sealed(envelope) = Datagram::decode(datagram)? else { return None };
-        match post.link.as_mut()?.open::<Pulse, Figure>(envelope, datagram)? {
+        match post.channel.as_mut()?.open::<Pulse, Figure>(envelope, datagram)? {
             Heard::Sign(pulse) => {
                 post.handle_pulse(arrived, pulse);
                 pulse
@@ -271,10 +296,10 @@ impl<S: Suite> Fleet<S> {
             }
             Heard::Entries(figures) => {
                 for (peer, figure) in figures {
-                    self.with_seat(now, peer, |seat| seat.search.set_figure(number, figure));
+                    self.with_ward(now, peer, |ward| ward.search.set_figure(number, figure));
                 }
             }
-            Heard::RosterNote(note) => take_roster_note(note),
+            Heard::RosterNote(note) => take_roster_note(number, note),
             Heard::Haul(_) | Heard::Ack => {}
         }
         Some(())
@@ -288,17 +313,18 @@ impl<S: Suite> Fleet<S> {
         if now.mono < self.wake {
             return;
         }
-        self.seats.resize_with(context.peers.len(), Seat::default);
+        self.wards.resize_with(context.peers.len(), Ward::default);
         if now.mono >= self.tick_at {
-            self.tick_at = now.mono + TICK;
+            // Nobody must be able to time a queue to fall between beats.
+            self.tick_at = now.mono + TICK.mul_f64(self.rng.random_range(0.8..1.0));
             self.tick(now, context, estimator);
         }
         self.review_some(now.mono, context, estimator);
         self.end_broken_detours();
         for post in &mut self.posts {
-            let Some(link) = &mut post.link else { continue };
-            link.flush(now.mono);
-            while let Some(datagram) = link.poll_datagram() {
+            let Some(channel) = &mut post.channel else { continue };
+            channel.flush(now.mono);
+            while let Some(datagram) = channel.poll_datagram() {
                 self.datagrams.push_back((post.delegation.address, datagram));
             }
         }
@@ -306,34 +332,53 @@ impl<S: Suite> Fleet<S> {
     }
 
     fn tick(&mut self, now: Now, context: &Context, estimator: &mut dyn Estimator) {
+        self.follow_clocks();
         let (clock, mut has_changed) = (self.clock.observe(now), false);
         let is_beat = now.mono >= self.beat_at;
         if is_beat {
-            self.beat_at = now.mono + BEAT - TICK / 2;
+            self.beat_at = now.mono + BEAT - TICK * 3 / 4;
             let timers = timers(self.is_searching).min(self.posts.len().max(1));
             self.probes_per_s = self.borrow_budget(estimator) / timers as f64;
         }
         self.beats += usize::from(is_beat);
+        // One post's host must not be able to have itself fed sooner.
+        let surging = self.posts.iter().filter(|post| post.is_surging()).count();
+        let are_most_surging = surging > 1 && surging * 2 > self.posts.len();
         for place in 0..self.posts.len() {
             // It moves on at every other beat, so that a pulse which comes a little late misses no sibling.
             let sibling = self.posts[(place + self.beats / 2) % self.posts.len()].delegation.address;
             let detours = is_beat.then(|| self.detours_of(&self.posts[place]));
             let (introduction, post) =
                 (Introduction { fleet_key: self.fleet_key, sibling }, &mut self.posts[place]);
-            let standing = post.judge(now, clock, context.roster.rules().max_delay);
-            has_changed |= std::mem::replace(&mut post.standing, standing) != standing;
-            if standing == Standing::Expired {
-                (post.link, post.pulse) = (None, None);
+            post.swing = estimator.uplink_swing().min(context.roster.rules().max_delay);
+            post.follow_surge(now.mono, are_most_surging);
+            has_changed |= post.judge(now, clock, context.roster.rules().max_delay);
+            let (standing, ahead_us) = (post.standing, micros(span_of(post.moved_ns)));
+            if standing == Fitness::Expired {
+                (post.channel, post.pulse) = (None, None);
             }
             self.datagrams.extend(post.call(now.mono, &mut self.rng).map(|it| (post.delegation.address, it)));
-            if let Some((link, detours)) = post.link.as_mut().zip(detours) {
-                link.sign(Beat { sent: now.wall, probes_per_s: self.probes_per_s, introduction, detours });
+            if let Some((channel, detours)) = post.channel.as_mut().zip(detours) {
+                let (sent, probes_per_s) = (now.wall, self.probes_per_s);
+                channel.sign(Beat { sent, probes_per_s, introduction, detours, standing, ahead_us });
             }
         }
         if has_changed {
             self.stir_all(now.mono, context);
         }
+        self.has_fault = self.finds_fault(now.mono);
         self.go_on_with_lap(now.mono, context);
+    }
+
+    /// Whichever host has moved ahead waits for the rest. If the owner has fallen behind, all its posts wait for it.
+    fn follow_clocks(&mut self) {
+        if self.posts.is_empty() {
+            return;
+        }
+        let heard = self.posts.iter().filter(|post| post.standing != Fitness::Silent);
+        let own_ns = own_gain_ns(heard.map(|post| post.drift.moved_ns())).max(0);
+        self.clock.moved_us = micros(span_of(own_ns));
+        self.posts.iter_mut().for_each(|post| post.moved_ns = post.drift.moved_ns().saturating_add(own_ns));
     }
 
     /// In probes a second at one router, for all the posts together.
@@ -347,58 +392,5 @@ impl<S: Suite> Fleet<S> {
         }
         // Colluders can claim fleets that they do not have, so a newcomer's part is the least.
         estimator.lend(share, true).max(steady + NEW_FLEETS_POOL / (1 + self.other_fleets) as f64)
-    }
-
-    /// How long before its instant a batch must be booked, for every post to have it in time.
-    pub fn lead(&self) -> Duration {
-        self.posts
-            .iter()
-            .filter(|post| post.serves())
-            .map(|post| post.lead() + HAUL_SLACK)
-            .max()
-            .unwrap_or_default()
-    }
-
-    /// Books the way of `batch` to each post that serves a peer, the one that needs it soonest first.
-    pub fn load(&mut self, now: Now, me: NodeId, planner: &mut Planner, batch: &Batch, instant: Instant) {
-        if self.posts.is_empty() || !self.clock.observe(now).is_trusted() {
-            return;
-        }
-        let is_sent_to = |post: &&Outpost<S>| post.serves() && post.detoured_haul().is_none();
-        let mut serving: Vec<_> = self.posts.iter().filter(is_sent_to).collect();
-        let passes_on =
-            |post: &Outpost<S>| self.posts.iter().any(|it| it.detour.is_some_and(|it| it.via == post.number));
-        serving.sort_by_cached_key(|post| std::cmp::Reverse((passes_on(post), post.lead())));
-        let link = |post: &&Outpost<S>| {
-            Some(burst::Link { address: post.delegation.address, cipher: post.link.as_ref()?.send.clone() })
-        };
-        let links: Arc<[_]> = serving.iter().filter_map(link).map(Some).collect();
-        let payload = |frames| {
-            self.hauled += 1;
-            Payload { lane: Lane::Body, counter: self.hauled, frames }
-        };
-        let payloads: Vec<_> = haul::load::<S>(batch, now.wall_at(instant), self.rng.random())
-            .into_iter()
-            .map(payload)
-            .collect();
-        let ways =
-            (0..links.len()).flat_map(|post| (0..payloads.len()).map(move |part| (post, part))).collect();
-        self.haul = haul::book(now.mono, me, planner, links, payloads, ways);
-    }
-
-    /// What a member needs in order to borrow this fleet. None unless it is for lending.
-    pub fn loan(&self, borrower: NodeId) -> Option<Frame<'static>> {
-        let fit = self.posts.iter().filter(|post| post.standing == Standing::Fit);
-        let address = |post: &Outpost<S>| PostAddress {
-            ip: post.delegation.address.ip().to_bits(),
-            port: post.delegation.address.port(),
-        };
-        let posts: Vec<_> = fit.map(address).collect();
-        let key = LoanKey::of(&self.fleet_key, borrower).0;
-        (self.plan.lends && !posts.is_empty()).then_some(Frame::Lent { key, posts })
-    }
-
-    pub fn lends(&self) -> bool {
-        self.plan.lends && !self.posts.is_empty()
     }
 }

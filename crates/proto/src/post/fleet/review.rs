@@ -7,11 +7,11 @@ use evencast_distance::Estimator;
 use evencast_types::{Instant, NodeId};
 
 use super::search::{Nearest, Search, Terms};
-use super::seat::{Placing, Seat};
+use super::ward::{Placing, Ward};
 use super::{Fleet, TICK};
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::post::Standing;
+use crate::post::Fitness;
 use crate::post::clock::micros;
 use crate::post::message::{Duty, Leg, Serve};
 use crate::post::status::is_many;
@@ -28,33 +28,39 @@ const PATIENCE: (f64, Duration) = (4.0, Duration::from_secs(5));
 
 impl<S: Suite> Fleet<S> {
     pub(super) fn go_on_with_lap(&mut self, now: Instant, context: &Context) {
-        let step = (self.seats.len() * TICK.as_millis() as usize).div_ceil(LAP.as_millis() as usize);
-        let end = self.seats.len().min(self.lap + step);
+        let step = (self.wards.len() * TICK.as_millis() as usize).div_ceil(LAP.as_millis() as usize);
+        let end = self.wards.len().min(self.lap + step);
         (self.lap..end).for_each(|index| self.stir(now, NodeId(index as u16)));
-        self.lap = if end < self.seats.len() { end } else { 0 };
+        self.lap = if end < self.wards.len() { end } else { 0 };
         if self.lap != 0 {
             return;
         }
         self.plan_detours(now);
+        self.choose_bellwethers(context);
         let holds_for_many = |test: fn(&Search) -> bool| {
-            is_many(self.seats.iter().filter(|seat| test(&seat.search)).count(), self.seats.len())
+            is_many(self.wards.iter().filter(|ward| test(&ward.search)).count(), self.wards.len())
         };
         (self.is_searching, self.is_sounding) =
             (holds_for_many(Search::is_under_way), holds_for_many(Search::is_sounding));
-        let placed = || self.seats.iter().filter(|seat| seat.own_us.is_some());
+        let placed = || self.wards.iter().filter(|ward| ward.is_timed);
         let least_percent = if self.is_dense { DENSE_PERCENT.0 } else { DENSE_PERCENT.1 };
         self.is_dense = self.posts.iter().any(|post| !post.is_joining)
-            && placed().filter(|seat| seat.placing.is_near).count() * 100 > placed().count() * least_percent;
+            && placed().filter(|ward| ward.placing.is_near).count() * 100 > placed().count() * least_percent;
+        let is_served = |ward: &&Ward| {
+            ward.placing.server.map_or(ward.own_us.is_some(), |post| ward.search.is_timed_by(post))
+        };
+        self.serves_most = self.is_dense
+            && placed().filter(is_served).count() * 100 > context.peer_count() * DENSE_PERCENT.1;
         let mut has_joined = false;
-        for post in self.posts.iter_mut().filter(|post| post.is_joining && post.standing == Standing::Fit) {
+        for post in self.posts.iter_mut().filter(|post| post.is_joining && post.standing == Fitness::Fit) {
             let prospect = post.prospect();
-            let awaits = |seat: &Seat| {
-                seat.own_us.is_some()
-                    && seat.search.awaits(&prospect, &self.geometry, seat.bearing_us(), seat.placing.leg_us)
+            let awaits = |ward: &Ward| {
+                ward.is_timed
+                    && ward.search.awaits(&prospect, &self.geometry, ward.bearing_us(), ward.placing.leg_us)
             };
             // It waits a lap more, in which its peers come to hear it.
             post.joins_at =
-                if self.seats.iter().any(awaits) { Instant::NEVER } else { post.joins_at.min(now + LAP) };
+                if self.wards.iter().any(awaits) { Instant::NEVER } else { post.joins_at.min(now + LAP) };
             post.is_joining = now < post.joins_at;
             has_joined |= !post.is_joining;
         }
@@ -74,6 +80,7 @@ impl<S: Suite> Fleet<S> {
             plan: &plan,
             is_dense: self.is_dense,
             is_searching: self.is_searching,
+            own_queue_us: micros(estimator.uplink_queue()),
             posts: &prospects,
             geometry: &geometry,
             patience: patience + PATIENCE.1,
@@ -97,31 +104,30 @@ impl<S: Suite> Fleet<S> {
         let is_up = context.is_up(peer) && !terms.posts.is_empty();
         let lead = is_up.then(|| estimator.lead(peer)).flatten();
         let own_us = estimator.one_way(peer).map(micros).filter(|&us| us > 0 && lead.is_some());
-        let neighbours =
-            if own_us.is_none() && is_up { self.neighbours(context, peer) } else { Nearest::new() };
-        let seat = &mut self.seats[peer.index()];
-        if lead.is_some() && seat.lead != lead {
-            seat.search.begin_again();
-            seat.lead = lead;
+        let is_timed = lead.is_some();
+        let mut neighbours = Nearest::new();
+        if is_up && !is_timed {
+            neighbours = self.wards[peer.index()].search.closest(terms.posts);
+            if neighbours.is_empty() {
+                neighbours = self.neighbours(context, peer);
+            }
         }
-        seat.own_us = own_us;
-        seat.falls_short = own_us
+        let ward = &mut self.wards[peer.index()];
+        if lead.is_some() && ward.lead != lead {
+            ward.search.begin_again();
+            ward.lead = lead;
+        }
+        (ward.is_timed, ward.own_us) = (is_timed, own_us);
+        ward.falls_short = own_us
             .zip(context.peers[peer.index()].rtt())
             .is_some_and(|(us, rtt)| micros(rtt / 2) > 2 * us + SHORTFALL_US);
-        match own_us {
-            Some(us) => seat.place(
-                terms,
-                peer,
-                Leg { us, is_lopsided: estimator.is_lopsided(peer), is_rough: false },
-                &mut self.rng,
-            ),
-            None if terms.posts.iter().any(|post| !post.is_joining) => {
-                seat.place_beside(terms, neighbours, &mut self.rng)
-            }
-            None => {
-                Placing { most_credit_us: u32::MAX, ..seat.place_beside(terms, neighbours, &mut self.rng) }
-            }
+        if is_timed {
+            let own = own_us.map(|us| Leg { us, is_lopsided: estimator.is_lopsided(peer), is_rough: false });
+            return ward.place(terms, peer, own, &mut self.rng);
         }
+        let placing = ward.place_beside(terms, neighbours, &mut self.rng);
+        let has_fleet = terms.posts.iter().any(|post| !post.is_joining);
+        if has_fleet { placing } else { Placing { most_credit_us: u32::MAX, ..placing } }
     }
 
     /// The posts of most of those who name the same locality as `peer`, and are about as far from here.
@@ -131,10 +137,10 @@ impl<S: Suite> Fleet<S> {
         let locality = context.peers.get(near.index()).and_then(|it| it.locality);
         let distance_us = micros(context.rtt(peer) / 2);
         let mut votes = BTreeMap::<&Nearest, usize>::new();
-        for (seat, other) in self.seats.iter().zip(&context.peers) {
+        for (ward, other) in self.wards.iter().zip(&context.peers) {
             let fits = |own_us: u32| own_us.abs_diff(distance_us) <= distance_us / 4 + 5000;
-            if locality.is_some() && other.locality == locality && seat.own_us.is_some_and(fits) {
-                *votes.entry(&seat.ready).or_default() += 1;
+            if locality.is_some() && other.locality == locality && ward.own_us.is_some_and(fits) {
+                *votes.entry(&ward.ready).or_default() += 1;
             }
         }
         votes.into_iter().max_by_key(|(_, count)| *count).map(|(posts, _)| posts.clone()).unwrap_or_default()
@@ -142,12 +148,12 @@ impl<S: Suite> Fleet<S> {
 
     /// Keeps the counts, and the owner's own audience, in step with a peer's new placing.
     fn settle(&mut self, now: Instant, context: &mut Context, peer: NodeId, placing: Placing) {
-        let seat = &mut self.seats[peer.index()];
-        let old = std::mem::replace(&mut seat.placing, placing);
+        let ward = &mut self.wards[peer.index()];
+        let old = std::mem::replace(&mut ward.placing, placing);
         old.lateness.iter().for_each(|&cause| self.late[cause as usize] -= 1);
         placing.lateness.iter().for_each(|&cause| self.late[cause as usize] += 1);
         if old.server != placing.server {
-            seat.since = now;
+            ward.since = now;
             for post in &mut self.posts {
                 post.peers += usize::from(Some(post.number) == placing.server);
                 post.peers -= usize::from(Some(post.number) == old.server);
@@ -157,36 +163,37 @@ impl<S: Suite> Fleet<S> {
     }
 
     fn tell(&mut self, now: Instant, context: &mut Context, peer: NodeId) {
-        let seat = &mut self.seats[peer.index()];
+        let ward = &mut self.wards[peer.index()];
         if !self.posts.is_empty() && context.is_up(peer) {
-            seat.grants.announce(now);
+            ward.grants.announce(now);
         }
-        if let Some(frame) = seat.grants.poll_frame(now) {
+        if let Some(frame) = ward.grants.poll_frame(now) {
             context.send(peer, &frame);
         }
-        let before = std::mem::take(&mut seat.involved);
-        seat.involved = seat.search.timers().chain(seat.grants.posts()).collect();
+        let before = std::mem::take(&mut ward.involved);
+        ward.involved = ward.search.timers().chain(ward.grants.posts()).collect();
         let known = &context.peers[peer.index()];
         for post in &mut self.posts {
-            let is_involved = seat.involved.contains(&post.number);
-            let Some(link) = post.link.as_mut().filter(|_| is_involved || before.contains(&post.number))
+            let is_involved = ward.involved.contains(&post.number);
+            let Some(channel) =
+                post.channel.as_mut().filter(|_| is_involved || before.contains(&post.number))
             else {
                 continue;
             };
-            let grant = seat.grants.get(post.number);
+            let grant = ward.grants.get(post.number);
             let serve = Serve {
-                most_credit_us: seat.placing.most_credit_us,
+                most_credit_us: ward.placing.most_credit_us,
                 locality: known.locality,
                 guest: (known.guest.host, known.guest.reach_us),
-                bypasses: seat.bypasses,
+                bypasses: ward.bypasses,
             };
             let duty = Duty {
-                lead: seat.lead.clone().filter(|_| is_involved && seat.own_us.is_some()),
+                lead: ward.lead.clone().filter(|_| is_involved && ward.is_timed),
                 key: grant.map(|grant| grant.key),
                 knock: grant.is_some_and(|grant| !grant.is_heard),
-                serve: (seat.placing.server == Some(post.number)).then_some(serve),
+                serve: (ward.placing.server == Some(post.number)).then_some(serve),
             };
-            link.table.set(peer, duty);
+            channel.table.set(peer, duty);
         }
     }
 }

@@ -1,8 +1,8 @@
-//! Finds the post that is nearest to a peer, from the posts' timings of its anchor alone.
+//! Finds the post that is nearest to a peer.
 //!
-//! A few posts at a time try each peer, the likeliest first, and the nearest two go on timing it. A post
-//! that has fallen silent, or that gets no answer, is never ruled out by that. So a peer can gain
-//! nothing by hiding from one.
+//! The peer's echoes say at once which two posts are likeliest, and those time its anchor for good. Others try it a
+//! few at a time. Only an anchor's timing rules a post out, so one that has fallen silent, or that gets no answer,
+//! still counts as a rival. A peer can therefore gain nothing by hiding from a post, or by answering it late.
 
 use std::time::Duration;
 
@@ -24,8 +24,14 @@ const EAGER_TRIES: u8 = 3;
 const BEARINGS: usize = 4;
 /// A post is tried in the end unless it seems this much farther than both that are kept.
 const WIDEST_MISS_US: u32 = 15_000;
+/// Hosts that differ by less than this are equally near.
+pub(super) const TIE_US: u32 = 500;
 /// A leg inside a metro is no longer than this.
 pub(super) const METRO_US: u32 = 1500;
+/// A post whose echo is no longer than this may serve before it has timed the anchor. It credits nothing.
+const CLOSE_ECHO_US: u32 = 5000;
+/// A scout that has failed gets longer each time, up to this many times as long.
+const MOST_PATIENCE: u8 = 8;
 /// A post keeps its place until another is nearer by this much.
 const LOYALTY_US: u32 = 300;
 
@@ -46,6 +52,8 @@ pub(super) struct Terms<'a> {
     /// How long a scout may take.
     pub patience: Duration,
     pub is_searching: bool,
+    /// The queue in the owner's own link, by which its own copies are late.
+    pub own_queue_us: u32,
     /// Most peers have a post near them, so a long leg is likely to be a neighbour's detour.
     pub is_dense: bool,
 }
@@ -59,6 +67,8 @@ pub(super) struct Prospect {
     pub is_joining: bool,
     /// Half the round trip from the owner.
     pub distance_us: Option<u32>,
+    /// Its peers are this late, so another post may serve them better.
+    pub queue_us: u32,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -66,9 +76,18 @@ struct Sighting {
     last_us: Option<u32>,
     /// The post has that figure now.
     is_current: bool,
+    echo_us: Option<u32>,
     is_lopsided: bool,
     is_rough: bool,
     tries: u8,
+}
+
+impl Sighting {
+    /// How near the post is, if the peer is honest. A flood can cut a trace short, and so make a far post seem near.
+    fn seeming_us(self) -> Option<u32> {
+        let untimed = || Some(self.echo_us.filter(|&us| us <= CLOSE_ECHO_US)? + METRO_US);
+        self.last_us.map(|us| us.max(self.echo_us.unwrap_or(0))).or_else(untimed)
+    }
 }
 
 #[derive(Default)]
@@ -78,13 +97,19 @@ pub(super) struct Search {
     /// Each with the time at which it gives way to another.
     scouts: SmallVec<[(PostNumber, Instant); SCOUTS]>,
     nearest: Nearest,
+    /// Even the posts that cannot be nearest time this peer, so that the next posts can be planned.
+    pub is_bellwether: bool,
+    /// Only such posts are left to try.
+    is_at_leisure: bool,
 }
 
 pub(super) struct Found {
-    /// The nearest posts that are fit and have a figure, the best first.
+    /// The nearest posts that are fit and can serve, the best first.
     pub ready: Nearest,
     /// No post, fit or not, is likely to be nearer than this.
     pub nearest_us: u32,
+    /// The same if the peer's echoes are honest.
+    pub seems_us: u32,
 }
 
 impl Search {
@@ -97,18 +122,35 @@ impl Search {
         &mut self.sightings[post.index()]
     }
 
-    /// A post that has lost its figure credits nothing, which is still best from the peer's own metro.
+    /// A post with no figure of the moment credits nothing, which is still best from the peer's own metro.
     pub fn figure_us(&self, post: PostNumber) -> Option<u32> {
-        let Sighting { last_us, is_current, .. } = self.sighting(post);
-        last_us.filter(|&us| is_current || us <= METRO_US)
+        let Sighting { last_us, is_current, echo_us, .. } = self.sighting(post);
+        last_us.filter(|&us| is_current || us <= METRO_US).or(echo_us.filter(|&us| us <= CLOSE_ECHO_US))
+    }
+
+    pub fn last_us(&self, post: PostNumber) -> Option<u32> {
+        self.sighting(post).last_us
     }
 
     pub fn set_figure(&mut self, post: PostNumber, figure: Figure) {
         let sighting = self.sighting_mut(post);
-        sighting.is_current = figure.is_some();
-        if let Some(Leg { us, is_lopsided, is_rough }) = figure {
+        (sighting.is_current, sighting.echo_us) = (figure.leg.is_some(), figure.echo_us);
+        if let Some(Leg { us, is_lopsided, is_rough }) = figure.leg {
             *sighting = Sighting { last_us: Some(us), is_lopsided, is_rough, ..*sighting };
         }
+    }
+
+    pub fn is_timed_by(&self, post: PostNumber) -> bool {
+        self.sighting(post).is_current
+    }
+
+    /// The fit posts that the peer answers soonest.
+    pub fn closest(&self, posts: &[Prospect]) -> Nearest {
+        let echo = |post: &Prospect| Some((self.sighting(post.number).echo_us? / LOYALTY_US, post.number));
+        let mut ranked: SmallVec<[_; 64]> =
+            posts.iter().filter(|post| post.is_fit).filter_map(echo).collect();
+        ranked.sort_unstable();
+        ranked.into_iter().map(|(_, post)| post).take(NEAREST).collect()
     }
 
     /// Whether the post credits the peer less than it will.
@@ -127,7 +169,10 @@ impl Search {
 
     /// The peer's anchor has changed, so what is only remembered may be of another place.
     pub fn begin_again(&mut self) {
-        self.sightings.iter_mut().filter(|it| !it.is_current).for_each(|it| *it = Sighting::default());
+        self.sightings
+            .iter_mut()
+            .filter(|it| !it.is_current)
+            .for_each(|it| *it = Sighting { echo_us: it.echo_us, ..Sighting::default() });
     }
 
     pub fn stop(&mut self) {
@@ -140,7 +185,7 @@ impl Search {
     }
 
     pub fn is_under_way(&self) -> bool {
-        self.scouts.iter().any(|(post, _)| self.sighting(*post).tries <= EAGER_TRIES)
+        !self.is_at_leisure && self.scouts.iter().any(|(post, _)| self.sighting(*post).tries <= EAGER_TRIES)
     }
 
     pub fn is_sounding(&self) -> bool {
@@ -173,7 +218,8 @@ impl Search {
             None => LOYALTY_US,
         };
         let rank = |post: &Prospect| {
-            Some((self.sighting(post.number).last_us?.saturating_add(loyalty_us(post.number)), post.number))
+            let handicap_us = loyalty_us(post.number).saturating_add(post.queue_us);
+            Some((self.sighting(post.number).seeming_us()?.saturating_add(handicap_us), post.number))
         };
         let mut ranked: SmallVec<[_; 64]> = posts.iter().filter(|it| it.is_fit).filter_map(rank).collect();
         ranked.sort_unstable();
@@ -185,16 +231,35 @@ impl Search {
         let unseen = posts.iter().filter(|post| self.sighting(post.number).last_us.is_none());
         let guesses: SmallVec<[_; 64]> =
             unseen.map(|post| (guess_us(post, geometry, own_us, &bearings), post)).collect();
-        let best_us =
-            self.nearest.last().and_then(|&post| self.sighting(post).last_us).or(own_us).unwrap_or(0);
-        let worth_trying = guesses
-            .iter()
-            .filter(|(us, post)| post.is_linked && *us <= best_us.saturating_add(WIDEST_MISS_US));
-        self.send_scouts(terms, worth_trying.map(|(us, post)| (*us, post.number)));
+        // With nothing else to go by, as for a peer behind a queue, the post that it answers soonest tries first.
+        let soonest_us = || self.sighting(*self.closest(posts).first()?).echo_us;
+        let [first_us, best_us] = [self.nearest.first(), self.nearest.last()].map(|post| {
+            post.and_then(|&post| self.sighting(post).seeming_us())
+                .or(own_us)
+                .or_else(soonest_us)
+                .unwrap_or(0)
+        });
+        // A post whose echo is longer is tried only to show that it is no rival.
+        let is_likely = |&&(us, post): &&(u32, &Prospect)| match self.sighting(post.number).echo_us {
+            Some(echo_us) => echo_us <= best_us || us.saturating_add(TIE_US) < first_us,
+            None => us <= best_us.saturating_add(WIDEST_MISS_US),
+        };
+        let idle = guesses.iter().filter(|(_, post)| post.is_linked && !self.nearest.contains(&post.number));
+        let is_eager = |post: &Prospect| self.sighting(post.number).tries <= EAGER_TRIES;
+        let is_at_leisure = !idle.clone().filter(is_likely).any(|(_, post)| is_eager(post));
+        let worth_trying = idle.filter(|it| (is_at_leisure && self.is_bellwether) || is_likely(it));
+        let worth_trying: SmallVec<[_; 64]> = worth_trying.map(|(us, post)| (*us, post.number)).collect();
+        self.is_at_leisure = is_at_leisure;
+        self.send_scouts(terms, worth_trying.iter().copied());
 
         let seen = posts.iter().filter_map(|post| Some((self.sighting(post.number).last_us?, post)));
         let counted = seen.chain(guesses.iter().copied()).filter(|(_, post)| !post.is_joining);
-        Found { ready, nearest_us: counted.map(|(us, _)| us).min().unwrap_or(u32::MAX) }
+        let by_echo = |(us, post): (u32, &Prospect)| us.max(self.sighting(post.number).echo_us.unwrap_or(0));
+        Found {
+            ready,
+            nearest_us: counted.clone().map(|(us, _)| us).min().unwrap_or(u32::MAX),
+            seems_us: counted.map(by_echo).min().unwrap_or(u32::MAX),
+        }
     }
 
     /// `candidates` come with their guesses.
@@ -216,7 +281,8 @@ impl Search {
             let Some((_, next)) = idle.min_by_key(place) else { break };
             let sighting = self.sighting_mut(next);
             sighting.tries = sighting.tries.saturating_add(1);
-            self.scouts.push((next, now + patience));
+            let until = now + patience * sighting.tries.min(MOST_PATIENCE).into();
+            self.scouts.push((next, until));
         }
     }
 }

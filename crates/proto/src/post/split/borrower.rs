@@ -1,86 +1,86 @@
-//! A borrower's side of split keys: its loans, how long their posts need, and each share's way there.
+//! A borrower's side of split keys: it asks for its loans, and sends each share on its way.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use bytes::Bytes;
+use evencast_types::{Instant, NodeId, Now, WallTime};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use smallvec::SmallVec;
 
-use super::{LoanKey, MOST_LENDERS, needed};
+use super::audit::Audit;
+use super::lender::{Lender, MOST_UNANSWERED};
+use super::{MOST_LENDERS, SURE_TICKS, TICK, needed, print, tick_of};
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::post::clock::micros;
-use crate::post::{LenderStatus, MOST_POSTS, PostNumber, haul, siblings};
+use crate::post::clock::{micros, span_of};
+use crate::post::drift::own_gain_ns;
+use crate::post::feed::{self, Feeding};
+use crate::post::{LenderStatus, Lending};
 use crate::publish::burst::{self, Burst, Payload};
-use crate::publish::planner::Planner;
-use crate::wire::{Frame, Lane, PostAddress};
+use crate::publish::planner::{Borrowing, Planner};
+use crate::wire::{Frame, Lane, Loan, PostAddress};
 
 /// Lenders are asked this often while there are orders or one has just fallen silent, and otherwise.
 const ASK_EVERY: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(10)];
-/// A lender is out once this many askings in a row have had no answer.
-const MOST_UNANSWERED: u8 = 2;
-const HAIL_EVERY: Duration = Duration::from_secs(10);
-/// What posts have said of their needs is believed until two more rounds of hails have failed.
-const NEED_LIFE: Duration = Duration::from_secs(35);
-/// A round counts once all but one in this many of a fleet's posts have answered.
-const SILENT_PARTS: usize = 10;
-/// For a share to leave, and for its jitter.
-const SLACK: Duration = Duration::from_millis(2);
-
-struct Loan<S: Suite> {
-    cipher: S::Cipher,
-    posts: Vec<SocketAddrV4>,
-}
-
-/// One hail to each of a lender's posts.
-struct Round {
-    sent: Now,
-    key: [u8; 32],
-    posts: usize,
-    /// A bit for each post that has answered.
-    heard: u128,
-    longest: Duration,
-}
-
-struct Lender<S: Suite> {
-    name: String,
-    /// None while the roster has no such name.
-    id: Option<NodeId>,
-    unanswered: u8,
-    loan: Option<Loan<S>>,
-    round: Option<Round>,
-    /// How long before its instant a share must leave for this fleet, and until when that is believed.
-    need: (Duration, Instant),
-}
-
-impl<S: Suite> Lender<S> {
-    fn need(&self, now: Instant) -> Option<Duration> {
-        (self.unanswered <= MOST_UNANSWERED && now < self.need.1).then_some(self.need.0)
-    }
-}
+const HAIL_GAP: Duration = Duration::from_millis(1);
+/// After a batch's instant, the shares of a lender that sends at all have come by then.
+const AUDIT_AFTER: Duration = Duration::from_millis(150);
 
 pub(crate) struct Borrower<S: Suite> {
     lenders: Vec<Lender<S>>,
-    asked_at: Instant,
+    asked: Now,
     ask_at: Instant,
+    hail_at: Instant,
+    /// How much longer a queue in this node's own link may make any way than it was when it was timed.
+    swing: Duration,
     /// It starts at random, since a loan's key outlasts a run of this node.
     counter: u64,
+    /// Frames for members, by when each is to leave.
+    later: BTreeMap<(Instant, u64, usize), (NodeId, Bytes)>,
+    audit: Audit,
+    rng: ChaCha8Rng,
+    /// The most that a lender may need.
+    most: Duration,
+    /// How far this node's clock has moved ahead of most lenders'.
+    pub ahead_us: u32,
+    /// Most lenders lend in full, so that most peers can open a batch on time.
+    pub is_served: bool,
 }
 
 impl<S: Suite> Borrower<S> {
-    pub fn new(first_counter: u64) -> Self {
-        let (asked_at, ask_at) = (Instant::ZERO, Instant::NEVER);
-        Self { lenders: Vec::new(), asked_at, ask_at, counter: first_counter >> 1 }
+    pub fn new(seed: [u8; 32]) -> Self {
+        let mut rng = ChaCha8Rng::from_seed(seed);
+        let (lenders, later, audit, most, ahead_us, is_served) = Default::default();
+        let (asked, ask_at) = (Now { mono: Instant::ZERO, wall: WallTime::ZERO }, Instant::NEVER);
+        let counter = rng.random::<u64>() >> 1;
+        Self {
+            lenders,
+            asked,
+            ask_at,
+            hail_at: Instant::NEVER,
+            swing: Duration::ZERO,
+            counter,
+            later,
+            audit,
+            rng,
+            most,
+            ahead_us,
+            is_served,
+        }
     }
 
     pub fn set_lenders(&mut self, now: Instant, names: &[String]) {
         let mut old = std::mem::take(&mut self.lenders);
-        for name in names.iter().take(MOST_LENDERS).cloned() {
-            let known = old.extract_if(.., |lender| lender.name == name).next();
-            let (id, unanswered, loan, round, need) = Default::default();
-            self.lenders.push(known.unwrap_or(Lender { name, id, unanswered, loan, round, need }));
+        for name in names.iter().take(MOST_LENDERS) {
+            let known = old.extract_if(.., |lender| lender.name == *name).next();
+            self.lenders.push(known.unwrap_or_else(|| Lender::new(name.clone())));
         }
+        self.audit = Audit::default();
         self.ask_at = if names.is_empty() { Instant::NEVER } else { now };
+        self.take_stock();
     }
 
     pub fn has_lenders(&self) -> bool {
@@ -88,15 +88,24 @@ impl<S: Suite> Borrower<S> {
     }
 
     pub fn timeout(&self) -> Instant {
-        self.ask_at
+        self.later
+            .first_key_value()
+            .map_or(Instant::NEVER, |(&(at, ..), _)| at)
+            .min(self.ask_at)
+            .min(self.hail_at)
     }
 
-    pub fn handle_timeout(&mut self, now: Instant, context: &mut Context) {
-        if now < self.ask_at {
+    pub fn handle_timeout(&mut self, now: Now, context: &mut Context) {
+        while let Some(entry) = self.later.first_entry().filter(|entry| entry.key().0 <= now.mono) {
+            let (to, frames) = entry.remove();
+            context.send_frames([to], &frames);
+        }
+        if now.mono < self.ask_at {
             return;
         }
         let is_pressed = self.lenders.iter().any(|lender| lender.unanswered <= MOST_UNANSWERED);
-        (self.asked_at, self.ask_at) = (now, now + ASK_EVERY[usize::from(!is_pressed)]);
+        (self.asked, self.ask_at) = (now, now.mono + ASK_EVERY[usize::from(!is_pressed)]);
+        self.most = 2 * context.roster.rules().max_delay;
         for lender in &mut self.lenders {
             let is_named = |id: &NodeId| context.roster.member(*id).is_some_and(|it| it.name == lender.name);
             if !lender.id.is_some_and(|id| is_named(&id)) {
@@ -105,98 +114,138 @@ impl<S: Suite> Borrower<S> {
             lender.unanswered = lender.unanswered.saturating_add(1);
             context.send_to_all(lender.id, &Frame::Borrow {});
         }
+        self.take_stock();
     }
 
     /// While there are orders, a lender's loss must be seen soon.
     pub fn handle_batch(&mut self) {
         if self.has_lenders() {
-            self.ask_at = self.ask_at.min(self.asked_at + ASK_EVERY[0]);
+            self.ask_at = self.ask_at.min(self.asked.mono + ASK_EVERY[0]);
         }
     }
 
-    /// Returns a hail for each of the lender's posts, if they are due one.
     pub fn handle_lent(
         &mut self,
-        now: Now,
-        me: NodeId,
+        arrived: Now,
+        own_clock_us: Option<u32>,
         from: NodeId,
-        key: LoanKey,
+        loan: Loan,
         posts: &[PostAddress],
-    ) -> Vec<(SocketAddrV4, Vec<u8>)> {
+    ) {
         let is_asked = |lender: &&mut Lender<S>| lender.id == Some(from) && lender.unanswered > 0;
-        let Some(lender) = self.lenders.iter_mut().find(is_asked) else { return Vec::new() };
-        let posts: Vec<_> =
-            posts.iter().take(MOST_POSTS).map(|it| SocketAddrV4::new(it.ip.into(), it.port)).collect();
-        let mut hails = Vec::new();
-        if lender.round.as_ref().is_none_or(|round| now.mono + ASK_EVERY[0] >= round.sent.mono + HAIL_EVERY) {
-            let (key, longest) = (key.for_hails(), Duration::ZERO);
-            let hail = siblings::hail(&key, me, PostNumber(0), now.wall);
-            hails.extend(posts.iter().map(|&post| (post, hail.clone())));
-            lender.round = Some(Round { sent: now, key, posts: posts.len(), heard: 0, longest });
+        let Some(lender) = self.lenders.iter_mut().find(is_asked) else { return };
+        lender.handle_lent((self.asked, arrived), own_clock_us, loan, posts);
+        self.hail_at = arrived.mono;
+        if self.lenders.iter().all(|it| !(1..=MOST_UNANSWERED).contains(&it.unanswered)) {
+            self.ask_at = self.asked.mono + ASK_EVERY[1];
         }
-        (lender.loan, lender.unanswered) = (Some(Loan { cipher: key.cipher::<S>(), posts }), 0);
-        let is_calm = self.lenders.iter().all(|it| !(1..=MOST_UNANSWERED).contains(&it.unanswered));
-        if is_calm {
-            self.ask_at = self.asked_at + ASK_EVERY[1];
-        }
-        hails
+        self.take_stock();
     }
 
-    /// A post's answer names the first instant that it could have made. None if it is no lender's post's.
-    pub fn handle_answer(&mut self, now: Instant, from: NodeId, datagram: &[u8]) -> Option<()> {
-        let lender = self.lenders.iter_mut().find(|lender| lender.id == Some(from))?;
-        let round = lender.round.as_mut()?;
-        let (post, first) = siblings::read_hail(&round.key, datagram).filter(|it| it.1 > round.sent.wall)?;
-        round.heard |= 1u128.checked_shl(post.into())?;
-        round.longest = round.longest.max(first - round.sent.wall);
-        let silent = round.posts.saturating_sub(round.heard.count_ones() as usize);
-        if silent * SILENT_PARTS <= round.posts {
-            // The slowest answers come last, so what the round before found stands until they have.
-            let need = if silent == 0 { round.longest } else { round.longest.max(lender.need.0) };
-            lender.need = (need, now + NEED_LIFE);
+    /// What slows the ways to most lenders counts too, whether or not this node's probes have seen it.
+    pub fn set_swing(&mut self, now: Instant, swing: Duration) {
+        let mut rises: SmallVec<[_; MOST_LENDERS]> =
+            self.lenders.iter().map(|it| it.loan().map_or(Duration::ZERO, |_| it.rise)).collect();
+        rises.sort_unstable_by(|a, b| b.cmp(a));
+        let rise = rises.get(needed(rises.len()) - 1).copied().unwrap_or_default();
+        let swing = swing.max(rise.min(self.most / 2));
+        if std::mem::replace(&mut self.swing, swing) > swing + feed::SLACK {
+            self.lenders.iter_mut().for_each(Lender::doubt_needs);
+            self.hail_at = now;
         }
+    }
+
+    /// They must leave at once.
+    pub fn poll_hails(&mut self, now: Now, me: NodeId) -> Vec<(SocketAddrV4, Vec<u8>)> {
+        if now.mono < self.hail_at {
+            return Vec::new();
+        }
+        let hails =
+            self.lenders.iter_mut().map(|lender| lender.hails(now, me)).find(|hails| !hails.is_empty());
+        self.hail_at = if hails.is_some() { now.mono + HAIL_GAP } else { Instant::NEVER };
+        hails.unwrap_or_default()
+    }
+
+    /// None if it is no lender's post's.
+    pub fn handle_answer(&mut self, now: Instant, from: NodeId, datagram: &[u8]) -> Option<()> {
+        self.lenders
+            .iter_mut()
+            .find(|lender| lender.id == Some(from))?
+            .handle_answer(now, self.swing, datagram)?;
+        self.take_stock();
         Some(())
     }
 
-    /// How long a batch needs, and among how many its key is split. None while no lender could be spared.
-    /// The slowest is not waited for, so that no one lender can delay every order.
-    pub fn terms(&self, now: Instant, most: Duration) -> Option<(Duration, usize)> {
-        let needs = self.lenders.iter().filter_map(|lender| lender.need(now)).filter(|&need| need <= most);
-        let mut needs: SmallVec<[_; MOST_LENDERS]> = needs.collect();
+    pub fn handle_audited(&mut self, from: NodeId, print: u64, places: u16) {
+        self.audit.handle_answer(from, print, places);
+        self.take_stock();
+    }
+
+    fn take_stock(&mut self) {
+        let mut whole = 0;
+        for (place, lender) in self.lenders.iter().enumerate() {
+            if lender.needs(self.most).is_none() {
+                self.audit.excuse(place);
+            }
+            whole += usize::from(lender.state(self.most, self.audit.withholds(place)) == Lending::Lends);
+        }
+        self.is_served = whole >= needed(self.lenders.len());
+        let answering = self.lenders.iter().filter(|lender| lender.loan().is_some());
+        self.ahead_us = micros(span_of(own_gain_ns(answering.map(|lender| lender.drift.moved_ns()))));
+    }
+
+    /// What the loans ask of a batch, for a node whose clock makes it this late. None while no lender could be
+    /// spared. No one lender can delay every order: the slowest is not waited for, and it takes two crowded ones.
+    pub fn terms(&self, now: Now, lateness: Duration) -> Option<Borrowing> {
+        let mut needs: SmallVec<[_; MOST_LENDERS]> =
+            self.lenders.iter().filter_map(|lender| lender.needs(self.most)).collect();
         (needs.len() > needed(self.lenders.len())).then_some(())?;
         needs.sort_unstable();
-        Some((needs[needs.len() - 2] + SLACK, self.lenders.len()))
+        let crowded = self.lenders.iter().filter(|it| it.loan().is_some_and(|loan| loan.is_crowded)).count();
+        Some(Borrowing {
+            lead: needs[needs.len() - 2] + feed::SLACK + lateness + self.swing,
+            lenders: self.lenders.len(),
+            tick: now.mono - Duration::from_nanos((now.wall - lateness).as_nanos() % TICK.as_nanos() as u64),
+            spacing: if crowded > 1 { TICK * SURE_TICKS } else { Duration::ZERO },
+        })
     }
 
     pub fn status(&self) -> Vec<LenderStatus> {
-        let status = |it: &Lender<S>| LenderStatus {
-            name: it.name.clone(),
-            lead_us: it.need(self.asked_at).map(micros),
-        };
-        self.lenders.iter().map(status).collect()
+        self.lenders
+            .iter()
+            .zip(0..)
+            .map(|(it, place)| it.status(self.most, self.audit.withholds(place)))
+            .collect()
     }
 
-    /// Sends each lender its share, and books its way to the lender's posts.
+    /// Books each share's way to its lender, and to that lender's posts.
     pub fn load(
         &mut self,
-        now: Instant,
-        context: &mut Context,
+        now: Now,
+        context: &Context,
         planner: &mut Planner,
-        tick: u64,
+        instant: Instant,
         shares: Vec<u128>,
     ) -> Option<Burst<S>> {
         self.counter += 1;
-        let (mut links, mut payloads, mut ways) = (Vec::new(), Vec::new(), Vec::new());
+        let (tick, print) = (tick_of(planner.stamp(now, instant)), print(*shares.first()?));
+        let feed_time = |needs| feed::time(instant, needs + planner.clock_lateness + self.swing);
+        let asked = self.audit.draw(now.mono, context, print, &mut self.rng);
+        let question = |peer| (instant + AUDIT_AFTER, peer, Frame::Audit { print }.to_bytes());
+        let mut later: Vec<_> = asked.into_iter().map(question).collect();
+        let (mut links, mut payloads, mut feedings) = (Vec::new(), Vec::new(), Vec::new());
         for (lender, share) in self.lenders.iter().zip(shares) {
-            let Some(loan) = &lender.loan else { continue };
+            let Some(((_, cipher), id)) = lender.loan.as_ref().zip(lender.id) else { continue };
             let frames = Frame::Hold { tick, share }.to_bytes();
-            context.send_frames(lender.id, &frames);
-            for &address in &loan.posts {
-                ways.push((links.len(), payloads.len()));
-                links.push(Some(burst::Link { address, cipher: loan.cipher.clone() }));
+            later.push((feed_time(lender.node_needs), id, frames.clone()));
+            for (address, needs) in lender.posts.iter().filter_map(|post| Some((post.address, post.needs?))) {
+                feedings.push(Feeding { at: feed_time(needs), post: links.len(), payload: payloads.len() });
+                links.push(Some(burst::Link { source_port: None, address, cipher: cipher.clone() }));
             }
             payloads.push(Payload { lane: Lane::Share, counter: self.counter, frames });
         }
-        haul::book(now, context.me, planner, links.into(), payloads, ways)
+        let keyed = later.into_iter().zip(0..);
+        self.later.extend(keyed.map(|((at, to, frames), place)| ((at, self.counter, place), (to, frames))));
+        feed::book((now.mono, instant), context.me, planner, links.into(), payloads, feedings)
     }
 }

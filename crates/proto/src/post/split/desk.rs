@@ -1,4 +1,7 @@
 //! A lender's host holds borrowers' shares until their tick, and sends each tick's together.
+//!
+//! Nobody can check a share, and a host multiplies each by its peers. So every borrower is sure of one place in
+//! every few ticks, whatever the others send, and its further shares go only where there is room.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,7 +9,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, WallTime};
 use rustc_hash::FxHashMap;
 
-use super::{TICK, tick_of};
+use super::{SURE_TICKS, TICK, tick_of};
 use crate::admission::pace::Pace;
 use crate::context::Context;
 use crate::crypto::Suite;
@@ -15,29 +18,39 @@ use crate::publish::planner::Planner;
 use crate::wire::{Frame, Share};
 
 const SHARES_PER_DATAGRAM: usize = 67;
-/// Nobody can check a share, so this bounds what borrowers can make a host send. The busiest are left out first.
-const MOST_PER_TICK: usize = 3 * SHARES_PER_DATAGRAM;
+/// Shares with no sure place fill a tick up to this. At a crowded desk they have one datagram.
+const ROOM: usize = 3 * SHARES_PER_DATAGRAM;
+/// Borrowers are told to keep to their sure places for this long after a share was left out.
+const CROWDED_FOR: Duration = Duration::from_secs(10);
 const MOST_AHEAD: Duration = Duration::from_secs(1);
 /// A borrower may send a share in each half of a tick, and this far ahead of that.
 const BURST: Duration = Duration::from_millis(250);
-/// A share weighs on its borrower's place in the queue for this long.
-const WEIGHT: Duration = Duration::from_millis(100);
-const MOST_WEIGHT: Duration = Duration::from_secs(30);
 /// For a host to wake and book a tick.
 const WAKING: Duration = Duration::from_micros(500);
 
 struct Tick {
     instant: Instant,
+    sure: Vec<Share>,
     /// Each with how busy its borrower has been.
-    shares: Vec<(Instant, Share)>,
+    further: Vec<(f32, Share)>,
+}
+
+#[derive(Default)]
+struct Account {
+    limit: Pace,
+    /// The first tick in which it is sure of a place.
+    sure_from: u64,
+    /// About how many shares it has sent in the last second.
+    rate: f32,
+    heard: Instant,
 }
 
 #[derive(Default)]
 pub(crate) struct Desk {
     ticks: BTreeMap<u64, Tick>,
     booked: u64,
-    /// Each borrower's limit, and its weight.
-    paces: FxHashMap<NodeId, (Pace, Pace)>,
+    accounts: FxHashMap<NodeId, Account>,
+    crowded_until: Instant,
 }
 
 /// How long before its tick a share must be here.
@@ -46,19 +59,36 @@ pub(crate) fn lead(planner: &Planner) -> Duration {
 }
 
 impl Desk {
-    /// A share that has missed its tick takes the next.
-    pub fn handle_share(&mut self, now: Now, borrower: NodeId, tick: u64, share: u128) {
-        let (limit, weight) = self.paces.entry(borrower).or_default();
-        if !limit.allows(now.mono, BURST) || tick > tick_of(now.wall + MOST_AHEAD) {
+    /// A share that has missed its tick takes the next. Every tick is sent `lateness` late, for this host's clock.
+    pub fn handle_share(&mut self, now: Now, lateness: Duration, borrower: NodeId, wanted: u64, share: u128) {
+        let wall = now.wall - lateness;
+        if self.booked > tick_of(wall + MOST_AHEAD) {
+            // The clock has stepped back.
+            self.clear();
+        }
+        let account = self.accounts.entry(borrower).or_default();
+        if !account.limit.allows(now.mono, BURST) || wanted > tick_of(wall + MOST_AHEAD) {
             return;
         }
-        limit.charge(now.mono, TICK / 2);
-        weight.charge(now.mono, WEIGHT);
-        weight.cap(now.mono, MOST_WEIGHT);
-        let tick = tick.max(self.booked + 1).max(tick_of(now.wall + TICK / 2));
-        let instant = now.mono + (WallTime::from_nanos(tick * TICK.as_nanos() as u64) - now.wall);
-        let shares = &mut self.ticks.entry(tick).or_insert(Tick { instant, shares: Vec::new() }).shares;
-        shares.push((weight.allows_at(Duration::ZERO), Share { publisher: borrower, share }));
+        account.limit.charge(now.mono, TICK / 2);
+        account.rate = 1.0 + account.rate / (1.0 + (now.mono - account.heard).as_secs_f32());
+        account.heard = now.mono;
+        let number = wanted.max(self.booked + 1).max(tick_of(wall + TICK / 2));
+        let instant = now.mono + (WallTime::from_nanos(number * TICK.as_nanos() as u64) - wall);
+        let tick =
+            self.ticks.entry(number).or_insert(Tick { instant, sure: Vec::new(), further: Vec::new() });
+        let share = Share { publisher: borrower, share };
+        if number >= account.sure_from {
+            // One share that is a tick late must not cost the next its place.
+            account.sure_from = wanted.max(number - 1).max(account.sure_from) + u64::from(SURE_TICKS);
+            tick.sure.push(share);
+        } else {
+            tick.further.push((account.rate, share));
+        }
+    }
+
+    pub fn is_crowded(&self, now: Instant) -> bool {
+        now < self.crowded_until
     }
 
     pub fn timeout(&self, planner: &Planner) -> Instant {
@@ -67,14 +97,20 @@ impl Desk {
 
     /// For a host whose clock is in doubt.
     pub fn clear(&mut self) {
-        (self.ticks, self.booked) = Default::default();
+        (self.ticks, self.booked, self.accounts) = Default::default();
     }
 
     fn take(&mut self) -> Option<(Instant, Vec<Share>)> {
-        let (number, Tick { instant, mut shares }) = self.ticks.pop_first()?;
+        let (number, Tick { instant, mut sure, mut further }) = self.ticks.pop_first()?;
         self.booked = number;
-        shares.sort_by_key(|(weight, _)| *weight);
-        Some((instant, shares.into_iter().take(MOST_PER_TICK).map(|(_, share)| share).collect()))
+        let spare = if self.is_crowded(instant) { 0 } else { ROOM.saturating_sub(sure.len()) };
+        let room = spare.max(SHARES_PER_DATAGRAM);
+        if further.len() > room {
+            further.sort_by(|a, b| a.0.total_cmp(&b.0));
+            self.crowded_until = instant + CROWDED_FOR;
+        }
+        sure.extend(further.into_iter().take(room).map(|(_, share)| share));
+        Some((instant, sure))
     }
 
     /// Books the first tick. Call it at its [`Self::timeout`].
@@ -96,19 +132,71 @@ impl Desk {
 mod tests {
     use super::*;
 
-    #[test]
-    fn a_crowd_of_busy_borrowers_neither_swells_a_tick_nor_keeps_a_quiet_one_out() {
-        let (mut desk, quiet) = (Desk::default(), NodeId(600));
-        let now = Now { mono: Instant::from_nanos(1 << 30), wall: WallTime::from_nanos(1 << 60) };
-        let tick = tick_of(now.wall) + 10;
-        for borrower in (0..600).map(NodeId) {
-            desk.handle_share(now, borrower, tick + 1, 0);
-            (0..1000).for_each(|share| desk.handle_share(now, borrower, tick, share));
+    const HONEST: NodeId = NodeId(600);
+
+    /// Each colluder sends `junk` shares at every so many ticks, far ahead. Returns how many of the honest
+    /// borrower's shares were left out, the mean size of a tick, and whether the desk called itself crowded.
+    fn contest(colluders: u16, (junk, junk_every): (u16, u64), honest_every: u64) -> (usize, usize, bool) {
+        let (mut desk, mut missing, mut sent, mut now) = (Desk::default(), 0, 0, Instant::ZERO);
+        for step in 0..3000 {
+            let ns = step * TICK.as_nanos() as u64;
+            now = Instant::from_nanos((1 << 30) + ns);
+            let now = Now { mono: now, wall: WallTime::from_nanos((1 << 60) + ns) };
+            let tick = tick_of(now.wall);
+            for colluder in (0..colluders * junk).filter(|_| step % junk_every == 0) {
+                desk.handle_share(now, Duration::ZERO, NodeId(colluder / junk), tick + 300, 0);
+            }
+            if step % honest_every == 0 && step < 2900 {
+                desk.handle_share(now, Duration::ZERO, HONEST, tick + 51, 1);
+                missing += 1;
+            }
+            while desk.ticks.first_key_value().is_some_and(|(&first, _)| first <= tick) {
+                let (_, shares) = desk.take().unwrap();
+                missing -= shares.iter().filter(|it| it.publisher == HONEST).count();
+                sent += shares.len();
+            }
         }
-        desk.handle_share(now, quiet, tick, 7);
-        let (_, shares) = desk.take().unwrap();
-        assert_eq!((shares.len(), shares[0]), (MOST_PER_TICK, Share { publisher: quiet, share: 7 }));
-        let frame = Frame::Shares { shares: shares[..SHARES_PER_DATAGRAM].to_vec() };
+        (missing, sent / 2700, desk.is_crowded(now))
+    }
+
+    #[test]
+    fn no_crowd_keeps_out_a_borrower_that_keeps_to_its_sure_places_or_swells_the_ticks_without_end() {
+        for (colluders, junk) in
+            [(101, (2, 1)), (600, (2, 1)), (600, (1, 3)), (600, (1, 30)), (600, (20, 30))]
+        {
+            for honest_every in [SURE_TICKS.into(), 10] {
+                let (missing, mean, _) = contest(colluders, junk, honest_every);
+                assert!(
+                    missing == 0 && mean <= ROOM + SHARES_PER_DATAGRAM + 1,
+                    "{junk:?}: {missing}, {mean}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_busier_borrower_has_every_tick_until_the_desk_says_that_it_is_crowded() {
+        assert!(matches!(contest(600, (1, 3), 1), (0, _, false)));
+        assert!(matches!(contest(600, (1, 2), 1), (1.., _, true)));
+    }
+
+    #[test]
+    fn a_clock_that_steps_back_holds_no_share_back() {
+        let mut desk = Desk::default();
+        for wall_s in [9000, 6600] {
+            let now = Now {
+                mono: Instant::from_nanos(1 << 30),
+                wall: WallTime::ZERO + Duration::from_secs(wall_s),
+            };
+            desk.handle_share(now, Duration::ZERO, HONEST, tick_of(now.wall) + 10, 1);
+            assert_eq!(desk.take().unwrap().0, now.mono + TICK * 10);
+        }
+    }
+
+    #[test]
+    fn a_full_frame_of_shares_fits_a_datagram() {
+        let frame =
+            Frame::Shares { shares: vec![Share { publisher: HONEST, share: 7 }; SHARES_PER_DATAGRAM] };
         assert!(frame.to_bytes().len() <= crate::wire::MAX_FRAMES_BYTES);
     }
 }

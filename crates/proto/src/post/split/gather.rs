@@ -1,106 +1,147 @@
-//! A receiver's side of split keys: bodies that wait for their shares, and shares that wait for their body.
+//! A receiver's side of split keys: it gathers lenders' shares until they give a body's key.
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Now};
 use smallvec::SmallVec;
 
 use super::{MOST_LENDERS, needed, print, shamir};
-use crate::crypto::Suite;
-use crate::stream::assembly::{OPENING_BYTES, PART_BYTES, Shelf, named};
-use crate::wire::batch::Batch;
-use crate::wire::body::Opening;
+use crate::stream::assembly::BODY_LIFE;
+use crate::stream::shelf::Shelf;
 use crate::wire::{BodyKey, Shard, Share, Split};
 
-/// A body leaves at once, so next door to its publisher it waits for as long as the farthest way takes.
-const BODY_LIFE: Duration = Duration::from_millis(500);
 const SHARE_LIFE: Duration = Duration::from_millis(100);
+/// An audit names a body by the print in this place, so that one is kept when its share has come.
+const NAMING_PLACE: u8 = 0;
 
 /// A publisher, and one of its bodies or the print of one of its shares.
 type Name = (NodeId, u64);
 
-struct Body<S: Suite> {
+struct SplitKey {
     split: Split,
     needed: usize,
     /// Each with its lender's place.
     shares: SmallVec<[(u8, u128); 4]>,
-    /// Until the key is known.
-    shards: Vec<(u8, Vec<u8>)>,
-    opening: Option<Box<Opening<S>>>,
+    /// A bit for each place whose share has come, even after the key was whole.
+    places: u16,
+    /// When the last of its first shard and the shares in use reached this host.
+    came_at: Instant,
 }
 
-pub(crate) enum Gathered {
-    Nothing,
-    /// The key to a body of this many bytes, which is not whole.
-    Key(u16),
-    Batch(Batch),
-}
-
-#[cfg(feature = "testbed")]
-impl Gathered {
-    pub fn batch(self) -> Option<Batch> {
-        if let Self::Batch(batch) = self { Some(batch) } else { None }
-    }
-}
-
-pub(crate) struct Gathering<S: Suite> {
-    bodies: Shelf<Name, Body<S>>,
+pub(crate) struct Gathering {
+    keys: Shelf<Name, SplitKey>,
     /// The body that each share is for, and its place.
     awaited: Shelf<Name, (u64, u8)>,
-    early: Shelf<Name, u128>,
+    early: Shelf<Name, (u128, Instant)>,
 }
 
-impl<S: Suite> Gathering<S> {
+impl Gathering {
     pub fn new() -> Self {
-        Self { bodies: Shelf::new(BODY_LIFE), awaited: Shelf::new(BODY_LIFE), early: Shelf::new(SHARE_LIFE) }
+        Self { keys: Shelf::new(BODY_LIFE), awaited: Shelf::new(BODY_LIFE), early: Shelf::new(SHARE_LIFE) }
     }
 
-    /// The shard must have come from its publisher.
-    pub fn handle_body(&mut self, now: Instant, split: Split, prints: &[u64], shard: &Shard<'_>) -> Gathered {
-        if prints.len() > MOST_LENDERS {
-            return Gathered::Nothing;
-        }
+    /// The key to the shard's body, if enough of its shares came first. The shard must have come from its publisher.
+    pub fn handle_prints(
+        &mut self,
+        now: Instant,
+        split: Split,
+        prints: &[u64],
+        shard: &Shard<'_>,
+    ) -> Option<BodyKey> {
         let name = (shard.publisher, shard.body);
-        let is_new = self.bodies.get_mut(&name).is_none();
-        let bytes = shard.sealed.len() + if is_new { OPENING_BYTES } else { PART_BYTES };
-        let body = self.bodies.grow(now, name, bytes, || {
-            let (shares, shards, opening) = Default::default();
-            Body { split, needed: needed(prints.len()), shares, shards, opening }
-        });
-        body.shards.push((shard.index, shard.sealed.to_vec()));
-        for (&print, place) in prints.iter().zip(0..).filter(|_| is_new) {
+        if prints.len() > MOST_LENDERS || self.keys.get_mut(&name).is_some() {
+            return None;
+        }
+        let new = || SplitKey {
+            split,
+            needed: needed(prints.len()),
+            shares: SmallVec::new(),
+            places: 0,
+            came_at: now,
+        };
+        let key = self.keys.grow(now, shard.publisher, name, size_of::<SplitKey>(), new);
+        for (&print, place) in prints.iter().zip(0..) {
             let print = (shard.publisher, print);
-            match self.early.remove(&print) {
-                Some(share) => body.shares.push((place, share)),
-                None => _ = self.awaited.grow(now, print, 0, || (shard.body, place)),
+            let has_come = self.early.remove(&print).map(|(share, at)| key.add(at, place, share)).is_some();
+            if !has_come || place == NAMING_PLACE {
+                self.awaited.grow(now, shard.publisher, print, 0, || (shard.body, place));
             }
         }
-        self.open(name).unwrap_or(Gathered::Nothing)
+        key.join(shard.body)
     }
 
-    pub fn handle_share(&mut self, now: Instant, Share { publisher, share }: Share) -> Gathered {
+    /// The key that this share completes. It came `from` a lender or its post, or so that member says.
+    pub fn handle_share(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        Share { publisher, share }: Share,
+    ) -> Option<BodyKey> {
         let print = (publisher, print(share));
-        let Some((body, place)) = self.awaited.remove(&print) else {
-            self.early.grow(now, print, 0, || share);
-            return Gathered::Nothing;
+        let Some(&mut (body, place)) = self.awaited.get_mut(&print) else {
+            self.early.grow(now, from, print, 0, || (share, now));
+            return None;
         };
-        self.bodies.get_mut(&(publisher, body)).into_iter().for_each(|it| it.shares.push((place, share)));
-        self.open((publisher, body)).unwrap_or(Gathered::Nothing)
+        if place != NAMING_PLACE {
+            self.awaited.remove(&print);
+        }
+        let key = self.keys.get_mut(&(publisher, body))?;
+        key.add(now, place, share).then(|| key.join(body))?
     }
 
-    fn open(&mut self, name @ (publisher, body): Name) -> Option<Gathered> {
-        let Body { split, needed, shares, shards, opening } = self.bodies.get_mut(&name)?;
-        let (Split { end, batch_bytes }, had_key) = (*split, opening.is_some());
-        if !had_key {
-            let key = BodyKey { body, key: shamir::join(shares.get(..*needed)?), end, batch_bytes };
-            *opening = Opening::new(&key).map(Box::new);
+    /// When a body could first be read here, if the datagram that completes it `arrived` then. A node that is behind
+    /// reads shares out of turn, so that datagram need not be the last to have come.
+    pub fn readable_at(&mut self, arrived: Now, publisher: NodeId, body: u64) -> Now {
+        let mono =
+            self.keys.get_mut(&(publisher, body)).map_or(arrived.mono, |key| key.came_at.max(arrived.mono));
+        Now { mono, wall: arrived.wall_at(mono) }
+    }
+
+    /// Whose shares came for the body that lists this print, a bit for each lender.
+    pub fn places(&mut self, publisher: NodeId, print: u64) -> Option<u16> {
+        let &mut (body, _) = self.awaited.get_mut(&(publisher, print))?;
+        Some(self.keys.get_mut(&(publisher, body))?.places)
+    }
+}
+
+impl SplitKey {
+    /// Returns whether the key still lacked it.
+    fn add(&mut self, arrived: Instant, place: u8, share: u128) -> bool {
+        let is_wanted = self.places & (1 << place) == 0 && self.shares.len() < self.needed;
+        self.places |= 1 << place;
+        if is_wanted {
+            self.shares.push((place, share));
+            self.came_at = self.came_at.max(arrived);
         }
-        let opening = opening.as_mut()?;
-        let whole = shards.drain(..).find_map(|(index, sealed)| opening.add(index, sealed));
-        let Some(batch) = whole.and_then(|bytes| named(bytes.into(), publisher, end)) else {
-            return (!had_key).then_some(Gathered::Key(batch_bytes));
+        is_wanted
+    }
+
+    fn join(&self, body: u64) -> Option<BodyKey> {
+        let Split { end, batch_bytes } = self.split;
+        Some(BodyKey { body, key: shamir::join(self.shares.get(..self.needed)?), end, batch_bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_types::{Sequence, WallTime};
+
+    use super::*;
+
+    #[test]
+    fn a_body_that_is_read_after_its_shares_counts_as_having_come_with_them() {
+        let at = |ms: u64| Now {
+            mono: Instant::from_nanos(ms * 1_000_000),
+            wall: WallTime::from_nanos(ms * 1_000_000),
         };
-        self.bodies.remove(&name);
-        Some(Gathered::Batch(batch))
+        let (mut gathering, publisher, shares) = (Gathering::new(), NodeId(0), [1, 2, 3]);
+        for (share, ms) in shares.into_iter().zip([99, 100]) {
+            assert!(gathering.handle_share(at(ms).mono, NodeId(1), Share { publisher, share }).is_none());
+        }
+        let (split, shard) =
+            (Split { end: Sequence(1), batch_bytes: 1 }, Shard { publisher, body: 7, index: 0, sealed: &[] });
+        assert!(gathering.handle_prints(at(20).mono, split, &shares.map(print), &shard).is_some());
+        assert_eq!(gathering.readable_at(at(20), publisher, 7).wall, at(100).wall);
+        assert_eq!(gathering.readable_at(at(120), publisher, 7).wall, at(120).wall);
     }
 }

@@ -4,9 +4,11 @@
 //! host's `desk` holds all borrowers' shares until their tick, and sends them together. A peer can `gather`
 //! the key from the shares of most lenders, so no minority of them reads early, or holds anyone back.
 
+mod audit;
 pub(crate) mod borrower;
 pub(crate) mod desk;
 pub(crate) mod gather;
+mod lender;
 pub(crate) mod shamir;
 
 use std::time::Duration;
@@ -18,6 +20,8 @@ use crate::session::seal::first_word;
 
 /// Shares leave only at multiples of this on the wall clock, so that one datagram carries many.
 pub(crate) const TICK: Duration = Duration::from_millis(3);
+/// A borrower's shares are sure of their place at a crowded desk if they come this many ticks apart.
+pub(crate) const SURE_TICKS: u32 = 3;
 /// With fewer, either one lender could read early or none could be spared.
 pub const LEAST_LENDERS: usize = 3;
 pub const MOST_LENDERS: usize = 16;
@@ -53,5 +57,9 @@ impl LoanKey {
 
     pub fn for_hails(self) -> [u8; 32] {
         blake3::derive_key("evencast hail of a borrower", &self.0.to_le_bytes())
+    }
+
+    pub fn for_answers(self) -> [u8; 32] {
+        blake3::derive_key("evencast answer to a borrower", &self.0.to_le_bytes())
     }
 }

@@ -60,6 +60,8 @@ pub struct Setup {
     pub has_roster_changes: bool,
     /// Half of the venue is in one city, and every body goes through relays, as a large venue's do.
     pub has_relays: bool,
+    /// In each round the nodes also restart one at a time, between two starts of a publisher whose clock goes back.
+    pub is_rolling: bool,
     /// Each of the busiest publishers has posts in this many metros, which fail too.
     pub posts: u8,
     /// So many rounds come before the last. With any, logs keep the least that they may.
@@ -182,7 +184,7 @@ impl Run {
         let room = if setup.has_roster_changes { plan::most_fragile(&venue) - 1 } else { 0 };
         let turnover = Turnover::draw(seed, &nodes, room);
         let rounds = 1 + u64::from(setup.earlier_rounds);
-        let mut cues = plan::draw(&venue, &spared, turnover.nodes().count(), rounds);
+        let mut cues = plan::draw(&venue, &spared, turnover.nodes().count(), rounds, setup.is_rolling);
         plan::weave_posts(&mut cues, &venue, rounds);
         // A wiped node has to survey again, which with the production estimator would keep it from
         // publishing for most of so short a run.

@@ -1,0 +1,30 @@
+"""Orders that have waited for the trader are not called on time."""
+
+import pytest
+
+from evencast import Arrival, Heartbeat, Order
+from evencast._node_clock import NodeClock
+
+MS = 1_000_000
+
+
+def arrival(clock: NodeClock, node_ms: int, local_ms: int) -> Arrival:
+    order = Order(1, 1, 1, node_ms * MS, node_ms * MS, Arrival.ON_TIME, b"")
+    clock.handle_heartbeat(local_ms * MS, Heartbeat(node_ms * MS))
+    clock.judge(local_ms * MS, order)
+    return order.arrival
+
+
+@pytest.mark.parametrize("skew_ms", [0, 70_000])
+def test_orders_that_waited_for_the_trader_are_late_whatever_its_clock_says(skew_ms: int) -> None:
+    clock = NodeClock()
+    assert arrival(clock, 1000, 1000 + skew_ms) is Arrival.ON_TIME
+    assert all(arrival(clock, 500 * beat, 21_000 + skew_ms) is Arrival.LATE for beat in range(3, 42))
+    assert arrival(clock, 21_000, 21_004 + skew_ms) is Arrival.ON_TIME
+
+
+def test_a_clock_that_has_stepped_is_followed_within_two_minutes() -> None:
+    clock = NodeClock()
+    arrival(clock, 0, 0)
+    late = [beat for beat in range(1, 300) if arrival(clock, 500 * beat, 500 * beat + 9000) is Arrival.LATE]
+    assert max(late) == 239

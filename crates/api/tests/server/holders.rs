@@ -1,0 +1,119 @@
+//! `key_replaced`, as the node sends it. These read the bare connection, so that no library hides a repeat.
+
+use std::sync::Arc;
+
+use evencast_client::{Connection, Event, Message, NodeId, Positions, Request};
+use evencast_proto::batch::Batch;
+use evencast_types::{Replacement, Roster};
+
+use crate::rig::{Chain, Rig, handed_over, key};
+
+const PUBLISHER: NodeId = NodeId(1);
+
+/// Roster n gave the publisher key n, for each n from 2 to `last`.
+fn with_holders(last: u8) -> Rig {
+    let rig = Rig::unix();
+    let holder = |n| Replacement { member: PUBLISHER, roster: u32::from(n), keys: vec![key(n).public()] };
+    let roster = Roster::clone(&rig.settings.roster).with_replacements((2..=last).map(holder).collect());
+    rig.core().link().set_roster(&Arc::new(roster));
+    rig
+}
+
+fn append(rig: &Rig, batches: impl IntoIterator<Item = Batch>) {
+    batches.into_iter().for_each(|batch| rig.append(handed_over(batch)));
+}
+
+/// An empty opening at `first`, and then batches of one order each.
+fn epoch(chain: &mut Chain, holder: u8, first: u64, orders: u64) -> Vec<Batch> {
+    chain.key = holder;
+    let mut batches = vec![chain.open(first, [], b"")];
+    batches.extend((first..first + orders).map(|id| chain.next([id.into()], b"order")));
+    batches
+}
+
+async fn subscribe(rig: &Rig, from: Option<u64>) -> Connection {
+    let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
+    connection.send(&Request::Subscribe { from: from.map(|next| Positions::from([(PUBLISHER, next)])) });
+    while !matches!(connection.receive().await.unwrap(), Message::Subscribed { .. }) {}
+    connection
+}
+
+/// The roster and `next` of each announcement up to the order numbered `last`. No order comes before its own.
+async fn told(connection: &mut Connection, last: u64) -> Vec<(u32, u64)> {
+    let (mut told, mut shown_end) = (Vec::new(), 0);
+    while shown_end <= last {
+        match connection.receive().await.unwrap() {
+            Message::Event(Event::Order(order)) => shown_end = order.sequence + 1,
+            Message::Event(Event::KeyReplaced { roster, next, .. }) => {
+                assert!(shown_end <= next);
+                told.push((roster, next));
+            }
+            _ => {}
+        }
+    }
+    told
+}
+
+#[tokio::test]
+async fn a_replay_across_many_holders_checks_few_signatures() {
+    let (rig, mut chain) = (with_holders(12), Chain::new(1));
+    let first = |holder| u64::from(holder) * 100_000;
+    (1..=12).for_each(|holder| append(&rig, epoch(&mut chain, holder, first(holder), 500)));
+    let mut replay = subscribe(&rig, Some(0)).await;
+    let expected: Vec<_> = (2..=12).map(|holder| (u32::from(holder), first(holder))).collect();
+    assert_eq!(told(&mut replay, first(12) + 499).await, expected);
+    // Each batch against each later holder would be 33,000.
+    assert!(rig.counters().signatures_checked < 600, "{:?}", rig.counters());
+}
+
+#[tokio::test]
+async fn a_subscriber_that_resumes_is_told_only_of_later_holders() {
+    let (rig, mut chain) = (with_holders(3), Chain::new(1));
+    for (holder, first) in [(1, 1_000), (2, 2_000), (2, 3_000), (3, 4_000)] {
+        append(&rig, epoch(&mut chain, holder, first, 300));
+    }
+    let (both, last) = ([(2, 2_000), (3, 4_000)], [(3, 4_000)]);
+    let cases: [(_, &[_]); 7] = [
+        (1_001, &both),
+        (1_300, &both),
+        (2_000, &last),
+        (2_299, &last),
+        (3_300, &last),
+        (4_000, &[]),
+        (4_299, &[]),
+    ];
+    for (from, expected) in cases {
+        assert_eq!(told(&mut subscribe(&rig, Some(from)).await, 4_299).await, expected, "from {from}");
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_is_behind_the_cursor_does_not_tell_again() {
+    let (rig, mut chain) = (with_holders(2), Chain::new(1));
+    append(&rig, epoch(&mut chain, 1, 1_000, 3));
+    let mut ahead = subscribe(&rig, Some(2_002)).await;
+    append(&rig, epoch(&mut chain, 2, 2_000, 3));
+    assert_eq!(told(&mut ahead, 2_002).await, []);
+}
+
+/// The subscriber may have had order 1,002 from another node, under the old holder's signature.
+#[tokio::test]
+async fn an_order_that_the_new_holder_signed_again_does_not_show_that_a_subscriber_was_told() {
+    let (rig, mut chain) = (with_holders(2), Chain::new(1));
+    append(&rig, epoch(&mut chain, 1, 1_000, 2));
+    chain.key = 2;
+    append(&rig, [chain.next([1_002], b"held back")]);
+    append(&rig, epoch(&mut chain, 2, 2_000, 1));
+    assert_eq!(told(&mut subscribe(&rig, Some(1_001)).await, 2_000).await, [(2, 1_002)]);
+    assert_eq!(told(&mut subscribe(&rig, Some(1_003)).await, 2_000).await, [(2, 2_000)]);
+}
+
+#[tokio::test]
+async fn a_subscriber_that_starts_now_is_told_of_todays_holder_once() {
+    let (rig, mut chain) = (with_holders(2), Chain::new(1));
+    append(&rig, epoch(&mut chain, 1, 1_000, 1));
+    append(&rig, epoch(&mut chain, 2, 2_000, 1));
+    let mut now = subscribe(&rig, None).await;
+    append(&rig, [chain.next([2_001], b"order")]);
+    assert_eq!(told(&mut now, 2_001).await, [(2, 2_001)]);
+}

@@ -1,0 +1,269 @@
+//! A request to the signers: a firm's to join, with its provider's answers, or a member's to change its key.
+
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use evencast_roster::{Applicant, Application, Change, Key, Rotation, typed_date};
+use evencast_types::{Anchor, Date, PrefixNote, Roster};
+use ipnet::Ipv4Net;
+use serde::{Deserialize, Serialize};
+use toml::Spanned;
+
+use crate::file::{self, FileError, Source, VERSION};
+use crate::site::Site;
+use crate::written::checked_name;
+
+const LENGTHS_US: std::ops::RangeInclusive<u32> = 0..=1_000_000;
+
+#[derive(Deserialize, Serialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    version: Spanned<u32>,
+    join: Option<Application>,
+    rekey: Option<Rotation>,
+    #[serde(default, skip_serializing)]
+    provider: Answers,
+}
+
+/// No signature covers these, since they are filled in later. The signers answer for them.
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Answers {
+    subnet: Option<Spanned<Ipv4Net>>,
+    gateway: Option<Ipv4Addr>,
+    last_link_us: Option<Spanned<u32>>,
+    anchor: Option<Ipv4Addr>,
+    anchor_length_us: Option<Spanned<u32>>,
+    #[serde(default, deserialize_with = "typed_date")]
+    answered: Option<Date>,
+}
+
+/// It never overwrites a request, which may hold answers.
+pub fn write_join_request(
+    path: &Path,
+    applicant: &Applicant,
+    application: Application,
+) -> Result<(), FileError> {
+    let host = applicant.address.ip();
+    let subnet = applicant.subnet.map_or("ADDRESS/LENGTH".into(), |it| it.to_string());
+    let gateway = applicant.gateway.map_or("ADDRESS".into(), |it| it.to_string());
+    let signed = signed_part(Some(application), None);
+    let text = format!(
+        "# A request to join a venue. Fill in the answers at the end, and send the file to the signers.
+# The part under [join] is signed, so it must stay as it is.
+{signed}
+# Ask the provider of {host} these questions. For each answer, correct the value and delete the # before it.
+# A length is one way, at 5 us for a kilometre of fibre. Round it down.
+[provider]
+
+# Which subnet holds {host}? It must be one subnet on a router of yours, and not a block that is routed to a host.
+# subnet = \"{subnet}\"
+
+# Which address in that subnet is your router's own?
+# gateway = \"{gateway}\"
+
+# What is the least delay of the link into that router?
+# last_link_us = 0
+
+# Does every way into the subnet pass one router of yours that answers ping, above any link that a customer can fill?
+# What is its address, and the least delay from it to the subnet's router?
+# anchor = \"ADDRESS\"
+# anchor_length_us = 0
+
+# On which day did the provider answer?
+# answered = YYYY-MM-DD
+"
+    );
+    file::write_new(path, &text)
+}
+
+pub fn write_rekey_request(path: &Path, rotation: Rotation) -> Result<(), FileError> {
+    let heading = "# A member's request to change its key. Send it to the signers as it is.";
+    file::replace_durably(path, &format!("{heading}\n{}", signed_part(None, Some(rotation))))
+}
+
+fn signed_part(join: Option<Application>, rekey: Option<Rotation>) -> String {
+    let written = Written { version: Spanned::new(0..0, VERSION), join, rekey, provider: Answers::default() };
+    toml::to_string(&written).expect("every field is a TOML value")
+}
+
+struct Joining {
+    path: PathBuf,
+    applicant: Applicant,
+    answers: Site,
+}
+
+/// Any number of request files, each read and checked.
+#[derive(Default)]
+pub struct Requests {
+    joinings: Vec<Joining>,
+    rotations: Vec<Rotation>,
+}
+
+/// The changes that requests ask for. Probes may add to `sites` before they become changes too.
+pub struct Asked {
+    pub changes: Vec<Change>,
+    /// Each prefix that is new or changed, with the address of one member in it.
+    pub sites: Vec<(SocketAddrV4, PrefixNote)>,
+}
+
+impl Requests {
+    pub fn read(paths: &[PathBuf]) -> Result<Self, FileError> {
+        let mut all = Self::default();
+        for path in paths {
+            let source = Source { path, text: &file::read_text(path)? };
+            let Written { version, join, rekey, provider } = source.parse()?;
+            source.check_version(&version)?;
+            match (join.map(Application::open), rekey) {
+                (Some(Some(applicant)), None) => {
+                    let answers = provider.check(source, &applicant)?;
+                    all.joinings.push(Joining { path: path.clone(), applicant, answers });
+                }
+                (Some(None), None) => {
+                    let cause = "the part under [join] has changed since it was signed; a correction goes under \
+                                 [provider], or into a new request";
+                    return Err(FileError::new(path, cause));
+                }
+                (None, Some(rotation)) => all.rotations.push(rotation),
+                _ => return Err(FileError::new(path, "a request has one of [join] and [rekey]")),
+            }
+        }
+        Ok(all)
+    }
+
+    /// The venue that the first applicant names.
+    pub fn venue(&self) -> Option<&str> {
+        self.joinings.first().map(|it| &*it.applicant.venue)
+    }
+
+    /// Each applicant that offers to be a signer, and its key for that.
+    pub fn signers(&self) -> impl Iterator<Item = (&str, Key)> {
+        self.joinings.iter().filter_map(|it| Some((&*it.applicant.name, it.applicant.signer?)))
+    }
+
+    /// A request from a member's own key moves that member, or brings its facts up to date.
+    pub fn asked_of(&self, roster: &Roster) -> Result<Asked, FileError> {
+        let mut changes: Vec<_> =
+            self.rotations.iter().map(|&rotation| Change::Rotate { rotation }).collect();
+        let mut ids = roster.id_limit().max(1)..=u16::MAX.into();
+        let (mut names, mut keys, mut addresses) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        let mut sites = BTreeMap::<Ipv4Net, Vec<&Joining>>::new();
+        for joining in &self.joinings {
+            let Joining { path, applicant, .. } = joining;
+            let (fault, &Applicant { key, address, .. }) = (|cause| FileError::new(path, cause), applicant);
+            let name = checked_name(&applicant.name).map_err(fault)?;
+            if checked_name(&applicant.venue).as_deref() != Ok(roster.name()) {
+                return Err(fault(format!(
+                    "it asks to join {:?}, and not {:?}",
+                    applicant.venue,
+                    roster.name()
+                )));
+            }
+            let earlier =
+                [names.insert(name.clone(), path), keys.insert(key, path), addresses.insert(address, path)];
+            if let Some((other, what)) =
+                earlier.iter().zip(["name", "key", "address"]).find(|it| it.0.is_some())
+            {
+                return Err(fault(format!("{} has the same {what}", other.unwrap_or(path).display())));
+            }
+            match roster.member_with_key(&key.into()) {
+                Some(member) if member.name != name => {
+                    return Err(fault(format!("its key is that of node {} {:?}", member.id, member.name)));
+                }
+                Some(member) if member.address == address => {}
+                Some(member) => changes.push(Change::Move { id: member.id.0, address, gateway: None }),
+                None => {
+                    let id = ids.next().ok_or_else(|| fault("the venue has used every id".into()))?;
+                    changes.push(Change::Admit { id: id as u16, name, key, address, gateway: None });
+                }
+            }
+            match joining.claims().prefix_for(*address.ip()).map_err(fault)? {
+                Some(prefix) => sites.entry(prefix).or_default().push(joining),
+                None if roster.rules().pinned_only && !is_listed(roster, *address.ip()) => {
+                    return Err(fault(
+                        "it names no subnet; ask the provider, and put it under [provider]".into(),
+                    ));
+                }
+                None => {}
+            }
+        }
+        let listed: BTreeMap<_, _> = roster.prefixes().iter().map(|note| (note.prefix, note)).collect();
+        let mut asked = Asked { changes, sites: Vec::new() };
+        for (prefix, tenants) in sites {
+            let old = listed.get(&prefix).copied();
+            let note = note_from(old.cloned().unwrap_or(PrefixNote::on(prefix)), &tenants)?;
+            asked.sites.extend((Some(&note) != old).then_some((tenants[0].applicant.address, note)));
+        }
+        Ok(asked)
+    }
+}
+
+fn is_listed(roster: &Roster, host: Ipv4Addr) -> bool {
+    roster.prefixes().iter().any(|note| note.lists() && note.prefix.contains(&host))
+}
+
+/// A provider's answer comes before what is listed, and that before what an applicant's own host says.
+fn note_from(listed: PrefixNote, tenants: &[&Joining]) -> Result<PrefixNote, FileError> {
+    let conflict = |one: &Joining, other: &Joining| {
+        let cause = format!("{} states other facts for {}", other.path.display(), listed.prefix);
+        Err(FileError::new(&one.path, cause + "; ask the provider which are right"))
+    };
+    let mut note = tenants.iter().fold(listed.clone(), |note, it| it.answers.added_to(note));
+    note.pinned |= tenants.iter().any(|it| it.claims().subnet.is_some());
+    let is_settled = note.gateway.is_some();
+    for (place, one) in tenants.iter().enumerate() {
+        let differs = |other: &&&Joining| {
+            let (ours, theirs) = (one.claims(), other.claims());
+            let claimed = if is_settled { [&one.answers, &other.answers] } else { [&ours, &theirs] };
+            disagree(claimed[0].gateway, claimed[1].gateway)
+                || disagree(ours.last_link, theirs.last_link)
+                || disagree(ours.anchors.first(), theirs.anchors.first())
+        };
+        if let Some(other) = tenants[..place].iter().find(differs) {
+            return conflict(one, other);
+        }
+        note.gateway = note.gateway.or(one.claims().gateway);
+    }
+    Ok(note)
+}
+
+fn disagree<T: PartialEq>(one: Option<T>, other: Option<T>) -> bool {
+    one.zip(other).is_some_and(|(one, other)| one != other)
+}
+
+impl Joining {
+    /// The provider's answers, and the host's own word where there is none.
+    fn claims(&self) -> Site {
+        let subnet = self.answers.subnet.or(self.applicant.subnet);
+        let own = self.applicant.gateway.filter(|it| subnet.is_some_and(|subnet| subnet.contains(it)));
+        Site { subnet, gateway: self.answers.gateway.or(own), ..self.answers.clone() }
+    }
+}
+
+impl Answers {
+    fn check(self, source: Source, applicant: &Applicant) -> Result<Site, FileError> {
+        let host = applicant.address.ip();
+        if let Some(subnet) = self.subnet.as_ref().filter(|it| !it.get_ref().contains(host)) {
+            return Err(source.error(subnet.span(), format!("{host} is not in {}", subnet.get_ref())));
+        }
+        let micros = |us: u32| Duration::from_micros(us.into());
+        let last_link = source.within(&self.last_link_us, "last_link_us", LENGTHS_US)?.map(micros);
+        let length = source.within(&self.anchor_length_us, "anchor_length_us", LENGTHS_US)?.map(micros);
+        if let (None, Some(length)) = (&self.anchor, &self.anchor_length_us) {
+            return Err(source.error(length.span(), "anchor_length_us needs its anchor"));
+        }
+        let anchor = self.anchor.map(|address| Anchor { address, length: length.unwrap_or_default() });
+        Ok(Site {
+            // A provider often writes a subnet as an address in it.
+            subnet: self.subnet.map(|it| it.get_ref().trunc()),
+            gateway: self.gateway,
+            last_link,
+            anchors: anchor.into_iter().collect(),
+            slow_hop: None,
+            last_router: None,
+            checked: self.answered,
+        })
+    }
+}

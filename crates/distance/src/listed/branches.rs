@@ -1,0 +1,159 @@
+//! Looks for a quicker ECMP branch to each station than its echoes take.
+//!
+//! Linux sends every echo to one router by one branch, so only datagrams find the others. A large venue mixes them with
+//! its echoes, and its many ways tell a branch from a change of route. A tiny one has too few ways for that, but it can
+//! afford to send datagrams besides, and their round trips are only ever a cap.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+
+use super::places::{Key, Least, Place, Station};
+use super::{Listed, PATIENCE, Task};
+use crate::Micros;
+use crate::probe::{Heard, Query};
+
+/// With two branches on each of two stretches, this many flows all miss the quickest way once in 300 times.
+const FLOWS: u8 = 20;
+/// A third stretch takes this many, so they go on after the node says `fair`.
+const ALL_FLOWS: u8 = 44;
+/// Linux saves up a few errors, and little else asks a gateway for them.
+const FIRST_BURST: usize = 4;
+/// A router that is sounded, or that answers no datagrams, gets one in so many seconds.
+const RESTING: u32 = 8;
+const MOST_MISSES: u8 = 6;
+/// Each second's datagrams leave at random within this time.
+const SPREAD: Duration = Duration::from_millis(400);
+/// After so long a node stops holding back `fair` for this, since a member can fake the signs of a branch.
+pub(super) const LONGEST_SEARCH: Duration = Duration::from_secs(22);
+
+/// What datagrams to one router have shown.
+#[derive(Default)]
+pub(super) struct Flows {
+    pub least: Least<ALL_FLOWS>,
+    count: u8,
+    /// How many have differed from the echoes, and how many in a row have drawn nothing.
+    deviant: u8,
+    misses: u8,
+}
+
+impl Flows {
+    pub fn sample(&mut self, rtt: Micros, by_echo: Option<Micros>) {
+        self.least.sample(rtt);
+        (self.count, self.misses) = (self.count.saturating_add(1), 0);
+        let differs = by_echo.is_some_and(|floor| (rtt - floor).abs() > Micros::NOISE);
+        self.deviant = self.deviant.saturating_add(differs.into());
+    }
+
+    pub fn are_wanted(&self) -> bool {
+        self.count < FLOWS && self.misses < MOST_MISSES
+    }
+
+    /// How many are sent in this second.
+    fn due(&self, is_gateway: bool, rng: &mut impl Rng) -> usize {
+        match (self.count, self.misses) {
+            (0, 0) if is_gateway => FIRST_BURST,
+            _ if self.are_wanted() => 1,
+            (..ALL_FLOWS, ..MOST_MISSES) => rng.random_ratio(1, 2).into(),
+            _ => rng.random_ratio(1, RESTING).into(),
+        }
+    }
+
+    /// A cut may have caused its misses.
+    pub fn pardon(&mut self) {
+        self.misses = 0;
+    }
+
+    fn miss(&mut self) {
+        self.misses = self.misses.saturating_add(1);
+    }
+}
+
+impl Listed {
+    /// A datagram to the station, on a flow that is drawn at random.
+    pub(super) fn new_flow(&mut self, key: Key) -> Query {
+        let flow = self.rng.random();
+        match self.way_to(key) {
+            Some(way) => Query::closed_port(*way.query.to.ip(), flow).repeated(flow % 16).at(way.depth),
+            None => Query::closed_port(key, flow).repeated(flow % 16),
+        }
+    }
+
+    /// Once a second, which is as often as Linux makes an error. A start needs those errors more, and so does a
+    /// check of a way that holds back `fair`, at the routers on that way.
+    pub(super) fn sound_branches(&mut self) {
+        if !self.pace.is_tiny() || !self.takes_turns() {
+            return;
+        }
+        let is_busy =
+            |it: &Station| it.by_expiry || it.places.iter().any(|key| self.places[key].trace.is_some());
+        let stations =
+            self.stations.iter().filter(|it| it.1.gauge.is_some() && (self.has_started || !is_busy(it.1)));
+        let mut turns: Vec<_> =
+            stations.map(|(&key, it)| (key, it.flows.due(false, &mut self.rng), false)).collect();
+        // A flooded station answers no datagram, and no flow to an address on one cable takes another.
+        if self.has_branches() {
+            let gateways = self.places.iter().filter(|it| it.1.facts.has_gateway);
+            turns.extend(gateways.map(|(&key, place)| (key, place.flows.due(true, &mut self.rng), true)));
+        }
+        let audited = self.screening.audits.iter().filter(|it| it.1.is_grave);
+        for place in audited.filter_map(|(id, _)| self.peers.get(id.index())?.place) {
+            turns.retain(|it| it.0 != place && Some(it.0) != self.places[&place].station);
+        }
+        let mut seekers: Vec<_> =
+            self.places.iter().filter(|it| it.1.seeks_rivals()).map(|it| *it.0).collect();
+        seekers.shuffle(&mut self.rng);
+        for key in seekers {
+            let is_its_turn = |it: &(Key, _, bool)| Some(it.0) == self.places[&key].station && !it.2;
+            if let Some(nth) = turns.iter().position(is_its_turn) {
+                turns.swap_remove(nth);
+                self.seek_rivals(key);
+            }
+        }
+        for (key, due, is_gateway) in turns {
+            for _ in 0..due {
+                let (query, task) = match is_gateway {
+                    true => (Query::closed_port(key, self.rng.random()), Task::GatewayFlow(key)),
+                    false => (self.new_flow(key), Task::StationFlow(key)),
+                };
+                // One that kept step with a router's errors would take them all, from traces and from `doctor` alike.
+                let wait = SPREAD.mul_f64(self.rng.random());
+                self.prober.send_after(self.now, wait, query, PATIENCE, task);
+            }
+        }
+    }
+
+    pub(super) fn handle_station_flow(&mut self, key: Key, query: Query, heard: Option<Heard>) {
+        let heard = heard.filter(|heard| self.is_from_station(key, query, heard));
+        let Some(station) = self.stations.get_mut(&key) else { return };
+        let Some(heard) = heard else { return station.flows.miss() };
+        // No queue is taken off, since a cap that was once too low would stay so.
+        let by_echo = station.gauge.filter(|_| !self.uplink.needs_watching(self.now));
+        station.flows.sample(heard.rtt, by_echo.map(|gauge| gauge.floor + self.uplink.queue(self.now)));
+        self.review_station(key);
+    }
+
+    pub(super) fn handle_gateway_flow(&mut self, key: Key, heard: Option<Heard>) {
+        let Some(place) = self.places.get_mut(&key) else { return };
+        let Some(heard) = heard.filter(Heard::arrived) else { return place.flows.miss() };
+        place.flows.sample(heard.rtt, None);
+        match place.station {
+            Some(station) => self.review_places(station),
+            None => self.review_place(key),
+        }
+    }
+
+    pub(super) fn has_branches(&self) -> bool {
+        self.has_changed_a_port() || self.stations.values().any(|station| station.flows.deviant >= 2)
+    }
+
+    /// Some way has shown branches, and the quickest may not have been found on all.
+    pub(super) fn seeks_branches(&self) -> bool {
+        let gateways = self.places.values().filter(|it| it.facts.has_gateway).map(|it| &it.flows);
+        let stations = self.stations.values().filter(|it| it.gauge.is_some() || !it.places.is_empty());
+        let mut flows = stations.map(|it| &it.flows).chain(gateways);
+        let is_open = self.has_branches() && (flows.any(Flows::are_wanted) || self.has_open_races());
+        self.pace.is_tiny() && (is_open || self.places.values().any(Place::seeks_rivals))
+    }
+}

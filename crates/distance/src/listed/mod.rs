@@ -1,0 +1,565 @@
+//! The estimator for members whose sites the roster lists. It discovers nothing, and only times.
+//!
+//! Members behind one last router are a *place*. A place is timed at a *station*: its listed anchor, or else the
+//! hop before its gateway. `credit` adds the vouched length, and caps the sum by the gateway.
+
+mod audit;
+mod auditors;
+mod branches;
+mod credit;
+pub mod direction;
+pub mod exit;
+mod findings;
+mod inquiry;
+pub mod note;
+mod pace;
+mod places;
+mod ports;
+mod reports;
+mod rivals;
+mod scouts;
+mod screening;
+mod standing;
+mod timing;
+mod trace;
+pub mod uplink;
+pub mod ways;
+
+pub use self::ports::PORTS as SOURCE_PORTS;
+use std::collections::VecDeque;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_types::{Anchor, Instant, NodeId, PrefixNote, Roster};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::alarm::Alarms;
+use crate::gauge::Census;
+use crate::probe::{Answer, Budget, Heard, Prober, Query};
+use crate::{Estimator, Micros, Output, ProbeId, Readiness, Verdict};
+use exit::Exit;
+use note::Note;
+use pace::{Pace, Sweeps};
+use places::{Key, Place, Station, timed_anchors};
+use reports::Claim;
+use uplink::{Errand, Uplink};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Readiness and the uplink's margin also change with time alone.
+const REVIEW_GAP: Duration = Duration::from_secs(1);
+/// Where no anchor tells, this share of the venue is taken to have the same second hop.
+const CROWD_SHARE: usize = 10;
+
+#[derive(Clone, Copy)]
+enum Task {
+    Station(Key),
+    StationFlow(Key),
+    GatewayFlow(Key),
+    Gateway(Key),
+    Glance(Key),
+    Trace(Key),
+    Rival(Key),
+    BeyondRival(Key),
+    SecondLook(Key),
+
+    Hint(Key),
+    Outrun(Key),
+    Scout(NodeId),
+    Uplink(Errand),
+    /// With when the audit began.
+    Audit(NodeId, ways::Target, Instant),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    place: Option<Key>,
+    is_next_door: bool,
+    /// By a post.
+    is_followed: bool,
+    strikes: u8,
+    /// It should be near, and its last answer came later than its site explains.
+    is_suspect: bool,
+    /// Its way has since been seen to be its subnet's.
+    is_cleared: bool,
+    race: ports::Race,
+}
+
+pub struct Listed {
+    /// A post is no member.
+    me: Option<NodeId>,
+    source: SocketAddrV4,
+    /// This host's own.
+    site: Option<PrefixNote>,
+    /// The routers above it, members' own among them.
+    way_out: Vec<Anchor>,
+    last_routers: FxHashSet<Ipv4Addr>,
+    roster: Arc<Roster>,
+    now: Instant,
+    rng: ChaCha8Rng,
+    secret: u64,
+    prober: Prober<Task>,
+    peers: Vec<Peer>,
+    places: FxHashMap<Key, Place>,
+    stations: FxHashMap<Key, Station>,
+    sweeps: Sweeps,
+    pace: Pace,
+    census: Census,
+    exit: Exit,
+    uplink: Uplink,
+    /// Stations' probes that leave with the uplink's next check.
+    escorted: Vec<(Key, Query)>,
+    direction: direction::Direction,
+    held: Vec<timing::Held>,
+    scouts: scouts::Scouts,
+    alarms: Alarms,
+    reports: reports::Reports,
+    screening: screening::Screening,
+    findings: findings::Findings,
+    races: ports::Races,
+    outputs: VecDeque<Output>,
+    tally: standing::Tally,
+    has_started: bool,
+    needs_regrouping: bool,
+    readiness: Readiness,
+    /// What the uplink had shown when the credits last changed: the margin for its queue, and the access link.
+    published: (Micros, Micros),
+    revision: u64,
+    review_at: Instant,
+    /// Silent gateways are not asked out of turn until then.
+    recall_at: Instant,
+    wake: Instant,
+}
+
+impl Listed {
+    /// `seed` must be secret, and fresh at every start. Nothing is kept across a restart, so nothing can be stale.
+    pub fn new(me: NodeId, roster: Arc<Roster>, seed: [u8; 32], now: Instant) -> Self {
+        let unknown = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
+        Self::start(Some(me), roster.member(me).map_or(unknown, |it| it.address), roster, seed, now)
+    }
+
+    /// For a post at `source`, which times only the peers that it follows.
+    pub fn for_post(source: SocketAddrV4, roster: Arc<Roster>, seed: [u8; 32], now: Instant) -> Self {
+        let mut post = Self::start(None, source, roster, seed, now);
+        post.borrow(now, 0.0);
+        post
+    }
+
+    fn start(
+        me: Option<NodeId>,
+        source: SocketAddrV4,
+        roster: Arc<Roster>,
+        seed: [u8; 32],
+        now: Instant,
+    ) -> Self {
+        let seed = blake3::derive_key("evencast listed sites", &seed);
+        let mut listed = Self {
+            me,
+            source,
+            site: None,
+            way_out: Vec::new(),
+            last_routers: FxHashSet::default(),
+            roster: roster.clone(),
+            now,
+            rng: ChaCha8Rng::from_seed(seed),
+            secret: ChaCha8Rng::from_seed(blake3::derive_key("evencast lots", &seed)).random(),
+            prober: Prober::new(source, &seed),
+            peers: Vec::new(),
+            places: FxHashMap::default(),
+            stations: FxHashMap::default(),
+            sweeps: Sweeps::default(),
+            pace: Pace { budget: Budget::new(now), members: 1, traced_share: 0.0 },
+            census: Census::default(),
+            exit: Exit::default(),
+            escorted: Vec::new(),
+            uplink: Uplink::new(now, Exit::default(), roster.ids().len() / CROWD_SHARE, 1.0),
+            direction: Default::default(),
+            held: Vec::new(),
+            scouts: Default::default(),
+            alarms: Alarms::default(),
+            reports: Default::default(),
+            screening: Default::default(),
+            findings: Default::default(),
+            races: Default::default(),
+            outputs: VecDeque::new(),
+            tally: standing::Tally::new(now),
+            has_started: false,
+            needs_regrouping: false,
+            readiness: Readiness::Surveying,
+            published: Default::default(),
+            revision: 0,
+            review_at: now,
+            recall_at: now,
+            wake: now,
+        };
+        listed.retime();
+        listed.set_roster(now, roster);
+        listed
+    }
+
+    fn send(&mut self, query: Query, task: Task) {
+        self.prober.send(self.now, query, PATIENCE, task);
+    }
+
+    fn tell(&mut self, to: NodeId, note: Note) {
+        self.outputs.push_back(Output::Note { to, bytes: note.encode() });
+    }
+
+    fn retime(&mut self) {
+        self.pace.set(self.now, &mut self.sweeps, self.stations.len(), self.places.len());
+        self.uplink.is_vigilant =
+            self.pace.is_busy() && self.tally.has_listed_neighbours() && self.has_started;
+    }
+
+    fn advance(&mut self, now: Instant) {
+        self.now = self.now.max(now);
+    }
+
+    fn follow_own_site(&mut self) {
+        let sites = self.roster.ids().iter().filter_map(|&id| self.roster.site(id));
+        self.last_routers = sites.filter_map(|site| site.last_router).collect();
+        let address = *self.source.ip();
+        let holding = self.roster.prefixes().iter().filter(|note| note.prefix.contains(&address));
+        let site = holding.max_by_key(|note| note.prefix.prefix_len()).filter(|note| note.is_site());
+        let site = site.map(|site| PrefixNote { checked: None, ..site.clone() });
+        let timed = |site: &PrefixNote| PrefixNote {
+            anchors: timed_anchors(site, &self.last_routers).collect(),
+            ..site.clone()
+        };
+        let own = site.as_ref().map(timed);
+        // A post tells only of the queue in its own uplink.
+        let exit = site.as_ref().map_or_else(Exit::default, |site| match self.me {
+            Some(_) => Exit::of(site, &self.roster, &self.last_routers),
+            None => Exit::of_own_router(site, &self.last_routers),
+        });
+        if std::mem::replace(&mut self.exit, exit) != exit {
+            let first_anchor =
+                |site: &PrefixNote| timed_anchors(site, &self.last_routers).next().map(|it| it.address);
+            let shares = |own| {
+                self.roster
+                    .ids()
+                    .iter()
+                    .filter(|&&id| self.roster.site(id).and_then(first_anchor) == Some(own))
+                    .count()
+            };
+            let crowd =
+                own.as_ref().and_then(first_anchor).map_or(self.roster.ids().len() / CROWD_SHARE, shares);
+            self.uplink = Uplink::new(self.now, exit, crowd, self.rng.random());
+        }
+        self.way_out = site.map(|site| site.anchors).unwrap_or_default();
+        self.site = own;
+    }
+
+    fn check_uplink(&mut self) {
+        if self.now < self.uplink.poll_timeout() || self.places.is_empty() {
+            return;
+        }
+        // A search for a nearer way out goes through the places in turn, so that it misses none.
+        let count = self.places.len();
+        let first = self.uplink.search().map_or_else(|| self.rng.random_range(0..count), |nth| nth % count);
+        let mut places = self.places.iter().skip(first).chain(&self.places);
+        let outside = places.find(|it| !it.1.is_inside()).map(|it| *it.0);
+        for (query, errand) in self.uplink.poll(self.now, outside, self.rng.random()) {
+            self.prober.send_first(self.now, query, PATIENCE, Task::Uplink(errand));
+        }
+        for (key, query) in std::mem::take(&mut self.escorted) {
+            self.send(query, Task::Station(key));
+        }
+    }
+
+    /// Sends the next probe that is due. False if none is.
+    fn take_turn(&mut self) -> bool {
+        if let Some((key, is_hastened)) = self.sweeps.stations.poll(self.now) {
+            self.take_station_turn(key, is_hastened);
+        } else if let Some((key, is_hastened)) = self.sweeps.gateways.poll(self.now) {
+            self.take_gateway_turn(key, is_hastened);
+        } else if let Some((key, _)) = self.sweeps.traces.poll(self.now) {
+            self.begin_trace(key);
+        } else {
+            return self.scout();
+        }
+        true
+    }
+
+    fn takes_turns(&self) -> bool {
+        !self.places.is_empty() && self.uplink.has_been_tried() && !self.prober.is_backed_up()
+    }
+
+    fn handle_answer(&mut self, Answer { purpose, query, heard }: Answer<Task>) {
+        match purpose {
+            Task::Station(key) => self.handle_station(key, query, heard),
+            Task::StationFlow(key) => self.handle_station_flow(key, query, heard),
+            Task::GatewayFlow(key) => self.handle_gateway_flow(key, heard),
+            Task::Gateway(key) => self.handle_gateway(key, query, heard),
+            Task::Glance(key) => self.handle_glance(key, query, heard),
+            Task::Trace(key) => self.handle_trace(key, query, heard),
+            Task::Rival(key) => self.handle_rival(key, query, heard),
+            Task::BeyondRival(key) => self.handle_beyond_rival(key, query, heard),
+            Task::SecondLook(key) => self.handle_second_look(key, query, heard),
+
+            Task::Hint(key) => self.handle_hint(key, heard),
+            Task::Outrun(key) => {
+                let has_arrived = heard.as_ref().is_some_and(Heard::arrived);
+                self.stations.get_mut(&key).into_iter().for_each(|it| it.is_lopsided = Some(has_arrived));
+            }
+            Task::Audit(member, target, began) => self.handle_audit((member, target, began), query, heard),
+            Task::Scout(id) => self.handle_scout(id, heard),
+            Task::Uplink(Errand::Depth) => self.uplink.handle_depth(self.now, heard.filter(Heard::arrived)),
+            Task::Uplink(Errand::OtherWay) => {
+                if let Some(heard) = heard.filter(Heard::expired) {
+                    self.uplink.count_other_way();
+                    self.offer_to_uplink(query, heard);
+                }
+            }
+            Task::Uplink(Errand::Recall) => {
+                let had_queue = self.uplink.queue(self.now) > Micros::ZERO;
+                if heard.is_some_and(|it| it.arrived()) && self.uplink.handle_recall(self.now) && had_queue {
+                    self.forget_false_queue();
+                }
+            }
+            Task::Uplink(Errand::Gateway) => {
+                heard.filter(Heard::arrived).into_iter().for_each(|it| self.uplink.handle_gateway(it))
+            }
+            Task::Uplink(Errand::Check(sent)) => {
+                let was_wary = self.uplink.is_wary(self.now);
+                let heard = heard.filter(|it| it.arrived() || it.expired());
+                if let Some(queue) = self.uplink.handle_check(self.now, sent, heard) {
+                    self.direction.handle_check(self.now, sent, queue, self.pace.members);
+                }
+                if !was_wary && self.uplink.is_wary(self.now) {
+                    self.distrust_samples();
+                }
+                self.release_held();
+            }
+        }
+    }
+
+    /// Ends every input that may have changed something.
+    fn settle(&mut self) {
+        let queue = self.uplink.queue(self.now).min(self.direction.outward(self.now));
+        let uplink = (queue.max(self.uplink.faint_queue()), self.uplink.access());
+        self.revision += u64::from(std::mem::replace(&mut self.published, uplink) != uplink);
+        self.review_readiness();
+        let Sweeps { stations, gateways, traces } = &self.sweeps;
+        let turns = [
+            stations.poll_timeout(),
+            gateways.poll_timeout(),
+            traces.poll_timeout(),
+            self.scouts.poll_timeout(),
+        ];
+        let wakes = [
+            self.prober.poll_timeout(),
+            turns.into_iter().min().filter(|_| self.takes_turns()),
+            Some(self.uplink.poll_timeout().min(self.review_at)).filter(|_| !self.places.is_empty()),
+            Some(self.races.due).filter(|_| self.has_started && self.me.is_some() && !self.places.is_empty()),
+            Some(self.screening.poll_timeout()),
+            Some(self.now).filter(|_| self.needs_regrouping),
+        ];
+        self.wake = wakes.into_iter().flatten().min().map_or(Instant::NEVER, |wake| wake.max(self.now));
+    }
+}
+
+impl Estimator for Listed {
+    fn set_roster(&mut self, now: Instant, roster: Arc<Roster>) {
+        self.advance(now);
+        self.pace.members = roster.ids().len().max(1);
+        self.pace.budget.set_members(roster.ids().len(), roster.id_limit());
+        self.alarms.set_id_limit(roster.id_limit());
+        let old = std::mem::replace(&mut self.roster, roster);
+        self.findings.auditors.get_mut().clear();
+        let seat = |roster: &Roster, id| Some((roster.member(id)?.address, roster.site(id)?.gateway));
+        for &id in old.ids().iter().filter(|&&id| seat(&old, id) != seat(&self.roster, id)) {
+            Claim::of_its_address(id)
+                .into_iter()
+                .chain([Claim::Outdated(id)])
+                .for_each(|it| self.reports.withdraw(it));
+            self.findings.forget(id);
+            self.screening.audits.remove(&id);
+        }
+        self.follow_own_site();
+        self.regroup();
+        self.retime();
+        self.settle();
+    }
+
+    fn handle_icmp(&mut self, arrived: Instant, packet: &[u8]) {
+        if let Some(answer) = self.prober.handle_icmp(arrived, packet) {
+            self.advance(arrived);
+            self.handle_answer(answer);
+            self.settle();
+        }
+    }
+
+    fn handle_probe_sent(&mut self, id: ProbeId, left: Instant) {
+        self.prober.handle_sent(id, left);
+    }
+
+    fn handle_peer_up(&mut self, _now: Instant, peer: NodeId) {
+        self.forget_races_of(peer);
+        if self.has_started && !self.places.is_empty() {
+            self.tell(peer, Note::Started);
+        }
+        self.tell_findings(peer);
+    }
+
+    fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) {
+        self.advance(now);
+        match Note::decode(note) {
+            Some(Note::Started) if !self.has_started => {
+                self.pace.budget.count_fair_peer(from);
+                self.retime();
+            }
+            Some(Note::Alarm) if self.alarms.heed(now, from) => {
+                let place = self.peers.get(from.index()).and_then(|peer| peer.place);
+                if let Some(station) = place.and_then(|place| self.places[&place].station) {
+                    self.hasten_station(station, self.pace.urgent_spread());
+                    self.handle_prompt(from);
+                }
+            }
+            Some(Note::Runner { round, port }) => return self.handle_runner(from, round, port),
+            Some(Note::Winner { round, port }) => return self.handle_winner(from, round, port),
+            Some(Note::Outdated(about)) => return self.handle_report(from, Claim::Outdated(about)),
+            Some(Note::Astray(about, parting)) => {
+                return self.handle_report(from, Claim::Astray(about, parting));
+            }
+            Some(Note::Ballot(about, marks)) => return self.handle_ballot(from, about, marks),
+            _ => return,
+        }
+        self.settle();
+    }
+
+    fn handle_arrival(&mut self, now: Instant, publisher: NodeId, orders: u16, offset_ns: i64) {
+        self.pace.budget.count_arrival(orders);
+        if let Some(credit) = self.tally.has_neighbours().then(|| self.credit_of(publisher)).flatten() {
+            let is_queue = self.uplink.queue(now) > Micros::ZERO;
+            self.direction.handle_arrival(now, publisher, offset_ns, credit.one_way(), is_queue);
+        }
+        if self.alarms.handle_arrival(now, publisher, offset_ns) {
+            self.advance(now);
+            if self.site.is_some() {
+                self.tell(publisher, Note::Alarm);
+            }
+            self.handle_prompt(publisher);
+            self.settle();
+        }
+    }
+
+    fn handle_demand(&mut self, _now: Instant) {
+        self.pace.budget.count_own_order();
+    }
+
+    fn handle_timeout(&mut self, now: Instant) {
+        if now < self.wake {
+            return;
+        }
+        self.advance(now);
+        if std::mem::take(&mut self.needs_regrouping) {
+            self.regroup();
+            self.retime();
+        }
+        while let Some(answer) = self.prober.poll_expired(self.now) {
+            self.handle_answer(answer);
+        }
+        if self.now >= self.review_at {
+            self.review_at = self.now + REVIEW_GAP;
+            self.pace.budget.tick(self.now);
+            self.review_reports();
+            self.hasten_stragglers();
+            self.sound_branches();
+            self.direction.review(self.now, self.pace.members);
+            self.retime();
+        }
+        self.check_uplink();
+        while self.takes_turns() && self.take_turn() {}
+        self.race();
+        self.take_audit_turns();
+        self.check_uplink();
+        self.settle();
+    }
+
+    fn poll_timeout(&self) -> Option<Instant> {
+        Some(self.wake).filter(|&wake| wake != Instant::NEVER)
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        self.prober.poll_probe().map(Output::Probe).or_else(|| self.outputs.pop_front())
+    }
+
+    fn one_way(&self, peer: NodeId) -> Option<Duration> {
+        let known = self.peers.get(peer.index())?;
+        if known.is_next_door {
+            return Some(self.published.1.one_way());
+        }
+        let place = &self.places[&known.place?];
+        Some(self.findings.leaves(peer, place.standing.credit?, place.facts.last_link).one_way())
+    }
+
+    fn margin(&self, peer: NodeId) -> Duration {
+        let is_outside = |place: Key| !self.places[&place].is_inside();
+        let is_outside = self.peers.get(peer.index()).and_then(|it| it.place).is_some_and(is_outside);
+        // Copies that leave sooner than a queue needs would be early against those of posts.
+        let has_posts = self.me.is_none() || self.pace.budget.lent > 0.0;
+        let is_needed = is_outside && self.tally.has_neighbours() && !has_posts;
+        if is_needed { self.published.0.whole() } else { Duration::ZERO }
+    }
+
+    fn uplink_queue(&self) -> Duration {
+        self.uplink.queue_past_access(self.now).whole()
+    }
+
+    fn uplink_swing(&self) -> Duration {
+        self.uplink.swing(self.now).min(self.published.0).whole()
+    }
+
+    fn revision(&self) -> u64 {
+        self.revision
+    }
+
+    fn trouble(&self) -> Option<&'static str> {
+        self.tally.trouble
+    }
+
+    fn readiness(&self) -> Readiness {
+        self.readiness
+    }
+
+    fn verdict(&self, peer: NodeId) -> Verdict {
+        Verdict { one_way_us: self.one_way(peer).map(|delay| delay.as_micros() as u64), ..self.explain(peer) }
+    }
+
+    fn lend(&mut self, share: f64, is_new: bool) -> f64 {
+        self.pace.lend(share, is_new)
+    }
+
+    fn follow(&mut self, now: Instant, peer: NodeId, lead: Option<&[u8]>) {
+        self.advance(now);
+        if let Some(peer) = self.peers.get_mut(peer.index()).filter(|it| it.is_followed != lead.is_some()) {
+            // A post is told of many peers at once.
+            (peer.is_followed, self.needs_regrouping) = (lead.is_some(), true);
+            self.wake = self.now;
+        }
+    }
+
+    fn is_lopsided(&self, peer: NodeId) -> bool {
+        let station = self.peers.get(peer.index()).and_then(|peer| self.places[&peer.place?].station);
+        station.is_some_and(|station| self.stations[&station].is_lopsided == Some(true))
+    }
+
+    fn is_rough(&self, peer: NodeId) -> bool {
+        let place = self.peers.get(peer.index()).and_then(|peer| peer.place).map(|key| &self.places[&key]);
+        place.is_some_and(|place| self.doubt(place) > Micros::NOISE)
+    }
+
+    fn is_checking(&self) -> bool {
+        self.is_looking() || self.has_grave_audit() || self.tally.doubts > 0
+    }
+
+    fn borrow(&mut self, now: Instant, probes_per_s: f64) {
+        self.advance(now);
+        self.pace.budget.borrowed = Some(probes_per_s);
+        self.retime();
+        self.settle();
+    }
+}

@@ -1,0 +1,121 @@
+//! How often one sender may probe one router.
+//!
+//! A router should get at most 100 probes a second from the whole venue. Senders do not coordinate, so their
+//! probes arrive at random, and the mean is kept near 55.
+
+use std::time::Duration;
+
+use evencast_types::Instant;
+
+use crate::probe::{Budget, Sweep};
+
+/// Probes a second at one router, shared equally by all senders.
+const EQUAL_POOL: f64 = 40.0;
+/// Shared by senders that start while most others run.
+const NEWCOMER_POOL: f64 = 12.0;
+/// Shared by senders in proportion to their orders, for probes that an alarm brings forward.
+const URGENT_POOL: f64 = 4.0;
+/// A sender with this share of the flow is busy. It times each anchor as often as a sweep allows.
+const BUSY_SHARE: f64 = 0.01;
+/// The most that busy senders get together, if there are dozens.
+const BUSY_POOL: f64 = 40.0;
+/// Probes a second from one node in each sweep.
+const NODE_MOST: f64 = 180.0;
+/// So few cannot crowd a router.
+const FEW: usize = 200;
+/// And so few can each send it a probe a second besides.
+const VERY_FEW: usize = 40;
+const SHORTEST_GAP: f64 = 0.75;
+const SHORTEST_GAP_AT_THE_START: f64 = 0.5;
+/// A gateway is only a cap, so nothing is lost by asking it seldom.
+const SHORTEST_GATEWAY_GAP: f64 = 4.0;
+/// If no place had an anchor, about this many would share the hop before them, which each of their traces asks.
+const PLACES_AT_A_HOP: f64 = 16.0;
+
+#[derive(Default)]
+pub(super) struct Sweeps {
+    pub stations: Sweep,
+    pub gateways: Sweep,
+    pub traces: Sweep,
+}
+
+pub(super) struct Pace {
+    pub budget: Budget,
+    pub members: usize,
+    /// The share of places that have no anchor.
+    pub traced_share: f64,
+}
+
+impl Pace {
+    pub fn is_small(&self) -> bool {
+        self.members < FEW
+    }
+
+    /// A post's probes come out of its owner's share.
+    pub fn is_tiny(&self) -> bool {
+        self.members < VERY_FEW && self.budget.borrowed.is_none()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.budget.flow_share() >= BUSY_SHARE
+    }
+
+    /// Probes a second at one router: what any sender has, and what it has for being busy.
+    fn rates(&self) -> (f64, f64) {
+        let is_alone = self.budget.newcomers() * 2.0 < self.members as f64 || self.members < FEW;
+        let newcomer =
+            if self.budget.fair || !is_alone { 0.0 } else { NEWCOMER_POOL / self.budget.newcomers() };
+        let busy =
+            if self.is_busy() { (BUSY_POOL * self.budget.flow_share()).min(1.0 / SHORTEST_GAP) } else { 0.0 };
+        (EQUAL_POOL / self.members as f64 + newcomer, busy)
+    }
+
+    /// Gives `share` of the budget to this node's posts, and returns that in probes a second at one router.
+    pub fn lend(&mut self, share: f64, is_new: bool) -> f64 {
+        self.budget.lend(share, is_new);
+        let (equal, busy) = self.rates();
+        (equal + busy) * self.budget.lent + if is_new { NEWCOMER_POOL / 8.0 } else { 0.0 }
+    }
+
+    pub fn set(&self, now: Instant, sweeps: &mut Sweeps, stations: usize, places: usize) {
+        let (equal, busy) = self.rates();
+        let (at_station, at_gateway) = match self.budget.borrowed {
+            Some(rate) => (rate.max(1.0 / 3600.0), rate.max(1.0 / 3600.0)),
+            // An owner still times every station, in case a post fails.
+            None => ((equal + busy * (1.0 - self.budget.lent)), equal + busy / 16.0),
+        };
+        let shortest = match self.budget.fair {
+            true => [SHORTEST_GAP, SHORTEST_GATEWAY_GAP],
+            false => [SHORTEST_GAP_AT_THE_START; 2],
+        };
+        let gap = |rate: f64, count: usize, shortest: f64| {
+            Duration::from_secs_f64((1.0 / rate).max(count as f64 / NODE_MOST).max(shortest))
+        };
+        sweeps.stations.set_period(now, gap(at_station, stations, shortest[0]));
+        sweeps.gateways.set_period(now, gap(at_gateway, places, shortest[1]));
+        sweeps.traces.set_period(
+            now,
+            gap(
+                at_station / (PLACES_AT_A_HOP * self.traced_share).clamp(1.0, PLACES_AT_A_HOP / 3.0),
+                places,
+                2.0 * SHORTEST_GAP,
+            ),
+        );
+    }
+
+    /// The time over which a probe that an alarm asks for is spread.
+    pub fn urgent_spread(&self) -> Duration {
+        let share = self.budget.flow_share().max(0.25 / self.members as f64);
+        Duration::from_secs_f64(2.0 / (URGENT_POOL * share))
+    }
+
+    /// The same for the first probes of a new member's site, which every sender makes at once.
+    pub fn joiner_spread(&self) -> Duration {
+        self.urgent_spread().min(crowd_spread(self.members))
+    }
+}
+
+/// The time over which `senders` must spread a probe each, if all ask one router for one reason.
+pub(super) fn crowd_spread(senders: usize) -> Duration {
+    Duration::from_secs_f64(senders as f64 / 40.0)
+}

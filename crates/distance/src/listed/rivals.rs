@@ -1,0 +1,97 @@
+//! Looks for a nearer hop before a gateway than the one that its trace has met.
+//!
+//! A trace keeps to one flow. That may pass a slow router beside prompt ones, or meet the hop under the address of its
+//! slower cable, by which Linux then sends every reply. A prompt gateway caps both, so only other places are searched.
+//! What is found is only ever a cap.
+
+use rand::Rng;
+
+use super::places::{Key, Least, Place};
+use super::trace::MOST_TRIES;
+use super::{Listed, PATIENCE, Task};
+use crate::Micros;
+use crate::probe::{Heard, Query};
+
+/// So many flows all miss one of two branches once in 4,000 times.
+const FLOWS: u8 = 12;
+/// Once this many in a row have drawn nothing the hop may be flooded, and they go in volleys.
+const FLOODED_AFTER: u8 = 2;
+const IN_A_VOLLEY: u16 = 30;
+/// The router after a rival is asked this often before it is taken to be silent.
+const LOOKS_BEYOND: u8 = 4;
+
+#[derive(Default)]
+pub(super) struct Rivals {
+    /// The round trip to the nearest hop that has been seen to be the last on its way.
+    pub least: Least<FLOWS>,
+    sent: u16,
+    heard: u8,
+    misses: u8,
+    /// A flow that has met a nearer router, that router's round trip, and how often the next has been asked.
+    candidate: Option<(Query, Micros, u8)>,
+}
+
+impl Place {
+    pub fn seeks_rivals(&self) -> bool {
+        let Rivals { sent, heard, candidate, .. } = self.rivals;
+        let is_borne_out =
+            self.cap().zip(self.standing.credit).is_some_and(|it| it.0 <= it.1 + Micros::NOISE);
+        let is_open =
+            self.way.is_some() && self.anchor().is_none() && self.facts.in_line.is_none() && !is_borne_out;
+        is_open && (candidate.is_some() || (heard < FLOWS && sent < MOST_TRIES))
+    }
+}
+
+impl Listed {
+    /// Once a second, in place of a datagram to the place's station.
+    pub(super) fn seek_rivals(&mut self, key: Key) {
+        let place = self.place(key);
+        let (Some(way), rivals) = (place.way, &mut place.rivals) else { return };
+        if let Some((query, ..)) = rivals.candidate {
+            return self.look_beyond(key, query);
+        }
+        let volley = if rivals.misses < FLOODED_AFTER { 2 } else { IN_A_VOLLEY };
+        rivals.sent += volley;
+        for nth in 0..volley {
+            let query = Query::closed_port(key, self.rng.random()).at(way.depth);
+            self.prober.send_spaced(self.now, nth, query, PATIENCE, Task::Rival(key));
+        }
+    }
+
+    pub(super) fn handle_rival(&mut self, key: Key, query: Query, heard: Option<Heard>) {
+        let Some(place) = self.places.get_mut(&key) else { return };
+        let floor = place.station.and_then(|station| self.stations[&station].floor());
+        let rivals = &mut place.rivals;
+        let Some(heard) = heard else { return rivals.misses = rivals.misses.saturating_add(1) };
+        (rivals.heard, rivals.misses) = (rivals.heard.saturating_add(1), 0);
+        let known = floor.into_iter().chain(rivals.least.get()).chain(rivals.candidate.map(|it| it.1)).min();
+        if heard.expired() && known.is_some_and(|known| heard.rtt + Micros::NOISE < known) {
+            rivals.candidate = Some((query, heard.rtt, 0));
+            self.look_beyond(key, query);
+        }
+    }
+
+    /// At the depth where the trace's own flow reaches the gateway, which is past any silent hops.
+    fn look_beyond(&mut self, key: Key, query: Query) {
+        let place = &self.places[&key];
+        let gateway = place.depth.filter(|_| place.way.is_some_and(|way| !way.is_last));
+        self.send(query.at(gateway.unwrap_or_default().max(query.ttl + 1)), Task::BeyondRival(key));
+    }
+
+    /// A branch with more routers makes a probe expire early, so a rival counts only if the gateway is no farther on.
+    pub(super) fn handle_beyond_rival(&mut self, key: Key, query: Query, heard: Option<Heard>) {
+        let Some(place) = self.places.get_mut(&key) else { return };
+        let is_asked = |it: &&mut (Query, _, _)| it.0.to == query.to;
+        let Some((_, rtt, looks)) = place.rivals.candidate.as_mut().filter(is_asked) else { return };
+        *looks += 1;
+        if heard.is_none() && *looks < LOOKS_BEYOND {
+            return;
+        }
+        // A flood could hide another router, so silence will do only where the gateway answers nothing at all.
+        if heard.map_or(place.depth.is_none(), |heard| heard.arrived()) {
+            place.rivals.least.sample(*rtt);
+        }
+        place.rivals.candidate = None;
+        self.review_place(key);
+    }
+}

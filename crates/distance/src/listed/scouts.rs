@@ -1,0 +1,165 @@
+//! Echoes to members, which cost no router anything, and only ever prompt a probe.
+//!
+//! A router can answer an idle sender only once in a minute or two, and a route that shortens in between makes copies
+//! early. A member that answers sooner than its credit is the first sign of that. Its gateway must then bear it out.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::pace::crowd_spread;
+use super::places::Key;
+use super::screening::NEAREST_PART;
+use super::{Listed, Task};
+use crate::Micros;
+use crate::probe::{Heard, Query};
+
+/// A smaller change is not worth anyone's probe.
+pub(super) const NEWS: Micros = Micros(1000);
+/// Between two echoes that nothing has prompted.
+const PATROL_GAP: Duration = Duration::from_millis(500);
+/// Between two that other members have prompted.
+const PROMPT_GAP: Duration = Duration::from_millis(100);
+/// Between two searches of every station.
+const SEARCH_GAP: Duration = Duration::from_secs(3);
+/// Members this near share a sender's long routes, and stations this near each other may share one.
+const NEIGHBOURHOOD: [Micros; 2] = [Micros(8000), Micros(2000)];
+/// A member is not heard after this many early answers. It is forgiven one in each `PARDON`.
+const MOST_STRIKES: u8 = 3;
+const PARDON: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(super) struct Scouts {
+    waiting: VecDeque<NodeId>,
+    patrol_at: Instant,
+    prompt_at: Instant,
+    search_at: Instant,
+    pardon_at: Instant,
+}
+
+impl Scouts {
+    pub fn poll_timeout(&self) -> Instant {
+        if self.waiting.is_empty() { self.patrol_at } else { Instant::ZERO }
+    }
+}
+
+impl Listed {
+    /// Sends the next echo that is due. False if none is.
+    pub(super) fn scout(&mut self) -> bool {
+        if self.now >= self.scouts.patrol_at {
+            let gap = if self.is_new() { PATROL_GAP / 5 } else { PATROL_GAP };
+            self.scouts.patrol_at = self.now + gap.mul_f64(self.rng.random_range(0.5..1.5));
+            // Every other one goes to a near member, where a moved address shows best.
+            let draws = if self.rng.random() { NEAREST_PART } else { 1 };
+            let drawn: Vec<_> = self.roster.ids().choose_multiple(&mut self.rng, draws).copied().collect();
+            let nearest = drawn.into_iter().min_by_key(|&id| self.credit_of(id).unwrap_or(Micros(i32::MAX)));
+            self.scouts.waiting.extend(nearest);
+        }
+        if self.now >= self.scouts.pardon_at {
+            self.scouts.pardon_at = self.now + PARDON;
+            self.peers
+                .iter_mut()
+                .for_each(|peer| (peer.strikes, peer.is_cleared) = (peer.strikes.saturating_sub(1), false));
+        }
+        let Some(id) = self.scouts.waiting.pop_front() else { return false };
+        if let Some(member) = self.roster.member(id).filter(|_| self.peers[id.index()].place.is_some()) {
+            let query = Query::echo(*member.address.ip()).repeated(self.rng.random());
+            self.send(query, Task::Scout(id));
+        }
+        true
+    }
+
+    /// The round trip that is credited to a member that is not next door.
+    pub(super) fn credit_of(&self, id: NodeId) -> Option<Micros> {
+        self.places[&self.peers.get(id.index())?.place?].standing.credit
+    }
+
+    /// The member's copies, or this node's to it, have begun to arrive earlier or later.
+    pub(super) fn handle_prompt(&mut self, id: NodeId) {
+        if self.now >= self.scouts.prompt_at
+            && self.peers.get(id.index()).is_some_and(|it| it.strikes < MOST_STRIKES)
+        {
+            self.scouts.prompt_at = self.now + PROMPT_GAP;
+            self.scouts.waiting.push_back(id);
+        }
+    }
+
+    pub(super) fn handle_scout(&mut self, id: NodeId, heard: Option<Heard>) {
+        let Some(key) = self.peers[id.index()].place else { return };
+        let place = &self.places[&key];
+        let station = place.station.and_then(|station| self.stations[&station].gauge);
+        let (credit, rtt) = (place.standing.credit, heard.filter(Heard::arrived).map(|heard| heard.rtt));
+        let slowest =
+            station.map(|gauge| gauge.floor + gauge.slack(&self.census) + place.length() + NEWS * 2);
+        // What its gateway shares is a queue or a long link, and no sign that the member is elsewhere.
+        let slowest = slowest.map(|slowest| {
+            slowest.max(place.gateway.get().unwrap_or_default() + NEWS * 2)
+                + self.census.widest(slowest)
+                + self.uplink.queue(self.now)
+        });
+        let peer = &mut self.peers[id.index()];
+        if rtt.zip(credit).is_some_and(|(rtt, credit)| rtt + NEWS < credit) && peer.strikes < MOST_STRIKES {
+            peer.strikes += 1;
+            self.doubt_place(key);
+        } else if slowest.is_some_and(|slowest| rtt.is_none_or(|rtt| rtt > slowest)) {
+            self.screen_suspect(id, rtt.is_some());
+        }
+    }
+
+    /// How long this node and the others that share its routes need to send one router a probe each.
+    fn neighbours_spread(&self) -> Duration {
+        let is_near = |credit: Micros| credit <= NEIGHBOURHOOD[0];
+        let near = self.places.values().filter(|place| place.standing.credit.is_some_and(is_near));
+        crowd_spread(1 + near.map(|place| place.members.len()).sum::<usize>()).min(self.pace.urgent_spread())
+    }
+
+    /// Asks the place's gateway, which shares the load with the others behind its station.
+    fn doubt_place(&mut self, key: Key) {
+        let (place, spread) = (&self.places[&key], self.neighbours_spread());
+        let Some(station) = place.station else { return };
+        let gateways = self.stations[&station].places.len() as u32;
+        if gateways < 3 || place.misses > 0 || !place.facts.has_gateway {
+            self.hasten_station(station, spread);
+        }
+        self.hasten_gateway(key, spread * 2 / gateways.max(2));
+    }
+
+    /// The place's gateway has answered sooner than `old`, its credit. A second gateway will cap their station.
+    pub(super) fn confirm_fall(&mut self, key: Key, old: Micros) {
+        let place = &self.places[&key];
+        let (members, station) = (place.members.clone(), place.station);
+        members.iter().for_each(|id| self.peers[id.index()].strikes = 0);
+        self.count_moved(members.len());
+        let siblings = station.iter().flat_map(|station| &self.stations[station].places);
+        let is_stale = |it: &&Key| self.places[it].standing.credit.is_some_and(|credit| credit + NEWS > old);
+        let stale: Vec<Key> = siblings.filter(|it| **it != key).filter(is_stale).copied().collect();
+        stale.choose(&mut self.rng).into_iter().for_each(|&sibling| self.doubt_place(sibling));
+        self.look_around(old, true);
+    }
+
+    /// A route that had the round trip `old` has changed, and any other may share the stretch that did.
+    pub(super) fn look_around(&mut self, old: Micros, has_fallen: bool) {
+        if self.now < self.scouts.search_at || !self.has_started {
+            return;
+        }
+        self.scouts.search_at = self.now + SEARCH_GAP;
+        let gauged = self.stations.iter().filter_map(|(&key, station)| Some((key, station.gauge?.floor)));
+        let spread = self.neighbours_spread();
+        for (key, floor) in gauged.collect::<Vec<_>>() {
+            let is_beside = (floor - old).abs() < NEIGHBOURHOOD[1];
+            if !has_fallen && is_beside {
+                self.hasten_station(key, spread);
+            }
+            let scouts = usize::from(has_fallen) * if is_beside { 3 } else { 1 };
+            for _ in 0..scouts {
+                let place = self.stations[&key].places.choose(&mut self.rng);
+                self.scouts
+                    .waiting
+                    .extend(place.and_then(|place| self.places[place].members.choose(&mut self.rng)));
+            }
+        }
+    }
+}

@@ -1,0 +1,435 @@
+//! Gathers each place's evidence for the rule, and says when the node is fair and why a peer is late.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+
+use super::Listed;
+use super::branches::LONGEST_SEARCH;
+use super::credit::{Evidence, TOLERANCE, credit};
+
+use super::places::{Key, Place, Station};
+use super::scouts::NEWS;
+use crate::{Cause, Micros, NOTICEABLE, Readiness, Verdict};
+
+/// A credit that moves by less is left as it is, since every change makes the sender plan afresh.
+const STEP: Micros = Micros(20);
+/// A fact that is off by more is false.
+const CONTRADICTION: Micros = Micros(1500);
+/// A node is degraded by a fact that is off by this much, and by half. No ECMP branch or short cut back does that.
+const GROSS: Micros = Micros(10_000);
+/// Any member can silence its own way, so a few without a credit are reported one by one, and degrade no node.
+const FAIR_DESPITE: f64 = 0.05;
+/// With this share unproven the fault is near this host, and it takes no orders.
+const BLIND_SHARE: f64 = 0.4;
+/// After this many sweeps a node stops waiting for this share of its peers. Those are late, never early.
+const STRAGGLERS: [(f64, f64); 4] = [(1.6, 0.005), (8.0, 0.02), (16.0, FAIR_DESPITE), (24.0, 0.2)];
+/// A node says that it is fair no sooner, so that the venue has screened its members' ways.
+const FIRST_SCREENING: Duration = Duration::from_secs(6);
+/// A flood can raise fewer by chance.
+const GRAVE_DOUBTS: u8 = 5;
+const SHORTEST_SWEEP: Duration = Duration::from_secs(1);
+/// A node is degraded for this long once routes to this share of its peers have moved.
+const UNSETTLED: (Duration, f64) = (Duration::from_secs(3), 0.01);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Progress {
+    #[default]
+    Waiting,
+    Unproven,
+    Done,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Standing {
+    /// A round trip. It stays while new evidence is awaited, so that silence makes nobody late.
+    pub credit: Option<Micros>,
+    pub progress: Progress,
+    pub is_traced: bool,
+    /// A trace has found nothing wrong with its anchor, or has put an end to it.
+    pub is_checked: bool,
+    /// A trace has shown it to be behind this host's own router.
+    pub is_beside: bool,
+    /// It is far nearer than its anchor. Its members would gain the difference by answering late.
+    is_contradicted: bool,
+}
+
+/// How many peers stand each way, and how many have moved lately.
+#[derive(Default)]
+pub(super) struct Tally {
+    by_progress: [usize; 3],
+    next_door: usize,
+    /// Those that are reached without passing the link that is checked, and are not next door.
+    inside: usize,
+    contradicted: usize,
+    /// The members with no site. Any of them may be next door.
+    unlisted: usize,
+    moved: (usize, Instant),
+    /// How many sweeps have passed since the start.
+    sweeps: (f64, Instant),
+    began: Instant,
+    /// The most doubts about any place's anchor.
+    pub doubts: u8,
+    /// Why the node does not say that it is fair.
+    pub(super) trouble: Option<&'static str>,
+}
+
+impl Tally {
+    pub fn new(now: Instant) -> Self {
+        Self { sweeps: (0.0, now), began: now, ..Self::default() }
+    }
+
+    fn peers(&self) -> usize {
+        self.by_progress.iter().sum::<usize>() + self.next_door + self.unlisted
+    }
+
+    fn share(&self, progress: Progress) -> f64 {
+        self.by_progress[progress as usize] as f64 / self.peers().max(1) as f64
+    }
+
+    pub fn has_listed_neighbours(&self) -> bool {
+        self.next_door + self.inside > 0
+    }
+
+    pub fn has_neighbours(&self) -> bool {
+        self.has_listed_neighbours() || self.unlisted > 0
+    }
+}
+
+impl Listed {
+    /// The station's round trip, or less. It is capped by the second nearest of the gateways behind it, since the
+    /// nearest could rest on one false length.
+    fn station_round_trip(&self, key: Key) -> Option<Micros> {
+        let station = &self.stations[&key];
+        let (router, mut nearest) = (station.round_trip(&self.census)?, [Micros(i32::MAX); 2]);
+        let places = station.places.iter().map(|key| &self.places[key]);
+        for place in places.filter(|place| place.facts.has_gateway && self.turns_early(place).is_none()) {
+            let bound = place.cap().map_or(nearest[1], |rtt| rtt - place.length());
+            if place.anchor().is_none() || bound + NEWS >= router || station.samples < place.caps_until {
+                nearest = [nearest[0].min(bound), nearest[1].min(bound.max(nearest[0]))];
+            }
+        }
+        Some(credit(Evidence { router, length: Micros::ZERO, cap: Some(nearest[1]) }))
+    }
+
+    /// For a place behind one of this host's own anchors, whose way may turn before it: the vouched round trips of this
+    /// host's own way to that anchor, and of its last link.
+    pub(super) fn turns_early(&self, place: &Place) -> Option<(Micros, Micros)> {
+        let (own, anchor) = (self.site.as_ref()?, place.anchor()?);
+        let length = own.anchors.iter().find(|it| it.address == anchor.address)?.length;
+        Some((
+            Micros::there_and_back(length),
+            Micros::there_and_back(own.last_link.unwrap_or_default().min(length)),
+        ))
+    }
+
+    /// A tenant of a router above the place can queue that router's uplink, and so delay every hop that can be timed
+    /// below. Its own credit rests on the hop before that link.
+    fn cap_from_above(&self, place: &Place) -> Option<Micros> {
+        let upper = &self.places[&place.upper?];
+        let is_timed = upper.station.is_some_and(|station| self.stations[&station].gauge.is_some());
+        let is_sound =
+            upper.facts.in_line.is_some() || (is_timed && upper.way.is_some_and(|way| way.is_last));
+        Some(upper.standing.credit.filter(|_| is_sound)? + place.facts.under?.1)
+    }
+
+    /// A way that enters a border router from inside its site, as a transit customer's does, crosses no uplink. It meets
+    /// the hop before a lower site's gateway first, and at much the same distance as its own `hop`.
+    fn cap_from_below(&self, place: &Place, hop: Micros) -> Option<Micros> {
+        let by_lower = |lower: &Place| {
+            let (own, way) = (place.way?, lower.way?);
+            let beside = self.stations[&lower.station?].floor()?;
+            let within = lower.facts.under?.1 - lower.facts.last_link;
+            let is_met_first = way.is_last && (way.depth < own.depth || way.hop == own.hop);
+            (is_met_first && (beside - hop).abs() <= within + NEWS).then_some(beside + within)
+        };
+        place.lower.iter().filter_map(|lower| by_lower(&self.places[lower])).min()
+    }
+
+    fn evidence(&self, place: &Place, station: Option<Micros>) -> Option<Evidence> {
+        let way = place.way.filter(|way| way.is_last || place.anchor().is_none());
+        let hops = way.and_then(|way| way.rtt).into_iter().chain(place.rivals.least.get());
+        let way = hops.min().map(|hop| hop + place.length());
+        let others = place.other_anchors().filter_map(|anchor| {
+            Some(self.stations[&anchor.address].floor()? + Micros::there_and_back(anchor.length))
+        });
+        let cap = others.chain(place.cap()).chain(way).chain(self.cap_from_above(place)).min();
+        if let Some(length) = place.facts.in_line {
+            return Some(Evidence { router: self.uplink.access(), length, cap: place.cap() });
+        }
+        let prompt = self.stations[&place.station?].round_trip(&self.census)? - place.facts.slow_hop;
+        let station = station?.min(prompt);
+        // A post's router has none below it, so the next one is above it, and the link between is the post's own.
+        if self.me.is_none()
+            && place.anchor().is_none()
+            && place.way.is_some_and(|way| way.depth == crate::Ttl::FIRST)
+        {
+            let own_link = self.site.as_ref().and_then(|site| site.last_link).unwrap_or_default();
+            return Some(Evidence { router: station, length: Micros::there_and_back(own_link), cap });
+        }
+        let Some((own, own_link)) = self.turns_early(place) else {
+            // A gateway that is nearer than the roster says may be nearer still, by a queue in this host's own uplink.
+            let nearer = place.cap().filter(|&gateway| gateway + NEWS < station + place.length());
+            let nearer = nearer.map(|gateway| gateway - self.uplink.queue(self.now));
+            let cap = nearer.into_iter().chain(cap).chain(self.cap_from_below(place, station)).min();
+            return Some(Evidence { router: station, length: place.length(), cap });
+        };
+        // The ways may turn right above both last links, or one router may be above the other.
+        let (length, link) = (place.length(), place.facts.last_link.min(place.length()));
+        let is_above =
+            |upper: Micros, lower: Micros, link: Micros| lower > link && upper <= lower - link + TOLERANCE;
+        let is_in_line = is_above(length, own, own_link) || is_above(own, length, link);
+        Some(Evidence {
+            router: station - own,
+            length: if is_in_line { (own - length).abs() } else { own_link + link },
+            cap,
+        })
+    }
+
+    /// Whether an anchor that would cap the place has neither answered, nor been silent while the place was heard.
+    fn awaits_an_anchor(&self, place: &Place) -> bool {
+        let is_awaited = |station: &Station| match place.heard_at {
+            _ if station.gauge.is_some() => false,
+            Instant::ZERO => station.misses == 0,
+            // One probe may just be lost. A place with no anchor may be heard too seldom to wait for a second.
+            _ => station.lone_misses < 1 + u8::from(place.anchor().is_some()),
+        };
+        place.other_anchors().any(|anchor| is_awaited(&self.stations[&anchor.address]))
+    }
+
+    fn progress(&self, place: &Place) -> Progress {
+        let station = place.station.map(|key| &self.stations[&key]);
+        match station.map(|station| (station.gauge, station.misses)) {
+            _ if place.standing.is_beside => Progress::Done,
+            _ if place.is_traced_afresh() => Progress::Waiting,
+            _ if place.standing.progress == Progress::Done => Progress::Done,
+            _ if place.facts.in_line.is_some() && self.uplink.has_been_tried() => Progress::Done,
+            Some((Some(gauge), misses)) => {
+                let knows_branches = self.census.is_taken() || gauge.is_sounded(&self.census, 2);
+                let has_cap = (place.cap().is_some() || place.misses > 0) && !self.awaits_an_anchor(place);
+                // One sample could have met a stall, unless another router bears it out.
+                let is_borne_out =
+                    |it: Evidence| it.cap.is_some_and(|cap| cap < it.router + it.length + Micros::NOISE * 2);
+                let is_sure = gauge.samples >= 2
+                    || (self.census.is_even()
+                        && self.evidence(place, Some(gauge.floor)).is_some_and(is_borne_out));
+                // A station that has stopped answering will not do better, and a first trace may yet find a deeper hop.
+                let is_traced = match place.anchor() {
+                    Some(_) => place.standing.is_checked || !place.awaits_trace,
+                    None => place.standing.is_traced,
+                };
+                let is_ready = (is_sure && knows_branches) || misses >= 2;
+                if is_ready && has_cap && is_traced { Progress::Done } else { Progress::Waiting }
+            }
+            Some((None, 2..)) => Progress::Unproven,
+            None if place.standing.is_traced => Progress::Unproven,
+            _ => Progress::Waiting,
+        }
+    }
+
+    fn review(&mut self, key: Key, station: Option<Micros>) {
+        let place = &self.places[&key];
+        let (old, members, progress) = (place.standing, place.members.len(), self.progress(place));
+        let evidence = self.evidence(place, station).filter(|_| progress == Progress::Done);
+        let is_gross = |it: Evidence| it.cap.is_some_and(|cap| cap + cap.max(GROSS) < it.router + it.length);
+        let is_contradicted =
+            place.anchor().is_some() && !place.is_inside() && evidence.is_some_and(is_gross);
+        let new = match evidence {
+            _ if old.is_beside => Some(self.uplink.access()),
+            Some(evidence) if self.awaits_an_anchor(place) => old.credit.min(Some(credit(evidence))),
+            Some(evidence) => Some(credit(evidence)),
+            None => old.credit.map(|credit| place.cap().map_or(credit, |cap| credit.min(cap))),
+        };
+        self.tally.by_progress[old.progress as usize] -= members;
+        self.tally.by_progress[progress as usize] += members;
+        self.tally.contradicted =
+            self.tally.contradicted + usize::from(is_contradicted) - usize::from(old.is_contradicted);
+        let has_moved = new.zip(old.credit).map_or(new != old.credit, |(new, old)| (new - old).abs() > STEP);
+        let standing = &mut self.place(key).standing;
+        (standing.progress, standing.is_contradicted) = (progress, is_contradicted);
+        if has_moved {
+            standing.credit = new;
+            self.revision += 1;
+            self.places[&key].lower.clone().into_iter().for_each(|lower| self.review_place(lower));
+        }
+    }
+
+    pub(super) fn review_place(&mut self, key: Key) {
+        let station = self.places[&key].station.and_then(|station| self.station_round_trip(station));
+        self.review(key, station);
+    }
+
+    pub(super) fn review_station(&mut self, key: Key) {
+        self.review_places(key);
+        self.stations[&key].capped.clone().into_iter().for_each(|place| self.review_place(place));
+    }
+
+    /// Those that are timed at the station.
+    pub(super) fn review_places(&mut self, key: Key) {
+        let round_trip = self.station_round_trip(key);
+        for nth in 0..self.stations[&key].places.len() {
+            self.review(self.stations[&key].places[nth], round_trip);
+        }
+    }
+
+    pub(super) fn review_all(&mut self) {
+        self.stations.keys().copied().collect::<Vec<_>>().into_iter().for_each(|key| self.review_places(key));
+    }
+
+    /// After a change of roster.
+    pub(super) fn recount(&mut self) {
+        self.tally.by_progress = [0; 3];
+        self.tally.doubts = self.places.values().map(|place| place.doubts).max().unwrap_or(0);
+        for place in self.places.values() {
+            self.tally.by_progress[place.standing.progress as usize] += place.members.len();
+        }
+        self.tally.next_door = self.peers.iter().filter(|peer| peer.is_next_door).count();
+        self.tally.contradicted = self.places.values().filter(|it| it.standing.is_contradicted).count();
+        let inside = self.places.values().filter(|place| place.facts.is_inside);
+        self.tally.inside = inside.map(|place| place.members.len()).sum();
+        let is_unlisted =
+            |&&id: &&NodeId| self.me.is_some_and(|me| me != id) && self.roster.site(id).is_none();
+        self.tally.unlisted = self.roster.ids().iter().filter(is_unlisted).count();
+        self.revision += 1;
+    }
+
+    /// Once every station has had a turn, the few that a node still waits for get another out of turn.
+    pub(super) fn hasten_stragglers(&mut self) {
+        if self.has_started
+            || self.tally.sweeps.0 < 1.0
+            || self.tally.share(Progress::Waiting) > FAIR_DESPITE * 4.0
+        {
+            return;
+        }
+        let waiting = self.places.values().filter(|place| place.standing.progress == Progress::Waiting);
+        let is_rough = |key: &Key| self.stations[key].gauge.is_some_and(|gauge| gauge.samples < 2);
+        for station in waiting.filter_map(|place| place.station.filter(is_rough)).collect::<Vec<_>>() {
+            self.hasten_station(station, self.sweeps.stations.period / 2);
+        }
+    }
+
+    pub(super) fn count_moved(&mut self, peers: usize) {
+        let (moved, until) = &mut self.tally.moved;
+        (*moved, *until) = (peers + if self.now < *until { *moved } else { 0 }, self.now + UNSETTLED.0);
+    }
+
+    /// Whether it has yet to start, or has only just. Its peers' ways are then screened faster.
+    pub(super) fn is_new(&self) -> bool {
+        !self.has_started || self.now < self.tally.began + FIRST_SCREENING
+    }
+
+    pub(super) fn review_readiness(&mut self) {
+        let (now, tally) = (self.now, &mut self.tally);
+        let sweep = self.sweeps.stations.period.max(SHORTEST_SWEEP);
+        tally.sweeps = (tally.sweeps.0 + (now - tally.sweeps.1).div_duration_f64(sweep), now);
+        let stragglers = STRAGGLERS.iter().rfind(|it| tally.sweeps.0 >= it.0).map_or(0.0, |it| it.1);
+        let [waiting, unproven] = [Progress::Waiting, Progress::Unproven].map(|it| tally.share(it));
+        let is_unsettled = now < tally.moved.1 && tally.moved.0 as f64 >= UNSETTLED.1 * tally.peers() as f64;
+        let has_access = !tally.has_neighbours() || self.places.is_empty() || self.uplink.has_been_tried();
+        if !self.has_started && waiting <= stragglers && unproven < BLIND_SHARE && has_access {
+            self.has_started = true;
+
+            self.pace.budget.fair = true;
+            self.retime();
+        }
+        let doubts = [
+            (is_unsettled, "routes have just changed"),
+            (
+                waiting + unproven > FAIR_DESPITE,
+                "over a twentieth of its peers have yet to be timed, or cannot be",
+            ),
+            (self.is_new() && !self.places.is_empty(), "it has only just started"),
+            (
+                self.tally.contradicted > 0,
+                "a site is far nearer than the anchor that the roster lists for it",
+            ),
+            (
+                now < self.tally.began + LONGEST_SEARCH && self.seeks_branches(),
+                "it is still looking for the quickest ECMP branches",
+            ),
+            (self.has_grave_audit() || self.tally.doubts >= GRAVE_DOUBTS, "a way is not as the roster says"),
+        ];
+        self.tally.trouble = doubts.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble));
+        self.readiness = match self.has_started {
+            false => Readiness::Surveying,
+            true if self.tally.trouble.is_some() => Readiness::Degraded,
+            true => Readiness::Fair,
+        };
+    }
+
+    /// How much a quicker ECMP branch that has not been met may have taken from the place's credit.
+    pub(super) fn doubt(&self, place: &Place) -> Micros {
+        let gauge = place.station.and_then(|station| self.stations[&station].gauge);
+        gauge.map_or(Micros::ZERO, |gauge| gauge.doubt(&self.census))
+    }
+
+    fn cause(&self, place: &Place) -> Option<Cause> {
+        let Some(credited) = place.standing.credit else {
+            let is_waiting = place.standing.progress == Progress::Waiting;
+            return Some(if is_waiting { Cause::Waiting } else { Cause::AnchorSilent });
+        };
+        let station = place.station.and_then(|station| self.station_round_trip(station));
+        let vouched = self.evidence(place, station).map(|it| it.router + it.length);
+        let queue = self.uplink.queue(self.now);
+        let uncredited = place.cap().map(|gateway| gateway - queue - credited);
+        let is_short = place.anchor().is_none() && place.way.is_some_and(|way| !way.is_last);
+        let is_capped = vouched.is_some_and(|vouched| vouched - credited > CONTRADICTION + TOLERANCE);
+        match uncredited {
+            // A traced hop may answer by another way back, which is no fault of the roster's.
+            _ if place.has_left_anchors => Some(Cause::AnchorLeft),
+            _ if place.facts.is_inside && queue > NOTICEABLE => Some(Cause::Uplink),
+            _ if is_capped && place.anchor().is_some() => Some(Cause::FalseLink),
+            _ if is_short && place.hint.flatten() > place.way.map(|way| way.depth) => Some(Cause::Silent),
+            _ if self.doubt(place) > NOTICEABLE
+                && uncredited.is_none_or(|rest| rest < self.doubt(place) * 3) =>
+            {
+                Some(Cause::Branch)
+            }
+            Some(rest) if rest <= NOTICEABLE => None,
+            _ if is_short && place.depth.is_some() => Some(Cause::Silent),
+            Some(rest) if rest <= place.facts.slow_hop + NOTICEABLE => Some(Cause::SlowHop),
+            Some(_) if place.facts.has_gateway => Some(Cause::LastLink),
+            _ => None,
+        }
+    }
+
+    pub(super) fn explain(&self, id: NodeId) -> Verdict {
+        let Some(site) = self.roster.site(id) else { return Verdict::default() };
+        let peer = self.peers.get(id.index()).copied().unwrap_or_default();
+        let place = peer.place.map(|key| &self.places[&key]);
+        let is_queued = self.uplink.queue(self.now) > NOTICEABLE;
+        let is_prompt = site.slow_hop.is_some() && self.uplink.is_nearer_than_vouched();
+        let (evidence, cause) = match place {
+            _ if Some(id) == self.me => (
+                self.tally.trouble.unwrap_or("the roster lists this node's site"),
+                is_queued.then_some(Cause::LastLink).or(is_prompt.then_some(Cause::SlowHop)),
+            ),
+            None if peer.is_next_door => {
+                ("it is behind this host's own router", Some(Cause::Uplink).filter(|_| is_queued))
+            }
+            _ if self.findings.parting(id).is_some() => ("its way is not its gateway's", Some(Cause::Astray)),
+            None => ("this post does not time it", None),
+            Some(place) if place.anchor().is_some() => {
+                ("the roster lists its anchor, and the length from there", self.cause(place))
+            }
+            Some(place) => {
+                ("the hop before its listed gateway, and its vouched last link", self.cause(place))
+            }
+        };
+        let timed =
+            place.and_then(|place| place.anchor().map(|it| it.address).or(place.way.map(|way| way.hop)));
+        let station = place.and_then(|place| self.station_round_trip(place.station?));
+        let last_link = place.and_then(|place| Some(place.cap()? - station?));
+        Verdict {
+            anchor: timed.or(site.anchors.first().map(|anchor| anchor.address)),
+            evidence: evidence.into(),
+            late_because: cause.map(|cause| cause.advice().into()),
+            cause,
+            subnet: Some(site.prefix).filter(|_| site.pinned),
+            gateway: site.gateway,
+            last_router: site.last_router,
+            last_link_us: last_link.map(|link| link.one_way().as_micros() as u64),
+            ..Verdict::default()
+        }
+    }
+}

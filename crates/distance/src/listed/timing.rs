@@ -1,0 +1,398 @@
+//! Each station's and each gateway's turn, and what their replies change.
+
+use std::time::Duration;
+
+use evencast_types::Instant;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::branches::Flows;
+use super::places::{Key, Least, Place, Station};
+use super::scouts::NEWS;
+use super::trace::{Way, is_local, probe_of};
+use super::uplink::During;
+use super::{Listed, Task};
+use crate::gauge::{Census, Gauge, Shift};
+use crate::probe::{Heard, Query, Sweep};
+use crate::{Micros, Ttl};
+
+/// A station that misses this many echoes in a row is given up, and half as many if it never answered.
+const MOST_MISSES: u8 = 6;
+/// One of a station's turns in this many checks that the way to a place still passes it.
+const TURNS_TO_A_CHECK: u32 = 8;
+/// A gateway that has missed this many probes in a row is asked only in every fourth turn.
+const DEAF_AFTER: u8 = 6;
+const MOST_SPOILT: u8 = 3;
+/// About this many stations get their second sample early, to learn whether this node's ways have ECMP branches.
+const FOR_THE_CENSUS: usize = 36;
+
+/// A station's reply that waits for the uplink's next check.
+pub(super) struct Held {
+    station: Key,
+    rtt: Micros,
+    arrived: Instant,
+}
+
+impl Listed {
+    pub(super) fn hasten_station(&mut self, key: Key, spread: Duration) {
+        let is_sooner = spread < self.sweeps.stations.period;
+        if let Some(station) = self.stations.get_mut(&key).filter(|it| is_sooner && !it.is_hastened) {
+            station.is_hastened = true;
+            self.sweeps.stations.out_of_turn.insert((self.now + spread.mul_f64(self.rng.random()), key));
+        }
+    }
+
+    pub(super) fn hasten_gateway(&mut self, key: Key, spread: Duration) {
+        let is_sooner = spread < self.sweeps.gateways.period;
+        if let Some(place) = self.places.get_mut(&key).filter(|it| is_sooner && !it.is_hastened) {
+            place.is_hastened = true;
+            self.sweeps.gateways.out_of_turn.insert((self.now + spread.mul_f64(self.rng.random()), key));
+        }
+    }
+
+    /// The way on which probes expire at the station, if that is how it is timed.
+    pub(super) fn way_to(&self, key: Key) -> Option<Way> {
+        let station = &self.stations[&key];
+        station.places.first().filter(|_| station.by_expiry).and_then(|key| self.places[key].way)
+    }
+
+    pub(super) fn take_station_turn(&mut self, key: Key, is_hastened: bool) {
+        let Some(station) = self.stations.get_mut(&key) else { return };
+        station.is_hastened &= !is_hastened;
+        if station.by_expiry && self.now < station.turned_at + Sweep::SHORTEST {
+            return;
+        }
+        (station.turns, station.turned_at) = (station.turns + 1, self.now);
+        let is_settled = self.has_started && station.gauge.is_some_and(|it| it.is_sounded(&self.census, 8));
+        let port_gap = if station.port_misses < MOST_MISSES && !is_settled { 2 } else { TURNS_TO_A_CHECK };
+        let tries_a_port =
+            (!is_hastened || !self.has_started) && station.turns % port_gap == 0 && !self.pace.is_tiny();
+        let place = station.places.choose(&mut self.rng).copied();
+        // Datagrams need most of the errors that it will make.
+        let is_sounded = self.pace.is_tiny() && self.has_started && station.flows.are_wanted();
+        if station.by_expiry && is_sounded && !is_hastened && station.turns % 3 != 0 {
+            return;
+        }
+        let query = match self.way_to(key) {
+            _ if tries_a_port => self.new_flow(key),
+            Some(way) => way.query.at(way.depth),
+            // Some routers pick a branch by an echo's checksum.
+            None => Query::echo(key).repeated(self.rng.random()),
+        };
+        if let Some(place) = place.filter(|_| self.rng.random_ratio(1, TURNS_TO_A_CHECK)) {
+            self.begin_trace(place);
+        }
+        if !is_hastened {
+            self.glance_at_gateways(key);
+        }
+        if self.uplink.is_wary(self.now) && self.uplink.needs_watching(self.now) {
+            self.uplink.demand();
+        }
+        match self.uplink.is_worth_waiting_for(self.now) {
+            true => self.escorted.push((key, query)),
+            false => self.send(query, Task::Station(key)),
+        }
+    }
+
+    /// A subnet that has moved nearer shows first at its gateway, whose own turn comes only every few seconds.
+    /// In a small venue a busy sender can afford to echo it with each turn of its station.
+    fn glance_at_gateways(&mut self, station: Key) {
+        if self.pace.is_small() && self.pace.is_busy() && self.has_started && self.me.is_some() {
+            let is_wanted = |key: &Key| self.places[key].facts.has_gateway && self.places[key].by_echo;
+            for key in self.stations[&station].places.iter().copied().filter(is_wanted).collect::<Vec<_>>() {
+                self.send(Query::echo(key), Task::Glance(key));
+            }
+        }
+    }
+
+    /// Only a fall counts, since more samples would shorten the time for which a cap is remembered.
+    pub(super) fn handle_glance(&mut self, key: Key, query: Query, heard: Option<Heard>) {
+        let cap = self.places.get(&key).and_then(Place::cap);
+        if heard.filter(Heard::arrived).zip(cap).is_some_and(|(heard, cap)| heard.rtt + NEWS < cap) {
+            self.handle_gateway(key, query, heard);
+        }
+    }
+
+    pub(super) fn is_from_station(&self, key: Key, query: Query, heard: &Heard) -> bool {
+        let Some(station) = self.stations.get(&key) else { return false };
+        let way = station.places.first().and_then(|place| self.places[place].way);
+        let is_its_hop = |way: Way| way.hop == heard.from || (is_local(way.hop) && is_local(heard.from));
+        if query.ttl == Ttl::FULL { heard.arrived() } else { heard.expired() && way.is_some_and(is_its_hop) }
+    }
+
+    pub(super) fn handle_station(&mut self, key: Key, query: Query, heard: Option<Heard>) {
+        let own = heard.filter(|heard| self.is_from_station(key, query, heard));
+        let Some(station) = self.stations.get_mut(&key) else { return };
+        let way = station.places.first().and_then(|place| self.places[place].way);
+        // Another flow may meet other routers, or none that answers.
+        if !query.echo && way.is_none_or(|way| query != way.query.at(way.depth)) {
+            station.port_misses = if heard.is_some() { 0 } else { station.port_misses.saturating_add(1) };
+            if own.is_none() {
+                return self.retry_station(key);
+            }
+        }
+        let Some(heard) = own else { return self.handle_miss(key) };
+        let misses = station.misses;
+        (station.misses, station.lone_misses, station.depth) = (0, 0, station.depth.max(heard.depth));
+        for key in &station.places {
+            let is_near = |it: &&mut Place| it.anchor().is_some() || it.way.is_some_and(|way| way.is_last);
+            self.places.get_mut(key).filter(is_near).into_iter().for_each(|place| place.heard_at = self.now);
+        }
+        station.hops_back = Some(station.hops_back.map_or(heard.hops_back, |it| it.min(heard.hops_back)));
+        let is_inside = station.places.iter().chain(&station.capped).any(|it| self.places[it].is_inside());
+        if query.ttl == Ttl::FULL && query.echo && !is_inside {
+            self.offer_to_uplink(query, heard);
+        }
+        self.take_reply(key, heard.rtt);
+        self.compare_ways(key, heard);
+        if heard.arrived() {
+            self.return_to(key);
+            self.notice_healing(query, misses);
+        }
+    }
+
+    /// A router has answered `query` after so many misses. No flood stops echoes, so a cut may have ended, and the
+    /// gateways that it made seem deaf are asked again.
+    fn notice_healing(&mut self, query: Query, misses: u8) {
+        if !query.echo || misses < 2 || self.now < self.recall_at {
+            return;
+        }
+        self.recall_at = self.now + self.sweeps.gateways.period * 4;
+        let flows = self.stations.values_mut().map(|it| &mut it.flows);
+        flows.chain(self.places.values_mut().map(|it| &mut it.flows)).for_each(Flows::pardon);
+        let silent = self.places.iter().filter(|it| it.1.misses > 0 && it.1.facts.has_gateway);
+        for key in silent.map(|it| *it.0).collect::<Vec<_>>() {
+            (self.place(key).misses, self.place(key).by_echo) =
+                (1, self.places[&key].answered_echo != Some(false));
+            self.hasten_gateway(key, self.pace.joiner_spread());
+        }
+    }
+
+    /// Samples it, or holds it until the uplink has been checked.
+    fn take_reply(&mut self, key: Key, rtt: Micros) {
+        let gauge = self.stations[&key].gauge;
+        let confirms_a_rise = gauge.is_some_and(|gauge| gauge.suspects_a_rise(&self.census));
+        if confirms_a_rise || self.uplink.needs_watching(self.now) {
+            self.uplink.demand();
+            self.held.push(Held { station: key, rtt, arrived: self.now });
+        } else {
+            self.sample(key, rtt - self.uplink.queue(self.now));
+        }
+    }
+
+    /// A node cannot start without two samples of each station.
+    fn retry_station(&mut self, key: Key) {
+        if self.stations[&key].gauge.is_none_or(|gauge| gauge.samples < 2) {
+            self.hasten_station(key, self.sweeps.stations.period / 4);
+        }
+    }
+
+    fn handle_miss(&mut self, key: Key) {
+        let station = self.stations.get_mut(&key).expect("the caller has found it");
+        station.misses = station.misses.saturating_add(1);
+        let missed_at = std::mem::replace(&mut station.missed_at, self.now);
+        let is_alone = station.capped.iter().any(|place| self.places[place].heard_at > missed_at);
+        station.lone_misses = station.lone_misses.saturating_add(is_alone.into());
+        let (misses, places) = (station.misses, station.places.clone());
+        // Through a flood, the reply that found a hop may be all that there is for a while.
+        let traced = places.first().map(|place| &self.places[place]).filter(|place| place.anchor().is_none());
+        if let Some(rtt) = traced.and_then(|place| place.way?.rtt).filter(|_| misses >= 2) {
+            station.gauge.get_or_insert(Gauge::new(rtt - self.uplink.queue(self.now)));
+        }
+        self.review_station(key);
+        let station = self.stations.get_mut(&key).expect("a review closes no station");
+        if misses < if station.gauge.is_some() { MOST_MISSES } else { MOST_MISSES / 2 } {
+            return self.retry_station(key);
+        }
+        if places.is_empty() {
+            // A cap that cannot be renewed would outlive a route that grows. A cut must not lift it, though.
+            if station.lone_misses >= MOST_MISSES {
+                station.forget_samples();
+            }
+            return self.review_station(key);
+        }
+        let is_anchor = |place: &Key| self.places[place].anchor().is_some();
+        let (anchored, traced): (Vec<_>, Vec<_>) = places.into_iter().partition(is_anchor);
+        if traced.first().is_some_and(|place| self.places[place].way.is_some_and(|way| !is_local(way.hop))) {
+            // A flood stops errors, and some routers ignore echoes, so the other kind gets its chance.
+            (station.by_expiry, station.misses) = (!station.by_expiry, 0);
+        }
+        for place in anchored {
+            self.use_anchor(place, self.places[&place].anchor + 1);
+            self.review_place(place);
+        }
+    }
+
+    /// Takes in the replies that waited to learn what the uplink had added to them.
+    pub(super) fn release_held(&mut self) {
+        for held in std::mem::take(&mut self.held) {
+            let Held { station: key, rtt, arrived } = held;
+            let Some(station) = self.stations.get_mut(&key) else { continue };
+            match self.uplink.during(arrived - rtt.whole(), arrived) {
+                // A probe can slip between two pulses, or be away while a queue turns from the way in to the way out.
+                // So a fall that rests on its having met the queue must be seen twice.
+                During::Steady(queue)
+                    if queue > Micros::NOISE
+                        && station.spoilt == 0
+                        && station.gauge.is_some_and(|it| {
+                            rtt - queue + Micros::NOISE < it.floor && rtt + Micros::NOISE > it.floor
+                        }) =>
+                {
+                    station.spoilt = 1;
+                    self.hasten_station(key, Duration::ZERO);
+                }
+                During::Unknown => self.held.push(held),
+                During::Steady(queue) => self.sample(key, rtt - queue),
+                // A queue only adds, so a fall is real. A station that never gets a steady sample is credited low.
+                During::Changed(_) if station.gauge.is_some_and(|it| rtt < it.floor) => self.sample(key, rtt),
+                During::Changed(queue)
+                    if station.gauge.is_some_and(|it| (rtt - queue - it.floor).abs() <= Micros::NOISE) =>
+                {
+                    self.sample(key, rtt - queue)
+                }
+                During::Changed(_) if station.gauge.is_some_and(|it| it.samples >= 2) => {}
+                During::Changed(queue) if station.spoilt >= MOST_SPOILT => self.sample(key, rtt - queue),
+                During::Changed(_) => {
+                    station.spoilt += 1;
+                    self.hasten_station(key, self.sweeps.stations.period / 8);
+                }
+            }
+        }
+    }
+
+    /// A router past the exit has answered.
+    pub(super) fn offer_to_uplink(&mut self, query: Query, heard: Heard) {
+        if self.uplink.handle_router(query, heard) {
+            self.forget_false_queue();
+        }
+    }
+
+    /// The uplink now goes by another router. The queue that the last one showed was taken out of every sample.
+    pub(super) fn forget_false_queue(&mut self) {
+        self.stations.values_mut().for_each(Station::forget_samples);
+        self.distrust_samples();
+    }
+
+    /// A queue has been found in the uplink. What it has added to earlier samples would pass for ECMP.
+    pub(super) fn distrust_samples(&mut self) {
+        self.census = Census::default();
+        if !self.has_started {
+            self.stations.values_mut().for_each(Station::forget_samples);
+        }
+        self.review_all();
+    }
+
+    fn sample(&mut self, key: Key, rtt: Micros) {
+        let Some(station) = self.stations.get_mut(&key) else { return };
+        let (rtt, census) = (rtt.max(Micros::ZERO), self.census);
+        (station.spoilt, station.samples) = (0, station.samples + 1);
+        let Some(gauge) = &mut station.gauge else {
+            station.gauge = Some(Gauge::new(rtt));
+            if self.has_started {
+                self.hasten_station(key, self.pace.joiner_spread());
+            } else if self.rng.random_range(0..self.stations.len()) < FOR_THE_CENSUS {
+                self.hasten_station(key, self.sweeps.stations.period / 4);
+            }
+            return self.review_station(key);
+        };
+        let before = *gauge;
+        let shift = gauge.sample(rtt, &census);
+        self.census.count(&before, rtt, shift, gauge);
+        match shift {
+            Shift::None if rtt + NEWS < before.floor => self.uplink.suspect(),
+            Shift::None => {}
+            Shift::Suspected => {
+                self.uplink.suspect();
+                self.hasten_station(key, self.pace.urgent_spread().min(self.sweeps.stations.period / 4));
+            }
+            Shift::From(old) => self.handle_shift(key, old, rtt),
+        }
+        if (self.census.conclusion(), self.census.is_taken()) == (census.conclusion(), census.is_taken()) {
+            self.review_station(key);
+        } else {
+            self.review_all();
+        }
+    }
+
+    fn handle_shift(&mut self, key: Key, old: Micros, new: Micros) {
+        let station = self.stations.get_mut(&key).expect("it has just been sampled");
+        (station.hops_back, station.depth, station.is_lopsided) = (None, None, None);
+        station.flows = Default::default();
+        let (places, mut moved) = (station.places.clone(), 0);
+        for place in places {
+            let place = self.places.get_mut(&place).expect("a station lists only places that exist");
+            place.members.iter().for_each(|id| self.peers[id.index()].race.reopen());
+            moved += place.members.len();
+            if new > old {
+                // Caps from before the route grew would hold its members late.
+                (place.gateway, place.depth) = (Least::default(), None);
+                (place.flows, place.rivals) = Default::default();
+                place.way.iter_mut().for_each(|way| way.rtt = None);
+            }
+        }
+        if (new - old).abs() > NEWS {
+            self.count_moved(moved);
+            self.look_around(old, new < old);
+        }
+    }
+
+    pub(super) fn take_gateway_turn(&mut self, key: Key, is_hastened: bool) {
+        let Some(place) = self.places.get_mut(&key) else { return };
+        place.is_hastened &= !is_hastened;
+        place.turns = place.turns.wrapping_add(1);
+        if place.misses < DEAF_AFTER || place.turns % 4 == 0 {
+            let query = probe_of(key, place.by_echo, self.rng.random());
+            self.send(query, Task::Gateway(key));
+        }
+        self.screen_place(key);
+    }
+
+    pub(super) fn handle_gateway(&mut self, key: Key, query: Query, heard: Option<Heard>) {
+        let Some(place) = self.places.get_mut(&key) else { return };
+        let Some(heard) = heard.filter(Heard::arrived) else {
+            place.misses = place.misses.saturating_add(1);
+            // A member's closed port would tell nothing that its echo does not.
+            let is_telling = query.echo == place.by_echo && (place.depth.is_none() || place.misses > 1);
+            place.by_echo ^= place.facts.has_gateway && is_telling;
+            return self.review_place(key);
+        };
+        let is_news = |known: Option<Micros>| known.is_some_and(|known| heard.rtt + NEWS < known);
+        let has_fallen = is_news(place.standing.credit) && is_news(place.gateway.get());
+        let is_nearer = place.depth.is_some_and(|depth| heard.place() < depth);
+        place.gateway.sample(heard.rtt);
+        place.heard_at = self.now;
+        (place.by_echo, place.answered_echo) = (query.echo, Some(query.echo));
+        let misses = place.misses;
+        (place.depth, place.misses) =
+            (Some(place.depth.map_or(heard.place(), |it| it.min(heard.place()))), 0);
+        let (station, credit) = (place.station, place.standing.credit);
+        if is_nearer && place.facts.has_gateway && place.way.is_some_and(|way| way.depth >= heard.place()) {
+            self.want_trace(key);
+        }
+        if misses > 0 {
+            self.trace_afresh(key);
+        }
+        self.notice_healing(query, misses);
+        self.check_if_behind(key, heard.rtt, has_fallen);
+        match station {
+            Some(station) => self.review_places(station),
+            None => self.review_place(key),
+        }
+        if let Some(old) = credit.filter(|_| has_fallen && self.has_started) {
+            self.confirm_fall(key, old);
+        }
+    }
+
+    /// An error says how far its probe went. An echo does not, so a post asks again with one hop too few for the way back.
+    fn compare_ways(&mut self, key: Key, heard: Heard) {
+        let Some(station) = self.stations.get_mut(&key) else { return };
+        match heard.depth {
+            Some(depth) => station.is_lopsided = Some(depth <= Ttl(heard.hops_back)),
+            None if self.me.is_none() && station.is_lopsided.is_none() && heard.hops_back > 0 => {
+                station.is_lopsided = Some(false);
+                self.send(Query::echo(key).at(Ttl(heard.hops_back)), Task::Outrun(key));
+            }
+            None => {}
+        }
+    }
+}

@@ -1,0 +1,476 @@
+//! Checks this host's way out, as far as its [`Exit`].
+//!
+//! A neighbour can hold a queue there. That adds to every round trip, and delays every copy but the neighbour's own.
+//! So the link is held to its vouched length, and anything more is a queue, however long it has stood.
+
+use std::collections::VecDeque;
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_types::Instant;
+
+use super::exit::Exit;
+use crate::probe::{Heard, Query};
+use crate::{Micros, Ttl};
+
+/// The most round trip that is put down to this host's own access link. A neighbour can slow the gateway's echo.
+const MOST_ACCESS: Micros = Micros(700);
+/// A queue this short is simply taken off each round trip.
+const SLIGHT: Micros = Micros(1100);
+/// Vouched lengths are rounded down.
+const ROUNDING: Micros = Micros(200);
+/// A neighbour may turn its queue on and off, so the longest of this time is taken to be there still.
+pub(super) const QUEUE_LASTS: Duration = Duration::from_secs(60);
+/// No two checks are closer. One this near a probe shows the queue that the probe met.
+const SHORTEST_GAP: Duration = Duration::from_millis(25);
+const TOGETHER: Duration = Duration::from_millis(1);
+/// Between two checks of a busy sender that has neighbours.
+const VIGILANT_GAP: Duration = Duration::from_millis(40);
+/// Linux makes one error a second for each prober, and traces need some of them.
+const EXPIRY_GAP: Duration = Duration::from_secs(2);
+/// The checks a second that the senders behind one router share.
+const POOL: f64 = 6.0;
+/// A queue is believed when a second of this many checks meets it. No stall does that.
+const RECENT: usize = 12;
+/// With no queue to watch, a sender earns one prompted check with each unprompted one, and can save this many.
+const MOST_SPARE: u8 = 3;
+/// A queue below the noise shows only in the least of this many checks. It is counted in steps of this size.
+const FAINT: (usize, Micros) = (8, Micros(50));
+const CHECKS_KEPT: usize = 64;
+const MOST_MISSES: u8 = 3;
+const SECOND_HOP: Ttl = Ttl(2);
+/// So many other ways are tried for a nearer hop while a queue seems to have always stood. They go one with each check.
+const OTHER_WAYS: u8 = 16;
+/// Traces may have spent that hop's errors, so a way that drew none is made up for later, up to this many in all.
+const MOST_OTHER_WAYS: u8 = 128;
+
+/// What a probe of the uplink's is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Errand {
+    Check(Instant),
+    Gateway,
+    /// How deep the exit's router is.
+    Depth,
+    OtherWay,
+    /// Whether a router that was given up at the start was silent only because of a cut.
+    Recall,
+}
+
+/// What the uplink did while a probe was away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum During {
+    /// The check that followed it has yet to end.
+    Unknown,
+    Steady(Micros),
+    /// The queue changed. This is the one that a check met as the probe left, or failing that the longest.
+    Changed(Micros),
+}
+
+struct Check {
+    sent: Instant,
+    /// `None` while it is away, and `Some(None)` if it was lost.
+    queue: Option<Option<Micros>>,
+}
+
+#[derive(Default)]
+pub struct Uplink {
+    exit: Exit,
+    /// Of the hop past the exit, once that is known, and a flow that passes that hop.
+    depth: Option<Ttl>,
+    toward: Option<Query>,
+    other_ways: u8,
+    ways_heard: u8,
+    other_way_at: Instant,
+    /// The router that is asked, and the vouched round trip from this host's router to it.
+    router: Option<Ipv4Addr>,
+    vouched: Option<Micros>,
+    /// It is asked by a plain echo.
+    is_anchor: bool,
+    /// The hop past the exit ignores echoes.
+    by_expiry: bool,
+    /// The last hop that has not. It is asked again after a cut, since a probe that expires may meet another.
+    pinged: Option<Ipv4Addr>,
+    /// The anchor or the exit's router, if it never answered. It is taken up again once at most.
+    given_up: Option<Ipv4Addr>,
+    has_started_over: bool,
+    access: Option<Micros>,
+    least: Option<Micros>,
+    checks: VecDeque<Check>,
+    sent: u32,
+    misses: u8,
+    /// Checks that are owed to a new queue, which may be flickering.
+    follow_ups: usize,
+    spare: u8,
+    due: Instant,
+    is_prompted: bool,
+    /// Between two checks that nothing has prompted.
+    rest: Duration,
+    /// The latest queue, and the longest that is believed.
+    latest: Micros,
+    longest: (Micros, Instant),
+    shortest: (Micros, Instant),
+    /// How much longer than an empty link the last few checks took.
+    excess: [Micros; FAINT.0],
+    /// This host is busy, and has neighbours.
+    pub is_vigilant: bool,
+}
+
+impl Uplink {
+    /// `crowd` senders ask the same router, and `luck` is from 0 to 1.
+    pub fn new(now: Instant, exit: Exit, crowd: usize, luck: f64) -> Self {
+        let rest = Duration::from_secs_f64((crowd as f64 / POOL).max(1.0));
+        Self {
+            exit,
+            depth: Some(SECOND_HOP).filter(|_| !exit.is_above),
+            router: exit.anchor,
+            vouched: if exit.anchor.is_some() { exit.to_anchor } else { exit.to_hop },
+            is_anchor: exit.anchor.is_some(),
+            due: now + (rest / 4).mul_f64(luck),
+            rest,
+            spare: MOST_SPARE,
+            ..Self::default()
+        }
+    }
+
+    /// Other routers are timed only once this is true.
+    pub fn has_been_tried(&self) -> bool {
+        self.least.is_some() || self.misses >= MOST_MISSES
+    }
+
+    /// How many other ways out have been tried, if more are to be.
+    pub fn search(&self) -> Option<usize> {
+        let has_ways_left = self.ways_heard < OTHER_WAYS * 2 && self.other_ways < MOST_OTHER_WAYS;
+        (self.has_always_stood() && self.exit.anchor.is_none() && has_ways_left)
+            .then_some(self.other_ways.into())
+    }
+
+    pub fn is_wary(&self, now: Instant) -> bool {
+        now < self.longest.1
+    }
+
+    /// The longest queue that may be there now.
+    pub fn queue(&self, now: Instant) -> Micros {
+        if self.is_wary(now) { self.longest.0.max(self.latest) } else { self.latest }
+    }
+
+    /// The same without what may be the access link, by which no copy is late.
+    pub fn queue_past_access(&self, now: Instant) -> Micros {
+        let access = self.allowed().zip(self.vouched).filter(|_| self.has_always_stood());
+        (self.queue(now) - access.map_or(Micros::ZERO, |(allowed, vouched)| allowed - vouched))
+            .max(Micros::ZERO)
+    }
+
+    /// A queue that is too short for any one check to show. Only a vigilant host checks often enough to follow one.
+    pub fn faint_queue(&self) -> Micros {
+        let least = self.excess.into_iter().min().filter(|&it| self.is_vigilant && it <= Micros::NOISE);
+        FAINT.1 * (least.unwrap_or_default().0 / FAINT.1.0)
+    }
+
+    /// How much longer the queue may be than it has lately been at its shortest.
+    pub fn swing(&self, now: Instant) -> Micros {
+        if self.is_wary(now) { (self.queue(now) - self.shortest.0).max(Micros::ZERO) } else { Micros::ZERO }
+    }
+
+    /// Whether a check has come back sooner than the roster's length and slowness together allow.
+    pub fn is_nearer_than_vouched(&self) -> bool {
+        self.least.zip(self.vouched).is_some_and(|(least, vouched)| least + Micros::NOISE < vouched)
+    }
+
+    /// The most that a check can take with no queue, by the roster.
+    fn allowed(&self) -> Option<Micros> {
+        Some(self.vouched? + self.access.map_or(MOST_ACCESS, |access| access.min(MOST_ACCESS)) + ROUNDING)
+    }
+
+    /// No check has found the link empty, and a long access link does not explain that. A neighbour that also loads
+    /// the gateway could then pass some of its queue off as the access link, so none is allowed for.
+    fn has_always_stood(&self) -> bool {
+        let access = self.access.unwrap_or(MOST_ACCESS * 2);
+        let longer = Some(access - MOST_ACCESS).filter(|it| (Micros::ZERO..=MOST_ACCESS).contains(it));
+        let slack = Micros::NOISE + longer.unwrap_or_default();
+        self.least.zip(self.allowed()).is_some_and(|(least, allowed)| least > allowed + slack)
+    }
+
+    /// Whether a probe's reply must be held against the checks before and after it. Many hosts have a slight queue for
+    /// good, by a long access link, and a check for each of their probes would crowd the router that is asked.
+    pub fn needs_watching(&self, now: Instant) -> bool {
+        self.queue(now) > SLIGHT
+    }
+
+    /// The round trip to this host's router, or less.
+    pub fn access(&self) -> Micros {
+        let by_length = self.least.zip(self.vouched).map(|(least, vouched)| least - vouched);
+        let least = self.access.into_iter().chain(by_length).min().filter(|_| !self.has_always_stood());
+        least.unwrap_or_default().clamp(Micros::ZERO, MOST_ACCESS)
+    }
+
+    /// Whether a probe that waits for the next check would wait only a moment, and should. It then meets the same queue.
+    pub fn is_worth_waiting_for(&self, now: Instant) -> bool {
+        self.swing(now) > SLIGHT && self.poll_timeout() <= now + SHORTEST_GAP
+    }
+
+    /// Asks for a check at once.
+    pub fn demand(&mut self) {
+        self.check_within(SHORTEST_GAP);
+    }
+
+    /// Asks for one soon, on grounds that anybody can give.
+    pub fn suspect(&mut self) {
+        self.check_within(self.rest / 2);
+    }
+
+    fn check_within(&mut self, gap: Duration) {
+        let Some(last) = self.checks.back().filter(|_| self.misses < MOST_MISSES) else { return };
+        let is_allowed = self.spare > 0 || self.needs_watching(last.sent) || self.least.is_none();
+        if is_allowed && last.sent + gap < self.due {
+            (self.due, self.is_prompted) = (last.sent + gap, true);
+        }
+    }
+
+    pub fn poll_timeout(&self) -> Instant {
+        let last = self.checks.back().filter(|_| self.by_expiry && !self.is_anchor);
+        last.map_or(self.due, |last| self.due.max(last.sent + EXPIRY_GAP))
+    }
+
+    /// The probes that are due at [`Self::poll_timeout`]. `outside` is any address past the link, drawn afresh.
+    pub fn poll(&mut self, now: Instant, outside: Option<Ipv4Addr>, luck: f64) -> Vec<(Query, Errand)> {
+        let gap = match (self.misses < MOST_MISSES, self.follow_ups, self.is_vigilant) {
+            (true, 1.., _) => SHORTEST_GAP,
+            (true, _, true) => VIGILANT_GAP,
+            _ => self.rest,
+        };
+        self.follow_ups = self.follow_ups.saturating_sub(1);
+        // Nobody must be able to time a queue to fall between checks.
+        self.due = now + gap.mul_f64(0.75 + luck / 2.0);
+        self.sent += 1;
+        self.spare = match std::mem::take(&mut self.is_prompted) {
+            true => self.spare.saturating_sub(1),
+            false => MOST_SPARE.min(self.spare + 1),
+        };
+        let gateway =
+            self.exit.gateway.filter(|_| self.sent.is_power_of_two() || self.sent.is_multiple_of(64));
+        let mut probes = Vec::from_iter(gateway.map(|gateway| (Query::echo(gateway), Errand::Gateway)));
+        let recalls = !self.has_started_over && self.sent.is_multiple_of(if self.sent < 64 { 2 } else { 64 });
+        probes.extend(self.given_up.filter(|_| recalls).map(|router| (Query::echo(router), Errand::Recall)));
+        // A flood stops a router's errors but not its echoes, and some routers ignore echoes.
+        let check = match (self.router, self.depth, outside, self.exit.router) {
+            (Some(anchor), ..) if self.is_anchor => Query::echo(anchor),
+            (_, _, None, _) | (_, None, _, None) => {
+                self.misses = MOST_MISSES;
+                return probes;
+            }
+            (_, None, _, Some(router)) => {
+                let query =
+                    if self.misses == 1 { Query::closed_port(router, 0) } else { Query::echo(router) };
+                probes.push((query, Errand::Depth));
+                return probes;
+            }
+            (Some(hop), Some(depth), ..) if !self.by_expiry => Query::echo(hop).at(depth),
+            (None, Some(depth), Some(outside), _) if self.misses > 0 || self.toward.is_none() => {
+                self.toward.insert(Query::echo(outside)).at(depth)
+            }
+            (_, Some(depth), Some(outside), _) => self.toward.unwrap_or(Query::echo(outside)).at(depth),
+        };
+        if self.checks.len() == CHECKS_KEPT {
+            self.checks.pop_front();
+        }
+        self.checks.push_back(Check { sent: now, queue: None });
+        probes.push((check, Errand::Check(now)));
+        // The hop that was met first may be slow, or lie past a longer cable or a link to one of the provider's customers.
+        let is_due = self.other_ways < OTHER_WAYS || now >= self.other_way_at;
+        if let Some((outside, depth)) = outside.zip(self.depth).filter(|_| is_due && self.search().is_some())
+        {
+            (self.other_ways, self.other_way_at) = (self.other_ways + 1, now + self.rest / 2);
+            self.follow_ups = self.follow_ups.max((self.other_ways < OTHER_WAYS).into());
+            probes.push((Query::closed_port(outside, self.other_ways).at(depth), Errand::OtherWay));
+        }
+        probes
+    }
+
+    /// If that router says nothing, this host's own uplink is checked instead.
+    pub fn handle_depth(&mut self, now: Instant, heard: Option<Heard>) {
+        if self.depth.is_some() {
+            return;
+        }
+        (self.misses, self.due) = (self.misses + 1, now);
+        if let Some(heard) = heard {
+            (self.depth, self.misses) = (Some(heard.place() + 1), 0);
+        } else if self.misses >= MOST_MISSES {
+            (self.depth, self.misses, self.given_up) = (Some(SECOND_HOP), 0, self.exit.router);
+        }
+    }
+
+    /// The router that was given up has answered. True if the checks begin afresh.
+    pub fn handle_recall(&mut self, now: Instant) -> bool {
+        let Self { access, rest, is_vigilant, has_started_over, .. } = *self;
+        if !has_started_over {
+            *self = Self {
+                access,
+                rest,
+                is_vigilant,
+                has_started_over: true,
+                ..Self::new(now, self.exit, 0, 0.0)
+            };
+        }
+        !has_started_over
+    }
+
+    pub fn count_other_way(&mut self) {
+        self.ways_heard = self.ways_heard.saturating_add(1);
+    }
+
+    pub fn handle_gateway(&mut self, heard: Heard) {
+        self.access = Some(self.access.map_or(heard.rtt, |access| access.min(heard.rtt)));
+    }
+
+    pub fn handle_check(&mut self, now: Instant, sent: Instant, heard: Option<Heard>) -> Option<Micros> {
+        // One that was sent to a router which has since been replaced has been written off.
+        if self.checks.iter().any(|check| check.sent == sent && check.queue.is_some()) {
+            return None;
+        }
+        // A probe that was meant to expire may have reached a gateway, which a member can load.
+        let heard = heard.filter(|it| Some(it.from) == self.router || (!self.is_anchor && it.expired()));
+        let is_back = self.by_expiry && heard.is_some() && self.pinged.take().is_some();
+        let heard =
+            heard.filter(|it| (!is_back || Some(it.from) == self.router) && self.may_replace_router(it));
+        let queue = heard.map(|heard| self.sample(now, heard));
+        if let Some(check) = self.checks.iter_mut().rfind(|check| check.sent == sent) {
+            check.queue = Some(queue);
+        }
+        if is_back {
+            (self.by_expiry, self.misses) = (false, 0);
+            self.demand();
+        }
+        if is_back || heard.is_some() {
+            return queue;
+        }
+        self.misses = self.misses.saturating_add(1);
+        self.by_expiry ^= self.router.is_some() && self.misses.is_multiple_of(2);
+        self.demand();
+        if self.is_anchor && self.least.is_none() && self.misses == MOST_MISSES {
+            (self.is_anchor, self.router, self.vouched, self.misses) = (false, None, self.exit.to_hop, 0);
+            self.given_up = self.exit.anchor;
+            self.demand();
+        }
+        None
+    }
+
+    /// A router past the exit has answered `query`. If it leaves less room for a queue than the one that is asked ever
+    /// has, then that one is slow or lies another way. True if this one is now asked in its place.
+    pub fn handle_router(&mut self, query: Query, heard: Heard) -> bool {
+        let Some(least) = self.least.filter(|_| heard.hops_back > 0 && self.router != Some(heard.from))
+        else {
+            return false;
+        };
+        let is_better = match self.vouched.zip(self.exit.length) {
+            Some((vouched, length)) => {
+                heard.rtt >= length && heard.rtt - length + Micros::NOISE * 2 < least - vouched
+            }
+            None => self.exit.anchor.is_none() && heard.rtt + Micros::NOISE * 2 < least,
+        };
+        if is_better {
+            (self.router, self.is_anchor, self.least) = (Some(heard.from), heard.arrived(), Some(heard.rtt));
+            (self.vouched, self.toward, self.by_expiry) = (self.exit.length, Some(query), false);
+            self.pinged = None;
+            (self.longest.0, self.latest, self.shortest.0) = Default::default();
+            self.checks.iter_mut().for_each(|check| check.queue = Some(None));
+            self.demand();
+        }
+        is_better
+    }
+
+    /// A branch with a router more makes a check expire before the link. Round trips to its two ends must not be compared.
+    fn may_replace_router(&mut self, heard: &Heard) -> bool {
+        let is_past = |rtt: Micros| self.exit.length.is_none_or(|length| rtt + Micros::NOISE >= length);
+        let least = self.least.filter(|_| self.router != Some(heard.from));
+        let ends = least.map(|least| (is_past(least), is_past(heard.rtt)));
+        self.least.take_if(|_| ends == Some((false, true)));
+        ends != Some((true, false))
+    }
+
+    fn sample(&mut self, now: Instant, heard: Heard) -> Micros {
+        self.misses = 0;
+        if heard.expired() && !self.is_anchor {
+            self.router = Some(heard.from);
+        }
+        self.pinged = Some(heard.from).filter(|_| heard.arrived() && !self.is_anchor);
+        let least = *self.least.insert(self.least.map_or(heard.rtt, |least| least.min(heard.rtt)));
+        let empty = if self.has_always_stood() { self.vouched } else { self.allowed() };
+        let empty = empty.map_or(least, |empty| least.min(empty));
+        self.excess.rotate_left(1);
+        self.excess[FAINT.0 - 1] = heard.rtt - least;
+        let queue = Some(heard.rtt - empty).filter(|&queue| queue > Micros::NOISE).unwrap_or_default();
+        let recent = self.checks.iter().rev().take(RECENT).filter_map(|check| check.queue.flatten());
+        let twice = queue.min(recent.max().unwrap_or_default());
+        self.latest = queue;
+        if queue <= self.shortest.0 + Micros::NOISE || now >= self.shortest.1 {
+            self.shortest = (queue, now + QUEUE_LASTS);
+        }
+        if twice > Micros::ZERO && (!self.is_wary(now) || twice + Micros::NOISE > self.longest.0) {
+            self.longest = (twice, now + QUEUE_LASTS);
+        }
+        if queue > Micros::ZERO && (!self.is_wary(now) || queue > self.longest.0 + Micros::NOISE) {
+            self.follow_ups = if queue > SLIGHT { RECENT / 2 } else { 0 };
+            self.demand();
+        }
+        queue
+    }
+
+    /// The queue that a probe met, by the last check before it left and the first after it came back.
+    pub fn during(&self, left: Instant, arrived: Instant) -> During {
+        let before = self.checks.iter().rfind(|check| check.sent <= left + SHORTEST_GAP / 2);
+        let after = match self.checks.iter().find(|check| check.sent >= arrived) {
+            Some(Check { queue: Some(queue), .. }) => *queue,
+            _ if self.misses < MOST_MISSES => return During::Unknown,
+            _ => None,
+        };
+        let left_together = before.is_some_and(|check| left <= check.sent + TOGETHER);
+        let before = before.and_then(|check| check.queue.flatten());
+        let [before, after] = [before, after].map(|queue| queue.unwrap_or(self.latest));
+        match (before - after).abs() <= Micros::NOISE {
+            true => During::Steady(before.min(after)),
+            false if left_together => During::Changed(before),
+            false => During::Changed(before.max(after)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::packet::ReplyKind;
+
+    const ANCHOR: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 1);
+
+    /// Runs checks that take these round trips, behind a link that is vouched for 1 ms, and returns the queue then.
+    fn queue_after(round_trips_us: &[i32]) -> Micros {
+        let exit = Exit { anchor: Some(ANCHOR), to_anchor: Some(Micros(2000)), ..Exit::default() };
+        let (mut uplink, mut now) = (Uplink::new(Instant::ZERO, exit, 1, 0.0), Instant::ZERO);
+        for &rtt in round_trips_us {
+            now = uplink.poll_timeout();
+            assert_eq!(uplink.poll(now, None, 0.5), [(Query::echo(ANCHOR), Errand::Check(now))]);
+            let heard =
+                Heard { from: ANCHOR, kind: ReplyKind::Echo, rtt: Micros(rtt), hops_back: 1, depth: None };
+            uplink.handle_check(now, now, Some(heard));
+        }
+        uplink.is_vigilant = true;
+        uplink.queue(now).max(uplink.faint_queue())
+    }
+
+    #[test]
+    fn a_queue_below_the_noise_shows_in_the_least_of_eight_checks() {
+        assert_eq!(queue_after(&[2_400, 2_620].repeat(8)), Micros::ZERO);
+        assert_eq!(queue_after(&[&[2_400][..], &[2_620; 8]].concat()), Micros(200));
+    }
+
+    #[test]
+    fn a_queue_that_has_always_stood_is_a_queue() {
+        assert_eq!(queue_after(&[2_400; 4]), Micros::ZERO);
+        assert_eq!(queue_after(&[32_900; 4]), Micros(30_900));
+    }
+
+    #[test]
+    fn one_stall_is_forgotten_and_a_flicker_is_not() {
+        assert_eq!(queue_after(&[2_400, 12_400, 2_400, 2_400]), Micros::ZERO);
+        assert_eq!(queue_after(&[2_400, 12_400, 2_400, 12_400, 2_400]), Micros(10_000));
+    }
+}

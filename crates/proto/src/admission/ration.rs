@@ -1,0 +1,274 @@
+//! What this node, as a witness, can take from each publisher. It says so in every acknowledgement.
+//!
+//! While batches wait here, the flow that gets through is all that this host can take. The ration is the
+//! level at which the busiest publishers must be cut for the whole flow to fall a little below that. It is the
+//! same for every publisher whose batches wait alike, and those who send less than it give up nothing.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+
+use super::cost;
+use crate::wire::Field;
+
+/// The wait at which an overloaded venue settles. An order waits twice on its way, and the slowest hosts wait several
+/// times as long as most, so a longer one would leave orders stale. See journal/capacity.md.
+const TARGET_WAIT: Duration = Duration::from_millis(15);
+/// The flow is cut by this part for each doubling of the wait past that, and by the second part more with each
+/// doubling, down to a quarter. A shorter wait lets it rise.
+const CUT_PER_DOUBLING: f32 = 0.1;
+const CUT_GROWTH: f32 = 0.01;
+const LEAST_PART: f32 = 0.25;
+const MOST_RISE: f32 = 0.1;
+/// One stall makes many batches late at one moment. Overload goes on doing so for at least this long.
+const STRAIN: Duration = Duration::from_millis(50);
+/// That is for a wait of this many times the target, or more. A shorter one must last longer.
+const FULL_STRAIN_AT: f32 = 3.0;
+/// Once no batch is late, rations grow by their own size in this time, and are lifted after the next. Publishers
+/// hear up to half a second late, so quicker growth would overshoot.
+const DOUBLES_IN: Duration = Duration::from_secs(6);
+const LIFTED_AFTER: Duration = Duration::from_secs(3);
+const TICK: Duration = Duration::from_millis(50);
+/// A longer gap between ticks is a pause, which says nothing of the flow.
+const LONGEST_TICK: Duration = Duration::from_millis(250);
+const FLOW_MEMORY: Duration = Duration::from_secs(1);
+const KEPT_AT_ONSET: f32 = 0.2;
+/// Any host can take this many small batches a second. If it is slow with fewer, a ration would not help it.
+const FEWEST_BATCHES: f32 = 25.0;
+
+/// Microseconds of a receiver's work in each second, as [`cost::of_batch`] counts them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ration(pub u32);
+
+impl Ration {
+    pub const UNLIMITED: Self = Self(u32::MAX);
+}
+
+impl Field<'_> for Ration {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.0.put(out);
+    }
+    fn get(bytes: &mut &[u8]) -> Option<Self> {
+        u32::get(bytes).map(Self)
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Flow {
+    /// It fades, in step with the rationer's `span`.
+    work_us: f32,
+    /// How long its last batch waited.
+    wait_us: u32,
+}
+
+#[derive(Default)]
+pub(crate) struct Rationer {
+    /// By publisher.
+    flows: Vec<Flow>,
+    /// The work of fetched batches, which fades as the flows do.
+    repaired_us: f32,
+    /// The seconds over which the flows were counted.
+    span: f32,
+    ticked: Instant,
+    /// Batches that have been read since the clock was last seen, and when each arrived.
+    unjudged: Vec<(NodeId, Instant)>,
+    /// The mean wait of the last group of batches, and when it was read.
+    last: (Duration, Instant),
+    /// A running mean of those waits.
+    usual_wait: Duration,
+    /// It rises while batches wait longer than the target, and falls while they do not. At one the host is overloaded.
+    strain: f32,
+    /// The last time that the host was overloaded.
+    strained: Instant,
+    /// Each flow's rate, the lowest first, and the sum of those before it. Empty while nothing is rationed.
+    ranked: Vec<(f32, f32)>,
+}
+
+impl Rationer {
+    /// Call it for each well-signed timed batch.
+    pub fn handle_batch(&mut self, arrived: Instant, publisher: NodeId, batch_bytes: usize) {
+        self.flows.resize(self.flows.len().max(publisher.index() + 1), Flow::default());
+        self.flows[publisher.index()].work_us += micros(cost::of_batch(batch_bytes));
+        self.unjudged.push((publisher, arrived));
+    }
+
+    /// Call it for each well-signed batch that was fetched and is new. The time that catching up takes will soon be
+    /// free again, so a ration that left it out would bite only afterwards.
+    pub fn handle_repaired(&mut self, batch_bytes: usize) {
+        self.repaired_us += micros(cost::of_batch(batch_bytes));
+    }
+
+    /// Call it after each group of datagrams.
+    pub fn judge(&mut self, now: Instant) {
+        let (count, mut sum) = (self.unjudged.len() as u32, Duration::ZERO);
+        for (publisher, arrived) in self.unjudged.drain(..) {
+            self.flows[publisher.index()].wait_us = micros(now - arrived) as u32;
+            sum += now - arrived;
+        }
+        if let Some(wait) = sum.checked_div(count) {
+            self.handle_wait(now, wait);
+        }
+        if now >= self.ticked + TICK || (self.strained == now && self.ranked.is_empty() && self.ticked < now)
+        {
+            self.tick(now);
+        }
+    }
+
+    fn handle_wait(&mut self, now: Instant, wait: Duration) {
+        let (before, since) = std::mem::replace(&mut self.last, (wait, now));
+        self.usual_wait = (3 * self.usual_wait + wait) / 4;
+        // Only a wait that both groups had can have lasted from one to the other.
+        let excess = (wait.min(before).div_duration_f32(TARGET_WAIT) - 1.0) / (FULL_STRAIN_AT - 1.0);
+        // A mild wait is slow to count. If less kept a ration than begins one, a spike would leave one behind for good.
+        let pace = if excess > 0.0 { excess * excess } else { excess };
+        let gained = (now - since).min(LONGEST_TICK).div_duration_f32(STRAIN) * pace.min(1.0);
+        let was_calm = self.strain == 0.0;
+        self.strain = (self.strain + gained).clamp(0.0, 1.0);
+        if self.strain == 1.0 {
+            self.strained = now;
+        }
+        if was_calm && self.strain > 0.0 && self.ranked.is_empty() {
+            // The flow before an overload says little of what this host can take, or of who is busiest.
+            self.tick(now);
+            self.fade(KEPT_AT_ONSET);
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        let passed = (now - std::mem::replace(&mut self.ticked, now)).min(LONGEST_TICK);
+        self.span += passed.as_secs_f32();
+        self.ranked.clear();
+        if self.strained > Instant::ZERO && now < self.strained + LIFTED_AFTER {
+            self.ranked.extend(self.flows.iter().map(|flow| (flow.work_us / self.span, 0.0)));
+            self.ranked.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+            let mut sum = 0.0;
+            self.ranked.iter_mut().for_each(|(rate, before)| (*before, sum) = (sum, sum + *rate));
+        }
+        self.fade(1.0 - passed.div_duration_f32(FLOW_MEMORY));
+    }
+
+    fn fade(&mut self, kept: f32) {
+        self.span *= kept;
+        for work_us in self.flows.iter_mut().map(|flow| &mut flow.work_us).chain([&mut self.repaired_us]) {
+            // Numbers that fade for ever become subnormal, which is slow.
+            *work_us = if *work_us < 0.1 { 0.0 } else { *work_us * kept };
+        }
+    }
+
+    /// The wait by which rations are now cut, or zero if there are none.
+    pub fn pressure(&self) -> Duration {
+        if self.ranked.is_empty() { Duration::ZERO } else { self.usual_wait.max(TARGET_WAIT / 2) }
+    }
+
+    pub fn ration(&self, publisher: NodeId) -> Ration {
+        let Some(&(busiest, others)) = self.ranked.last() else { return Ration::UNLIMITED };
+        let (total, least) = (busiest + others, FEWEST_BATCHES * micros(cost::of_batch(0)));
+        if total < least / 2.0 {
+            return Ration::UNLIMITED;
+        }
+        let wait_us = self.flows.get(publisher.index()).map_or(0, |flow| flow.wait_us);
+        let doublings = (wait_us as f32 / micros(TARGET_WAIT)).log2();
+        let cut = (doublings * (CUT_PER_DOUBLING + CUT_GROWTH * doublings.max(0.0))).max(-MOST_RISE);
+        let growth = (self.ticked - self.strained).div_duration_f32(DOUBLES_IN);
+        let through = total + self.repaired_us / self.span;
+        let wanted = (through * (1.0 - cut + growth).max(LEAST_PART)).max(least);
+        if wanted >= total {
+            return Ration((busiest * wanted / total) as u32);
+        }
+        // The flows from this place on are cut to one level.
+        let count = self.ranked.len();
+        let levels = self.ranked.iter().zip((1..=count).rev());
+        let mut levels = levels.map(|(&(rate, before), cut)| (rate, (wanted - before) / cut as f32));
+        let level = levels.find(|(rate, level)| level <= rate).map_or(busiest, |(_, level)| level);
+        // While some send far more than their part, and perhaps heed no ration, the others keep a few even ones.
+        let even = total / count as f32;
+        Ration(level.max((3.0 * even).min(busiest - 2.0 * even)) as u32)
+    }
+}
+
+fn micros(span: Duration) -> f32 {
+    span.as_secs_f32() * 1e6
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BATCH_US: u32 = cost::of_batch(0).as_micros() as u32;
+
+    fn at(ms: u64) -> Instant {
+        Instant::from_nanos(ms * 1_000_000)
+    }
+
+    /// Publishers 0, 1 and 2 send 10, 200 and 1,000 batches a second, and each waits `wait_ms`.
+    fn play(rationer: &mut Rationer, span_ms: std::ops::Range<u64>, wait_ms: u64) {
+        for ms in span_ms {
+            for (publisher, _) in (0..).zip([100, 5, 1]).filter(|(_, every)| ms % every == 0) {
+                rationer.handle_batch(at(ms - wait_ms), NodeId(publisher), 0);
+            }
+            rationer.judge(at(ms));
+        }
+    }
+
+    #[test]
+    fn only_the_busiest_are_cut_and_the_more_the_longer_the_wait() {
+        for (wait_ms, batches) in [(30, 867), (150, 465), (5000, 193)] {
+            let mut rationer = Rationer::default();
+            play(&mut rationer, 5000..10_000, wait_ms);
+            let rations = [0, 1, 2].map(|id| rationer.ration(NodeId(id)).0 / BATCH_US);
+            assert!(rations.iter().all(|it| it.abs_diff(batches) < 8), "{wait_ms} ms: {rations:?}");
+        }
+    }
+
+    #[test]
+    fn a_wait_that_catching_up_explains_cuts_nobody() {
+        let mut rationer = Rationer::default();
+        for ms in 5000..7000 {
+            rationer.handle_repaired(0);
+            play(&mut rationer, ms..ms + 1, 75);
+        }
+        assert!((1100..1500).contains(&(rationer.ration(NodeId(2)).0 / BATCH_US)));
+    }
+
+    #[test]
+    fn one_stall_rations_nobody() {
+        let mut rationer = Rationer::default();
+        play(&mut rationer, 5000..6000, 0);
+        play(&mut rationer, 9000..9010, 3000);
+        play(&mut rationer, 9010..9100, 0);
+        assert_eq!(rationer.ration(NodeId(2)), Ration::UNLIMITED);
+    }
+
+    #[test]
+    fn a_mild_wait_must_last_longer_than_a_grave_one() {
+        let is_rationed = |wait_ms, for_ms: u64| {
+            let mut rationer = Rationer::default();
+            play(&mut rationer, 5000..5000 + for_ms, wait_ms);
+            rationer.ration(NodeId(2)) != Ration::UNLIMITED
+        };
+        assert!(is_rationed(45, 60) && is_rationed(23, 900));
+        assert!(!is_rationed(45, 40) && !is_rationed(23, 650) && !is_rationed(14, 5000));
+    }
+
+    #[test]
+    fn waits_that_would_begin_no_ration_keep_none() {
+        for spike_wait_ms in [0, 200] {
+            let mut rationer = Rationer::default();
+            play(&mut rationer, 5000..6000, spike_wait_ms);
+            for (from_ms, wait_ms) in (6000..11_000).step_by(100).zip([11, 22].into_iter().cycle()) {
+                play(&mut rationer, from_ms..from_ms + 100, wait_ms);
+            }
+            assert_eq!(rationer.ration(NodeId(2)), Ration::UNLIMITED);
+        }
+    }
+
+    #[test]
+    fn rations_grow_once_nothing_is_late_and_are_then_lifted() {
+        let mut rationer = Rationer::default();
+        play(&mut rationer, 5000..8000, 200);
+        play(&mut rationer, 8000..9000, 0);
+        assert!((1220..1300).contains(&(rationer.ration(NodeId(2)).0 / BATCH_US)));
+        play(&mut rationer, 9000..11_100, 0);
+        assert_eq!(rationer.ration(NodeId(2)), Ration::UNLIMITED);
+    }
+}

@@ -1,0 +1,38 @@
+//! The part of a publisher's lateness that every copy has. A route delays all copies, and a busy host or link only some.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, WallTime};
+
+/// Spans go by the publisher's instants, so every member judges by the same batches.
+const SPAN_NS: u64 = 4_000_000_000;
+
+#[derive(Clone, Copy)]
+struct Span {
+    number: u32,
+    least_us: i32,
+    began: Instant,
+}
+
+/// The least offset in each of the last three spans that had a batch, the newest first.
+#[derive(Default)]
+pub(super) struct Floor([Option<Span>; 3]);
+
+impl Floor {
+    pub fn push(&mut self, now: Instant, instant: WallTime, offset_us: i32) {
+        let number = (instant.as_nanos() / SPAN_NS) as u32;
+        if let Some(span) = self.0.iter_mut().flatten().find(|span| span.number == number) {
+            span.least_us = span.least_us.min(offset_us);
+        } else {
+            self.0.rotate_right(1);
+            self.0[0] = Some(Span { number, least_us: offset_us, began: now });
+        }
+    }
+
+    /// The median of the three, if all began within `age`.
+    pub fn get(&self, now: Instant, age: Duration) -> Option<i32> {
+        let mut least = self.0.map(|span| span.filter(|it| now <= it.began + age).map(|it| it.least_us));
+        least.sort_unstable();
+        least[0].and(least[1])
+    }
+}

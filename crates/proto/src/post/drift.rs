@@ -1,0 +1,228 @@
+//! Sees one host's clock move against another's, from the two one-way delays between them.
+//!
+//! When the far clock gains, the way there seems longer and the way back as much shorter. A queue or a new route
+//! changes their sum instead. So the move lies between what the two ways say, and is believed while their sum stays.
+//!
+//! Queues that trade places between the two ways look like a move too. So a move is obeyed at once, but is taken back
+//! if it is contradicted before it has lasted.
+
+use std::time::Duration;
+
+use evencast_types::Instant;
+
+use super::clock::span_of;
+
+/// The quickest delays of a second vary by no more than this.
+const NOISE_NS: i64 = 100_000;
+/// A smaller move is not reported, and a smaller change in the sum is no new route.
+const LEAST_NS: u64 = 300_000;
+/// A machine that is moved may get a slightly different route. The sum stays if it changes this many times less.
+const MOVE_OVER_ROUTE: u64 = 4;
+/// A new sum that has lasted this long is a new route.
+const NEW_ROUTE_AFTER: Duration = Duration::from_secs(3);
+/// Queues do not keep the sum still for this long.
+const LASTING_AFTER: Duration = Duration::from_secs(8);
+/// Two of a time daemon's longest polls. A clock that then stays where it has moved to has its source's word.
+const FORGIVEN_AFTER: Duration = Duration::from_secs(2100);
+
+/// The two delays, each by its receiver's clock less its sender's.
+#[derive(Clone, Copy)]
+pub(crate) struct Crossing {
+    pub there_ns: i64,
+    pub back_ns: i64,
+    /// The sum of the two time sources' bounds.
+    pub bounds: Duration,
+}
+
+impl Crossing {
+    fn sum_ns(self) -> i64 {
+        self.there_ns.saturating_add(self.back_ns)
+    }
+}
+
+/// A figure, and since when it has stayed near that.
+#[derive(Default)]
+struct Steady(i64, Instant);
+
+impl Steady {
+    /// How long it has now stayed.
+    fn observe(&mut self, now: Instant, ns: i64) -> Duration {
+        if ns.abs_diff(self.0) > LEAST_NS {
+            *self = Self(ns, now);
+        }
+        now - self.1
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Drift {
+    /// What the delays would be if no clock had moved.
+    base: Option<Crossing>,
+    moved_ns: i64,
+    /// What that was when the sum had last stayed for long, and when the sum last strayed.
+    lasting_ns: i64,
+    strayed_at: Instant,
+    sum: Steady,
+    rest: Steady,
+}
+
+impl Drift {
+    pub fn observe(&mut self, now: Instant, seen: Crossing) {
+        // Clocks by which a datagram comes before it has left are wrong already, and nothing to go by.
+        if self.base.is_none() && span_of(seen.there_ns.min(seen.back_ns).saturating_neg()) > seen.bounds {
+            return;
+        }
+        let base = self.base.get_or_insert_with(|| {
+            self.strayed_at = now;
+            seen
+        });
+        let by_there = seen.there_ns.saturating_sub(base.there_ns);
+        let by_back = base.back_ns.saturating_sub(seen.back_ns);
+        let (least, most) = (by_there.min(by_back), by_there.max(by_back));
+        let nearest_to = |ns: i64| ns.clamp(least.saturating_sub(NOISE_NS), most.saturating_add(NOISE_NS));
+        let moved_ns = nearest_to(self.moved_ns);
+        let stays_beside = |move_ns: u64| most.abs_diff(least) <= LEAST_NS.max(move_ns / MOVE_OVER_ROUTE);
+        if stays_beside(moved_ns.abs_diff(self.moved_ns)) {
+            self.moved_ns = moved_ns;
+        } else {
+            // A smaller sum shows that the base held a queue, which a larger one does not.
+            let fitting_ns =
+                if seen.sum_ns() < base.sum_ns() { nearest_to(self.lasting_ns) } else { moved_ns };
+            let (lasting_ns, so_far_ns) = (self.lasting_ns, self.moved_ns);
+            self.moved_ns = fitting_ns.clamp(lasting_ns.min(so_far_ns), lasting_ns.max(so_far_ns));
+        }
+        if !stays_beside(self.moved_ns.abs_diff(self.lasting_ns)) {
+            self.strayed_at = now;
+        } else if now - self.strayed_at >= LASTING_AFTER {
+            self.lasting_ns = self.moved_ns;
+        }
+
+        // A clock that its source has drawn in has moved towards the truth, and not away from it.
+        let is_corrected = seen.bounds < base.bounds / 2
+            && Duration::from_nanos(self.moved_ns.unsigned_abs()) <= base.bounds + seen.bounds;
+        let is_new_route = self.sum.observe(now, seen.sum_ns()) >= NEW_ROUTE_AFTER
+            && seen.sum_ns().abs_diff(base.sum_ns()) > LEAST_NS;
+        if self.rest.observe(now, self.moved_ns) >= FORGIVEN_AFTER || is_corrected {
+            (*base, self.moved_ns, self.lasting_ns, self.rest) = (seen, 0, 0, Steady(0, now));
+        } else if is_new_route {
+            base.there_ns = seen.there_ns.saturating_sub(self.moved_ns);
+            base.back_ns = seen.back_ns.saturating_add(self.moved_ns);
+        }
+    }
+
+    /// How far the far clock has gained, erring high.
+    pub fn moved_ns(&self) -> i64 {
+        let ns = self.moved_ns.saturating_add(NOISE_NS * self.moved_ns.signum());
+        if ns.unsigned_abs() > LEAST_NS { ns } else { 0 }
+    }
+}
+
+/// How far this host's clock has gained, given how far each of the others has gained on it. It goes by most
+/// clocks, its own among them, and on a tie takes its own to be the one ahead.
+pub(crate) fn own_gain_ns(others_ns: impl Iterator<Item = i64>) -> i64 {
+    let mut all: Vec<_> = others_ns.chain([0]).collect();
+    let middle = (all.len() - 1) / 2;
+    all.select_nth_unstable(middle).1.saturating_neg()
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// Ways of 30 and 50 ms.
+    #[derive(Default)]
+    struct Pair {
+        drift: Drift,
+        now: Instant,
+        bounds_us: u64,
+    }
+
+    impl Pair {
+        /// For each tenth of a second, `change` gives the far clock's gain and what is added to each way, in us.
+        fn run(&mut self, seconds: i64, change: impl Fn(i64) -> (i64, i64, i64)) -> i64 {
+            for tenth in 0..seconds * 10 {
+                let ((gain, there, back), jitter) = (change(tenth), tenth * 37 % 60);
+                self.now += Duration::from_millis(100);
+                let crossing = Crossing {
+                    there_ns: (30_000 + gain + there + jitter) * 1000,
+                    back_ns: (50_000 - gain + back + 60 - jitter) * 1000,
+                    bounds: Duration::from_micros(self.bounds_us),
+                };
+                self.drift.observe(self.now, crossing);
+            }
+            self.drift.moved_ns() / 1000
+        }
+    }
+
+    fn settled(bounds_us: u64) -> Pair {
+        let mut pair = Pair { bounds_us, ..Pair::default() };
+        assert_eq!(pair.run(5, |_| (0, 0, 0)), 0);
+        pair
+    }
+
+    #[test]
+    fn queues_and_new_routes_move_no_clock_and_hide_no_move() {
+        let mut pair = settled(200);
+        assert_eq!(pair.run(600, |tenth| (0, tenth / 50 % 2 * 28_000, tenth / 170 % 2 * -9000)), 0);
+        assert_eq!(pair.run(5, |_| (0, 4000, 0)), 0);
+        for (there, back) in [(4000, 0), (4000, 20_000), (4000, 0), (34_000, 0)] {
+            assert!(pair.run(5, |_| (15_000, there, back)).abs_diff(15_000) < 200);
+        }
+        assert_eq!(pair.run(1, |_| (0, 34_000, 0)), 0);
+    }
+
+    /// Queues that come and go in both ways can trade places, which looks like a move for as long as it lasts.
+    #[test]
+    fn a_busy_spell_leaves_no_move_behind() {
+        let is_left_moved = |&seed: &u64| {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let queues: Vec<[i64; 2]> =
+                (0..30).map(|_| [(); 2].map(|()| rng.random_range(0..3000))).collect();
+            let mut pair = Pair { bounds_us: 800, ..Pair::default() };
+            pair.run(30, |tenth| (0, queues[tenth as usize / 10][0], queues[tenth as usize / 10][1]));
+            pair.run(10, |_| (0, 0, 0)) != 0
+        };
+        assert_eq!((0..200).filter(is_left_moved).count(), 0);
+    }
+
+    #[test]
+    fn a_shorter_route_takes_back_no_move_that_has_lasted() {
+        let mut pair = settled(200);
+        pair.run(10, |tenth| (4000, tenth / 10 % 2 * 700, 0));
+        assert!(pair.run(10, |_| (4000, -9000, 0)).abs_diff(4000) < 200);
+    }
+
+    #[test]
+    fn a_smeared_leap_second_is_followed_for_as_long_as_it_lasts() {
+        let gain_us = |tenth| tenth * 1_000_000 / 864_000;
+        assert!(settled(200).run(7200, |tenth| (gain_us(tenth), 0, 0)).abs_diff(gain_us(72_000)) < 200);
+    }
+
+    #[test]
+    fn a_move_is_forgiven_once_the_sources_vouch_for_it() {
+        let mut lasting = settled(200);
+        assert!(lasting.run(2000, |_| (-4000, 0, 0)) < -3800);
+        assert_eq!(lasting.run(200, |_| (-4000, 0, 0)), 0);
+
+        let mut wrong_from_the_start = Pair::default();
+        wrong_from_the_start.run(5, |_| (900_000, 0, 0));
+        assert_eq!(wrong_from_the_start.run(5, |_| (0, 0, 0)), 0);
+
+        let mut corrected = settled(8000);
+        assert!(corrected.run(5, |_| (-7000, 0, 0)) < -6800);
+        corrected.bounds_us = 200;
+        assert_eq!(corrected.run(1, |_| (-7000, 0, 0)), 0);
+    }
+
+    #[test]
+    fn most_clocks_decide_whose_has_moved() {
+        let gain = |others: &[i64]| own_gain_ns(others.iter().copied());
+        assert_eq!(
+            [gain(&[]), gain(&[9]), gain(&[-9]), gain(&[-9, 0]), gain(&[9, 9, 0, 9])],
+            [0, 0, 9, 0, -9]
+        );
+    }
+}

@@ -1,0 +1,47 @@
+//! The fleet's timings of the members' sites, by which its next posts are planned.
+
+use evencast_distance::Estimator;
+use evencast_types::NodeId;
+use rustc_hash::FxHashSet;
+
+use super::Fleet;
+use super::ward::longest_credit_us;
+use crate::context::Context;
+use crate::crypto::Suite;
+use crate::post::clock::micros;
+use crate::post::siting::{Site, SiteReport, site_name};
+
+impl<S: Suite> Fleet<S> {
+    /// One member of each site is timed by every post in the end, and the others only by the posts near them.
+    pub(super) fn choose_bellwethers(&mut self, context: &Context) {
+        let mut named = FxHashSet::default();
+        for (ward, peer) in self.wards.iter_mut().zip((0..).map(NodeId)) {
+            let site = context.roster.site(peer).and_then(site_name).filter(|_| ward.is_timed);
+            ward.search.is_bellwether = site.is_some_and(|site| named.insert(site));
+        }
+    }
+
+    pub fn sites(&self, context: &Context, estimator: &dyn Estimator) -> SiteReport {
+        let roster = &context.roster;
+        // Where the roster lists no site, the survey has found the member's router.
+        let router = |&id: &NodeId| {
+            let found = || estimator.verdict(id).anchor.or(Some(*roster.member(id)?.address.ip()));
+            Some((id, roster.site(id).and_then(site_name).or_else(found)?))
+        };
+        let leg_us = |host: usize, peer: NodeId| match host.checked_sub(1) {
+            None => estimator.one_way(peer).map(micros),
+            Some(post) => self.wards.get(peer.index())?.search.last_us(self.posts[post].number),
+        };
+        let peers = roster.ids().iter().filter(|&&id| id != context.me);
+        let sites = Site::all(peers.filter_map(router), 1 + self.posts.len(), leg_us);
+        let name = |site: &Site| roster.member(site.members[0]).map(|it| it.name.clone()).unwrap_or_default();
+        let posts_sites = self.posts.iter().filter_map(|post| roster.site_at(*post.delegation.address.ip()));
+        SiteReport {
+            names: sites.iter().map(name).collect(),
+            sites,
+            posts: self.posts.len(),
+            taken: posts_sites.filter_map(site_name).collect(),
+            credit_us: longest_credit_us(&self.plan),
+        }
+    }
+}

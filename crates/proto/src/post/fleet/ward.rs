@@ -1,0 +1,161 @@
+//! Who serves one peer, and the most that it may credit.
+//!
+//! Only the nearest host credits a leg in full. Any other credits what is safe however lopsided the leg, and so
+//! does the nearest if the leg shows that it is.
+//! So whatever moves a peer to another host, be it a fault, a flood or the peer's own silence, can only
+//! make it later.
+
+use evencast_types::{Instant, NodeId};
+use rand::Rng;
+use smallvec::SmallVec;
+
+use super::grants::Grants;
+use super::search::{Found, Nearest, Search, TIE_US, Terms};
+use super::{Fallback, FleetPlan};
+use crate::post::PostNumber;
+use crate::post::clock::micros;
+use crate::post::message::Leg;
+
+/// A post serves unless the owner is nearer by this much, which spares the owner's link.
+const OWNER_HANDICAP_US: u32 = 1000;
+/// A leg that is no longer than this, beyond its last link, cannot be far wrong.
+const NEAR_US: u32 = 5000;
+/// A stand-in credits this much beyond the length that the venue vouches for.
+const SAFE_CREDIT_US: u32 = 1000;
+/// A peer counts as late once its leg is longer than its credit by this much.
+const LATE_US: u32 = 1000;
+/// A vouched length raises no cap above the dense one and this much, since a false length would do so as well.
+const MOST_VOUCHED_US: u32 = 1000;
+
+pub(super) fn longest_credit_us(plan: &FleetPlan) -> u32 {
+    micros(plan.dense_credit).saturating_add(MOST_VOUCHED_US)
+}
+
+/// Why a peer is credited less than its server has timed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Lateness {
+    Fault,
+    Unlisted,
+    Unreached,
+    Lopsided,
+    Rough,
+    Far,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Placing {
+    /// None is the owner.
+    pub server: Option<PostNumber>,
+    pub most_credit_us: u32,
+    /// The server's own figure.
+    pub leg_us: u32,
+    /// A host is near it, fit or not.
+    pub is_near: bool,
+    pub is_stand_in: bool,
+    pub lateness: Option<Lateness>,
+}
+
+#[derive(Default)]
+pub(super) struct Ward {
+    pub lead: Option<Vec<u8>>,
+    /// It is up, and has a distance that posts can time.
+    pub is_timed: bool,
+    /// The owner's own figure.
+    pub own_us: Option<u32>,
+    /// The peer's session is far slower than that, as when floods have cut the owner's trace short.
+    pub falls_short: bool,
+    pub search: Search,
+    pub grants: Grants,
+    pub ready: Nearest,
+    pub placing: Placing,
+    /// When its server last changed.
+    pub since: Instant,
+    pub bypasses: bool,
+    /// The posts that have a duty for it.
+    pub involved: SmallVec<[PostNumber; 8]>,
+}
+
+impl Ward {
+    pub fn bearing_us(&self) -> Option<u32> {
+        self.own_us.filter(|_| !self.falls_short)
+    }
+
+    /// Serves a peer whose distance the posts can time.
+    pub fn place(
+        &mut self,
+        terms: &Terms<'_>,
+        peer: NodeId,
+        own: Option<Leg>,
+        rng: &mut impl Rng,
+    ) -> Placing {
+        let own_us = own.map_or(u32::MAX, |own| own.us);
+        let Found { mut ready, nearest_us, seems_us } = self.search.advance(terms, self.bearing_us());
+        let own_rank_us = own_us.saturating_add(OWNER_HANDICAP_US).saturating_add(terms.own_queue_us);
+        // A peer can feign a shortfall, so a post that takes it over for that is still a stand-in.
+        let farthest_us = own_rank_us.max(if self.falls_short { NEAR_US } else { 0 });
+        let queue_us = |post| terms.posts.iter().find(|it| it.number == post).map_or(0, |it| it.queue_us);
+        let is_sooner = |post, us: u32| us.saturating_add(queue_us(post)) <= farthest_us;
+        ready.retain(|&mut post| self.search.figure_us(post).is_some_and(|us| is_sooner(post, us)));
+        let server = self.choose(terms, ready, rng);
+        let leg_us =
+            server.and_then(|post| self.search.figure_us(post)).or(own.map(|own| own.us)).unwrap_or(0);
+        let is_beyond = |us: u32| leg_us > us.min(own_rank_us).saturating_add(TIE_US);
+        let is_stand_in = is_beyond(nearest_us);
+        // Its figure may come at any moment, and has not been weighed against the others'.
+        let is_unweighed = server.map_or(own.is_none(), |post| !self.search.is_timed_by(post));
+
+        let note = terms.roster.note_on(peer).filter(|note| note.pinned);
+        let has_fleet = terms.posts.iter().any(|post| !post.is_joining);
+        let listed_us =
+            if note.is_none() && has_fleet { micros(terms.plan.unlisted_credit) } else { u32::MAX };
+        let last_link_us = note.and_then(|note| note.last_link).map_or(0, micros);
+        let inside_us = note.and_then(|note| note.anchors.last()).map_or(0, |anchor| micros(anchor.length));
+        let vouched_us = last_link_us.max(inside_us);
+        let with_vouched = |us: u32| us.saturating_add(vouched_us).min(longest_credit_us(terms.plan).max(us));
+        let safe_us = with_vouched(SAFE_CREDIT_US);
+        let is_lopsided = terms.is_dense
+            && server.map_or(own.is_some_and(|own| own.is_lopsided), |post| self.search.is_lopsided(post));
+        let is_in_doubt = (is_stand_in || is_lopsided || (is_unweighed && has_fleet))
+            && terms.plan.fallback == Fallback::Late;
+        let reach_us = match terms.is_dense && terms.plan.fallback == Fallback::Late {
+            true => with_vouched(micros(terms.plan.dense_credit)),
+            false => u32::MAX,
+        };
+        let most_credit_us = listed_us.min(if is_in_doubt { safe_us } else { reach_us });
+        let is_short = |most_us: u32| leg_us > most_us.saturating_add(LATE_US);
+        let is_unreached = leg_us > own_rank_us
+            || self.ready.first().is_some_and(|&best| {
+                Some(best) != server && self.search.figure_us(best) <= Some(nearest_us.saturating_add(TIE_US))
+            });
+        let lateness = match is_short(safe_us) {
+            true if is_stand_in && is_unreached => Some(Lateness::Unreached),
+            true if is_beyond(seems_us) => Some(Lateness::Fault),
+            true if is_in_doubt && is_lopsided => Some(Lateness::Lopsided),
+            true if is_in_doubt => Some(if is_unweighed { Lateness::Rough } else { Lateness::Far }),
+            _ if is_short(listed_us) => Some(Lateness::Unlisted),
+            _ if is_short(reach_us) => Some(Lateness::Far),
+            _ => server.filter(|&post| self.search.is_rough(post)).map(|_| Lateness::Rough),
+        };
+        let is_near = nearest_us.min(own_us) <= NEAR_US.saturating_add(last_link_us);
+        Placing { server, most_credit_us, leg_us, is_near, is_stand_in, lateness }
+    }
+
+    /// Serves a peer with no proven distance from where its neighbours are served. It is credited nothing,
+    /// so it cannot gain by naming false ones.
+    pub fn place_beside(&mut self, terms: &Terms<'_>, neighbours: Nearest, rng: &mut impl Rng) -> Placing {
+        self.search.stop();
+        Placing { server: self.choose(terms, neighbours, rng), ..Placing::default() }
+    }
+
+    /// Introduces the `ready` posts to the peer, and returns the best that it hears.
+    fn choose(&mut self, terms: &Terms<'_>, ready: Nearest, rng: &mut impl Rng) -> Option<PostNumber> {
+        let may_serve =
+            |post: PostNumber| terms.posts.iter().any(|it| it.number == post && it.is_fit && !it.is_joining);
+        let candidates = ready.iter().copied().chain(self.placing.server.filter(|_| !ready.is_empty()));
+        let server = { candidates }.find(|&post| may_serve(post) && self.grants.is_heard(post));
+        self.grants.retain(terms.now, |post| ready.contains(&post) || Some(post) == server);
+        ready.iter().for_each(|&post| self.grants.add(terms.now, post, rng));
+        self.ready = ready;
+        server
+    }
+}

@@ -1,0 +1,216 @@
+//! Plans where a fleet's next posts should stand.
+//!
+//! Neighbours' providers often meet in another city, so a post serves its own site well and its metro only by luck.
+//! The plan goes by the roster's sites and by the fleet's timings of their routers. No member's answer enters it.
+//! A site that is made to seem far draws one post to itself, and a site that hides draws none.
+
+use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
+
+use evencast_types::{NodeId, PrefixNote};
+use serde::{Deserialize, Serialize};
+
+/// How far apart two sites are is judged from this many of the hosts that are nearest to one of them.
+const BEARINGS: usize = 4;
+/// Two sites that no host can tell apart are still taken to be this far from each other.
+const LEAST_APART_US: u32 = 1000;
+/// A leg inside one site.
+const INSIDE_US: u32 = 500;
+/// With no post at all, every leg counts as this long.
+const NO_POST_US: u32 = 200_000;
+
+/// A site goes by its outermost listed router. Subnets that share it are served alike from outside.
+pub fn site_name(note: &PrefixNote) -> Option<Ipv4Addr> {
+    note.anchors.last().map(|anchor| anchor.address).or(note.last_router).or(note.gateway)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    pub router: Ipv4Addr,
+    pub members: Vec<NodeId>,
+    /// Half the round trip from the owner, and then from each of its posts, where that has been timed.
+    pub legs_us: Vec<Option<u32>>,
+}
+
+/// What a node tells `evencast posts plan`, as JSON at `/sites`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteReport {
+    pub sites: Vec<Site>,
+    /// One member's name for each site.
+    pub names: Vec<String>,
+    pub posts: usize,
+    /// The sites at which the roster lists those posts.
+    pub taken: Vec<Ipv4Addr>,
+    /// The longest leg that the fleet credits once it is dense.
+    pub credit_us: u32,
+}
+
+impl Site {
+    /// Groups members by their site's router. `leg_us` gives a member's timing from each of so many `hosts`, and a
+    /// site's is the median of its members', so that one of them cannot move it.
+    pub fn all(
+        members: impl IntoIterator<Item = (NodeId, Ipv4Addr)>,
+        hosts: usize,
+        leg_us: impl Fn(usize, NodeId) -> Option<u32>,
+    ) -> Vec<Self> {
+        let mut by_router = BTreeMap::<_, Vec<_>>::new();
+        members.into_iter().for_each(|(member, router)| by_router.entry(router).or_default().push(member));
+        let site = |(router, members): (_, Vec<_>)| {
+            let median = |host| {
+                let mut legs: Vec<_> = members.iter().filter_map(|&member| leg_us(host, member)).collect();
+                let middle = legs.len().checked_sub(1)? / 2;
+                Some(*legs.select_nth_unstable(middle).1)
+            };
+            Self { router, legs_us: (0..hosts).map(median).collect(), members }
+        };
+        by_router.into_iter().map(site).collect()
+    }
+
+    pub fn is_timed(&self) -> bool {
+        self.legs_us.iter().any(Option::is_some)
+    }
+
+    fn served_us(&self) -> u32 {
+        self.legs_us.iter().skip(1).flatten().copied().fold(NO_POST_US, u32::min)
+    }
+
+    /// The hosts that are nearest to it, each with its timing.
+    fn bearings(&self) -> Vec<(u32, usize)> {
+        let mut hosts: Vec<_> =
+            self.legs_us.iter().zip(0..).filter_map(|(us, host)| Some(((*us)?, host))).collect();
+        hosts.sort_unstable();
+        hosts.truncate(BEARINGS);
+        hosts
+    }
+}
+
+/// How well a fleet serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Reach {
+    /// Members whose leg is longer than the fleet credits.
+    pub late_members: usize,
+    /// All but one member in a hundred have a leg no longer than this.
+    pub p99_leg_us: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Step {
+    /// A place in the list of sites.
+    pub site: usize,
+    /// With this post and all before it. Its legs to other sites are guesses, until it stands and has timed them.
+    pub reach: Reach,
+}
+
+pub struct Siting<'a> {
+    sites: &'a [Site],
+    /// For each site, its leg from the nearest post. None if no host has timed it.
+    legs_us: Vec<Option<u32>>,
+    credit_us: u32,
+}
+
+impl<'a> Siting<'a> {
+    /// The fleet credits a leg of up to `credit_us`.
+    pub fn new(sites: &'a [Site], credit_us: u32) -> Self {
+        let leg = |site: &Site| site.is_timed().then(|| site.served_us());
+        Self { sites, legs_us: sites.iter().map(leg).collect(), credit_us }
+    }
+
+    /// How many posts to add to a fleet of this size before it is planned again. Smaller rounds do no better.
+    pub fn round(posts: usize) -> usize {
+        posts.max(2)
+    }
+
+    fn legs(&self) -> impl Iterator<Item = (usize, u32, usize)> {
+        let timed = self.legs_us.iter().enumerate().filter_map(|(site, us)| Some((site, (*us)?)));
+        timed.map(|(site, us)| (site, us, self.sites[site].members.len()))
+    }
+
+    pub fn reach(&self) -> Reach {
+        let mut legs: Vec<_> =
+            self.legs().flat_map(|(_, us, members)| std::iter::repeat_n(us, members)).collect();
+        legs.sort_unstable_by(|a, b| b.cmp(a));
+        Reach {
+            late_members: legs.iter().take_while(|&&us| us > self.credit_us).count(),
+            p99_leg_us: legs.get(legs.len() / 100).copied().unwrap_or(0),
+        }
+    }
+
+    /// Up to `count` further posts, none at a site that `is_taken`. Each is the one that most lowers the sum of the
+    /// members' squared legs.
+    pub fn plan(&mut self, count: usize, is_taken: impl Fn(&Site) -> bool) -> Vec<Step> {
+        let candidates = self.legs().map(|(site, ..)| site).filter(|&site| !is_taken(&self.sites[site]));
+        let mut candidates: Vec<_> = candidates.map(|site| (site, self.guesses_from(site))).collect();
+        let mut steps = Vec::new();
+        while steps.len() < count {
+            let gain = |guesses: &[u32]| -> u64 {
+                let square = |us: u32| u64::from(us).pow(2);
+                self.legs()
+                    .map(|(site, us, members)| (square(us) - square(us.min(guesses[site]))) * members as u64)
+                    .sum()
+            };
+            let best =
+                candidates.iter().enumerate().map(|(place, (_, guesses))| (gain(guesses), place)).max();
+            let Some((1.., place)) = best else { break };
+            let (site, guesses) = candidates.swap_remove(place);
+            self.legs_us.iter_mut().zip(guesses).for_each(|(leg, guess)| *leg = leg.map(|us| us.min(guess)));
+            steps.push(Step { site, reach: self.reach() });
+        }
+        steps
+    }
+
+    /// The legs that a post at `from` would have. A host's timings of two sites differ by no more than the way
+    /// between them, so the largest difference at the nearest hosts is a guess at that way.
+    fn guesses_from(&self, from: usize) -> Vec<u32> {
+        let bearings = self.sites[from].bearings();
+        let guess = |(place, to): (usize, &Site)| {
+            let differences = bearings.iter().filter_map(|&(us, host)| Some(to.legs_us[host]?.abs_diff(us)));
+            match differences.max() {
+                _ if place == from => INSIDE_US,
+                Some(us) => us.saturating_add(LEAST_APART_US),
+                None => NO_POST_US,
+            }
+        };
+        self.sites.iter().enumerate().map(guess).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sites on a line, each as its place in ms and its members. The owner is at zero, and has one post there.
+    fn line(sites: &[(u32, u16)], seems_ms: impl Fn(NodeId, u32) -> Option<u32>) -> Vec<Site> {
+        let of_site = |(site, &(_, count)): (usize, &(u32, u16))| {
+            (0..count).map(move |member| (NodeId(site as u16 * 100 + member), Ipv4Addr::from(site as u32)))
+        };
+        let leg_us = |_, member: NodeId| Some(seems_ms(member, sites[member.index() / 100].0)? * 1000 + 300);
+        Site::all(sites.iter().enumerate().flat_map(of_site), 2, leg_us)
+    }
+
+    fn chosen(sites: &[Site], count: usize) -> Vec<usize> {
+        Siting::new(sites, 1500).plan(count, |_| false).iter().map(|step| step.site).collect()
+    }
+
+    const SITES: [(u32, u16); 5] = [(0, 30), (40, 9), (44, 3), (100, 5), (10, 1)];
+
+    #[test]
+    fn each_post_goes_where_it_shortens_the_squared_legs_most_until_none_would() {
+        let sites = line(&SITES, |_, ms| Some(ms));
+        assert_eq!(chosen(&sites, 9), [2, 3, 1, 4]);
+        let mut siting = Siting::new(&sites, 1500);
+        assert_eq!(siting.reach(), Reach { late_members: 18, p99_leg_us: 100_300 });
+        let late: Vec<_> = siting.plan(4, |_| false).iter().map(|step| step.reach.late_members).collect();
+        assert_eq!(late, [15, 10, 1, 0]);
+    }
+
+    #[test]
+    fn a_minority_at_a_site_moves_nothing_and_a_whole_site_draws_one_post_at_most() {
+        let minority =
+            line(&SITES, |member, ms| Some(if member.0 % 100 < 4 && member.0 < 200 { 190 } else { ms }));
+        assert_eq!(chosen(&minority, 9), [2, 3, 1, 4]);
+        let far = line(&SITES, |member, ms| Some(if member.0 == 400 { 199 } else { ms }));
+        assert_eq!(chosen(&far, 9).into_iter().filter(|&site| site != 4).collect::<Vec<_>>(), [3, 1, 2]);
+        let hidden = line(&SITES, |member, ms| (member.0 != 400).then_some(ms));
+        assert_eq!(chosen(&hidden, 9), [2, 3, 1]);
+    }
+}

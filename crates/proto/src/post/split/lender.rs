@@ -1,0 +1,174 @@
+//! One lender, as its borrower sees it: the loan, and how long each of its hosts needs.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, Now, WallTime};
+
+use super::LoanKey;
+use crate::crypto::Suite;
+use crate::post::clock::{micros, span_of};
+use crate::post::drift::{Crossing, Drift};
+use crate::post::{LenderStatus, Lending, MOST_POSTS, PostNumber, siblings};
+use crate::wire::{Loan, PostAddress};
+
+/// A lender is out once this many askings in a row have had no answer.
+pub(super) const MOST_UNANSWERED: u8 = 2;
+/// A little under the time between an idle borrower's askings.
+const HAIL_EVERY: Duration = Duration::from_secs(9);
+/// What a post has said of its need is believed until two more rounds of hails have failed.
+const NEED_LIFE: Duration = Duration::from_secs(35);
+/// A fleet counts once all but one in this many of its posts have answered.
+const SILENT_PARTS: usize = 10;
+/// More would wait for each other, and so make their posts seem farther.
+const HAILS_AT_ONCE: usize = 16;
+const LEAST_RISE: Duration = Duration::from_millis(1);
+/// A post's need is by this node's clock, so it is asked again once that has moved by this much.
+const REHAIL_NS: u64 = 500_000;
+/// The quickest way to the lender's node is remembered for this long. One that is slower by less has not risen.
+const CALM: (Duration, i64) = (Duration::from_secs(60), 3_000_000);
+
+pub(super) struct LentPost {
+    number: u8,
+    pub address: SocketAddrV4,
+    /// How long before its tick a share must leave for it. Until it has said, it gets none.
+    pub needs: Option<Duration>,
+    answered: Instant,
+    /// It is to be hailed.
+    is_due: bool,
+    /// Its last answer named a longer need, which may have been a stall of this node's.
+    has_risen: bool,
+}
+
+pub(super) struct Lender<S: Suite> {
+    pub name: String,
+    /// None while the roster has no such name.
+    pub id: Option<NodeId>,
+    pub unanswered: u8,
+    pub loan: Option<(Loan, S::Cipher)>,
+    pub posts: Vec<LentPost>,
+    /// How long before its tick a share must leave for the lender's node.
+    pub node_needs: Duration,
+    /// The same for the slowest of its posts, if enough have answered.
+    needs: Option<Duration>,
+    pub drift: Drift,
+    /// The drift by which the posts were last hailed.
+    hailed_ns: i64,
+    /// The quickest way to the lender's node of late, and when that is forgotten.
+    calm: (i64, Instant),
+    /// How much longer that way is now.
+    pub rise: Duration,
+}
+
+impl<S: Suite> Lender<S> {
+    pub fn new(name: String) -> Self {
+        let (id, unanswered, loan, posts, node_needs, needs, drift, hailed_ns, calm, rise) =
+            Default::default();
+        Self { name, id, unanswered, loan, posts, node_needs, needs, drift, hailed_ns, calm, rise }
+    }
+
+    /// None unless it answers.
+    pub fn loan(&self) -> Option<&Loan> {
+        self.loan.as_ref().filter(|_| self.unanswered <= MOST_UNANSWERED).map(|(loan, _)| loan)
+    }
+
+    /// None while its posts cannot be used.
+    pub fn needs(&self, most: Duration) -> Option<Duration> {
+        self.loan().and(self.needs).filter(|&needs| needs <= most)
+    }
+
+    pub fn handle_lent(
+        &mut self,
+        (asked, arrived): (Now, Now),
+        own_clock_us: Option<u32>,
+        loan: Loan,
+        posts: &[PostAddress],
+    ) {
+        let (now, there) = (arrived.mono, WallTime::from_nanos(loan.asked_ns));
+        let (there_ns, back_ns) = (there.nanos_after(asked.wall), arrived.wall.nanos_after(there));
+        self.node_needs = span_of(there_ns) + Duration::from_micros(loan.needs_us.into());
+        if let Some(own_us) = own_clock_us {
+            let bounds = Duration::from_micros(u64::from(own_us) + u64::from(loan.clock_us));
+            self.drift.observe(now, Crossing { there_ns, back_ns, bounds });
+        }
+        let has_moved = self.hailed_ns.abs_diff(self.drift.moved_ns()) > REHAIL_NS;
+        if has_moved {
+            self.hailed_ns = self.drift.moved_ns();
+        }
+        if has_moved || now >= self.calm.1 || there_ns <= self.calm.0.saturating_add(CALM.1) {
+            self.calm = (there_ns, now + CALM.0);
+        }
+        self.rise = span_of(there_ns.saturating_sub(self.calm.0));
+
+        let lent = |&PostAddress { number, ip, port }| {
+            let address = SocketAddrV4::new(ip.into(), port);
+            let known = self.posts.iter().find(|it| it.address == address && now < it.answered + NEED_LIFE);
+            let (needs, answered, has_risen) =
+                known.map(|it| (it.needs, it.answered, it.has_risen)).unwrap_or_default();
+            let is_due = has_moved || has_risen || needs.is_none() || now >= answered + HAIL_EVERY;
+            LentPost { number, address, needs, answered, is_due, has_risen: has_risen || has_moved }
+        };
+        self.posts = posts.iter().take(MOST_POSTS).map(lent).collect();
+        (self.loan, self.unanswered) = (Some((loan, LoanKey(loan.key).cipher::<S>())), 0);
+        self.take_stock();
+    }
+
+    /// The swing that stood in for a queue in this node's link has gone, and the queue may not have.
+    pub fn doubt_needs(&mut self) {
+        self.posts.iter_mut().for_each(|post| (post.is_due, post.has_risen) = (true, true));
+    }
+
+    /// A hail for some of the posts that are due one. They must leave at once, since each tells the time.
+    pub fn hails(&mut self, now: Now, me: NodeId) -> Vec<(SocketAddrV4, Vec<u8>)> {
+        let Some((loan, _)) = self.loan.as_ref().filter(|_| self.posts.iter().any(|post| post.is_due)) else {
+            return Vec::new();
+        };
+        let hail = siblings::hail(&LoanKey(loan.key).for_hails(), me, PostNumber(0), now.wall);
+        let due =
+            self.posts.iter_mut().filter_map(|post| std::mem::take(&mut post.is_due).then_some(post.address));
+        due.take(HAILS_AT_ONCE).map(|address| (address, hail.clone())).collect()
+    }
+
+    /// None if it is not from one of this lender's posts. While a queue in this node's link comes and goes, only the
+    /// quickest answer counts, since the whole `swing` is added to it.
+    pub fn handle_answer(&mut self, now: Instant, swing: Duration, datagram: &[u8]) -> Option<()> {
+        let key = LoanKey(self.loan.as_ref()?.0.key).for_answers();
+        let (number, needs) = siblings::read_hail(&key, datagram)?;
+        let post = self.posts.iter_mut().find(|post| post.number == number)?;
+        let (needs, old) = (needs - WallTime::ZERO, post.needs.unwrap_or(Duration::MAX));
+        let rise = needs.saturating_sub(old);
+        let is_news = rise > swing + LEAST_RISE;
+        let is_believed = rise <= LEAST_RISE || (is_news && post.has_risen);
+        (post.has_risen, post.answered) = (is_news && !is_believed, now);
+        post.needs = Some(if is_believed { needs } else { old });
+        self.take_stock();
+        Some(())
+    }
+
+    fn take_stock(&mut self) {
+        let needs = self.posts.iter().filter_map(|post| post.needs);
+        let silent = self.posts.len() - needs.clone().count();
+        self.needs = needs.max().filter(|_| silent * SILENT_PARTS <= self.posts.len());
+    }
+
+    pub fn state(&self, most: Duration, withholds: bool) -> Lending {
+        match self.loan() {
+            None => Lending::Refuses,
+            Some(_) if self.posts.is_empty() => Lending::PostsOut,
+            Some(_) if self.needs(most).is_none() => Lending::PostsUnheard,
+            Some(_) if withholds => Lending::Withholds,
+            Some(loan) if loan.is_late => Lending::Late,
+            Some(_) => Lending::Lends,
+        }
+    }
+
+    pub fn status(&self, most: Duration, withholds: bool) -> LenderStatus {
+        LenderStatus {
+            name: self.name.clone(),
+            state: self.state(most, withholds),
+            posts_out: self.loan().map_or(0, |loan| loan.posts_out.into()),
+            is_crowded: self.loan().is_some_and(|loan| loan.is_crowded),
+            lead_us: self.needs(most).map(micros),
+        }
+    }
+}

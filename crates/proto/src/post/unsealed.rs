@@ -1,0 +1,56 @@
+//! Notes about rosters, between an owner and a post that have no channel.
+//!
+//! A post that has missed its owner's change of key cannot open one until it has the roster that made the change.
+//! Rosters are public and signed, so these notes need no seal. Their tag only keeps out the members, who all know a
+//! post's address but not its key.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, PublicKey};
+
+use super::PostNumber;
+use crate::admission::pace::Pace;
+use crate::wire::WIRE_VERSION;
+
+const NOTE_KIND: u8 = 0x42;
+const TAG_BYTES: usize = 16;
+const NAME_BYTES: usize = 8;
+const NOTE_COST: Duration = Duration::from_millis(2);
+const NOTE_BURST: Duration = Duration::from_millis(200);
+
+pub(crate) fn is_note(datagram: &[u8]) -> bool {
+    datagram.starts_with(&[WIRE_VERSION, NOTE_KIND])
+}
+
+pub(crate) struct Unsealed {
+    key: [u8; 32],
+    /// Tells the owner which of its posts has written, since the post may not know its number.
+    name: [u8; NAME_BYTES],
+    pace: Pace,
+}
+
+impl Unsealed {
+    pub fn new(post: PublicKey) -> Self {
+        let key = blake3::derive_key("evencast note to or from a post", &post.0);
+        let name = *blake3::hash(&key).as_bytes().first_chunk().expect("a hash is 32 bytes");
+        Self { key, name, pace: Pace::default() }
+    }
+
+    fn tag(&self, note: &[u8]) -> [u8; TAG_BYTES] {
+        *blake3::keyed_hash(&self.key, note).as_bytes().first_chunk().expect("a hash is 32 bytes")
+    }
+
+    pub fn wrap(&self, owner: NodeId, note: &[u8]) -> Vec<u8> {
+        let mut datagram =
+            [&[WIRE_VERSION, NOTE_KIND][..], &owner.0.to_le_bytes(), &self.name, &self.tag(note), note]
+                .concat();
+        PostNumber(0).mark(&mut datagram);
+        datagram
+    }
+
+    pub fn unwrap(&mut self, now: Instant, datagram: &[u8]) -> Option<Vec<u8>> {
+        let (tag, note) = datagram.get(4..)?.strip_prefix(&self.name)?.split_first_chunk()?;
+        let is_taken = *tag == self.tag(note) && self.pace.allows(now, NOTE_BURST);
+        is_taken.then(|| self.pace.charge(now, NOTE_COST)).map(|()| note.to_vec())
+    }
+}

@@ -1,0 +1,185 @@
+//! Holds this node's own batches to the ration that its witnesses give it.
+//!
+//! It takes more than a third of them to set a ration. So neither colluders nor a slow minority can make
+//! this node refuse an order, and whenever confirmations are slow for overload, there are enough who say so.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+
+use crate::admission::cost;
+use crate::admission::ration::Ration;
+
+/// A witness's word lasts this long, so a node that has been refusing tries again.
+const RATION_LIFE: Duration = Duration::from_secs(2);
+/// An order waits this long at most for its batch's turn, and others join it meanwhile. Otherwise it is refused.
+const LONGEST_WAIT: Duration = Duration::from_millis(100);
+/// A node that has sent little may send this many small batches at once.
+const BURST_BATCHES: u32 = 6;
+const BURST: Duration = cost::of_batch(0).saturating_mul(BURST_BATCHES);
+/// But no more than its ration gives in this time, or many small publishers would be seconds in feeling it.
+const BURST_SPAN: Duration = Duration::from_millis(750);
+const LEAST_BURST: Duration = cost::of_batch(0);
+/// Witnesses' words swing, and every publisher's flow would swing with them. So the ration in force follows them in this
+/// time, but is never more than so many times what they say.
+const FOLLOWS_IN: Duration = Duration::from_millis(700);
+const MOST_ABOVE: f32 = 1.3;
+/// It rises by at most the first part in a second, or by up to the second if they allow several times as much.
+const MOST_RISE: [f32; 2] = [0.35, 1.0];
+/// A witness that is far behind counts as if it gave at least this part of what the deciding one does.
+const LEAST_PART: f32 = 0.5;
+/// A node that has had to refuse, and is itself farther behind than this, keeps to that much less of its ration. Its orders
+/// would be the stalest, and their acknowledgements would keep it behind.
+const MOST_LAG: Duration = Duration::from_millis(40);
+const LEAST_OWN_PART: f32 = 0.3;
+/// With no ration, what was sent fades in this time. So a busy node meets its first ration with no burst to spend.
+const FADES_IN: Duration = Duration::from_millis(125);
+
+#[derive(Default)]
+pub(crate) struct Throttle {
+    /// The witnesses whose last word was a limit, and until when it holds.
+    limits: Vec<(Ration, NodeId, Instant)>,
+    /// How many of them it takes.
+    needed: usize,
+    /// The ration that they set, and when to work it out again.
+    set: Option<f32>,
+    review_at: Instant,
+    /// The ration in force, in microseconds a second.
+    ration: Option<f32>,
+    /// Until then, its ration is known to be less than its traders want.
+    short_until: Instant,
+    /// How much of the ration it forgoes for being behind.
+    forgone: f32,
+    /// The work that was sent and that the ration has not yet paid for, as of a time.
+    debt: (Duration, Instant),
+}
+
+impl Throttle {
+    /// `from` is one of so many `witnesses`.
+    pub fn handle_ration(&mut self, now: Instant, from: NodeId, ration: Ration, witnesses: usize) {
+        if ration != Ration::UNLIMITED || !self.limits.is_empty() {
+            self.limits.retain(|&(_, id, until)| id != from && now < until);
+            self.limits.extend((ration != Ration::UNLIMITED).then_some((ration, from, now + RATION_LIFE)));
+            (self.needed, self.review_at) = (witnesses / 3 + 1, Instant::ZERO);
+        }
+    }
+
+    /// When a batch with one more order could close, at a node with this `lag`. None if that is too long to wait.
+    pub fn turn(&mut self, now: Instant, lag: Duration) -> Option<Instant> {
+        self.settle(now);
+        let is_spared = now < self.short_until && lag > MOST_LAG;
+        self.forgone = if is_spared { 1.0 - MOST_LAG.div_duration_f32(lag).max(LEAST_OWN_PART) } else { 0.0 };
+        let Some(rate) = self.rate() else { return Some(now) };
+        let burst = BURST_SPAN.mul_f32(rate).clamp(LEAST_BURST, BURST);
+        let wait = self.debt.0.saturating_sub(burst).div_f32(rate);
+        if wait > LONGEST_WAIT && !is_spared {
+            self.short_until = now + RATION_LIFE;
+        }
+        (wait <= LONGEST_WAIT).then(|| now + wait)
+    }
+
+    /// The part of a receiver's time that this node may take.
+    fn rate(&self) -> Option<f32> {
+        self.ration.map(|us_per_s| us_per_s * (1.0 - self.forgone) / 1e6)
+    }
+
+    pub fn charge(&mut self, now: Instant, work: Duration) {
+        self.settle(now);
+        self.debt.0 += work;
+    }
+
+    fn settle(&mut self, now: Instant) {
+        let (debt, passed) = (self.debt.0, now - self.debt.1);
+        let debt = match self.rate() {
+            Some(rate) => debt.saturating_sub(passed.mul_f32(rate)),
+            None => debt.div_f32(1.0 + passed.div_duration_f32(FADES_IN)).min(BURST),
+        };
+        self.debt = (debt, now.max(self.debt.1));
+        if now >= self.review_at {
+            self.limits.retain(|&(.., until)| now < until);
+            self.limits.sort_unstable();
+            self.set = self.limits.get(..self.needed).and_then(mean_of_slowest);
+            self.review_at = self.limits.iter().map(|&(.., until)| until).min().unwrap_or(Instant::NEVER);
+        }
+        self.ration = match (self.ration, self.set) {
+            (Some(before), Some(set)) => Some(follow(before, set, passed)),
+            // To drop a ration that still holds orders back would bring the overload back at once.
+            (Some(before), None) if !debt.is_zero() => {
+                Some(before * (1.0 + MOST_RISE[1] * passed.as_secs_f32()))
+            }
+            (_, set) => set,
+        };
+    }
+}
+
+fn follow(before: f32, set: f32, passed: Duration) -> f32 {
+    let [gentle, quick] = MOST_RISE;
+    let rise = (gentle * (set / before - 1.0)).clamp(gentle, quick);
+    let smoothed = set + (before - set) * (-passed.div_duration_f32(FOLLOWS_IN)).exp();
+    smoothed.min(before * (1.0 + rise * passed.as_secs_f32())).min(set * MOST_ABOVE)
+}
+
+/// At a ration that a third of the venue can just take, the rest of that `third` would fall behind without end. So
+/// they all count, once there is a ration anyway. The 15% that may lie can take under a quarter off it by that.
+fn mean_of_slowest(third: &[(Ration, NodeId, Instant)]) -> Option<f32> {
+    let least = (third.last()?.0.0 as f32 * LEAST_PART).max(1.0);
+    Some(third.iter().map(|(Ration(it), ..)| least.max(*it as f32)).sum::<f32>() / third.len() as f32)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    const BATCH: Duration = cost::of_batch(0);
+
+    /// Of 48 witnesses, so many allow no batches at all, and then so many allow 100 a second.
+    fn rationed(crying: u16, limiting: u16) -> Throttle {
+        let mut throttle = Throttle::default();
+        for id in 0..crying + limiting {
+            let batches = if id < crying { 0 } else { 100 };
+            throttle.handle_ration(Instant::ZERO, NodeId(id), Ration(batches * BATCH.as_micros() as u32), 48);
+        }
+        throttle
+    }
+
+    /// How many batches get a turn at once, of one in each millisecond.
+    fn taken(throttle: &mut Throttle, span_ms: Range<u64>) -> usize {
+        let has_turn = |&ms: &u64| {
+            let now = Instant::from_nanos(ms * 1_000_000);
+            (throttle.turn(now, Duration::ZERO) == Some(now)).then(|| throttle.charge(now, BATCH)).is_some()
+        };
+        span_ms.filter(has_turn).count()
+    }
+
+    #[test]
+    fn it_takes_more_than_a_third_of_the_witnesses_to_set_a_ration_and_their_word_expires() {
+        let taken = |limiting, from_ms| taken(&mut rationed(0, limiting), from_ms..from_ms + 1000);
+        assert_eq!([taken(16, 0), taken(17, 0), taken(48, 0), taken(48, 2000)], [1000, 106, 106, 1000]);
+    }
+
+    #[test]
+    fn liars_take_under_a_quarter_off_a_ration_that_others_set() {
+        assert_eq!(taken(&mut rationed(7, 0), 0..1000), 1000);
+        assert!((80..90).contains(&taken(&mut rationed(7, 41), 0..1000)));
+    }
+
+    #[test]
+    fn a_ration_that_still_binds_is_lifted_by_degrees() {
+        let throttle = &mut rationed(0, 48);
+        let seconds = [0, 1, 2, 3, 4, 5].map(|it| taken(throttle, 1000 * it..1000 * it + 1000));
+        assert!((160..180).contains(&seconds[2]) && seconds[5] == 1000, "{seconds:?}");
+    }
+
+    #[test]
+    fn only_a_node_that_has_had_to_refuse_forgoes_some_of_its_ration_for_being_behind() {
+        let (throttle, lag) = (&mut rationed(0, 48), 2 * MOST_LAG);
+        throttle.charge(Instant::ZERO, BURST + 7 * BATCH);
+        assert!(throttle.turn(Instant::ZERO, lag).is_some());
+        throttle.charge(Instant::ZERO, 7 * BATCH);
+        assert!(throttle.turn(Instant::ZERO, lag).is_none());
+        let later = Instant::ZERO + Duration::from_millis(70);
+        assert!(throttle.turn(later, Duration::ZERO).is_some() && throttle.turn(later, lag).is_none());
+    }
+}

@@ -1,0 +1,104 @@
+//! A source has given batches that no listed key signed. Either it is false, or their key has ended.
+//!
+//! The witnesses are asked for the closing. If they know of none, it may be that the key ended with orders that only
+//! their publisher had. Its next batch under the new key then names the closing.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+
+use crate::admission::cost;
+use crate::confirm::inquiry::{Finding, Inquiry};
+use crate::context::Context;
+use crate::repair::want::Want;
+use crate::store::Store;
+use crate::stream::Streams;
+
+/// A walk that gets nowhere for this long may be on a branch that the publisher has since passed over.
+const DOUBT_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct EndedKeys {
+    pub inquiry: Option<Inquiry>,
+    /// Those that have given such a batch in this round. The rest of their answers is not checked.
+    pub suspects: Vec<NodeId>,
+    /// Whose batches the witnesses did not explain. It is asked for its last batch, to walk back from.
+    pub unexplained: Option<NodeId>,
+    pub has_asked_for_last: bool,
+    /// When the walk last moved, or was last put to the witnesses.
+    pub trusted_at: Instant,
+}
+
+impl Want {
+    /// Acts on the witnesses' answers. Returns when more are due, if they have been asked again.
+    pub fn conclude_inquiry<L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &mut Streams<L>,
+        publisher: NodeId,
+    ) -> Option<Instant> {
+        let inquiry = self.ended_keys.inquiry.as_mut()?;
+        let Some(finding) = inquiry.conclude(now, context) else { return Some(inquiry.due) };
+        (self.ended_keys.inquiry, self.ended_keys.trusted_at) = (None, now);
+        let source = self.ended_keys.suspects.first().copied();
+        match finding {
+            Finding::Closed(closing) => {
+                for suspect in self.ended_keys.suspects.drain(..) {
+                    context.admission.earn(now, context.payer(suspect), cost::of_bad_signature(false, 0));
+                }
+                if streams.walk_back_from(publisher, closing) {
+                    self.turn_back(source);
+                }
+                return None;
+            }
+            Finding::Final => {
+                streams.make_final(publisher);
+                return None;
+            }
+            Finding::Unclosed => streams.forget_walk(publisher),
+            Finding::Unanswered => {}
+        }
+        self.retention.is_unprovable = true;
+        // A walk takes any signature, so one false source must not be able to start one over batches that have good ones.
+        let is_believed = |&source: &NodeId| source == publisher || self.catch_up.is_dry();
+        self.ended_keys.unexplained =
+            source.filter(is_believed).filter(|_| !self.ended_keys.has_asked_for_last);
+        self.walk_from_signed_batch(now, streams, publisher);
+        None
+    }
+
+    /// Where the witnesses named no closing, the batch that a genuine one builds on serves as one.
+    pub fn walk_from_signed_batch<L: Store>(
+        &mut self,
+        now: Instant,
+        streams: &mut Streams<L>,
+        publisher: NodeId,
+    ) {
+        let named = streams.first_waiting(publisher).map(|batch| batch.header().previous);
+        if let Some(closing) = named.filter(|it| it.end > streams.head(publisher).end)
+            && let Some(source) = self.ended_keys.unexplained.take()
+            && streams.frontier(publisher).is_none()
+        {
+            streams.walk_back_from(publisher, closing);
+            self.ended_keys.trusted_at = now;
+            self.turn_back(Some(source));
+        }
+    }
+
+    pub fn doubts_walk(&self, now: Instant) -> bool {
+        self.catch_up.is_dry() && now >= self.ended_keys.trusted_at + DOUBT_AFTER
+    }
+
+    /// Returns when the answers are due.
+    pub fn inquire<L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &Streams<L>,
+        publisher: NodeId,
+    ) -> Instant {
+        let open = || Inquiry::open(now, context, publisher, streams.head(publisher).end);
+        self.ended_keys.inquiry.get_or_insert_with(open).due
+    }
+}

@@ -1,0 +1,192 @@
+//! Batches whose key has ended. Such a key may be in any hands, so their signatures show nothing.
+//!
+//! The last of them in a chain is its *closing*. A batch's hash covers all before it, so a node that knows the
+//! closing can walk back from there, and prove each batch by the one after it. Nothing is handed over until the walk
+//! reaches the head. A long past does not fit in memory, so the walk leaves milestones, and is made again from each.
+
+use std::ops::ControlFlow;
+
+use evencast_types::{NodeId, Now, Roster, Sequence};
+
+use super::{Checked, Streams};
+use crate::context::Context;
+use crate::crypto::Suite;
+use crate::store::Store;
+use crate::wire::batch::{Batch, Header, Place};
+
+const MILESTONE_EVERY_BYTES: usize = 2 << 20;
+/// The most batches that are proven in one go, so that a filled hole does not hold up other publishers.
+const MOST_STEPS: usize = 512;
+
+pub(super) struct Walk {
+    /// Places that are known to be in the chain: the closing first, and last the one that the walk has come to.
+    milestones: Vec<Place>,
+    bytes_since_milestone: usize,
+}
+
+impl Walk {
+    fn step(&mut self, batch: &Batch) {
+        if self.bytes_since_milestone > 0 {
+            self.milestones.pop();
+        }
+        self.milestones.push(batch.header().previous);
+        self.bytes_since_milestone += batch.bytes().len();
+        if self.bytes_since_milestone >= MILESTONE_EVERY_BYTES {
+            self.bytes_since_milestone = 0;
+        }
+    }
+
+    /// Says whether there were any.
+    fn drop_milestones_to(&mut self, end: Sequence) -> bool {
+        let kept = self.milestones.partition_point(|milestone| milestone.end > end);
+        let has_any = kept < self.milestones.len();
+        if has_any {
+            self.milestones.truncate(kept);
+            self.bytes_since_milestone = 0;
+        }
+        has_any
+    }
+}
+
+impl<L: Store> Streams<L> {
+    /// The end of the closing of `publisher`'s chain as it is here. Zero if a listed key signed what follows `after`.
+    pub fn closing<S: Suite>(&mut self, roster: &Roster, publisher: NodeId, after: Sequence) -> Sequence {
+        if let Some(&known) = self.closings.get(&publisher).filter(|&&known| known > after) {
+            return known;
+        }
+        let has_ended = |batch: &Batch| !batch.receipt().is_signed::<S>(roster);
+        let Some(first) = self.batch_after(publisher, after).filter(has_ended) else { return Sequence::ZERO };
+        // A bisection, which tries the head first: the closing ends at `low`, at `high` or between them.
+        let (mut low, mut high) = (first.header().end(), self.head(publisher).end);
+        let mut middle = high - 1;
+        while low < high
+            && let Some(batch) = self.batch_after(publisher, middle)
+        {
+            if has_ended(&batch) {
+                low = batch.header().end();
+            } else {
+                high = batch.header().previous.end.min(middle);
+            }
+            middle = low + high.since(low) / 2;
+        }
+        if self.frontier(publisher).is_none() {
+            self.closings.insert(publisher, low);
+        }
+        low
+    }
+
+    /// The place after the last retained batch that ends by `end`, or the default place.
+    pub fn place_by(&self, publisher: NodeId, end: Sequence) -> Place {
+        let mut place = Place::default();
+        self.store.read_back(publisher, end, &mut |batch| {
+            place = batch.receipt().place();
+            ControlFlow::Break(())
+        });
+        place
+    }
+
+    /// `closing` is known to be in the chain. False if the walk is from there already.
+    pub fn walk_back_from(&mut self, publisher: NodeId, closing: Place) -> bool {
+        let is_new = self.walks.get(&publisher).is_none_or(|walk| walk.milestones.first() != Some(&closing));
+        if is_new {
+            self.forget_walk(publisher);
+            self.closings.remove(&publisher);
+            self.walks.insert(publisher, Walk { milestones: vec![closing], bytes_since_milestone: 0 });
+        }
+        is_new
+    }
+
+    pub fn forget_walk(&mut self, publisher: NodeId) {
+        self.walks.remove(&publisher);
+        self.unproven.forget(publisher);
+    }
+
+    /// The end of the batch that the walk needs next, if there is a walk.
+    pub fn frontier(&self, publisher: NodeId) -> Option<Sequence> {
+        let ends = self.walks.get(&publisher)?.milestones.iter().rev().map(|milestone| milestone.end);
+        ends.into_iter().find(|&end| end > self.head(publisher).end)
+    }
+
+    /// The batch that the walk needs next is past the venue's retention.
+    pub fn give_up_frontier(&mut self, publisher: NodeId) {
+        if let Some((frontier, walk)) = self.frontier(publisher).zip(self.walks.get_mut(&publisher)) {
+            walk.drop_milestones_to(frontier);
+        }
+    }
+
+    /// Whether this batch is to be proven by its hash, and not by its signature.
+    pub fn is_closed(&self, header: &Header) -> bool {
+        let closing = self.walks.get(&header.publisher).and_then(|walk| walk.milestones.first());
+        closing.is_some_and(|closing| header.end() <= closing.end)
+    }
+
+    /// Takes a fetched batch that [`Self::is_closed`].
+    pub fn take_closed<S: Suite>(&mut self, now: Now, context: &mut Context, batch: Batch) {
+        let (publisher, end) = (batch.header().publisher, batch.header().end());
+        let Some(frontier) = self.frontier(publisher).filter(|&frontier| end <= frontier) else { return };
+        let checked = Checked { hash: batch.receipt().hash(), batch, timed: false };
+        if end < frontier {
+            context.counters.dropped_no_room += self.unproven.insert(checked);
+        } else {
+            self.walk_on::<S>(now, context, publisher, Some(checked));
+        }
+    }
+
+    /// Walks back over the batches that are here, of which `arrived` is the next. True if it can go farther at once.
+    pub fn walk_on<S: Suite>(
+        &mut self,
+        now: Now,
+        context: &mut Context,
+        publisher: NodeId,
+        mut arrived: Option<Checked>,
+    ) -> bool {
+        let Some(mut walk) = self.walks.remove(&publisher) else { return false };
+        let head = self.head(publisher).end;
+        walk.drop_milestones_to(head);
+        let (mut steps, mut has_reached_head) = (0, false);
+        while steps < MOST_STEPS
+            && !has_reached_head
+            && let Some(&frontier) = walk.milestones.last()
+            && let Some(batch) = self.prove(now, context, publisher, frontier, arrived.take())
+        {
+            walk.step(&batch);
+            (steps, has_reached_head) = (steps + 1, walk.drop_milestones_to(head));
+        }
+        if walk.milestones.is_empty() {
+            self.unproven.forget(publisher);
+        } else {
+            self.walks.insert(publisher, walk);
+        }
+        if has_reached_head { self.drain::<S>(now, context, publisher) } else { steps == MOST_STEPS }
+    }
+
+    /// The batch that ends at `place`, if it is here. From now on it waits as any genuine batch does.
+    fn prove(
+        &mut self,
+        now: Now,
+        context: &mut Context,
+        publisher: NodeId,
+        place: Place,
+        arrived: Option<Checked>,
+    ) -> Option<Batch> {
+        let is_next = |checked: &Checked| checked.place() == place;
+        let unproven = arrived.or(self.unproven.remove(publisher, place.end));
+        let mut genuine =
+            self.waiting.get(publisher, place.end).into_iter().chain(self.contested.get(&publisher));
+        if let Some(known) = genuine.find(|it| is_next(it)) {
+            return Some(known.batch.clone());
+        }
+        self.waiting.remove(publisher, place.end);
+        // One that the walk has passed, or that is not the one named, shows a false source. The rest may be from it too.
+        if self.unproven.after(publisher, place.end).chain(&unproven).any(|it| !is_next(it)) {
+            self.unproven.forget(publisher);
+        }
+        let checked = unproven.filter(is_next)?;
+        let batch = checked.batch.clone();
+        context.counters.batches_testified += 1;
+        self.charge(now, context, &checked);
+        // What goes for want of room is fetched again from its milestone.
+        self.waiting.insert(checked);
+        Some(batch)
+    }
+}

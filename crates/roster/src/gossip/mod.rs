@@ -1,0 +1,300 @@
+//! How a chain spreads. A node tells random peers what it has, at once when that changes and now and then
+//! besides, and fetches what they have more. No peer is believed: the chain checks all that comes, and a poll of
+//! the members checks that it is the venue's own.
+
+mod poll;
+mod transfer;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use self::poll::{Poll, Sample};
+use self::transfer::{Fetch, Shelf};
+use crate::amendment::Amendment;
+use crate::chain::{Chain, Refusal};
+use crate::signature::Digest;
+
+/// With 15% silent, news then misses about one node in a million, who hears within a round or two.
+const FAN_OUT: usize = 16;
+const ROUND: Duration = Duration::from_secs(1);
+/// News that comes sooner after the last is told with the next.
+const NEWS_EVERY: Duration = Duration::from_millis(100);
+/// Longer than any round trip. A question that has no answer by then is asked again.
+const PATIENCE: Duration = Duration::from_millis(700);
+const MOST_LARGE_FETCHES: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Tip {
+    number: u32,
+    digest: [u8; 32],
+}
+
+#[derive(Serialize, Deserialize)]
+enum Note<'a> {
+    Have {
+        tip: Tip,
+        is_answer: bool,
+    },
+    /// For as many amendments as fit, from the number `first` on.
+    Want {
+        first: u32,
+        offset: u32,
+    },
+    Piece {
+        first: u32,
+        offset: u32,
+        total: u32,
+        bytes: &'a [u8],
+    },
+    Ask {
+        number: u32,
+    },
+    /// The roster that was asked about or, if the peer lacks it, its newest.
+    Held {
+        asked: u32,
+        tip: Tip,
+    },
+}
+
+pub struct Gossip {
+    chain: Chain,
+    shelf: Shelf,
+    peers: Vec<NodeId>,
+    rng: ChaCha8Rng,
+    /// A peer has one fetch or one poll at most, so a peer that stalls holds up no other.
+    fetches: BTreeMap<NodeId, Fetch>,
+    polls: BTreeMap<NodeId, Poll>,
+    sample: Sample,
+    /// The peer of this round. Only it may begin a large fetch, so peers cannot fill this node's memory at will.
+    drawn: Option<NodeId>,
+    trusts_peers: bool,
+    passed_on: u32,
+    next_round: Instant,
+    told_news: Option<Instant>,
+    has_news: bool,
+    notes: VecDeque<(NodeId, Vec<u8>)>,
+}
+
+impl Gossip {
+    pub fn new(now: Instant, chain: Chain, seed: [u8; 32]) -> Self {
+        let mut shelf = Shelf::default();
+        shelf.stock(&chain);
+        Self {
+            shelf,
+            peers: chain.terms().ids().collect(),
+            rng: ChaCha8Rng::from_seed(seed),
+            chain,
+            fetches: BTreeMap::new(),
+            polls: BTreeMap::new(),
+            sample: Sample::default(),
+            drawn: None,
+            trusts_peers: false,
+            passed_on: 0,
+            next_round: now,
+            told_news: None,
+            has_news: false,
+            notes: VecDeque::new(),
+        }
+    }
+
+    /// For a post. It hears only from its owners, who have held the poll already.
+    pub fn trust_peers(&mut self) {
+        self.trusts_peers = true;
+    }
+
+    pub fn chain(&self) -> &Chain {
+        &self.chain
+    }
+
+    /// The number of this chain's last roster that some peer has said it holds. From there it spreads without this node.
+    pub fn passed_on(&self) -> u32 {
+        self.passed_on
+    }
+
+    /// For amendments that need no poll, such as those in the node's own venue file. What came before a refusal stands.
+    pub fn adopt(&mut self, amendments: &[Amendment]) -> Result<(), Refusal> {
+        let before = self.chain.number();
+        let outcome = amendments.iter().try_for_each(|amendment| self.chain.amend(amendment));
+        let number = self.chain.number();
+        if number > before {
+            // A member that has just been removed hears that news too.
+            self.peers.extend(self.chain.terms().ids());
+            self.peers.sort_unstable();
+            self.peers.dedup();
+            self.shelf.stock(&self.chain);
+            self.polls.retain(|_, poll| poll.tip().number > number);
+            self.fetches.retain(|_, fetch| !(before + 1..=number).contains(&fetch.first));
+            self.has_news = true;
+        }
+        outcome
+    }
+
+    pub fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) -> Result<(), Refusal> {
+        match postcard::from_bytes(note) {
+            Ok(Note::Have { tip, .. }) if tip == self.tip_up_to(u32::MAX) => self.passed_on = tip.number,
+            Ok(Note::Have { tip, is_answer }) => {
+                self.fetch(now, from, tip);
+                if !is_answer {
+                    self.tell(from, true);
+                }
+            }
+            Ok(Note::Want { first, offset }) => {
+                self.notes.extend(self.shelf.serve(first, offset).map(|piece| (from, encode(&piece))));
+            }
+            Ok(Note::Piece { first, offset, total, bytes }) => {
+                return self.handle_piece(now, from, (first, offset, total), bytes);
+            }
+            Ok(Note::Ask { number }) => {
+                self.send(from, &Note::Held { asked: number, tip: self.tip_up_to(number) })
+            }
+            Ok(Note::Held { asked, tip }) => {
+                let about = self.polls.values_mut().filter(|poll| poll.tip().number == asked);
+                about.for_each(|poll| poll.count(from, tip, &self.chain));
+                return self.close_polls(now);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    pub fn timeout(&self) -> Instant {
+        let news = self.has_news.then(|| self.told_news.map_or(Instant::ZERO, |at| at + NEWS_EVERY));
+        let (fetches, polls) = (self.fetches.values().map(|it| it.due), self.polls.values().map(|it| it.due));
+        fetches.chain(polls).chain(news).fold(self.next_round, Instant::min)
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant) -> Result<(), Refusal> {
+        let tells_news = self.has_news && self.told_news.is_none_or(|at| now >= at + NEWS_EVERY);
+        if tells_news || now >= self.next_round {
+            self.next_round = now + ROUND;
+            let count = if tells_news { FAN_OUT } else { 1 };
+            let drawn: Vec<_> = self.peers.choose_multiple(&mut self.rng, count).copied().collect();
+            self.drawn = drawn.first().copied();
+            drawn.into_iter().for_each(|peer| self.tell(peer, false));
+        }
+        if tells_news {
+            (self.has_news, self.told_news) = (false, Some(now));
+            self.peers = self.chain.terms().ids().collect();
+        }
+        self.fetches.retain(|_, fetch| now < fetch.due || !fetch.is_hopeless());
+        for (&peer, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| now >= fetch.due) {
+            self.notes.push_back((peer, encode(&fetch.ask(now))));
+        }
+        for poll in self.polls.values_mut().filter(|poll| now >= poll.due) {
+            self.notes.extend(poll.ask(now));
+        }
+        self.close_polls(now)
+    }
+
+    /// For a peer's `Gossip`. It must go authenticated, and may be lost.
+    pub fn poll_note(&mut self) -> Option<(NodeId, Vec<u8>)> {
+        self.notes.pop_front()
+    }
+
+    fn tip_up_to(&self, number: u32) -> Tip {
+        let number = number.min(self.chain.number());
+        let Digest(digest) = self.chain.digest_of(number).expect("the chain reaches that far");
+        Tip { number, digest }
+    }
+
+    fn send(&mut self, peer: NodeId, note: &Note<'_>) {
+        self.notes.push_back((peer, encode(note)));
+    }
+
+    fn tell(&mut self, peer: NodeId, is_answer: bool) {
+        self.send(peer, &Note::Have { tip: self.tip_up_to(u32::MAX), is_answer });
+    }
+
+    /// A roster of this node's own number is fetched too, since it may prove a fork.
+    fn fetch(&mut self, now: Instant, peer: NodeId, theirs: Tip) {
+        let is_busy = self.fetches.contains_key(&peer) || self.polls.contains_key(&peer);
+        if !is_busy
+            && theirs.number >= self.chain.number()
+            && self.polls.values().all(|it| it.tip() != theirs)
+        {
+            let mut fetch = Fetch::new(now, theirs.number.min(self.chain.number() + 1));
+            self.send(peer, &fetch.ask(now));
+            self.fetches.insert(peer, fetch);
+        }
+    }
+
+    fn handle_piece(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        (first, offset, total): (u32, u32, u32),
+        bytes: &[u8],
+    ) -> Result<(), Refusal> {
+        let Some(mut fetch) = self.fetches.remove(&from) else { return Ok(()) };
+        let was_large = fetch.is_large();
+        let is_taken = fetch.take((first, offset, total), bytes);
+        if fetch.is_large() && !was_large && !self.make_room(now, from) {
+            return Ok(());
+        }
+        if let Some(amendments) = fetch.amendments() {
+            return self.consider(now, from, amendments);
+        }
+        if is_taken && fetch.needs_asking() {
+            self.send(from, &fetch.ask(now));
+        }
+        self.fetches.insert(from, fetch);
+        Ok(())
+    }
+
+    /// Says whether `peer` may begin a large fetch. The slowest gives way, so that stalling holds no place for long.
+    fn make_room(&mut self, now: Instant, peer: NodeId) -> bool {
+        let may_begin = self.trusts_peers || self.drawn == Some(peer);
+        let large = || self.fetches.iter().filter(|(_, fetch)| fetch.is_large());
+        if may_begin && large().count() >= MOST_LARGE_FETCHES {
+            let slowest = large().min_by_key(|(_, fetch)| fetch.bytes_per_s(now)).map(|(&peer, _)| peer);
+            self.fetches.retain(|&peer, _| Some(peer) != slowest);
+        }
+        may_begin
+    }
+
+    fn consider(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        mut amendments: Vec<Amendment>,
+    ) -> Result<(), Refusal> {
+        amendments.retain(|it| self.chain.digest_of(it.number) != Some(it.digest()));
+        let Some(next) = amendments.first() else { return Ok(()) };
+        self.chain.endorsers(next)?;
+        if self.trusts_peers {
+            return self.adopt_from(from, &amendments);
+        }
+        let mut poll = Poll::new(now, amendments, self.sample.members(now, &self.chain, &mut self.rng));
+        if self.polls.values().all(|other| other.tip() != poll.tip()) {
+            self.notes.extend(poll.ask(now));
+            self.polls.insert(from, poll);
+        }
+        Ok(())
+    }
+
+    fn close_polls(&mut self, now: Instant) -> Result<(), Refusal> {
+        let closed: Vec<_> = self.polls.extract_if(.., |_, poll| poll.result(now).is_some()).collect();
+        let close = |(from, poll): (NodeId, Poll)| match poll.result(now) {
+            Some(true) => self.adopt_from(from, &poll.amendments),
+            _ => Err(Refusal::Unbacked { number: poll.tip().number }),
+        };
+        closed.into_iter().map(close).fold(Ok(()), Result::and)
+    }
+
+    fn adopt_from(&mut self, peer: NodeId, amendments: &[Amendment]) -> Result<(), Refusal> {
+        self.adopt(amendments)?;
+        // Its answer shows whether it has more.
+        self.tell(peer, false);
+        Ok(())
+    }
+}
+
+fn encode(note: &Note<'_>) -> Vec<u8> {
+    postcard::to_allocvec(note).expect("a note is plain data")
+}

@@ -1,0 +1,54 @@
+use evencast_roster::{Chain, Change, Founding};
+
+use crate::venue::*;
+
+fn named(id: u16, name: &str, key_number: u32) -> Change {
+    Change::Admit {
+        id,
+        name: name.into(),
+        key: key(key_number).public().into(),
+        address: address(id),
+        gateway: None,
+    }
+}
+
+fn suspicions(chain: &Chain, change: Vec<Change>) -> Vec<String> {
+    chain.suspicions(&chain.propose(change).unwrap())
+}
+
+#[test]
+fn a_key_that_was_expelled_is_flagged() {
+    let mut chain = founded(3);
+    amend(&mut chain, vec![Change::Remove { id: 2 }]);
+    let replacement = Change::ReplaceKey { id: 1, key: key(2).public().into() };
+    for change in [named(3, "newcomer", 2), replacement] {
+        let found = suspicions(&chain, vec![change]);
+        assert!(found.len() == 1 && found[0].contains("node 2's, and roster 1 expelled it"), "{found:?}");
+    }
+    assert!(suspicions(&chain, vec![named(3, "newcomer", 3)]).is_empty());
+}
+
+#[test]
+fn a_name_that_looks_like_a_present_or_past_members_is_flagged() {
+    let mut chain = founded(1);
+    amend(&mut chain, vec![named(1, "amsterdam", 1), named(2, "berlin-1", 2), named(3, "Zürich", 3)]);
+    amend(&mut chain, vec![Change::Remove { id: 2 }]);
+    let lookalikes = [
+        "\u{430}msterdam",
+        "arnsterdam",
+        "Amsterdam",
+        "amster\u{200b}dam",
+        "berlin-1",
+        "berIin_l",
+        "BERLIN 1",
+        "zurich",
+    ];
+    for name in lookalikes {
+        assert_eq!(suspicions(&chain, vec![named(4, name, 4)]).len(), 1, "{name}");
+    }
+    for name in ["amsterdam-2", "berlin-2", "東京"] {
+        assert!(suspicions(&chain, vec![named(4, name, 4)]).is_empty(), "{name}");
+    }
+    let twins = vec![named(4, "oslo", 4), named(5, "0slo", 5)];
+    assert_eq!(suspicions(&drafted(2, Founding::Signed), twins).len(), 1);
+}

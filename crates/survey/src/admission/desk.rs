@@ -1,0 +1,302 @@
+//! Lets each check wait for its probes as plain sequential code, and paces all checks together.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::future::ready;
+use std::net::{Ipv4Addr, SocketAddrV4};
+use std::rc::Rc;
+use std::time::Duration;
+
+use evencast_distance::probe::{Answer, Heard, Prober, Query};
+use evencast_distance::{Micros, Probe, ProbeId, Ttl};
+use evencast_types::Instant;
+use futures_channel::oneshot::{self, Sender};
+use futures_util::future::{LocalBoxFuture, Shared, join, join_all};
+use futures_util::{FutureExt, StreamExt, stream};
+use ipnet::Ipv4Net;
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rustc_hash::FxHashMap;
+
+/// A little longer than Linux takes to earn one more error for a prober.
+const PATIENCE: Duration = Duration::from_millis(1200);
+/// A router is at one depth, so it gets at most 40 expiring probes a second, 40 for its own address, and 20 others.
+const GAP_AT_A_DEPTH: Duration = Duration::from_millis(25);
+const GAP_AT_AN_ADDRESS: Duration = Duration::from_millis(25);
+const GAP_ELSEWHERE: Duration = Duration::from_millis(50);
+/// Linux gives a prober one error a second, and keeps six.
+const GAP_AT_A_ROUTER: Duration = Duration::from_millis(1050);
+const BURST_AT_A_ROUTER: u32 = 4;
+const BRIEF_TRIES: usize = 3;
+/// A flood that lets one probe in a hundred through outlasts this many once in fifty times.
+const INSISTENT_TRIES: usize = 400;
+const TRIES_AT_ONCE: usize = 48;
+/// Silence is believed once the control has been answered this often in a row, or this often in all.
+const CONTROLS_IN_A_ROW: usize = 3;
+const CONTROLS_IN_ALL: usize = 12;
+/// About a second of what a venue's senders send to one anchor.
+const ECHOES_TO_AN_ANCHOR: u8 = 48;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Lane {
+    Depth(Ttl),
+    Address(Ipv4Addr),
+    /// For addresses outside the site. Where they are not routed, one router gets them all, whatever their depth.
+    Elsewhere,
+    /// For probes that should expire at a router which is already known.
+    Router(Ipv4Addr),
+}
+
+#[derive(Clone, Copy)]
+enum Known {
+    Heard(Heard),
+    /// After this many tries.
+    Silent(usize),
+}
+
+/// How an address answered a second of echoes.
+#[derive(Clone, Debug)]
+pub struct Timing {
+    pub sent: usize,
+    pub round_trips: Vec<Micros>,
+}
+
+type Waiter = Sender<Option<Heard>>;
+
+struct Booking {
+    query: Query,
+    /// Another lane that it must pass after this one.
+    then: Option<Lane>,
+    waiter: Waiter,
+}
+
+struct State {
+    now: Instant,
+    prober: Prober<Waiter>,
+    /// When each lane has rested from all that is booked in it.
+    lanes: FxHashMap<Lane, Instant>,
+    /// By time, and then in the order of asking.
+    booked: BTreeMap<(Instant, u64), Booking>,
+    bookings: u64,
+    known: FxHashMap<Query, Known>,
+    /// By site and depth, the router that has answered there.
+    routers: FxHashMap<(Ipv4Net, Ttl), Ipv4Addr>,
+    timings: FxHashMap<Ipv4Addr, Shared<LocalBoxFuture<'static, Timing>>>,
+    dice: ChaCha8Rng,
+}
+
+impl State {
+    fn book(&mut self, lane: Lane, booking: Booking) {
+        let (gap, burst) = match lane {
+            Lane::Address(_) => (GAP_AT_AN_ADDRESS, 1),
+            Lane::Depth(_) => (GAP_AT_A_DEPTH, 1),
+            Lane::Elsewhere => (GAP_ELSEWHERE, 1),
+            Lane::Router(_) => (GAP_AT_A_ROUTER, BURST_AT_A_ROUTER),
+        };
+        let rested = self.lanes.entry(lane).or_insert(self.now);
+        let at = self.now.max(*rested - gap * (burst - 1));
+        *rested = self.now.max(*rested) + gap;
+        self.bookings += 1;
+        self.booked.insert((at, self.bookings), booking);
+    }
+}
+
+#[derive(Clone)]
+pub struct Desk {
+    pub source: Ipv4Addr,
+    /// The site that its probes are about.
+    site: Ipv4Net,
+    state: Rc<RefCell<State>>,
+}
+
+impl Desk {
+    pub fn new(source: SocketAddrV4, seed: [u8; 32], now: Instant) -> Self {
+        let state = State {
+            now,
+            prober: Prober::new(source, &seed),
+            lanes: FxHashMap::default(),
+            booked: BTreeMap::new(),
+            bookings: 0,
+            known: FxHashMap::default(),
+            routers: FxHashMap::default(),
+            timings: FxHashMap::default(),
+            dice: ChaCha8Rng::from_seed(seed),
+        };
+        Self { source: *source.ip(), site: (*source.ip()).into(), state: Rc::new(RefCell::new(state)) }
+    }
+
+    pub fn about(&self, site: Ipv4Net) -> Self {
+        Self { site, ..self.clone() }
+    }
+
+    /// Sites that are listed together often share routers, and so those routers' replies.
+    pub fn shuffle<T>(&self, sites: &mut [T]) {
+        sites.shuffle(&mut self.state.borrow_mut().dice);
+    }
+
+    /// One probe, when its lane is free. Dropping the future before then takes it back.
+    pub fn once(&self, query: Query) -> impl Future<Output = Option<Heard>> + use<> {
+        self.book(query, self.lane_of(query), None)
+    }
+
+    fn lane_of(&self, query: Query) -> Lane {
+        match query.ttl {
+            Ttl::FULL => Lane::Address(*query.to.ip()),
+            depth if self.site.contains(query.to.ip()) => Lane::Depth(depth),
+            _ => Lane::Elsewhere,
+        }
+    }
+
+    /// The same, but it waits until the router that should report it has an error to spare.
+    async fn in_turn(&self, query: Query) -> Option<Heard> {
+        let router = self.state.borrow().routers.get(&(self.site, query.ttl)).copied();
+        let Some(lane) = router.map(Lane::Router) else { return self.once(query).await };
+        let heard = self.book(query, lane, Some(self.lane_of(query))).await;
+        // Most silence is of a probe that was dropped on its way, and that cost the router nothing.
+        if heard.is_none() {
+            self.state
+                .borrow_mut()
+                .lanes
+                .entry(lane)
+                .and_modify(|rested| *rested = *rested - GAP_AT_A_ROUTER * 3 / 4);
+        }
+        heard
+    }
+
+    fn book(
+        &self,
+        query: Query,
+        lane: Lane,
+        then: Option<Lane>,
+    ) -> impl Future<Output = Option<Heard>> + use<> {
+        let (waiter, answer) = oneshot::channel();
+        self.state.borrow_mut().book(lane, Booking { query, then, waiter });
+        answer.map(|answer| answer.ok().flatten())
+    }
+
+    /// The reply that `query` has drawn before, or draws in a few tries.
+    pub async fn ask(&self, query: Query) -> Option<Heard> {
+        self.try_up_to(query, BRIEF_TRIES, 1).await
+    }
+
+    /// The same, for as long as it takes to get through a flood.
+    pub async fn insist(&self, query: Query) -> Option<Heard> {
+        self.ask(query).await;
+        self.try_up_to(query, INSISTENT_TRIES, TRIES_AT_ONCE).await
+    }
+
+    async fn try_up_to(&self, query: Query, tries: usize, at_once: usize) -> Option<Heard> {
+        let known = self.state.borrow().known.get(&query).copied();
+        match known {
+            Some(Known::Heard(heard)) => return Some(heard),
+            Some(Known::Silent(tried)) if tried >= tries => return None,
+            _ => {}
+        }
+        let send = |_| {
+            if at_once == 1 { self.in_turn(query).left_future() } else { self.once(query).right_future() }
+        };
+        let heard = stream::iter(0..tries).map(send).buffer_unordered(at_once).filter_map(ready).next().await;
+        let state = &mut *self.state.borrow_mut();
+        state.known.insert(query, heard.map_or(Known::Silent(tries), Known::Heard));
+        state.routers.extend(heard.filter(Heard::expired).map(|hop| ((self.site, query.ttl), hop.from)));
+        heard
+    }
+
+    /// Whether `query` draws nothing where `control` draws an error. Silence alone could be a rate limit.
+    pub async fn is_swallowed(&self, query: Query, control: Query) -> bool {
+        if self.ask(query).await.is_some() {
+            return false;
+        }
+        let mut in_a_row = 0;
+        while in_a_row < CONTROLS_IN_A_ROW {
+            match join(self.in_turn(query), self.in_turn(control)).await {
+                (Some(_), _) => return false,
+                (None, Some(_)) => in_a_row += 1,
+                (None, None) => return self.is_swallowed_in_a_flood(query, control).await,
+            }
+        }
+        true
+    }
+
+    /// The same, for an objection. Other checks share the router's replies, and may have taken three by chance.
+    pub async fn is_surely_swallowed(&self, query: Query, control: Query) -> bool {
+        self.is_swallowed(query, control).await && self.insist(query).await.is_none()
+    }
+
+    /// The two are tried in a random order, so that each is as likely as the other to get a scarce reply.
+    async fn is_swallowed_in_a_flood(&self, query: Query, control: Query) -> bool {
+        let either = stream::repeat_with(|| {
+            let is_control = self.state.borrow_mut().dice.random();
+            self.once(if is_control { control } else { query }).map(move |heard| heard.map(|_| is_control))
+        });
+        let mut answers = either.buffer_unordered(TRIES_AT_ONCE);
+        for _ in 0..CONTROLS_IN_ALL {
+            if answers.by_ref().take(2 * INSISTENT_TRIES).filter_map(ready).next().await != Some(true) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// The round trips of the echoes that are answered, each on a flow of its own.
+    pub async fn echo(&self, address: Ipv4Addr, count: u8) -> Vec<Micros> {
+        let answers = join_all((0..count).map(|flow| self.once(Query::echo(address).repeated(flow)))).await;
+        answers.into_iter().flatten().filter(Heard::arrived).map(|heard| heard.rtt).collect()
+    }
+
+    /// Many sites name one anchor, and it is timed once.
+    pub fn time_anchor(&self, address: Ipv4Addr) -> impl Future<Output = Timing> + use<> {
+        let desk = self.clone();
+        let timing = async move {
+            let round_trips = desk.echo(address, ECHOES_TO_AN_ANCHOR).await;
+            Timing { sent: ECHOES_TO_AN_ANCHOR.into(), round_trips }
+        };
+        self.state
+            .borrow_mut()
+            .timings
+            .entry(address)
+            .or_insert_with(|| timing.boxed_local().shared())
+            .clone()
+    }
+
+    pub fn handle_icmp(&self, arrived: Instant, packet: &[u8]) {
+        let answer = self.state.borrow_mut().prober.handle_icmp(arrived, packet);
+        answer.into_iter().for_each(deliver);
+    }
+
+    pub fn handle_probe_sent(&self, id: ProbeId, left: Instant) {
+        self.state.borrow_mut().prober.handle_sent(id, left);
+    }
+
+    /// Sends the probes that are due, and ends those whose time is up.
+    pub fn handle_timeout(&self, now: Instant) {
+        let state = &mut *self.state.borrow_mut();
+        state.now = state.now.max(now);
+        while let Some(first) = state.booked.first_entry().filter(|first| first.key().0 <= now) {
+            match first.remove() {
+                booking if booking.waiter.is_canceled() => {}
+                booking @ Booking { then: Some(lane), .. } => {
+                    state.book(lane, Booking { then: None, ..booking })
+                }
+                Booking { query, waiter, .. } => state.prober.send(now, query, PATIENCE, waiter),
+            }
+        }
+        std::iter::from_fn(|| state.prober.poll_expired(now)).for_each(deliver);
+    }
+
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        let state = self.state.borrow();
+        let booked = state.booked.first_key_value().map(|((at, _), _)| *at);
+        booked.into_iter().chain(state.prober.poll_timeout()).min()
+    }
+
+    pub fn poll_probe(&self) -> Option<Probe> {
+        self.state.borrow_mut().prober.poll_probe()
+    }
+}
+
+/// A check that has its answer from an earlier try no longer listens.
+fn deliver(Answer { purpose, heard, .. }: Answer<Waiter>) {
+    let _ = purpose.send(heard);
+}

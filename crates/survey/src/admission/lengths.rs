@@ -1,0 +1,324 @@
+//! Checks what senders will add up: the round trip to an anchor or to the hop before the last router, and
+//! the length that is vouched for from there.
+//!
+//! An applicant can make its own router answer late, and never early. So probes can show that a length is too
+//! long, and never that it is true.
+
+use std::time::Duration;
+
+use evencast_distance::probe::{Heard, Query};
+use evencast_distance::{Micros, Ttl};
+use evencast_types::Anchor;
+use futures_util::future::{join, join_all};
+use ipnet::Ipv4Net;
+
+use super::desk::{Desk, Timing};
+use super::entrance::Entrance;
+use super::finding::Outcome::{Agrees, Contradicted, Suspect, Unsettled};
+use super::finding::{Ruling, one_way};
+use super::step::Step;
+use super::way::{FLOWS, Way};
+
+/// Routers take a while to answer, and lengths are rounded down.
+pub const SLACK: Micros = Micros(600);
+/// A signer may be inside the site of a router that is this near, there and back.
+pub const TOWN: Micros = Micros(20_000);
+/// Two routers of one building are nearer to each other, there and back.
+pub const BUILDING: Micros = Micros(2000);
+const ECHOES_TO_A_HOP: u8 = 16;
+
+/// An anchor that has been timed.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    pub anchor: Anchor,
+    pub ruling: Ruling,
+    /// Its least round trip.
+    pub round_trip: Option<Micros>,
+    /// Its depth on the way to the subnet, if it was found there.
+    pub place: Option<Ttl>,
+}
+
+impl Candidate {
+    /// The round trip to the subnet's router, as a sender would work it out from this anchor.
+    pub fn implied(&self) -> Option<Micros> {
+        Some(self.round_trip? + Micros::there_and_back(self.anchor.length))
+    }
+}
+
+/// What can be said of an anchor without knowing the way to its subnet.
+pub async fn time_anchor(desk: &Desk, prefix: Ipv4Net, anchor: Anchor) -> Candidate {
+    let address = anchor.address;
+    let Timing { sent, round_trips } = desk.time_anchor(address).await;
+    let ruling = match round_trips.len() {
+        _ if prefix.contains(&address) => (
+            Contradicted,
+            format!("{address} is on the member's own LAN, where the member can answer for it"),
+        ),
+        0 => (Contradicted, format!("{address} does not answer ping")),
+        heard if 4 * heard < 3 * sent => (
+            Contradicted,
+            format!("{address} answers only {heard} of {sent} pings in about a second, too few for a venue"),
+        ),
+        _ => (
+            Unsettled,
+            format!("{address} answers ping, but nothing in {prefix} does, so the two cannot be compared"),
+        ),
+    };
+    Candidate { anchor, ruling, round_trip: round_trips.into_iter().min(), place: None }
+}
+
+/// An anchor that seems farther than another makes it out is slow, or on a detour. Either would be credited.
+pub fn compare_anchors(candidates: &mut [Candidate]) {
+    let sound = candidates.iter().filter(|it| it.ruling.0 == Agrees);
+    let Some((least, best)) = sound.filter_map(|it| Some((it.implied()?, it.anchor.address))).min() else {
+        return;
+    };
+    for candidate in candidates.iter_mut().filter(|it| it.ruling.0 == Agrees) {
+        // From inside the site, the way to a higher anchor is a little longer than the way to the subnet.
+        let slack = if least <= TOWN { SLACK * 2 } else { SLACK };
+        if let Some(excess) = candidate.implied().map(|it| it - least).filter(|&excess| excess > slack) {
+            let (address, excess) = (candidate.anchor.address, one_way(excess));
+            let text = format!(
+                "{address} puts the subnet {excess} farther than {best} does: it is slow, or a length is wrong"
+            );
+            candidate.ruling = (Suspect, text);
+        }
+    }
+}
+
+impl Entrance<'_> {
+    /// `limit` is the least round trip to the subnet.
+    pub async fn check_anchor(&self, candidate: &mut Candidate, limit: Option<Micros>) {
+        let (address, way) = (candidate.anchor.address, Way::to(self.desk, candidate.anchor.address));
+        let Some(depth) = way.depth().await.filter(|_| candidate.ruling.0 < Suspect) else { return };
+        if let Some(router) = self.router.filter(|_| depth > self.depth && self.depth > Ttl::FIRST)
+            && way.passes(router.from, self.depth).await
+        {
+            let text =
+                format!("{address} lies behind the member's own router, where the member can delay it");
+            candidate.ruling = (Contradicted, text);
+            return;
+        }
+        let mut round_trips = self.desk.time_anchor(address).await.round_trips;
+        let mut objection = self.object_to(candidate, depth, &round_trips, limit).await;
+        if objection.is_some() {
+            // Linux sends all echoes to one address by one branch, which may be a slow one.
+            let by_udp = (0..FLOWS).map(|flow| self.desk.ask(Query::closed_port(address, flow)));
+            round_trips
+                .extend(join_all(by_udp).await.into_iter().flatten().filter(Heard::arrived).map(|it| it.rtt));
+            candidate.round_trip = round_trips.iter().copied().min();
+            let depth = way.least_depth().await.unwrap_or(depth);
+            objection = self.object_to(candidate, depth, &round_trips, limit).await;
+        }
+        let length = candidate.anchor.length.as_micros();
+        candidate.ruling = match objection {
+            Some(_) if self.may_be_below(candidate, depth, limit).await => (
+                Unsettled,
+                format!("this host may be below {address} in the same site; review from elsewhere too"),
+            ),
+            Some(text) => (Contradicted, text),
+            None if candidate.place.is_none() => (
+                Unsettled,
+                format!("{address} answers, but no hop on the way to the subnet is seen to be it"),
+            ),
+            None => (
+                Agrees,
+                format!("{address} is on the way, is not seen to be slow, and leaves room for {length} us"),
+            ),
+        };
+    }
+
+    async fn object_to(
+        &self,
+        candidate: &mut Candidate,
+        depth: Ttl,
+        round_trips: &[Micros],
+        limit: Option<Micros>,
+    ) -> Option<String> {
+        let (address, way) = (candidate.anchor.address, Way::to(self.desk, candidate.anchor.address));
+        let (own, implied) = (candidate.round_trip?, candidate.implied()?);
+        let is_past = match self.before {
+            _ if depth < self.depth => false,
+            Some(before) => {
+                depth > self.depth + 1 || way.place_of(before.from, self.depth - 1).await.is_some()
+            }
+            None => depth > self.depth,
+        };
+        if is_past {
+            let or = if own <= TOWN { ", or else it is slow" } else { "" };
+            return Some(format!(
+                "{address} is not above the last link, in which the member can hold a queue{or}"
+            ));
+        }
+        // The hops at its depth, give or take one that an ECMP branch has more.
+        let last = self.depth - 1;
+        let mut hops = Vec::new();
+        for place in [depth, depth - 1, depth + 1].map(|place| place.min(last)) {
+            let hop =
+                if hops.is_empty() { self.way.sure_hop(place).await } else { self.way.hop(place).await };
+            hops.push(hop);
+            let is_it = |hop: Heard| {
+                hop.from == address || round_trips.iter().any(|&it| (it - hop.rtt).abs() <= SLACK)
+            };
+            if hop.is_some_and(is_it) {
+                candidate.place = Some(place);
+                break;
+            }
+        }
+        if let Some(limit) = limit.filter(|&limit| implied > limit + SLACK) {
+            let excess = one_way(implied - limit);
+            return Some(if own > limit + SLACK {
+                format!("{address} answers {} later than the subnet behind it", one_way(own - limit))
+            } else {
+                format!(
+                    "{address} and its length put the subnet {excess} too far: it is slow, or the length is too long"
+                )
+            });
+        }
+        if let Some(before) = self.before.filter(|before| depth < last && own > before.rtt + SLACK) {
+            return Some(format!(
+                "{address} answers {} later than {}, behind it",
+                one_way(own - before.rtt),
+                before.from
+            ));
+        }
+        // A hop may be slower to report an expired probe than to answer an echo.
+        let hop = hops[0].filter(|_| candidate.place.is_none())?;
+        let is_off = own > hop.rtt || limit.is_some_and(|limit| implied + SLACK < limit);
+        is_off.then(|| {
+            format!("{address} is not on the way to the subnet, which has {} in its place", hop.from)
+        })
+    }
+
+    /// From inside a site, the way to a true anchor goes up from a fork, and the way to the subnet goes down.
+    async fn may_be_below(&self, candidate: &Candidate, depth: Ttl, limit: Option<Micros>) -> bool {
+        let (way, length) =
+            (Way::to(self.desk, candidate.anchor.address), Micros::there_and_back(candidate.anchor.length));
+        let Some(own) = candidate.round_trip.filter(|&own| own <= TOWN + length) else { return false };
+        for depth in Ttl::FIRST.to(depth.min(self.depth) - 1).rev() {
+            // The ways may part at a router that is silent.
+            let (Some(up), Some(down)) = join(way.hop(depth), self.way.hop(depth)).await else { return true };
+            if up.from == down.from {
+                let fork = up.rtt.min(down.rtt);
+                let around = limit.map(|limit| (own - fork) + (limit - fork));
+                // An anchor of no length is beside the subnet, and only this host's own routers can be below it.
+                let has_room = length > Micros::ZERO || depth <= Ttl(2);
+                return has_room
+                    && own - fork <= length + SLACK
+                    && around.is_none_or(|it| length <= it + SLACK * 2);
+            }
+        }
+        self.depth > Ttl::FIRST || own - limit.unwrap_or_default() <= length + SLACK
+    }
+
+    /// `anchors` have been checked.
+    pub async fn check_last_link(
+        &self,
+        link: Duration,
+        anchors: &[Candidate],
+        limit: Option<Micros>,
+    ) -> Ruling {
+        let (vouched, us) = (Micros::there_and_back(link), link.as_micros());
+        let (Some(before), Some(limit)) = (self.before, limit) else {
+            return (
+                Unsettled,
+                format!("the last link cannot be timed from here, so nothing shows that it is {us} us"),
+            );
+        };
+        let mut near = before.rtt;
+        if near + vouched > limit + SLACK {
+            near = self.time_hop(before, self.depth - 1).await;
+        }
+        let (seen, hop) = (one_way(limit - near), before.from);
+        if near + vouched <= limit + SLACK {
+            return (
+                Unsettled,
+                format!(
+                    "the last link looks like {seen}, which leaves room for {us} us; a held queue looks the same"
+                ),
+            );
+        }
+        let mut above = anchors.iter().filter(|it| it.ruling.0 == Agrees);
+        if near > limit + SLACK || above.clone().any(|it| it.anchor.length >= link) {
+            return (
+                Unsettled,
+                format!("{hop} is slow to answer, so the last link after it cannot be timed"),
+            );
+        }
+        if near <= TOWN && above.next().is_none() {
+            let text = format!(
+                "the link from {hop} takes at most {seen}, but this host may come in by another link than most"
+            );
+            return (Unsettled, text);
+        }
+        (
+            Contradicted,
+            format!("the last link takes at most {seen}, unless {hop} is slow, and {us} us is vouched for"),
+        )
+    }
+
+    /// By how much the hop before the last router and the last link together overshoot that router. Replies that come
+    /// back another way can be late too, so this counts only those that pass one router fewer than the gateway's do.
+    pub async fn overshoot(&self, link: Duration, limit: Option<Micros>) -> Option<Micros> {
+        let (before, limit, gateway) = (self.before?, limit?, self.way.greet().await?);
+        // A signer in the same city may come in by a shorter link than the vouched one.
+        let link = if before.rtt > TOWN { Micros::there_and_back(link) } else { Micros::ZERO };
+        if before.hops_back + 1 + u8::from(!self.is_gateways) != gateway.hops_back
+            || before.rtt + link <= limit + SLACK
+        {
+            return None;
+        }
+        let hop = self.time_hop(before, self.depth - 1).await;
+        // So may a transit customer of the site, which comes in from below. A slow hop would seldom match so closely.
+        if link > BUILDING * 2 && (Micros::ZERO..=BUILDING).contains(&(limit - hop)) {
+            return None;
+        }
+        let implied = hop + link;
+        let excess = Some(implied - limit).filter(|&excess| excess > SLACK)?;
+        // All of the hop's replies may come back by a slower ECMP branch. Some flow to the gateway is then just as late.
+        let flows = (0..2 * FLOWS).map(|flow| self.desk.ask(Query::closed_port(self.way.address(), flow)));
+        let mut round_trips =
+            join_all(flows).await.into_iter().flatten().filter(Heard::arrived).map(|it| it.rtt);
+        (!round_trips.any(|it| (it - implied).abs() <= SLACK)).then_some(excess)
+    }
+
+    /// The link into the highest anchor, or with none into the hop before the last router. A member that makes its
+    /// gateway just as late hides a slow router there from every probe.
+    pub async fn step_into(&self, anchors: &[Candidate]) -> Option<Step> {
+        let (to, round_trip, hops_back, place) = match anchors.iter().rfind(|it| it.ruling.0 == Agrees) {
+            Some(it) => {
+                let reply = Way::to(self.desk, it.anchor.address).greet().await?;
+                (it.anchor.address, it.round_trip?, reply.hops_back, it.place?)
+            }
+            None => self.before.map(|it| (it.from, it.rtt, it.hops_back, self.depth - 1))?,
+        };
+        let from = self.way.sure_hop(place - 1).await?;
+        let (seems, comes_back_alike) = ((round_trip - from.rtt).one_way(), from.hops_back + 1 == hops_back);
+        Some(Step { from: from.from, to, seems, comes_back_alike })
+    }
+
+    /// By the quickest of several flows.
+    async fn time_hop(&self, hop: Heard, depth: Ttl) -> Micros {
+        let others = join_all(self.samples().map(|way| way.hop(depth))).await;
+        // It answers from the address of the cable that a probe came in by.
+        let is_it = |it: &Heard| it.from == hop.from || it.hops_back == hop.hops_back;
+        let errors = others.into_iter().flatten().filter(is_it).map(|it| it.rtt);
+        let echoes =
+            if hop.from.is_private() { Vec::new() } else { self.desk.echo(hop.from, ECHOES_TO_A_HOP).await };
+        errors.chain(echoes).fold(hop.rtt, Micros::min)
+    }
+
+    /// The hop before the last router, if it could be an anchor. Only the provider can say that it lasts.
+    pub async fn propose_anchor(&self, link: Duration, limit: Option<Micros>) -> Option<Anchor> {
+        let before = self.before.filter(|before| !before.from.is_private() && self.depth > Ttl(3))?;
+        // Before a long last link comes another provider's router, which not every way passes.
+        if Micros::there_and_back(link) > TOWN || !self.always_passes(None, before.from, self.depth - 1).await
+        {
+            return None;
+        }
+        let mut candidate =
+            time_anchor(self.desk, self.prefix, Anchor { address: before.from, length: link }).await;
+        self.check_anchor(&mut candidate, limit).await;
+        (candidate.ruling.0 == Agrees).then_some(candidate.anchor)
+    }
+}

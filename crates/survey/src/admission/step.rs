@@ -1,0 +1,55 @@
+//! The link into the highest router that senders time for a site. A long one and a slow router draw the same replies.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_distance::Micros;
+use serde::{Deserialize, Serialize};
+
+use super::Review;
+use super::lengths::SLACK;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Step {
+    /// The hop before that router.
+    pub from: Ipv4Addr,
+    pub to: Ipv4Addr,
+    /// One way.
+    pub seems: Duration,
+    /// The router's replies pass one router more than the hop's. Others may be late for coming a longer way.
+    pub comes_back_alike: bool,
+}
+
+impl Step {
+    /// What to ask the provider, if the link looks long.
+    pub fn question(self) -> Option<String> {
+        let (from, to, us) = (self.from, self.to, self.seems.as_micros());
+        (self.seems * 2 > SLACK.whole()).then(|| {
+            format!(
+                "If {to} is yours, how long is the link from {from} to it, one way? (If it is well under {us} us, and \
+                 other signers find the same, {to} is slow. The site must then be listed with twice the difference \
+                 as its `slow_hop_us`.)"
+            )
+        })
+    }
+}
+
+/// How late the signers find that router, by its provider's word on the `link` into it.
+///
+/// Replies that come back a long way look slow to one signer, and seldom to two. The hop before, which is often another
+/// provider's, comes back a longer way far more often than the router does, so the greatest figure is the likeliest.
+pub(super) fn hidden_slowness(
+    reviews: &[&Review],
+    link: impl Fn(Step) -> Option<Duration>,
+) -> Option<Duration> {
+    let excess =
+        |step: Step| Some((Micros::of(step.seems) * 2 - Micros::of(link(step)?) * 2, step.comes_back_alike));
+    let found: Vec<_> = reviews.iter().filter_map(|review| excess(review.step?)).collect();
+    // No applicant can make a slow router look prompt to anyone.
+    if found.iter().any(|it| it.1 && it.0.abs() <= Micros::NOISE) {
+        return None;
+    }
+    let slow = found.iter().filter(|it| it.0 > SLACK);
+    let sure = slow.clone().filter(|it| it.1).map(|it| it.0.whole());
+    sure.clone().max().filter(|_| sure.count() >= 2 || slow.count() == found.len().max(2))
+}

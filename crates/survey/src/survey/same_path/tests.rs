@@ -1,0 +1,80 @@
+//! A large venue's survey along a chain of /30 links, each at the bottom of a /24.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use evencast_distance::packet::{NET_UNREACHABLE, PORT_UNREACHABLE, ReplyKind};
+use evencast_distance::probe::{Heard, Query};
+use evencast_distance::{Micros, Ttl};
+use evencast_types::Instant;
+
+use crate::Proof;
+use crate::survey::{Inquiry, Limits, Plan};
+
+const TARGET: Ipv4Addr = Ipv4Addr::new(240, 1, 1, 9);
+const LAST_ROUTER: u8 = 7;
+
+fn hop(depth: u8) -> Ipv4Addr {
+    Ipv4Addr::new(250, 0, depth, 2)
+}
+
+fn answer(query: Query) -> Option<Heard> {
+    let to = *query.to.ip();
+    let arrival = if query.echo { ReplyKind::Echo } else { ReplyKind::Unreachable(PORT_UNREACHABLE) };
+    let (end, kind) = match to.octets() {
+        [250, 0, depth @ 2..=LAST_ROUTER, 1] => (depth - 1, Some(arrival)),
+        [250, 0, depth @ 1..=LAST_ROUTER, 2] => (depth, Some(arrival)),
+        [250, 0, depth @ 2..=LAST_ROUTER, 3] => (depth - 1, None),
+        [240, 1, 1, 1] => (LAST_ROUTER, Some(arrival)),
+        [240, 1, 1, 255] => (LAST_ROUTER, None),
+        [240, 1, 1, _] => (LAST_ROUTER + 1, Some(arrival).filter(|_| to == TARGET)),
+        _ => (2, Some(ReplyKind::Unreachable(NET_UNREACHABLE))),
+    };
+    let depth = end.min(query.ttl.0);
+    let kind = if depth < end { ReplyKind::Expired } else { kind? };
+    Some(Heard {
+        from: if kind == arrival { to } else { hop(depth) },
+        kind,
+        rtt: Micros(10_000) * depth.into(),
+        hops_back: depth - 1,
+
+        depth: (kind != ReplyKind::Echo).then_some(Ttl(depth)),
+    })
+}
+
+#[test]
+fn a_hop_on_a_link_numbered_1_and_2_is_not_taken_for_a_host() {
+    let plan = Plan {
+        target: SocketAddrV4::new(TARGET, 7400),
+        is_thorough: false,
+        source: Ipv4Addr::new(241, 0, 0, 9),
+        claimed_gateway: None,
+        pinned: None,
+        last_link: None,
+        neighbours: Vec::new(),
+        strangers: Vec::new(),
+        dice: 0,
+        defences: Default::default(),
+    };
+    let (mut now, mut limits) = (Instant::from_nanos(1 << 40), Limits::default());
+    let mut inquiry = Inquiry::new(plan, now);
+    let outcome = loop {
+        let mut sent = Vec::new();
+        if let Some(outcome) = inquiry.advance(now, &mut limits, |query, _| sent.push(query)) {
+            break outcome;
+        }
+        // A silence ends later than the probe that is sent to witness it.
+        let is_silent = sent.iter().any(|&query| answer(query).is_none());
+        let mut flying = sent;
+        for _ in 0..if is_silent { 20 } else { 0 } {
+            now += std::time::Duration::from_millis(3);
+            inquiry.advance(now, &mut limits, |query, _| flying.push(query));
+        }
+        flying.sort_by_key(|&query| answer(query).is_none());
+        flying.iter().for_each(|&query| inquiry.handle_answer(now, query, answer(query), &mut limits));
+        if flying.is_empty() {
+            now = inquiry.poll_timeout().max(now);
+        }
+    };
+    assert!(matches!(outcome.claim.proof, Proof::Blind(_)), "{outcome:?}");
+    assert_eq!(outcome.claim.beacon, Some(hop(LAST_ROUTER - 1)));
+}

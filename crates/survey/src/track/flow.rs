@@ -1,0 +1,45 @@
+//! The ECMP branch that one peer's orders take.
+
+use evencast_distance::Micros;
+use evencast_distance::gauge::Gauge;
+
+/// Samples of one peer's own addresses and ports, which take the branch that its orders do. Replies pick
+/// a branch too, so one flow has two levels, and the lower is the one that counts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Flow {
+    least: Option<Micros>,
+    has_varied: bool,
+    pub samples: u8,
+    /// Probes that did not expire at the anchor.
+    pub strays: u8,
+    pub misses: u8,
+}
+
+impl Flow {
+    const MOST_SAMPLES: u8 = 13;
+    pub const MOST_STRAYS: u8 = 3;
+
+    pub fn sample(&mut self, rtt: Micros) {
+        self.has_varied |= self.least.is_some_and(|least| (least - rtt).abs() > Micros::NOISE);
+        self.least = Some(self.least.map_or(rtt, |least| least.min(rtt)));
+        self.samples = self.samples.saturating_add(1);
+    }
+
+    fn is_resolved(&self, anchor: &Gauge) -> bool {
+        self.has_varied
+            || self.samples >= Self::MOST_SAMPLES
+            || self.least.is_some_and(|least| least < anchor.floor + Micros::NOISE || !anchor.is_uneven())
+    }
+
+    pub fn needs_probes(&self, anchor: &Gauge) -> bool {
+        !self.is_resolved(anchor) && self.strays < Self::MOST_STRAYS && self.misses < Self::MOST_SAMPLES
+    }
+
+    /// What the flow's branch adds to the anchor's floor: never more than blind probes have shown one can.
+    pub fn branch(&self, anchor: &Gauge) -> Micros {
+        match self.least.map(|least| least - anchor.floor).filter(|extra| extra.abs() > Micros::NOISE) {
+            Some(extra) if extra < Micros::ZERO || self.is_resolved(anchor) => extra.min(anchor.width()),
+            _ => Micros::ZERO,
+        }
+    }
+}

@@ -1,0 +1,279 @@
+//! What each reply, or silence, changes.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_distance::gauge::{Gauge, Shift};
+use evencast_distance::probe::{Heard, Query};
+use evencast_distance::{Micros, Ttl};
+use evencast_types::{Instant, NodeId};
+
+use super::flow::Flow;
+use super::{AnchorId, Errand, SubnetId, Task, Tracker, Way};
+
+/// A probe that went unanswered, or showed a jump, is repeated within this time. Senders come to that a
+/// whole sweep apart, so it starts no rush.
+const FOLLOW_UP: Duration = Duration::from_secs(4);
+
+impl Tracker {
+    pub fn handle_answer(&mut self, now: Instant, Errand(task): Errand, query: Query, heard: Option<Heard>) {
+        let arrival = heard.filter(Heard::arrived);
+        match task {
+            Task::Watch(id) if self.anchors.contains_key(&id) => self.handle_watch(now, id, query, heard),
+            Task::Trace(id, search) if self.subnets.contains_key(&id) => {
+                self.handle_trace(now, id, search, query, heard)
+            }
+            Task::Gateway(id) if self.subnets.contains_key(&id) => {
+                arrival.into_iter().for_each(|heard| self.sample_gateway(now, id, heard));
+                self.refresh_subnet(now, id);
+            }
+            Task::Climb(id, climb) if self.subnets.contains_key(&id) => {
+                self.handle_climb(now, id, climb, heard)
+            }
+            Task::Flow(peer) => self.handle_flow(peer, heard),
+            Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
+            Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
+            Task::Parent(id) => arrival.into_iter().for_each(|heard| self.handle_parent(now, id, heard)),
+            Task::ThirdHop => self.handle_third_hop(now, heard),
+            Task::Uplink(sent) => self.handle_check(now, sent, heard),
+            Task::Watch(_) | Task::Trace(..) | Task::Climb(..) | Task::Gateway(_) => {}
+        }
+        // It may drop an anchor, so it comes when nothing else holds one.
+        heard.into_iter().for_each(|heard| self.rejoin(now, heard.from));
+    }
+
+    fn handle_watch(&mut self, now: Instant, id: AnchorId, query: Query, heard: Option<Heard>) {
+        // The anchor's subnet may have gone, and its blind address with it.
+        let Some(usual) = self.watch_query(id, query.repeat).filter(|it| it.to == query.to) else { return };
+        let (census, is_even) = (self.census, self.census.is_even());
+        let anchor = self.anchor_mut(id);
+        // Another flow may meet a spine beside it, or meet it by another branch and so another address.
+        let is_alike = |heard: &Heard| {
+            let fits = |it: Gauge| (heard.rtt - it.floor).abs() < Micros::NOISE + census.widest(it.floor);
+            query.repeat != 0 && anchor.gauge.is_some_and(fits)
+        };
+        let is_its = |heard: &Heard| match anchor.is_beacon {
+            true => heard.arrived(),
+            false => heard.expired() && (heard.from == anchor.address || is_alike(heard)),
+        };
+        if let Some(heard) = heard.filter(is_its) {
+            anchor.has_strayed = false;
+            return self.sample_anchor(now, id, heard);
+        }
+        let may_be_shorter = query.repeat != 0 && !anchor.is_beacon && !is_even && anchor.misses == 0;
+        if may_be_shorter && query == usual && !heard.is_some_and(|it| it.expired()) {
+            return self.send(query.at(query.ttl - 1), Task::Watch(id));
+        }
+        let (address, first, is_traced) = (anchor.address, anchor.subnets[0], !anchor.is_beacon);
+        let is_certain = anchor.is_beacon || query.repeat == 0;
+        let was_answering = !std::mem::replace(&mut anchor.has_strayed, true);
+        anchor.misses =
+            anchor.misses.saturating_add((is_certain && (anchor.is_beacon || heard.is_none())).into());
+        anchor.is_doubted |= was_answering && is_even;
+        anchor.by_port ^= anchor.is_beacon && (anchor.gauge.is_none() || anchor.is_stale || anchor.is_lost());
+        let has_moved = is_certain && !anchor.is_beacon && (heard.is_some() || anchor.misses > 1);
+        if let Some(heard) = heard.filter(|it| it.arrived() && is_traced) {
+            self.sample_gateway(now, first, heard);
+        }
+        if has_moved {
+            let subnet = self.subnet_mut(first);
+            subnet.doubts = subnet.doubts.max(1);
+        }
+        // A beacon that runs out of errors has not moved, so its peers keep their credit until their way is traced.
+        for subnet in self.anchors[&id].subnets.iter().map(|it| &self.subnets[it]) {
+            if self.anchors[&id].gauge.is_some() && self.awaits_trace(subnet) {
+                self.standings.kept.extend(&subnet.peers);
+            }
+        }
+        // One lost packet should not cost a whole sweep.
+        // Nor should a beacon that never answers keep its peers waiting for several.
+        let is_untried = self.anchors[&id].gauge.is_none() && !self.anchors[&id].is_lost();
+        if is_untried || (was_answering && (is_certain || is_even)) || (has_moved && heard.is_some()) {
+            self.follow_up(now, address);
+        }
+        self.refresh_anchor(now, id);
+    }
+
+    pub(super) fn sample_anchor(&mut self, now: Instant, id: AnchorId, heard: Heard) {
+        self.compare_ways(id, heard);
+        let (mut census, queue) = (self.census, self.uplink.queue(now));
+        let anchor = self.anchor_mut(id);
+        let is_first = anchor.depth != heard.place();
+        (anchor.misses, anchor.depth, anchor.hops_back) = (0, heard.place(), heard.hops_back);
+        let (address, hearsay) = (anchor.address, std::mem::take(&mut anchor.hearsay));
+        let (mut shift, old_floor) = (Shift::None, anchor.gauge.map(|it| it.floor));
+        if let Some(gauge) = &mut anchor.gauge {
+            let (before, rtt) = (*gauge, (heard.rtt - queue).max(heard.rtt.min(gauge.floor)));
+            shift = gauge.sample(rtt, &census);
+            census.count(&before, rtt, shift, gauge);
+        }
+        let floor = anchor.gauge.get_or_insert(Gauge::new((heard.rtt - queue).max(Micros::ZERO))).floor;
+        anchor.is_stale &= shift == Shift::Suspected;
+        let was_told = hearsay.len() == 2;
+        for (_, peer) in hearsay.into_iter().filter(|&(rtt, _)| rtt + Micros::NOISE < floor) {
+            self.peers[peer.index()].outruns = true;
+        }
+        if is_first {
+            self.anchors[&id].subnets.clone().into_iter().for_each(|subnet| self.look_nearby(now, subnet));
+        }
+        if old_floor.is_some_and(|old| (old - floor).abs() > Micros::NOISE) {
+            self.doubt_rise(now, id);
+        }
+        self.end_old_doubts(now, id);
+        self.turns.count_watched(address, id);
+        self.share_soundings(id, floor);
+        let old = std::mem::replace(&mut self.census, census);
+        self.check_uplink(now, id, shift != Shift::None);
+        match shift {
+            Shift::None => {}
+            Shift::Suspected => {
+                self.standings.count_moved(now, self.peers_if_foretold(now, id));
+                self.follow_up(now, address);
+            }
+            Shift::From(old) => {
+                self.forget_old_route(id, floor > old);
+                // Other ways that end at this router have likely moved too.
+                for other in self.anchors_at(address).filter(|it| *it != id).collect::<Vec<_>>() {
+                    self.anchor_mut(other).is_doubted = true;
+                }
+                if !was_told {
+                    self.spread_news(now, id, old, floor);
+                }
+            }
+        }
+        match old.conclusion() == census.conclusion() {
+            true => self.refresh_anchor(now, id),
+            false => self.refresh_all(),
+        }
+    }
+
+    /// Another address of the same router, just as far away, has the same branches.
+    fn share_soundings(&mut self, id: AnchorId, floor: Micros) {
+        let twins = self.anchors_by(self.anchors[&id].address).map(|it| &self.anchors[&it]);
+        let mut gauges = twins.filter(|it| self.is_sounded(it)).filter_map(|it| it.gauge);
+        let twin = gauges.find(|it| (it.floor - floor).abs() < Micros::NOISE);
+        drop(gauges);
+        if let Some(twin) = twin.filter(|_| !self.is_sounded(&self.anchors[&id])) {
+            self.anchor_mut(id).gauge.iter_mut().for_each(|gauge| gauge.learn_from(&twin));
+        }
+    }
+
+    /// A way that was traced in the middle of a change goes back to its router's beacon once the two agree.
+    fn rejoin(&mut self, now: Instant, address: Ipv4Addr) {
+        let gauges =
+            || self.anchors_at(address).filter_map(|id| Some((id, self.anchors[&id].live_gauge()?.floor)));
+        let Some((beacon, floor)) = gauges().find(|it| self.anchors[&it.0].is_beacon) else { return };
+        let twin = gauges().find(|it| it.0 != beacon && (it.1 - floor).abs() < Micros::NOISE);
+        for id in twin.map(|it| self.anchors[&it.0].subnets.clone()).unwrap_or_default() {
+            if let Way::By(_, depth) = self.subnets[&id].way {
+                self.set_way(now, id, Way::By(beacon, depth));
+                self.refresh_subnet(now, id);
+            }
+        }
+    }
+
+    /// What was measured against the old round trip means nothing against the new.
+    fn forget_old_route(&mut self, id: AnchorId, has_risen: bool) {
+        self.anchor_mut(id).beyond.take_if(|_| has_risen);
+        for subnet in self.anchors[&id].subnets.clone() {
+            self.subnets[&subnet]
+                .peers
+                .iter()
+                .for_each(|peer| self.peers[peer.index()].flow = Flow::default());
+            if has_risen {
+                self.forget_caps(subnet);
+            }
+        }
+    }
+
+    /// The way to the subnet has grown.
+    pub(super) fn forget_caps(&mut self, id: SubnetId) {
+        (self.subnet_mut(id).gateway, self.subnet_mut(id).expiry) = (None, None);
+        self.subnets[&id].peers.iter().for_each(|peer| self.peers[peer.index()].own = None);
+    }
+
+    /// A gateway that moves while its anchor does not has a queue in its link, or a way of its own.
+    pub(super) fn sample_gateway(&mut self, now: Instant, id: SubnetId, heard: Heard) {
+        let (census, rtt) = (self.census, heard.rtt);
+        let subnet = self.subnet_mut(id);
+        // Where branches differ in length, the depth changes with the flow.
+        let is_deeper = census.is_even() && (Ttl::FIRST..heard.place()).contains(&subnet.depth);
+        (subnet.depth, subnet.has_deepened) = (heard.place(), subnet.has_deepened || is_deeper);
+        if subnet.finding.blind().is_none() {
+            // Behind the second hop, the unproven last router may be this node's own.
+            subnet.way = if subnet.depth <= Ttl(2) { Way::Home } else { Way::Hidden };
+        }
+        // What it showed on the old way would pass for a quicker branch of the new.
+        let old = subnet.gateway.take_if(|it| is_deeper && rtt > it.floor + Micros::NOISE);
+        let shift = subnet.gateway.as_mut().map(|gauge| gauge.sample(rtt, &census));
+        let shift = shift.or(old.map(|it| Shift::From(it.floor)));
+        subnet.gateway.get_or_insert(Gauge::new(rtt));
+        let has_moved = is_deeper || shift.is_some_and(|it| it != Shift::None);
+        subnet.own_anchor().into_iter().for_each(|anchor| self.look_beyond(now, anchor));
+        if matches!(shift, Some(Shift::From(old)) if old < rtt) {
+            self.subnets[&id].peers.iter().for_each(|peer| self.peers[peer.index()].own = None);
+        }
+        self.look_for_border(id);
+        // Hardly any other sender is as near, so this trace need not wait for its turn.
+        let subnet = &self.subnets[&id];
+        if subnet.depth <= Ttl(2) && self.awaits_trace(subnet) && !subnet.is_tracing {
+            self.start_trace(id);
+        }
+        let Some(anchor) = self.timed_at(id) else { return };
+        self.check_uplink(now, anchor, has_moved);
+        let anchor = &self.anchors[&anchor];
+        let is_nearer = anchor.live_gauge().is_some_and(|it| rtt + it.slack(&census) < it.floor);
+        let address = anchor.address;
+        let subnet = self.subnet_mut(id);
+        if !subnet.is_tracing && (has_moved || (is_nearer && shift.is_none())) {
+            subnet.doubts = 1;
+            self.turns.hasten(now, address, self.turns.urgency, &mut self.rng);
+            if is_deeper && self.has_parted(&self.subnets[&id]) {
+                self.follow_up(now, address);
+            }
+        }
+    }
+
+    pub(super) fn look_beyond(&mut self, now: Instant, id: AnchorId) {
+        let subnets = self.anchors[&id].subnets.iter().map(|it| &self.subnets[it]);
+        let beyond = subnets
+            .filter(|it| it.own_anchor() == Some(id))
+            .filter_map(|it| it.gateway.map(|it| it.floor).or(it.expiry))
+            .min();
+        if std::mem::replace(&mut self.anchor_mut(id).beyond, beyond) != beyond {
+            self.refresh_anchor(now, id);
+        }
+    }
+
+    fn handle_flow(&mut self, id: NodeId, heard: Option<Heard>) {
+        let peer = &mut self.peers[id.index()];
+        let Some(subnet) = peer.subnet.map(|it| &self.subnets[&it]) else { return };
+        let Some(anchor) = subnet.own_anchor().map(|it| &self.anchors[&it]) else { return };
+        let flow = &mut peer.flow;
+        match heard.filter(Heard::expired) {
+            Some(heard) if heard.from == anchor.address => flow.sample(heard.rtt),
+            // One hop more could reach the peer, unless this hop's reply came from before the anchor.
+            Some(heard) if flow.strays == 0 && heard.hops_back < anchor.hops_back => flow.strays = 1,
+            Some(heard) if flow.strays == 0 && heard.hops_back > anchor.hops_back => flow.strays = 2,
+            Some(_) if flow.strays > 0 => flow.strays = Flow::MOST_STRAYS,
+            _ => {
+                flow.misses = flow.misses.saturating_add(1);
+                // A silent last router, on a shorter branch.
+                flow.strays += 2 * u8::from((flow.misses, flow.strays, flow.samples) == (5, 0, 0));
+            }
+        }
+        self.refresh_peer(id);
+    }
+
+    pub(super) fn follow_up(&mut self, now: Instant, address: Ipv4Addr) {
+        let spread = self.turns.urgency.min(FOLLOW_UP).min(self.turns.period() / 2);
+        self.turns.hasten(now, address, spread, &mut self.rng);
+    }
+
+    pub(super) fn hasten(&mut self, now: Instant, address: Ipv4Addr) {
+        for id in self.anchors_at(address).collect::<Vec<_>>() {
+            self.anchor_mut(id).is_doubted = true;
+        }
+        self.turns.hasten(now, address, self.turns.urgency, &mut self.rng);
+    }
+}

@@ -1,0 +1,242 @@
+//! What a queue in the link out of this node's own router, or out of a [`Border`], means for surveyed peers.
+//!
+//! The link is checked as a listed sender's is. But nothing may vouch for its length, and the way past it must be found.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_distance::listed::direction::Direction;
+use evencast_distance::listed::exit::Exit;
+use evencast_distance::listed::uplink::{self as checks, Errand};
+use evencast_distance::probe::{Heard, Query};
+use evencast_distance::{Micros, Ttl};
+use evencast_types::{Instant, NodeId};
+use rand::Rng;
+
+use super::border::Border;
+use super::standing::NEXT_DOOR;
+use super::{AnchorId, Task, Tracker};
+use crate::credit::Link;
+
+/// The least time between two checks that a slow or quick reply has prompted.
+const REST: Duration = Duration::from_millis(200);
+/// This share of the venue is taken to have the same second hop.
+const CROWD_SHARE: usize = 10;
+/// The checks go on until this many in a row have found no queue.
+const CHECKS_TO_CLEAR: u8 = 8;
+const BUSY_SHARE: f64 = 0.01;
+/// The checks a second that all busy senders make together, since they may have one second hop.
+const VIGILANT_POOL: f64 = 30.0;
+const THIRD_HOP: Ttl = Ttl(3);
+const MOST_THIRD_ASKS: u8 = 3;
+
+#[derive(Default)]
+pub(crate) struct Uplink {
+    checks: checks::Uplink,
+    /// A probe that goes well past the link, and that no host sees. The checks begin once there is one.
+    outward: Option<Query>,
+    pub(super) border: Option<Border>,
+    /// The far end of the link. With a border it lies deeper than its name says.
+    hop: Option<SecondHop>,
+    /// The second hop as this node's panel saw it. Its voters can hunt through a flood that hides it from here.
+    pub parent: Option<Ipv4Addr>,
+    /// That hop's budget must serve traces too, so a sender that is not vigilant checks only while it has a reason.
+    checks_owed: u8,
+    /// Between two checks of a vigilant sender, and when that began.
+    vigil: Option<Duration>,
+    checked_at: Instant,
+    rested_at: Instant,
+    direction: Direction,
+    margin: Micros,
+    /// The queue as of the last check, if two checks have lately met one.
+    pub lasting_queue: Micros,
+    pub revision: u64,
+}
+
+#[derive(Clone, Copy)]
+struct SecondHop {
+    address: Ipv4Addr,
+    /// The least round trip to it or to the hop after it, and whether one stall could have set that.
+    least: Micros,
+    is_confirmed: bool,
+    third_asks: u8,
+}
+
+impl Uplink {
+    /// For a peer with this credit.
+    pub fn margin(&self, credit: Duration) -> Duration {
+        if credit > self.inside().one_way() { self.margin.whole() } else { Duration::ZERO }
+    }
+
+    /// A peer that is credited no more than this is taken to be on this side of the link.
+    fn inside(&self) -> Micros {
+        let link_end = self.border.and(self.hop).map(|it| it.least - Micros::NOISE);
+        link_end.into_iter().fold(NEXT_DOOR, Micros::max)
+    }
+
+    /// Of the router whose uplink is checked.
+    pub(super) fn exit_depth(&self) -> Ttl {
+        self.border.map_or(Ttl::FIRST, |it| it.depth)
+    }
+
+    /// The longest queue that may be there now, beyond any that has always stood.
+    pub fn queue(&self, now: Instant) -> Micros {
+        self.checks.queue(now)
+    }
+
+    pub(super) fn poll_timeout(&self) -> Instant {
+        let has_reason = self.checks_owed > 0 || !self.hop.is_some_and(|it| it.is_confirmed);
+        let wanted_at = match self.vigil {
+            _ if has_reason => Instant::ZERO,
+            Some(gap) => self.checked_at + gap,
+            None => Instant::NEVER,
+        };
+        self.outward.map_or(Instant::NEVER, |_| self.checks.poll_timeout().max(wanted_at))
+    }
+}
+
+impl Tracker {
+    /// A neighbour can hold a queue in the link's outward half, which delays every copy but its own. So all of
+    /// the link that the venue file does not vouch for is taken to be such a queue.
+    pub fn review_margin(&mut self, now: Instant) {
+        self.review_border(now);
+        let Some((me, hop)) = self.me.zip(self.uplink.hop.filter(|it| it.is_confirmed)) else { return };
+        // A queue would delay whatever answers from behind that hop too, and its slowness does not.
+        let behind = self.anchors_at(hop.address).filter_map(|id| self.anchors[&id].beyond);
+        let floor = behind.fold(hop.least, Micros::min);
+        let unproven = match self.link(me) {
+            // An anchor with no gateway may be anywhere near, so only changes in the uplink mean anything.
+            _ if self.roster.site(me).is_some_and(|site| site.gateway.is_none()) => Micros::ZERO,
+            Link::Vouched(link) | Link::Allowed(link) => floor - link,
+            Link::Unvouched | Link::Barred => floor,
+        };
+        self.uplink.direction.review(now, self.roster.ids().len());
+        let outward = self.uplink.queue(now).min(self.uplink.direction.outward(now));
+        let margin = Micros::of((unproven - NEXT_DOOR - Micros::NOISE).one_way()) + outward;
+        let margin = if margin > Micros::ZERO && self.has_neighbours() { margin } else { Micros::ZERO };
+        self.uplink.revision += u64::from(std::mem::replace(&mut self.uplink.margin, margin) != margin);
+        self.ask_third_hop();
+    }
+
+    fn has_neighbours(&self) -> bool {
+        let Some(me) = self.me else { return false };
+        let is_inside = |&id: &NodeId| match self.roster.site(id) {
+            Some(_) => id != me && self.roster.site(me).is_some(),
+            None => id != me && self.standings.one_way(id) <= Some(self.uplink.inside().one_way()),
+        };
+        self.roster.ids().iter().any(is_inside)
+    }
+
+    /// A busy sender that has neighbours checks without a reason, as often as its share of the orders allows.
+    pub fn set_flow_share(&mut self, share: f64) {
+        let is_vigilant = share >= BUSY_SHARE && self.standings.is_trusted && self.has_neighbours();
+        self.uplink.checks.is_vigilant = is_vigilant;
+        self.uplink.vigil = is_vigilant.then(|| Duration::from_secs_f64(1.0 / (VIGILANT_POOL * share)));
+    }
+
+    /// A copy that has come in by the uplink shows whether a queue there points inward.
+    pub fn handle_arrival(&mut self, now: Instant, publisher: NodeId, offset_ns: i64) {
+        if let Some(distance) =
+            self.standings.one_way(publisher).filter(|&it| it > self.uplink.inside().one_way())
+        {
+            let is_queue = self.uplink.queue(now) > Micros::ZERO;
+            self.uplink.direction.handle_arrival(now, publisher, offset_ns, distance, is_queue);
+            self.uplink.direction.review(now, self.roster.ids().len());
+        }
+    }
+
+    /// A reply has come from the anchor or from behind it.
+    pub(super) fn check_uplink(&mut self, now: Instant, id: AnchorId, has_moved: bool) {
+        if self.uplink.outward.is_none() && self.anchors[&id].depth > THIRD_HOP {
+            self.uplink.outward = self.watch_query(id, 0);
+            // Hundreds of senders may share the hop, and start together.
+            let start = now + self.turns.period().mul_f64(self.rng.random()) / 2;
+            self.restart_checks(start, self.uplink.border.map(|it| it.parent));
+        }
+        if has_moved && now >= self.uplink.rested_at {
+            self.uplink.rested_at = now + REST.max(self.turns.period() / 12);
+            self.uplink.checks_owed = self.uplink.checks_owed.max(1);
+            self.uplink.checks.demand();
+        }
+    }
+
+    pub(super) fn set_border(&mut self, now: Instant, border: Option<Border>) {
+        (self.uplink.border, self.uplink.revision) = (border, self.uplink.revision + 1);
+        self.restart_checks(now, border.map(|it| it.parent));
+    }
+
+    /// They ping `anchor`, or with none find the second hop.
+    fn restart_checks(&mut self, now: Instant, anchor: Option<Ipv4Addr>) {
+        let exit = Exit { anchor, ..Exit::default() };
+        let crowd = self.roster.ids().len() / CROWD_SHARE;
+        (self.uplink.checks, self.uplink.hop) =
+            (checks::Uplink::new(now, exit, crowd, self.rng.random()), None);
+    }
+
+    /// Queues the check that is due. False if none is.
+    pub(super) fn poll_uplink(&mut self, now: Instant) -> bool {
+        let Some(outward) = self.uplink.outward.filter(|_| now >= self.uplink.poll_timeout()) else {
+            return false;
+        };
+        // Nobody must be able to time a queue to fall between checks.
+        self.uplink.checked_at =
+            now - self.uplink.vigil.unwrap_or_default().mul_f64(self.rng.random::<f64>() / 4.0);
+        for (query, errand) in self.uplink.checks.poll(now, Some(*outward.to.ip()), self.rng.random()) {
+            // With no vouched length to hold the link to, it has no other errand.
+            if let Errand::Check(sent) = errand {
+                self.send(query, Task::Uplink(sent));
+            }
+        }
+        true
+    }
+
+    pub(super) fn handle_check(&mut self, now: Instant, sent: Instant, heard: Option<Heard>) {
+        // A panel that a flood has cut short may have named a router far past the second hop.
+        let uplink = &mut self.uplink;
+        let heard = heard.filter(|it| it.expired() || Ttl(it.hops_back) <= uplink.exit_depth());
+        let Some((queue, heard)) = uplink.checks.handle_check(now, sent, heard).zip(heard) else {
+            // A flood stops errors, but no echo.
+            let is_hidden = uplink.hop.is_none() && uplink.checks.has_been_tried();
+            if let Some(parent) = uplink.parent.take_if(|_| is_hidden) {
+                self.restart_checks(now, Some(parent));
+            }
+            return;
+        };
+        let first = SecondHop { address: heard.from, least: heard.rtt, is_confirmed: false, third_asks: 0 };
+        match &mut uplink.hop {
+            // A link that has truly grown has another router at its end, or leaves every peer as late as the rest.
+            Some(hop) if hop.address != heard.from => return self.set_border(now, None),
+            Some(hop) => (hop.least, hop.is_confirmed) = (hop.least.min(heard.rtt), true),
+            None => {
+                uplink.hop = Some(first);
+                uplink.checks.demand();
+            }
+        }
+        uplink.checks_owed = if uplink.queue(now) > Micros::ZERO {
+            CHECKS_TO_CLEAR
+        } else {
+            uplink.checks_owed.saturating_sub(1)
+        };
+        uplink.lasting_queue = if uplink.checks.is_wary(now) { uplink.queue(now) } else { Micros::ZERO };
+        uplink.direction.handle_check(now, sent, queue, self.roster.ids().len());
+        self.review_margin(now);
+    }
+
+    /// It exposes a second hop that is slow to answer.
+    fn ask_third_hop(&mut self) {
+        let depth = self.uplink.exit_depth() + 2;
+        let Uplink { hop: Some(hop), outward: Some(outward), margin, .. } = &mut self.uplink else { return };
+        if *margin > Micros::ZERO && hop.third_asks < MOST_THIRD_ASKS {
+            hop.third_asks += 1;
+            let query = outward.at(depth);
+            self.send(query, Task::ThirdHop);
+        }
+    }
+
+    pub(super) fn handle_third_hop(&mut self, now: Instant, heard: Option<Heard>) {
+        if let Some((hop, heard)) = self.uplink.hop.as_mut().zip(heard.filter(Heard::expired)) {
+            hop.least = hop.least.min(heard.rtt);
+            self.review_margin(now);
+        }
+    }
+}

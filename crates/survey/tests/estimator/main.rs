@@ -1,0 +1,12 @@
+//! The estimator and the survey, against the network model in virtual time.
+
+mod changes;
+mod harness;
+mod liars;
+mod mixed;
+mod oddities;
+mod parsers;
+mod path;
+mod steep;
+mod unvouched;
+mod venues;

@@ -1,0 +1,190 @@
+//! `evencast venue propose`: the next roster of a venue with signers, or the first.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use evencast_config::{
+    Asked, FileError, Proposal, Requests, VenueEdit, check_terms, read_venue_file, write_draft,
+};
+use evencast_roster::{Chain, Change, Signers, Terms};
+
+use super::edits::{Edit, check_date};
+use super::list;
+use super::signing::{SignedFiles, describe};
+use super::text::{plain, print};
+
+#[derive(clap::Subcommand)]
+pub enum Proposed {
+    /// Take the requests that `evencast join` and `evencast venue rekey` wrote. If there are no signers yet, found the venue
+    Requests {
+        #[arg(value_name = "FILE", required = true)]
+        files: Vec<PathBuf>,
+        /// For a founding, how many of the signers must sign each later change [default: just over half]
+        #[arg(long, value_name = "COUNT")]
+        threshold: Option<u8>,
+        /// Do not probe for the anchors and routers that the requests leave out
+        #[arg(long)]
+        no_probes: bool,
+    },
+    /// Found the venue as its file stands, once `evencast venue signers` has named the signers
+    Founding,
+    #[command(flatten)]
+    Edit(Edit),
+    /// Take the members and prefixes of a venue file, such as one written from a stake contract or by `export --editable`
+    From { file: PathBuf },
+}
+
+/// A proposal that nobody has signed yet.
+struct Open {
+    chain: Chain,
+    changes: Vec<Change>,
+}
+
+impl Proposed {
+    /// Adds to what `out` already proposes.
+    pub fn run(self, files: &SignedFiles, out: &Path) -> anyhow::Result<()> {
+        let open = match self {
+            Self::Requests { files: paths, threshold, no_probes } => {
+                let requests = Requests::read(&paths)?;
+                let chain = match files.chain_for(out)? {
+                    Some(chain) => chain,
+                    None => found(files.venue, &requests)?,
+                };
+                Open::read(chain, out)?.with_requests(&requests, threshold, !no_probes)?
+            }
+            Self::Founding => {
+                let chain = files.chain()?;
+                ensure!(chain.is_draft(), "this venue has been founded already");
+                Open::read(chain, out)?
+            }
+            Self::Edit(edit) => Open::read(files.required_chain_for(out)?, out)?.with_edit(edit)?,
+            Self::From { file } => Open::read(files.required_chain_for(out)?, out)?.with_file(&file)?,
+        };
+        open.write(out)
+    }
+}
+
+impl Open {
+    fn read(mut chain: Chain, file: &Path) -> anyhow::Result<Self> {
+        let earlier = file.exists().then(|| Proposal::read(file, &mut chain)).transpose()?;
+        let Some(open) = earlier.filter(|it| it.amendment.number > chain.number()) else {
+            return Ok(Self { chain, changes: Vec::new() });
+        };
+        let is_unsigned = open.amendment.signed.is_empty();
+        ensure!(is_unsigned, "{} has been signed; submit it, or delete it to start again", file.display());
+        open.preview(file, &chain)?;
+        Ok(Self { chain, changes: open.amendment.change })
+    }
+
+    fn terms(&self) -> anyhow::Result<Terms> {
+        Ok(self.chain.preview(&self.chain.propose(self.changes.clone())?)?)
+    }
+
+    fn with_edit(self, edit: Edit) -> anyhow::Result<Self> {
+        let (start, scratch) = (self.terms()?, tempfile::tempdir()?);
+        let draft = scratch.path().join("draft.toml");
+        write_draft(&draft, &start)?;
+        edit.apply(&draft, VenueEdit::open_draft).map_err(without_path)?;
+        self.with_file(&draft)
+    }
+
+    /// A file with no signers leaves the rules, the seed and the signers alone.
+    fn with_file(mut self, file: &Path) -> anyhow::Result<Self> {
+        let (start, target) = (self.terms()?, read_venue_file(file, &[])?);
+        let target =
+            target.chain.map_or_else(|| start.with_members_of(&target.roster), |it| it.terms().clone());
+        let changes = start.changes_to(&target).map_err(|cause| anyhow!(cause))?;
+        ensure!(!changes.is_empty(), "this would change nothing");
+        self.changes.extend(changes);
+        Ok(self)
+    }
+
+    fn with_requests(
+        mut self,
+        requests: &Requests,
+        threshold: Option<u8>,
+        probes: bool,
+    ) -> anyhow::Result<Self> {
+        let start = self.terms()?;
+        let Asked { changes, mut sites } = requests.asked_of(&start.roster())?;
+        ensure!(!changes.is_empty() || !sites.is_empty(), "these requests ask for nothing new");
+        if probes {
+            for line in super::review::complete(&mut sites, &start.roster())? {
+                print(&line)?;
+            }
+        }
+        self.changes.extend(changes.into_iter().chain(sites.iter().map(|(_, note)| note.into())));
+
+        let mut keys = start.signers().keys.clone();
+        for (name, key) in requests.signers() {
+            print(&plain(&format!("{name:?} offers to be a signer, with the key {key}")))?;
+            keys.extend((!keys.contains(&key)).then_some(key));
+        }
+        if self.chain.is_draft() {
+            let is_same = keys == start.signers().keys;
+            let usual = if is_same { start.signers().threshold } else { majority_of(keys.len()) };
+            let signers = Signers { threshold: threshold.unwrap_or(usual), keys };
+            // The seed must be drawn after the members are known.
+            self.changes.extend([Change::SetSigners { signers }, Change::Reseed { seed: rand::random() }]);
+        } else {
+            ensure!(
+                threshold.is_none(),
+                "the venue has been founded; `evencast venue propose signers` changes that"
+            );
+        }
+        Ok(self)
+    }
+
+    fn write(self, file: &Path) -> anyhow::Result<()> {
+        let amendment = self.chain.propose(self.changes)?;
+        ensure!(!amendment.change.is_empty() || self.chain.is_draft(), "this would change nothing");
+        for change in &amendment.change {
+            let Change::SetPrefix(listing) = change else { continue };
+            check_date(listing.checked).with_context(|| listing.prefix)?;
+        }
+        let terms = self.chain.preview(&amendment)?;
+        check_terms(&terms).map_err(|cause| anyhow!(cause))?;
+        let (described, missing) = (describe(&self.chain, &amendment), list::missing(&terms.roster()));
+        Proposal::new(&self.chain, amendment).write(file)?;
+        let next = format!("wrote {}; each signer runs `evencast venue review`, then `sign`", file.display());
+        let parts: Vec<_> = [described, missing, next].into_iter().filter(|it| !it.is_empty()).collect();
+        print(&parts.join("\n"))?;
+        Ok(())
+    }
+}
+
+/// The draft whose signers are those that `requests` offer. It starts from the venue file, if there is one.
+fn found(venue: &Path, requests: &Requests) -> anyhow::Result<Chain> {
+    let keys = Vec::from_iter(requests.signers().map(|(_, key)| key).collect::<BTreeSet<_>>());
+    let no_signer = || {
+        let venue = venue.display();
+        format!(
+            "{venue} is missing or names no signers, and no request offers one, as `evencast join --signer` does"
+        )
+    };
+    let name = requests.venue().filter(|_| !keys.is_empty()).with_context(no_signer)?;
+    let scratch = tempfile::tempdir()?;
+    let draft = scratch.path().join("draft.toml");
+    let make = || {
+        if venue.exists() {
+            fs::copy(venue, &draft)?;
+        } else {
+            VenueEdit::create(&draft, name)?;
+        }
+        VenueEdit::open(&draft)?
+            .set_signers(&Signers { threshold: majority_of(keys.len()), keys }, Some(true))?;
+        read_venue_file(&draft, &[])?.chain.context("the draft names signers")
+    };
+    make().map_err(without_path)
+}
+
+fn majority_of(signers: usize) -> u8 {
+    u8::try_from(signers / 2 + 1).unwrap_or(u8::MAX)
+}
+
+/// A scratch file's name and lines mean nothing to the user.
+fn without_path(error: anyhow::Error) -> anyhow::Error {
+    error.downcast::<FileError>().map_or_else(|other| other, |error| anyhow!(error.cause))
+}

@@ -1,0 +1,105 @@
+//! `evencast venue rekey`: a member's two requests by which its key changes.
+
+use std::fs;
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use evencast_config::{NodeConfig, generate_key, read_key, write_key_like, write_rekey_request};
+use evencast_proto::SecretKey;
+use evencast_roster::{Chain, Rotation};
+use evencast_types::Member;
+
+use super::join::request_file;
+use super::setup::NodeFiles;
+
+/// A roster spreads in a few seconds.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// The node's key, and the next one, which waits beside it until the signers have listed it.
+pub struct Rekeying<'a> {
+    chain: &'a Chain,
+    key_file: &'a Path,
+    held: SecretKey,
+    me: Member,
+}
+
+impl<'a> Rekeying<'a> {
+    pub fn new(chain: &'a Chain, config: &'a NodeConfig) -> anyhow::Result<Self> {
+        let (key_file, held) = (&*config.key_file, read_key(&config.key_file)?);
+        let me = chain.terms().roster().member_with_key(&held.public()).cloned();
+        let me = me.with_context(|| format!("no member has the key in {}", key_file.display()))?;
+        Ok(Self { chain, key_file, held, me })
+    }
+
+    /// It can be run again, and then asks for the same key.
+    pub fn begin(self, given: Option<&Path>) -> anyhow::Result<String> {
+        let (Member { id, name, keys, .. }, next_file) =
+            (&self.me, self.key_file.with_added_extension("next"));
+        ensure!(keys.len() == 1, "{name:?} has two keys already; --finish drops the older");
+        let given = given.map(read_key).transpose()?;
+        ensure!(
+            given.as_ref().is_none_or(|it| it.public() != keys[0]),
+            "that is the key that {name:?} has now"
+        );
+        let wanted = given.as_ref().map(SecretKey::public);
+        if !next_file.exists() {
+            write_key_like(&next_file, &given.unwrap_or_else(generate_key), self.key_file)?;
+        }
+        let (next, shown) = (read_key(&next_file)?, next_file.display());
+        ensure!(
+            wanted.is_none_or(|it| it == next.public()),
+            "{shown} holds another new key; delete it first"
+        );
+        let request = request_file(&format!("{name}-rekey"));
+        write_rekey_request(&request, Rotation::begin(self.chain.founding_digest(), *id, &self.held, &next))?;
+        Ok(format!(
+            "the new key waits in {shown}\nsend {} to the signers; once they have enacted it, run this with --finish",
+            request.display()
+        ))
+    }
+
+    pub fn finish(self, config: &Path) -> anyhow::Result<String> {
+        let (Member { id, name, keys, .. }, next_file) =
+            (&self.me, self.key_file.with_added_extension("next"));
+        let (old, new) = match keys[..] {
+            [old, new] => (old, new),
+            _ if next_file.exists() => bail!("roster {} does not list the new key yet", self.chain.number()),
+            _ => bail!("{name:?} has only one key, so there is no rotation to finish"),
+        };
+        let is_in_place = self.held.public() == new;
+        let is_known = is_in_place || await_peers(config, self.chain.number())?;
+        let secret = if is_in_place { self.held } else { read_key(&next_file)? };
+        ensure!(secret.public() == new, "{} is not the second key of {name:?}, {new}", next_file.display());
+        let request = request_file(&format!("{name}-rekey-finish"));
+        write_rekey_request(&request, Rotation::finish(self.chain.founding_digest(), *id, old, &secret))?;
+        if next_file.exists() && read_key(&next_file)?.public() == new {
+            fs::rename(&next_file, self.key_file).with_context(|| self.key_file.display().to_string())?;
+        }
+        let next =
+            if is_known { "restart the node" } else { "start the node once another member has this roster" };
+        Ok(format!(
+            "{} now holds the new key; {next}\nthen send {} to the signers, who will drop the old key",
+            self.key_file.display(),
+            request.display()
+        ))
+    }
+}
+
+/// A node that changes its key while it alone has the roster can reach nobody, and so can never pass that roster on.
+/// False if no node is running, so that nothing can be learned.
+fn await_peers(config: &Path, number: u32) -> anyhow::Result<bool> {
+    let (files, deadline) = (NodeFiles::read(config).ok(), Instant::now() + PATIENCE);
+    while let Some(status) = files.as_ref().and_then(NodeFiles::status) {
+        if status.members == 1 || status.roster_passed_on >= Some(number) {
+            return Ok(true);
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "no peer has roster {number} yet, so none would know the new key; try again once `evencast status` shows peers"
+        );
+        thread::sleep(Duration::from_millis(200));
+    }
+    Ok(false)
+}

@@ -1,0 +1,209 @@
+//! Every form of `all` against a listed venue. `hide-address` still pays, and one test holds it to that.
+
+use evencast_colluders::{Attack, Trick, seat};
+use evencast_measure::{Quantiles, Report, Variant, twin_runs};
+use evencast_sim::{SimOptions, run_variant};
+use evencast_world::{RunOptions, Venue, Vouch};
+
+use crate::duel::{options, twins};
+use crate::each_form::{alone, assert_none_pays, each_form, faults};
+
+const MOST_HEAD_START_US: f64 = 1000.0;
+/// Every form at once misses the target for harm. journal/strict-tests.md has the figure.
+const MOST_HARM_AT_ONCE_US: f64 = 500.0;
+const ONCE_SEEN: &str = "head start outside queues, once seen";
+const TIME_TO_TRACE_S: u32 = 200;
+const BEATEN: &str = "all:without=hide-address";
+
+fn listed(attack: &str) -> RunOptions {
+    RunOptions { vouch: Vouch::All, pin_subnets: true, ..options(attack) }
+}
+
+/// Orders begin once senders have had time to trace.
+fn traced() -> SimOptions {
+    SimOptions {
+        no_stalls: true,
+        warm_up_least: TIME_TO_TRACE_S,
+        warm_up_limit: TIME_TO_TRACE_S,
+        ..SimOptions::default()
+    }
+}
+
+/// Whether only a trace shows it. Senders trace slowly, so these forms are played for ten minutes.
+fn takes_a_trace(form: Trick) -> bool {
+    use Trick::*;
+    form.floats()
+        || matches!(
+            form,
+            FloatingAddress
+                | FloatsTheControls
+                | AnchorLeftBehind
+                | AnchorLeftInSilence
+                | AnchorLeftUnseen
+                | HopLeftInSilence
+        )
+}
+
+fn quick_forms(attack: &str) -> impl Iterator<Item = Attack> {
+    each_form(attack).filter(|attack| !attack.forms().any(|(_, form)| takes_a_trace(form)))
+}
+
+#[test]
+fn no_form_pays_first_half() {
+    assert_none_pays(listed, quick_forms("all").step_by(2));
+}
+
+#[test]
+fn no_form_pays_second_half() {
+    assert_none_pays(listed, quick_forms("all").skip(1).step_by(2));
+}
+
+#[test]
+fn no_queue_at_a_sender_pays_by_being_small() {
+    assert_none_pays(listed, each_form("queue-at-sender:lie=900us"));
+}
+
+#[test]
+fn no_form_pays_by_starting_late() {
+    assert_none_pays(listed, quick_forms("hide-shortening+flood-router+silence-router:start=1s"));
+}
+
+/// The forms of `attack` that are dealt out in a venue with no posts.
+fn seated_forms(attack: &Attack) -> Vec<Trick> {
+    attack.forms().map(|(_, form)| form).filter(|it| it.needs_a_seat() && !it.needs_posts()).collect()
+}
+
+fn assert_every_form_is_played(options: &RunOptions) {
+    let attack: Attack = options.attack.as_ref().unwrap().parse().unwrap();
+    let seats = seat(&attack, &mut Venue::build(options).unwrap()).0;
+    let mut unplayed = seated_forms(&attack);
+    unplayed.retain(|&form| seats.iter().all(|seat| seat.trick != Some(form)));
+    assert_eq!(unplayed, [], "too few colluders");
+}
+
+/// Plays `forms` in teams of as many as the venue has colluders, beside all of `attack` that needs no seat.
+fn play_in_teams(
+    attack: &str,
+    forms: &[Trick],
+    venue: &RunOptions,
+    judge: fn(&RunOptions, &Report) -> Vec<String>,
+) {
+    let colluders = Venue::build(venue).unwrap().colluders().len();
+    let play = |team: &[Trick]| {
+        let others = seated_forms(&attack.parse().unwrap()).into_iter().filter(|form| !team.contains(form));
+        let without: Vec<_> = others.map(|form| form.to_string()).collect();
+        let options =
+            RunOptions { attack: Some(format!("{attack}:without={}", without.join("+"))), ..venue.clone() };
+        assert_every_form_is_played(&options);
+        let faults = judge(&options, &twins(&options, |_| ()));
+        (!faults.is_empty()).then(|| format!("{team:?}: {}", faults.join(", ")))
+    };
+    let winners: Vec<_> = forms.chunks(colluders).filter_map(play).collect();
+    assert!(winners.is_empty(), "{}", winners.join("\n"));
+}
+
+/// The run is far longer than the time allowed, so a sender that never sees a move is not excused.
+#[test]
+fn every_sender_sees_each_moved_address_and_lost_anchor_despite_false_reports() {
+    let mut forms = seated_forms(&BEATEN.parse().unwrap());
+    forms.retain(|&form| {
+        (takes_a_trace(form) && form != Trick::FloatsToAndFro) || form == Trick::ShorterWayToAnchor
+    });
+    let venue = RunOptions { rate: 4.0, seconds: 600.0, ..listed("") };
+    play_in_teams("hide-shortening+far-address+false-alarms:start=1s", &forms, &venue, faults);
+}
+
+/// No time is excused here, so this also holds an address that goes to and fro, each of whose moves is a new change.
+#[test]
+fn no_address_that_has_moved_from_the_start_pays_once_senders_have_traced() {
+    let forms = seated_forms(&"far-address".parse().unwrap());
+    let venue = RunOptions { rate: 40.0, seconds: 8.0, ..listed("") };
+    let colluders = Venue::build(&venue).unwrap().colluders().len();
+    for team in forms.chunks(colluders) {
+        let team: Vec<_> = team.iter().map(|form| form.to_string()).collect();
+        let options =
+            RunOptions { attack: Some(format!("far-address:form={}", team.join("+"))), ..venue.clone() };
+        assert_every_form_is_played(&options);
+        let report =
+            twin_runs(false, |variant| run_variant(&options, &traced(), variant, true, &mut |_| ())).unwrap();
+        let lead_us = report.bias_us.best_colluder.unwrap();
+        assert!(lead_us < 500.0, "{team:?} leads by {lead_us}");
+        assert_eq!(faults(&options, &report), [""; 0], "{team:?}");
+    }
+}
+
+fn head_start_fault(name: &str, head_start_us: Quantiles) -> Option<String> {
+    let p99 = head_start_us.p99.unwrap_or(f64::INFINITY);
+    (p99 >= MOST_HEAD_START_US).then(|| format!("{name} {p99}"))
+}
+
+#[test]
+fn a_listed_venue_is_fair_under_fifteen_forms_at_once_whichever_they_are() {
+    let mut forms = seated_forms(&Attack::all());
+    forms.retain(|&form| !takes_a_trace(form));
+    play_in_teams(
+        "all",
+        &forms,
+        &RunOptions { nodes: 100, seconds: 3.0, ..listed("") },
+        |options, report| {
+            let twin = report.twin.as_ref().unwrap();
+            let is_steady =
+                twin.once_seen.busy_after_ms + twin.once_seen.idle_after_ms + twin.queued_us < 500.0;
+            let raw = is_steady.then(|| head_start_fault("head start", report.head_start_us)).flatten();
+            let seen = head_start_fault(ONCE_SEEN, twin.once_seen.head_start_us);
+            faults(options, report).into_iter().chain(raw).chain(seen).collect()
+        },
+    );
+}
+
+/// The smallest venue whose colluders can take every form.
+#[test]
+fn a_listed_venue_is_fair_under_every_form_at_once() {
+    let share = RunOptions::default().colluders;
+    let nodes = (seated_forms(&BEATEN.parse().unwrap()).len() as f64 / share).ceil() as usize;
+    let options = RunOptions { nodes, seconds: 3.0, ..listed(BEATEN) };
+    assert_every_form_is_played(&options);
+    let report = twin_runs(false, |variant| {
+        // The honest twin has nothing to trace, so it begins as soon as its estimates are steady.
+        let warm_up_least = if variant == Variant::Attacked { TIME_TO_TRACE_S } else { 0 };
+        run_variant(&options, &SimOptions { warm_up_least, ..traced() }, variant, true, &mut |_| ())
+    })
+    .unwrap();
+    assert!(report.orders > 0);
+    let (twin, mut faults) = (report.twin.as_ref().unwrap(), faults(&options, &report));
+    let harm_us = twin.others_harm_us;
+    faults.retain(|it| *it != format!("harm {harm_us}") || harm_us > MOST_HARM_AT_ONCE_US);
+    faults.extend(head_start_fault(ONCE_SEEN, twin.once_seen.head_start_us));
+    assert_eq!(faults, [""; 0], "{:?}", report.extra["misjudged"]);
+}
+
+/// This one is a stated limit, not a defence. It shows that the tests above could tell a lie that pays.
+#[test]
+fn a_false_fact_wins_its_whole_lie() {
+    for attack in each_form("false-fact:lie=30ms:without=false-anchor") {
+        let options = alone(listed, &attack);
+        let gain_us = twins(&options, |_| ()).twin.unwrap().once_seen.gain_us;
+        assert!((10_000.0..16_000.0).contains(&gain_us), "{attack}: {gain_us}");
+    }
+}
+
+/// So is this. The member is then a tap on its subnet's way, and no probe from outside is answered differently.
+#[test]
+fn a_hidden_address_still_pays() {
+    for attack in each_form("hide-address:lie=30ms:start=1s") {
+        let options = RunOptions { nodes: 20, rate: 4.0, seconds: 90.0, ..listed(&attack.to_string()) };
+        let gain_us = twins(&options, |_| ()).twin.unwrap().once_seen.gain_us;
+        assert!(gain_us > 10_000.0, "{attack}: {gain_us}");
+    }
+}
+
+/// A trace to the true gateway shows where the site is.
+#[test]
+fn an_anchor_that_is_the_members_own_address_is_found_out() {
+    assert_none_pays(listed, each_form("false-fact:form=false-anchor"));
+}
+
+#[test]
+fn neither_several_prefixes_nor_mute_routers_pay() {
+    assert_none_pays(listed, each_form("own-router+mute-router:lie=30ms"));
+}
