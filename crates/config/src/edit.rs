@@ -48,7 +48,7 @@ impl VenueEdit {
     fn open_any(path: &Path) -> Result<(Self, bool), FileError> {
         let _lock = file::lock_directory_of(path)?;
         let text = file::read_text(path)?;
-        let venue = parse_file(Source { path, text: &text }, &[])?;
+        let venue = parse_file(Source { path, text: &text })?;
         let mut document: DocumentMut = text.parse().map_err(|error| FileError::new(path, error))?;
         // `member = [{ .. }]` means the same as `[[member]]`, and only the second is edited.
         for key in ["member", "prefix"] {
@@ -245,5 +245,5 @@ fn save(path: &Path, text: &str) -> Result<(), FileError> {
     let text = &marked_whole(text);
     parse_venue(path, text)
         .map_err(|error| FileError::new(path, format!("left unchanged: {}", error.cause)))?;
-    file::replace_durably(path, text)
+    file::replace(path, text)
 }

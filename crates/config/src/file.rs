@@ -111,6 +111,13 @@ pub(crate) fn read_text(path: &Path) -> Result<String, FileError> {
     Ok(text)
 }
 
+pub(crate) fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>, FileError> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some).map_err(|error| FileError::new(path, error)),
+    }
+}
+
 /// Reads a file that other users must not be able to read.
 pub(crate) fn read_secret(path: &Path) -> Result<zeroize::Zeroizing<String>, FileError> {
     let text = zeroize::Zeroizing::new(read_text(path)?);
@@ -127,34 +134,32 @@ pub(crate) fn read_secret(path: &Path) -> Result<zeroize::Zeroizing<String>, Fil
 
 /// Makes a file that only its owner can read. An existing file is never overwritten.
 pub(crate) fn write_secret(path: &Path, text: &str) -> Result<(), FileError> {
-    let file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all())).map_err(
-        |error| match error.kind() {
-            ErrorKind::AlreadyExists => {
-                FileError::new(path, "the file exists, and a secret is never overwritten")
-            }
-            _ => FileError::new(path, error),
-        },
-    )
+    create(path, text, 0o600).map_err(|error| match error.kind() {
+        ErrorKind::AlreadyExists => {
+            FileError::new(path, "the file exists, and a secret is never overwritten")
+        }
+        _ => FileError::new(path, error),
+    })
 }
 
 pub(crate) fn write_new(path: &Path, text: &str) -> Result<(), FileError> {
-    File::create_new(path)
-        .and_then(|mut file| file.write_all(text.as_bytes()))
-        .map_err(|error| FileError::new(path, error))
+    create(path, text, 0o666).map_err(|error| FileError::new(path, error))
 }
 
-/// Replaces the file in one step, so that a node which is reading it never sees half.
+/// It is on disk when this returns. A failure leaves no file, so that the command can be run again.
+fn create(path: &Path, text: &str, mode: u32) -> io::Result<()> {
+    let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+    let written = file.write_all(text.as_bytes()).and_then(|()| file.sync_all());
+    written.and_then(|()| sync_directory_of(path)).inspect_err(|_| drop(fs::remove_file(path)))
+}
+
+pub(crate) fn sync_directory_of(path: &Path) -> io::Result<()> {
+    File::open(directory_of(path))?.sync_all()
+}
+
+/// Replaces the file in one step, so that a node which is reading it never sees half. It is on disk when this
+/// returns, and a loss of power leaves the old file or the new one, whole.
 pub(crate) fn replace(path: &Path, text: &str) -> Result<(), FileError> {
-    replace_with(path, text, |_| Ok(()))
-}
-
-/// As `replace`, and a loss of power leaves the old file or the new one, whole.
-pub(crate) fn replace_durably(path: &Path, text: &str) -> Result<(), FileError> {
-    replace_with(path, text, File::sync_all)
-}
-
-fn replace_with(path: &Path, text: &str, sync: fn(&File) -> io::Result<()>) -> Result<(), FileError> {
     let write = || -> io::Result<()> {
         let target = fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
         let mut file = NamedTempFile::new_in(directory_of(&target))?;
@@ -166,9 +171,9 @@ fn replace_with(path: &Path, text: &str, sync: fn(&File) -> io::Result<()>) -> R
             drop(fchown(&file, Some(old.uid()), Some(old.gid())));
         }
         file.write_all(text.as_bytes())?;
-        sync(file.as_file())?;
+        file.as_file().sync_all()?;
         file.persist(&target)?;
-        sync(&File::open(directory_of(&target))?)
+        sync_directory_of(&target)
     };
     write().map_err(|error| FileError::new(path, error))
 }

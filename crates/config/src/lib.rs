@@ -2,11 +2,13 @@
 
 mod edit;
 mod file;
+mod in_force;
 mod key;
 mod node;
 mod post;
 mod posts;
 mod request;
+mod seats;
 mod signed;
 mod site;
 mod venue;
@@ -14,14 +16,14 @@ mod written;
 
 pub use edit::VenueEdit;
 pub use file::{FileError, lock_directory_of};
+pub use in_force::{history_for, keep_chain, read_newest_venue, read_venue_at_start};
 pub use key::{generate_key, read_key, write_key, write_key_like};
 pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_new_credential};
 pub use post::PostConfig;
 pub use posts::{add_post, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders};
 pub use request::{Asked, Requests, write_join_request, write_rekey_request};
-pub use signed::{
-    Proposal, check_terms, history_for, keep_chain, read_newest_venue, write_chain, write_draft,
-};
+pub use seats::Seats;
+pub use signed::{Proposal, check_terms, write_chain, write_draft};
 pub use site::{Site, missing_facts};
 pub use venue::{Venue, fingerprint, parse_venue, read_venue, read_venue_file, write_venue};
 pub use written::checked_name;

@@ -192,7 +192,7 @@ fn edit_document(
     path: &Path,
     change: impl FnOnce(&mut DocumentMut) -> Result<(), String>,
 ) -> Result<(), FileError> {
-    let _lock = path.exists().then(|| file::lock_directory_of(path)).transpose()?;
+    let _lock = file::lock_directory_of(path)?;
     let text = text_of(path)?;
     parse(path, &text)?;
     let mut document: DocumentMut = text.parse().map_err(|error| FileError::new(path, error))?;

@@ -81,7 +81,7 @@ pub fn write_join_request(
 
 pub fn write_rekey_request(path: &Path, rotation: Rotation) -> Result<(), FileError> {
     let heading = "# A member's request to change its key. Send it to the signers as it is.";
-    file::replace_durably(path, &format!("{heading}\n{}", signed_part(None, Some(rotation))))
+    file::replace(path, &format!("{heading}\n{}", signed_part(None, Some(rotation))))
 }
 
 fn signed_part(join: Option<Application>, rekey: Option<Rotation>) -> String {

@@ -1,59 +1,20 @@
-//! The files of a venue that names signers: its history in the venue file, a node's own copy, and proposals.
+//! The files of a venue that names signers: its history in the venue file, and proposals.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use evencast_roster::{Amendment, Chain, Digest, History, Terms};
+use evencast_roster::{Amendment, Chain, Digest, Terms};
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 use toml_edit::DocumentMut;
 
 use crate::file::{self, FileError, Source, VERSION};
-use crate::venue::{Venue, blame, marked_whole, parse_file, read_venue_file};
+use crate::venue::{blame, marked_whole, parse_file};
 use crate::written::founding_text;
-
-/// Where a node keeps the newest roster that it has seen. It is a venue file like any other.
-fn kept_venue_file(data_dir: &Path) -> PathBuf {
-    data_dir.join("rosters.toml")
-}
-
-/// What a node keeps, if it has ever run in a venue that names signers.
-fn read_kept_chain(data_dir: &Path) -> Result<Option<Chain>, FileError> {
-    let path = kept_venue_file(data_dir);
-    if !path.exists() {
-        return Ok(None);
-    }
-    let advice = "replace it with another member's, or delete it and the node will fetch the rosters again";
-    let kept = read_venue_file(&path, &[]);
-    Ok(kept.map_err(|error| FileError { cause: format!("{}; {advice}", error.cause), ..error })?.chain)
-}
-
-/// What `offered` adds to `chain`. An error if it is of another founding, or shows a fork.
-pub fn history_for(chain: &Chain, offered: &Venue, path: &Path) -> Result<History, FileError> {
-    match &offered.chain {
-        Some(offered) if offered.founding_digest() == chain.founding_digest() => Ok(offered.history()),
-        _ => Err(FileError::new(
-            path,
-            "its founding roster has been changed, and only the signers can change this venue",
-        )),
-    }
-}
-
-/// The venue as a node would find it at its start: the venue file, and what the node has kept.
-/// Once it has kept a roster with signers, no other founding counts, and the error says why the file was passed over.
-pub fn read_newest_venue(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileError>), FileError> {
-    let offered = read_venue_file(path, &[])?;
-    let Some(mut chain) = read_kept_chain(data_dir)? else { return Ok((offered, None)) };
-    let merged = history_for(&chain, &offered, path).and_then(|history| match chain.merge(&history) {
-        Err(refusal) if refusal.is_proof() => Err(FileError::new(path, refusal)),
-        _ => Ok(()),
-    });
-    Ok((chain.into(), merged.err()))
-}
 
 /// Replaces the file in one step, and syncs it. If it already holds this founding, its comments are kept.
 pub fn write_chain(path: &Path, chain: &Chain) -> Result<(), FileError> {
     let is_same = |text: &String| {
-        let held = parse_file(Source { path, text }, &[]).ok().and_then(|venue| venue.chain);
+        let held = parse_file(Source { path, text }).ok().and_then(|venue| venue.chain);
         held.is_some_and(|held| held.founding_digest() == chain.founding_digest())
     };
     let founding =
@@ -63,8 +24,8 @@ pub fn write_chain(path: &Path, chain: &Chain) -> Result<(), FileError> {
 }
 
 /// As `write_chain`, for a file that nobody edits.
-pub fn keep_chain(data_dir: &Path, chain: &Chain) -> Result<(), FileError> {
-    write_with_history(&kept_venue_file(data_dir), &founding_text(chain.founding()), chain)
+pub(crate) fn write_bare_chain(path: &Path, chain: &Chain) -> Result<(), FileError> {
+    write_with_history(path, &founding_text(chain.founding()), chain)
 }
 
 fn without_history(mut document: DocumentMut) -> String {
@@ -74,7 +35,7 @@ fn without_history(mut document: DocumentMut) -> String {
 
 fn write_with_history(path: &Path, founding: &str, chain: &Chain) -> Result<(), FileError> {
     let history = amendments_text(&chain.history());
-    file::replace_durably(path, &marked_whole(&format!("{founding}\n{history}")))
+    file::replace(path, &marked_whole(&format!("{founding}\n{history}")))
 }
 
 /// An empty list of `landmarks` is part of an amendment's digest, but a file can leave it out.
@@ -90,7 +51,7 @@ pub fn write_draft(path: &Path, terms: &Terms) -> Result<(), FileError> {
 /// Holds `terms` to all that a venue file must be, such as sound names and subnets.
 pub fn check_terms(terms: &Terms) -> Result<(), String> {
     let text = &founding_text(terms);
-    parse_file(Source { path: Path::new(""), text }, &[]).map(drop).map_err(|error| error.cause)
+    parse_file(Source { path: Path::new(""), text }).map(drop).map_err(|error| error.cause)
 }
 
 /// The next roster, on its way round the signers. It carries the rosters before it, so that a signer's own
@@ -119,7 +80,7 @@ impl Proposal {
         let Some(text) = &Self::parse(Source { path, text: &file::read_text(path)? })?.draft else {
             return Ok(None);
         };
-        let venue = parse_file(Source { path, text }, &[]);
+        let venue = parse_file(Source { path, text });
         let venue = venue.map_err(|error| FileError::new(path, format!("in its draft: {}", error.cause)))?;
         Ok(venue.chain.filter(Chain::is_draft))
     }
@@ -160,6 +121,6 @@ impl Proposal {
     }
 
     pub fn write(&self, path: &Path) -> Result<(), FileError> {
-        file::replace_durably(path, &amendments_text(self))
+        file::replace(path, &amendments_text(self))
     }
 }

@@ -1,10 +1,9 @@
 //! The venue file, which every member holds a copy of.
 
-use std::collections::HashSet;
 use std::path::Path;
 
 use evencast_roster::{Chain, History, Refusal, Terms};
-use evencast_types::{NodeId, Roster};
+use evencast_types::Roster;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use toml::Spanned;
@@ -61,24 +60,22 @@ impl From<Chain> for Venue {
 }
 
 pub fn read_venue(path: &Path) -> Result<Roster, FileError> {
-    read_venue_file(path, &[]).map(|venue| venue.roster)
+    read_venue_file(path).map(|venue| venue.roster)
 }
 
-/// `before` are the members of the reader's last roster. A file that cannot show
-/// that it is whole may drop one of them only by naming it in `retired_ids`.
-pub fn read_venue_file(path: &Path, before: &[NodeId]) -> Result<Venue, FileError> {
-    parse_file(Source { path, text: &file::read_text(path)? }, before)
+/// The file alone. What a node makes of it is for [`read_newest_venue`](crate::read_newest_venue) to say.
+pub fn read_venue_file(path: &Path) -> Result<Venue, FileError> {
+    parse_file(Source { path, text: &file::read_text(path)? })
 }
 
 /// As `read_venue`, with the text already in hand. `path` only labels errors.
 pub fn parse_venue(path: &Path, text: &str) -> Result<Roster, FileError> {
-    parse_file(Source { path, text }, &[]).map(|venue| venue.roster)
+    parse_file(Source { path, text }).map(|venue| venue.roster)
 }
 
-pub(crate) fn parse_file(source: Source, before: &[NodeId]) -> Result<Venue, FileError> {
+pub(crate) fn parse_file(source: Source) -> Result<Venue, FileError> {
     let has_line = |wanted| source.text.lines().any(|line| is_line(line, wanted));
-    let is_whole = has_line(ENDING);
-    if has_line(OPENING) && !is_whole {
+    if has_line(OPENING) && !has_line(ENDING) {
         return Err(FileError::new(
             source.path,
             format!("the file is cut short: it lacks the line {ENDING:?}"),
@@ -90,7 +87,6 @@ pub(crate) fn parse_file(source: Source, before: &[NodeId]) -> Result<Venue, Fil
         rotation: std::mem::take(&mut written.rotation),
     };
     let signers = written.signers.clone();
-    let retired: HashSet<_> = written.retired_ids.iter().copied().collect();
     let roster = written.check(source)?;
     if let Some(signers) = signers {
         let (span, (signers, founding)) = (signers.span(), signers.into_inner().into_parts());
@@ -102,15 +98,7 @@ pub(crate) fn parse_file(source: Source, before: &[NodeId]) -> Result<Venue, Fil
     if history != History::default() {
         return Err(FileError::new(source.path, "the file has amendments or rotations, but no [signers]"));
     }
-    match before.iter().find(|&&id| !is_whole && roster.member(id).is_none() && !retired.contains(&id)) {
-        Some(id) => Err(FileError::new(
-            source.path,
-            format!(
-                "member {id} is gone, so the file may be cut short; if it has left, put it in retired_ids"
-            ),
-        )),
-        None => Ok(Venue { roster, chain: None }),
-    }
+    Ok(Venue { roster, chain: None })
 }
 
 /// Names the line of the amendment that was refused, or of its change. It reads a proposal's too.

@@ -67,7 +67,7 @@ pub(crate) struct WrittenVenue {
     seed: Spanned<String>,
     /// An id names a stream of orders for ever, so a new member must not take an old one's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub retired_ids: Vec<NodeId>,
+    retired_ids: Vec<NodeId>,
     #[serde(default)]
     rules: WrittenRules,
     pub signers: Option<Spanned<WrittenSigners>>,

@@ -373,14 +373,3 @@ fn no_first_part_of_a_venue_file_passes_for_the_whole() {
     let resaved = format!("\u{feff}{}", whole.replace('\n', "\r\n"));
     assert!(parse_venue(&path, &resaved).unwrap() == read_venue(&path).unwrap());
 }
-
-#[test]
-fn a_file_written_by_hand_drops_a_member_only_by_retiring_it() {
-    let dir = tempfile::tempdir().unwrap();
-    let (path, whole, before) = (dir.path().join("venue.toml"), venue(), [NodeId(1), NodeId(2)]);
-    let first_part = &whole[..whole.rfind("[[member]]").unwrap()];
-    fs::write(&path, first_part).unwrap();
-    assert!(read_venue_file(&path, &before).unwrap_err().cause.contains("member 2 is gone"));
-    fs::write(&path, format!("retired_ids = [2]\n{first_part}")).unwrap();
-    assert_eq!(read_venue_file(&path, &before).unwrap().roster.ids(), [NodeId(1)]);
-}

@@ -36,7 +36,7 @@ impl EstimatesFile {
 }
 
 /// The new file is on disk before it replaces the old, so a power loss leaves one or the other.
-pub fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
+fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let draft = path.with_extension("new");
     let mut file = File::create(&draft)?;
     file.write_all(bytes)?;

@@ -26,7 +26,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     let signals = Signals::catch()?;
     evencast_sys::host::checks::raise_descriptor_limit();
     let secret = evencast_config::read_key(&config.key_file)?;
-    let venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
+    let mut venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
     let roster = Arc::clone(venue.roster());
     let member = roster.member_with_key(&secret.public()).cloned().with_context(|| {
         let (venue_file, key_file) = (config.venue_file.display(), config.key_file.display());

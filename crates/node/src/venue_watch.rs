@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::ensure;
-use evencast_config::{Venue, read_newest_venue, read_venue_file};
+use evencast_config::{FileError, Seats, Venue, read_venue_at_start, read_venue_file};
 use evencast_sys::host::clock;
 use evencast_types::Roster;
 
@@ -24,29 +24,23 @@ pub struct VenueWatch {
     roster: Arc<Roster>,
     /// Present if the venue names signers.
     pub succession: Option<Succession>,
+    /// Present while the disk does not take them.
+    unsaved: Option<Seats>,
     read: Stamp,
     seen: Stamp,
 }
 
-/// The ids in the last roster used, by which a start knows a file that is cut short.
-const MEMBERS_FILE: &str = "members";
-
 impl VenueWatch {
     pub fn open(path: &Path, data_dir: &Path, signed_only: bool) -> anyhow::Result<Self> {
         let seen = stamp(path);
-        let saved = std::fs::read(data_dir.join(MEMBERS_FILE)).unwrap_or_default();
-        let (name, before): (String, Vec<_>) = serde_json::from_slice(&saved).unwrap_or_default();
-        let (mut venue, passed_over) = read_newest_venue(path, data_dir)?;
-        let has_fewer = before.iter().any(|&id| venue.roster.member(id).is_none());
-        if venue.chain.is_none() && venue.roster.name() == name && has_fewer {
-            venue = read_venue_file(path, &before)?;
-        }
+        let (venue, passed_over) = read_venue_at_start(path, data_dir)?;
         venue.check_in_force(path, signed_only)?;
         Ok(Self {
             path: path.to_owned(),
             data_dir: data_dir.to_owned(),
             roster: Arc::new(venue.roster),
             succession: venue.chain.map(|chain| Succession::new(clock::mono(), chain, data_dir)),
+            unsaved: None,
             // A file that was passed over is read again, which reports why.
             read: seen.filter(|_| passed_over.is_none()),
             seen,
@@ -54,12 +48,21 @@ impl VenueWatch {
     }
 
     /// Call it once the data directory is this node's own.
-    pub fn remember(&self) {
-        let text = serde_json::to_vec(&(self.roster.name(), self.roster.ids())).expect("it has no map");
-        let path = self.data_dir.join(MEMBERS_FILE);
-        if let Err(error) = crate::estimates::replace(&path, &text) {
-            tracing::warn!("cannot save {}: {error}", path.display());
+    pub fn remember(&mut self) {
+        if self.succession.is_some() {
+            return;
         }
+        let saved = self
+            .seats(&self.roster)
+            .and_then(|seats| self.unsaved.insert(seats.with(&self.roster)).write(&self.data_dir));
+        match saved {
+            Ok(()) => self.unsaved = None,
+            Err(error) => tracing::warn!("cannot save {error}"),
+        }
+    }
+
+    fn seats(&self, roster: &Roster) -> Result<Seats, FileError> {
+        self.unsaved.clone().map_or_else(|| Seats::read(&self.data_dir, roster), Ok)
     }
 
     /// Says whether the signed rosters have changed the one in force.
@@ -82,8 +85,7 @@ impl VenueWatch {
     pub fn reload(&mut self) -> anyhow::Result<bool> {
         // A file that cannot be opened is tried again, since the cause may lie in this process.
         self.read = stamp(&self.path).filter(|_| std::fs::File::open(&self.path).is_ok());
-        let before = if self.succession.is_some() { &[] } else { self.roster.ids() };
-        let venue = read_venue_file(&self.path, before)?;
+        let venue = read_venue_file(&self.path)?;
         if let Some(succession) = &mut self.succession {
             return succession.offer(&venue, &self.path).map(|()| self.follow_chain());
         }
@@ -95,6 +97,7 @@ impl VenueWatch {
             self.path.display(),
             self.roster.name()
         );
+        self.seats(&roster)?.check(&roster, &self.path)?;
         self.succession = chain.map(|chain| Succession::new(clock::mono(), chain, &self.data_dir));
         let is_new = roster != *self.roster;
         if is_new {
@@ -147,6 +150,21 @@ mod tests {
         std::fs::remove_file(&path).unwrap();
         assert!(watch.reload().is_err());
         assert_eq!(**watch.roster(), roster("venue", 3));
+    }
+
+    #[test]
+    fn a_running_node_refuses_a_file_that_drops_a_member_even_if_its_disk_takes_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("venue.toml");
+        for data_dir in [dir.path(), &dir.path().join("missing")] {
+            write_venue(&path, &roster("venue", 3)).unwrap();
+            let mut watch = VenueWatch::open(&path, data_dir, false).unwrap();
+            watch.remember();
+            write_venue(&path, &roster("venue", 2)).unwrap();
+            assert!(watch.reload().unwrap_err().to_string().contains("member 2 is gone"));
+            write_venue(&path, &roster("venue", 2).with_retired_ids(vec![NodeId(2)])).unwrap();
+            assert!(watch.reload().unwrap());
+        }
     }
 
     #[test]

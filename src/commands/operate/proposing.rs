@@ -92,7 +92,7 @@ impl Open {
 
     /// A file with no signers leaves the rules, the seed and the signers alone.
     fn with_file(mut self, file: &Path) -> anyhow::Result<Self> {
-        let (start, target) = (self.terms()?, read_venue_file(file, &[])?);
+        let (start, target) = (self.terms()?, read_venue_file(file)?);
         let target =
             target.chain.map_or_else(|| start.with_members_of(&target.roster), |it| it.terms().clone());
         let changes = start.changes_to(&target).map_err(|cause| anyhow!(cause))?;
@@ -175,7 +175,7 @@ fn found(venue: &Path, requests: &Requests) -> anyhow::Result<Chain> {
         }
         VenueEdit::open(&draft)?
             .set_signers(&Signers { threshold: majority_of(keys.len()), keys }, Some(true))?;
-        read_venue_file(&draft, &[])?.chain.context("the draft names signers")
+        read_venue_file(&draft)?.chain.context("the draft names signers")
     };
     make().map_err(without_path)
 }

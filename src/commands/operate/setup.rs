@@ -131,8 +131,7 @@ impl NodeFiles {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let config = NodeConfig::read(path)?;
         let key = read_key(&config.key_file)?.public();
-        let (venue, passed_over) = read_newest_venue(&config.venue_file, &config.data_dir)?;
-        passed_over.map_or(Ok(()), Err)?;
+        let venue = read_newest_venue(&config.venue_file, &config.data_dir)?;
         venue.check_in_force(&config.venue_file, config.signed_only)?;
         let Venue { roster, chain } = venue;
         let member = roster.member_with_key(&key).cloned().with_context(|| {
@@ -187,7 +186,7 @@ pub struct Validate {
 impl Validate {
     pub fn run(self) -> anyhow::Result<()> {
         let found = match self.venue {
-            Some(venue) => summary(&read_venue_file(&venue, &[])?),
+            Some(venue) => summary(&read_venue_file(&venue)?),
             None => NodeFiles::read(&self.node.config)?.summary(),
         };
         print(&format!("valid: {found}"))?;

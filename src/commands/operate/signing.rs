@@ -25,10 +25,9 @@ impl SignedFiles<'_> {
     /// As the node would find it, if there is a config.
     pub fn newest(&self) -> anyhow::Result<Venue> {
         if !self.config.exists() {
-            return Ok(read_venue_file(self.venue, &[])?);
+            return Ok(read_venue_file(self.venue)?);
         }
-        let (venue, passed_over) = read_newest_venue(self.venue, &NodeConfig::read(self.config)?.data_dir)?;
-        Ok(passed_over.map_or(Ok(venue), Err)?)
+        Ok(read_newest_venue(self.venue, &NodeConfig::read(self.config)?.data_dir)?)
     }
 
     pub fn chain(&self) -> anyhow::Result<Chain> {

@@ -119,7 +119,7 @@ impl Args {
         };
         let files = SignedFiles { venue: path, config: &self.config };
         let changed = |done: String, tells_missing: bool| {
-            let venue = read_venue_file(path, &[])?;
+            let venue = read_venue_file(path)?;
             let missing = tells_missing.then(|| list::missing(&venue.roster)).filter(|it| !it.is_empty());
             anyhow::Ok(
                 [done]

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use evencast_config::{
-    NodeConfig, add_post, day_of, lend_posts, read_venue, renew_posts, revoke_post, set_lenders,
+    NodeConfig, add_post, day_of, lend_posts, read_newest_venue, renew_posts, revoke_post, set_lenders,
 };
 use evencast_proto::post::{
     Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
@@ -145,7 +145,7 @@ impl Args {
 }
 
 fn borrow(config: &NodeConfig, lenders: &[String]) -> anyhow::Result<String> {
-    let roster = read_venue(&config.venue_file)?;
+    let roster = read_newest_venue(&config.venue_file, &config.data_dir)?.roster;
     if let Some(name) = lenders.iter().find(|name| roster.members().all(|member| member.name != **name)) {
         anyhow::bail!("no member is called {name:?}");
     }

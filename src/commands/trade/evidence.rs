@@ -67,7 +67,7 @@ struct Judged {
 
 impl VerifyArgs {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let venue = read_venue_file(&self.venue, &[])?;
+        let venue = read_venue_file(&self.venue)?;
         venue.check_in_force(&self.venue, false)?;
         let roster = venue.roster;
         let check = || -> anyhow::Result<_> {

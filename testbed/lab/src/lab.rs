@@ -112,6 +112,7 @@ pub struct Lab {
     members: BTreeMap<NodeId, Member>,
     /// By id: who is in the venue file.
     listed: Vec<bool>,
+    leavers: Vec<NodeId>,
     wall_skew_ns: i64,
     spawner: Spawner,
     pub(crate) cores: Cores,
@@ -203,6 +204,7 @@ impl Lab {
                 .context("starting the hub")?;
         Ok(Self {
             listed: cast.venue.ids().map(|node| node.index() < cast.venue.founders).collect(),
+            leavers: Vec::new(),
             cast,
             clock,
             machines,
@@ -430,12 +432,14 @@ impl Lab {
     /// The nodes notice that the venue file has changed, as they do in production.
     fn list(&mut self, node: NodeId, listed: bool) -> anyhow::Result<()> {
         self.listed[node.index()] = listed;
+        self.leavers.retain(|&it| it != node);
+        self.leavers.extend((!listed).then_some(node));
         self.write_venue()
     }
 
     fn write_venue(&self) -> anyhow::Result<()> {
         let listed = self.cast.venue.ids().filter(|node| self.listed[node.index()]);
-        self.files.write_venue(&self.cast.roster(listed))
+        self.files.write_venue(&self.cast.roster(listed).with_retired_ids(self.leavers.clone()))
     }
 
     pub(crate) fn spawn(&mut self, node: NodeId) -> anyhow::Result<()> {

@@ -44,7 +44,7 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
     let secret = evencast_config::read_key(&config.key_file)?;
     std::fs::create_dir_all(&config.data_dir)
         .with_context(|| format!("cannot make {}", config.data_dir.display()))?;
-    let venue = VenueWatch::open(&config.venue_file, &config.data_dir, false)?;
+    let mut venue = VenueWatch::open(&config.venue_file, &config.data_dir, false)?;
     let roster = Arc::clone(venue.roster());
     let owners = config.owners_in(&roster)?;
     let Network { wire, plan, probing, links } =

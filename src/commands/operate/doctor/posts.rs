@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::ExitCode;
 
 use evencast_client::{Endpoint, Target};
-use evencast_config::{PostConfig, read_key, read_posts, read_venue};
+use evencast_config::{PostConfig, read_key, read_newest_venue, read_posts};
 use evencast_node::post::{Status, clock_error_now};
 use evencast_proto::post::{ClockState, Fitness, FleetStatus, Lending, MOST_QUEUE};
 use evencast_sys::host::clock;
@@ -49,8 +49,10 @@ pub fn of_post(path: &Path) -> anyhow::Result<ExitCode> {
 }
 
 fn summary(config: &PostConfig) -> anyhow::Result<String> {
-    let (key, roster) = (read_key(&config.key_file)?.public(), read_venue(&config.venue_file)?);
-    let owners: Vec<_> = config.owners_in(&roster)?.into_iter().map(|owner| &owner.name).collect();
+    let (key, venue) =
+        (read_key(&config.key_file)?.public(), read_newest_venue(&config.venue_file, &config.data_dir)?);
+    venue.check_in_force(&config.venue_file, false)?;
+    let owners: Vec<_> = config.owners_in(&venue.roster)?.into_iter().map(|owner| &owner.name).collect();
     Ok(format!("a post of {owners:?} at {}, with the key {key}", config.address))
 }
 

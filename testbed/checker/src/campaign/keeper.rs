@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use evencast_client::Endpoint;
-use evencast_config::{NodeConfig, read_key, read_venue, write_chain, write_key, write_venue};
+use evencast_config::{NodeConfig, Seats, read_key, read_venue, write_chain, write_key, write_venue};
 use evencast_lab::Lab;
 use evencast_proto::SecretKey;
 use evencast_roster::{Chain, Change, Founding, Rotation, Signers, Terms};
@@ -86,6 +86,9 @@ impl Keeper {
         if self.has_signers && self.chain.is_none() && change != RosterChange::Omit {
             self.found()?;
         }
+        if change == RosterChange::Omit {
+            forget_seats(lab)?;
+        }
         let key_file = self.configs[node.index()].key_file.clone();
         let (held, (roster, new)) = (read_key(&key_file)?, self.registrar.apply(node, change));
         if let Some(new) = &new {
@@ -129,6 +132,14 @@ impl Keeper {
             .iter()
             .try_for_each(|chain| write_chain(&self.configs[node.index()].venue_file, chain))?)
     }
+}
+
+/// The lab starts with the joiner listed. A host that remembered it, even on a backup, would refuse a file that omits it.
+fn forget_seats(lab: &Lab) -> anyhow::Result<()> {
+    let hosts = lab.venue().ids().chain(lab.venue().posts.iter().map(|post| post.id()));
+    let mut disks =
+        hosts.flat_map(|it| ["data", "backup", "post-data"].map(|dir| lab.disk(it).with_file_name(dir)));
+    Ok(disks.try_for_each(|dir| Seats::forget(&dir))?)
 }
 
 /// The key file and the venue file cannot change in one step, so a node that is reading them must finish first.

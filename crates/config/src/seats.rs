@@ -1,0 +1,98 @@
+//! Who has held each id, in a venue with no signers. Its file can be cut short or edited by anyone, so a node
+//! remembers this, and refuses a file that would hide a member's orders or give its id away.
+
+use std::collections::{BTreeMap, HashSet};
+use std::path::{Path, PathBuf};
+
+use evencast_types::{Member, NodeId, PublicKey, Roster};
+use serde::{Deserialize, Serialize};
+
+use crate::file::{self, FileError};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seats {
+    venue: String,
+    /// None if the id was retired before this node saw who held it.
+    holders: BTreeMap<u16, Option<Holder>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Holder {
+    name: String,
+    keys: Vec<String>,
+}
+
+impl Holder {
+    /// A member may change its name or its keys. With both changed, it is another firm.
+    fn is(&self, member: &Member, roster: &Roster) -> bool {
+        let mut keys = member.keys.iter().chain(roster.former_keys(member.id));
+        self.name == member.name || keys.any(|key| self.keys.contains(&key.to_string()))
+    }
+}
+
+fn file_in(data_dir: &Path) -> PathBuf {
+    data_dir.join("members")
+}
+
+impl Seats {
+    /// A node that has lost the file, or finds it damaged, learns the seats again from its venue file.
+    pub fn read(data_dir: &Path, roster: &Roster) -> Result<Self, FileError> {
+        let bytes = file::read_if_present(&file_in(data_dir))?.unwrap_or_default();
+        // Release 0.2.0 kept only the ids. It did so with signers too, when they may be a later roster's.
+        let of_ids = |(venue, ids): (String, Vec<u16>)| Self {
+            venue,
+            holders: ids.into_iter().filter(|_| !roster.has_signers()).map(|id| (id, None)).collect(),
+        };
+        Ok(serde_json::from_slice(&bytes)
+            .or_else(|_| serde_json::from_slice(&bytes).map(of_ids))
+            .unwrap_or_default())
+    }
+
+    /// `roster` is from the venue file at `path`.
+    pub fn check(&self, roster: &Roster, path: &Path) -> Result<(), FileError> {
+        let retired: HashSet<_> = roster.retired_ids().iter().collect();
+        let fault = |(&id, holder): (&u16, &Option<Holder>)| match (roster.member(NodeId(id)), holder) {
+            (None, _) if !retired.contains(&NodeId(id)) => Some(format!(
+                "member {id} is gone, so the file may be cut short or out of date; if that member has left, put {id} \
+                 in retired_ids"
+            )),
+            (Some(member), Some(holder)) if !holder.is(member, roster) => Some(format!(
+                "the id {id} names the orders of {:?}, so {:?} needs a new id, and {id} belongs in retired_ids",
+                holder.name, member.name
+            )),
+            _ => None,
+        };
+        // The log's identity tells another venue's directory, in better words.
+        let fault = self.holders.iter().filter(|_| self.venue == roster.name()).find_map(fault);
+        fault.map_or(Ok(()), |cause| Err(FileError::new(path, cause)))
+    }
+
+    /// These seats, and those of a roster that has passed `check`.
+    #[must_use]
+    pub fn with(mut self, roster: &Roster) -> Self {
+        if self.venue != roster.name() {
+            self = Self { venue: roster.name().to_owned(), holders: BTreeMap::new() };
+        }
+        for id in roster.retired_ids() {
+            self.holders.entry(id.0).or_default();
+        }
+        for Member { id, name, keys, .. } in roster.members() {
+            let keys = keys.iter().map(PublicKey::to_string).collect();
+            self.holders.insert(id.0, Some(Holder { name: name.clone(), keys }));
+        }
+        self
+    }
+
+    pub fn write(&self, data_dir: &Path) -> Result<(), FileError> {
+        file::replace(&file_in(data_dir), &serde_json::to_string(self).expect("every key is a number"))
+    }
+
+    /// Once a venue has signers, its rosters say who has held each id.
+    pub fn forget(data_dir: &Path) -> Result<(), FileError> {
+        let path = file_in(data_dir);
+        match std::fs::remove_file(&path) {
+            Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(FileError::new(&path, error)),
+            _ => Ok(()),
+        }
+    }
+}

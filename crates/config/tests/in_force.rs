@@ -1,0 +1,144 @@
+//! What a node makes of a venue file, given what its data directory remembers.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use evencast_config::*;
+use evencast_proto::crypto::SecretKey;
+use evencast_types::NodeId;
+use tempfile::TempDir;
+
+const RELEASE_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/release-0.2.0");
+const ENDING: &str = "# end of venue file\n";
+
+fn member(id: u8, name: &str, key: u8) -> String {
+    let key = SecretKey::from_bytes([key; 32]).public();
+    format!("[[member]]\nid = {id}\nname = '{name}'\nkeys = ['{key}']\naddress = '192.0.2.{id}:7400'\n")
+}
+
+fn of_release_2(file: &str) -> String {
+    fs::read_to_string(Path::new(RELEASE_2).join(file)).unwrap()
+}
+
+struct Node(TempDir);
+
+impl Node {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self, file: &str) -> PathBuf {
+        self.0.path().join(file)
+    }
+
+    /// All that `venue new` writes above its last line.
+    fn heading(&self) -> String {
+        VenueEdit::create(&self.path("new.toml"), "test").unwrap();
+        fs::read_to_string(self.path("new.toml")).unwrap().replace(ENDING, "")
+    }
+
+    fn start(&self, text: &str) -> Result<Venue, String> {
+        let (path, data_dir) = (self.path("venue.toml"), self.0.path());
+        fs::write(&path, text).unwrap();
+        let (venue, _) = read_venue_at_start(&path, data_dir).map_err(|error| error.to_string())?;
+        match &venue.chain {
+            Some(chain) => keep_chain(data_dir, chain).unwrap(),
+            None => {
+                Seats::read(data_dir, &venue.roster).unwrap().with(&venue.roster).write(data_dir).unwrap()
+            }
+        }
+        Ok(venue)
+    }
+
+    #[track_caller]
+    fn refuses(&self, text: &str, cause: &str) {
+        let error = self.start(text).map(|venue| venue.roster).unwrap_err();
+        assert!(error.contains(cause), "{error}");
+    }
+}
+
+#[test]
+fn no_first_part_of_a_file_shrinks_the_venue_wherever_its_comments_stand() {
+    let heading = Node::new().heading();
+    let (first, others) = (member(1, "a", 1), member(2, "b", 2) + &member(3, "c", 3));
+    let (_, bare) = heading.split_once('\n').unwrap();
+    for whole in [format!("{heading}{first}{ENDING}{others}"), format!("{bare}{first}{others}")] {
+        let node = Node::new();
+        assert_eq!(node.start(&whole).unwrap().roster.ids().len(), 3);
+        assert!((0..whole.trim_end().len()).all(|length| node.start(&whole[..length]).is_err()));
+    }
+}
+
+#[test]
+fn a_member_leaves_only_through_retired_ids_and_stays_there() {
+    let node = Node::new();
+    let rest = node.heading() + &member(1, "a", 1);
+    node.start(&format!("{rest}{}{ENDING}", member(2, "b", 2))).unwrap();
+    node.refuses(&format!("{rest}{ENDING}"), "member 2 is gone");
+    assert_eq!(node.start(&format!("retired_ids = [2]\n{rest}{ENDING}")).unwrap().roster.ids(), [NodeId(1)]);
+    node.refuses(&format!("{rest}{ENDING}"), "member 2 is gone");
+}
+
+#[test]
+fn an_id_never_goes_to_another_firm() {
+    let node = Node::new();
+    let rest = node.heading() + &member(1, "a", 1);
+    let with = |name, key| format!("{rest}{}{ENDING}", member(2, name, key));
+    node.start(&with("b", 2)).unwrap();
+    node.refuses(&with("other", 9), "the id 2 names the orders of \"b\"");
+    node.start(&with("renamed", 2)).unwrap();
+    node.start(&with("renamed", 3)).unwrap();
+    node.start(&format!("retired_ids = [2]\n{rest}{ENDING}")).unwrap();
+    node.refuses(&with("other", 9), "the id 2 names the orders of \"renamed\"");
+}
+
+#[test]
+fn the_ids_that_the_second_release_kept_still_guard_a_venue_with_no_signers() {
+    let (node, whole) = (Node::new(), of_release_2("unsigned.toml"));
+    fs::write(node.path("members"), of_release_2("ams/members")).unwrap();
+    node.refuses(&format!("{}{ENDING}", &whole[..whole.find("[[member]]").unwrap()]), "member 1 is gone");
+    node.start(&whole).unwrap();
+}
+
+#[test]
+fn a_node_that_has_lost_its_rosters_starts_from_an_older_signed_file() {
+    let node = Node::new();
+    fs::write(node.path("members"), r#"["release-two",[1,2,3,6]]"#).unwrap();
+    for file in ["founding.toml", "venue.toml", "founding.toml"] {
+        node.start(&of_release_2(file)).unwrap();
+        fs::remove_file(node.path("rosters.toml")).unwrap();
+    }
+}
+
+#[test]
+fn kept_rosters_of_another_venue_or_founding_stop_a_start() {
+    let (node, founding) = (Node::new(), of_release_2("founding.toml"));
+    node.start(&of_release_2("venue.toml")).unwrap();
+    node.refuses(&founding.replace("release-two", "live"), "it is of the venue \"release-two\"");
+    node.refuses(&founding.replace("max_delay_ms = 175", "max_delay_ms = 170"), "another founding roster");
+    assert_eq!(node.start(&of_release_2("unsigned.toml")).unwrap().roster.number(), 3);
+}
+
+#[test]
+fn no_flipped_bit_in_the_kept_rosters_changes_the_venue() {
+    let (node, founding) = (Node::new(), of_release_2("founding.toml"));
+    let fingerprint = node.start(&founding).unwrap().fingerprint();
+    let kept = fs::read(node.path("rosters.toml")).unwrap();
+    for place in 0..kept.len() {
+        let mut flipped = kept.clone();
+        flipped[place] ^= 1;
+        fs::write(node.path("rosters.toml"), flipped).unwrap();
+        match read_venue_at_start(&node.path("venue.toml"), node.0.path()) {
+            Ok((venue, _)) => assert_eq!(venue.fingerprint(), fingerprint),
+            Err(error) => assert_eq!(error.path, node.path("rosters.toml")),
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug 4.1")]
+fn a_new_disk_refuses_the_first_part_of_a_file_with_no_comments() {
+    let whole = include_str!("../fixtures/venue-0.1.0.toml");
+    assert_eq!(Node::new().start(whole).unwrap().roster.ids().len(), 2);
+    assert!(Node::new().start(&whole[..whole.rfind("[[member]]").unwrap()]).is_err(), "open bug 4.1");
+}
