@@ -1,0 +1,20 @@
+# 8.4: orders that wait in the pipe of `evencast subscribe` stay `on_time`
+
+The clients tester, a model, found it. Its grade is Wrong.
+
+## The promise
+
+docs/client-api.md says that `on_time` means "You have it within 5 ms of its instant", and that "The libraries and `evencast subscribe`
+judge again as they give it to you, so an order that waited while your program was busy or stopped is `late`."
+
+## How it shows
+
+A program reads `evencast subscribe --json` through a pipe, and is busy for 3 s. All 20 orders of that time reach it as `on_time`, up to 3 s
+old. The same program gets `late` for all of them from the Python library.
+
+The script is `tests/open_bugs/client_finds/pipe-keeps-orders-on-time.py`.
+
+## The cause
+
+`Args::print_events` in src/commands/trade/subscribe.rs judges an order when it takes it from the library, and then writes it to a pipe that
+holds 64 KiB, or about 300 orders. It does not look whether the reader has taken what came before.
