@@ -1,0 +1,26 @@
+# 7.1: Witnesses that got a confirmed order by catching up consent to its withdrawal
+
+Found by the core tester, a model. Its grade is Loss, and it is open.
+
+## The promise
+
+docs/guarantees.md says that even a dishonest publisher cannot withdraw a confirmed order (D17), and that a new witness counts against the third only
+until it has caught up.
+
+## How it shows
+
+In a venue of four, node 1 confirms an order and is then quiet. Nodes 2 and 3 replace their disks one at a time, and each catches up and replays the
+order. Node 1 then signs an opening that passes over the order, by one start on an empty disk with a venue file that lists it alone. The witnesses
+consent, subscribers are told `abandoned`, and the order stands on no node, not even on node 4, which acknowledged it. If nodes 2 and 3 are only
+restarted, subscribers get `fork` and the order stands.
+
+`tests/open_bugs/core_finds/new-disks-consent-to-a-withdrawal.py` shows it.
+
+## The cause
+
+`objects_to` in crates/proto/src/confirm/attest.rs defends only up to `Word::acknowledged`. A witness that fetched the chain never acknowledges it
+while its publisher is quiet: `Core::handle_session` and `Witnesses::follow_roster` solicit with an end of zero, which never makes `Watch::is_current`
+true, and `Witnesses::handle_timeout` solicits nothing once all is confirmed. A dishonest publisher would not solicit anyway. By reading, the same
+holds for members that joined later and for witnesses that a new seed has drawn, so one `reseed` in a large venue leaves a quiet publisher's whole
+chain undefended. Also by reading, `Core::stance` in engine/chains.rs answers before the node has started, so a witness with an empty disk consents
+before it has caught up.

@@ -1,0 +1,24 @@
+# 7.3: Members that are admitted together never get the confirmed orders of one that has left
+
+Found by the core tester, a model. Its grade is Loss, and it is open.
+
+## The promise
+
+A confirmed order reaches every subscriber, even if its publisher leaves, and only what is past retention is missing, as a `gap` (D1, D11).
+docs/guarantees.md asks that under a third of the witnesses have just joined. But here the order was on every disk before they joined, and the loss
+comes after they have caught up.
+
+## How it shows
+
+In a venue of four, node 1 confirms an order and later leaves. Seven members are then admitted at once, with no fault at all. They say `caught_up`,
+and their replays lack the order, with no `gap` or other event. The three founders then replace their disks, one at a time, each catching up first.
+The order is then on no node. If the seven are admitted one at a time, all ten nodes keep it.
+
+`tests/open_bugs/core_finds/joiners-never-get-a-leavers-orders.py` shows it.
+
+## The cause
+
+`witnesses_of` in crates/proto/src/confirm/jury.rs draws a leaver's witnesses from the present roster, and not from the one that it left. So its three
+holders are under the third that `Inquiry::conclude` in confirm/inquiry.rs needs for a closing. The joiners cannot prove the batches,
+`Retention::do_most_lack` in repair/retention.rs lets them start without, and `inquiry::answer` then has them say that the chain is final where they
+stand. A leaver signs no later batch to walk back from.
