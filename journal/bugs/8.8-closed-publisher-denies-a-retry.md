@@ -1,0 +1,19 @@
+# 8.8: a closed Python publisher says `NotSent` of a published order
+
+The clients tester, a model, found it. Its grade is Wrong.
+
+## The promise
+
+The promise Refused says that an order that ends as not sent is never published.
+
+## How it shows
+
+An order ends as `OutcomeUnknown`, and is published. The publisher is closed, as at a shutdown by another thread. The documented retry with
+`retry_of` then raises `NotSent`, so the trader may send the order again under a new id.
+
+The script is `tests/open_bugs/client_finds/closed-publisher-denies-a-retry.py`.
+
+## The cause
+
+`Publisher.submit` in clients/python/src/evencast/_publisher.py raises `NotSent` while `_is_closing`, whether or not the order is a retry.
+It is the mistake of bug 3.6 in another place.
