@@ -7,6 +7,7 @@ use std::time::Duration;
 use evencast_distance::Estimator;
 use evencast_proto::{Burst, Production, RoutePolicy, WireCosts};
 use evencast_survey::Distances;
+use evencast_sys::host::checks::subnet_of;
 use evencast_types::{Instant, NodeId, Roster};
 
 pub type OnBurst = Box<dyn FnMut(&mut Burst<Production>) + Send>;
@@ -46,7 +47,10 @@ pub struct Parts {
 impl Parts {
     pub fn production() -> Self {
         Self::with_estimator(|EstimatorSetup { me, roster, seed, saved, now }| {
-            Box::new(Distances::new(me, roster, seed, saved.as_deref(), now))
+            let subnet = roster.member(me).and_then(|it| subnet_of(*it.address.ip()).ok()?);
+            let mut distances = Distances::new(me, roster, seed, saved.as_deref(), now);
+            subnet.into_iter().for_each(|subnet| distances.set_own_subnet(now, subnet));
+            Box::new(distances)
         })
     }
 

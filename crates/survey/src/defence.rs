@@ -14,6 +14,8 @@ pub enum Defence {
     OwnFlow,
     /// Let alarms and prompts spend only the sender's share of a router's budget.
     AlarmCap,
+    /// Credit no long link that ends just before a last router, where few members have one.
+    Rise,
 }
 
 /// Without the feature `testbed` it holds nothing, and every defence is there.

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use evencast_distance::{Cause, Estimator, Listed, Output, ProbeId, Readiness, Verdict};
 use evencast_types::{Instant, NodeId, Roster};
+use ipnet::Ipv4Net;
 
 use crate::surveyed::Surveyed;
 
@@ -27,6 +28,7 @@ pub struct Distances {
     host: Host,
     roster: Arc<Roster>,
     seed: [u8; 32],
+    own_subnet: Option<Ipv4Net>,
     listed: Listed,
     surveyed: Option<Box<Surveyed>>,
     /// The node took orders before its survey began, so it goes on doing so.
@@ -56,6 +58,15 @@ impl Distances {
         )
     }
 
+    /// Tells a node the subnet of the link that its address is on. Behind address translation it has none.
+    pub fn set_own_subnet(&mut self, now: Instant, subnet: Ipv4Net) {
+        // A mask with no room for a broadcast address says nothing of who else is behind the router.
+        if subnet.prefix_len() <= 30 {
+            self.own_subnet = Some(subnet);
+            self.surveyed.iter_mut().for_each(|surveyed| surveyed.set_own_subnet(now, subnet));
+        }
+    }
+
     /// For tests of attacks. It weakens only the survey that is running.
     #[cfg(feature = "testbed")]
     pub fn without(mut self, defence: crate::Defence) -> Self {
@@ -71,7 +82,16 @@ impl Distances {
         saved: Option<&[u8]>,
         now: Instant,
     ) -> Self {
-        let mut joined = Self { host, roster, seed, listed, surveyed: None, had_started: false, revision: 0 };
+        let mut joined = Self {
+            host,
+            roster,
+            seed,
+            own_subnet: None,
+            listed,
+            surveyed: None,
+            had_started: false,
+            revision: 0,
+        };
         joined.surveyed = joined.needs_survey().then(|| joined.start_survey(now, saved));
         joined
     }
@@ -87,6 +107,7 @@ impl Distances {
         Box::new(match &self.host {
             Host::Node { me, peers_up } => {
                 let mut surveyed = Surveyed::new(*me, roster, seed, saved, now);
+                self.own_subnet.into_iter().for_each(|subnet| surveyed.set_own_subnet(now, subnet));
                 peers_up.iter().for_each(|&peer| surveyed.handle_peer_up(now, peer));
                 surveyed
             }

@@ -325,6 +325,7 @@ impl Panels {
             // A lone survey may sample its checks if the panel's beacons cap it.
             is_thorough: self.draw.is_tiny() || self.unsure.get(&id).is_some_and(Option::is_none),
             source: *me.address.ip(),
+            own_subnet: self.own_subnet,
             claimed_gateway: member.gateway,
             pinned: self.roster.note_on(id).filter(|note| note.pinned).map(|note| note.prefix.trunc()),
             last_link: self.roster.note_on(id).and_then(|note| note.last_link).map(Micros::there_and_back),

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use evencast_distance::probe::Query;
 use evencast_types::{Instant, NodeId, Roster};
+use ipnet::Ipv4Net;
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -21,9 +22,9 @@ pub use draw::{Draw, PANEL_SIZE};
 use duty::Duties;
 use tally::Tally;
 
-use crate::Proof;
 use crate::defence::Defences;
 use crate::finding::Finding;
+use crate::{Claim, Proof};
 
 pub(crate) enum Event {
     /// The member's finding has changed, or it has left or moved.
@@ -59,6 +60,7 @@ struct Seat {
 pub(crate) struct Panels {
     me: NodeId,
     roster: Arc<Roster>,
+    own_subnet: Option<Ipv4Net>,
     draw: Draw,
     seats: Vec<Seat>,
     /// The members whose sites are not listed, in order.
@@ -102,6 +104,7 @@ impl Panels {
             me,
             draw: Draw::new(&roster),
             roster,
+            own_subnet: None,
             seats: Vec::new(),
             by_address: Vec::new(),
             tallies: FxHashMap::default(),
@@ -183,6 +186,23 @@ impl Panels {
         self.sittings = blocks.filter_map(|members| rank_in(Block::of(members[0].0))).collect();
         self.opened_at = now;
         self.open_blocks(now, new_blocks);
+        self.settle_own_link();
+    }
+
+    pub fn set_own_subnet(&mut self, subnet: Ipv4Net) {
+        self.own_subnet = Some(subnet);
+        self.settle_own_link();
+    }
+
+    /// A member on this host's own link is due no credit, so nothing waits for its panel or for its answer.
+    fn settle_own_link(&mut self) {
+        let Some(subnet) = self.own_subnet else { return };
+        for place in self.members_in(subnet.network(), subnet.broadcast()) {
+            let id = self.by_address[place].1;
+            if id != self.me && self.status(id) < Status::Proven {
+                self.accept(id, Finding::alone(Claim::bare(Proof::OnLink)), Status::Proven);
+            }
+        }
     }
 
     fn members_in(&self, first: Ipv4Addr, last: Ipv4Addr) -> std::ops::Range<usize> {

@@ -63,17 +63,28 @@ impl Tally {
             return None;
         }
         self.voted |= 1 << rank;
+        let mut below = None;
         self.votes.retain_mut(|(earlier, voters)| {
-            if earlier.first <= vote.last && vote.first <= earlier.last {
-                voters.retain(|it| it.0 != voter);
+            if earlier.first <= vote.last
+                && vote.first <= earlier.last
+                && let Some(place) = voters.iter().position(|it| it.0 == voter)
+            {
+                let ballot = voters.remove(place);
+                // It is still the voter's last word on the members that this vote leaves out.
+                if earlier.first < vote.first {
+                    let last = Ipv4Addr::from_bits(vote.first.to_bits() - 1);
+                    below = Some((Vote { last, ..*earlier }, ballot));
+                }
             }
             !voters.is_empty()
         });
-        match self.votes.iter_mut().find(|(earlier, _)| *earlier == vote) {
-            Some((_, voters)) => voters.push(ballot),
-            None => {
-                self.votes.reserve_exact(1);
-                self.votes.push((vote, smallvec![ballot]));
+        for (vote, ballot) in below.into_iter().chain([(vote, ballot)]) {
+            match self.votes.iter_mut().find(|(earlier, _)| *earlier == vote) {
+                Some((_, voters)) => voters.push(ballot),
+                None => {
+                    self.votes.reserve_exact(1);
+                    self.votes.push((vote, smallvec![ballot]));
+                }
             }
         }
         Some(self.voted)
@@ -84,6 +95,12 @@ impl Tally {
         let count = self.count(panel, address);
         self.is_flooded
             && count.ranks(|it| it.hints.has_gap).count_ones() * 2 >= count.ranks(|_| true).count_ones()
+    }
+
+    /// Most of the panel has found no router between itself and the address.
+    pub fn is_next_door(&self, panel: Panel, address: Ipv4Addr) -> bool {
+        let is_beside = |it: &Claim| it.proof == Proof::OnLink && it.hints.parent.is_none();
+        self.count(panel, address).ranks(is_beside).count_ones() as usize * 2 > panel.size()
     }
 
     pub fn voters(&self) -> usize {

@@ -42,7 +42,7 @@ impl Panels {
             self.duties.plan_hunt(now, block.first());
         }
         let Some(voted) = tally.add(voter, rank, vote) else { return };
-        let is_over = tally.voters() * 2 > PANEL_SIZE && !self.open.contains_key(&block);
+        let is_over = tally.voters() * 2 > self.draw.panel(block).size() && !self.open.contains_key(&block);
         // Until a quorum has spoken at all, it can agree on nothing.
         if self.draw.is_tiny() || self.draw.is_quorum(voted) || !self.defences.has(Defence::Quorum) {
             self.judge(now, block, &covered, is_over);
@@ -171,8 +171,10 @@ impl Panels {
         let told = named.clone().unwrap_or(Finding::bare(Proof::Nothing));
         self.accept(id, Finding { beacons: SmallVec::new(), ..told }, Status::Disputed);
         // A liar near one surveyor can fool it. So that survey needs the panel's beacons as a cap, unless the
-        // panel is down, and not merely slow.
-        if named.is_some() || self.is_down(Block::of(address)) || self.draw.is_tiny() {
+        // panel is down, and not merely slow, or most of it sits on the member's own link and so sees no router.
+        let block = Block::of(address);
+        let is_next_door = || self.tallies[&block].is_next_door(self.draw.panel(block), address);
+        if named.is_some() || self.is_down(block) || self.draw.is_tiny() || is_next_door() {
             self.survey_alone(now, address, id, named);
         }
     }

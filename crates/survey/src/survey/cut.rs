@@ -6,6 +6,7 @@
 //! Nothing overrules that: a filter upstream looks just like a last router with a forged route behind it.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::ops::Range;
 
 use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
@@ -20,6 +21,8 @@ pub(super) const WIDEST_LEN: u8 = 22;
 pub(super) const WIDEST_LAN: u8 = 16;
 /// Two ECMP branches are taken to differ by at most this many hops.
 const MOST_SKEW: u8 = 2;
+/// How many addresses are tried, so that one of them takes the target's branch.
+const BRANCH_TRIES: u32 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Role {
@@ -70,9 +73,15 @@ impl Inquiry {
     /// Nearest to the target first.
     fn candidates(&self, top_gateways: bool) -> Vec<Candidate> {
         let target = *self.plan.target.ip();
+        // Subnets do not overlap, so a target outside this host's own has no mask that takes this host in.
+        let is_elsewhere = self.plan.own_subnet.is_some_and(|it| !it.contains(&target));
+        let masks = |lens: Range<u8>| {
+            let subnets = lens.map(move |len| around(target, len));
+            subnets.filter(move |it| !(is_elsewhere && it.contains(&self.plan.source)))
+        };
         let subnets: Vec<_> = match self.plan.pinned {
             Some(subnet) => vec![subnet],
-            None => (WIDEST_LEN..=30).map(|len| around(target, len)).collect(),
+            None => masks(WIDEST_LEN..31).collect(),
         };
         let claimed = self.plan.claimed_gateway.filter(|claimed| subnets[0].contains(claimed));
         let usual = subnets
@@ -82,8 +91,8 @@ impl Inquiry {
             .iter()
             .filter(|_| top_gateways || self.plan.pinned.is_some())
             .map(|net| (offset(net.broadcast(), -1), Role::Gateway));
-        let wide = (WIDEST_LAN..WIDEST_LEN).filter(|_| self.plan.pinned.is_none());
-        let wide = wide.map(|len| (around(target, len).broadcast(), Role::Broadcast));
+        let wide = masks(WIDEST_LAN..WIDEST_LEN).filter(|_| self.plan.pinned.is_none());
+        let wide = wide.map(|net| (net.broadcast(), Role::Broadcast));
         let mut candidates = Vec::new();
         for (address, role) in
             wide.chain(tops).chain(usual).chain(claimed.map(|address| (address, Role::Gateway)))
@@ -168,6 +177,11 @@ impl Inquiry {
             }
             hops?;
             let Some(stop) = self.follow(candidate, self.flow_to(candidate), level)? else { continue };
+            // Errors for unused addresses can run this host's own router dry. A reply that turns up in these tries
+            // starts the reasoning again.
+            if stop.passed.is_none() && self.plan.is_thorough && self.hop(Ttl::FIRST)?.is_some() {
+                self.evidence.is_surely_swallowed(self.flow_to(candidate).at(Ttl::FIRST))?;
+            }
             // Past a router that answers, a host could say the same.
             let within = if self.hop(stop.reach())?.is_some() { stop.reach() } else { level };
             match if self.has_no_route(candidate, within) { None } else { self.place(stop, end)? } {
@@ -270,6 +284,20 @@ impl Inquiry {
         Ok(false)
     }
 
+    /// Where an address between `beside` and the target expires, if it comes from the same router as the target's flow.
+    fn on_targets_branch(&mut self, beside: Query) -> Known<Option<Heard>> {
+        let (from, target) = (*beside.to.ip(), *self.plan.target.ip());
+        let Some(parent) = self.evidence.known_hop(beside.ttl - 1) else { return Ok(None) };
+        for nth in (0..BRANCH_TRIES).take_while(|&nth| nth < from.to_bits().abs_diff(target.to_bits())) {
+            let address = offset(from, if from > target { -(nth as i32) } else { nth as i32 });
+            let other = Query { to: SocketAddrV4::new(address, beside.to.port()), ..beside };
+            if self.expiry(other.at(beside.ttl - 1))? == Some(parent) {
+                return Ok(self.evidence.get(other)?.filter(Heard::expired));
+            }
+        }
+        Ok(None)
+    }
+
     /// Whether the stop's neighbours pass the target's hop at `depth`, or the next if a silent router lies on
     /// their branch. Only replies that no host can have made say no: in doubt, the early cut wins.
     fn shares_next_hop(&mut self, stop: Stop, depth: Ttl) -> Known<bool> {
@@ -297,8 +325,13 @@ impl Inquiry {
         {
             return Ok(seen.expired());
         }
+        let mut seen = seen;
         if stop.passed.map(|it| it.1) != self.evidence.known_hop(depth - 1) {
-            return self.meets_at(beside, depth, is_loose);
+            let other = if is_loose && beside.ttl == depth { self.on_targets_branch(beside)? } else { None };
+            match other.filter(|it| !hops.contains(&Some(it.from))) {
+                Some(other) => seen = other,
+                None => return self.meets_at(beside, depth, is_loose),
+            }
         }
         // From one router, the same next one has the same address, unless the target's branch makes a detour.
         let is_near = next?.is_some_and(|it| (it.rtt - seen.rtt).abs() < Micros::NOISE);

@@ -262,12 +262,13 @@ impl Evidence {
         let (index, router) = loop {
             let control = self.entries.iter().position(|it| is_due(it) && is_control(it));
             let index = control.or(self.entries.iter().position(is_due)).filter(|_| now >= self.gap_ends)?;
-            let Entry { query, role, .. } = self.entries[index];
+            let Entry { query, role, sent, tries, .. } = self.entries[index];
             // One control serves a few probes, which are expected to be silent and so to spend nothing.
             let is_free = role == Role::Control
                 || (role == Role::Witnessed && control_at(&self.entries, query.ttl).is_some());
             let router = self.known_hop(query.ttl).filter(|_| !is_free || role == Role::Control);
-            match router.map(|it| limits.token_at(it)).filter(|&at| at > now && !is_free) {
+            let retry_at = (tries > 0).then(|| limits.retry_at(sent));
+            match router.map(|it| limits.token_at(it)).max(retry_at).filter(|&at| at > now && !is_free) {
                 Some(not_before) => self.entries[index].state = State::Wanted { not_before },
                 None => break (index, router),
             }
@@ -313,6 +314,9 @@ impl Evidence {
         if (!is_expected && !may_be_lost) || expected.is_none() {
             expected.into_iter().for_each(|router| limits.refund(router));
             spender.into_iter().for_each(|router| limits.spend(router, entry.sent));
+        } else if let Some(other) = spender.filter(|&it| Some(it) != expected && !limits.is_crowded) {
+            // Or it is another router at that depth. Nothing tells which, so both pay.
+            limits.spend(other, entry.sent);
         }
         if let Some(router) = expected.filter(|_| heard.is_none() && entry.role == Role::Control) {
             limits.run_dry(router, now);

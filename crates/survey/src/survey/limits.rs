@@ -13,6 +13,7 @@ use rustc_hash::FxHashMap;
 pub(super) const REFILL: Duration = Duration::from_millis(1040);
 /// Some are left for the first probe to a hop, whose router is not known yet.
 const BURSTS: [u32; 2] = [4, 2];
+const LONGEST_WAIT: Duration = REFILL.saturating_mul(3);
 const REMEMBERED: Duration = Duration::from_secs(90);
 /// Between two probes that hunt, of all surveys together: until one is answered, and after that. A router that is
 /// only silent never draws the quicker pace, and beside a flood it is little.
@@ -49,6 +50,13 @@ impl Limits {
     pub(super) fn token_at(&self, router: Ipv4Addr) -> Instant {
         let burst = BURSTS[usize::from(self.is_crowded)];
         self.full_at.get(&router).map_or(Instant::ZERO, |&full_at| full_at - REFILL * (burst - 1))
+    }
+
+    /// When to repeat a probe that was `sent` and met silence. It may have ended at any router, so it waits until
+    /// none is overdrawn. A host can forge replies in any name, so the wait is bounded.
+    pub(super) fn retry_at(&self, sent: Instant) -> Instant {
+        let emptiest = self.full_at.values().filter(|_| !self.is_crowded).max();
+        emptiest.map_or(Instant::ZERO, |&full_at| full_at - REFILL * BURSTS[0]).min(sent + LONGEST_WAIT)
     }
 
     pub(super) fn remember(&mut self, now: Instant, query: Query, heard: Option<Heard>) {

@@ -40,6 +40,8 @@ pub(crate) struct Plan {
     /// It makes every check. A large venue's voters sample the costly ones, since a lie must fool most of them.
     pub is_thorough: bool,
     pub source: Ipv4Addr,
+    /// The subnet of the link that `source` is on, if the host knows it.
+    pub own_subnet: Option<Ipv4Net>,
     pub claimed_gateway: Option<Ipv4Addr>,
     pub pinned: Option<Ipv4Net>,
     /// There and back, as the venue file has it.

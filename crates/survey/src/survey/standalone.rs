@@ -83,6 +83,7 @@ impl Survey {
         now: Instant,
     ) -> Self {
         let plan = Plan {
+            own_subnet: None,
             target,
             is_thorough: true,
             source: *source.ip(),

@@ -44,13 +44,18 @@ impl Inquiry {
     }
 
     /// A depth near the end of the trace at which a hop answers, or zero if none does. `None` means that
-    /// the target says it is on this host's own link, a lie that could only make it late.
+    /// the target is on this host's own link, or says so, a lie that could only make it late.
     pub(super) fn starting_depth(&mut self) -> Known<Option<Ttl>> {
         // The reply's TTL says where to look, which spares the routers in between.
-        let Some(greeting) = self.arrival(self.greeting())? else { return self.whole_trace().map(Some) };
-        if greeting.hops_back == 0 && could_share_a_link(self.plan.source, *self.plan.target.ip()) {
+        let (greeting, target) = (self.arrival(self.greeting())?, *self.plan.target.ip());
+        let says_so =
+            greeting.is_some_and(|it| it.hops_back == 0) && could_share_a_link(self.plan.source, target);
+        // A router may answer ARP for a part of this host's subnet that lies elsewhere.
+        let is_in_subnet = self.plan.own_subnet.is_some_and(|it| it.contains(&target));
+        if says_so || (is_in_subnet && self.hop(Ttl::FIRST)?.is_none()) {
             return Ok(None);
         }
+        let Some(greeting) = greeting else { return self.whole_trace().map(Some) };
         // The way back may have other hops than the way out, which an error's quote counts.
         let quoting = self.arrival(Query::closed_port(*self.plan.target.ip(), 0))?;
         match quoting.unwrap_or(greeting).place() - 1 {

@@ -101,6 +101,11 @@ impl Surveyed {
         surveyed
     }
 
+    pub fn set_own_subnet(&mut self, now: Instant, subnet: Ipv4Net) {
+        self.panels.iter_mut().for_each(|panels| panels.set_own_subnet(subnet));
+        self.settle(now);
+    }
+
     #[cfg(feature = "testbed")]
     pub fn remove(&mut self, defence: Defence) {
         self.panels.iter_mut().for_each(|panels| panels.defences.remove(defence));

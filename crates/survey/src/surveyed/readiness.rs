@@ -42,7 +42,8 @@ impl Surveyed {
         let is_tiny = peers < PANEL_SIZE;
         let is_surveying =
             age < STRAGGLERS[1].0 && self.panels.as_ref().is_some_and(Panels::await_own_surveys);
-        let is_overdue = age >= LAST_CALLS[usize::from(!is_tiny)];
+        let last_call = self.started + LAST_CALLS[usize::from(!is_tiny)];
+        let is_overdue = now >= last_call;
         let may_start = unproven < BLIND_SHARE && (!is_surveying || unproven <= stragglers || is_overdue);
         // A large venue takes many slow sweeps to learn its branches. Until then they only make peers late.
         let may_start_early = match is_overdue {
@@ -73,6 +74,8 @@ impl Surveyed {
             Readiness::Surveying if !self.budget.fair && !may_start_early => Readiness::Surveying,
             _ => Readiness::Degraded,
         };
-        unsettled_until
+        // A node that waits for its peers may have no probe due, and then nothing else wakes it.
+        let call = (self.readiness == Readiness::Surveying && !is_overdue).then_some(last_call);
+        unsettled_until.into_iter().chain(call).min()
     }
 }

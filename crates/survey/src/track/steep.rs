@@ -10,6 +10,7 @@ use evencast_distance::{Micros, Ttl};
 use evencast_types::Instant;
 
 use super::{AnchorId, Subnet, SubnetId, Task, Tracker, Way};
+use crate::defence::Defence;
 use crate::finding::Finding;
 use crate::survey::{WITNESSES, rise};
 
@@ -49,7 +50,7 @@ impl Tracker {
     /// A post sees too few members to tell, and its owner leaves the rise out of a lead where it is credited.
     pub fn credits_rises(&self) -> bool {
         let steep = self.steep_members + usize::from(self.is_steep_itself);
-        self.me.is_some() && steep * COMMON >= self.roster.ids().len()
+        (self.me.is_some() && steep * COMMON >= self.roster.ids().len()) || !self.defences.has(Defence::Rise)
     }
 
     /// What is taken off the anchor's round trip. Slowness shows on every way, so either measure of it will do.

@@ -4,7 +4,10 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
+use ipnet::Ipv4Net;
+use nix::ifaddrs::getifaddrs;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::sys::socket::SockaddrStorage;
 
 pub use super::option::WANTED_BUFFER_BYTES;
 use super::{ProbeSocket, UdpSocket, clock};
@@ -59,4 +62,23 @@ pub fn clock_error() -> io::Result<Option<Duration>> {
 pub fn clock_source() -> Option<String> {
     let source = std::fs::read_to_string("/sys/devices/system/clocksource/clocksource0/current_clocksource");
     source.ok().map(|name| name.trim().to_owned())
+}
+
+/// The subnet of the interface that has `ip`. There is none if the address is translated.
+pub fn subnet_of(ip: Ipv4Addr) -> io::Result<Option<Ipv4Net>> {
+    let ipv4 = |address: Option<SockaddrStorage>| Some(address?.as_sockaddr_in()?.ip());
+    let mask =
+        getifaddrs()?.find(|interface| ipv4(interface.address) == Some(ip)).and_then(|it| ipv4(it.netmask));
+    Ok(mask.and_then(|mask| Ipv4Net::with_netmask(ip, mask).ok()).map(|subnet| subnet.trunc()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_subnet_is_that_of_the_interface_with_the_address() {
+        assert_eq!(subnet_of(Ipv4Addr::LOCALHOST).unwrap(), "127.0.0.0/8".parse().ok());
+        assert_eq!(subnet_of(Ipv4Addr::BROADCAST).unwrap(), None);
+    }
 }

@@ -6,11 +6,11 @@ use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use evencast_distance::listed::SOURCE_PORTS;
 use evencast_distance::packet::{PORT_UNREACHABLE, ReplyKind};
 use evencast_node::status::{Recent, Status};
+use evencast_sys::host::checks::subnet_of;
 use evencast_types::Member;
 
 use super::super::setup::NodeFiles;
 use super::super::text::{counted, narrow};
-use super::site::subnet_of;
 use super::sounding::{Flow, Plan, Sounding};
 use super::{Finding, Grade};
 

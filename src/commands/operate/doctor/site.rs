@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use evencast_distance::{NOTICEABLE, Verdict};
 use evencast_node::status::Status;
+use evencast_sys::host::checks::subnet_of;
 use evencast_types::PrefixNote;
 use ipnet::Ipv4Net;
-use nix::ifaddrs::getifaddrs;
-use nix::sys::socket::SockaddrStorage;
 
 use super::super::join::Place;
 use super::super::setup::NodeFiles;
@@ -187,23 +186,9 @@ fn judge_distance(
     ))
 }
 
-/// The subnet of the interface that has `ip`. There is none if the address is translated.
-pub fn subnet_of(ip: Ipv4Addr) -> io::Result<Option<Ipv4Net>> {
-    let ipv4 = |address: Option<SockaddrStorage>| Some(address?.as_sockaddr_in()?.ip());
-    let mask =
-        getifaddrs()?.find(|interface| ipv4(interface.address) == Some(ip)).and_then(|it| ipv4(it.netmask));
-    Ok(mask.and_then(|mask| Ipv4Net::with_netmask(ip, mask).ok()).map(|subnet| subnet.trunc()))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn the_subnet_is_that_of_the_interface_with_the_address() {
-        assert_eq!(subnet_of(Ipv4Addr::LOCALHOST).unwrap(), "127.0.0.0/8".parse().ok());
-        assert_eq!(subnet_of(Ipv4Addr::BROADCAST).unwrap(), None);
-    }
 
     #[test]
     fn the_advice_on_distance_follows_what_the_venue_vouches_for() {

@@ -3,9 +3,12 @@
 //!
 //! `SEEDS=1-200` tries those seeds and prints every miss. `ONLY='20 Listed'` picks a size and the facts,
 //! `WATCH=3` prints that member's probes, and `OBJECTIONS=1` prints what admission objects to.
-//! `CUT=3-9` cuts every long link from the third second to the ninth.
+//! `CUT=3-9` cuts every long link from the third second to the ninth. `LUCK=7` gives the nodes other dice and the
+//! routers other ECMP branches, and `LOSS=10` loses ten replies in a thousand.
 
+mod dice;
 mod network;
+mod one_lan;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::net::SocketAddrV4;
@@ -16,10 +19,10 @@ use std::time::Duration;
 use evencast_distance::packet::parse_reply;
 use evencast_distance::{Estimator, Output, Readiness};
 use evencast_routers::{Layout, MachineId, PORT, Plan, Recipe, World, asymmetry, path, signers, stated_link};
-use evencast_survey::Distances;
 use evencast_survey::admission::{Admission, Application, admitted};
+use evencast_survey::{Defence, Distances};
 use evencast_types::{Instant, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
-use network::Network;
+use network::{Fortune, Network};
 
 const MARGIN_US: i64 = 500;
 const START_LIMIT: Duration = Duration::from_secs(90);
@@ -58,7 +61,7 @@ fn admit(world: &World) -> Vec<PrefixNote> {
         Application { hosts: hosts.collect(), note: note.clone() }
     };
     let review = |signer: usize| {
-        let (member, mut network) = (&world.members[signer], Network::new(world));
+        let (member, mut network) = (&world.members[signer], Network::new(world, Fortune::default()));
         let (mut now, mut replies, mut serial) = (Instant::from_nanos(1 << 40), BTreeMap::new(), 0);
         let (source, applications) =
             (SocketAddrV4::new(member.address, PORT), world.facts.iter().map(application));
@@ -144,6 +147,19 @@ fn log(at: Duration, probe: &[u8], reply: Option<&(Vec<u8>, Duration)>) {
     println!("{:.3} {to} {port} ttl {ttl}: {}", at.as_secs_f64(), heard.unwrap_or("*".into()));
 }
 
+/// One run of a venue.
+#[derive(Default)]
+struct Take {
+    fortune: Fortune,
+    /// Nothing passes a long link during these seconds, and every other member's router says so.
+    cut: Range<u64>,
+    /// It is judged this long after every honest node says `fair`.
+    after: Duration,
+    /// It has this much longer to say so.
+    overtime: Duration,
+    without: Option<Defence>,
+}
+
 /// A venue at the end of its start.
 struct Started {
     nodes: Vec<Distances>,
@@ -154,22 +170,28 @@ struct Started {
     fair: Option<Duration>,
 }
 
-/// Runs until every honest node says `fair`, or the limit. Nothing passes a long link during the seconds of `cut`,
-/// and every other member's router says so.
-fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, cut: &Range<u64>) -> Started {
+/// Runs until the venue is judged, or the limit.
+fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take) -> Started {
+    let Take { ref cut, after, without, .. } = *take;
     let (began, mut serial) = (Instant::from_nanos(1 << 40), 0);
     let is_cut = |now: Instant| cut.contains(&(now - began).as_secs());
     let healed = if cut.is_empty() { began } else { began + Duration::from_secs(cut.end) + HEALING };
     let (mut started, mut fair, mut ports) = (None, None, HashMap::new());
-    let node = |&id: &NodeId| Distances::new(id, roster.clone(), [id.0 as u8; 32], None, began);
-    let mut nodes: Vec<_> = roster.ids().iter().map(node).collect();
+    let node = |&id: &NodeId| Distances::new(id, roster.clone(), network.fortune.dice(id), None, began);
+    let mut nodes: Vec<_> =
+        roster.ids().iter().map(node).map(|it| without.into_iter().fold(it, Distances::without)).collect();
     let watched = std::env::var("WATCH").ok().and_then(|it| it.parse().ok());
     let mut wakes = vec![began; nodes.len()];
     let mut inputs: BTreeMap<_, _> = (0..nodes.len()).map(|index| ((began, 0, index), Input::Wake)).collect();
-    for node in &mut nodes {
+    for (node, member) in nodes.iter_mut().zip(&world.members) {
+        let lan = world.plan.seat_of(member.host).0.prefix;
+        if lan.contains(&member.address) {
+            node.set_own_subnet(began, lan);
+        }
         roster.ids().iter().for_each(|&peer| node.handle_peer_up(began, peer));
     }
-    while let Some(((now, _, index), input)) = inputs.pop_first().filter(|it| it.0.0 < began + PATIENCE) {
+    let mut end = began + PATIENCE + take.overtime;
+    while let Some(((now, _, index), input)) = inputs.pop_first().filter(|it| it.0.0 <= end) {
         let node = &mut nodes[index];
         match input {
             Input::Wake if wakes[index] != now => continue,
@@ -220,9 +242,8 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, cut: &Range
         if honest().all(|it| it != Readiness::Surveying) {
             started.get_or_insert(now - began);
         }
-        if now >= healed && honest().all(|it| it == Readiness::Fair) {
-            fair = Some(now - began);
-            break;
+        if fair.is_none() && now >= healed && honest().all(|it| it == Readiness::Fair) {
+            (fair, end) = (Some(now - began), now + after);
         }
     }
     Started { nodes, ports, started, fair }
@@ -260,12 +281,23 @@ fn ends_of(range: &str) -> (u64, u64) {
 }
 
 fn misses_in(world: &World, mode: Mode, cut: &Range<u64>) -> (Vec<String>, Option<Duration>) {
-    let (plan, roster, mut network) = (&world.plan, roster(world, mode), Network::new(world));
-    let Started { nodes, ports, started, fair } = start(world, &mut network, &roster, cut);
+    let number = |name| std::env::var(name).map_or(0, |it| it.parse().unwrap());
+    let fortune = Fortune { luck: number("LUCK"), loss_per_mille: number("LOSS") };
+    misses_by(&Take { fortune, cut: cut.clone(), ..Take::default() }, world, &roster(world, mode), mode)
+}
+
+fn misses_by(
+    take: &Take,
+    world: &World,
+    roster: &Arc<Roster>,
+    mode: Mode,
+) -> (Vec<String>, Option<Duration>) {
+    let (plan, mut network) = (&world.plan, Network::new(world, take.fortune));
+    let Started { nodes, ports, started, fair } = start(world, &mut network, roster, take);
     let is_listed = mode >= Mode::Listed;
     let mut misses =
         Vec::from_iter(started.is_none_or(|it| it > START_LIMIT).then(|| format!("no start {started:.0?}")));
-    if is_listed && fair.is_none_or(|it| it > FAIR_AIM + Duration::from_secs(cut.end)) {
+    if is_listed && fair.is_none_or(|it| it > FAIR_AIM + Duration::from_secs(take.cut.end)) {
         let honest = roster.ids().iter().filter(|id| world.members[id.index()].trick.is_none());
         let troubles: BTreeSet<_> = honest.filter_map(|id| nodes[id.index()].trouble()).collect();
         let pairs = nodes.iter().enumerate().flat_map(|from| roster.ids().iter().map(move |&to| (from, to)));
@@ -489,12 +521,6 @@ fn a_slow_router_is_exposed_by_a_last_router_whose_gateway_is_unknown() {
 #[test]
 fn a_flood_on_the_one_router_between_all_members_does_not_stop_the_start() {
     assert_starts_and_no_lie_pays(3, 20);
-}
-
-#[test]
-fn the_surveys_of_seven_cities_fit_the_limits_of_their_core() {
-    let misses = misses(14, 20, Mode::Open).0;
-    assert!(misses.iter().all(|it| it.starts_with("load")), "{misses:#?}");
 }
 
 #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use evencast_colluders::Response;
 use evencast_netmodel::packet::{self, IcmpError, Quote};
 use evencast_routers::{Block, MachineId, PORT, Step, World, steps_toward};
-use evencast_types::Instant;
+use evencast_types::{Instant, NodeId};
 use ipnet::Ipv4Net;
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -26,8 +26,23 @@ enum End {
     Host(MachineId),
 }
 
+/// What differs between two runs of one venue.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Fortune {
+    pub luck: u16,
+    pub loss_per_mille: u16,
+}
+
+impl Fortune {
+    pub fn dice(self, id: NodeId) -> [u8; 32] {
+        let luck = self.luck.to_le_bytes();
+        std::array::from_fn(|at| id.0 as u8 ^ luck.get(at).unwrap_or(&0))
+    }
+}
+
 pub struct Network<'a> {
     world: &'a World,
+    pub fortune: Fortune,
     /// The longest prefix first.
     routes: Vec<Route>,
     /// When each router's bucket for each prober is full again.
@@ -50,7 +65,7 @@ pub fn address_at(packet: &[u8], at: usize) -> Ipv4Addr {
 }
 
 impl<'a> Network<'a> {
-    pub fn new(world: &'a World) -> Self {
+    pub fn new(world: &'a World, fortune: Fortune) -> Self {
         let plan = &world.plan;
         let mut machines: Vec<_> =
             plan.segments.iter().flat_map(|it| &it.ports).map(|it| it.machine).collect();
@@ -72,7 +87,7 @@ impl<'a> Network<'a> {
         }
         routes.sort_by_key(|it| std::cmp::Reverse(it.prefix.prefix_len()));
         let (buckets, leaks, serials, seconds) = Default::default();
-        Self { world, routes, buckets, leaks, serials, seconds }
+        Self { world, fortune, routes, buckets, leaks, serials, seconds }
     }
 
     /// The most probes that ended at one router in a second. A flooded one has thousands of packets besides.
@@ -112,7 +127,8 @@ impl<'a> Network<'a> {
             }
         };
         let (end, back) = self.carry(from, &mut reply)?;
-        matches!(end, End::Host(_)).then_some((reply, out + making + back))
+        let is_lost = lot((now, &reply)) % 1000 < self.fortune.loss_per_mille.into();
+        (matches!(end, End::Host(_)) && !is_lost).then_some((reply, out + making + back))
     }
 
     /// The host's own router says that it has no route for the probe.
@@ -206,7 +222,8 @@ impl<'a> Network<'a> {
                     1 => None,
                     _ => Some(&packet[20..24]),
                 };
-                let hashed = steps.get(lot((at, &packet[12..20], ports)) % steps.len().max(1));
+                let hash = lot((at, &packet[12..20], ports)) / (1 + usize::from(self.fortune.luck));
+                let hashed = steps.get(hash % steps.len().max(1));
                 *steps.iter().filter(|_| is_own).find(bears).or(hashed)?
             };
             let queue = segments().find(|(it, _)| it.has(step.via)).map(|(_, port)| port.queue);

@@ -44,6 +44,7 @@ fn answer(query: Query) -> Option<Heard> {
 #[test]
 fn a_hop_on_a_link_numbered_1_and_2_is_not_taken_for_a_host() {
     let plan = Plan {
+        own_subnet: None,
         target: SocketAddrV4::new(TARGET, 7400),
         is_thorough: false,
         source: Ipv4Addr::new(241, 0, 0, 9),

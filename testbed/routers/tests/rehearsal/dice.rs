@@ -1,0 +1,73 @@
+//! A daemon draws fresh dice at every start, so one run of a venue says little about the next. These tests give each
+//! venue many. `DICE=1000` tries that many.
+
+use std::time::Duration;
+
+use evencast_survey::Defence;
+
+use crate::network::Fortune;
+use crate::{Mode, Take, drawn, misses_by, roster};
+
+/// `evencast routers run` judges the credits once its orders are through, about this long after all say `fair`.
+const ORDERS: Duration = Duration::from_secs(4);
+
+fn misses_by_any_luck(seed: u64, members: usize, mode: Mode, without: Option<Defence>) -> Vec<String> {
+    let number = |name| std::env::var(name).ok().map(|it| it.parse::<u16>().unwrap());
+    let dice = number("DICE").unwrap_or(if members > 8 { 8 } else { 60 });
+    let world = drawn(seed, members).draw();
+    let roster = roster(&world, mode);
+    let runs = number("LUCK").map_or(0..dice, |luck| luck..luck + 1).flat_map(|luck| {
+        let fortune = Fortune { luck, loss_per_mille: number("LOSS").unwrap_or(0) };
+        let misses =
+            misses_by(&Take { fortune, after: ORDERS, without, ..Take::default() }, &world, &roster, mode).0;
+        misses.into_iter().filter(|it| !it.starts_with("load")).map(move |it| format!("luck {luck}: {it}"))
+    });
+    runs.collect()
+}
+
+fn assert_fair_by_any_luck(seed: u64, mode: Mode) {
+    let misses = misses_by_any_luck(seed, 8, mode, None);
+    assert!(misses.is_empty(), "seed {seed} {mode:?}: {misses:#?}");
+}
+
+#[test]
+fn an_open_venue_behind_a_leaf_spine_is_fair() {
+    assert_fair_by_any_luck(5, Mode::Open);
+}
+
+#[test]
+fn an_open_venue_whose_one_liar_hides_behind_floods_starts() {
+    assert_fair_by_any_luck(29, Mode::Open);
+}
+
+#[test]
+fn an_open_venue_whose_surveys_share_a_router_is_fair() {
+    assert_fair_by_any_luck(6, Mode::Open);
+}
+
+#[test]
+fn an_open_venue_across_cities_is_fair() {
+    assert_fair_by_any_luck(13, Mode::Open);
+}
+
+#[test]
+fn listed_venues_are_fair() {
+    [5, 6, 26, 29, 30].into_iter().for_each(|seed| assert_fair_by_any_luck(seed, Mode::Listed));
+}
+
+/// Five of its members lie just behind long links, which is the next test's matter.
+#[test]
+fn the_surveys_of_seven_cities_fit_the_limits_of_their_core() {
+    let misses = misses_by_any_luck(14, 20, Mode::Open, Some(Defence::Rise));
+    assert!(misses.is_empty(), "{misses:#?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.14")]
+fn an_unlisted_member_just_behind_a_long_link_is_on_time() {
+    let (steep, others): (Vec<_>, Vec<_>) = misses_by_any_luck(14, 20, Mode::Open, None)
+        .into_iter()
+        .partition(|it| it.contains(": late") && it.contains("Some(Steep)"));
+    assert!(others.is_empty(), "{others:#?}");
+    assert!(steep.is_empty(), "open bug 5.14: {steep:#?}");
+}

@@ -1,0 +1,80 @@
+//! Venues whose members mostly share one switch, so that no router lies between them.
+
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use evencast_distance::{Estimator, Readiness};
+use evencast_routers::{Block, Member, World};
+use evencast_survey::Distances;
+use evencast_types::{Instant, NodeId};
+use ipnet::Ipv4Net;
+
+use crate::network::Network;
+use crate::{Mode, Take, UNCUT, misses_in, roster, start};
+
+/// Each site has that many members on one LAN, four routers from a core.
+fn sites(sizes: &[u8]) -> World {
+    let mut world = World::default();
+    let plan = &mut world.plan;
+    let core = plan.add_router("core", 0);
+    for (site, &size) in (0..).zip(sizes) {
+        let mut above = core;
+        for (link, delay_us) in (0..).zip([5000, 100, 100, 100]) {
+            let router = plan.add_router("router", 0);
+            let prefix = Ipv4Net::new_assert(Ipv4Addr::new(241, site, 0, link * 4), 30);
+            plan.add_link([above, router], prefix, Duration::from_micros(delay_us));
+            above = router;
+            let unused = [240, 241].map(|first| Ipv4Net::new_assert(Ipv4Addr::new(first, site, 0, 0), 16));
+            plan.blocks.extend(
+                unused
+                    .map(|prefix| Block::Unused { prefix, router, tells: true })
+                    .into_iter()
+                    .filter(|_| link == 0),
+            );
+        }
+        let address = |last| Ipv4Addr::new(240, site, 0, last);
+        let lan = plan.add_lan(above, Ipv4Net::new_assert(address(0), 24), address(1));
+        for address in (10..10 + size).map(address) {
+            let host = plan.add_host(address.to_string());
+            plan.join(lan, host, vec![address], Duration::from_micros(20));
+            world.members.push(Member { host, address, gateway: None, trick: None });
+        }
+    }
+    world
+}
+
+#[test]
+fn more_members_than_a_panel_holds_start() {
+    assert_eq!(misses_in(&sites(&[40]), Mode::Open, &UNCUT).0, [""; 0]);
+}
+
+#[test]
+fn remote_members_credit_a_lan_that_holds_most_of_its_own_panel() {
+    let (world, take) = (sites(&[36, 2, 2]), Take { overtime: Duration::from_secs(90), ..Take::default() });
+    let venue = start(&world, &mut Network::new(&world, take.fortune), &roster(&world, Mode::Open), &take);
+    assert!(venue.fair.is_some());
+    for (remote, member) in venue.nodes[36..].iter().flat_map(|it| (0..36).map(move |id| (it, NodeId(id)))) {
+        assert_eq!(
+            remote.one_way(member),
+            Some(Duration::from_micros(10_520)),
+            "{:?}",
+            remote.verdict(member)
+        );
+    }
+}
+
+#[test]
+fn a_node_is_fair_though_its_neighbours_are_off_or_answer_no_ping() {
+    let (world, mut now) = (sites(&[4]), Instant::from_nanos(1 << 40));
+    let (limit, mut node) = (
+        now + Duration::from_secs(10),
+        Distances::new(NodeId(0), roster(&world, Mode::Open), [0; 32], None, now),
+    );
+    node.set_own_subnet(now, "240.0.0.0/24".parse().unwrap());
+    while node.readiness() != Readiness::Fair {
+        now = node.poll_timeout().filter(|&at| at < limit).expect("it is fair within 10 s");
+        node.handle_timeout(now);
+        while node.poll_output().is_some() {}
+    }
+    assert_eq!(node.one_way(NodeId(3)), Some(Duration::ZERO));
+}
