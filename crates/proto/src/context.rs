@@ -17,7 +17,7 @@ use crate::admission::{Admission, Payer};
 use crate::repair::patience::Patience;
 use crate::session::seal::first_word;
 use crate::status::Counters;
-use crate::wire::Frame;
+use crate::wire::{Frame, RosterPrint};
 
 const UNKNOWN_RTT: Duration = Duration::from_millis(400);
 const LONGEST_REST: Duration = Duration::from_millis(500);
@@ -53,8 +53,7 @@ impl Peer {
 pub(crate) struct Context {
     pub me: NodeId,
     pub roster: Arc<Roster>,
-    /// The same at members that hold the same seed, members and keys.
-    pub roster_print: u32,
+    pub roster_print: RosterPrint,
     pub rng: ChaCha8Rng,
     pub counters: Counters,
     pub admission: Admission,
@@ -82,7 +81,7 @@ impl Context {
             me,
             peers: vec![Peer::default(); roster.id_limit().max(me.index() + 1)],
             roster,
-            roster_print: 0,
+            roster_print: RosterPrint::NONE,
             secret: rng.random(),
             rng,
             counters: Counters::default(),

@@ -11,7 +11,7 @@ pub struct Health {
     pub fairness: Readiness,
     /// As far as it can tell, it now has all that the venue had a second or two ago.
     pub caught_up: bool,
-    /// Under a third of the peers that it has lately heard from hold other members, keys or another seed.
+    /// Under a third of the peers that it has lately heard from hold another roster.
     pub roster_agreed: bool,
     pub cut_off: bool,
     /// Its witnesses keep up with its orders.

@@ -34,6 +34,10 @@ pub struct Word {
     pub promised: Sequence,
     /// The end of the last batch that it has acknowledged.
     pub acknowledged: Sequence,
+    /// Where the last hole ends that this node has given up. An acknowledgement covers nothing before that.
+    pub whole_from: Sequence,
+    /// This node has found that enough witnesses hold the chain up to here for no opening in it to be refused.
+    pub settled: Sequence,
     /// It has had proof that the publisher gave one number two meanings.
     pub bars: bool,
     /// The publisher has left, and its witnesses have agreed that its chain ends with the last batch in this log.

@@ -156,9 +156,15 @@ impl Coalition<'_> {
                 let after = rng.random_range(0..5000);
                 Frame::Receipt { receipt: Box::new(self.forge(busiest, after, 0).receipt()) }
             }
-            Move::Ping => {
-                Frame::Ping { ping: Ping { stamp: 0, page: busiest.0 / 80, salt: 0, forks: 1, roster: 0 } }
-            }
+            Move::Ping => Frame::Ping {
+                ping: Ping {
+                    stamp: 0,
+                    page: busiest.0 / 80,
+                    salt: 0,
+                    forks: 1,
+                    roster: evencast_proto::wire::RosterPrint::NONE,
+                },
+            },
             Move::Note => Frame::Note { note: &junk },
             Move::FalseHead => Frame::Solicit { end: Sequence(FAR_END) },
             Move::Follow => Frame::Follow { rest_ms: 0 },

@@ -272,7 +272,11 @@ impl<'a> Responder<'a> {
 
     fn acknowledge(&mut self, now: Instant, peer: NodeId, end: Sequence) {
         self.next_ack[peer.index()] = Some(now + WITNESS_SYNC);
-        self.answer(now + WITNESS_SYNC, peer, &Frame::Ack { end, ration: evencast_proto::Ration::UNLIMITED });
+        self.answer(
+            now + WITNESS_SYNC,
+            peer,
+            &Frame::Ack { end, whole_from: Sequence::ZERO, ration: evencast_proto::Ration::UNLIMITED },
+        );
     }
 
     fn answer(&mut self, now: Instant, peer: NodeId, frame: &Frame<'_>) {

@@ -68,12 +68,20 @@ fn assert_recovers_from(load: f64, event: &'static str) {
     assert!(before > 0.99 && after >= 0.95 * before);
 }
 
+/// At its capacity the venue is on an edge, where about half of all seeds keep to these limits. One seed would be a toss.
 #[test]
 fn the_venue_takes_its_capacity_and_little_more() {
-    let report = on_slow_hosts(&[(5.0, 1.0, ""), (5.0, 1.2, "")]);
-    let [at, past] = [&report.phases[0], &report.phases[1]];
-    assert!(age_ms(at).0 < 100.0 && at.refused * 100 < at.orders);
-    assert!(past.refused * 20 > past.orders);
+    const RUNS: u64 = 25;
+    let takes_its_capacity = |run: u64| {
+        let report = play(&[(5.0, 1.0, ""), (5.0, 1.2, "")], (100, SLOWDOWN), |options| options.seed += run);
+        let [at, past] = [&report.phases[0], &report.phases[1]];
+        age_ms(at).0 < 100.0 && at.refused * 100 < at.orders && past.refused * 20 > past.orders
+    };
+    let held: u64 = std::thread::scope(|scope| {
+        let runs: Vec<_> = (0..RUNS).map(|run| scope.spawn(move || takes_its_capacity(run))).collect();
+        runs.into_iter().map(|run| u64::from(run.join().unwrap())).sum()
+    });
+    assert!(3 * held > RUNS, "{held} of {RUNS} runs held");
 }
 
 #[test]

@@ -30,7 +30,7 @@ const FEWEST_DATAGRAMS: usize = 8;
 const FEWEST_RELAYS: usize = 8;
 /// Those who take turns get one read in this many, however busy the rest are.
 const TURN_EVERY: u64 = 8;
-const LONGEST_ACK_BYTES: usize = 16;
+const LONGEST_ACK_BYTES: usize = 24;
 
 /// Whose datagram it is. Only its seal can tell, since anyone can write any name on it. A peer's kinds of datagram
 /// are kept apart, so that what others make it send costs its own batches nothing.

@@ -32,7 +32,7 @@ struct Watch {
 }
 
 enum Answer {
-    Ack(Sequence),
+    Ack { end: Sequence, whole_from: Sequence },
     Promise(Recovered),
 }
 
@@ -121,7 +121,7 @@ impl Attester {
             }
             if watch.is_current && end > Sequence::ZERO {
                 streams.give_word(Word { acknowledged: end, ..streams.word(publisher) });
-                self.syncing.push_back((publisher, Answer::Ack(end)));
+                self.syncing.push_back((publisher, Answer::Ack { end, whole_from: word.whole_from }));
             }
         }
         self.rest_until = now + SYNC_EVERY.max(context.rest_after(self.syncing.len()));
@@ -134,7 +134,9 @@ impl Attester {
         if durable >= self.mark {
             for (publisher, answer) in self.syncing.drain(..) {
                 let frame = match answer {
-                    Answer::Ack(end) => Frame::Ack { end, ration: context.rationer.ration(publisher) },
+                    Answer::Ack { end, whole_from } => {
+                        Frame::Ack { end, whole_from, ration: context.rationer.ration(publisher) }
+                    }
                     Answer::Promise(answer) => Frame::Recovered { answer },
                 };
                 context.send(publisher, &frame);

@@ -1,5 +1,6 @@
 //! A publisher's witnesses: the peers whose disks confirm its orders, and whom it asks after a start.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Now, Sequence, WallTime};
@@ -26,10 +27,16 @@ const STRAYS_GRACE: Duration = Duration::from_secs(5);
 const SOLICIT_AFTER: Duration = Duration::from_millis(400);
 /// Also the longest time between solicits.
 const STALLED_AFTER: Duration = Duration::from_millis(1500);
+/// A witness can lose its disk unseen, so an acknowledgement counts for only this long. Solicits renew it before then.
+const ACK_LIFE: Duration = Duration::from_secs(2);
+const RENEW_AFTER: Duration = ACK_LIFE.saturating_sub(STALLED_AFTER);
 
+#[derive(Default)]
 struct Witness {
     id: NodeId,
-    acked: Sequence,
+    /// The part of the chain that it has taken without a hole.
+    acked: Range<Sequence>,
+    acked_at: Instant,
     answer: Option<Recovered>,
 }
 
@@ -46,6 +53,8 @@ pub(crate) struct Witnesses {
     recovery: Option<Recovery>,
     /// Acknowledgements count from here on. A lower one may be of a tail that this epoch passed over.
     opening: Sequence,
+    /// Where the chain ended when this epoch opened.
+    inherited: Sequence,
     confirmed: Sequence,
     /// Since when a batch that has been sent has gone without any progress in confirmation.
     waiting_since: Option<Instant>,
@@ -60,6 +69,7 @@ impl Witnesses {
             all: Vec::new(),
             recovery,
             opening: Sequence::MAX,
+            inherited: Sequence::ZERO,
             confirmed: Sequence::ZERO,
             waiting_since: None,
             is_stalled: false,
@@ -67,14 +77,25 @@ impl Witnesses {
         }
     }
 
-    pub fn follow_roster(&mut self, context: &mut Context) {
+    pub fn follow_roster(&mut self, now: Instant, context: &mut Context, head: Sequence) {
         let ids = witnesses_of(&context.roster, context.me);
         self.all.retain(|witness| ids.binary_search(&witness.id).is_ok());
         for (place, id) in ids.into_iter().enumerate() {
             if self.all.get(place).is_none_or(|witness| witness.id != id) {
-                self.all.insert(place, Witness { id, acked: Sequence::ZERO, answer: None });
+                self.all.insert(place, Witness { id, ..Witness::default() });
                 context.send(id, &Frame::Solicit { end: Sequence::ZERO });
             }
+        }
+        if self.recovery.is_none() {
+            self.handle_released(now, head);
+        }
+    }
+
+    /// The peer may have started again, on another disk.
+    pub fn handle_session(&mut self, context: &mut Context, peer: NodeId) {
+        if let Some(witness) = self.get_mut(peer) {
+            witness.acked = Range::default();
+            context.send(peer, &Frame::Solicit { end: Sequence::ZERO });
         }
     }
 
@@ -119,7 +140,8 @@ impl Witnesses {
             // A slow venue is asked no sooner than it can have answered.
             let allowance = 2 * context.slowness() + context.rest_after(self.all.len()) / 2;
             let is_due = waited >= Some((SOLICIT_AFTER + allowance).min(STALLED_AFTER));
-            let behind = self.all.iter().filter(|witness| is_due && witness.acked < head);
+            let is_behind = |it: &Witness| it.acked.end < head || now.mono >= it.acked_at + RENEW_AFTER;
+            let behind = self.all.iter().filter(|witness| is_due && is_behind(witness));
             return context.send_to_all(behind.map(|witness| witness.id), &Frame::Solicit { end: head });
         };
         self.next_request = now.mono + RECOVER_EVERY;
@@ -164,15 +186,24 @@ impl Witnesses {
         if attesting < self.all.len() && now < *recovery.quorum_since.get_or_insert(now) + STRAGGLER_GRACE {
             return None;
         }
-        self.opening = recovery.proposal;
+        (self.opening, self.inherited) = (recovery.proposal, head);
         (self.recovery, self.next_request) = (None, Instant::NEVER);
         Some(self.opening)
     }
 
-    pub fn handle_ack(&mut self, now: Instant, from: NodeId, end: Sequence, head: Sequence, sent: Sequence) {
+    pub fn handle_ack(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        acked: Range<Sequence>,
+        head: Sequence,
+        sent: Sequence,
+    ) {
+        let end = acked.end;
         let counts = (self.opening..=sent).contains(&end);
-        if let Some(witness) = self.get_mut(from).filter(|witness| counts && end > witness.acked) {
-            witness.acked = end;
+        let is_news = |it: &Witness| end >= it.acked.end || now >= it.acked_at + ACK_LIFE;
+        if let Some(witness) = self.get_mut(from).filter(|witness| counts && is_news(witness)) {
+            (witness.acked, witness.acked_at) = (acked, now);
             self.tally(now, head, end > self.confirmed);
         }
     }
@@ -187,7 +218,12 @@ impl Witnesses {
 
     fn tally(&mut self, now: Instant, head: Sequence, recount: bool) {
         let needed = quorum(self.all.len());
-        let ahead = || self.all.iter().map(|witness| witness.acked).filter(|&acked| acked > self.confirmed);
+        // A witness that has given up a hole has no say until others have confirmed what was in it.
+        let next = self.confirmed.max(self.inherited);
+        let counts = |it: &&Witness| {
+            it.acked.end > self.confirmed && it.acked.start <= next && now < it.acked_at + ACK_LIFE
+        };
+        let ahead = || self.all.iter().filter(counts).map(|witness| witness.acked.end);
         if recount && needed > 0 && ahead().count() >= needed {
             let mut acks: Vec<_> = ahead().collect();
             self.confirmed = *acks.select_nth_unstable_by(needed - 1, |a, b| b.cmp(a)).1;
@@ -264,8 +300,6 @@ mod tests {
     fn a_proposal_is_raised_once_outbid_witnesses_and_those_ahead_are_over_a_third() {
         let promise = |answers: [(u64, u64); 6]| {
             let witness = |(promised, head)| Witness {
-                id: NodeId(0),
-                acked: Sequence::ZERO,
                 answer: Some(Recovered {
                     proposal: Sequence(50),
                     head: Sequence(head),
@@ -274,6 +308,7 @@ mod tests {
                     next: Sequence::ZERO,
                     guess: Sequence::ZERO,
                 }),
+                ..Witness::default()
             };
             highest_promise(&answers.map(witness), Sequence(50), Sequence(7), true)
         };

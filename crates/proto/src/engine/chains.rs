@@ -73,6 +73,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             if !asked.contains(&publisher) {
                 continue;
             }
+            self.is_chain_reported |= publisher == self.context.me;
             self.handle_claim(now, from, Head { publisher, end }, grounds);
             let head = self.streams.head(publisher);
             let differs = head.end == end && theirs != 0 && theirs != print(&head.hash, ping.salt);

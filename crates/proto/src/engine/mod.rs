@@ -142,6 +142,8 @@ pub struct Core<S: Suite, L> {
     started: Instant,
     /// It has compared every chain with its peers, and fetched what it could. From then on it attests and publishes.
     has_started: bool,
+    /// A peer has said that it holds some of this node's own chain.
+    is_chain_reported: bool,
     wanted: Mark,
     durable: Mark,
     told: Told,
@@ -158,6 +160,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn new(setup: Setup<L>, now: Now) -> Self {
         let Setup { me, secret, roster, seed, costs, route, estimator, store } = setup;
         let mut context = Context::new(me, Arc::clone(&roster), seed);
+        let is_blank = store.words().is_empty() && roster.ids().iter().all(|&id| store.last(id).is_none());
         let mut core = Self {
             estimator,
             public: secret.public(),
@@ -178,7 +181,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             locality: Locality::new(now.mono, &context),
             repair: Repair::default(),
             server: Server::default(),
-            anti_entropy: AntiEntropy::new(now.mono, &mut context),
+            anti_entropy: AntiEntropy::new(now.mono, &mut context, is_blank),
             attester: Attester::default(),
             contests: Contests::default(),
             hearsay: Hearsay::default(),
@@ -191,6 +194,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             listed: false,
             started: now.mono,
             has_started: false,
+            is_chain_reported: false,
             wanted: Mark::default(),
             durable: Mark::default(),
             told: Told::default(),
@@ -228,8 +232,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.listed = context.roster.member(context.me).is_some_and(|me| me.keys.contains(&self.public));
         self.sessions.follow_roster(now, context, old);
         self.streams.follow_roster::<S>(context, old);
-        self.witnesses.follow_roster(context);
-        self.anti_entropy.follow_roster(context);
+        if let Some(before) = old.map(Roster::rules).filter(|&before| before != context.roster.rules()) {
+            self.streams.follow_rules(now, before);
+            self.publisher.forgive_rate();
+        }
+        self.witnesses.follow_roster(now, context, self.streams.head(context.me).end);
+        self.anti_entropy.follow_roster(context, self.has_started);
     }
 
     /// Returns the order's sequence number. A retry with the same id returns the first one's.
@@ -324,6 +332,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.attester.handle_durable(&mut self.context, self.durable);
         }
         self.try_to_open(now);
+        if self.is_chain_reported && self.publisher.is_unannounced() {
+            let (publisher, mut signing) = self.signing(now);
+            publisher.close::<S, L>(&mut signing);
+        }
     }
 
     fn try_to_open(&mut self, now: Now) {
@@ -436,7 +448,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             (!self.listed || self.streams.is_barred(self.context.me), Refusal::Barred),
             (!self.streams.store.has_room(), Refusal::Disk),
             (self.anti_entropy.is_cut_off(), Refusal::CutOff),
-            (!self.has_started, Refusal::CatchingUp),
+            (
+                !self.has_started || self.anti_entropy.rosters.hears_strangers(&self.context),
+                Refusal::CatchingUp,
+            ),
             (self.readiness() == Readiness::Surveying, Refusal::Surveying),
             (!self.publisher.is_open(), Refusal::CatchingUp),
         ];
@@ -444,14 +459,14 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub fn health(&self) -> Health {
+        let roster_agreed = !self.anti_entropy.rosters.differs(&self.context);
         Health {
             refusal: self.refusal(),
             fairness: self.claimed_fairness(),
             caught_up: self.has_started
-                && !(self.repair.is_lagging()
-                    || self.anti_entropy.is_cut_off()
-                    || self.anti_entropy.roster_differs),
-            roster_agreed: !self.anti_entropy.roster_differs,
+                && roster_agreed
+                && !(self.repair.is_lagging() || self.anti_entropy.is_cut_off()),
+            roster_agreed,
             cut_off: self.anti_entropy.is_cut_off(),
             confirming: self.witnesses.is_confirming(),
             disk_ok: self.streams.store.has_room(),

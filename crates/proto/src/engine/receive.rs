@@ -1,6 +1,6 @@
 //! From a datagram to the part of the core that it concerns.
 
-use evencast_types::{Instant, NodeId, Now, Sequence};
+use evencast_types::{Instant, NodeId, Now};
 
 use super::Core;
 use crate::admission::intake::Source;
@@ -31,6 +31,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             Some(Datagram::Sealed(envelope)) => envelope,
             Some(Datagram::Hello(hello)) => {
                 self.backlog.handle_datagram(arrived.mono, false);
+                self.anti_entropy.rosters.handle_sender(arrived.mono, &self.context, hello.from);
                 if self.sessions.handle_hello(arrived.mono, &mut self.context, &hello, datagram) {
                     self.handle_session(arrived.mono, hello.from);
                 }
@@ -39,7 +40,9 @@ impl<S: Suite, L: Store> Core<S, L> {
             Some(Datagram::OtherVersion) => return self.context.counters.dropped_other_version += 1,
             None => return self.context.counters.dropped_malformed += 1,
         };
-        let Some(opened) = self.sessions.open(&mut self.context, envelope, datagram) else { return };
+        let Some(opened) = self.sessions.open(&mut self.context, envelope, datagram) else {
+            return self.anti_entropy.rosters.handle_sender(arrived.mono, &self.context, envelope.from);
+        };
         let source = Source::of(envelope, opened.frames);
         if !source.passes_others() {
             self.backlog.handle_datagram(arrived.mono, !self.context.intake.takes_turns(source));
@@ -54,9 +57,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.locality.is_announced() {
             self.locality.tell(&mut self.context, [peer]);
         }
-        if self.witnesses.contains(peer) {
-            self.context.send(peer, &Frame::Solicit { end: Sequence::ZERO });
-        }
+        self.witnesses.handle_session(&mut self.context, peer);
         self.estimator.handle_peer_up(now, peer);
         self.renew_bypass(peer);
         self.leases.forget(peer);
@@ -166,12 +167,12 @@ impl<S: Suite, L: Store> Core<S, L> {
                 }
                 self.handle_solicit(now, from, end);
             }
-            Frame::Ack { end, ration } if self.witnesses.contains(from) => {
+            Frame::Ack { end, whole_from, ration } if self.witnesses.contains(from) => {
                 #[cfg(feature = "testbed")]
                 let ration = self.ration_heeded(ration);
                 self.publisher.throttle.handle_ration(now, from, ration, self.witnesses.count());
                 let head = self.streams.head(self.context.me).end;
-                self.witnesses.handle_ack(now, from, end, head, self.publisher.accepted());
+                self.witnesses.handle_ack(now, from, whole_from..end, head, self.publisher.accepted());
             }
             Frame::Inquire { question } => self.handle_inquire(now, from, question),
             Frame::Closing { closing } => self.repair.handle_closing(now, &self.context, from, closing),

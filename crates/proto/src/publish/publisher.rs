@@ -119,6 +119,16 @@ impl Publisher {
         self.first.is_some()
     }
 
+    /// It had no chain at its start, and has signed nothing since. So no opening settles what peers may hold from a lost disk.
+    pub fn is_unannounced(&self) -> bool {
+        self.is_open() && self.tip.end == Sequence::ZERO
+    }
+
+    /// What is owed was reckoned at a rate that no longer holds.
+    pub fn forgive_rate(&mut self) {
+        self.rate = Pace::default();
+    }
+
     pub fn accepted(&self) -> Sequence {
         self.accepted
     }
@@ -285,7 +295,7 @@ impl Publisher {
         }
     }
 
-    fn close<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>) {
+    pub fn close<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>) {
         let Signing { now, context, streams, estimator } = signing;
         let draft = std::mem::take(&mut self.draft);
         self.throttle.charge(now.mono, cost::of_batch(BATCH_OVERHEAD_BYTES));

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 use crate::context::{Context, quorum, stamp_age_us};
 use crate::crypto::Hash;
 use crate::repair::contact::Contact;
+use crate::repair::roster_check::RosterCheck;
 use crate::session::seal::first_word;
 use crate::store::Store;
 use crate::stream::Streams;
@@ -24,13 +25,11 @@ pub(super) const PING_EVERY: Duration = Duration::from_millis(150);
 /// An answer that takes longer than so many pings is taken to be lost.
 const MOST_DRAWN: usize = 64;
 pub(crate) const NO_PAGE: u16 = u16::MAX - 1;
-/// A starting node compares each page with a quorum of this many peers.
+/// A starting node compares each page with a quorum of this many peers, which must hold its roster.
 const SWEEP_PEERS: usize = 12;
 /// How long it waits for their answers. That doubles up to the second, so that a crowded start does not feed itself.
 const SWEEP_PATIENCE: [Duration; 2] = [Duration::from_millis(400), Duration::from_millis(3200)];
 const FORKS_PER_PONG: usize = 2;
-/// With 15% lying, a third of so many peers lie once in 10,000 times.
-const ROSTERS_COMPARED: usize = 64;
 /// A ping this late shows that the node was paused.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -51,22 +50,19 @@ pub(crate) struct AntiEntropy {
     contact: Contact,
     /// Empty once every page has enough answers.
     sweep: Vec<Swept>,
-    /// The last peers to answer, each with the print of its roster.
-    rosters: VecDeque<(NodeId, u32)>,
-    /// A third of those hold another roster.
-    pub roster_differs: bool,
+    pub rosters: RosterCheck,
 }
 
 impl AntiEntropy {
-    pub fn new(now: Instant, context: &mut Context) -> Self {
+    /// The node's log `is_blank` if it holds no batch and no word.
+    pub fn new(now: Instant, context: &mut Context, is_blank: bool) -> Self {
         Self {
             next_ping: now + PING_EVERY.mul_f32(context.rng.random()),
             page: context.rng.random_range(0..pages(context)),
             drawn: VecDeque::new(),
             contact: Contact::default(),
             sweep: vec![Swept::default(); pages(context).into()],
-            rosters: VecDeque::new(),
-            roster_differs: false,
+            rosters: RosterCheck::new(now, is_blank),
         }
     }
 
@@ -95,8 +91,7 @@ impl AntiEntropy {
         }
         let is_away = self.is_cut_off() || self.is_sweeping() || now > self.next_ping + PAUSE;
         streams.present_since = streams.present_since.or(Some(now)).filter(|_| !is_away);
-        let others = self.rosters.iter().filter(|&&(_, print)| print != context.roster_print).count();
-        self.roster_differs = others > 0 && 3 * others >= context.peer_count().min(ROSTERS_COMPARED);
+        self.rosters.review(now - unread, context);
         let peer = context.random_peer();
         if self.is_sweeping() || context.peer_count() == 0 {
             self.contact = Contact::default();
@@ -110,6 +105,7 @@ impl AntiEntropy {
             self.page = (self.page + 1) % pages(context);
             ping(now, context, streams, peer, self.page);
             self.drawn.push_back(peer);
+            self.rosters.handle_ping(now, peer);
         }
         self.drawn.drain(..self.drawn.len().saturating_sub(MOST_DRAWN));
         self.continue_sweep(now, context, streams);
@@ -117,8 +113,11 @@ impl AntiEntropy {
 
     fn continue_sweep<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
         let needed = quorum(context.peer_count().min(SWEEP_PEERS));
-        if self.sweep.iter().all(|swept| swept.answered.len() >= needed) {
-            self.sweep = Vec::new();
+        if self.sweep.iter().all(|swept| swept.answered.len() >= needed)
+            && self.is_sweeping()
+            && self.rosters.passes(now, context)
+        {
+            (self.sweep, context.roster_print.is_sure) = (Vec::new(), true);
         }
         let is_due =
             |swept: &Swept| swept.answered.len() < needed && (swept.outstanding == 0 || now >= swept.until);
@@ -133,18 +132,14 @@ impl AntiEntropy {
         }
     }
 
-    /// What peers said before tells nothing of the roster that this node has just taken up.
-    pub fn follow_roster(&mut self, context: &mut Context) {
-        let mut hasher = blake3::Hasher::new_keyed(context.roster.seed());
-        for member in context.roster.members() {
-            hasher.update(&member.id.0.to_le_bytes());
-            for key in &member.keys {
-                hasher.update(&key.0);
-            }
+    /// A node that has yet to start compares every chain again, with the members that it now knows.
+    pub fn follow_roster(&mut self, context: &mut Context, has_started: bool) {
+        let before = context.roster_print.members;
+        self.rosters.follow_roster(context);
+        if !has_started && context.roster_print.members != before {
+            (self.sweep, context.roster_print.is_sure) =
+                (vec![Swept::default(); pages(context).into()], false);
         }
-        context.roster_print = first_word(&hasher.finalize()) as u32;
-        self.rosters.clear();
-        self.roster_differs = false;
     }
 
     /// Call it for a pong whose stamp holds.
@@ -158,11 +153,11 @@ impl AntiEntropy {
             context.patience.handle_answer(peer, round_trip.saturating_sub(context.rtt(peer)));
         }
         if page != NO_PAGE {
-            self.rosters.retain(|&(other, _)| other != peer);
-            self.rosters.truncate(ROSTERS_COMPARED - 1);
-            self.rosters.push_front((peer, roster));
+            self.rosters.handle_pong(context, peer, roster);
         }
-        if let Some(swept) = self.sweep.get_mut(usize::from(page)).filter(|it| !it.answered.contains(&peer)) {
+        if let Some(swept) = self.sweep.get_mut(usize::from(page)).filter(|it| !it.answered.contains(&peer))
+            && roster.members == context.roster_print.members
+        {
             swept.answered.push(peer);
             swept.outstanding = swept.outstanding.saturating_sub(1);
         }
@@ -181,14 +176,25 @@ pub(crate) fn page_ids(context: &Context, page: u16) -> Option<RangeInclusive<No
 
 fn ping<L: Store>(now: Instant, context: &mut Context, streams: &Streams<L>, peer: NodeId, page: u16) {
     let forks = page_ids(context, page).map_or(0, |ids| fork_checksum(&context.roster, streams, ids));
-    let ping =
-        Ping { stamp: context.stamp(now, peer, page), page, salt: context.rng.random(), forks, roster: 0 };
+    let ping = Ping {
+        stamp: context.stamp(now, peer, page),
+        page,
+        salt: context.rng.random(),
+        forks,
+        roster: context.roster_print,
+    };
     context.send(peer, &Frame::Ping { ping });
 }
 
 /// A ping that asks for nothing but its answer.
 pub(crate) fn time(now: Instant, context: &mut Context, peer: NodeId) {
-    let ping = Ping { stamp: context.stamp(now, peer, NO_PAGE), page: NO_PAGE, salt: 0, forks: 0, roster: 0 };
+    let ping = Ping {
+        stamp: context.stamp(now, peer, NO_PAGE),
+        page: NO_PAGE,
+        salt: 0,
+        forks: 0,
+        roster: context.roster_print,
+    };
     context.send(peer, &Frame::Ping { ping });
 }
 

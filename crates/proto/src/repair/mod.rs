@@ -16,6 +16,7 @@ mod famine;
 mod lag;
 mod live;
 mod retention;
+mod roster_check;
 mod serve;
 mod want;
 
@@ -221,12 +222,13 @@ impl Repair {
         let want = self.wants.get_mut(&publisher)?;
         let head = streams.head(publisher).end;
         let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
-        let is_gone = |end: Sequence| head < end && want.retention.is_gone(context, publisher, head..end);
-        if waiting_after.is_some_and(is_gone) {
+        let mut is_gone =
+            |end: Sequence| head < end && want.retention.is_gone(now.mono, context, publisher, head..end);
+        if waiting_after.is_some_and(&mut is_gone) {
             streams.skip_hole::<S>(now, context, publisher);
             want.start_afresh();
         } else {
-            while streams.frontier(publisher).is_some_and(is_gone) {
+            while streams.frontier(publisher).is_some_and(&mut is_gone) {
                 streams.give_up_frontier(publisher);
             }
         }

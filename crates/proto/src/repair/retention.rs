@@ -1,20 +1,31 @@
 //! Giving up a hole that is past the venue's retention. Colluders must not be able to talk a node into a
-//! gap, so it takes most of a random draw.
+//! gap, so it takes most of a random draw. Even then, the publisher and its witnesses are asked, and any of them that
+//! holds some of the hole is tried first.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Sequence};
 
+use crate::confirm::jury::witnesses_of;
 use crate::context::{Context, quorum};
 use crate::wire::{Fetch, Fetched, Frame};
 
 const POLL_SIZE: usize = 12;
 const POLL_AFTER_REFUSALS: u32 = 8;
 const POLL_LIFE: Duration = Duration::from_secs(1);
+/// Those that are silent are asked so many times, each after longer than the farthest round trip.
+const CALLS: u8 = 4;
+const CALL_PATIENCE: Duration = Duration::from_millis(400);
+/// A peer that says it holds the hole may be false. It is passed over once it has been asked for it so often, in
+/// so long. The publisher is only once it falls silent, since it can hold up only its own chain.
+const HOLDER_TRIES: u8 = 3;
+const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
 
 struct Poll {
     after: Sequence,
+    /// The print of the members from whom it was drawn.
+    members: u32,
     unanswered: Vec<NodeId>,
     needed: usize,
     /// Where retention begins at those who say that the hole is past it.
@@ -32,6 +43,53 @@ impl Poll {
     }
 }
 
+struct Holder {
+    peer: NodeId,
+    /// What it keeps past this node's head.
+    kept: Range<Sequence>,
+    /// When it first said so or, if it is the publisher, when it last did.
+    since: Instant,
+    tries: u8,
+}
+
+/// The search for anyone who still holds what follows `after`.
+#[derive(Default)]
+struct Search {
+    after: Sequence,
+    unanswered: Vec<NodeId>,
+    calls: u8,
+    due: Instant,
+    holders: Vec<Holder>,
+}
+
+impl Search {
+    fn handle_fetched(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        Fetched { publisher, after, floor, head, .. }: Fetched,
+    ) {
+        if after != self.after {
+            return;
+        }
+        if self.unanswered.extract_if(.., |other| *other == peer).count() > 0 {
+            self.holders.push(Holder { peer, kept: floor..head, since: now, tries: 0 });
+        }
+        for holder in self.holders.iter_mut().filter(|holder| holder.peer == peer) {
+            holder.kept = floor.max(after)..head;
+            holder.since = if peer == publisher { now } else { holder.since };
+        }
+        self.holders.retain(|holder| !holder.kept.is_empty());
+    }
+}
+
+/// Those that a search has waited for in vain. Retention moves on, so the next hole must not wait for them again.
+#[derive(Default)]
+struct Excused {
+    silent: Vec<NodeId>,
+    failed: Vec<NodeId>,
+}
+
 #[derive(Default)]
 pub(super) struct Retention {
     /// Since the head last moved, a source has given batches that no witness stood behind.
@@ -41,9 +99,15 @@ pub(super) struct Retention {
     /// Sources in a row that did not fill the hole.
     refusals: u32,
     poll: Option<Poll>,
+    search: Search,
+    excused: Excused,
 }
 
 impl Retention {
+    pub fn start_afresh(&mut self) {
+        *self = Self { excused: std::mem::take(&mut self.excused), ..Self::default() };
+    }
+
     pub fn record(&mut self, has_helped: bool, answer: Option<Fetched>) {
         self.is_met = answer.is_some_and(|answer| answer.is_trimmed());
         self.is_unprovable &= !has_helped;
@@ -53,7 +117,8 @@ impl Retention {
     /// Polls the venue about `fetch`, if there is cause to and no poll is under way.
     pub fn doubt(&mut self, now: Instant, context: &mut Context, fetch: Fetch) {
         let is_asked = self.poll.as_ref().is_some_and(|poll| poll.after == fetch.after && now <= poll.until);
-        if is_asked || !(self.is_met || self.refusals >= POLL_AFTER_REFUSALS) {
+        if is_asked || !context.roster_print.is_sure || !(self.is_met || self.refusals >= POLL_AFTER_REFUSALS)
+        {
             return;
         }
         let unanswered = context.sample(POLL_SIZE);
@@ -66,6 +131,7 @@ impl Retention {
         context.send_to_all(unanswered.iter().copied().chain(publisher), &question);
         self.poll = Some(Poll {
             after: fetch.after,
+            members: context.roster_print.members,
             needed: quorum(unanswered.len()).max(1),
             unanswered,
             floors: Vec::new(),
@@ -75,7 +141,9 @@ impl Retention {
         });
     }
 
-    pub fn handle_fetched(&mut self, from: NodeId, fetched: Fetched) {
+    pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
+        self.search.handle_fetched(now, from, fetched);
+        self.excused.silent.retain(|&peer| peer != from);
         let Some(poll) = self.poll.as_mut().filter(|poll| poll.after == fetched.after) else { return };
         let floor = fetched.is_trimmed().then_some(fetched.floor);
         if let Some(place) = poll.unanswered.iter().position(|&peer| peer == from) {
@@ -97,10 +165,59 @@ impl Retention {
             .is_some_and(|poll| poll.after == head && poll.ending_by(head) + itself >= poll.needed)
     }
 
-    /// Whether all of `hole` is gone from the venue. Its end matters as much as its start: what lies
+    /// A peer that holds some of `hole`, and is due another try.
+    pub fn next_holder(&mut self, hole: Range<Sequence>) -> Option<NodeId> {
+        let search = Some(&mut self.search).filter(|search| search.after == hole.start)?;
+        let holders = search.holders.iter_mut().filter(|it| it.kept.start < hole.end);
+        let holder =
+            holders.filter(|it| !self.excused.failed.contains(&it.peer)).min_by_key(|it| it.tries)?;
+        holder.tries = holder.tries.saturating_add(1);
+        Some(holder.peer)
+    }
+
+    /// Whether all of `hole` is gone from the venue. It asks for what it needs to know that.
+    pub fn is_gone(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        publisher: NodeId,
+        hole: Range<Sequence>,
+    ) -> bool {
+        if !self.is_voted_gone(context, publisher, &hole) {
+            return false;
+        }
+        let Self { search, excused, .. } = self;
+        if search.after != hole.start || search.calls == 0 {
+            let mut unanswered = witnesses_of(&context.roster, publisher);
+            unanswered.push(publisher);
+            unanswered.retain(|&peer| context.is_up(peer));
+            *search = Search { after: hole.start, unanswered, ..Search::default() };
+        }
+        if now >= search.due && search.calls < CALLS {
+            let fetch = Fetch { publisher, after: hole.start, until: hole.end, limit_bytes: 0 };
+            context.send_to_all(search.unanswered.iter().copied(), &Frame::Fetch { fetch });
+            (search.calls, search.due) = (search.calls + 1, now + CALL_PATIENCE);
+        } else if now >= search.due {
+            excused.silent = search.unanswered.clone();
+        }
+        let holders = || search.holders.iter().filter(|it| it.kept.start < hole.end);
+        for &Holder { peer, since, tries, .. } in holders() {
+            let is_false = tries >= HOLDER_TRIES && now >= since + HOLDER_PATIENCE;
+            // What cannot be proven is of no use, whoever holds it.
+            if (is_false || self.is_unprovable && tries > 0) && !excused.failed.contains(&peer) {
+                excused.failed.push(peer);
+            }
+        }
+        holders().all(|holder| excused.failed.contains(&holder.peer))
+            && search.unanswered.iter().all(|peer| excused.silent.contains(peer))
+    }
+
+    /// Whether most peers say that all of `hole` is gone. Its end matters as much as its start: what lies
     /// between the peers' retention and a live copy can still be fetched.
-    pub fn is_gone(&self, context: &Context, publisher: NodeId, hole: Range<Sequence>) -> bool {
-        self.poll.as_ref().filter(|poll| poll.after == hole.start).is_some_and(|poll| {
+    fn is_voted_gone(&self, context: &Context, publisher: NodeId, hole: &Range<Sequence>) -> bool {
+        let is_current =
+            |poll: &&Poll| (poll.after, poll.members) == (hole.start, context.roster_print.members);
+        self.poll.as_ref().filter(is_current).is_some_and(|poll| {
             let votes = poll.floors.iter().filter(|&&floor| floor >= hole.end).count();
             // Peers that are stuck at the same hole count too, once the publisher cannot fill it either.
             let cannot_be_asked = publisher == context.me || context.roster.member(publisher).is_none();

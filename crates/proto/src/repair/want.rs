@@ -135,7 +135,8 @@ impl Want {
 
     /// What has failed so far says nothing of what follows.
     pub fn start_afresh(&mut self) {
-        (self.round, self.turn, self.retention) = (None, 0, Retention::default());
+        (self.round, self.turn) = (None, 0);
+        self.retention.start_afresh();
         self.catch_up.resume();
     }
 
@@ -147,7 +148,7 @@ impl Want {
 
     /// Returns when to go on, if this ends the round.
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) -> Option<Instant> {
-        self.retention.handle_fetched(from, fetched);
+        self.retention.handle_fetched(now, from, fetched);
         let is_useful = fetched.sent > fetched.after && !fetched.is_trimmed();
         let is_hedge = is_useful && (self.is_live() || self.famine.is_on()) && self.expects(from);
         let round = self
@@ -233,7 +234,11 @@ impl Want {
         let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
         self.ended_keys.has_asked_for_last = self.ended_keys.unexplained.is_some();
         let unexplained = self.ended_keys.unexplained.filter(|_| frontier.is_none());
-        let source = unexplained.or(self.catch_up.source.take()).filter(|&peer| context.is_up(peer));
+        let source = unexplained.or(self.catch_up.source.take()).or_else(|| {
+            let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
+            self.retention.next_holder(head..frontier.or(waiting_after)?)
+        });
+        let source = source.filter(|&peer| context.is_up(peer));
         let mut afar = if source.is_none() { self.famine.sources(context, self.turn) } else { Vec::new() };
         if !afar.is_empty() {
             self.catch_up.window_bytes = self.catch_up.window_bytes.max(famine::WINDOW_BYTES);

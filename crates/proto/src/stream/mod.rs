@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Roster, Sequence};
+use evencast_types::{Instant, NodeId, Roster, Rules, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::admission::pace::{Allowance, Pace};
@@ -29,6 +29,9 @@ use crate::wire::fork::Fork;
 use closing::Walk;
 pub(crate) use waiting::Checked;
 use waiting::Waiting;
+
+/// A publisher may take up a lower rate later than its peers, so they allow the higher one for this long.
+const RATE_GRACE: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
 struct Stream {
@@ -70,6 +73,8 @@ pub(crate) struct Streams<L> {
     forks: BTreeMap<NodeId, Fork>,
     abandonments: FxHashMap<NodeId, Pace>,
     words: FxHashMap<NodeId, Word>,
+    /// The rules before the last change, and until when their rates still hold.
+    former_rules: Option<(Rules, Instant)>,
 }
 
 impl<L: Store> Streams<L> {
@@ -90,6 +95,7 @@ impl<L: Store> Streams<L> {
             closings: FxHashMap::default(),
             contested: FxHashMap::default(),
             abandonments: FxHashMap::default(),
+            former_rules: None,
         }
     }
 
@@ -107,6 +113,12 @@ impl<L: Store> Streams<L> {
         self.closings.retain(|&id, _| old.is_some_and(|old| old.member(id) == context.roster.member(id)));
         self.review_final_chains(&context.roster);
         self.review_forks::<S>(&context.roster, old);
+    }
+
+    /// What publishers owe was reckoned by the rules `before`, so it is forgiven.
+    pub fn follow_rules(&mut self, now: Instant, before: Rules) {
+        self.former_rules = Some((before, now + RATE_GRACE));
+        self.streams.iter_mut().for_each(|stream| stream.allowance = Allowance::default());
     }
 
     pub fn append(&mut self, record: Record) -> Mark {

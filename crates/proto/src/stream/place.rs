@@ -7,7 +7,7 @@ use evencast_types::{Arrival, LATE_AFTER, NodeId, Now, Sequence};
 use super::{Change, Checked, Stream, Streams};
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::store::{Record, Store};
+use crate::store::{Record, Store, Word};
 use crate::wire::batch::{Header, Receipt};
 use crate::wire::fork::{Fork, ForkKind};
 
@@ -29,8 +29,13 @@ impl<L: Store> Streams<L> {
     }
 
     pub(super) fn charge(&mut self, now: Now, context: &Context, checked: &Checked) {
+        let mut rules = context.roster.rules();
+        if let Some((before, _)) = self.former_rules.filter(|&(_, until)| now.mono < until) {
+            rules.max_orders_per_s = rules.max_orders_per_s.max(before.max_orders_per_s);
+            rules.max_bytes_per_s = rules.max_bytes_per_s.max(before.max_bytes_per_s);
+        }
         let allowance = &mut self.streams[checked.batch.header().publisher.index()].allowance;
-        allowance.charge(now.mono, context.roster.rules(), &checked.batch, is_history(now, checked));
+        allowance.charge(now.mono, rules, &checked.batch, is_history(now, checked));
     }
 
     /// Gives up on the hole before the first waiting batch. Subscribers see it as a gap.
@@ -39,6 +44,7 @@ impl<L: Store> Streams<L> {
         assert!(first.previous.end > self.head(publisher).end, "there is no hole");
         let checked = self.waiting.remove(publisher, first.end()).expect("it is waiting");
         context.counters.gaps += 1;
+        self.give_word(Word { whole_from: first.previous.end, ..self.word(publisher) });
         self.hand_over(now, context, checked);
         self.drain::<S>(now, context, publisher);
     }

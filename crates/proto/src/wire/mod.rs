@@ -293,6 +293,22 @@ impl Fetched {
 }
 
 record! {
+    /// The roster that a node holds.
+    RosterPrint {
+        /// Of the seed, the members and their keys, from which every quorum is drawn.
+        members: u32,
+        /// Of those, and of its number, rules, addresses and sites.
+        terms: u32,
+        /// Since it started, the node has found that the venue holds its roster.
+        is_sure: bool,
+    }
+}
+
+impl RosterPrint {
+    pub const NONE: Self = Self { members: 0, terms: 0, is_sure: false };
+}
+
+record! {
     /// Asks for a page of heads. A page past the roster's end makes it a plain sign of life.
     Ping {
         stamp: u64,
@@ -301,8 +317,8 @@ record! {
         salt: u8,
         /// A checksum of the forks that the asker knows in that page.
         forks: u64,
-        /// In a pong, a print of the sender's roster.
-        roster: u32,
+        /// The sender's own, in a pong too.
+        roster: RosterPrint,
     }
 }
 
@@ -455,8 +471,8 @@ frames! {
     15 Fork { fork: Box<Fork> }
     /// Asks the receiver to be a witness for the sender, whose chain has reached `end`.
     16 Solicit { end: Sequence }
-    /// The receiver's chain is on the sender's disk, up to `end`, and the sender can take this much more of it.
-    17 Ack { end: Sequence, ration: Ration }
+    /// The receiver's chain is on the sender's disk from `whole_from` to `end`, and the sender can take this much more of it.
+    17 Ack { end: Sequence, whole_from: Sequence, ration: Ration }
     /// The sender has started, and proposes to number its orders from `proposal`.
     18 Recover { proposal: Sequence, head: Sequence }
     19 Recovered { answer: Recovered }
@@ -527,7 +543,8 @@ mod tests {
 
     #[test]
     fn the_largest_frames_fit_and_signs_of_life_are_as_large() {
-        let (publisher, ping) = (NodeId(0), Ping { stamp: 0, page: 0, salt: 0, forks: 0, roster: 0 });
+        let (publisher, ping) =
+            (NodeId(0), Ping { stamp: 0, page: 0, salt: 0, forks: 0, roster: RosterPrint::NONE });
         let shard = Shard { publisher, body: 0, index: 0, sealed: &[0; PIECE_BYTES + TAG_BYTES] };
         let heads = vec![PrintedHead { publisher, end: Sequence::ZERO, print: 0 }; PAGE_HEADS];
         for frame in [

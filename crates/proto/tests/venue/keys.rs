@@ -214,7 +214,8 @@ fn a_member_that_lacks_the_newest_roster_says_so_and_then_gets_the_joiners_order
     net.start(1);
     net.roster = new.clone();
     [0, 2, 3, 4].into_iter().for_each(|node| net.start(node));
-    net.wait_until_open();
+    net.run(ms(5000));
+    assert_eq!(net.submit(1, 1, b"order"), Err(evencast_types::Refusal::CatchingUp));
     let orders = net.publish(4, 1, 10, ms(3000));
     let health =
         |net: &mut Net, node| (net.core(node).health().caught_up, net.core(node).health().roster_agreed);

@@ -43,12 +43,15 @@ fn a_word_has_the_bytes_that_the_manual_gives() {
         publisher: NodeId(0x0102),
         promised: Sequence(3),
         acknowledged: Sequence(4),
+        whole_from: Sequence(5),
+        settled: Sequence(6),
         bars: true,
         is_final: false,
     };
     let mut frame = Vec::new();
     Entry { position: 0, back: None, record: Record::Word(word) }.encode(Salt(0), &mut frame);
-    assert_eq!(frame[4..], [29, 0, 0, 0, 4, 2, 1, 3, 0, 0, 0, 0, 0, 0, 0, 4, 0, 0, 0, 0, 0, 0, 0, 1, 0]);
+    let numbers = [3u64, 4, 5, 6].map(u64::to_le_bytes);
+    assert_eq!(frame[4..], [&[45, 0, 0, 0, 4, 2, 1], numbers.as_flattened(), &[1, 0]].concat());
 }
 
 fn refusal(options: Options) -> String {

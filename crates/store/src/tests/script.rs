@@ -139,7 +139,16 @@ impl Script {
                 let (acknowledged, serial) = (end_of(publisher).end, self.records.len() as u64);
                 let (publisher, promised) = (NodeId(publisher), Sequence(serial));
                 let [bars, is_final] = [2, 3].map(|it| serial.is_multiple_of(it));
-                vec![Record::Word(Word { publisher, promised, acknowledged, bars, is_final })]
+                let (whole_from, settled) = (promised + 1, promised + 2);
+                vec![Record::Word(Word {
+                    publisher,
+                    promised,
+                    acknowledged,
+                    whole_from,
+                    settled,
+                    bars,
+                    is_final,
+                })]
             }
             Step::Send => {
                 self.unsent.first().map(|batch| self.handed_over(batch.clone())).into_iter().collect()

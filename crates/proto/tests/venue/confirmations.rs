@@ -1,0 +1,88 @@
+//! `confirmed` counts the disks that hold an order now, among the witnesses of the present roster.
+
+use evencast_types::{Refusal, Rules};
+
+use crate::faults::{heal, replace_disk, split};
+use crate::net::{Net, member, ms, roster};
+
+#[test]
+fn an_acknowledgement_from_a_disk_that_has_been_replaced_does_not_count() {
+    let mut net = Net::new(4, 1).started();
+    split(&mut net, &[&[0, 1], &[2, 3]]);
+    let (order, _) = net.publish(0, 1, 10, ms(300))[0];
+    split(&mut net, &[&[1, 2, 3]]);
+    replace_disk(&mut net, 1);
+    net.run(ms(2000));
+    split(&mut net, &[&[0, 2], &[1, 3]]);
+    net.run(ms(5000));
+    assert!(net.handed_over(2, 0).len() == 1 && net.handed_over(1, 0).is_empty());
+    assert!(net.core(0).confirmed() <= order);
+    heal(&mut net);
+    net.run(ms(5000));
+    assert!(net.core(0).confirmed() > order);
+}
+
+#[test]
+fn an_acknowledgement_from_a_disk_that_is_still_there_is_renewed() {
+    let mut net = Net::new(4, 2).started();
+    split(&mut net, &[&[0, 1]]);
+    let (order, _) = net.publish(0, 1, 10, ms(20_000))[0];
+    split(&mut net, &[&[0, 1, 2]]);
+    net.run(ms(2000));
+    assert!(net.core(0).confirmed() > order);
+}
+
+#[test]
+fn a_witness_that_has_given_up_a_hole_confirms_nothing_in_it() {
+    let mut net = Net::new(4, 3).started();
+    net.publish(0, 1, 10, ms(500));
+    split(&mut net, &[&[0, 1], &[2, 3]]);
+    let orders = net.publish(0, 5, 10, ms(100));
+    [0, 1].into_iter().for_each(|node| net.core(node).store_mut().retain_last(1));
+    heal(&mut net);
+    net.run(ms(10_000));
+    assert_eq!([2, 3].map(|node| net.core(node).counters().gaps), [1, 1]);
+    assert!(net.core(0).confirmed() <= orders[0].0);
+}
+
+#[test]
+fn waiting_orders_are_counted_again_when_a_dead_witness_is_removed() {
+    for members in [2, 3] {
+        let mut net = Net::new(members, 4).started();
+        net.kill(members - 1);
+        let (order, _) = net.publish(0, 1, 10, ms(5000))[0];
+        assert!(net.core(0).confirmed() <= order);
+        net.set_roster(roster((0..members - 1).map(member).collect(), Rules::default()));
+        net.run(ms(2000));
+        assert!(net.core(0).confirmed() > order && net.core(0).health().confirming);
+        assert_eq!(net.core(0).health().refusal, None);
+    }
+}
+
+#[test]
+fn a_debt_from_a_mistaken_rate_ends_with_that_rate() {
+    let mut net = Net::new(3, 5).started();
+    let at =
+        |max_bytes_per_s| roster((0..3).map(member).collect(), Rules { max_bytes_per_s, ..Rules::default() });
+    net.set_roster(at(16));
+    net.run(ms(11_000));
+    net.publish(0, 1, 4096, ms(500));
+    assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::OverRate));
+    net.set_roster(at(16_000_000));
+    let (order, _) = net.publish(0, 1, 10, ms(500))[0];
+    assert!(net.core(0).confirmed() > order);
+}
+
+#[test]
+fn a_publisher_that_takes_up_a_lower_rate_a_second_late_is_not_held_back() {
+    let mut net = Net::new(4, 6).started();
+    let slow = roster((0..4).map(member).collect(), Rules { max_orders_per_s: 10, ..Rules::default() });
+    for node in 1..4 {
+        let now = net.clock(node);
+        net.core(node).set_roster(now, slow.clone());
+    }
+    net.publish(0, 1000, 10, ms(1));
+    net.set_roster(slow);
+    let (order, _) = net.publish(0, 1, 10, ms(500))[0];
+    assert!(net.core(0).confirmed() > order);
+}

@@ -1,0 +1,58 @@
+//! A hole is given up only when nobody in reach will fill it.
+
+use evencast_proto::wire::{Fetched, Frame};
+use evencast_proto::{Conduct, Output, Production};
+use evencast_types::{Now, Sequence};
+
+use crate::faults::heal;
+use crate::net::{Net, ms};
+
+const NODES: usize = 20;
+const AWAY: usize = NODES - 1;
+
+/// One node misses node 0's orders, and only `keeper` retains them.
+fn miss_orders(seed: u64, keeper: usize) -> (Net, Vec<(Sequence, u128)>) {
+    let mut net = Net::new(NODES, seed).started();
+    net.passes = Box::new(|from, to| from != AWAY && to != AWAY);
+    let orders = net.publish(0, 20, 10, ms(100));
+    net.run(ms(1000));
+    (0..AWAY).filter(|&node| node != keeper).for_each(|node| net.core(node).store_mut().retain_last(2));
+    heal(&mut net);
+    (net, orders)
+}
+
+#[test]
+fn orders_that_the_publisher_or_one_witness_still_holds_are_no_gap() {
+    for (seed, keeper) in [(1, 0), (2, 0), (3, 3), (4, 10), (5, 13)] {
+        let (mut net, orders) = miss_orders(seed, keeper);
+        net.run(ms(5000));
+        assert_eq!(net.handed_over(AWAY, 0), orders, "kept by {keeper}");
+    }
+}
+
+/// Says that it holds everything, and gives nothing.
+struct Boastful;
+
+impl Conduct<Production> for Boastful {
+    fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
+        let Output::Frames { to, frames } = &output else { return out.push(output) };
+        let mut unread = &frames[..];
+        let kept = std::iter::from_fn(|| Frame::decode(&mut unread)).filter_map(|frame| match frame {
+            Frame::Repair { .. } => None,
+            Frame::Fetched { fetched } => {
+                Some(Frame::Fetched { fetched: Fetched { sent: fetched.after, ..fetched } })
+            }
+            frame => Some(frame),
+        });
+        out.extend(kept.map(|frame| Output::Frames { to: *to, frames: frame.to_bytes() }));
+    }
+}
+
+#[test]
+fn a_witness_that_only_says_it_holds_them_delays_the_gap_by_seconds() {
+    let (mut net, orders) = miss_orders(6, 3);
+    net.core(3).set_conduct(Box::new(Boastful));
+    net.kill(4);
+    net.run(ms(10_000));
+    assert_eq!(net.handed_over(AWAY, 0), orders[18..]);
+}

@@ -1,0 +1,100 @@
+//! A node with a new or old disk may start on a roster that the venue has left behind.
+
+use std::sync::Arc;
+
+use evencast_types::{KeySpan, Member, Refusal, Roster, Rules};
+
+use crate::faults::{heal, replace_disk, split};
+use crate::net::{Net, id, key, member, ms, roster};
+
+fn signed(number: u32, members: usize) -> Arc<Roster> {
+    let spans = (0..members).map(|node| KeySpan::open(id(node), key(node).public(), 0)).collect();
+    let unsigned = roster((0..members).map(member).collect(), Rules::default());
+    Arc::new(Roster::clone(&unsigned).with_history(number, spans))
+}
+
+fn grown_to_seven(seed: u64) -> Net {
+    let mut net = Net::new(7, seed);
+    net.roster = signed(1, 7);
+    net.started()
+}
+
+#[test]
+fn a_new_disk_takes_no_order_on_the_founding_roster_and_then_finds_its_confirmed_ones() {
+    let mut net = grown_to_seven(1);
+    split(&mut net, &[&[0, 2, 3, 4, 5, 6]]);
+    let mut orders = net.publish(0, 3, 10, ms(500));
+    split(&mut net, &[&[0, 1], &[2, 3, 4, 5, 6]]);
+    net.roster = signed(0, 2);
+    replace_disk(&mut net, 0);
+    net.run(ms(60_000));
+    assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp));
+    net.set_roster(signed(1, 7));
+    heal(&mut net);
+    net.wait_until_open();
+    orders.extend(net.publish(0, 1, 10, ms(2000)));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
+fn founders_that_all_have_new_disks_wait_while_later_members_call_them() {
+    for founders in [1, 2] {
+        let mut net = grown_to_seven(2);
+        let mut orders = net.publish(0, 1, 10, ms(500));
+        net.roster = signed(0, founders);
+        (0..founders).for_each(|node| replace_disk(&mut net, node));
+        for _ in 0..600 {
+            net.run(ms(100));
+            assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp));
+        }
+        assert!(!net.core(0).health().roster_agreed);
+        net.set_roster(signed(1, 7));
+        net.wait_until_open();
+        orders.extend(net.publish(0, 1, 10, ms(2000)));
+        net.assert_everyone_has(0, &orders);
+    }
+}
+
+#[test]
+fn a_sole_founder_starts_and_stops_taking_orders_once_it_hears_of_later_members() {
+    let mut net = Net::new(3, 3);
+    net.roster = signed(0, 1);
+    net.start(0);
+    net.wait_until_open();
+    net.roster = signed(1, 3);
+    net.start(1);
+    net.run(ms(1000));
+    assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp));
+}
+
+#[test]
+fn strangers_do_not_hold_up_a_new_disk_whose_peers_are_sure_of_the_roster() {
+    let mut net = Net::new(5, 4);
+    net.roster = signed(0, 4);
+    (0..4).for_each(|node| net.start(node));
+    net.wait_until_open();
+    replace_disk(&mut net, 0);
+    net.roster = signed(1, 5);
+    net.start(4);
+    net.run(ms(2000));
+    assert_eq!(net.core(0).health().refusal, None);
+}
+
+#[test]
+fn other_rules_or_addresses_are_another_roster_until_its_holder_stops() {
+    let moved = Member { address: member(9).address, ..member(2) };
+    for other in [
+        roster((0..4).map(member).collect(), Rules { max_orders_per_s: 7, ..Rules::default() }),
+        roster(vec![member(0), member(1), moved, member(3)], Rules::default()),
+    ] {
+        let mut net = Net::new(4, 5).started();
+        net.passes = Box::new(|_, to| to < 4);
+        let now = net.clock(3);
+        net.core(3).set_roster(now, other);
+        net.run(ms(3000));
+        assert!(!net.core(3).health().roster_agreed && !net.core(0).health().roster_agreed);
+        net.kill(3);
+        net.run(ms(4000));
+        assert!(net.core(0).health().roster_agreed && net.core(0).health().caught_up);
+    }
+}
