@@ -358,7 +358,13 @@ def down(*some, how=signal.SIGKILL):
 
 
 def up(*some):
-    [start(n, **host(n)) for n in some], fault("up", some)
+    (
+        [
+            start(n, **host(n), **({"LAG_MS": OPTIONS["lag"]} if "lag" in OPTIONS and n <= 3 else {}))
+            for n in some
+        ],
+        fault("up", some),
+    )
 
 
 def net(pairs=(), loss=0):

@@ -11,7 +11,7 @@
 #include <time.h>
 #include <unistd.h>
 /* Faults for one daemon, by LD_PRELOAD. The file FAULT_FILE holds two numbers: the nanoseconds by which its wall clock is off, and
-   the state of its disk, as in `DISKS` in rig.py. It sets nothing on the machine. */
+   the state of its disk, as in `DISKS` in rig.py. LAG_MS slows each read of its socket. It sets nothing on the machine. */
 static long long none[2];
 static volatile long long *offset = none;
 static int (*real_clock)(clockid_t, struct timespec *);
@@ -32,6 +32,7 @@ int clock_gettime(clockid_t id, struct timespec *t) {
 }
 int recvmmsg(int fd, struct mmsghdr *all, unsigned most, int flags, struct timespec *wait) {
     int count = real_recv(fd, all, most, flags, wait);
+    if (count > 0 && getenv("LAG_MS")) usleep(1000 * atoi(getenv("LAG_MS")));
     for (int i = 0; i < count; i++)
         for (struct cmsghdr *c = CMSG_FIRSTHDR(&all[i].msg_hdr); c; c = CMSG_NXTHDR(&all[i].msg_hdr, c))
             if (c->cmsg_level == SOL_SOCKET && (c->cmsg_type == SCM_TIMESTAMPNS || c->cmsg_type == SCM_TIMESTAMPING))
