@@ -1,18 +1,20 @@
-# Sourced. Runs jobs side by side, and prints each one's output whole when it ends.
+# Sourced. Runs jobs side by side, prints each one's output whole when it ends, and lists what failed.
 job_logs=$(mktemp -d)
 trap 'rm -rf "$job_logs"' EXIT
+has_failed=0
 
+# Runs a command. If it fails, so does its job, but only after the job's other steps.
 step() {
     echo "--- $* (at ${SECONDS} s)"
-    "$@"
+    "$@" || { has_failed=1 && echo "FAILED step: $*"; }
 }
 
-# Starts a command or a function, under the name that comes first. The job fails at its first failing command.
+# Starts a command or a function, under the name that comes first.
 job() {
     local log=$job_logs/$1
     {
         set +e
-        (set -e; "${@:2}") >"$log" 2>&1 </dev/null
+        (set -e; "${@:2}"; exit $has_failed) >"$log" 2>&1 </dev/null
         local status=$?
         echo "=== $1 ended with $status (at $SECONDS s)" >>"$log"
         flock "$job_logs" cat "$log"
@@ -22,12 +24,23 @@ job() {
     (($(nproc) >= 8)) || wait
 }
 
+# Prints each failed step and test of a log, with the first lines of its assertion.
+failures_in() {
+    awk '/^thread .* panicked/ { left = 5 } /^(stack backtrace|note: )/ { left = 0 }
+        left-- > 0 || /^(FAILED |ERROR |error(\[|:)|test .* FAILED)/ { if (!seen[$0]++) print substr($0, 1, 300) }' "$1"
+}
+
 # Waits for every job, and fails if any did.
 finish() {
     wait
-    local failed
-    failed=$(ls "$job_logs")
-    [[ -z $failed ]] || { echo "FAILED:" $failed; return 1; }
+    local log failed=("$job_logs"/*)
+    [[ -e ${failed[0]} ]] || return 0
+    echo "=== What failed"
+    for log in "${failed[@]}"; do
+        echo "FAILED job: ${log##*/}"
+        failures_in "$log" | sed -n 1,60p
+    done
+    return 1
 }
 
 # Lets the rest of this job run only on cores that the tests of real daemons leave idle. Unlike a nice

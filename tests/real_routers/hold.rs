@@ -104,7 +104,7 @@ fn when_a_peer_learns(mut pryer: Pryer, watch: &AtomicBool, watching: &Barrier) 
 
 #[test]
 fn neither_the_publisher_nor_its_neighbour_shows_a_held_order() {
-    if !in_isolation("hold::neither_the_publisher_nor_its_neighbour_shows_a_held_order") {
+    if !in_isolation() {
         return;
     }
     let near = Site { trunk: Duration::from_millis(1), ..site(24) };

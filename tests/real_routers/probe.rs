@@ -123,7 +123,7 @@ fn probe_every_case() -> Vec<Finding> {
 
 #[test]
 fn honest_hosts_get_their_last_router_and_no_lie_is_credited() {
-    if !in_isolation("probe::honest_hosts_get_their_last_router_and_no_lie_is_credited") {
+    if !in_isolation() {
         return;
     }
     for Finding { case, lies, anchor_is_last_router, error_us, credit_error_us } in probe_every_case() {
@@ -139,7 +139,7 @@ fn honest_hosts_get_their_last_router_and_no_lie_is_credited() {
 /// Without this, the other tests could pass because the liars' forgeries never arrived.
 #[test]
 fn stock_traceroute_believes_every_liar() {
-    if !in_isolation("probe::stock_traceroute_believes_every_liar") {
+    if !in_isolation() {
         return;
     }
     for (case, target, printed) in run_on_every_case(&["traceroute", "-n", "-q1", "-w3,0,0"]) {

@@ -491,28 +491,28 @@ fn review(&(name, _, passes, expected): &Case, hosts: &Daemons, signer: usize) {
 
 #[test]
 fn true_facts_pass_from_any_city_and_a_shared_router_is_flagged() {
-    if in_isolation("review::true_facts_pass_from_any_city_and_a_shared_router_is_flagged") {
+    if in_isolation() {
         with_venues(TRUE, review);
     }
 }
 
 #[test]
 fn a_false_subnet_gateway_or_address_is_caught_or_put_to_the_provider() {
-    if in_isolation("review::a_false_subnet_gateway_or_address_is_caught_or_put_to_the_provider") {
+    if in_isolation() {
         with_venues(SUBNETS, review);
     }
 }
 
 #[test]
 fn a_false_length_or_an_unfit_anchor_is_caught_or_put_to_the_provider() {
-    if in_isolation("review::a_false_length_or_an_unfit_anchor_is_caught_or_put_to_the_provider") {
+    if in_isolation() {
         with_venues(LENGTHS, review);
     }
 }
 
 #[test]
 fn a_missing_gateway_and_anchor_are_found() {
-    if !in_isolation("review::a_missing_gateway_and_anchor_are_found") {
+    if !in_isolation() {
         return;
     }
     fn unstate(it: &mut Site, gateway: u8) {

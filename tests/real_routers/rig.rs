@@ -2,27 +2,16 @@
 //! at one core router.
 
 use std::net::Ipv4Addr;
-use std::process::Command;
 use std::time::Duration;
 
 use evencast_colluders::Fiction;
+pub use evencast_netns::in_isolation;
 use evencast_routers::{Block, Member, World};
 use evencast_types::PrefixNote;
 use ipnet::Ipv4Net;
 
 pub const ACCESS: Duration = Duration::from_micros(100);
 pub const HOST_NUMBER: u8 = 10;
-
-/// Runs the named test again in a process with no link to the machine's network. True in that process.
-pub fn in_isolation(test: &str) -> bool {
-    if std::env::var_os("EVENCAST_ISOLATED").is_some() {
-        return true;
-    }
-    let mut again = Command::new(std::env::current_exe().unwrap());
-    again.args(["--exact", test, "--nocapture", "--include-ignored"]).env("EVENCAST_ISOLATED", "1");
-    assert!(evencast_netns::isolate_child(&mut again).status().unwrap().success());
-    false
-}
 
 /// Site `n` has 240.n.0.0/16 for its hosts, 241.n.0.0/16 for its routers' links, and 242.n.0.0/16 for
 /// addresses that it rents out.

@@ -16,7 +16,7 @@ use crate::venue::eventually;
 
 #[test]
 fn the_commands_that_it_prints_mend_a_signed_venue() {
-    if !in_isolation("suggest::the_commands_that_it_prints_mend_a_signed_venue") {
+    if !in_isolation() {
         return;
     }
     let near = Site { trunk: Duration::from_micros(100), uplink: Duration::from_micros(50), ..site(24) };

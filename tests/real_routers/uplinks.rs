@@ -13,7 +13,7 @@ use crate::rig::{ACCESS, in_isolation};
 
 #[test]
 fn a_probe_leaves_by_the_uplink_of_its_source_address() {
-    if !in_isolation("uplinks::a_probe_leaves_by_the_uplink_of_its_source_address") {
+    if !in_isolation() {
         return;
     }
     let at = |lan, number| Ipv4Addr::new(240, lan, 0, number);

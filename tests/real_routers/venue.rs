@@ -75,7 +75,7 @@ impl Venue {
 
 #[test]
 fn a_venue_anchors_its_honest_peers_credits_no_lie_and_delivers() {
-    if !in_isolation("venue::a_venue_anchors_its_honest_peers_credits_no_lie_and_delivers") {
+    if !in_isolation() {
         return;
     }
     let sites = [
@@ -100,4 +100,29 @@ fn a_venue_anchors_its_honest_peers_credits_no_lie_and_delivers() {
         println!("node {id}: credited {credited:?}, truly {truth:?}: {}", verdict.evidence);
         assert!(credited < truth + LIE / 3, "node {id} is credited {credited:?}, and is {truth:?} away");
     }
+}
+
+/// A busy machine can make any copy late, but not every copy to one peer by as much as these peers lie apart.
+#[test]
+fn a_far_peer_and_a_near_one_get_an_order_together() {
+    if !in_isolation() {
+        return;
+    }
+    let apart = Duration::from_millis(140);
+    let near = Site { trunk: Duration::from_millis(1), ..site(24) };
+    let sites = [near.clone(), near.clone(), Site { trunk: apart, ..near }];
+    let venue = Venue::start(&sites);
+    venue.await_anchors(&sites);
+    let mut orders = (0..).map(|nth| format!("order {nth}"));
+    eventually("both peers get an order together", || {
+        let order = orders.next()?;
+        venue.daemons.output(0, &["publish", &order])?;
+        let arrival_ns = |id| {
+            let printed =
+                venue.daemons.output(id, &["subscribe", "--from", "beginning", "--until-live", "--json"])?;
+            let line = printed.lines().find(|line| line.contains(&format!("\"{order}\"")))?;
+            serde_json::from_str::<serde_json::Value>(line).unwrap()["arrived_ns"].as_u64()
+        };
+        (Duration::from_nanos(arrival_ns(1)?.abs_diff(arrival_ns(2)?)) < apart / 4).then_some(())
+    });
 }

@@ -20,3 +20,16 @@ impl Disk for RealDisk {
         file.sync_data()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The null device takes every write, and refuses to sync.
+    #[test]
+    fn a_commit_fails_unless_its_sync_succeeds() {
+        let null = File::options().write(true).open("/dev/null").unwrap();
+        null.write_all_at(b"order", 0).unwrap();
+        assert_eq!(RealDisk.commit(&null, 0, b"order").unwrap_err().kind(), io::ErrorKind::InvalidInput);
+    }
+}

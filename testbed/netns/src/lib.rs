@@ -8,6 +8,7 @@ mod faults;
 mod frames;
 mod namespace;
 mod netlink;
+mod rerun;
 mod schedule;
 mod spawner;
 
@@ -15,6 +16,7 @@ pub use faults::{fail_file_writes, pause, resume};
 pub use frames::{ETHERNET_HEADER_BYTES, Fanout, Frame, FrameRing, FrameSender};
 pub use namespace::{Namespace, descriptor_limit, isolate, isolate_child, join};
 pub use netlink::{GATEWAY_MAC, HOST_MAC, HostLink, LinkIndex, Mac, Netlink, attach_host};
+pub use rerun::in_isolation;
 pub use schedule::{
     Priority, allowed_cores, cpu_time, monotonic_ns, pin_thread, set_priority, wall_minus_monotonic_ns,
 };

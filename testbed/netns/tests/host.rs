@@ -2,21 +2,18 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
-use std::process::Command;
 use std::time::Duration;
 
-use evencast_netns::{GATEWAY_MAC, HOST_MAC, HostLink, Namespace, Netlink};
+use evencast_netns::{GATEWAY_MAC, HOST_MAC, HostLink, LinkIndex, Namespace, Netlink, in_isolation};
 use evencast_sys::host::{
-    Inbox, LinkSocket, NextHop, Routes, UdpSocket, XdpSocket, clock, packet_header, wait_readable,
+    Inbox, LinkSocket, NextHop, ProbeSocket, Routes, UdpSocket, XdpSocket, clock, packet_header,
+    wait_readable,
 };
 
 #[test]
 fn packets_sent_on_the_link_follow_the_route_to_a_socket() {
-    if std::env::var_os("EVENCAST_ISOLATED").is_none() {
-        let mut again = Command::new(std::env::current_exe().unwrap());
-        return assert!(
-            evencast_netns::isolate_child(again.env("EVENCAST_ISOLATED", "1")).status().unwrap().success()
-        );
+    if !in_isolation() {
+        return;
     }
     let from = SocketAddrV4::new(Ipv4Addr::new(192, 0, 2, 10), 7400);
     let to = SocketAddrV4::new(Ipv4Addr::new(198, 51, 100, 255), 7401);
@@ -55,12 +52,7 @@ fn packets_sent_on_the_link_follow_the_route_to_a_socket() {
     assert_receives(7);
 
     let open = |queue| host.run(|| XdpSocket::open(hop.link, queue)).unwrap();
-    let mut queue = match open(0) {
-        Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => {
-            return eprintln!("skipped: no AF_XDP");
-        }
-        queue => queue.unwrap(),
-    };
+    let mut queue = open(0).expect("the tests need a kernel with AF_XDP");
     assert!(open(0).is_err() && open(1).is_err());
     assert!(!queue.push(NextHop { link: hop.link + 1, ..hop }, &packet(0)));
     // Enough to go round both rings several times.
@@ -69,4 +61,30 @@ fn packets_sent_on_the_link_follow_the_route_to_a_socket() {
         queue.flush(|place| panic!("packet {place} was refused"));
         (first..first + 50).for_each(&mut assert_receives);
     }
+}
+
+#[test]
+fn an_echo_over_loopback_comes_back_after_it_left() {
+    if !in_isolation() {
+        return;
+    }
+    Netlink::open(&Namespace::current().unwrap()).unwrap().set_up(LinkIndex(1)).unwrap();
+    let mut socket = ProbeSocket::open().unwrap();
+    let header = [0x45, 0, 0, 28, 0, 0, 0, 0, 64, 1, 0, 0, 127, 0, 0, 1, 127, 0, 0, 1];
+    let echo = [8, 0, 0x8f, 0x53, 0x12, 0x34, 0x56, 0x78];
+    let deadline = clock::mono() + Duration::from_secs(20);
+    let mut round_trip = None;
+    // The kernel turns its stamps on a moment after the first socket asks for them.
+    while round_trip.is_none() && clock::mono() < deadline {
+        let left = socket.send(&[&header[..], &echo].concat()).unwrap();
+        wait_readable([socket.as_fd()], clock::mono() + Duration::from_millis(100)).unwrap();
+        let note = |arrived, packet: &[u8]| {
+            if packet[20] == 0 && packet[24..28] == echo[4..] {
+                round_trip = Some((left, arrived));
+            }
+        };
+        socket.receive(note).unwrap();
+    }
+    let (left, arrived) = round_trip.expect("no reply");
+    assert!(left <= arrived + Duration::from_micros(1) && arrived <= clock::mono());
 }

@@ -224,22 +224,17 @@ fn a_copy_that_the_kernel_refuses_is_not_counted_as_sent_or_on_time() {
 
 #[test]
 fn copies_that_a_dead_queue_or_link_refuses_go_by_udp() {
-    const NAME: &str = "copies_that_a_dead_queue_or_link_refuses_go_by_udp";
     const LINK: u32 = 9;
-    if std::env::var_os("EVENCAST_ISOLATED").is_none() {
-        let script = format!(
-            "PATH=$PATH:/usr/sbin; ip link set lo up && ip link add name one index {LINK} up numtxqueues 1 numrxqueues 2 \
-             type veth peer name two && ip link set two up && exec \"$0\" {NAME}"
-        );
-        let mut again = std::process::Command::new("unshare");
-        again.args(["--map-root-user", "--net", "sh", "-c", &script]).arg(std::env::current_exe().unwrap());
-        return assert!(again.env("EVENCAST_ISOLATED", "1").status().unwrap().success());
+    if !evencast_netns::in_isolation() {
+        return;
     }
+    let script = format!(
+        "PATH=$PATH:/usr/sbin; ip link set lo up && ip link add name one index {LINK} up numtxqueues 1 numrxqueues 2 \
+         type veth peer name two && ip link set two up"
+    );
+    assert!(std::process::Command::new("sh").args(["-c", &script]).status().unwrap().success());
     // The kernel binds a socket to a queue that only receives, and then sends nothing from it.
-    let socket = match XdpSocket::open(LINK, 1) {
-        Err(error) => return eprintln!("skipped: no such AF_XDP socket: {error}"),
-        socket => socket.ok(),
-    };
+    let socket = Some(XdpSocket::open(LINK, 1).expect("the tests need a kernel with AF_XDP"));
     let mut rig = Rig::with_queues(1, 2_000, vec![Queue(Mutex::new(socket))]);
     let to = SocketAddrV4::new(Ipv4Addr::LOCALHOST, rig.receiver.local_addr().unwrap().port());
     for (id, link) in [(0, LINK), (1, LINK + 100)] {

@@ -100,38 +100,3 @@ impl AsFd for ProbeSocket {
         self.socket.as_fd()
     }
 }
-
-#[cfg(test)]
-mod tests {
-    use std::time::Duration;
-
-    use super::super::wait_readable;
-    use super::*;
-
-    #[test]
-    fn an_echo_over_loopback_comes_back_after_it_left() {
-        let mut socket = match ProbeSocket::open() {
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                return eprintln!("skipped: this test needs CAP_NET_RAW");
-            }
-            socket => socket.unwrap(),
-        };
-        let header = [0x45, 0, 0, 28, 0, 0, 0, 0, 64, 1, 0, 0, 127, 0, 0, 1, 127, 0, 0, 1];
-        let echo = [8, 0, 0x8f, 0x53, 0x12, 0x34, 0x56, 0x78];
-        let deadline = clock::mono() + Duration::from_secs(20);
-        let mut round_trip = None;
-        // The kernel turns its stamps on a moment after the first socket asks for them.
-        while round_trip.is_none() && clock::mono() < deadline {
-            let left = socket.send(&[&header[..], &echo].concat()).unwrap();
-            wait_readable([socket.as_fd()], clock::mono() + Duration::from_millis(100)).unwrap();
-            let note = |arrived, packet: &[u8]| {
-                if packet[20] == 0 && packet[24..28] == echo[4..] {
-                    round_trip = Some((left, arrived));
-                }
-            };
-            socket.receive(note).unwrap();
-        }
-        let (left, arrived) = round_trip.expect("no reply");
-        assert!(left <= arrived + Duration::from_micros(1) && arrived <= clock::mono());
-    }
-}
