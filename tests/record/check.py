@@ -175,7 +175,8 @@ def judge(record):
                 position[p] = first
                 while is_library and jumps[p] and first < jumps[p][-1][1]:
                     position[p] = min(position[p], jumps[p].pop()[0])
-                if is_live and "roaming" not in name:
+                # A node that has itself lost the other history can hold no proof of it.
+                if is_live and "roaming" not in name and not lost_disk(node, t - 60, t):
                     abandoners[p].append((t, node))
                 while shown[p] and shown[p][-1][0] >= first:
                     number, key = shown[p].pop()

@@ -42,10 +42,10 @@ def drop(lines, test):
 
 
 def unconfirm(r):
-    (
-        drop(r[T], lambda it: it[1] == "confirmed" and it[3] == final(r)[4]),
-        drop(r["trader-library-1"], lambda it: it[1] == "confirmed" and it[3] == final(r)[4]),
-    )
+    id_ = final(r)[4]
+    for name in r:
+        if name.startswith("trader"):
+            drop(r[name], lambda it: it[1] == "confirmed" and it[3] == id_)
 
 
 def drop_final(r):
