@@ -38,17 +38,6 @@ class Follower(threading.Thread):
             with self.lock:
                 self.replica.handle(event)
                 self.arrivals += [event] if isinstance(event, evencast.Order) else []
-            if isinstance(event, evencast.Abandoned):
-                # A subscriber hides the retry of an order that it has shown, and a book needs it.
-                subscriber.close()
-                subscriber = self.resubscribe(subscriber.cursor)
-
-    def resubscribe(self, cursor: dict[int, int]) -> evencast.Subscriber:
-        while True:
-            try:
-                return evencast.Subscriber(self.api, start=cursor)
-            except OSError:
-                time.sleep(0.1)
 
 
 def trade(apis: list[str], lab: list[str], orders: int, seed: int) -> dict[int, int]:

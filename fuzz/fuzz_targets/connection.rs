@@ -37,7 +37,7 @@ libfuzzer_sys::fuzz_target!(|input: (bool, &[u8])| {
     let _ = client.write_all(&[if upgrade { UPGRADE } else { &[] }, bytes].concat());
     let _ = client.shutdown(Shutdown::Write);
     for _ in 0..20 {
-        link.take_submissions(|_, _| Err(Refusal::Surveying));
+        link.take_submissions(|_, _, _| Err(Refusal::Surveying));
         link.answer_queries(|_| "{}".into());
         link.flush();
         match client.read(&mut [0; 4096]) {

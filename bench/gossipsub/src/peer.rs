@@ -109,8 +109,10 @@ impl Peer {
             Request::Hello { .. } => {
                 self.clients.push(client.clone());
                 let venue = self.roster.name().into();
-                vec![Message::Welcome(Welcome { version: VERSION, node: self.me, venue }), self.health()]
+                let heartbeat = Message::Event(Event::Heartbeat { time: WallTime::ZERO });
+                vec![Message::Welcome(Welcome { version: VERSION, node: self.me, venue }), self.health(), heartbeat]
             }
+            Request::Terms(_) => return,
             Request::Subscribe { .. } => {
                 self.subscribers.push(client.clone());
                 vec![Message::Subscribed { cursor: Cursor::default().positions() }]
@@ -189,7 +191,7 @@ impl Peer {
         let (instant, arrived, arrival) = (WallTime::ZERO, WallTime::ZERO, Arrival::OnTime);
         let events = orders.into_iter().map(|(id, bytes)| {
             *next += 1;
-            let order = Order { publisher, sequence: *next - 1, id, instant, arrived, arrival, bytes };
+            let order = Order { publisher, sequence: *next - 1, id, instant, arrived, arrival, repeat: false, bytes };
             Message::Event(Event::Order(order))
         });
         tell(&mut self.subscribers, events);

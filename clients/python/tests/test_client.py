@@ -20,7 +20,7 @@ def wait_for(subscriber: Subscriber, wanted: Callable[[Event], bool]) -> Event:
 
 
 def take(subscriber: Subscriber, count: int) -> list[Order]:
-    events = [wait_for(subscriber, lambda event: isinstance(event, Order)) for _ in range(count)]
+    events = [wait_for(subscriber, lambda it: isinstance(it, Order) and not it.repeat) for _ in range(count)]
     return [event for event in events if isinstance(event, Order)]
 
 

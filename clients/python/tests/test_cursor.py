@@ -15,18 +15,28 @@ def order(sequence: int, id: int, second: int = 0, data: bytes = b"x") -> Order:
     return Order(7, sequence, id, second * 10**9, second * 10**9, Arrival.ON_TIME, data)
 
 
+def is_new(cursor: Cursor, event: Order) -> bool:
+    return cursor.admit(event) and not event.repeat
+
+
 def reopened(cursor: Cursor, brief: bool = False) -> Cursor:
     return Cursor(json.loads(json.dumps(cursor.save(brief))))
 
 
-def test_a_retry_of_an_abandoned_order_is_dropped() -> None:
+def test_a_retry_of_an_abandoned_order_is_marked() -> None:
     cursor = Cursor({7: 10})
-    assert [cursor.admit(order(n, n)) for n in range(9, 13)] == [False, True, True, True]
+    assert [is_new(cursor, order(n, n)) for n in range(9, 13)] == [False, True, True, True]
     cursor.admit(abandoned := Abandoned(7, 11, 13))
     assert not cursor.must_resubscribe(abandoned)
     cursor.admit(Restart(7, 500))
-    assert [cursor.admit(order(n, id)) for n, id in enumerate([12, 99, 11], 500)] == [False, True, False]
+    assert [is_new(cursor, order(n, id)) for n, id in enumerate([12, 99, 11], 500)] == [False, True, False]
     assert cursor.positions == {7: 503}
+
+
+def test_an_order_that_stands_again_is_shown() -> None:
+    cursor, retry = Cursor({7: 10}), order(500, 1)
+    assert all(cursor.admit(it) for it in (order(10, 1), Abandoned(7, 10, 11), Restart(7, 500), retry))
+    assert retry.repeat
 
 
 def test_it_steps_back_for_orders_that_a_second_restart_brings_back() -> None:
@@ -41,28 +51,28 @@ def test_it_steps_back_for_orders_that_a_second_restart_brings_back() -> None:
 def test_a_cursor_saved_between_two_lost_disks_misses_no_revived_order(brief: bool) -> None:
     cursor = Cursor({7: 100})
     cursor.admit(Restart(7, 5000))
-    cursor.admit(order(5000, 2))
+    is_new(cursor, order(5000, 2))
     cursor = reopened(cursor, brief)
     cursor.admit(abandoned := Abandoned(7, 102, 5001))
     assert cursor.must_resubscribe(abandoned)
-    assert [cursor.admit(order(100, 1)), cursor.admit(order(101, 2))] == [True, brief]
+    assert [is_new(cursor, order(100, 1)), is_new(cursor, order(101, 2))] == [True, brief]
 
 
-def test_a_retry_is_dropped_after_a_minute_a_step_of_the_clock_and_two_restarts() -> None:
+def test_a_retry_is_marked_after_a_minute_a_step_of_the_clock_and_two_restarts() -> None:
     cursor = Cursor({})
-    assert all(cursor.admit(order(n, n, n // 4000 + n // 120_000 * 3600)) for n in range(240_000))
+    assert all(is_new(cursor, order(n, n, n // 4000 + n // 120_000 * 3600)) for n in range(240_000))
     cursor = reopened(cursor)
     cursor.admit(Abandoned(7, 1, 240_000))
     cursor.admit(Restart(7, 5_000_000))
     cursor = reopened(cursor)
-    assert [cursor.admit(order(n, id)) for n, id in enumerate([1, 0], 5_000_000)] == [False, True]
+    assert [is_new(cursor, order(n, id)) for n, id in enumerate([1, 0], 5_000_000)] == [False, True]
 
 
 def test_a_new_order_under_an_abandoned_id_is_shown() -> None:
     cursor = Cursor({7: 10})
     for event in (order(10, 1), Abandoned(7, 10, 11), Restart(7, 5000)):
         cursor.admit(event)
-    assert cursor.admit(order(5000, 1, data=b"other"))
+    assert is_new(cursor, order(5000, 1, data=b"other"))
 
 
 def test_a_new_holder_is_announced_once_even_across_a_brief_save() -> None:
@@ -76,13 +86,13 @@ def test_a_new_holder_is_announced_once_even_across_a_brief_save() -> None:
 @pytest.mark.parametrize(("orders", "rate", "kept"), [(20_000, 100, 10_000), (400_000, 10**9, 268_928)])
 def test_memory_is_bounded(orders: int, rate: int, kept: int) -> None:
     cursor = Cursor({})
-    assert all(cursor.admit(order(n, n, n // rate)) for n in range(orders))
+    assert all(is_new(cursor, order(n, n, n // rate)) for n in range(orders))
     assert cursor.save()["memory"]["7"]["recent"][0]["first"] == orders - kept
 
 
 def test_a_saved_cursor_has_the_shared_format() -> None:
     cursor = Cursor({7: 10})
-    assert all(cursor.admit(order(n, n, n // 4)) for n in range(10, 14))
+    assert all(is_new(cursor, order(n, n, n // 4)) for n in range(10, 14))
     for event in (Abandoned(7, 13, 14), Restart(7, 5000), order(5000, 99, 9)):
         cursor.admit(event)
     sample = json.loads((FIXTURES / "cursor.json").read_text())

@@ -137,6 +137,7 @@ pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl
         instant,
         arrived,
         arrival,
+        repeat: false,
         bytes: batch.bytes().slice_ref(order.bytes),
     })
 }

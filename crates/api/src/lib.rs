@@ -32,7 +32,7 @@ use evencast_store::Reader;
 pub use counters::Counters;
 pub use feed::Feed;
 pub use link::{Link, client_health};
-pub use mail::Query;
+pub use mail::{Errand, Query};
 pub use pages::serve_pages;
 pub use settings::{Settings, StartError};
 

@@ -1,17 +1,18 @@
 //! The core thread's end of the server.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::JoinHandle;
 
 use evencast_client::{Endpoint, Fairness, Health};
 use evencast_distance::Readiness;
 use evencast_store::Reader;
+use evencast_sys::host::clock;
 use evencast_types::{OrderId, Refusal, Roster};
 
 use crate::acks::Watermarks;
 use crate::counters::Counters;
-use crate::mail::{Answer, Query, Question, SUBMISSIONS_PER_TURN, Submission};
+use crate::mail::{Answer, Errand, Query, Question, SUBMISSIONS_PER_TURN, Submission};
 use crate::shared::{FromCore, Shared, lock};
 use crate::writers::{DIRECT_SUBSCRIBERS, Writers};
 
@@ -83,7 +84,7 @@ impl Link {
     /// Passes waiting submissions to `submit`, which returns each one's sequence number. True if more wait.
     pub fn take_submissions(
         &mut self,
-        mut submit: impl FnMut(OrderId, &[u8]) -> Result<u64, Refusal>,
+        mut submit: impl FnMut(OrderId, &[u8], Errand) -> Result<u64, Refusal>,
     ) -> bool {
         if !self.shared.has_submissions.load(SeqCst) {
             return false;
@@ -94,8 +95,14 @@ impl Link {
             self.shared.has_submissions.store(!waiting.is_empty(), SeqCst);
             !waiting.is_empty()
         };
-        for Submission { connection, id, order } in self.taken.drain(..) {
-            let outcome = submit(id, &order);
+        for Submission { connection, id, order, terms, was_refused } in self.taken.drain(..) {
+            let is_expired = terms.deadline.is_some_and(|deadline| deadline < clock::wall());
+            let outcome = if terms.follows && was_refused.load(Relaxed) {
+                Err(Refusal::OutOfTurn)
+            } else {
+                order.and_then(|order| submit(id, &order, Errand { is_retry: terms.is_retry, is_expired }))
+            };
+            was_refused.store(outcome.is_err(), Relaxed);
             // A new order has nothing to be told until it is accepted, which wakes the server anyway.
             self.has_news |= !outcome.is_ok_and(|sequence| sequence >= self.marks.accepted);
             self.answers.push(Answer { connection, id, outcome });

@@ -1,6 +1,10 @@
 //! What passes between the core thread and the server's.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
 use bytes::Bytes;
+use evencast_client::Terms;
 use evencast_types::{OrderId, Refusal};
 
 /// The most submissions that the core takes between two looks at the network. It is also how many
@@ -31,7 +35,20 @@ pub(crate) enum Question {
 pub(crate) struct Submission {
     pub connection: usize,
     pub id: OrderId,
-    pub order: Bytes,
+    /// A refusal of the server's own takes its turn too, so that the orders that follow it are refused.
+    pub order: Result<Bytes, Refusal>,
+    pub terms: Terms,
+    /// Whether the connection's last order was refused. Only the core thread uses it.
+    pub was_refused: Arc<AtomicBool>,
+}
+
+/// What the core must know of an order's terms.
+#[derive(Clone, Copy, Debug)]
+pub struct Errand {
+    /// An earlier order under its id is this one, however old that is.
+    pub is_retry: bool,
+    /// It may be found, but not published.
+    pub is_expired: bool,
 }
 
 pub(crate) struct Answer {

@@ -6,18 +6,32 @@ use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use evencast_client::Endpoint;
+use evencast_sys::host::queues;
 use mio::event::Source;
 use mio::net::{TcpListener, TcpStream, UnixListener, UnixStream};
 
+/// The kernel would go on trying for a quarter of an hour, while the connection kept another client out.
+const UNANSWERED_LIMIT: Duration = Duration::from_secs(10);
+
 pub trait Stream: Read + Write + Source + AsRawFd + Send {
     fn end_output(&self);
+
+    /// Whether its peer has gone without a word, as when its address has changed.
+    fn has_vanished(&self) -> bool {
+        false
+    }
 }
 
 impl Stream for TcpStream {
     fn end_output(&self) {
         let _ = self.shutdown(Shutdown::Write);
+    }
+
+    fn has_vanished(&self) -> bool {
+        queues::unanswered_for(self).is_ok_and(|silence| silence > UNANSWERED_LIMIT)
     }
 }
 

@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
 use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
 
 use crate::{
-    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Positions, Request, Welcome,
+    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Positions, Request, Terms, Welcome,
 };
 
 /// A client's first bytes. No HTTP request starts so, which lets both share a port and keeps web pages out.
@@ -15,6 +15,7 @@ mod kind {
     pub const PUBLISH: u8 = 0x02;
     pub const SUBSCRIBE_NOW: u8 = 0x03;
     pub const SUBSCRIBE_FROM: u8 = 0x04;
+    pub const TERMS: u8 = 0x05;
 
     pub const WELCOME: u8 = 0x10;
     pub const HEALTH: u8 = 0x11;
@@ -41,7 +42,7 @@ mod kind {
 const ARRIVALS: [Arrival; 4] = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed];
 const FAIRNESS: [Fairness; 3] = [Fairness::Surveying, Fairness::Fair, Fairness::Degraded];
 const FLAGS: [bool; 2] = [false, true];
-const REFUSALS: [Option<Refusal>; 10] = [
+const REFUSALS: [Option<Refusal>; 13] = [
     None,
     Some(Refusal::TooLarge),
     Some(Refusal::IdReused),
@@ -52,6 +53,9 @@ const REFUSALS: [Option<Refusal>; 10] = [
     Some(Refusal::OverRate),
     Some(Refusal::Disk),
     Some(Refusal::Barred),
+    Some(Refusal::OldId),
+    Some(Refusal::Expired),
+    Some(Refusal::OutOfTurn),
 ];
 const CLOSE_REASONS: [CloseReason; 5] = [
     CloseReason::SlowReader,
@@ -103,6 +107,11 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
             out.put_u16_le(*version);
             out.put_slice(credential.as_bytes());
         }),
+        Request::Terms(terms) => frame(out, kind::TERMS, |out| {
+            out.put_u64_le(terms.deadline.unwrap_or(WallTime::NEVER).as_nanos());
+            put_code(out, &FLAGS, terms.follows);
+            put_code(out, &FLAGS, terms.is_retry);
+        }),
         Request::Publish { id, order } => frame(out, kind::PUBLISH, |out| {
             out.put_u128(id.0);
             out.put_slice(order);
@@ -119,6 +128,11 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
     let body = &mut frame;
     let request = match body.try_get_u8()? {
         kind::HELLO => Request::Hello { version: body.try_get_u16_le()?, credential: get_text(body)? },
+        kind::TERMS => Request::Terms(Terms {
+            deadline: Some(WallTime::from_nanos(body.try_get_u64_le()?)).filter(|&it| it != WallTime::NEVER),
+            follows: get_code(body, &FLAGS)?,
+            is_retry: get_code(body, &FLAGS)?,
+        }),
         kind::PUBLISH => Request::Publish { id: get_id(body)?, order: std::mem::take(body) },
         kind::SUBSCRIBE_NOW => Request::Subscribe { from: None },
         kind::SUBSCRIBE_FROM => Request::Subscribe { from: Some(get_positions(body)?) },
@@ -234,6 +248,7 @@ fn decode_event(kind: u8, body: &mut Bytes) -> Result<Event, DecodeError> {
             instant: WallTime::from_nanos(body.try_get_u64_le()?),
             arrived: WallTime::from_nanos(body.try_get_u64_le()?),
             arrival: get_code(body, &ARRIVALS)?,
+            repeat: false,
             bytes: std::mem::take(body),
         }),
         kind::LIVE => Event::Live,

@@ -4,7 +4,7 @@ use std::io;
 use std::pin::Pin;
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{Instant, Sleep, sleep, timeout};
@@ -28,15 +28,23 @@ pub enum Error {
     Closed(CloseReason),
     #[error("the node's answer makes no sense: {0}")]
     Decode(#[from] DecodeError),
-    #[error("another node or venue now answers at this address")]
+    #[error("another venue now answers at this address")]
     Replaced,
+    #[error("the cursor is of the venue {cursor:?}, but the node is of {node:?}")]
+    OtherVenue { cursor: String, node: String },
 }
 
 impl Error {
     /// Whether connecting again would end the same way.
     pub fn is_final(&self) -> bool {
         use CloseReason::{BadStream, Unauthorized, Version};
-        matches!(self, Self::Closed(Unauthorized | Version | BadStream) | Self::Decode(_) | Self::Replaced)
+        matches!(
+            self,
+            Self::Closed(Unauthorized | Version | BadStream)
+                | Self::Decode(_)
+                | Self::Replaced
+                | Self::OtherVenue { .. }
+        )
     }
 }
 
@@ -45,7 +53,8 @@ pub struct Connection {
     reader: Box<dyn AsyncRead + Send + Unpin>,
     writer: Box<dyn AsyncWrite + Send + Unpin>,
     input: BytesMut,
-    output: Vec<u8>,
+    output: BytesMut,
+    frame: Vec<u8>,
     silence_limit: Duration,
     heard: Instant,
     /// Moved on only when it fires, which spares a timer for every read.
@@ -61,7 +70,8 @@ impl Connection {
             reader,
             writer,
             input: BytesMut::new(),
-            output: binary::PREAMBLE.into(),
+            output: binary::PREAMBLE[..].into(),
+            frame: Vec::new(),
             silence_limit: limit,
             heard: Instant::now(),
             alarm: Box::pin(sleep(limit)),
@@ -90,7 +100,9 @@ impl Connection {
 
     /// Queues a request. It is written while [`receive`](Self::receive) waits.
     pub fn send(&mut self, request: &Request) {
-        binary::encode_request(request, &mut self.output);
+        self.frame.clear();
+        binary::encode_request(request, &mut self.frame);
+        self.output.extend_from_slice(&self.frame);
     }
 
     /// The next message. A `Closed` comes as an error. Dropping the future loses nothing.
@@ -105,7 +117,7 @@ impl Connection {
             tokio::select! {
                 biased;
                 written = self.writer.write(&self.output), if !self.output.is_empty() => match written {
-                    Ok(count) => drop(self.output.drain(..count)),
+                    Ok(count) => self.output.advance(count),
                     // The node has gone, but what it said before that is still worth reading.
                     Err(_) => self.output.clear(),
                 },
@@ -144,6 +156,12 @@ async fn dial(endpoint: &Endpoint) -> io::Result<Halves> {
     Ok(match endpoint {
         Endpoint::Tcp(address) => {
             let stream = TcpStream::connect(address).await?;
+            // While the node is down the kernel may give its port to this end, and TCP then joins the socket to itself.
+            if stream.local_addr()? == stream.peer_addr()? {
+                // Lingering would keep the node from its port.
+                stream.set_zero_linger()?;
+                return Err(io::ErrorKind::ConnectionRefused.into());
+            }
             stream.set_nodelay(true)?;
             let (reader, writer) = stream.into_split();
             (Box::new(reader), Box::new(writer))

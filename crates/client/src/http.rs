@@ -41,6 +41,12 @@ fn exchange(mut stream: impl Read + Write, request: &str) -> io::Result<Response
     let mut head = httparse::Response::new(&mut headers);
     match (head.parse(text.as_bytes()), head.code) {
         (Ok(httparse::Status::Complete(head_bytes)), Some(status)) => {
+            let length =
+                head.headers.iter().find(|header| header.name.eq_ignore_ascii_case("content-length"));
+            let length = length.and_then(|header| str::from_utf8(header.value).ok()?.parse().ok());
+            if length.is_some_and(|length: usize| text.len() - head_bytes < length) {
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the answer was cut short"));
+            }
             Ok(Response { status, body: text.split_off(head_bytes) })
         }
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the answer is not HTTP")),

@@ -3,10 +3,10 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use evencast_types::{NodeId, OrderId};
+use evencast_types::{NodeId, OrderId, WallTime};
 use serde::Deserialize;
 
-use crate::{Positions, Request};
+use crate::{Positions, Request, Terms};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -20,6 +20,10 @@ pub enum DecodeError {
     Publish,
     #[error("`subscribe` takes `from` (\"now\" or \"beginning\") or `cursor`, and nothing else")]
     Subscribe,
+    #[error(
+        "`deadline_ns`, `follows` and `retry` go in a message of the type `terms`, which takes nothing else"
+    )]
+    Terms,
 }
 
 /// One flat struct, because a tagged enum would first copy whatever the client sent into a tree.
@@ -32,11 +36,15 @@ struct Fields {
     base64: Option<String>,
     from: Option<Origin>,
     cursor: Option<std::collections::BTreeMap<u16, u64>>,
+    deadline_ns: Option<WallTime>,
+    follows: Option<bool>,
+    retry: Option<bool>,
 }
 
 #[derive(Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Type {
+    Terms,
     Publish,
     Subscribe,
 }
@@ -49,8 +57,18 @@ enum Origin {
 }
 
 pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
-    match serde_json::from_str(text)? {
-        Fields { r#type: Type::Publish, id: Some(id), text, base64, from: None, cursor: None } => {
+    let fields: Fields = serde_json::from_str(text)?;
+    let Fields { deadline_ns: deadline, follows, retry, .. } = fields;
+    match fields {
+        Fields {
+            r#type: Type::Terms, id: None, text: None, base64: None, from: None, cursor: None, ..
+        } => {
+            let [follows, is_retry] = [follows, retry].map(Option::unwrap_or_default);
+            Ok(Request::Terms(Terms { deadline, follows, is_retry }))
+        }
+        Fields { r#type: Type::Terms, .. } => Err(DecodeError::Terms),
+        _ if deadline.is_some() || follows.or(retry).is_some() => Err(DecodeError::Terms),
+        Fields { r#type: Type::Publish, id: Some(id), text, base64, from: None, cursor: None, .. } => {
             let order = match (text, base64) {
                 (Some(text), None) => text.into_bytes(),
                 (None, Some(encoded)) => STANDARD.decode(encoded).map_err(|_| DecodeError::Base64)?,
@@ -59,7 +77,7 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
             Ok(Request::Publish { id: parse_id(&id)?, order: order.into() })
         }
         Fields { r#type: Type::Publish, .. } => Err(DecodeError::Publish),
-        Fields { r#type: Type::Subscribe, id: None, text: None, base64: None, from, cursor } => {
+        Fields { r#type: Type::Subscribe, id: None, text: None, base64: None, from, cursor, .. } => {
             let from = match (from, cursor) {
                 (None | Some(Origin::Now), None) => None,
                 (Some(Origin::Beginning), None) => Some(Positions::new()),

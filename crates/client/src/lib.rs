@@ -12,7 +12,9 @@
 //! let published = publisher.publish("buy 10 at 99").await?;
 //! println!("confirmed as number {}", published.sequence);
 //! loop {
-//!     if let Event::Order(order) = subscriber.next().await? {
+//!     if let Event::Order(order) = subscriber.next().await?
+//!         && !order.repeat
+//!     {
 //!         println!("{} from node {}: {:?}", order.sequence, order.publisher, order.bytes);
 //!     }
 //! }
@@ -39,8 +41,8 @@ pub use evidence::{EvidenceError, SignedBatch};
 #[cfg(feature = "verify")]
 pub use evidence::{SignedOrder, Verified};
 pub use message::{
-    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Positions, Request, VERSION,
-    Welcome,
+    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Positions, Request, Terms,
+    VERSION, Welcome,
 };
 pub use publisher::{Pending, PublishError, Published, Publisher, Submission};
 pub use subscriber::{Start, Subscriber};

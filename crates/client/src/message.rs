@@ -23,6 +23,8 @@ pub enum Request {
         version: u16,
         credential: String,
     },
+    /// The terms of the next `Publish`.
+    Terms(Terms),
     Publish {
         id: OrderId,
         order: Bytes,
@@ -31,6 +33,16 @@ pub enum Request {
     Subscribe {
         from: Option<Positions>,
     },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Terms {
+    /// By the node's clock. After it, the order is refused as expired.
+    pub deadline: Option<WallTime>,
+    /// The order is refused as out of turn if the connection's last was refused.
+    pub follows: bool,
+    /// The order gets the number of an earlier one with its id and bytes, even if that is over 90 s old.
+    pub is_retry: bool,
 }
 
 /// From a node to a client.
@@ -98,7 +110,7 @@ pub enum Event {
         next: u64,
     },
     /// The publisher lost its disk and gave up its unconfirmed orders numbered `from..to`, which this
-    /// subscriber has seen. A retry may bring their ids again under new numbers.
+    /// subscriber has seen. Any that comes to stand after all is shown again, as a [`repeat`](Order::repeat).
     Abandoned {
         publisher: NodeId,
         from: u64,
@@ -149,6 +161,10 @@ pub struct Order {
     #[serde(rename = "arrived_ns")]
     pub arrived: WallTime,
     pub arrival: Arrival,
+    /// The order was shown before and then abandoned, and now it stands again. A program that did not undo it at
+    /// [`Event::Abandoned`] passes over it. The library sets this, and a node never sends it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub repeat: bool,
     #[serde(flatten, serialize_with = "order_body")]
     pub bytes: Bytes,
 }

@@ -55,8 +55,16 @@ mod tests {
     fn arrival(clock: &mut NodeClock, node_ms: u64, local_ms: u64) -> Arrival {
         let (publisher, id, instant) = (NodeId(1), OrderId(1), at(node_ms));
         let (arrival, bytes) = (Arrival::OnTime, Default::default());
-        let mut order =
-            Event::Order(Order { publisher, sequence: 1, id, instant, arrived: instant, arrival, bytes });
+        let mut order = Event::Order(Order {
+            publisher,
+            sequence: 1,
+            id,
+            instant,
+            arrived: instant,
+            arrival,
+            repeat: false,
+            bytes,
+        });
         clock.handle_event(at(local_ms), &mut Event::Heartbeat { time: at(node_ms) });
         clock.handle_event(at(local_ms), &mut order);
         let Event::Order(order) = order else { unreachable!() };

@@ -17,7 +17,6 @@ pub enum Start {
 
 pub struct Subscriber {
     target: Target,
-    venue: String,
     cursor: Cursor,
     clock: NodeClock,
     /// Events that came before the subscription was answered.
@@ -42,6 +41,10 @@ impl Subscriber {
             Start::Beginning => Some(Cursor::default()),
             Start::At(cursor) => Some(cursor),
         };
+        if let Some(other) = cursor.as_ref().and_then(|it| it.venue.clone()).filter(|it| *it != welcome.venue)
+        {
+            return Err(Error::OtherVenue { cursor: other, node: welcome.venue });
+        }
         connection.send(&Request::Subscribe { from: cursor.as_ref().map(Cursor::positions) });
         let (mut early, mut clock) = (Vec::new(), NodeClock::default());
         let positions = loop {
@@ -54,14 +57,9 @@ impl Subscriber {
                 _ => {}
             }
         };
-        Ok(Self {
-            target,
-            venue: welcome.venue,
-            cursor: cursor.unwrap_or_else(|| positions.into()),
-            clock,
-            early: early.into_iter(),
-            state: State::Open(connection),
-        })
+        let mut cursor = cursor.unwrap_or_else(|| positions.into());
+        cursor.venue = Some(welcome.venue);
+        Ok(Self { target, cursor, clock, early: early.into_iter(), state: State::Open(connection) })
     }
 
     /// The next event. A lost connection is told as [`Event::Disconnected`], and then made again for
@@ -74,7 +72,10 @@ impl Subscriber {
         let error = loop {
             match &mut self.state {
                 State::Open(connection) => match connection.receive().await {
-                    Ok(Message::Event(mut event)) if self.cursor.admit(&event) => {
+                    Ok(Message::Event(mut event)) => {
+                        if !self.cursor.admit(&mut event) {
+                            continue;
+                        }
                         self.clock.handle_event(wall_clock(), &mut event);
                         if self.cursor.must_resubscribe() {
                             self.reconnect();
@@ -85,7 +86,7 @@ impl Subscriber {
                     Err(error) => break error,
                 },
                 State::Reopening(reopening) => match reopening.await {
-                    Ok((mut connection, welcome)) if welcome.venue == self.venue => {
+                    Ok((mut connection, welcome)) if self.cursor.venue.as_ref() == Some(&welcome.venue) => {
                         connection.send(&Request::Subscribe { from: Some(self.cursor.positions()) });
                         self.state = State::Open(connection);
                     }

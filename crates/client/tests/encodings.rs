@@ -1,7 +1,7 @@
 //! Both encodings, against well-formed and arbitrary input.
 
 use bytes::{Bytes, BytesMut};
-use evencast_client::{NodeId, OrderId, Request, binary, json};
+use evencast_client::{NodeId, OrderId, Request, Terms, WallTime, binary, json};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 
@@ -11,6 +11,11 @@ fn requests() -> impl Strategy<Value = Request> {
         (any::<u16>(), ".*").prop_map(|(version, credential)| Request::Hello { version, credential }),
         (any::<u128>(), vec(any::<u8>(), 0..300))
             .prop_map(|(id, order)| Request::Publish { id: OrderId(id), order: order.into() }),
+        (proptest::option::of(0..u64::MAX), any::<bool>(), any::<bool>()).prop_map(
+            |(nanos, follows, is_retry)| {
+                Request::Terms(Terms { deadline: nanos.map(WallTime::from_nanos), follows, is_retry })
+            }
+        ),
         proptest::option::of(positions).prop_map(|from| Request::Subscribe { from }),
     ]
 }
@@ -69,6 +74,8 @@ fn an_id_is_hex_digits_or_a_uuid_and_nothing_else() {
 #[test]
 fn a_misspelt_or_contradictory_request_is_not_guessed_at() {
     for bad in [
+        r#"{"type": "terms", "id": "1"}"#,
+        r#"{"type": "publish", "id": "1", "text": "a", "deadline_ns": 5}"#,
         r#"{"type": "subscribe", "form": "beginning"}"#,
         r#"{"type": "subscribe", "from": "now", "cursor": {}}"#,
         r#"{"type": "subscribe", "cursor": {"70000": 1}}"#,

@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use evencast_api::{Link, client_health};
+use evencast_api::{Errand, Link, client_health};
 use evencast_distance::{Probe, Readiness};
 use evencast_proto::{Core, Health, MAX_DATAGRAM_BYTES, Mark, Output, Production};
 use evencast_store::Log;
 use evencast_sys::host::{Inbox, clock};
-use evencast_types::{Instant, NodeId, Now, Sequence, WallTime};
+use evencast_types::{Instant, NodeId, Now, Refusal, Sequence, WallTime};
 use smallvec::SmallVec;
 
 use crate::checkers::Checkers;
@@ -249,8 +249,12 @@ impl Driver {
 
     fn take_submissions(&mut self, now: Now) -> bool {
         let Pieces { core, link, .. } = &mut self.pieces;
-        link.take_submissions(|id, order| {
-            let sequence = core.submit(now, id, order)?;
+        link.take_submissions(|id, order, Errand { is_retry, is_expired }| {
+            let sequence = match is_retry.then(|| core.recall(id, order)).flatten() {
+                Some(known) => known?,
+                None if is_expired => return Err(Refusal::Expired),
+                None => core.submit(now, id, order)?,
+            };
             self.submitted = self.submitted.max(sequence + 1);
             Ok(sequence.0)
         })

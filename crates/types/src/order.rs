@@ -59,4 +59,10 @@ pub enum Refusal {
     Disk,
     #[error("the roster does not list this node's key, or the key has signed two versions of a batch")]
     Barred,
+    #[error("this order id was used over 90 s ago, so the node cannot tell a retry from a new order")]
+    OldId,
+    #[error("it came too late to be published")]
+    Expired,
+    #[error("the order that it was to follow was refused")]
+    OutOfTurn,
 }

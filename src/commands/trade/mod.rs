@@ -6,10 +6,15 @@ mod subscribe;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::Context;
 use evencast_client::{Endpoint, Target};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// A command that has been asked to stop waits no longer than this for a reader that takes nothing.
+const STALLED_READER: Duration = Duration::from_secs(5);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -25,10 +30,9 @@ pub enum Command {
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         match self {
-            Self::Publish(args) => runtime.block_on(args.run()),
-            Self::Subscribe(args) => runtime.block_on(args.run()),
+            Self::Publish(args) => runtime()?.block_on(args.run()),
+            Self::Subscribe(args) => args.run(),
             Self::Batch(args) => args.run(),
             Self::Verify(args) => args.run(),
         }
@@ -60,12 +64,24 @@ impl NodeArgs {
     }
 }
 
-/// Waits for Ctrl-C or SIGTERM.
-async fn stop_request() -> std::io::Result<()> {
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::select! {
-        _ = interrupt.recv() => Ok(()),
-        _ = terminate.recv() => Ok(()),
+fn runtime() -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()
+}
+
+/// Each Ctrl-C and SIGTERM from its making on.
+struct StopRequests([Signal; 2]);
+
+impl StopRequests {
+    fn new() -> std::io::Result<Self> {
+        Ok(Self([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+    }
+
+    async fn next(&mut self) {
+        let [interrupt, terminate] = &mut self.0;
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
     }
 }
 

@@ -6,7 +6,6 @@ use std::future::ready;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
-use std::pin::pin;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -16,11 +15,11 @@ use evencast_client::{
     MAX_ORDER_BYTES, OrderId, Pending, PublishError, Published, Publisher, Refusal, Submission,
 };
 use serde_json::json;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::unconstrained;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::{NodeArgs, stop_request, unless_closed};
+use super::{NodeArgs, STALLED_READER, StopRequests, unless_closed};
 
 const EXAMPLES: &str = "\
 Examples:
@@ -33,10 +32,12 @@ While the node is catching up, surveying, cut off or overloaded, orders wait for
 in turn, until their timeout. Shorten that for orders that go stale, or pass --fail-fast.
 
 Exit status: 0 if every order was published, 3 if the outcome of any is unknown,
-and otherwise 1: something was refused or not sent.";
+and otherwise 1: something was refused or not sent. A retry that cannot reach the
+node is unknown.";
 
 const UNKNOWN_OUTCOME: u8 = 3;
 const MAX_UNREPORTED_ORDERS: usize = 1 << 16;
+const CONNECT_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -47,7 +48,7 @@ pub struct Args {
     /// Publish this file's bytes as one order
     #[arg(long, group = "one")]
     file: Option<PathBuf>,
-    /// The order's id: up to 32 hex digits, or a UUID [default: random]
+    /// The order's id: up to 32 hex digits, or a UUID. It must be new to the node
     #[arg(long, value_parser = parse_id, requires = "one")]
     id: Option<OrderId>,
     /// The id of an earlier attempt whose outcome is unknown, from the last 90 s
@@ -84,28 +85,59 @@ type Orders = mpsc::Receiver<anyhow::Result<Vec<u8>>>;
 
 impl Args {
     pub async fn run(self) -> anyhow::Result<ExitCode> {
-        let target = self.node.target()?;
-        let publisher = self.node.explain(if self.fail_fast {
-            Publisher::connect(target).await
-        } else {
-            Publisher::connect_patient(target).await
-        })?;
+        let (status, error) = match self.publish().await {
+            Ok((status, Ok(()))) => return Ok(status.into()),
+            Ok((status, Err(error))) => (status, error),
+            Err(error) => (1, error),
+        };
+        // Whatever kept a retry from being sent, its first attempt may have been published.
+        if let Some(id) = self.retry {
+            let unknown = Err(PublishError::Unknown { id, last_refusal: None });
+            let _ = writeln!(io::stdout(), "{}", self.describe(id, unknown));
+        } else if status != UNKNOWN_OUTCOME {
+            return Err(error);
+        }
+        let _ = writeln!(io::stderr(), "error: {error:#}");
+        Ok(UNKNOWN_OUTCOME.into())
+    }
+
+    /// The exit status of the orders that were sent, and what kept the rest from being sent.
+    async fn publish(&self) -> anyhow::Result<(u8, anyhow::Result<()>)> {
+        let deadline = Instant::now() + self.timeout();
+        let publisher = self.connect(deadline).await?;
         tokio::spawn(tell_why_orders_wait(publisher.held_by()));
         let (submitted, pending) = mpsc::channel(MAX_UNREPORTED_ORDERS);
+        let (mut stop_sending, stop_waiting) = (StopRequests::new()?, StopRequests::new()?);
         // Whatever goes wrong with the input, the orders that were sent still get their outcomes.
         let send = async {
             tokio::select! {
-                sent = self.send(&publisher, submitted) => sent,
-                stopped = stop_request() => Err(stopped.map_or_else(Into::into, |()| anyhow!("interrupted"))),
+                sent = self.send(&publisher, submitted, deadline) => sent,
+                () = stop_sending.next() => Err(anyhow!("interrupted")),
             }
         };
-        let (sent, status) = tokio::join!(send, self.report(pending));
-        match (sent, status?) {
-            (Err(error), UNKNOWN_OUTCOME) => eprintln!("error: {error:#}"),
-            (Err(error), _) => return Err(error),
-            (Ok(()), status) => return Ok(status.into()),
+        let (sent, status) = tokio::join!(send, self.report(pending, stop_waiting));
+        Ok((status, sent))
+    }
+
+    fn timeout(&self) -> Duration {
+        Duration::from_secs(self.timeout.into())
+    }
+
+    /// A retry waits for its node, since a restart is the usual cause of an unknown outcome.
+    async fn connect(&self, deadline: Instant) -> anyhow::Result<Publisher> {
+        loop {
+            let target = self.node.target()?;
+            let publisher = if self.fail_fast {
+                Publisher::connect(target).await
+            } else {
+                Publisher::connect_patient(target).await
+            };
+            let may_wait = self.retry.is_some() && Instant::now() + CONNECT_PAUSE < deadline;
+            match publisher {
+                Err(error) if may_wait && !error.is_final() => sleep(CONNECT_PAUSE).await,
+                outcome => return self.node.explain(outcome),
+            }
         }
-        Ok(UNKNOWN_OUTCOME.into())
     }
 
     fn orders(&self) -> Orders {
@@ -123,13 +155,18 @@ impl Args {
         orders
     }
 
-    async fn send(&self, publisher: &Publisher, submitted: mpsc::Sender<Pending>) -> anyhow::Result<()> {
+    async fn send(
+        &self,
+        publisher: &Publisher,
+        submitted: mpsc::Sender<Pending>,
+        retry_deadline: Instant,
+    ) -> anyhow::Result<()> {
         let (mut orders, mut due) = (self.orders(), Instant::now());
         while let Some(order) = orders.recv().await {
-            let submission = Submission::new(order?).with_timeout(Duration::from_secs(self.timeout.into()));
-            let submission = match (self.id, self.retry) {
+            let submission = Submission::new(order?).with_timeout(self.timeout());
+            let mut submission = match (self.id, self.retry) {
                 (Some(id), _) => submission.with_id(id),
-                (_, Some(id)) => submission.retry_of(id),
+                (_, Some(id)) => submission.retry_of(id).with_timeout(retry_deadline - Instant::now()),
                 _ => submission,
             };
             if let Some(rate) = self.rate {
@@ -138,7 +175,9 @@ impl Args {
                     sleep_until(due).await;
                 }
                 // Timers are coarse, so a little lost time is made up. A pause in the input is not.
-                due = due.max(now - Duration::from_millis(5)) + Duration::from_secs(1) / rate;
+                let spacing = Duration::from_secs(1) / rate;
+                due = due.max(now - Duration::from_millis(5)) + spacing;
+                submission = submission.with_spacing(spacing);
             }
             let Ok(place) = submitted.reserve().await else { break };
             place.send(publisher.submit(submission).await);
@@ -147,13 +186,8 @@ impl Args {
     }
 
     /// Returns the exit status.
-    async fn report(&self, mut pending: mpsc::Receiver<Pending>) -> anyhow::Result<u8> {
-        let (mut out, mut status) = (io::stdout().lock(), 0);
-        let (mut stop, mut is_stopping) = (pin!(stop_request()), false);
-        let word = match self.wait {
-            Wait::Accepted => "accepted",
-            Wait::Confirmed => "confirmed",
-        };
+    async fn report(&self, mut pending: mpsc::Receiver<Pending>, mut stop: StopRequests) -> u8 {
+        let ((lines, printed), mut status, mut is_stopping) = (start_printing(), 0, false);
         while let Some(order) = pending.recv().await {
             let id = order.id();
             // After Ctrl-C it waits no more, but it still names each order that may have been published.
@@ -162,7 +196,7 @@ impl Args {
                 biased;
                 outcome = unconstrained(self.outcome(order)) => outcome,
                 () = ready(()), if is_stopping => unknown,
-                _ = &mut stop, if !is_stopping => {
+                () = stop.next(), if !is_stopping => {
                     is_stopping = true;
                     unknown
                 }
@@ -172,9 +206,16 @@ impl Args {
                 Err(PublishError::Unknown { .. }) => UNKNOWN_OUTCOME,
                 Err(_) => 1,
             });
-            unless_closed(writeln!(out, "{}", self.describe(id, word, outcome)))?;
+            if unless_stalled(lines.send(self.describe(id, outcome)), &mut stop, &mut is_stopping)
+                .await
+                .is_none()
+            {
+                return UNKNOWN_OUTCOME;
+            }
         }
-        Ok(status)
+        drop(lines);
+        unless_stalled(printed, &mut stop, &mut is_stopping).await;
+        status
     }
 
     async fn outcome(&self, mut order: Pending) -> Result<Published, PublishError> {
@@ -184,7 +225,11 @@ impl Args {
         }
     }
 
-    fn describe(&self, id: OrderId, success: &str, outcome: Result<Published, PublishError>) -> String {
+    fn describe(&self, id: OrderId, outcome: Result<Published, PublishError>) -> String {
+        let success = match self.wait {
+            Wait::Accepted => "accepted",
+            Wait::Confirmed => "confirmed",
+        };
         let id = format!("{:032x}", id.0);
         if !self.json {
             return match outcome {
@@ -202,6 +247,39 @@ impl Args {
         };
         line.to_string()
     }
+}
+
+/// On a thread of its own, so that a reader that stalls holds up neither retries nor signals. The receiver hears
+/// when all is printed.
+fn start_printing() -> (mpsc::Sender<String>, oneshot::Receiver<()>) {
+    let ((lines, mut unprinted), (end, ended)) = (mpsc::channel::<String>(1024), oneshot::channel());
+    std::thread::spawn(move || {
+        while let Some(line) = unprinted.blocking_recv() {
+            // The exit status speaks of the orders alone.
+            if let Err(error) = unless_closed(writeln!(io::stdout(), "{line}")) {
+                let _ = writeln!(io::stderr(), "{line} (standard output: {error})");
+            }
+        }
+        end.send(())
+    });
+    (lines, ended)
+}
+
+/// Waits for the reader, but not for long once a signal has come.
+async fn unless_stalled<T>(
+    reading: impl Future<Output = T>,
+    stop: &mut StopRequests,
+    is_stopping: &mut bool,
+) -> Option<T> {
+    let mut reading = std::pin::pin!(reading);
+    if !*is_stopping {
+        tokio::select! {
+            biased;
+            done = &mut reading => return Some(done),
+            () = stop.next() => *is_stopping = true,
+        }
+    }
+    timeout(STALLED_READER, reading).await.ok()
 }
 
 async fn tell_why_orders_wait(mut held_by: watch::Receiver<Option<Refusal>>) {

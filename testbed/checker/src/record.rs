@@ -87,6 +87,8 @@ pub enum Sight {
         ticket: Ticket,
         sequence: u64,
         instant: WallTime,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        repeat: bool,
     },
     Gap {
         publisher: NodeId,
@@ -149,6 +151,7 @@ impl Sight {
                 ticket: Ticket::new(order.publisher, order.id, &order.bytes),
                 sequence: order.sequence,
                 instant: order.instant,
+                repeat: order.repeat,
             },
             Event::Gap { publisher, from, to } => Self::Gap { publisher, from, to },
             Event::Restart { publisher, next } => Self::Restart { publisher, next },

@@ -14,7 +14,11 @@ fn ticket(id: u128) -> Ticket {
 }
 
 fn order(ticket: Ticket, sequence: u64) -> Sight {
-    Sight::Order { ticket, sequence, instant: WallTime::ZERO }
+    Sight::Order { ticket, sequence, instant: WallTime::ZERO, repeat: false }
+}
+
+fn repeat(ticket: Ticket, sequence: u64) -> Sight {
+    Sight::Order { ticket, sequence, instant: WallTime::ZERO, repeat: true }
 }
 
 struct Story(Vec<Entry>);
@@ -84,7 +88,15 @@ fn a_good_record_is_clean() {
     Story::new().confirm(1, 101).breaks(&[]);
     let mut story = Story::new();
     story.strand().lose_disk().abandon(&ALL).confirm(3, 500);
-    story.see(&[0, 2], order(ticket(3), 500)).publish(4, 501).breaks(&[]);
+    story.see(&[0, 2], order(ticket(3), 500)).see(&[1], repeat(ticket(3), 500)).publish(4, 501).breaks(&[]);
+}
+
+#[test]
+fn a_confirmed_retry_that_stays_abandoned() {
+    let mut story = Story::new();
+    story.strand().lose_disk().abandon(&ALL).confirm(3, 500);
+    story.see(&[0, 2], order(ticket(3), 500)).breaks(&[Promise::Confirmed]);
+    Story::new().confirm(3, 103).see(&ALL, repeat(ticket(3), 103)).breaks(&[Promise::Once]);
 }
 
 #[test]
@@ -132,7 +144,12 @@ fn a_refused_order_that_is_published() {
 fn a_doubled_order() {
     Story::new().see(&ALL, order(ticket(2), 103)).breaks(&[Promise::Once]);
     Story::new().see(&[1], order(ticket(2), 102)).breaks(&[Promise::Once, Promise::InSequence]);
-    Story::new().strand().lose_disk().abandon(&ALL).publish(3, 500).breaks(&[Promise::Once]);
+    Story::new()
+        .strand()
+        .lose_disk()
+        .abandon(&ALL)
+        .publish(3, 500)
+        .breaks(&[Promise::Confirmed, Promise::Once]);
 }
 
 #[test]
@@ -145,7 +162,8 @@ fn an_altered_or_invented_order() {
 
 #[test]
 fn an_instant_that_differs_between_nodes() {
-    let moved = Sight::Order { ticket: ticket(3), sequence: 103, instant: WallTime::from_nanos(1) };
+    let moved =
+        Sight::Order { ticket: ticket(3), sequence: 103, instant: WallTime::from_nanos(1), repeat: false };
     Story::new()
         .confirm(3, 103)
         .see(&[0, 1], order(ticket(3), 103))
@@ -356,7 +374,8 @@ fn an_abandoned_order_that_is_confirmed_takes_a_second_lost_disk() {
         if has_lost_another {
             story.lose_disk();
         }
-        story.confirm(3, 103).see(&[0, 2], order(ticket(3), 103)).breaks(broken);
+        story.confirm(3, 103).see(&[0, 2], order(ticket(3), 103));
+        story.see(&[1], repeat(ticket(3), 103)).breaks(broken);
     }
 }
 

@@ -19,7 +19,8 @@ from ._events import (
     Silent,
 )
 from ._evidence import KeyEnded, SignedOrder, Verified, fetch_batch, verify_batch
-from ._publisher import Pending, Publisher
+from ._pending import Pending
+from ._publisher import Publisher
 from ._roster import KeyEnd
 from ._subscriber import Subscriber
 from ._wire import MAX_ORDER_BYTES

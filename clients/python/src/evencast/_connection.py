@@ -1,17 +1,22 @@
 """One binary stream to a node."""
 
+import errno
 import os
 import select
 import socket
+import struct
+import threading
 import time
 from collections import deque
+from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, field
 
 from . import _wire
 from ._errors import Rejected
 
 _DEFAULT_ENDPOINT = "127.0.0.1:7411"
-_READ_BYTES = 64 * 1024
+_ONE_READ = (64 * 1024,)
 RECONNECT_PAUSE_S = 0.1
 
 
@@ -36,19 +41,32 @@ class Target:
         if not (host and port.isdecimal()):
             raise ValueError(f"{endpoint!r} is neither ADDRESS:PORT nor unix:PATH")
         stream = socket.create_connection((host.strip("[]"), int(port)), self.silence_limit_s)
+        # While the node is down the kernel may give its port to this end, which joins the socket to itself.
+        if stream.getsockname() == stream.getpeername():
+            # Lingering would keep the node from its port.
+            stream.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            stream.close()
+            raise ConnectionRefusedError(errno.ECONNREFUSED, os.strerror(errno.ECONNREFUSED))
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         return stream
 
 
 class Connection:
-    """Raises `OSError` where connecting again may help, and `Rejected` where it would not."""
+    """Raises `OSError` where connecting again may help, and `Rejected` where it would not.
+
+    A signal's handler may raise in any of its methods. No byte is then lost or sent twice.
+    """
 
     def __init__(self, target: Target) -> None:
         self.messages: deque[_wire.Message] = deque()
         self._silence_limit_s = target.silence_limit_s
-        self._input = b""
-        self._output = bytearray()
+        self._input: list[bytes] = []
+        self._is_decoded = True
+        # What the next `send` writes first.
+        self.output = bytearray()
+        self._is_sending = False
         self._closed: _wire.Closed | None = None
+        self._process = os.getpid()
         self._socket = target.dial()
         self._socket.setblocking(False)
         self._heard = time.monotonic()
@@ -64,20 +82,30 @@ class Connection:
         self.welcome = welcome
 
     def close(self) -> None:
+        # A forked child holds the socket too, and must neither keep it open nor end it.
+        if self._process == os.getpid():
+            with suppress(OSError):
+                self._socket.shutdown(socket.SHUT_RDWR)
         self._socket.close()
+
+    def wake_on(self, descriptor: int) -> None:
+        """From now on `read` also returns when `descriptor` can be read."""
+        self._poll.register(descriptor, select.POLLIN)
 
     def send(self, frames: bytes = b"") -> None:
         """Never blocks: what the socket does not take now goes with a later call."""
-        self._output += frames
-        if not self._output:
+        self.output += frames
+        if not self.output or self._is_sending or self._process != os.getpid():
             return
+        self._is_sending = True
         try:
-            del self._output[: self._socket.send(self._output)]
+            del self.output[: self._socket.send(self.output)]
         except BlockingIOError:
             pass
-        except OSError:
+        except ConnectionError:
             # The node has gone, but what it said before that is still worth reading.
-            self._output.clear()
+            self.output.clear()
+        self._is_sending = False
 
     def receive(self) -> _wire.Message:
         while not self.messages:
@@ -89,19 +117,72 @@ class Connection:
         """Adds to `messages` what comes within the timeout. Returns early if `send` could go on."""
         if self._closed:
             raise self._closed.error()
-        self._poll.register(self._socket, select.POLLIN | (select.POLLOUT if self._output else 0))
-        self._poll.poll(timeout_s * 1000)
-        try:
-            chunk = self._socket.recv(_READ_BYTES)
-        except BlockingIOError:
-            if time.monotonic() - self._heard >= self._silence_limit_s:
-                raise ConnectionError(f"the node has said nothing for {self._silence_limit_s} s") from None
+        if self._is_sending or self._process != os.getpid():
+            raise ConnectionError("a write was interrupted, or the process has forked")
+        if self._is_decoded and not self._fill(timeout_s):
             return
-        if not chunk:
+        if not self._input[-1]:
             raise ConnectionError("the node closed the connection")
         self._heard = time.monotonic()
-        messages, self._input = _wire.decode(self._input + chunk)
+        messages, rest = _wire.decode(b"".join(self._input))
         if messages and isinstance(last := messages[-1], _wire.Closed):
+            del messages[-1]
             self._closed = last
-            messages.pop()
-        self.messages.extend(messages)
+        # Handlers run only at calls and loops, so these three happen together.
+        self.messages += messages
+        self._input = [rest] if rest else []
+        self._is_decoded = True
+
+    def _fill(self, timeout_s: float) -> bool:
+        """False if nothing came."""
+        if (descriptor := self._socket.fileno()) < 0:
+            raise ConnectionError("the connection is closed")
+        self._poll.register(descriptor, select.POLLIN | (select.POLLOUT if self.output else 0))
+        if dict(self._poll.poll(timeout_s * 1000)).get(descriptor, 0) & ~select.POLLOUT:
+            reads = map(self._socket.recv, _ONE_READ)
+            with suppress(BlockingIOError):
+                # One step reads the bytes and stores them, so no handler can run between the two.
+                self._input += reads
+                self._is_decoded = False
+                return True
+        if time.monotonic() - self._heard >= self._silence_limit_s:
+            raise ConnectionError(f"the node has said nothing for {self._silence_limit_s} s")
+        return False
+
+
+class Attempt:
+    """One try at a connection, on a thread of its own, since a node that hangs would hold up the caller."""
+
+    def __init__(self, target: Target, pause_s: float, on_done: Callable[[], None] = lambda: None) -> None:
+        self._outcome: Connection | Exception | None = None
+        self._is_wanted = True
+        self._process = os.getpid()
+        self._done = threading.Lock()
+        self._done.acquire()
+        threading.Thread(
+            target=self._run, args=(target, pause_s, on_done), name="evencast-connect", daemon=True
+        ).start()
+
+    def outcome(self, timeout_s: float = 0) -> Connection | Exception | None:
+        """`None` if it is not over within the timeout."""
+        if self._process != os.getpid():
+            return ConnectionError("the process has forked")
+        if self._outcome is None:
+            self._done.acquire(timeout=timeout_s)
+        return self._outcome
+
+    def close(self) -> None:
+        self._is_wanted = False
+        if isinstance(self._outcome, Connection):
+            self._outcome.close()
+
+    def _run(self, target: Target, pause_s: float, on_done: Callable[[], None]) -> None:
+        time.sleep(pause_s)
+        try:
+            self._outcome = Connection(target)
+        except (OSError, Rejected, ValueError) as error:
+            self._outcome = error
+        if not self._is_wanted:
+            self.close()
+        self._done.release()
+        on_done()

@@ -6,18 +6,21 @@ from collections.abc import Mapping
 from typing import Any
 
 from ._events import Abandoned, Event, Gap, KeyReplaced, Order, Restart
-from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, split
+from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, mark, split
 
 _VERSION = 1
 _MAX_JUMPS = 16
 
 
 class Cursor:
+    """Signals' handlers run only at calls and loops. Each event's changes come last, with neither among
+    them, so an interrupted `admit` has changed nothing."""
+
     def __init__(self, saved: Mapping[Any, Any]) -> None:
         """From what `save` returned, or from positions alone."""
         self._recent: defaultdict[int, Recent] = defaultdict(Recent)
         # Orders that were shown and then abandoned. A retry would bring them again.
-        self._abandoned: defaultdict[int, set[bytes]] = defaultdict(set)
+        self._abandoned: defaultdict[int, dict[bytes, None]] = defaultdict(dict)
         # The numbers that each publisher's latest restarts passed over.
         self._jumps: defaultdict[int, deque[range]] = defaultdict(lambda: deque(maxlen=_MAX_JUMPS))
         # The roster that installed each publisher's last holder that was announced.
@@ -26,12 +29,14 @@ class Cursor:
             saved = {"version": _VERSION, "cursor": saved}
         if saved["version"] != _VERSION:
             raise ValueError(f"the saved cursor's version is not {_VERSION}")
+        # Unknown in bare positions, and in what 0.2.0 saved.
+        self.venue: str | None = saved.get("venue")
         try:
             # Saved as JSON, the publishers come back as text.
             self.positions: dict[int, int] = {int(key): next for key, next in saved["cursor"].items()}
             for key, memory in saved.get("memory", {}).items():
                 self._jumps[int(key)].extend(range(start, end) for start, end in memory["jumps"])
-                self._abandoned[int(key)].update(split(_decode(memory["abandoned"])))
+                self._abandoned[int(key)] = dict.fromkeys(split(_decode(memory["abandoned"])))
                 self._recent[int(key)] = Recent(
                     Stretch(it["first"], it["second"], _decode(it["orders"])) for it in memory["recent"]
                 )
@@ -54,19 +59,20 @@ class Cursor:
 
         return {
             "version": _VERSION,
+            **({} if self.venue is None else {"venue": self.venue}),
             "cursor": {str(publisher): next for publisher, next in self.positions.items()},
             "memory": {str(publisher): memory(publisher) for publisher in self.positions},
         }
 
     def admit(self, event: Event) -> bool:
-        """Moves past `event`. False if it is an order or a new holder that has been shown before."""
+        """Moves past `event`, and marks it if it is an order that stands again. False if it was past it."""
         match event:
             case Order():
                 return self.admit_order(event)
             case Gap(publisher, _, end):
                 self.positions[publisher] = end
             case Restart(publisher, next):
-                self._jumps[publisher].append(range(self.positions.get(publisher, 0), next))
+                self._jumps[publisher] += (range(self.positions.get(publisher, 0), next),)
                 self.positions[publisher] = next
             case Abandoned(publisher, start):
                 self._abandon(publisher, start)
@@ -74,37 +80,36 @@ class Cursor:
             case KeyReplaced(publisher, _, roster):
                 if roster <= self._holders.get(publisher, -1):
                     return False
-                self._holders[publisher] = roster
                 self.positions.setdefault(publisher, 0)
+                self._holders[publisher] = roster
         return True
 
     def must_resubscribe(self, event: Abandoned) -> bool:
         """A publisher that loses two disks in a row can build on orders that its first restart passed
         over. A subscriber that followed that restart has yet to see them, and only it knows so."""
-        return self.positions[event.publisher] < event.start
+        return self.positions.get(event.publisher, event.start) < event.start
 
     def admit_order(self, order: Order) -> bool:
         publisher = order.publisher
         if order.sequence < self.positions.get(publisher, 0):
             return False
-        self.positions[publisher] = order.sequence + 1
+        abandoned, its_mark = self._abandoned[publisher], mark(order)
         # A repeat is remembered too, since it can be abandoned in its turn.
-        mark = self._recent[publisher].push(order)
-        abandoned = self._abandoned.get(publisher)
-        if abandoned and mark in abandoned:
-            abandoned.remove(mark)
-            return False
+        self._recent[publisher].push(order, its_mark)
+        self.positions[publisher] = order.sequence + 1
+        if its_mark in abandoned:
+            del abandoned[its_mark]
+            order.repeat = True
         return True
 
     def _abandon(self, publisher: int, start: int) -> None:
-        position, jumps = start, self._jumps[publisher]
+        position, jumps = start, self._jumps[publisher].copy()
         while jumps and start < jumps[-1].stop:
             position = min(position, jumps.pop().start)
-        self.positions[publisher] = position
-        tail, abandoned = self._recent[publisher].split_off(start), self._abandoned[publisher]
-        if len(abandoned) + len(tail) > 2 * MAX_UNCONFIRMED:
-            abandoned.clear()
-        abandoned |= tail
+        (recent, tail), earlier = self._recent[publisher].divide(start), self._abandoned[publisher]
+        abandoned = (earlier if len(earlier) + len(tail) <= 2 * MAX_UNCONFIRMED else {}) | dict.fromkeys(tail)
+        self.positions[publisher], self._jumps[publisher] = position, jumps
+        self._recent[publisher], self._abandoned[publisher] = recent, abandoned
 
 
 def _decode(text: str) -> bytearray:

@@ -34,12 +34,19 @@ class Refusal(StrEnum):
     OVER_RATE = auto()
     DISK = auto()
     BARRED = auto()
+    OLD_ID = auto()
+    EXPIRED = auto()
+    OUT_OF_TURN = auto()
 
 
 # Not frozen, because that would treble the cost of making one.
 @dataclass(slots=True)
 class Order:
-    """`instant_ns` is by the publisher's clock and `arrived_ns` by this node's, since the Unix epoch."""
+    """`instant_ns` is by the publisher's clock and `arrived_ns` by this node's, since the Unix epoch.
+
+    A `repeat` was shown before and then abandoned, and now it stands again. A program that did not undo it at
+    `Abandoned` passes over it.
+    """
 
     publisher: int
     sequence: int
@@ -48,6 +55,7 @@ class Order:
     arrived_ns: int
     arrival: Arrival
     data: bytes
+    repeat: bool = False
 
 
 @dataclass(frozen=True)

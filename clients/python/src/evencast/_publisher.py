@@ -1,82 +1,38 @@
-"""Hands orders to a node, and finds out what became of each across lost connections."""
+"""Hands orders to a node, and finds out what became of each across lost connections.
 
+Only the publisher's own thread touches the socket and the ledger, and signals' handlers never run there. A
+caller adds to a queue and waits at gates, so it holds nothing that an interruption could leave broken.
+"""
+
+import operator
 import os
+import select
 import threading
 import time
-from enum import Enum, auto
+import weakref
+from collections import deque
+from contextlib import suppress
 from typing import Self
 
-from . import _wire
-from ._connection import RECONNECT_PAUSE_S, Connection, Target
-from ._errors import EvencastError, NotSent, OutcomeUnknown, Refused, Rejected
-from ._events import Health, Refusal
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
+from ._errors import OutcomeUnknown, Rejected
+from ._events import Health
+from ._ledger import Ledger
+from ._pending import Pending, State, shut_gate
 
 _MAX_PENDING_ORDERS = 1 << 16
 _SWEEP_PERIOD_S = 0.1
-# A node remembers an id for 90 s. A retry after that would publish the order again.
+_READY_POLL_S = 0.002
+# A retry that begins within 90 s so ends while the node still knows its id.
 _MAX_TIMEOUT_S = 60.0
-
-
-class _State(Enum):
-    WAITING = auto()
-    SENT = auto()
-    DONE = auto()
-
-
-class Pending:
-    """A submitted order. Each wait raises `Refused`, `NotSent` or `OutcomeUnknown` if it fails."""
-
-    __slots__ = (
-        "_changed",
-        "_data",
-        "_deadline",
-        "_error",
-        "_is_retry",
-        "_refusal",
-        "_sequence",
-        "_state",
-        "id",
-    )
-
-    def __init__(
-        self, id: int, data: bytes, is_retry: bool, deadline: float, changed: threading.Condition
-    ) -> None:
-        self.id = id
-        self._data = data
-        # Set once any attempt but the one in flight may have published the order.
-        self._is_retry = is_retry
-        self._deadline = deadline
-        self._changed = changed
-        self._state = _State.WAITING
-        self._refusal: Refusal | None = None
-        self._sequence: int | None = None
-        self._error: EvencastError | None = None
-
-    def done(self) -> bool:
-        """Whether `confirmed` would return or raise at once."""
-        return self._state is _State.DONE
-
-    def accepted(self) -> int:
-        """Waits until the order is on the node's own disk, and returns its sequence number."""
-        with self._changed:
-            self._changed.wait_for(lambda: self._sequence is not None or self.done())
-        return self.confirmed() if self._sequence is None else self._sequence
-
-    def confirmed(self) -> int:
-        """Waits until it is on enough peers' disks to outlive the node's, and returns its number."""
-        if not self.done():
-            with self._changed:
-                self._changed.wait_for(self.done)
-        if self._error:
-            raise self._error
-        assert self._sequence is not None
-        return self._sequence
+# The last 32 bits of an id that a library chose. The 32 before them are the Unix seconds of its making.
+_ID_TAG = 0xEC1D_7411
 
 
 class Publisher:
-    """Safe to share between threads. A thread of its own reads the answers and reconnects.
+    """Safe to share between threads, and to use in a signal's handler. A forked child needs one of its own.
 
-    Only the first connection is not retried.
+    Orders are published in the order of the calls. Only the first connection is not retried.
     """
 
     def __init__(
@@ -84,15 +40,22 @@ class Publisher:
     ) -> None:
         self._target = Target(endpoint, credential, silence_limit_s)
         connection = Connection(self._target)
-        self._welcome = connection.welcome
-        self._connection: Connection | None = connection
-        self._changed = threading.Condition()
-        # In the order of submission, which retries keep.
-        self._open: dict[int, Pending] = {}
+        self._link: Connection | Attempt = connection
+        self._venue = connection.welcome.venue
+        self._ledger = Ledger(connection.welcome.node)
+        self._inbox: deque[Pending] = deque()
+        # Orders whose `submit` has yet to return.
+        self._held: list[Pending] = []
         self._health: Health | None = None
-        self._is_closing = False
-        self._thread = threading.Thread(target=self._keep, name="evencast-publisher", daemon=True)
-        self._thread.start()
+        self._is_closing = self._has_ended = False
+        self._ended = shut_gate()
+        self._process = os.getpid()
+        self._bell, self._button = os.pipe()
+        for descriptor in self._bell, self._button:
+            os.set_blocking(descriptor, False)
+            weakref.finalize(self, os.close, descriptor).atexit = False
+        connection.wake_on(self._bell)
+        threading.Thread(target=self._run, name="evencast-publisher", daemon=True).start()
 
     @property
     def health(self) -> Health | None:
@@ -100,11 +63,14 @@ class Publisher:
         return self._health
 
     def wait_ready(self, timeout_s: float | None = None) -> bool:
-        """Waits until the node takes orders. False if the timeout came first."""
-        with self._changed:
-            return self._changed.wait_for(
-                lambda: self._health is not None and self._health.refusal is None, timeout_s
-            )
+        """Waits until the node takes orders. False if the timeout came first, or the publisher is closed."""
+        self._check_process()
+        began = time.monotonic()
+        while (health := self._health) is None or health.refusal:
+            if self._has_ended or (timeout_s is not None and time.monotonic() - began >= timeout_s):
+                return False
+            time.sleep(_READY_POLL_S)
+        return True
 
     def publish(
         self, data: bytes, *, id: int | None = None, retry_of: int | None = None, timeout_s: float = 30.0
@@ -117,39 +83,37 @@ class Publisher:
     ) -> Pending:
         """Sends an order without waiting for its outcome.
 
-        `id` is a 128-bit number that has never been submitted to this node, by default a random one.
+        `id` is a 128-bit number that has never been submitted to this node, by default a new one.
         `retry_of` is the id of an earlier submission whose outcome is unknown, from the last 90 s.
-        The timeout is 60 s at most.
+        The node does not take the order after its timeout, which is 60 s at most.
         """
+        self._check_process()
+        id, timeout_s = _choose_id(id, retry_of), max(0.0, min(float(timeout_s), _MAX_TIMEOUT_S))
         order = Pending(
-            _choose_id(id, retry_of),
+            id,
             memoryview(data).tobytes(),
-            retry_of is not None,
-            time.monotonic() + min(timeout_s, _MAX_TIMEOUT_S),
-            self._changed,
+            is_retry=retry_of is not None,
+            now=time.monotonic(),
+            timeout_s=timeout_s,
+            age_s=0.0 if retry_of is None else _age_s(id),
         )
-        with self._changed:
-            while len(self._open) >= _MAX_PENDING_ORDERS:
-                self._changed.wait()
-            if self._is_closing:
-                raise NotSent("the publisher is closed")
-            earlier = self._open.get(order.id)
-            if earlier and earlier._data == order._data:
-                earlier._is_retry |= order._is_retry
-                return earlier
-            if earlier or len(order._data) > _wire.MAX_ORDER_BYTES:
-                order._error = Refused(Refusal.ID_REUSED if earlier else Refusal.TOO_LARGE)
-                order._state = _State.DONE
-                return order
-            self._open[order.id] = order
-            self._send(order)
+        if self._is_closing:
+            raise order._failure("the publisher is closed")
+        self._inbox.append(order)
+        if self._has_ended:
+            self._turn_away()
+        self._wake()
+        # If the caller went on, it would keep the interpreter for milliseconds, and the order would wait.
+        order._handed.acquire(timeout=timeout_s + _SWEEP_PERIOD_S)
         return order
 
     def close(self) -> None:
         """Waits until every submitted order has its outcome."""
-        with self._changed:
-            self._is_closing = True
-        self._thread.join()
+        self._is_closing = True
+        if self._process == os.getpid():
+            self._wake()
+            with self._ended:
+                pass
 
     def __enter__(self) -> Self:
         return self
@@ -157,98 +121,109 @@ class Publisher:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _send(self, order: Pending) -> None:
-        if self._connection:
-            order._state = _State.SENT
-            self._connection.send(_wire.publish(order.id, order._data))
+    def _check_process(self) -> None:
+        if self._process != os.getpid():
+            raise RuntimeError(
+                "this publisher belongs to the process that made it; make another after a fork"
+            )
 
-    def _keep(self) -> None:
+    def _wake(self) -> None:
+        with suppress(BlockingIOError):
+            os.write(self._button, b"!")
+
+    def _turn_away(self) -> None:
+        with suppress(IndexError):
+            while order := self._inbox.popleft():
+                order._finish(order._failure("the publisher is closed"))
+                order._handed.release()
+
+    def _run(self) -> None:
         next_sweep = 0.0
-        while not self._is_closing or self._open:
-            if self._connection:
-                self._listen(self._connection)
-            else:
-                self._reconnect()
-            if (now := time.monotonic()) >= next_sweep:
-                next_sweep = now + _SWEEP_PERIOD_S
-                with self._changed:
-                    self._sweep(now)
-        if self._connection:
-            self._connection.close()
-
-    def _listen(self, connection: Connection) -> None:
         try:
-            if not connection.messages:
-                connection.read(_SWEEP_PERIOD_S)
-        except (OSError, Rejected):
-            with self._changed:
-                connection.close()
-                self._connection = self._health = None
-                # Accepted orders are sent again too: that is how their confirmation finds the new stream.
-                for order in self._open.values():
-                    order._is_retry |= order._state is _State.SENT
-                    order._state = _State.WAITING
-            return
-        with self._changed:
-            connection.send()
-            while connection.messages:
-                self._handle(connection.messages.popleft())
-            self._changed.notify_all()
+            while not self._is_closing or self._inbox or self._ledger.open:
+                try:
+                    self._take_turn()
+                except (OSError, Rejected):
+                    self._disconnect(RECONNECT_PAUSE_S)
+                if (now := time.monotonic()) >= next_sweep:
+                    next_sweep = now + _SWEEP_PERIOD_S
+                    self._ledger.sweep(now)
+                self._release_callers()
+        finally:
+            self._is_closing = self._has_ended = True
+            self._health = None
+            for order in self._ledger.open.values():
+                order._finish(OutcomeUnknown(order.id, order._refusal))
+            self._turn_away()
+            self._link.close()
+            self._ended.release()
 
-    def _reconnect(self) -> None:
-        time.sleep(RECONNECT_PAUSE_S)
-        try:
-            connection = Connection(self._target)
-        except (OSError, Rejected):
-            return
-        # Only the node that took an order knows its id: a retry at any other would publish it twice.
-        if connection.welcome != self._welcome:
-            connection.close()
-            return
-        with self._changed:
-            self._connection = connection
-            self._sweep(time.monotonic())
+    def _take_turn(self) -> None:
+        link, ledger = self._link, self._ledger
+        if isinstance(link, Attempt):
+            bell = select.poll()
+            bell.register(self._bell, select.POLLIN)
+            bell.poll(_SWEEP_PERIOD_S * 1000)
+        elif not link.messages:
+            link.read(_SWEEP_PERIOD_S)
+        with suppress(BlockingIOError):
+            os.read(self._bell, 4096)
+        for _ in range(len(self._inbox)):
+            self._held.append(order := self._inbox.popleft())
+            ledger.add(order)
+        if isinstance(link, Attempt):
+            self._adopt(link.outcome())
+        elif ledger.must_reconnect:
+            self._disconnect(0)
+        else:
+            now = time.monotonic()
+            while link.messages:
+                if isinstance(message := link.messages.popleft(), Health):
+                    self._health = message
+                ledger.handle(now, message)
+            link.send(ledger.take_frames(time.monotonic()))
 
-    def _handle(self, message: _wire.Message) -> None:
-        if isinstance(message, _wire.Acknowledgement) and (order := self._open.get(message.id)):
-            order._sequence = message.sequence
-            if message.is_confirmed:
-                self._finish(order, None)
-        elif isinstance(message, _wire.Refusing) and (order := self._open.get(message.id)):
-            # These two speak of the order itself, so no attempt can have published it. Any other speaks
-            # of the node just now, which may not even remember the earlier attempt yet.
-            if not order._is_retry or message.reason in (Refusal.TOO_LARGE, Refusal.ID_REUSED):
-                self._finish(order, Refused(message.reason))
+    def _adopt(self, outcome: Connection | Exception | None) -> None:
+        if outcome is None:
+            return
+        if (
+            isinstance(outcome, Connection)
+            and outcome.welcome.venue == self._venue
+            and self._ledger.follow(outcome.welcome.node)
+        ):
+            outcome.wake_on(self._bell)
+            self._link, self._ledger.must_reconnect = outcome, False
+        else:
+            self._disconnect(RECONNECT_PAUSE_S)
+
+    def _disconnect(self, pause_s: float) -> None:
+        self._link.close()
+        self._health = None
+        self._ledger.handle_disconnect()
+        self._link = Attempt(self._target, pause_s, self._wake)
+
+    def _release_callers(self) -> None:
+        is_full = len(self._ledger.open) > _MAX_PENDING_ORDERS
+        held, self._held = self._held, []
+        for order in held:
+            if is_full and order._state is not State.DONE:
+                self._held.append(order)
             else:
-                order._state, order._refusal = _State.WAITING, message.reason
-        elif isinstance(message, Health):
-            self._health = message
-
-    def _sweep(self, now: float) -> None:
-        for order in list(self._open.values()):
-            is_waiting = order._state is _State.WAITING
-            if order._deadline > now:
-                if is_waiting:
-                    self._send(order)
-            elif is_waiting and not order._is_retry:
-                self._finish(order, NotSent("the node could not be reached"))
-            else:
-                self._finish(order, OutcomeUnknown(order.id, order._refusal))
-        self._changed.notify_all()
-
-    def _finish(self, order: Pending, error: EvencastError | None) -> None:
-        del self._open[order.id]
-        order._error = error
-        order._state = _State.DONE
+                order._handed.release()
 
 
 def _choose_id(id: int | None, retry_of: int | None) -> int:
     if id is not None and retry_of is not None:
         raise ValueError("give id or retry_of, not both")
-    chosen = retry_of if id is None else id
-    if chosen is None:
+    given = retry_of if id is None else id
+    if given is None:
         # Not `random`: a program that seeds it would repeat its ids, and its orders would pass for retries.
-        return int.from_bytes(os.urandom(16))
-    if not 0 <= chosen < 1 << 128:
+        return int.from_bytes(os.urandom(8)) << 64 | int(time.time()) % 2**32 << 32 | _ID_TAG
+    if not 0 <= (chosen := operator.index(given)) < 1 << 128:
         raise ValueError("an order id is a number of 128 bits")
     return chosen
+
+
+def _age_s(id: int) -> float:
+    """Zero for an id that does not tell."""
+    return max(0, int(time.time()) % 2**32 - (id >> 32) % 2**32) if id % 2**32 == _ID_TAG else 0.0

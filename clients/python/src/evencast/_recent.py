@@ -16,6 +16,11 @@ _MAX_STRETCHES = 100
 _MAX_STRETCH_ORDERS = MAX_UNCONFIRMED // 8
 
 
+def mark(order: Order) -> bytes:
+    """Its id and the CRC-32 of its bytes, since an id that the node has forgotten may be used for another."""
+    return (order.id << 32 | crc32(order.data)).to_bytes(MARK_BYTES)
+
+
 def split(marks: bytes | bytearray) -> Iterator[bytes]:
     return (bytes(marks[at : at + MARK_BYTES]) for at in range(0, len(marks), MARK_BYTES))
 
@@ -36,13 +41,8 @@ class Recent:
     def __init__(self, stretches: Iterable[Stretch] = ()) -> None:
         self.stretches = deque(stretches, maxlen=_MAX_STRETCHES)
 
-    def push(
-        self,
-        order: Order,
-    ) -> bytes:
-        """Returns the order's mark: its id and the CRC-32 of its bytes, since an id that the node has
-        forgotten may be used for another order."""
-        mark = (order.id << 32 | crc32(order.data)).to_bytes(MARK_BYTES)
+    def push(self, order: Order, mark: bytes) -> None:
+        """It adds the mark in its last step, after which no signal's handler runs."""
         stretches, second = self.stretches, order.instant_ns // 1_000_000_000
         if stretches:
             last = stretches[-1]
@@ -50,21 +50,18 @@ class Recent:
             # A batch's instant can be a little before that of the batch before.
             if 0 <= last.second - second <= 1 and order.sequence - last.first == count < _MAX_STRETCH_ORDERS:
                 last.marks += mark
-                return mark
+                return
         spare = sum(len(stretch.marks) for stretch in stretches) - MAX_UNCONFIRMED * MARK_BYTES
         while stretches and len(stretches[0].marks) <= spare:
             spare -= len(stretches.popleft().marks)
-        stretches.append(Stretch(order.sequence, second, bytearray(mark)))
-        return mark
+        stretches += (Stretch(order.sequence, second, bytearray(mark)),)
 
-    def split_off(self, start: int) -> set[bytes]:
-        """Takes out the orders numbered `start` and up."""
-        tail: set[bytes] = set()
-        while self.stretches and start <= self.stretches[-1].first:
-            tail.update(split(self.stretches.pop().marks))
-        if self.stretches:
-            last = self.stretches[-1]
-            kept = (start - last.first) * MARK_BYTES
-            tail.update(split(last.marks[kept:]))
-            del last.marks[kept:]
-        return tail
+    def divide(self, start: int) -> tuple["Recent", list[bytes]]:
+        """The orders numbered below `start`, and the marks of the rest. It changes nothing."""
+        below, rest = Recent(), list[bytes]()
+        for it in self.stretches:
+            kept = max(0, start - it.first) * MARK_BYTES
+            if kept:
+                below.stretches.append(Stretch(it.first, it.second, it.marks[:kept]))
+            rest += split(it.marks[kept:])
+        return below, rest

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 from typing import Any, Literal, Self
 
 from . import _wire
-from ._connection import RECONNECT_PAUSE_S, Connection, Target
+from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
 from ._cursor import Cursor
 from ._errors import Rejected
 from ._events import Abandoned, Disconnected, Event, Heartbeat, Order
@@ -17,6 +17,8 @@ class Subscriber:
 
     A lost connection is told as `Disconnected`, and then made again for as long as that takes. Only the
     first connection is not retried. `start` may be what an earlier subscriber's `save` returned, on any node.
+
+    An exception from a signal's handler loses no event, and a forked child makes its own connection.
     """
 
     def __init__(
@@ -32,12 +34,18 @@ class Subscriber:
         self._cursor = Cursor({} if isinstance(start, str) else start)
         request = _wire.subscribe(None if start == "now" else self._cursor.positions)
         self._target = Target(endpoint, credential, silence_limit_s)
-        self._is_closed = False
+        self._is_closed = self._is_receiving = False
+        # The last that was returned, until it is known whether it calls for a new subscription.
+        self._abandoned: Abandoned | None = None
         self._clock = NodeClock()
         connection = Connection(self._target)
-        connection.send(request)
         early = []
         try:
+            if self._cursor.venue not in (None, venue := connection.welcome.venue):
+                raise Rejected(
+                    f"the cursor is of the venue {self._cursor.venue!r}, but the node is of {venue!r}"
+                )
+            connection.send(request)
             while not isinstance(message := connection.receive(), _wire.Subscribed):
                 early.append(message)
                 if isinstance(message, Heartbeat):
@@ -46,8 +54,8 @@ class Subscriber:
             connection.close()
             raise
         connection.messages.extendleft(reversed(early))
-        self._connection: Connection | None = connection
-        self._venue = connection.welcome.venue
+        self._link: Connection | Attempt = connection
+        self._cursor.venue = venue
         self._cursor.positions = message.cursor
 
     @property
@@ -62,73 +70,90 @@ class Subscriber:
         """A `start` from which another process goes on exactly as this one would. It can be kept as JSON.
 
         It takes 27 bytes for each order of the last 100 s. A `brief` one is small, to save often: it misses
-        nothing, but shows an order again if that is later abandoned and retried.
+        nothing, but an earlier order that is later abandoned and retried is not marked as a repeat.
         """
         return self._cursor.save(brief)
 
     def orders(self) -> Iterator[Order]:
-        """The orders alone. This passes over gaps, forks and changes of health in silence."""
-        admit, judge = self._cursor.admit_order, self._clock.judge
-        for event in self:
-            if isinstance(event, Order):
+        """The orders alone, each once. This passes over abandonments, gaps and all other news."""
+        while event := self.receive():
+            # Not `isinstance`, since a signal's handler could run after that call, and lose the order.
+            if event.__class__ is Order and not event.repeat:
                 yield event
-            # The orders that were read with it take a shorter way.
-            while (connection := self._connection) and connection.messages and not self._is_closed:
-                if type(order := connection.messages[0]) is not Order:
-                    break
-                connection.messages.popleft()
-                if admit(order):
-                    judge(time.time_ns(), order)
-                    yield order
 
     def receive(self, timeout_s: float | None = None) -> Event | None:
         """The next event, or `None` once the timeout is over or the subscriber is closed."""
-        deadline = None if timeout_s is None else time.monotonic() + timeout_s
-        has_waited = False
-        while not self._is_closed:
-            while self._connection and self._connection.messages:
-                event = self._connection.messages.popleft()
-                if isinstance(event, Event) and self._cursor.admit(event):
-                    if isinstance(event, Order):
-                        self._clock.judge(time.time_ns(), event)
-                    elif isinstance(event, Heartbeat):
-                        self._clock.handle_heartbeat(time.time_ns(), event)
-                    elif isinstance(event, Abandoned) and self._cursor.must_resubscribe(event):
-                        self._connection.close()
-                        self._connection = None
-                    return event
-            left_s = 1.0 if deadline is None else max(deadline - time.monotonic(), 0)
-            if has_waited and not left_s:
-                break
-            has_waited = True
-            if not self._connection:
-                self._reconnect(pause_s=min(left_s, RECONNECT_PAUSE_S))
-                continue
-            try:
-                self._connection.send()
-                self._connection.read(min(left_s, 1.0))
-            except OSError as error:
-                self._connection.close()
-                self._connection = None
-                return Disconnected(str(error))
-        return None
+        if self._is_receiving:
+            raise RuntimeError("`receive` is already running, in another thread or under a signal's handler")
+        try:
+            self._is_receiving = True
+            return self._receive(None if timeout_s is None else time.monotonic() + timeout_s)
+        finally:
+            self._is_receiving = False
 
     def close(self) -> None:
         self._is_closed = True
-        if self._connection:
-            self._connection.close()
+        self._link.close()
+
+    def _receive(self, deadline: float | None) -> Event | None:
+        """Between the cursor's move past an event and its return, there is no call and no loop. So no
+        signal's handler runs there, and an event is either returned or still to come."""
+        if self._abandoned:
+            if self._cursor.must_resubscribe(self._abandoned):
+                self._reconnect(0)
+            self._abandoned = None
+        has_waited = False
+        while not self._is_closed:
+            link = self._link
+            while isinstance(link, Connection) and link.messages:
+                event = link.messages[0]
+                if isinstance(event, Order):
+                    self._clock.judge(time.time_ns(), event)
+                    is_news = self._cursor.admit_order(event)
+                else:
+                    if isinstance(event, Heartbeat):
+                        self._clock.handle_heartbeat(time.time_ns(), event)
+                    elif isinstance(event, Abandoned):
+                        self._abandoned = event
+                    is_news = isinstance(event, Event) and self._cursor.admit(event)
+                del link.messages[0]
+                if is_news:
+                    return event  # type: ignore[return-value]
+            left_s = 1.0 if deadline is None else min(max(deadline - time.monotonic(), 0), 1.0)
+            if has_waited and not left_s:
+                break
+            has_waited = True
+            if isinstance(link, Attempt):
+                self._adopt(link.outcome(left_s))
+                continue
+            try:
+                link.send()
+                link.read(left_s)
+            except OSError as error:
+                # Such as the `TimeoutError` of a signal's handler.
+                if error.errno is None and not isinstance(error, ConnectionError):
+                    raise
+                if self._is_closed:
+                    break
+                disconnected = Disconnected(str(error))
+                self._reconnect(0)
+                return disconnected
+        return None
 
     def _reconnect(self, pause_s: float) -> None:
-        try:
-            connection = Connection(self._target)
-        except OSError:
-            time.sleep(pause_s)
-            return
-        if connection.welcome.venue != self._venue:
-            connection.close()
-            raise Rejected("a node of another venue now answers at this address")
-        connection.send(_wire.subscribe(self._cursor.positions))
-        self._connection = connection
+        self._link.close()
+        self._link = Attempt(self._target, pause_s)
+
+    def _adopt(self, outcome: Connection | Exception | None) -> None:
+        if isinstance(outcome, Connection) and outcome.welcome.venue != self._cursor.venue:
+            outcome = Rejected("a node of another venue now answers at this address")
+        if isinstance(outcome, Connection):
+            outcome.output += _wire.subscribe(self._cursor.positions)
+            self._link = outcome
+        elif outcome:
+            self._reconnect(RECONNECT_PAUSE_S)
+            if not isinstance(outcome, OSError):
+                raise outcome
 
     def __iter__(self) -> Self:
         return self

@@ -28,7 +28,7 @@ _MAX_FRAME_BYTES = 1 << 20
 _PREAMBLE = b"\xecEVC"
 _VERSION = 1
 
-_HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM = range(0x01, 0x05)
+_HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS = range(0x01, 0x06)
 _WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL = range(0x10, 0x16)
 _ACCEPTED, _CONFIRMED, _REFUSED = range(0x20, 0x23)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
@@ -41,6 +41,7 @@ _HEAD = struct.Struct("<IB")
 _ORDER_HEAD = struct.Struct("<IBHQ16sQQB")
 _ACKNOWLEDGEMENT = struct.Struct("<16sQ")
 _POSITION = struct.Struct("<HQ")
+_TERMS_BODY = struct.Struct("<Q??")
 # Looked up once, not for each order.
 _ORDER_HEAD_BYTES, _order_head, _from_bytes = _ORDER_HEAD.size, _ORDER_HEAD.unpack_from, int.from_bytes
 
@@ -89,8 +90,9 @@ def hello(credential: str) -> bytes:
     return _PREAMBLE + _frame(_HELLO, _VERSION.to_bytes(2, "little") + credential.encode())
 
 
-def publish(id: int, data: bytes) -> bytes:
-    return _frame(_PUBLISH, id.to_bytes(16) + data)
+def publish(id: int, data: bytes, deadline_ns: int, follows: bool, is_retry: bool) -> bytes:
+    terms = _frame(_TERMS, _TERMS_BODY.pack(deadline_ns, follows, is_retry))
+    return terms + _frame(_PUBLISH, id.to_bytes(16) + data)
 
 
 def subscribe(cursor: Mapping[int, int] | None) -> bytes:

@@ -4,9 +4,11 @@ mod requests;
 
 use std::io;
 use std::os::fd::RawFd;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use evencast_client::{CloseReason, Event, Health, Message};
+use evencast_client::{CloseReason, Event, Health, Message, Terms};
 use evencast_types::WallTime;
 use mio::{Interest, Token};
 
@@ -66,6 +68,9 @@ pub struct Connection {
     awaits_room: bool,
     wire: Wire,
     acks: Acks,
+    /// For the next frame.
+    terms: Terms,
+    was_refused: Arc<AtomicBool>,
     subscription: Option<Subscription>,
 }
 
@@ -83,6 +88,8 @@ impl Connection {
             awaits_room: false,
             wire: Wire::default(),
             acks: Acks::default(),
+            terms: Terms::default(),
+            was_refused: Arc::default(),
             subscription: None,
         })
     }
@@ -209,6 +216,10 @@ impl Connection {
         match self.phase {
             Phase::Opening | Phase::Greeting | Phase::Draining if age > GREETING_LIMIT => {
                 self.enter(Phase::Over, now)
+            }
+            Phase::Streaming | Phase::Closing if self.stream.has_vanished() => {
+                context.subscribers_changed |= self.subscription.take().is_some();
+                self.enter(Phase::Over, now);
             }
             Phase::Closing if age > LINGER_LIMIT => self.enter(Phase::Over, now),
             Phase::Asking(_) if age > QUESTION_LIMIT => {

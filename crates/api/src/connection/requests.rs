@@ -1,10 +1,11 @@
 //! What a client says, from its first byte on.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
-use evencast_client::{CloseReason, Event, Message, Positions, Request, VERSION};
+use evencast_client::{CloseReason, Event, Message, Positions, Request, Terms, VERSION};
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence};
 
 use super::{Connection, Input, Phase};
@@ -172,6 +173,7 @@ impl Connection {
                 context.tally.bad_frames.add(1);
                 self.close(CloseReason::BadStream, context);
             }
+            (Incoming::Request(Request::Terms(terms)), _) => self.terms = terms,
             (Incoming::Request(Request::Publish { id, order }), _) => self.publish(id, order, context),
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
             (Incoming::Request(Request::Hello { .. }), _) => self.reject("hello comes only once", context),
@@ -207,15 +209,17 @@ impl Connection {
 
     fn publish(&mut self, id: OrderId, order: Bytes, context: &mut Context) {
         context.tally.orders_submitted.add(1);
-        if order.len() > MAX_ORDER_BYTES {
-            self.refuse(id, Refusal::TooLarge, context);
+        let order = if order.len() > MAX_ORDER_BYTES {
+            Err(Refusal::TooLarge)
         } else if self.acks.open_orders() >= MAX_OPEN_ORDERS {
-            self.refuse(id, Refusal::Overloaded, context);
+            Err(Refusal::Overloaded)
         } else {
-            self.acks.unanswered += 1;
-            context.unanswered += 1;
-            context.submissions.push(Submission { connection: self.key, id, order });
-        }
+            Ok(order)
+        };
+        self.acks.unanswered += 1;
+        context.unanswered += 1;
+        let (terms, was_refused) = (std::mem::take(&mut self.terms), Arc::clone(&self.was_refused));
+        context.submissions.push(Submission { connection: self.key, id, order, terms, was_refused });
     }
 
     pub(super) fn refuse(&mut self, id: OrderId, reason: Refusal, context: &Context) {
@@ -234,6 +238,7 @@ impl Connection {
     }
 
     fn reject(&mut self, detail: &str, context: &Context) {
+        self.terms = Terms::default();
         context.tally.bad_frames.add(1);
         // A parser's message can quote the whole frame.
         let detail = detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)].into();

@@ -42,8 +42,8 @@ proptest! {
             if events.is_empty() {
                 break;
             }
-            for event in events.into_iter().take(events_per_connection) {
-                prop_assert!(cursor.admit(&event));
+            for mut event in events.into_iter().take(events_per_connection) {
+                prop_assert!(cursor.admit(&mut event));
                 match event {
                     Event::Order(order) => seen.push(order.id.0),
                     other => prop_assert!(matches!(other, Event::Restart { .. }), "{other:?}"),

@@ -1,6 +1,9 @@
 use std::time::Duration;
 
-use evencast_client::{NodeId, OrderId, PublishError, Published, Publisher, Refusal, Submission};
+use evencast_client::{
+    Connection, Message, NodeId, OrderId, PublishError, Published, Publisher, Refusal, Request, Submission,
+    Terms, WallTime,
+};
 
 use crate::rig::{Rig, until};
 
@@ -52,7 +55,7 @@ async fn a_patient_publisher_waits_out_refusals_and_keeps_its_orders_in_turn() {
 }
 
 #[tokio::test]
-async fn a_patient_publisher_gives_up_on_a_lasting_refusal_and_on_an_order_that_was_overtaken() {
+async fn a_patient_publisher_gives_up_on_a_lasting_refusal_and_lets_no_order_be_overtaken() {
     let rig = Rig::unix();
     let publisher = Publisher::connect_patient(rig.target.clone()).await.unwrap();
     rig.core().refusal = Some(Refusal::Disk);
@@ -62,9 +65,37 @@ async fn a_patient_publisher_gives_up_on_a_lasting_refusal_and_on_an_order_that_
     rig.core().refusal = Some(Refusal::Overloaded);
     rig.core().refuses_only = Some(OrderId(1));
     let (first, second) = (publisher.submit(order(1)).await, publisher.submit(order(2)).await);
-    assert_eq!(second.confirmed().await, Ok(Published { id: OrderId(2), sequence: 0 }));
-    assert_eq!(first.confirmed().await, Err(PublishError::Refused(Refusal::Overloaded)));
-    assert_eq!(rig.core().submissions, 3);
+    until(|| rig.core().submissions >= 3).await;
+    rig.core().refusal = None;
+    assert_eq!(first.confirmed().await, Ok(Published { id: OrderId(1), sequence: 0 }));
+    assert_eq!(second.confirmed().await, Ok(Published { id: OrderId(2), sequence: 1 }));
+}
+
+#[tokio::test]
+async fn the_node_keeps_the_terms_of_each_order() {
+    let rig = Rig::unix();
+    let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
+    let (plain, follows) = (Terms::default(), Terms { follows: true, ..Terms::default() });
+    let orders = [
+        (Terms { deadline: Some(WallTime::ZERO), ..plain }, 1, Some(Refusal::Expired)),
+        (follows, 1, Some(Refusal::OutOfTurn)),
+        (follows, 1, Some(Refusal::OutOfTurn)),
+        (plain, 1, None),
+        (follows, 4097, Some(Refusal::TooLarge)),
+        (follows, 1, Some(Refusal::OutOfTurn)),
+    ];
+    for (id, (terms, bytes, refusal)) in (0..).zip(orders) {
+        connection.send(&Request::Terms(terms));
+        connection.send(&Request::Publish { id: OrderId(id), order: vec![0; bytes].into() });
+        let answer = loop {
+            match connection.receive().await.unwrap() {
+                Message::Accepted { .. } => break None,
+                Message::Refused { reason, .. } => break Some(reason),
+                _ => {}
+            }
+        };
+        assert_eq!(answer, refusal, "order {id}");
+    }
 }
 
 #[tokio::test]
@@ -95,11 +126,11 @@ async fn a_refused_retry_is_unknown_and_never_refused() {
 }
 
 #[tokio::test]
-async fn nothing_is_sent_to_another_node_at_the_same_address() {
+async fn nothing_is_sent_to_another_node_at_the_same_address_while_an_order_is_in_doubt() {
     let mut rig = Rig::unix();
     rig.core().confirms = false;
     let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
-    let mut sent = publisher.submit(order(1).with_timeout(Duration::from_secs(3))).await;
+    let mut sent = publisher.submit(order(1).with_timeout(Submission::MAX_TIMEOUT)).await;
     sent.accepted().await.unwrap();
 
     rig.settings.node = NodeId(99);
@@ -107,7 +138,6 @@ async fn nothing_is_sent_to_another_node_at_the_same_address() {
     publisher.health().wait_for(Option::is_none).await.unwrap();
     let unsent = publisher.submit(order(2).with_timeout(Duration::from_secs(1))).await;
     assert_eq!(unsent.confirmed().await, Err(PublishError::NotSent));
-    assert_eq!(sent.confirmed().await, Err(PublishError::Unknown { id: OrderId(1), last_refusal: None }));
     assert_eq!(rig.core().submissions, 1);
 }
 

@@ -129,8 +129,11 @@ async fn take_turns(core: Arc<Mutex<Core>>) {
         tokio::time::sleep(Duration::from_millis(1)).await;
         let core = &mut *core.lock().unwrap();
         let Some(link) = core.link.as_mut().filter(|_| !core.is_stuck) else { continue };
-        while link.take_submissions(|id, _| {
+        while link.take_submissions(|id, _, errand| {
             core.submissions += 1;
+            if errand.is_expired {
+                return Err(Refusal::Expired);
+            }
             let next = core.sequences.len() as u64;
             let refusal = core.refusal.filter(|_| core.refuses_only.is_none_or(|only| only == id));
             refusal.map_or_else(|| Ok(*core.sequences.entry(id).or_insert(next)), Err)

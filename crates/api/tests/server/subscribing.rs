@@ -63,7 +63,7 @@ async fn more_subscribers_than_the_core_serves_itself_miss_nothing_across_restar
 }
 
 #[tokio::test]
-async fn a_retry_after_an_abandoned_tail_is_shown_once() {
+async fn a_retry_after_an_abandoned_tail_stands_again_as_a_repeat() {
     let (rig, mut chain) = (Rig::unix(), Chain::new(1));
     let mut subscriber = subscribe(&rig, Start::Now).await;
     rig.append(handed_over(chain.open(100, [1], b"x")));
@@ -76,7 +76,23 @@ async fn a_retry_after_an_abandoned_tail_is_shown_once() {
     rig.append(handed_over(restored.open(900, [3, 4], b"x")));
     let abandoned = Event::Abandoned { publisher: NodeId(1), from: 101, to: 103 };
     next_where(&mut subscriber, |event| (event == abandoned).then_some(())).await;
-    assert_eq!(next_order(&mut subscriber).await.id, OrderId(4));
+    expect(&mut subscriber, [(3, true), (4, false)]).await;
+}
+
+/// Each order's id, and whether it is a repeat.
+async fn expect(subscriber: &mut Subscriber, orders: impl IntoIterator<Item = (u128, bool)>) {
+    for expected in orders {
+        let order = next_order(subscriber).await;
+        assert_eq!((order.id.0, order.repeat), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_cursor_of_another_venue_is_refused() {
+    let rig = Rig::unix();
+    let saved = subscribe(&rig, Start::Now).await.cursor().save_brief().replace(r#""test""#, r#""staging""#);
+    let outcome = Subscriber::connect(rig.target.clone(), Start::At(Cursor::load(&saved).unwrap())).await;
+    assert!(matches!(outcome, Err(Error::OtherVenue { .. })));
 }
 
 #[tokio::test]
@@ -96,9 +112,7 @@ async fn orders_that_a_second_restart_brings_back_are_not_missed() {
     rig.append(handed_over(brought_back));
     rig.append(handed_over(reopening));
     rig.restart();
-    for id in 3..=4 {
-        assert_eq!(next_order(&mut subscriber).await.id, OrderId(id));
-    }
+    expect(&mut subscriber, [(2, true), (3, false), (4, false)]).await;
 }
 
 #[tokio::test]
@@ -153,13 +167,11 @@ async fn a_cursor_saved_between_two_lost_disks_misses_no_revived_order() {
         other.append(handed_over(batch));
     }
     let mut subscriber = subscribe(&other, start).await;
-    for id in 3..=5 {
-        assert_eq!(next_order(&mut subscriber).await.id, OrderId(id));
-    }
+    expect(&mut subscriber, [(3, false), (2, true), (4, false), (5, false)]).await;
 }
 
 #[tokio::test]
-async fn a_cursor_saved_between_an_order_and_its_retry_shows_it_once() {
+async fn a_cursor_saved_between_an_order_and_its_retry_marks_the_repeat() {
     for is_saved_after_abandonment in [false, true] {
         let (rig, mut chain) = (Rig::unix(), Chain::new(1));
         let mut subscriber = subscribe(&rig, Start::Now).await;
@@ -173,7 +185,7 @@ async fn a_cursor_saved_between_an_order_and_its_retry_shows_it_once() {
             next_where(&mut subscriber, |it| matches!(it, Event::Abandoned { .. }).then_some(())).await;
         }
         let mut subscriber = subscribe(&rig, save_and_load(subscriber)).await;
-        assert_eq!(next_order(&mut subscriber).await.id, OrderId(3));
+        expect(&mut subscriber, [(2, true), (3, false)]).await;
     }
 }
 

@@ -19,6 +19,8 @@ const MAX_JUMPS: usize = 16;
 /// Follows a subscription's events, to know where to resume and which orders are repeats.
 #[derive(Clone, Debug, Default)]
 pub struct Cursor {
+    /// Unknown in bare positions, and in what 0.2.0 saved.
+    pub(crate) venue: Option<String>,
     streams: FxHashMap<NodeId, Stream>,
     has_stepped_back: bool,
 }
@@ -42,10 +44,10 @@ impl Cursor {
         self.streams.iter().map(|(&publisher, stream)| (publisher, stream.next)).collect()
     }
 
-    /// Moves past `event`. False if it is an order or a new holder that has been shown before.
-    pub fn admit(&mut self, event: &Event) -> bool {
+    /// Moves past `event`, and marks it if it is an order that stands again. False if the cursor is already past it.
+    pub fn admit(&mut self, event: &mut Event) -> bool {
         match *event {
-            Event::Order(ref order) => return self.stream(order.publisher).admit(order),
+            Event::Order(ref mut order) => return self.stream(order.publisher).admit(order),
             Event::Gap { publisher, to, .. } => self.stream(publisher).next = to,
             Event::Restart { publisher, next } => self.stream(publisher).jump(next),
             Event::Abandoned { publisher, from, .. } => {
@@ -77,12 +79,12 @@ impl Cursor {
 impl From<Positions> for Cursor {
     fn from(positions: Positions) -> Self {
         let stream = |(publisher, next)| (publisher, Stream { next, ..Stream::default() });
-        Self { streams: positions.into_iter().map(stream).collect(), has_stepped_back: false }
+        Self { streams: positions.into_iter().map(stream).collect(), ..Self::default() }
     }
 }
 
 impl Stream {
-    fn admit(&mut self, order: &Order) -> bool {
+    fn admit(&mut self, order: &mut Order) -> bool {
         if order.sequence < self.next {
             return false;
         }
@@ -90,7 +92,8 @@ impl Stream {
         let mark = mark(order);
         // A repeat is remembered too, since it can be abandoned in its turn.
         self.recent.push(order, mark);
-        !self.abandoned.remove(&mark)
+        order.repeat = self.abandoned.remove(&mark);
+        true
     }
 
     fn jump(&mut self, to: u64) {
@@ -135,85 +138,94 @@ mod tests {
             instant: arrived,
             arrived,
             arrival: Arrival::OnTime,
+            repeat: false,
             bytes: "x".into(),
         })
     }
 
+    impl Cursor {
+        /// False for what is dropped, or is shown as a repeat.
+        fn is_new(&mut self, event: &Event) -> bool {
+            let mut event = event.clone();
+            self.admit(&mut event) && !matches!(event, Event::Order(Order { repeat: true, .. }))
+        }
+    }
+
     fn restart(cursor: &mut Cursor, abandoned: std::ops::Range<u64>, next: u64) {
-        cursor.admit(&Event::Abandoned { publisher: PUBLISHER, from: abandoned.start, to: abandoned.end });
-        cursor.admit(&Event::Restart { publisher: PUBLISHER, next });
+        cursor.is_new(&Event::Abandoned { publisher: PUBLISHER, from: abandoned.start, to: abandoned.end });
+        cursor.is_new(&Event::Restart { publisher: PUBLISHER, next });
     }
 
     #[test]
-    fn a_retry_of_an_abandoned_order_is_dropped_however_often_the_disk_is_lost() {
+    fn a_retry_of_an_abandoned_order_is_marked_however_often_the_disk_is_lost() {
         let mut cursor = Cursor::default();
-        assert!((10..14).all(|sequence| cursor.admit(&order(sequence, sequence.into(), 0))));
+        assert!((10..14).all(|sequence| cursor.is_new(&order(sequence, sequence.into(), 0))));
         restart(&mut cursor, 12..14, 1_000);
-        assert!(!cursor.admit(&order(1_000, 12, 600)));
-        assert!(cursor.admit(&order(1_001, 99, 600)));
+        assert!(!cursor.is_new(&order(1_000, 12, 600)));
+        assert!(cursor.is_new(&order(1_001, 99, 600)));
         restart(&mut cursor, 12..1_002, 2_000);
         let shown =
-            [12, 13, 99, 100].into_iter().zip(2_000..).map(|(id, at)| cursor.admit(&order(at, id, 900)));
+            [12, 13, 99, 100].into_iter().zip(2_000..).map(|(id, at)| cursor.is_new(&order(at, id, 900)));
         assert_eq!(shown.collect::<Vec<_>>(), [false, false, false, true]);
         assert_eq!(cursor.positions(), [(PUBLISHER, 2_004)].into());
     }
 
     #[test]
-    fn a_retry_is_dropped_after_a_minute_of_orders_that_were_never_confirmed() {
+    fn a_retry_is_marked_after_a_minute_of_orders_that_were_never_confirmed() {
         let mut cursor = Cursor::default();
-        assert!((0..240_000).all(|sequence| cursor.admit(&order(
+        assert!((0..240_000).all(|sequence| cursor.is_new(&order(
             sequence,
             sequence.into(),
             sequence / 4_000
         ))));
         restart(&mut cursor, 0..240_000, 5_000_000);
-        assert!(!cursor.admit(&order(5_000_000, 0, 80)));
+        assert!(!cursor.is_new(&order(5_000_000, 0, 80)));
     }
 
     #[test]
-    fn a_retry_is_dropped_though_the_clock_stepped() {
+    fn a_retry_is_marked_though_the_clock_stepped() {
         let mut cursor = Cursor::default();
-        assert!((0..400).all(|sequence| cursor.admit(&order(
+        assert!((0..400).all(|sequence| cursor.is_new(&order(
             sequence,
             sequence.into(),
             sequence / 200 * 3_600
         ))));
         restart(&mut cursor, 0..400, 5_000);
-        assert!(!cursor.admit(&order(5_000, 0, 3_600)));
+        assert!(!cursor.is_new(&order(5_000, 0, 3_600)));
     }
 
     #[test]
     fn a_new_order_under_an_abandoned_id_is_shown() {
         let mut cursor = Cursor::default();
-        cursor.admit(&order(10, 1, 0));
+        cursor.is_new(&order(10, 1, 0));
         restart(&mut cursor, 10..11, 5_000);
         let Event::Order(old) = order(5_000, 1, 600) else { unreachable!() };
-        assert!(cursor.admit(&Event::Order(Order { bytes: "other".into(), ..old })));
+        assert!(cursor.is_new(&Event::Order(Order { bytes: "other".into(), ..old })));
     }
 
     #[test]
     fn an_order_behind_the_cursor_is_dropped() {
         let mut cursor = Cursor::from(Positions::from([(PUBLISHER, 5)]));
-        assert!(!cursor.admit(&order(4, 1, 0)));
-        assert!(cursor.admit(&order(5, 2, 0)));
+        assert!(!cursor.is_new(&order(4, 1, 0)));
+        assert!(cursor.is_new(&order(5, 2, 0)));
     }
 
     #[test]
     fn a_new_holder_is_announced_once_even_across_a_brief_save() {
         let replaced = |roster| Event::KeyReplaced { publisher: PUBLISHER, next: 9, roster };
         let mut cursor = Cursor::default();
-        assert!(cursor.admit(&replaced(3)));
+        assert!(cursor.is_new(&replaced(3)));
         let saved = cursor.save_brief();
         assert!(saved.contains(r#""holder":3"#));
         let mut cursor = Cursor::load(&saved).unwrap();
-        assert_eq!([2, 3, 4, 4].map(|roster| cursor.admit(&replaced(roster))), [false, false, true, false]);
+        assert_eq!([2, 3, 4, 4].map(|roster| cursor.is_new(&replaced(roster))), [false, false, true, false]);
     }
 
     #[test]
     fn memory_follows_the_publishers_rate() {
         let mut cursor = Cursor::default();
         for sequence in 0..100_000 {
-            cursor.admit(&order(sequence, sequence.into(), sequence / 100));
+            cursor.is_new(&order(sequence, sequence.into(), sequence / 100));
         }
         assert_eq!(cursor.streams[&PUBLISHER].recent.len(), 10_000);
     }
@@ -222,7 +234,7 @@ mod tests {
     fn memory_is_bounded_though_the_publishers_clock_stands_still() {
         let mut cursor = Cursor::default();
         for sequence in 0..600_000 {
-            cursor.admit(&order(sequence, sequence.into(), 0));
+            cursor.is_new(&order(sequence, sequence.into(), 0));
         }
         assert!((MAX_UNCONFIRMED..330_000).contains(&cursor.streams[&PUBLISHER].recent.len()));
     }
@@ -231,9 +243,9 @@ mod tests {
     #[test]
     fn a_saved_cursor_has_the_shared_format() {
         let mut cursor = Cursor::from(Positions::from([(PUBLISHER, 10)]));
-        assert!((10..14).all(|sequence| cursor.admit(&order(sequence, sequence.into(), sequence / 4))));
+        assert!((10..14).all(|sequence| cursor.is_new(&order(sequence, sequence.into(), sequence / 4))));
         restart(&mut cursor, 13..14, 5_000);
-        cursor.admit(&order(5_000, 99, 9));
+        cursor.is_new(&order(5_000, 99, 9));
         let sample = include_str!("../../fixtures/cursor.json").trim_end();
         assert_eq!(cursor.save(), sample);
         assert_eq!(Cursor::load(sample).unwrap().save(), sample);
@@ -242,12 +254,12 @@ mod tests {
     #[test]
     fn a_brief_cursor_steps_back_and_knows_what_was_abandoned() {
         let mut cursor = Cursor::default();
-        cursor.admit(&order(100, 1, 0));
+        cursor.is_new(&order(100, 1, 0));
         restart(&mut cursor, 100..101, 5_000);
         let mut cursor = Cursor::load(&cursor.save_brief()).unwrap();
-        cursor.admit(&Event::Abandoned { publisher: PUBLISHER, from: 102, to: 5_000 });
+        cursor.is_new(&Event::Abandoned { publisher: PUBLISHER, from: 102, to: 5_000 });
         assert!(cursor.must_resubscribe());
-        assert_eq!([order(100, 1, 0), order(101, 2, 0)].map(|it| cursor.admit(&it)), [false, true]);
+        assert_eq!([order(100, 1, 0), order(101, 2, 0)].map(|it| cursor.is_new(&it)), [false, true]);
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub enum CursorError {
 #[derive(Serialize, Deserialize)]
 struct Saved<'a> {
     version: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    venue: Option<String>,
     cursor: Positions,
     /// A program that saves bare positions has none.
     #[serde(default)]
@@ -51,8 +53,8 @@ impl Cursor {
         self.save_with(|recent| Cow::Borrowed(recent))
     }
 
-    /// A small form, to save often. A subscriber that starts from it misses nothing, but is shown an order
-    /// again if that is later abandoned and retried.
+    /// A small form, to save often. A subscriber that starts from it misses nothing, but an earlier order
+    /// that is later abandoned and retried is not marked as a repeat.
     pub fn save_brief(&self) -> String {
         self.save_with(|_| Cow::default())
     }
@@ -66,7 +68,12 @@ impl Cursor {
                     Memory { jumps: Cow::Borrowed(jumps), abandoned, recent: keep(recent), holder: *holder },
                 )
             });
-        let saved = Saved { version: VERSION, cursor: self.positions(), memory: memory.collect() };
+        let saved = Saved {
+            version: VERSION,
+            venue: self.venue.clone(),
+            cursor: self.positions(),
+            memory: memory.collect(),
+        };
         serde_json::to_string(&saved).expect("every key is a number")
     }
 
@@ -76,7 +83,7 @@ impl Cursor {
             return Err(CursorError::Version);
         }
         let saved: Saved = serde_json::from_str(text)?;
-        let mut cursor = Self::from(saved.cursor);
+        let mut cursor = Self { venue: saved.venue, ..Self::from(saved.cursor) };
         for (publisher, Memory { jumps, abandoned, recent, holder }) in saved.memory {
             let stream = cursor.stream(publisher);
             (stream.jumps, stream.recent) = (jumps.into_owned(), recent.into_owned());

@@ -1,17 +1,24 @@
-//! The orders whose outcome is still open, and what each answer means for them.
+//! The orders whose outcome is still open, and what each answer means for them. See `journal/terms-of-an-order.md`.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
 
-use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal};
+use evencast_types::{MAX_ORDER_BYTES, NodeId, OrderId, Refusal, WallTime};
 use rustc_hash::FxHashMap;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use tokio::time::Instant;
 
+use super::deadlines::Deadlines;
+use super::doubts::{Doubt, Doubts};
 use super::submission::{Outcome, PublishError, Published, Submission};
-use crate::{Message, Request};
+use crate::{Event, Message, Request, Terms};
 
-/// A patient publisher sends at most so many orders before it has their answers.
-const MAX_ROUND: usize = 1024;
+/// A patient publisher has at most so many orders unanswered, since one refusal has it send them all again.
+const PATIENT_WINDOW: usize = 1024;
+/// A node surely knows an id for this long. An older order is only asked after, and never published.
+const SAFE_RETRY_AGE: Duration = Duration::from_secs(150);
+/// Timers are coarse, so spaced orders make up so much lost time.
+const SPACING_SLACK: Duration = Duration::from_millis(10);
 
 pub struct Waiter {
     pub on_accepted: Option<oneshot::Sender<Outcome>>,
@@ -20,15 +27,16 @@ pub struct Waiter {
 }
 
 pub struct Entry {
-    /// `is_retry` is set once any attempt but the one in flight may have published the order.
     submission: Submission,
-    deadline: Instant,
+    submitted: Instant,
+    /// How long before `submitted` its first attempt was, as far as is known.
+    age: Duration,
     /// More than one if the id was submitted again while it was open.
     waiters: Vec<Waiter>,
     state: State,
+    /// An attempt other than the one in flight may have published it.
+    is_in_doubt: bool,
     last_refusal: Option<Refusal>,
-    /// It has been accepted, so sending it again only asks for its confirmation.
-    has_place: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,34 +44,42 @@ enum State {
     Waiting,
     InFlight,
     Accepted(u64),
-    /// It was refused, and not for good. It is tried again at the next sweep.
-    Resting,
 }
 
 impl Entry {
-    pub fn new(submission: Submission, deadline: Instant, waiter: Waiter) -> Self {
+    pub fn new(submission: Submission, submitted: Instant, age: Duration, waiter: Waiter) -> Self {
         Self {
+            is_in_doubt: submission.is_retry,
             submission,
-            deadline,
+            submitted,
+            age,
             waiters: vec![waiter],
             state: State::Waiting,
             last_refusal: None,
-            has_place: false,
         }
+    }
+
+    fn deadline(&self) -> Instant {
+        self.submitted + self.submission.timeout
+    }
+
+    /// Until when the node may publish it.
+    fn take_by(&self) -> Instant {
+        self.submitted + self.submission.timeout.min(SAFE_RETRY_AGE.saturating_sub(self.age))
     }
 
     /// Why it ends, if it is given up now.
     fn error(&self) -> PublishError {
-        match (self.state, self.submission.is_retry) {
-            (State::Waiting | State::Resting, false) => {
-                self.last_refusal.map_or(PublishError::NotSent, PublishError::Refused)
-            }
-            _ => PublishError::Unknown { id: self.submission.id, last_refusal: self.last_refusal },
+        if self.state == State::Waiting && !self.is_in_doubt {
+            self.last_refusal.map_or(PublishError::NotSent, PublishError::Refused)
+        } else {
+            PublishError::Unknown { id: self.submission.id, last_refusal: self.last_refusal }
         }
     }
 
     fn accept(&mut self, sequence: u64) {
-        (self.state, self.has_place) = (State::Accepted(sequence), true);
+        // From here on, whatever the node has under this id is this order, however old it thinks that is.
+        (self.state, self.submission.is_retry) = (State::Accepted(sequence), true);
         for sender in self.waiters.iter_mut().filter_map(|waiter| waiter.on_accepted.take()) {
             let _ = sender.send(Ok(Published { id: self.submission.id, sequence }));
         }
@@ -78,6 +94,20 @@ impl Entry {
     }
 }
 
+/// The orders that have been sent on one connection, each on the terms that the one before it is taken.
+#[derive(Default)]
+struct Run {
+    is_begun: bool,
+    /// The last order sent, until it has an answer.
+    last: Option<OrderId>,
+    /// The refusal that ended the run. The node refuses the rest of it as out of turn.
+    ended_by: Option<Refusal>,
+    /// A refused order is to be tried again, after the next sweep.
+    is_resting: bool,
+    /// A patient publisher's turns, from the oldest that has no answer.
+    window: VecDeque<u64>,
+}
+
 /// Entries are keyed by their turn, so that retries keep the order in which they were submitted.
 #[derive(Default)]
 pub struct Ledger {
@@ -86,9 +116,16 @@ pub struct Ledger {
     waiting: BTreeSet<u64>,
     next_turn: u64,
     is_patient: bool,
-    /// The turns that a patient publisher sent last. It sends no more while one of them is unanswered or resting,
-    /// since a later order could be taken ahead of one that is refused.
-    round: VecDeque<u64>,
+    node: Option<NodeId>,
+    connection: u64,
+    /// `None` until the connection's first heartbeat.
+    deadlines: Option<Deadlines>,
+    run: Run,
+    /// The end of the last order's spacing.
+    next_send: Option<Instant>,
+    doubts: Doubts,
+    /// An answer that the connection still owes would be taken for that of another order.
+    pub must_reconnect: bool,
     /// The refusal that is being waited out.
     pub held_by: Option<Refusal>,
 }
@@ -102,121 +139,163 @@ impl Ledger {
         self.entries.is_empty()
     }
 
+    /// Whether orders may go to `node`. Only the node that took an order knows its id, and any other would publish it again.
+    pub fn follow(&mut self, node: NodeId) -> bool {
+        if self.node.is_none() || self.entries.values().all(|entry| !entry.is_in_doubt) {
+            self.node = Some(node);
+        }
+        self.node == Some(node)
+    }
+
     pub fn add(&mut self, mut entry: Entry) {
         let id = entry.submission.id;
         if entry.submission.bytes.len() > MAX_ORDER_BYTES {
             return entry.finish(Err(PublishError::Refused(Refusal::TooLarge)));
         }
-        let Some(open) = self.turns.get(&id).and_then(|turn| self.entries.get_mut(turn)) else {
-            self.turns.insert(id, self.next_turn);
-            self.waiting.insert(self.next_turn);
-            self.entries.insert(self.next_turn, entry);
-            self.next_turn += 1;
+        if let Some(open) = self.entry(id) {
+            if open.submission.bytes != entry.submission.bytes {
+                return entry.finish(Err(PublishError::Refused(Refusal::IdReused)));
+            }
+            open.waiters.append(&mut entry.waiters);
+            open.is_in_doubt |= entry.is_in_doubt;
+            if let State::Accepted(sequence) = open.state {
+                open.accept(sequence);
+            }
             return;
-        };
-        if open.submission.bytes != entry.submission.bytes {
-            return entry.finish(Err(PublishError::Refused(Refusal::IdReused)));
         }
-        open.waiters.append(&mut entry.waiters);
-        open.submission.is_retry |= entry.submission.is_retry;
-        if let State::Accepted(sequence) = open.state {
-            open.accept(sequence);
+        if let Some(doubt) = self.doubts.get(id) {
+            let is_same = doubt.checksum == crc32fast::hash(&entry.submission.bytes);
+            if doubt.node != self.node {
+                let unknown = PublishError::Unknown { id, last_refusal: None };
+                return entry.finish(Err(if is_same {
+                    unknown
+                } else {
+                    PublishError::Refused(Refusal::IdReused)
+                }));
+            }
+            entry.is_in_doubt |= is_same;
+            entry.age = entry.age.max(entry.submitted - doubt.submitted);
+            self.must_reconnect |= !is_same && doubt.connection == self.connection;
         }
+        self.turns.insert(id, self.next_turn);
+        self.waiting.insert(self.next_turn);
+        self.entries.insert(self.next_turn, entry);
+        self.next_turn += 1;
     }
 
-    /// An order past its deadline is stale, and is not sent.
-    pub fn send_waiting(&mut self, now: Instant, mut send: impl FnMut(Request)) {
-        let is_open = |entry: &Entry| matches!(entry.state, State::InFlight | State::Resting);
-        if self.round.iter().rev().any(|turn| self.entries.get(turn).is_some_and(is_open)) {
-            return;
+    /// An order past its deadline is stale, and is not sent. Returns when to call again, if only spacing holds one back.
+    pub fn send_waiting(&mut self, now: Instant, mut send: impl FnMut(Request)) -> Option<Instant> {
+        let (deadlines, run) = (self.deadlines?, &mut self.run);
+        if run.ended_by.is_some() {
+            if run.last.is_some() || run.is_resting {
+                return None;
+            }
+            *run = Run::default();
         }
-        self.round.clear();
-        while self.round.len() < MAX_ROUND
-            && let Some(turn) = self.waiting.pop_first()
+        let is_answered =
+            |turn: &mut u64| self.entries.get(turn).is_none_or(|it| it.state != State::InFlight);
+        while run.window.pop_front_if(is_answered).is_some() {}
+        while run.window.len() < PATIENT_WINDOW
+            && let Some(&turn) = self.waiting.first()
         {
-            if let Some(entry) = self.entries.get_mut(&turn).filter(|entry| now < entry.deadline) {
-                entry.state = State::InFlight;
-                self.round.extend(self.is_patient.then_some(turn));
-                send(Request::Publish { id: entry.submission.id, order: entry.submission.bytes.clone() });
+            if self.next_send.is_some_and(|next| now < next) {
+                return self.next_send;
             }
+            self.waiting.pop_first();
+            let is_due = |entry: &&mut Entry| entry.state == State::Waiting && now < entry.deadline();
+            let Some(entry) = self.entries.get_mut(&turn).filter(is_due) else { continue };
+            let Submission { id, ref bytes, is_retry, spacing, .. } = entry.submission;
+            self.next_send = self.next_send.max(now.checked_sub(SPACING_SLACK)).map(|due| due + spacing);
+            let take_by = entry.take_by();
+            let deadline = Some(if now < take_by { deadlines.at_node(take_by) } else { WallTime::ZERO });
+            send(Request::Terms(Terms { deadline, follows: run.is_begun, is_retry }));
+            send(Request::Publish { id, order: bytes.clone() });
+            (entry.state, run.is_begun, run.last) = (State::InFlight, true, Some(id));
+            run.window.extend(self.is_patient.then_some(turn));
         }
+        None
     }
 
-    pub fn handle_message(&mut self, message: &Message) {
+    pub fn handle_message(&mut self, now: Instant, message: &Message) {
+        if let Message::Accepted { id, .. } | Message::Refused { id, .. } = *message {
+            self.run.last.take_if(|last| *last == id);
+        }
         match *message {
+            Message::Event(Event::Heartbeat { time }) => {
+                self.deadlines = Some(Deadlines::after_heartbeat(self.deadlines, now, time));
+            }
             Message::Accepted { id, sequence } => {
-                if let Some(entry) = self.entry(id) {
-                    entry.accept(sequence);
-                    self.handle_taken(id);
-                }
+                self.held_by.take_if(|_| self.run.ended_by.is_none());
+                self.entry(id).into_iter().for_each(|entry| entry.accept(sequence));
             }
-            Message::Confirmed { id, sequence } => {
-                self.handle_taken(id);
-                self.finish(id, Ok(Published { id, sequence }));
-            }
-            Message::Refused { id, reason } => self.handle_refusal(id, reason),
+            Message::Confirmed { id, sequence } => self.finish(id, Ok(Published { id, sequence })),
+            Message::Refused { id, reason } => self.handle_refusal(now, id, reason),
             _ => {}
         }
     }
 
-    fn handle_taken(&mut self, id: OrderId) {
-        if let Some(&turn) = self.turns.get(&id).filter(|turn| self.round.binary_search(turn).is_ok()) {
-            self.held_by = None;
-            self.give_up_before(turn);
-        }
-    }
-
-    /// The order of this turn may have been published, so a refused one of its round can no longer keep its place.
-    fn give_up_before(&mut self, turn: u64) {
-        while let Some(earlier) = self.round.pop_front_if(|earlier| *earlier < turn) {
-            let Some(entry) = self.entries.get(&earlier).filter(|it| !it.has_place) else { continue };
-            if matches!(entry.state, State::Waiting | State::Resting) && entry.last_refusal.is_some() {
-                self.finish(entry.submission.id, Err(entry.error()));
-            }
-        }
-    }
-
-    fn handle_refusal(&mut self, id: OrderId, reason: Refusal) {
-        use Refusal::{CatchingUp, CutOff, Overloaded, Surveying};
-        let is_waited_out = self.is_patient && matches!(reason, CatchingUp | Surveying | CutOff | Overloaded);
-        let Some(entry) = self.entry(id) else { return };
-        // These two speak of the order itself, so no attempt can have published it. Any other speaks
-        // of the node just now, which may not even remember the earlier attempt yet.
-        if !(entry.submission.is_retry || is_waited_out)
-            || matches!(reason, Refusal::TooLarge | Refusal::IdReused)
-        {
-            return self.finish(id, Err(PublishError::Refused(reason)));
-        }
-        entry.state = State::Resting;
+    fn handle_refusal(&mut self, now: Instant, id: OrderId, told: Refusal) {
+        use Refusal::{
+            CatchingUp, CutOff, Expired, IdReused, OldId, OutOfTurn, Overloaded, Surveying, TooLarge,
+        };
+        let cause = *self.run.ended_by.get_or_insert(told);
+        let Some(&turn) = self.turns.get(&id) else { return };
+        let entry = self.entries.get_mut(&turn).expect("a turn has its entry");
+        // What kept the node from taking an earlier order of the run goes for this one too, unless it lay in that order.
+        let is_general = !matches!(cause, TooLarge | IdReused | OldId | Expired);
+        let reason = if told == OutOfTurn && is_general { cause } else { told };
+        entry.state = State::Waiting;
+        self.waiting.insert(turn);
+        let is_final = match reason {
+            OutOfTurn => return,
+            // No attempt can have published it.
+            TooLarge | IdReused => return self.finish(id, Err(PublishError::Refused(reason))),
+            OldId => true,
+            Expired => entry.take_by() <= now,
+            CatchingUp | Surveying | CutOff | Overloaded if self.is_patient => false,
+            // These speak of the node just now, which may not even remember an earlier attempt yet.
+            _ => !entry.is_in_doubt,
+        };
         entry.last_refusal = Some(reason);
-        self.held_by = self.is_patient.then_some(reason);
+        if is_final {
+            self.give_up(now, turn);
+        } else {
+            self.run.is_resting = true;
+            self.held_by = (self.is_patient && reason != Expired).then_some(reason);
+        }
     }
 
     /// Accepted orders are sent again too: that is how their confirmation reaches the new connection.
     pub fn handle_disconnect(&mut self) {
-        let is_in_flight = |turn: &u64| self.entries.get(turn).is_some_and(|it| it.state == State::InFlight);
-        if let Some(last) = self.round.iter().copied().rfind(is_in_flight) {
-            self.give_up_before(last);
-        }
+        (self.run, self.deadlines, self.must_reconnect) = Default::default();
+        self.connection += 1;
         for (&turn, entry) in &mut self.entries {
-            entry.submission.is_retry |= matches!(entry.state, State::InFlight | State::Accepted(_));
-            entry.state = State::Waiting;
+            entry.is_in_doubt |= std::mem::replace(&mut entry.state, State::Waiting) != State::Waiting;
             self.waiting.insert(turn);
         }
     }
 
     pub fn sweep(&mut self, now: Instant) {
-        for (turn, entry) in self.entries.extract_if(.., |_, entry| entry.deadline <= now) {
-            let id = entry.submission.id;
-            self.turns.remove(&id);
-            self.waiting.remove(&turn);
-            let error = entry.error();
-            entry.finish(Err(error));
+        self.run.is_resting = false;
+        let overdue = self.entries.iter().filter(|(_, entry)| entry.deadline() <= now);
+        for turn in Vec::from_iter(overdue.map(|(&turn, _)| turn)) {
+            self.give_up(now, turn);
         }
-        for (&turn, entry) in self.entries.iter_mut().filter(|(_, entry)| entry.state == State::Resting) {
-            entry.state = State::Waiting;
-            self.waiting.insert(turn);
+    }
+
+    fn give_up(&mut self, now: Instant, turn: u64) {
+        let entry = &self.entries[&turn];
+        let (id, error) = (entry.submission.id, entry.error());
+        if matches!(error, PublishError::Unknown { .. }) {
+            let submitted = entry.submitted.checked_sub(entry.age).unwrap_or(entry.submitted);
+            let checksum = crc32fast::hash(&entry.submission.bytes);
+            self.doubts.insert(
+                now,
+                id,
+                Doubt { node: self.node, connection: self.connection, checksum, submitted },
+            );
         }
+        self.finish(id, Err(error));
     }
 
     fn entry(&mut self, id: OrderId) -> Option<&mut Entry> {
@@ -224,77 +303,9 @@ impl Ledger {
     }
 
     fn finish(&mut self, id: OrderId, outcome: Outcome) {
-        if let Some(entry) = self.turns.remove(&id).and_then(|turn| self.entries.remove(&turn)) {
-            entry.finish(outcome);
+        if let Some(turn) = self.turns.remove(&id) {
+            self.waiting.remove(&turn);
+            self.entries.remove(&turn).expect("a turn has its entry").finish(outcome);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-    use std::time::Duration;
-
-    use tokio::sync::Semaphore;
-
-    use super::*;
-
-    const SECOND: Duration = Duration::from_secs(1);
-    const REFUSED: Outcome = Err(PublishError::Refused(Refusal::CutOff));
-
-    /// A patient ledger that has sent orders 0 and 1, of which the first was refused. Each has a second to live.
-    fn with_a_refusal(now: Instant) -> (Ledger, [oneshot::Receiver<Outcome>; 2]) {
-        let mut ledger = Ledger::new(true);
-        let outcomes = [0, 1].map(|id| {
-            let (on_confirmed, outcome) = oneshot::channel();
-            let _room = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
-            let waiter = Waiter { on_accepted: None, on_confirmed, _room };
-            ledger.add(Entry::new(Submission::new("buy").with_id(OrderId(id)), now + SECOND, waiter));
-            outcome
-        });
-        assert_eq!(sent(&mut ledger, now), 2);
-        ledger.handle_refusal(OrderId(0), Refusal::CutOff);
-        (ledger, outcomes)
-    }
-
-    fn sent(ledger: &mut Ledger, now: Instant) -> usize {
-        let mut count = 0;
-        ledger.send_waiting(now, |_| count += 1);
-        count
-    }
-
-    #[test]
-    fn an_order_is_refused_at_its_timeout_only_if_every_attempt_was() {
-        let now = Instant::now();
-        let (mut ledger, [mut first, mut second]) = with_a_refusal(now);
-        ledger.sweep(now);
-        assert_eq!(sent(&mut ledger, now), 0, "the second may yet be taken");
-        ledger.sweep(now + SECOND);
-        assert_eq!(first.try_recv(), Ok(REFUSED));
-        assert_eq!(second.try_recv(), Ok(Err(PublishError::Unknown { id: OrderId(1), last_refusal: None })));
-    }
-
-    #[test]
-    fn a_retry_that_is_refused_is_not_sent_after_a_later_order_that_was_taken() {
-        let now = Instant::now();
-        let (mut ledger, [mut first, _]) = with_a_refusal(now);
-        ledger.entry(OrderId(0)).unwrap().submission.is_retry = true;
-        ledger.handle_message(&Message::Accepted { id: OrderId(1), sequence: 0 });
-        ledger.sweep(now);
-        let unknown = PublishError::Unknown { id: OrderId(0), last_refusal: Some(Refusal::CutOff) };
-        assert_eq!((first.try_recv(), sent(&mut ledger, now)), (Ok(Err(unknown)), 0));
-    }
-
-    #[test]
-    fn a_refused_order_is_not_sent_after_a_later_one_that_a_lost_connection_may_have_published() {
-        let now = Instant::now();
-        let (mut ledger, [mut first, _]) = with_a_refusal(now);
-        ledger.handle_disconnect();
-        assert_eq!((first.try_recv(), sent(&mut ledger, now)), (Ok(REFUSED), 1));
-
-        let (mut ledger, _) = with_a_refusal(now);
-        ledger.handle_refusal(OrderId(1), Refusal::CutOff);
-        ledger.handle_disconnect();
-        assert_eq!(sent(&mut ledger, now), 2);
     }
 }

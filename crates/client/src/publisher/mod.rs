@@ -1,7 +1,12 @@
 //! Hands orders to a node, and finds out what became of each across lost connections.
 
+mod deadlines;
+mod doubts;
+mod ids;
 mod ledger;
 mod submission;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +14,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use evencast_types::{OrderId, Refusal};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
+use crate::node_clock::wall_clock;
 use crate::{Connection, Error, Event, Health, Message, Target, Welcome};
 use ledger::{Entry, Ledger, Waiter};
 use submission::Outcome;
@@ -19,6 +25,8 @@ pub use submission::{PublishError, Published, Submission};
 /// How many orders may await their outcome. `submit` waits when there are more.
 const MAX_PENDING_ORDERS: usize = 1 << 16;
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
+/// After an answer from a node that cannot be used.
+const UNFIT_PAUSE: Duration = Duration::from_millis(250);
 
 /// A submitted order. Dropping this does not withdraw it.
 #[derive(Debug)]
@@ -69,15 +77,13 @@ impl Publisher {
 
     /// For a caller that cannot decide anew about each refused order. Until its timeout, an order waits for a node
     /// that is catching up, surveying, cut off or overloaded, and later orders wait behind it.
-    ///
-    /// To keep the orders in turn, this sends them in rounds, each once the last is accepted. If the node refuses one
-    /// order of a round and takes a later one, that refusal is final.
     pub async fn connect_patient(target: Target) -> Result<Self, Error> {
         Self::start(target, Ledger::new(true)).await
     }
 
-    async fn start(target: Target, ledger: Ledger) -> Result<Self, Error> {
+    async fn start(target: Target, mut ledger: Ledger) -> Result<Self, Error> {
         let (mut connection, welcome) = Connection::open(&target).await?;
+        ledger.follow(welcome.node);
         let first_health = loop {
             if let Message::Event(Event::Health(health)) = connection.receive().await? {
                 break health;
@@ -86,25 +92,32 @@ impl Publisher {
         let (entries, inbox) = mpsc::unbounded_channel();
         let (health_out, health) = watch::channel(Some(first_health));
         let (held_by_out, held_by) = watch::channel(None);
-        let submitter =
-            Submitter { target, welcome, inbox, health: health_out, held_by: held_by_out, ledger };
+        let submitter = Submitter {
+            target,
+            venue: welcome.venue,
+            inbox,
+            health: health_out,
+            held_by: held_by_out,
+            ledger,
+        };
         tokio::spawn(submitter.run(connection));
         Ok(Self { entries, room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)), health, held_by })
     }
 
-    /// Publishes `order` under a random id, and waits until it is confirmed.
+    /// Publishes `order` under a new id, and waits until it is confirmed.
     pub async fn publish(&self, order: impl Into<Bytes>) -> Outcome {
         self.submit(Submission::new(order)).await.confirmed().await
     }
 
-    /// Sends an order without waiting for its outcome. Orders reach the node in the order of these calls.
+    /// Sends an order without waiting for its outcome. Orders are published in the order of these calls.
     pub async fn submit(&self, submission: Submission) -> Pending {
-        let (id, deadline) = (submission.id, Instant::now() + submission.timeout);
+        let (id, now) = (submission.id, Instant::now());
+        let age = if submission.is_retry { ids::age(id, wall_clock()) } else { Duration::ZERO };
         let room = self.room.clone().acquire_owned().await.expect("the semaphore is never closed");
         let ((on_accepted, accepted), (on_confirmed, confirmed)) = (oneshot::channel(), oneshot::channel());
         let waiter = Waiter { on_accepted: Some(on_accepted), on_confirmed, _room: room };
         // Sending fails only while the runtime shuts down, and `Pending` then reports the outcome as unknown.
-        let _ = self.entries.send(Entry::new(submission, deadline, waiter));
+        let _ = self.entries.send(Entry::new(submission, now, age, waiter));
         Pending { id, accepted: Some(accepted), accepted_as: None, confirmed }
     }
 
@@ -127,7 +140,7 @@ impl Publisher {
 
 struct Submitter {
     target: Target,
-    welcome: Welcome,
+    venue: String,
     inbox: mpsc::UnboundedReceiver<Entry>,
     health: watch::Sender<Option<Health>>,
     held_by: watch::Sender<Option<Refusal>>,
@@ -137,35 +150,46 @@ struct Submitter {
 impl Submitter {
     async fn run(mut self, connection: Connection) {
         let mut connection = Some(connection);
-        let mut reopening = Box::pin(reopen(self.target.clone(), self.welcome.clone()));
+        let mut reopening = Box::pin(reopen(self.target.clone(), Duration::ZERO));
         let mut sweeps = interval(SWEEP_PERIOD);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut is_wanted, mut entries) = (true, Vec::new());
         while is_wanted || !self.ledger.is_empty() {
             let held_by = self.ledger.held_by;
             self.held_by.send_if_modified(|told| std::mem::replace(told, held_by) != held_by);
-            if let Some(connection) = &mut connection {
-                self.ledger.send_waiting(Instant::now(), |request| connection.send(&request));
-            }
+            let now = Instant::now();
+            let next_send =
+                connection.as_mut().and_then(|it| self.ledger.send_waiting(now, |request| it.send(&request)));
             tokio::select! {
+                () = sleep_until(next_send.unwrap_or(now)), if next_send.is_some() => {}
                 count = self.inbox.recv_many(&mut entries, 1024), if is_wanted => {
                     is_wanted = count > 0;
                     entries.drain(..).for_each(|entry| self.ledger.add(entry));
+                    if self.ledger.must_reconnect {
+                        self.disconnect(&mut connection);
+                    }
                 }
                 heard = hear(connection.as_mut(), &mut self.ledger, &self.health), if connection.is_some() => {
                     if heard.is_err() {
-                        connection = None;
-                        self.health.send_replace(None);
-                        self.ledger.handle_disconnect();
+                        self.disconnect(&mut connection);
                     }
                 }
                 reopened = &mut reopening, if connection.is_none() => {
-                    connection = Some(reopened);
-                    reopening.set(reopen(self.target.clone(), self.welcome.clone()));
+                    let is_fit = |welcome: &Welcome| welcome.venue == self.venue;
+                    let reopened = reopened.ok().filter(|(_, it)| is_fit(it) && self.ledger.follow(it.node));
+                    connection = reopened.map(|(connection, _)| connection);
+                    let pause = if connection.is_some() { Duration::ZERO } else { UNFIT_PAUSE };
+                    reopening.set(reopen(self.target.clone(), pause));
                 }
-                now = sweeps.tick(), if !self.ledger.is_empty() => self.ledger.sweep(now),
+                _ = sweeps.tick(), if !self.ledger.is_empty() => self.ledger.sweep(Instant::now()),
             }
         }
+    }
+
+    fn disconnect(&mut self, connection: &mut Option<Connection>) {
+        *connection = None;
+        self.health.send_replace(None);
+        self.ledger.handle_disconnect();
     }
 }
 
@@ -180,21 +204,14 @@ async fn hear(
     while let Some(message) = next {
         match message {
             Message::Event(Event::Health(now)) => drop(health.send_replace(Some(now))),
-            other => ledger.handle_message(&other),
+            other => ledger.handle_message(Instant::now(), &other),
         }
         next = connection.try_receive()?;
     }
     Ok(())
 }
 
-/// Only the node that took an order knows its id: a retry at any other would publish it twice.
-async fn reopen(target: Target, first: Welcome) -> Connection {
-    loop {
-        match Connection::reopen(target.clone()).await {
-            Ok((connection, welcome)) if (welcome.node, &welcome.venue) == (first.node, &first.venue) => {
-                return connection;
-            }
-            _ => tokio::time::sleep(Duration::from_secs(1)).await,
-        }
-    }
+async fn reopen(target: Target, pause: Duration) -> Result<(Connection, Welcome), Error> {
+    tokio::time::sleep(pause).await;
+    Connection::reopen(target).await
 }

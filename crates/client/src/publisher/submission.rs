@@ -5,26 +5,31 @@ use std::time::Duration;
 use bytes::Bytes;
 use evencast_types::{OrderId, Refusal};
 
+use super::ids::new_id;
+use crate::node_clock::wall_clock;
+
 /// An order to publish.
 #[derive(Clone, Debug)]
 pub struct Submission {
     pub(super) id: OrderId,
     pub(super) bytes: Bytes,
     pub(super) timeout: Duration,
+    pub(super) spacing: Duration,
     pub(super) is_retry: bool,
 }
 
 impl Submission {
     pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
-    /// A node remembers an id for 90 s. A retry after that would publish the order again.
+    /// A retry that begins within 90 s so ends while the node still knows its id.
     pub const MAX_TIMEOUT: Duration = Duration::from_secs(60);
 
-    /// With a random id.
+    /// With a new id.
     pub fn new(bytes: impl Into<Bytes>) -> Self {
         Self {
-            id: OrderId(rand::random()),
+            id: new_id(wall_clock()),
             bytes: bytes.into(),
             timeout: Self::DEFAULT_TIMEOUT,
+            spacing: Duration::ZERO,
             is_retry: false,
         }
     }
@@ -35,14 +40,19 @@ impl Submission {
     }
 
     /// With the id of an earlier submission whose outcome is unknown. If that one was published, this
-    /// one only learns its sequence number, provided that it comes within 90 s.
+    /// one only learns its sequence number, provided that it is submitted within 90 s.
     pub fn retry_of(self, id: OrderId) -> Self {
         Self { id, is_retry: true, ..self }
     }
 
-    /// How long to wait for a connection and an answer, up to [`MAX_TIMEOUT`](Self::MAX_TIMEOUT).
+    /// How long to wait for a connection and an answer. The node does not take the order any later. It is at most [`MAX_TIMEOUT`](Self::MAX_TIMEOUT).
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout: timeout.min(Self::MAX_TIMEOUT), ..self }
+    }
+
+    /// How long the next order waits behind this one, so that orders which were held up do not go out in a burst.
+    pub fn with_spacing(self, spacing: Duration) -> Self {
+        Self { spacing, ..self }
     }
 
     pub fn id(&self) -> OrderId {

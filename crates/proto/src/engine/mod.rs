@@ -244,7 +244,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub fn submit(&mut self, now: Now, id: OrderId, order: &[u8]) -> Result<Sequence, Refusal> {
         self.estimator.handle_demand(now.mono);
         self.judge_waits(now.mono);
-        let outcome = self.publisher.find(id, order).unwrap_or_else(|| {
+        let outcome = self.publisher.ids.find(now.mono, id, order).unwrap_or_else(|| {
             self.refusal().map_or(Ok(()), Err)?;
             let (confirmed, durable) = (self.witnesses.confirmed(), self.durable);
             let (publisher, mut signing) = self.signing(now);
@@ -252,6 +252,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         });
         self.context.counters.orders_refused += u64::from(outcome.is_err());
         outcome
+    }
+
+    /// The number of an order that was submitted before, however long ago, if its id is still known.
+    pub fn recall(&self, id: OrderId, order: &[u8]) -> Option<Result<Sequence, Refusal>> {
+        self.publisher.ids.recall(id, order)
     }
 
     fn signing(&mut self, now: Now) -> (&mut Publisher, Signing<'_, L>) {

@@ -7,8 +7,10 @@ use evencast_types::{Instant, OrderId, Refusal, Sequence};
 
 use crate::session::seal::first_word;
 
-/// Every id is remembered for at least this long.
+/// For this long, the same order under the same id is taken for a retry, whether or not it says so.
 pub const ID_MEMORY: Duration = Duration::from_secs(90);
+/// Every id is remembered for at least this long, since a retry that begins in time may go on for a minute.
+pub const RETRY_MEMORY: Duration = Duration::from_secs(160);
 /// The last this many are remembered however old they are.
 const IDS_KEPT: usize = 4096;
 
@@ -17,30 +19,78 @@ const IDS_KEPT: usize = 4096;
 pub(crate) struct OrderIds {
     /// Each id's sequence number, and a checksum of its order.
     known: BTreeMap<OrderId, (Sequence, u64)>,
-    ages: VecDeque<(Instant, [u8; 16])>,
+    /// Each id, with its number and the end of its [`ID_MEMORY`], in the order of their numbers.
+    ages: VecDeque<(Instant, Sequence, [u8; 16])>,
 }
 
 impl OrderIds {
-    pub fn find(&self, id: OrderId, order: &[u8]) -> Option<Result<Sequence, Refusal>> {
+    /// For an order that may be new. Under an old id it is not published, since it may be a late retry, and it does
+    /// not get the old number, since it may not be.
+    pub fn find(&self, now: Instant, id: OrderId, order: &[u8]) -> Option<Result<Sequence, Refusal>> {
+        Some(self.recall(id, order)?.and_then(|sequence| {
+            let age = self.ages.get(self.ages.partition_point(|&(_, earlier, _)| earlier < sequence));
+            if age.is_some_and(|&(old_at, ..)| now < old_at) { Ok(sequence) } else { Err(Refusal::OldId) }
+        }))
+    }
+
+    /// For an order that says that it is a retry.
+    pub fn recall(&self, id: OrderId, order: &[u8]) -> Option<Result<Sequence, Refusal>> {
         let &(sequence, sum) = self.known.get(&id)?;
         Some(if sum == checksum(order) { Ok(sequence) } else { Err(Refusal::IdReused) })
     }
 
-    pub fn insert(&mut self, now: Instant, id: OrderId, order: &[u8], sequence: Sequence) {
+    /// `age` is zero, except for an order from before this start.
+    pub fn insert(&mut self, now: Instant, age: Duration, id: OrderId, order: &[u8], sequence: Sequence) {
         // Two for one drains a backlog without ever taking long.
         for _ in 0..2 {
             if self.ages.len() > IDS_KEPT
-                && let Some((_, old)) = self.ages.pop_front_if(|(born, _)| now - *born > ID_MEMORY)
+                && let Some((_, number, old)) =
+                    self.ages.pop_front_if(|(old_at, ..)| now - *old_at > RETRY_MEMORY - ID_MEMORY)
+                && let old = OrderId(u128::from_le_bytes(old))
+                // A log can hold an id twice, and the later use then stays.
+                && self.known.get(&old).is_some_and(|&(latest, _)| latest == number)
             {
-                self.known.remove(&OrderId(u128::from_le_bytes(old)));
+                self.known.remove(&old);
             }
         }
-        if self.known.insert(id, (sequence, checksum(order))).is_none() {
-            self.ages.push_back((now, id.0.to_le_bytes()));
-        }
+        self.known.insert(id, (sequence, checksum(order)));
+        self.ages.push_back((now + ID_MEMORY.saturating_sub(age), sequence, id.0.to_le_bytes()));
     }
 }
 
 fn checksum(order: &[u8]) -> u64 {
     first_word(&blake3::hash(order))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ID: OrderId = OrderId(u128::MAX);
+
+    fn at(seconds: u64) -> Instant {
+        Instant::ZERO + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn an_old_id_gets_its_number_only_for_an_order_that_says_it_is_a_retry() {
+        for age_at_start_s in [0, 50] {
+            let mut ids = OrderIds::default();
+            ids.insert(at(age_at_start_s), Duration::from_secs(age_at_start_s), ID, b"cancel", Sequence(7));
+            assert_eq!(ids.find(at(89), ID, b"cancel"), Some(Ok(Sequence(7))));
+            assert_eq!(ids.find(at(91), ID, b"cancel"), Some(Err(Refusal::OldId)));
+            assert_eq!(ids.find(at(91), ID, b"other"), Some(Err(Refusal::IdReused)));
+            assert_eq!(ids.recall(ID, b"cancel"), Some(Ok(Sequence(7))));
+        }
+    }
+
+    #[test]
+    fn a_busy_node_knows_an_id_until_its_last_retry_has_timed_out() {
+        let mut ids = OrderIds::default();
+        ids.insert(at(0), Duration::ZERO, ID, b"buy", Sequence(0));
+        for number in 1..20_000 {
+            ids.insert(at(number / 100), Duration::ZERO, OrderId(number.into()), b"", Sequence(number));
+            assert_eq!(ids.recall(ID, b"buy").is_some(), number / 100 <= 160, "{number}");
+        }
+    }
 }

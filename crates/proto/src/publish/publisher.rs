@@ -69,7 +69,7 @@ pub(crate) struct Publisher {
     /// The batch whose booking is out.
     booking: Option<Syncing>,
     flying: VecDeque<Flying>,
-    ids: OrderIds,
+    pub ids: OrderIds,
     rate: Pace,
     /// A running mean, by which a batch's instant allows for its sync.
     sync_time: Duration,
@@ -167,8 +167,10 @@ impl Publisher {
         let mut headers = self.unsent.iter().map(Batch::header);
         let opening = headers.find(|it| it.passes_over(head.end) && is_in_chain(it.previous));
         self.tip = opening.map_or(head, |it| it.previous);
-        let mut remember =
-            |batch: &Batch| batch.orders().for_each(|it| self.ids.insert(now, it.id, it.bytes, it.sequence));
+        let mut remember = |batch: &Batch| {
+            let age = signing.now.wall - batch.header().instant;
+            batch.orders().for_each(|it| self.ids.insert(now, age, it.id, it.bytes, it.sequence));
+        };
         signing.streams.store.read(me, Sequence::ZERO, &mut |batch| {
             if batch.header().end() > self.tip.end {
                 return ControlFlow::Break(());
@@ -203,10 +205,6 @@ impl Publisher {
         if self.tip.end > Sequence::ZERO {
             self.close::<S, L>(signing);
         }
-    }
-
-    pub fn find(&self, id: OrderId, order: &[u8]) -> Option<Result<Sequence, Refusal>> {
-        self.ids.find(id, order)
     }
 
     pub fn submit<S: Suite, L: Store>(
@@ -255,7 +253,7 @@ impl Publisher {
         self.throttle.charge(now, cost::of_batch_bytes(bytes));
         self.rate.charge(now, rate_cost(signing.context.roster.rules(), 1, bytes));
         self.draft.push(id, order);
-        self.ids.insert(now, id, order, sequence);
+        self.ids.insert(now, Duration::ZERO, id, order, sequence);
         Ok(sequence)
     }
 

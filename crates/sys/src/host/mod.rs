@@ -7,6 +7,7 @@ mod link;
 pub mod option;
 mod placement;
 mod probe;
+pub mod queues;
 mod raw;
 mod routes;
 mod signals;

@@ -42,7 +42,7 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
     }
     for (&number, reader) in &readers.by_number {
         for (&publisher, stream) in &reader.streams {
-            check_skips(readers, number, publisher, stream, verdict);
+            check_skips(number, publisher, stream, verdict);
             check_gaps(orders, readers, number, publisher, stream, verdict);
             for shown in &stream.shown {
                 let fate = orders.get(&shown.ticket);
@@ -105,7 +105,7 @@ fn has_no_proof(notes: &Notes, orders: &Orders, ticket: Ticket, abandoned_us: u6
         || notes.has(Note::Removed(ticket.publisher), ..told_us)
 }
 
-/// The subscribers that have the order neither under this number, nor under one that was abandoned.
+/// The subscribers at which the order does not stand under this number, and that got no gap over it.
 fn lacking(
     readers: &Readers,
     ticket: Ticket,
@@ -117,13 +117,15 @@ fn lacking(
             let stream = reader.streams.get(&ticket.publisher);
             match stream.and_then(|stream| stream.find(ticket.id)) {
                 Some(shown) if shown.ticket != ticket => Some((number, "has other bytes for")),
-                Some(shown) if shown.sequence == sequence || shown.abandoned_us.is_some() => None,
-                Some(_) => Some((number, "has another number for")),
-                None if stream
+                Some(shown) if shown.abandoned_us.is_none() => {
+                    (shown.sequence != sequence).then_some((number, "has another number for"))
+                }
+                _ if stream
                     .is_some_and(|stream| stream.gaps.iter().any(|(gap, _)| gap.contains(&sequence))) =>
                 {
                     None
                 }
+                Some(_) => Some((number, "was left with an abandonment of")),
                 None => Some((number, "never got")),
             }
         },
@@ -179,16 +181,9 @@ fn check_gaps(
     }
 }
 
-/// A number may be passed over in silence only for a repeat of an abandoned order.
-fn check_skips(readers: &Readers, number: u32, publisher: NodeId, stream: &Stream, verdict: &mut Verdict) {
-    let abandoned = stream.shown.iter().filter(|shown| shown.abandoned_us.is_some()).count() as u64;
+fn check_skips(number: u32, publisher: NodeId, stream: &Stream, verdict: &mut Verdict) {
     for skipped in &stream.skipped {
-        let is_repeat =
-            |ticket: &Ticket| stream.find(ticket.id).is_some_and(|shown| shown.abandoned_us.is_some());
-        let mut known = readers.meanings.range((publisher, skipped.start)..(publisher, skipped.end));
-        if skipped.end - skipped.start > abandoned || !known.all(|(_, (ticket, _))| is_repeat(ticket)) {
-            let detail = format_args!("subscriber {number} skipped numbers {skipped:?} of node {publisher}");
-            verdict.blame(Promise::InSequence, detail);
-        }
+        let detail = format_args!("subscriber {number} skipped numbers {skipped:?} of node {publisher}");
+        verdict.blame(Promise::InSequence, detail);
     }
 }

@@ -30,7 +30,7 @@ pub struct Stream {
     by_id: FxHashMap<OrderId, usize>,
     /// Each with when it was told.
     pub gaps: Vec<(Range<u64>, u64)>,
-    /// Numbers that were passed over with no event. Only a library that drops repeats may do that.
+    /// Numbers that were passed over with no event.
     pub skipped: Vec<Range<u64>>,
     pub forks: u64,
 }
@@ -122,11 +122,11 @@ impl Follower<'_> {
                 self.verdict.tally.resumptions += 1;
                 reader.steady_since_us = u64::MAX;
             }
-            Sight::Order { ticket, sequence, instant } => {
+            Sight::Order { ticket, sequence, instant, repeat } => {
                 self.learn(at_us, ticket, sequence, Some(instant));
                 let node = reader.node.unwrap_or(ticket.publisher);
                 let shown = Shown { at_us, ticket, sequence, node, abandoned_us: None };
-                self.see_order(who, reader.streams.entry(ticket.publisher).or_default(), shown);
+                self.see_order(who, reader.streams.entry(ticket.publisher).or_default(), shown, repeat);
             }
             Sight::Gap { publisher, from, to } => {
                 if !self.notes.has(Note::ShortRetention, ..) {
@@ -179,7 +179,7 @@ impl Follower<'_> {
         }
     }
 
-    fn see_order(&mut self, who: std::fmt::Arguments, stream: &mut Stream, shown: Shown) {
+    fn see_order(&mut self, who: std::fmt::Arguments, stream: &mut Stream, shown: Shown, repeat: bool) {
         let Shown { ticket, sequence, at_us, .. } = shown;
         self.verdict.tally.deliveries += 1;
         match self.orders.get(&ticket).filter(|fate| fate.submitted_us <= at_us) {
@@ -197,7 +197,11 @@ impl Follower<'_> {
         }
         stream.pass_to(sequence);
         stream.next = sequence.saturating_add(1);
-        if let Some(first) = stream.find(ticket.id) {
+        if repeat && stream.find(ticket.id).is_none() {
+            self.verdict
+                .blame(Promise::Once, format_args!("{who} got {ticket} as a repeat, and never before"));
+        }
+        if let Some(first) = stream.find(ticket.id).filter(|first| !repeat || first.abandoned_us.is_none()) {
             let (first_number, first_time) = (first.sequence, At(first.at_us));
             let detail = format_args!("{who} got {ticket} as {sequence}, and as {first_number} {first_time}");
             return self.verdict.blame(Promise::Once, detail);

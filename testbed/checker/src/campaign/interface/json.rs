@@ -4,7 +4,7 @@ use anyhow::{Context, bail};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::Bytes;
-use evencast_client::{CloseReason, Event, Message, Order, Request, Welcome};
+use evencast_client::{CloseReason, Event, Message, Order, Request, Terms, Welcome};
 use evencast_types::OrderId;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -13,6 +13,9 @@ use serde_json::{Value, json};
 /// `None` for a hello, which a WebSocket says in its headers.
 pub fn request(request: &Request) -> Option<Value> {
     Some(match request {
+        Request::Terms(Terms { deadline, follows, is_retry }) => {
+            json!({ "type": "terms", "deadline_ns": deadline, "follows": follows, "retry": is_retry })
+        }
         Request::Publish { id, order } => {
             let id = format!("{:x}", id.0);
             match std::str::from_utf8(order) {
@@ -51,6 +54,7 @@ pub fn message(object: &Value) -> anyhow::Result<Option<Message>> {
             instant: field(object, "instant_ns")?,
             arrived: field(object, "arrived_ns")?,
             arrival: field(object, "arrival")?,
+            repeat: object["repeat"] == true,
             bytes: field::<String>(object, "text").map(Bytes::from).or_else(|_| decode("base64"))?,
         })),
         "gap" => event(Event::Gap { publisher: publisher()?, from: number("from")?, to: number("to")? }),

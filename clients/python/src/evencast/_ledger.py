@@ -1,0 +1,189 @@
+"""The orders whose outcome is still open, and what each answer means for them. It has no socket and no clock.
+
+The Rust library's ledger has the same rules. `journal/terms-of-an-order.md` gives the reasons.
+"""
+
+import heapq
+from collections import OrderedDict
+from dataclasses import dataclass
+from zlib import crc32
+
+from . import _wire
+from ._errors import EvencastError, OutcomeUnknown, Refused
+from ._events import Heartbeat, Refusal
+from ._pending import Pending, State
+
+# A node surely knows an id for this long. An older order is only asked after, and never published.
+_SAFE_RETRY_AGE_S = 150.0
+_DOUBTS_KEPT_S = 300.0
+# The node's clock is taken to count at least so many nanoseconds in one of this host's seconds.
+_NODE_NS_PER_S = 999_000_000
+# No attempt can have published an order that is refused so.
+_FINAL = (Refusal.TOO_LARGE, Refusal.ID_REUSED)
+_OF_THE_ORDER = (*_FINAL, Refusal.OLD_ID, Refusal.EXPIRED)
+
+
+@dataclass(slots=True)
+class _Doubt:
+    """An order that ended unknown. Only its node can know of it, and its connection may owe answers."""
+
+    node: int
+    connection: int
+    checksum: int
+    submitted: float
+    noted: float
+
+
+@dataclass(slots=True)
+class _Run:
+    """Orders that were sent on one connection, each on the terms that the one before it is taken."""
+
+    is_begun: bool = False
+    # The last order sent, until it has an answer.
+    last: int | None = None
+    # The refusal that ended the run. The node refuses the rest of it as out of turn.
+    ended_by: Refusal | None = None
+    # A refused order is to be tried again, after the next sweep.
+    is_resting: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class _Deadlines:
+    """The node's clock had reached `reached_ns` when this host's showed `heard`."""
+
+    heard: float
+    reached_ns: int
+    last_beat_ns: int
+
+    def at_node_ns(self, moment: float) -> int:
+        return self.reached_ns + int((moment - self.heard) * _NODE_NS_PER_S)
+
+
+class Ledger:
+    def __init__(self, node: int) -> None:
+        self.open: dict[int, Pending] = {}
+        # An answer that the connection still owes would be taken for that of another order.
+        self.must_reconnect = False
+        self._node = node
+        self._connection = 0
+        self._turns = 0
+        # A heap by turn, so that retries keep the order in which they were submitted.
+        self._waiting: list[tuple[int, Pending]] = []
+        self._run = _Run()
+        self._deadlines: _Deadlines | None = None
+        self._doubts: OrderedDict[int, _Doubt] = OrderedDict()
+
+    def follow(self, node: int) -> bool:
+        """Whether orders may go to `node`. Any but the node that took an order would publish it again."""
+        if not any(order._is_in_doubt for order in self.open.values()):
+            self._node = node
+        return self._node == node
+
+    def add(self, order: Pending) -> None:
+        if len(order._data) > _wire.MAX_ORDER_BYTES:
+            return order._finish(Refused(Refusal.TOO_LARGE))
+        if earlier := self.open.get(order.id):
+            if earlier._data != order._data:
+                return order._finish(Refused(Refusal.ID_REUSED))
+            earlier._is_in_doubt |= order._is_in_doubt
+            earlier._twins += (order,)
+            return None if earlier._sequence is None else order._accept(earlier._sequence)
+        if doubt := self._doubts.get(order.id):
+            is_same = doubt.checksum == crc32(order._data)
+            if doubt.node != self._node:
+                return order._finish(
+                    OutcomeUnknown(order.id, None) if is_same else Refused(Refusal.ID_REUSED)
+                )
+            order._is_in_doubt |= is_same
+            order._age_s = max(order._age_s, order._submitted - doubt.submitted)
+            self.must_reconnect |= not is_same and doubt.connection == self._connection
+        self._turns = order._turn = self._turns + 1
+        self.open[order.id] = order
+        return heapq.heappush(self._waiting, (order._turn, order))
+
+    def take_frames(self, now: float) -> bytes:
+        """What is to be sent now. An order past its deadline is stale, and is not sent."""
+        run, frames = self._run, []
+        if not self._deadlines or (run.ended_by and (run.last is not None or run.is_resting)):
+            return b""
+        if run.ended_by:
+            run = self._run = _Run()
+        while self._waiting:
+            _, order = heapq.heappop(self._waiting)
+            if order._state is State.WAITING and now < order._deadline:
+                take_by = _take_by(order)
+                deadline_ns = self._deadlines.at_node_ns(take_by) if now < take_by else 0
+                frames.append(
+                    _wire.publish(order.id, order._data, deadline_ns, run.is_begun, order._is_retry)
+                )
+                order._state, run.is_begun, run.last = State.IN_FLIGHT, True, order.id
+        return b"".join(frames)
+
+    def handle(self, now: float, message: _wire.Message) -> None:
+        if isinstance(message, _wire.Acknowledgement):
+            if self._run.last == message.id and not message.is_confirmed:
+                self._run.last = None
+            if order := self.open.get(message.id):
+                order._accept(message.sequence)
+                if message.is_confirmed:
+                    self._finish(now, order, None)
+        elif isinstance(message, _wire.Refusing):
+            if self._run.last == message.id:
+                self._run.last = None
+            self._run.ended_by = self._run.ended_by or message.reason
+            if order := self.open.get(message.id):
+                self._handle_refusal(now, order, message.reason, self._run.ended_by)
+        elif isinstance(message, Heartbeat):
+            # One that was held up says less than those before it, unless the node's clock was set back.
+            known, time_ns = self._deadlines, message.time_ns
+            reckoned_ns = known.at_node_ns(now) if known and known.last_beat_ns <= time_ns else 0
+            self._deadlines = _Deadlines(now, max(reckoned_ns, time_ns), time_ns)
+
+    def _handle_refusal(self, now: float, order: Pending, reason: Refusal, cause: Refusal) -> None:
+        # What kept the node from taking an earlier order goes for this one too, unless it lay in that order.
+        if reason is Refusal.OUT_OF_TURN and cause not in _OF_THE_ORDER:
+            reason = cause
+        order._state = State.WAITING
+        heapq.heappush(self._waiting, (order._turn, order))
+        if reason is Refusal.OUT_OF_TURN:
+            return
+        order._refusal = reason
+        # Any other refusal speaks of the node just now, which may not even remember an earlier attempt yet.
+        is_final = reason is Refusal.OLD_ID or not order._is_in_doubt
+        if reason in _FINAL:
+            self._finish(now, order, Refused(reason))
+        elif _take_by(order) <= now if reason is Refusal.EXPIRED else is_final:
+            self._finish(now, order, order._failure())
+        else:
+            self._run.is_resting = True
+
+    def handle_disconnect(self) -> None:
+        """Accepted orders are sent again too: that is how their confirmation finds the new stream."""
+        self._run, self._deadlines, self.must_reconnect = _Run(), None, False
+        self._connection += 1
+        for order in self.open.values():
+            order._is_in_doubt |= order._state is not State.WAITING
+            order._state = State.WAITING
+        self._waiting = [(order._turn, order) for order in self.open.values()]
+
+    def sweep(self, now: float) -> None:
+        self._run.is_resting = False
+        for order in [order for order in self.open.values() if not now < order._deadline]:
+            self._finish(now, order, order._failure())
+        if len(self._waiting) > 2 * len(self.open):
+            self._waiting = sorted(it for it in self._waiting if it[1]._state is State.WAITING)
+
+    def _finish(self, now: float, order: Pending, error: EvencastError | None) -> None:
+        if isinstance(error, OutcomeUnknown):
+            doubts, first = self._doubts, order._submitted - order._age_s
+            doubts[order.id] = _Doubt(self._node, self._connection, crc32(order._data), first, now)
+            doubts.move_to_end(order.id)
+            while next(iter(doubts.values())).noted < now - _DOUBTS_KEPT_S:
+                doubts.popitem(last=False)
+        del self.open[order.id]
+        order._finish(error)
+
+
+def _take_by(order: Pending) -> float:
+    """Until when the node may publish it."""
+    return min(order._deadline, order._submitted + _SAFE_RETRY_AGE_S - order._age_s)

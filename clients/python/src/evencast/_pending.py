@@ -1,0 +1,117 @@
+"""A submitted order, as its caller sees it."""
+
+import os
+import threading
+from enum import Enum, auto
+
+from ._errors import EvencastError, NotSent, OutcomeUnknown, Refused
+from ._events import Refusal
+
+
+class State(Enum):
+    WAITING = auto()
+    IN_FLIGHT = auto()
+    ACCEPTED = auto()
+    DONE = auto()
+
+
+def shut_gate() -> threading.Lock:
+    """Any number of callers wait for it to open by entering it. Unlike an `Event`, it runs no Python while
+    it is held, so a signal's handler can never find it held by the code that it interrupted."""
+    gate = threading.Lock()
+    gate.acquire()
+    return gate
+
+
+class Pending:
+    """A submitted order. Each wait raises `Refused`, `NotSent` or `OutcomeUnknown` if it fails."""
+
+    __slots__ = (
+        "_accepted",
+        "_age_s",
+        "_data",
+        "_deadline",
+        "_done",
+        "_error",
+        "_handed",
+        "_is_in_doubt",
+        "_is_retry",
+        "_process",
+        "_refusal",
+        "_sequence",
+        "_state",
+        "_submitted",
+        "_turn",
+        "_twins",
+        "id",
+    )
+
+    def __init__(
+        self, id: int, data: bytes, *, is_retry: bool, now: float, timeout_s: float, age_s: float = 0.0
+    ) -> None:
+        self.id = id
+        self._data = data
+        # Whatever the node has under this id is this order, however old that is.
+        self._is_retry = is_retry
+        # An attempt other than the one in flight may have published the order.
+        self._is_in_doubt = is_retry
+        self._submitted = now
+        self._deadline = now + timeout_s
+        # How long before its submission the first attempt was, as far as is known.
+        self._age_s = age_s
+        self._process = os.getpid()
+        self._turn = 0
+        self._state = State.WAITING
+        self._refusal: Refusal | None = None
+        self._sequence: int | None = None
+        self._error: EvencastError | None = None
+        # Later submissions of its id and bytes, which share its fate.
+        self._twins: tuple[Pending, ...] = ()
+        self._handed, self._accepted, self._done = shut_gate(), shut_gate(), shut_gate()
+
+    def done(self) -> bool:
+        """Whether `confirmed` would return or raise at once."""
+        return self._state is State.DONE or self._process != os.getpid()
+
+    def accepted(self) -> int:
+        """Waits until the order is on the node's own disk, and returns its sequence number."""
+        if self._sequence is None and not self.done():
+            with self._accepted:
+                pass
+        return self.confirmed() if self._sequence is None else self._sequence
+
+    def confirmed(self) -> int:
+        """Waits until it is on enough peers' disks to outlive the node's, and returns its number."""
+        if not self.done():
+            with self._done:
+                pass
+        if self._state is not State.DONE:
+            # Only the process that submitted it hears the answer.
+            raise OutcomeUnknown(self.id, None)
+        if self._error:
+            raise self._error
+        assert self._sequence is not None
+        return self._sequence
+
+    def _failure(self, cause: str = "the node could not be reached") -> EvencastError:
+        """Why it ends, if it is given up now."""
+        if self._state is not State.WAITING or self._is_in_doubt:
+            return OutcomeUnknown(self.id, self._refusal)
+        return Refused(self._refusal) if self._refusal else NotSent(cause)
+
+    def _accept(self, sequence: int) -> None:
+        is_first, self._sequence = self._sequence is None, sequence
+        self._state, self._is_retry = State.ACCEPTED, True
+        if is_first:
+            self._accepted.release()
+        for twin in self._twins:
+            twin._accept(sequence)
+
+    def _finish(self, error: EvencastError | None) -> None:
+        self._error = error
+        self._state = State.DONE
+        self._done.release()
+        if self._sequence is None:
+            self._accepted.release()
+        for twin in self._twins:
+            twin._finish(error)

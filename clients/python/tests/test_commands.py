@@ -1,0 +1,61 @@
+"""What `evencast publish` and `evencast subscribe` do when their node or their reader fails them."""
+
+import json
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from stand_in import StandIn, order, stand_in
+from venue import BINARY, PATIENCE_S
+
+
+@pytest.fixture
+def node() -> Iterator[StandIn]:
+    with stand_in() as running:
+        yield running
+
+
+@pytest.mark.parametrize("is_stopped", [False, True])
+def test_the_cursor_is_where_the_reader_is(node: StandIn, tmp_path: Path, is_stopped: bool) -> None:
+    node.feed = [(number + 1, order(number, number)) for number in range(3000)]
+    path = tmp_path / "cursor.json"
+    command = [BINARY, "subscribe", "--from", "beginning", "--cursor", path, "--api", node.endpoint]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as process:
+        try:
+            assert process.stdout and all(process.stdout.readline() for _ in range(50))
+            process.send_signal(signal.SIGTERM) if is_stopped else process.stdout.close()
+            assert process.wait(PATIENCE_S) == 0
+        finally:
+            process.kill()
+    assert json.loads(path.read_text())["cursor"] == {"7": 50}
+
+
+def test_a_backlog_is_saved_as_it_is_read(node: StandIn, tmp_path: Path) -> None:
+    node.feed = [(number + 1, order(number, number)) for number in range(3000)]
+    path = tmp_path / "cursor.json"
+    command = [BINARY, "subscribe", "--from", "beginning", "--cursor", path, "--api", node.endpoint]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as process:
+        try:
+            assert process.stdout and all(process.stdout.readline() for _ in range(1000))
+            deadline = time.monotonic() + PATIENCE_S
+            while json.loads(path.read_text())["cursor"] != {"7": 1000}:
+                assert time.monotonic() < deadline
+                time.sleep(0.01)
+        finally:
+            process.kill()
+
+
+def test_exit_status_1_is_never_said_of_an_order_that_may_be_published(node: StandIn, tmp_path: Path) -> None:
+    with open("/dev/full", "w") as full:
+        done = subprocess.run(
+            [BINARY, "publish", "buy", "--api", node.endpoint], stdout=full, stderr=subprocess.PIPE
+        )
+    assert done.returncode == 0 and b"confirmed" in done.stderr
+    nowhere = ["buy", "--timeout", "1", "--api", f"unix:{tmp_path}/absent"]
+    assert [subprocess.call([BINARY, "publish", flag, "7f", *nowhere]) for flag in ("--id", "--retry")] == [
+        1,
+        3,
+    ]

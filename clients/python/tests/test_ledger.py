@@ -1,0 +1,108 @@
+"""The publisher's rules, with no socket and no clock."""
+
+import struct
+
+import pytest
+
+from evencast import Heartbeat, OutcomeUnknown, Pending, Refusal, Refused
+from evencast._ledger import Ledger
+from evencast._publisher import _age_s, _choose_id
+from evencast._wire import Refusing
+
+NODE_NS = 7 * 10**12
+
+
+class Desk:
+    def __init__(self) -> None:
+        self.ledger, self.now, self.deadline_ns = Ledger(1), 0.0, 0
+        self.connect(1)
+
+    def connect(self, node: int) -> bool:
+        self.ledger.handle_disconnect()
+        self.ledger.handle(self.now, Heartbeat(NODE_NS))
+        return self.ledger.follow(node)
+
+    def add(self, id: int, data: bytes = b"buy", *, is_retry: bool = False, age_s: float = 0) -> Pending:
+        self.ledger.add(order := Pending(id, data, is_retry=is_retry, now=self.now, timeout_s=1, age_s=age_s))
+        return order
+
+    def sent(self) -> list[tuple[int, bool]]:
+        """Each id, and whether it follows the one before."""
+        orders = list(struct.iter_unpack("<5xQ?x5x16s3x", self.ledger.take_frames(self.now)))
+        self.deadline_ns = orders[-1][0] if orders else 0
+        return [(int.from_bytes(id), follows) for _, follows, id in orders]
+
+    def refuse(self, id: int, reason: Refusal) -> None:
+        self.ledger.handle(self.now, Refusing(id, reason))
+
+    def wait(self, seconds: float) -> None:
+        self.now += seconds
+        self.ledger.sweep(self.now)
+
+
+def test_a_cancel_waits_behind_a_quote_whose_retry_is_refused() -> None:
+    desk = Desk()
+    desk.add(0)
+    desk.sent()
+    desk.connect(1)
+    assert desk.sent() == [(0, False)]
+    desk.refuse(0, Refusal.CATCHING_UP)
+    desk.add(1)
+    assert desk.sent() == []
+    desk.wait(0)
+    assert desk.sent() == [(0, False), (1, True)]
+
+
+@pytest.mark.parametrize(("cause", "is_shared"), [(Refusal.OVERLOADED, True), (Refusal.ID_REUSED, False)])
+def test_an_order_out_of_turn_shares_only_a_refusal_of_the_nodes(cause: Refusal, is_shared: bool) -> None:
+    desk = Desk()
+    _, second = desk.add(0), desk.add(1)
+    desk.sent()
+    desk.refuse(0, cause)
+    desk.refuse(1, Refusal.OUT_OF_TURN)
+    assert (second.done(), desk.sent()) == (is_shared, [] if is_shared else [(1, False)])
+    if is_shared:
+        with pytest.raises(Refused, match=cause):
+            second.confirmed()
+
+
+@pytest.mark.parametrize(("data", "must_reconnect"), [(b"buy", False), (b"ask", True)])
+def test_other_bytes_never_share_a_connection_with_an_ids_first_answers(
+    data: bytes, must_reconnect: bool
+) -> None:
+    desk = Desk()
+    desk.add(0)
+    desk.sent()
+    desk.wait(1)
+    desk.add(0, data, is_retry=True)
+    assert desk.ledger.must_reconnect is must_reconnect
+
+
+def test_an_order_carries_its_deadline_and_is_not_sent_after_it() -> None:
+    desk = Desk()
+    desk.add(0)
+    desk.now = 1
+    desk.add(1)
+    assert (desk.sent(), desk.deadline_ns) == ([(1, False)], NODE_NS + 1_998_000_000)
+
+
+def test_a_retry_that_the_node_may_have_forgotten_only_asks() -> None:
+    desk, id = Desk(), _choose_id(None, None) - (151 << 32)
+    late = desk.add(id, is_retry=True, age_s=_age_s(id))
+    assert (desk.sent(), desk.deadline_ns) == ([(id, False)], 0)
+    desk.refuse(id, Refusal.EXPIRED)
+    with pytest.raises(OutcomeUnknown, match="expired"):
+        late.confirmed()
+
+
+def test_a_publisher_follows_its_address_to_another_node_but_an_order_in_doubt_does_not() -> None:
+    desk = Desk()
+    desk.add(0)
+    desk.sent()
+    assert not desk.connect(2)
+    desk.wait(1)
+    assert desk.connect(2)
+    with pytest.raises(OutcomeUnknown):
+        desk.add(0, is_retry=True).confirmed()
+    desk.add(1)
+    assert desk.sent() == [(1, False)]

@@ -1,0 +1,22 @@
+//! The ids that the libraries choose. Each tells when it was made, so that any process can see that a retry is too late.
+
+use std::time::Duration;
+
+use evencast_types::{OrderId, WallTime};
+
+/// The last 32 bits of such an id. The 32 before them are Unix seconds, and the first 64 are random.
+const TAG: u32 = 0xec1d_7411;
+
+pub fn new_id(now: WallTime) -> OrderId {
+    OrderId(u128::from(rand::random::<u64>()) << 64 | u128::from(seconds(now)) << 32 | u128::from(TAG))
+}
+
+/// Zero for an id that does not tell.
+pub fn age(OrderId(id): OrderId, now: WallTime) -> Duration {
+    let age_s = seconds(now).saturating_sub((id >> 32) as u32);
+    Duration::from_secs(if id as u32 == TAG { age_s.into() } else { 0 })
+}
+
+fn seconds(time: WallTime) -> u32 {
+    (time.as_nanos() / 1_000_000_000) as u32
+}

@@ -1,0 +1,191 @@
+//! The ledger, with no socket and no clock.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_types::{NodeId, OrderId, Refusal, WallTime};
+use tokio::sync::{Semaphore, oneshot};
+use tokio::time::Instant;
+
+use super::ids;
+use super::ledger::{Entry, Ledger, Waiter};
+use super::submission::{Outcome, PublishError, Submission};
+use crate::{Event, Message, Request, Terms};
+
+const SECOND: Duration = Duration::from_secs(1);
+const NODE_TIME: WallTime = WallTime::from_nanos(7_000_000_000_000);
+
+struct Desk {
+    ledger: Ledger,
+    now: Instant,
+    /// The terms of the last order sent.
+    terms: Terms,
+}
+
+impl Desk {
+    fn new(is_patient: bool) -> Self {
+        let mut desk = Self { ledger: Ledger::new(is_patient), now: Instant::now(), terms: Terms::default() };
+        assert!(desk.connect(1));
+        desk
+    }
+
+    fn connect(&mut self, node: u16) -> bool {
+        self.ledger.handle_disconnect();
+        self.hear(Message::Event(Event::Heartbeat { time: NODE_TIME }));
+        self.ledger.follow(NodeId(node))
+    }
+
+    /// It has a second to live.
+    fn add(&mut self, submission: Submission, age: Duration) -> oneshot::Receiver<Outcome> {
+        let (on_confirmed, outcome) = oneshot::channel();
+        let _room = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        let waiter = Waiter { on_accepted: None, on_confirmed, _room };
+        self.ledger.add(Entry::new(submission.with_timeout(SECOND), self.now, age, waiter));
+        outcome
+    }
+
+    fn order(&mut self, id: u128) -> oneshot::Receiver<Outcome> {
+        self.add(Submission::new("buy").with_id(OrderId(id)), Duration::ZERO)
+    }
+
+    fn retry(&mut self, id: u128, text: &'static str) -> oneshot::Receiver<Outcome> {
+        self.add(Submission::new(text).retry_of(OrderId(id)), Duration::ZERO)
+    }
+
+    /// Each id, and whether it follows the one before.
+    fn sent(&mut self) -> Vec<(u128, bool)> {
+        let mut sent = Vec::new();
+        self.ledger.send_waiting(self.now, |request| match request {
+            Request::Terms(terms) => self.terms = terms,
+            Request::Publish { id, .. } => sent.push((id.0, self.terms.follows)),
+            other => panic!("{other:?}"),
+        });
+        sent
+    }
+
+    fn hear(&mut self, message: Message) {
+        self.ledger.handle_message(self.now, &message);
+    }
+
+    fn refuse(&mut self, id: u128, reason: Refusal) {
+        self.hear(Message::Refused { id: OrderId(id), reason });
+    }
+
+    fn pass(&mut self, time: Duration) {
+        self.now += time;
+        self.ledger.sweep(self.now);
+    }
+}
+
+fn unknown(id: u128, last_refusal: Option<Refusal>) -> Outcome {
+    Err(PublishError::Unknown { id: OrderId(id), last_refusal })
+}
+
+#[test]
+fn an_order_is_refused_at_its_timeout_only_if_every_attempt_was() {
+    let mut desk = Desk::new(true);
+    let [mut first, mut second] = [0, 1].map(|id| desk.order(id));
+    desk.sent();
+    desk.refuse(0, Refusal::CutOff);
+    desk.pass(Duration::ZERO);
+    assert_eq!(desk.sent(), [], "the second has no answer yet");
+    desk.pass(SECOND);
+    assert_eq!(first.try_recv(), Ok(Err(PublishError::Refused(Refusal::CutOff))));
+    assert_eq!(second.try_recv(), Ok(unknown(1, None)));
+}
+
+#[test]
+fn a_cancel_waits_behind_a_quote_whose_retry_is_refused() {
+    for is_patient in [false, true] {
+        let mut desk = Desk::new(is_patient);
+        desk.order(0);
+        desk.sent();
+        desk.connect(1);
+        assert_eq!(desk.sent(), [(0, false)]);
+        desk.refuse(0, Refusal::CatchingUp);
+        desk.order(1);
+        assert_eq!(desk.sent(), []);
+        desk.pass(Duration::ZERO);
+        assert_eq!(desk.sent(), [(0, false), (1, true)]);
+    }
+}
+
+#[test]
+fn an_order_that_is_out_of_turn_shares_only_a_refusal_that_speaks_of_the_node() {
+    for (cause, is_shared) in [(Refusal::Overloaded, true), (Refusal::IdReused, false)] {
+        let mut desk = Desk::new(false);
+        let [mut first, mut second] = [0, 1].map(|id| desk.order(id));
+        desk.sent();
+        desk.refuse(0, cause);
+        desk.refuse(1, Refusal::OutOfTurn);
+        let refused = Err(PublishError::Refused(cause));
+        assert_eq!(
+            (first.try_recv().ok(), second.try_recv().ok()),
+            (Some(refused), is_shared.then_some(refused))
+        );
+        assert_eq!(desk.sent(), Vec::from_iter((!is_shared).then_some((1, false))));
+    }
+}
+
+#[test]
+fn other_bytes_under_an_id_never_share_a_connection_with_its_first_answers() {
+    for (text, must_reconnect) in [("buy", false), ("sell", true)] {
+        let mut desk = Desk::new(false);
+        desk.order(0);
+        desk.sent();
+        desk.pass(SECOND);
+        desk.retry(0, text);
+        assert_eq!(desk.ledger.must_reconnect, must_reconnect);
+    }
+}
+
+#[test]
+fn an_order_carries_its_deadline_by_the_nodes_clock() {
+    let mut desk = Desk::new(false);
+    desk.order(0);
+    desk.sent();
+    assert_eq!(desk.terms.deadline, Some(NODE_TIME + Duration::from_millis(999)));
+}
+
+#[test]
+fn a_retry_that_the_node_may_have_forgotten_only_asks() {
+    let mut desk = Desk::new(false);
+    let id = ids::new_id(NODE_TIME);
+    let mut late = desk.add(Submission::new("buy").retry_of(id), ids::age(id, NODE_TIME + 151 * SECOND));
+    desk.sent();
+    assert_eq!(desk.terms, Terms { deadline: Some(WallTime::ZERO), follows: false, is_retry: true });
+    desk.refuse(id.0, Refusal::Expired);
+    assert_eq!(late.try_recv(), Ok(unknown(id.0, Some(Refusal::Expired))));
+
+    desk.order(1);
+    desk.sent();
+    desk.pass(151 * SECOND);
+    desk.retry(1, "buy");
+    desk.sent();
+    assert_eq!(desk.terms.deadline, Some(WallTime::ZERO));
+}
+
+#[test]
+fn a_publisher_follows_its_address_to_another_node_but_an_order_in_doubt_does_not() {
+    let mut desk = Desk::new(false);
+    desk.order(0);
+    desk.sent();
+    assert!(!desk.connect(2));
+    desk.pass(SECOND);
+    assert!(desk.connect(2));
+    assert_eq!(desk.retry(0, "buy").try_recv(), Ok(unknown(0, None)));
+    desk.order(1);
+    assert_eq!(desk.sent(), [(1, false)]);
+}
+
+#[test]
+fn spaced_orders_that_were_held_up_do_not_go_out_in_a_burst() {
+    let mut desk = Desk::new(true);
+    for _ in 0..5 {
+        desk.add(Submission::new("buy").with_spacing(SECOND / 10), Duration::ZERO);
+    }
+    for pause in [SECOND / 2, SECOND / 10] {
+        desk.pass(pause);
+        assert_eq!(desk.sent().len(), 1);
+    }
+}

@@ -1,0 +1,188 @@
+//! `evencast subscribe`. One thread prints, and may block on the reader. Another keeps the cursor and hears signals.
+
+mod output;
+mod place;
+mod text;
+
+use std::io::{self, BufWriter, Write};
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use anyhow::Context;
+use evencast_client::{Event, Start, Subscriber};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
+use output::Output;
+use place::{Place, Printed};
+
+/// A pipe takes so much in one piece, so a stop leaves no part of a line in it.
+const WRITE_BYTES: usize = 4096;
+const SAVE_PERIOD: Duration = Duration::from_millis(250);
+const LAST_POLL_PERIOD: Duration = Duration::from_millis(2);
+
+const EXAMPLES: &str = "\
+Examples:
+  evencast subscribe                              from now on, until Ctrl-C
+  evencast subscribe --from beginning --until-live   all that the node has kept
+  evencast subscribe --json --cursor place.json   carry on where the last run stopped
+
+Orders go to standard output, as: publisher, sequence, id, arrival, microseconds
+after the instant, text. Other events go to standard error. With --json, all go
+to standard output, as on the WebSocket.
+
+The cursor moves only past what has been read from the output. So with --cursor,
+the command does not end until a pipe's reader has taken everything, or has gone.";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    /// Where to start, unless the cursor file exists
+    #[arg(long, value_enum, default_value_t = Origin::Now)]
+    from: Origin,
+    /// Resume from this file, and keep it up to date
+    #[arg(long, value_name = "FILE")]
+    cursor: Option<PathBuf>,
+    /// Stop after this many orders
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+    count: Option<u64>,
+    /// Stop when the replay is over
+    #[arg(long)]
+    until_live: bool,
+    /// Print each event as a line of JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    node: NodeArgs,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Origin {
+    Now,
+    /// The oldest order that the node has kept
+    Beginning,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let start = match (self.cursor.as_deref().map(place::load).transpose()?.flatten(), self.from) {
+            (Some(cursor), _) => Start::At(cursor),
+            (None, Origin::Now) => Start::Now,
+            (None, Origin::Beginning) => Start::Beginning,
+        };
+        let (printing, keeping, out) = (runtime()?, runtime()?, Arc::new(Output::standard()?));
+        let mut subscriber =
+            self.node.explain(printing.block_on(Subscriber::connect(self.node.target()?, start)))?;
+        let signals = keeping.block_on(async { StopRequests::new() })?;
+        let (log, printed) = mpsc::channel();
+        let place = self.cursor.clone().map(|path| Place::new(path, subscriber.cursor().clone(), printed));
+        place.iter().try_for_each(|place| place.save_whole(&out.file))?;
+
+        let ((stop, stopped), (end, ended)) = (oneshot::channel(), oneshot::channel());
+        let (printer_out, log) = (Arc::clone(&out), place.is_some().then_some(log));
+        std::thread::spawn(move || {
+            let mut out = BufWriter::with_capacity(WRITE_BYTES, &*printer_out);
+            let printed = printing.block_on(async {
+                tokio::select! {
+                    biased;
+                    _ = stopped => Ok(()),
+                    printed = self.print_events(&mut subscriber, &mut out, log) => printed,
+                }
+            });
+            let flushed = unless_closed(out.flush()).context("standard output");
+            let _ = end.send(printed.and(flushed.map(drop)));
+        });
+        keeping.block_on(keep(&out, place, signals, stop, ended))?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    async fn print_events(
+        &self,
+        subscriber: &mut Subscriber,
+        out: &mut BufWriter<&Output>,
+        log: Option<mpsc::Sender<Printed>>,
+    ) -> anyhow::Result<()> {
+        let (mut orders, mut line, mut printed_bytes) = (0, Vec::new(), 0);
+        while self.count != Some(orders) {
+            let event = tokio::select! {
+                biased;
+                event = subscriber.next() => Some(event),
+                () = std::future::ready(()) => None,
+            };
+            let event = match event {
+                Some(event) => event,
+                None if unless_closed(out.flush())? => subscriber.next().await,
+                None => break,
+            };
+            let event = self.node.explain(event)?;
+            line.clear();
+            match &event {
+                Event::Heartbeat { .. } => continue,
+                _ if self.json => {
+                    serde_json::to_writer(&mut line, &event)?;
+                    line.push(b'\n');
+                }
+                // A repeat goes where its abandonment went, so that the orders alone come once each.
+                Event::Order(order) if !order.repeat => text::print_order(order, &mut line)?,
+                other
+                    if unless_closed(
+                        out.flush().and_then(|()| writeln!(io::stderr(), "{}", text::describe(other))),
+                    )? => {}
+                _ => break,
+            }
+            if !unless_closed(out.write_all(&line))? {
+                break;
+            }
+            printed_bytes += line.len() as u64;
+            orders += u64::from(matches!(event, Event::Order(_)) && !line.is_empty());
+            let is_last = self.until_live && event == Event::Live;
+            if log.as_ref().is_some_and(|log| log.send((printed_bytes, event)).is_err()) || is_last {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Saves the cursor until the printing has ended and the reader has all of it, or has gone. After a signal it waits
+/// only while the reader goes on reading, and a second signal ends that too.
+async fn keep(
+    out: &Output,
+    mut place: Option<Place>,
+    mut signals: StopRequests,
+    stop: oneshot::Sender<()>,
+    mut ended: oneshot::Receiver<anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let (mut stop, mut outcome) = (Some(stop), None);
+    let (mut taken_bytes, mut moved, mut saved) = (0, Instant::now(), Instant::now());
+    let mut is_over = false;
+    while !is_over {
+        let is_ending = stop.is_none() || outcome.is_some();
+        tokio::select! {
+            () = signals.next() => (is_over, moved) = (stop.take().is_none(), Instant::now()),
+            end = &mut ended, if outcome.is_none() => outcome = Some(end.context("the printing failed")?),
+            () = sleep(if is_ending { LAST_POLL_PERIOD } else { SAVE_PERIOD }) => {}
+        }
+        // In a quiet venue no write would fail, and `evencast subscribe | head` would wait for the next order.
+        let is_unread = out.has_lost_its_reader();
+        stop.take_if(|_| is_unread);
+        if std::mem::replace(&mut taken_bytes, out.taken_bytes()) != taken_bytes {
+            moved = Instant::now();
+        }
+        is_over |= outcome.is_some() && (place.is_none() || is_unread || taken_bytes == out.written_bytes());
+        is_over |= stop.is_none() && moved.elapsed() > STALLED_READER;
+        if let Some(place) = &mut place {
+            place.advance(taken_bytes);
+            if is_over {
+                place.save_whole(&out.file)?;
+            } else if saved.elapsed() >= SAVE_PERIOD {
+                saved = Instant::now();
+                place.save_brief(&out.file)?;
+            }
+        }
+    }
+    outcome.unwrap_or(Ok(()))
+}

@@ -1,0 +1,48 @@
+//! Standard output, with a count of how much of it the reader has taken.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use evencast_sys::host::queues;
+
+pub struct Output {
+    pub file: File,
+    written_bytes: AtomicU64,
+    taken_bytes: AtomicU64,
+}
+
+impl Output {
+    pub fn standard() -> io::Result<Self> {
+        let file = io::stdout().as_fd().try_clone_to_owned()?.into();
+        Ok(Self { file, written_bytes: 0.into(), taken_bytes: 0.into() })
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.written_bytes.load(SeqCst)
+    }
+
+    /// A write that is under way makes it too low, and nothing makes it too high.
+    pub fn taken_bytes(&self) -> u64 {
+        let written = self.written_bytes();
+        let taken = queues::unread_bytes(&self.file).map_or(0, |unread| written.saturating_sub(unread));
+        self.taken_bytes.fetch_max(taken, SeqCst).max(taken)
+    }
+
+    pub fn has_lost_its_reader(&self) -> bool {
+        queues::is_unread_for_good(&self.file)
+    }
+}
+
+impl Write for &Output {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let count = (&self.file).write(bytes)?;
+        self.written_bytes.fetch_add(count as u64, SeqCst);
+        Ok(count)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
