@@ -1,5 +1,6 @@
 """A limit order book whose trades depend on the set of orders alone, and not on how they arrived."""
 
+import bisect
 import hashlib
 import heapq
 import re
@@ -57,12 +58,17 @@ class Replica:
 
     def __init__(self) -> None:
         self.streams: defaultdict[int, list[evencast.Order]] = defaultdict(list)
+        # The numbers at which each stream went on after a restart.
+        self.restarts: defaultdict[int, set[int]] = defaultdict(set)
 
     def handle(self, event: evencast.Event) -> None:
         match event:
             case evencast.Order():
                 self.streams[event.publisher].append(event)
+            case evencast.Restart(publisher, first):
+                self.restarts[publisher].add(first)
             case evencast.Abandoned(publisher, start):
+                self.restarts[publisher] = {it for it in self.restarts[publisher] if it <= start}
                 self.streams[publisher] = [it for it in self.streams[publisher] if it.sequence < start]
             case evencast.Gap():
                 raise LookupError(f"{event}: this replica must start again from another's snapshot")
@@ -72,8 +78,13 @@ class Replica:
                 )
 
     def has(self, cut: Cut) -> bool:
-        ends = {publisher: stream[-1].sequence + 1 for publisher, stream in self.streams.items() if stream}
-        return all(ends.get(publisher, 0) >= end for publisher, end in cut.items())
+        """A stream that has merely passed a cut's number may have left out orders that the cut holds."""
+        return all(self.has_stood_at(publisher, end) for publisher, end in cut.items())
+
+    def has_stood_at(self, publisher: int, end: int) -> bool:
+        stream = self.streams[publisher]
+        below = bisect.bisect_left(stream, end, key=lambda it: it.sequence)
+        return end in self.restarts[publisher] or end == (stream[below - 1].sequence + 1 if below else 0)
 
     def trades(self, cut: Cut) -> list[Trade]:
         ranked = []

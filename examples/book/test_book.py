@@ -49,6 +49,16 @@ def test_replicas_agree_whatever_they_saw_first_or_saw_abandoned():
     assert not first.has({0: 51})
 
 
+def test_a_replica_holds_a_cut_only_where_its_own_stream_has_stood():
+    replica = Replica()
+    for event in [order(1, 10, 0, "hello"), evencast.Restart(1, 500)]:
+        replica.handle(event)
+    assert [replica.has({1: end}) for end in (0, 11, 12, 500, 501)] == [True, True, False, True, False]
+    for event in [evencast.Abandoned(1, 11, 500), evencast.Restart(1, 900), order(1, 900, 0, "later")]:
+        replica.handle(event)
+    assert [replica.has({1: end}) for end in (11, 12, 500, 901)] == [True, False, False, True]
+
+
 def test_four_replicas_converge_under_faults():
     script = Path(__file__).with_name("converge.py")
     subprocess.run(

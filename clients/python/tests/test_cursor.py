@@ -26,8 +26,8 @@ def reopened(cursor: Cursor, brief: bool = False) -> Cursor:
 def test_a_retry_of_an_abandoned_order_is_marked() -> None:
     cursor = Cursor({7: 10})
     assert [is_new(cursor, order(n, n)) for n in range(9, 13)] == [False, True, True, True]
-    cursor.admit(abandoned := Abandoned(7, 11, 13))
-    assert not cursor.must_resubscribe(abandoned)
+    cursor.admit(Abandoned(7, 11, 13))
+    assert not cursor.must_resubscribe
     cursor.admit(Restart(7, 500))
     assert [is_new(cursor, order(n, id)) for n, id in enumerate([12, 99, 11], 500)] == [False, True, False]
     assert cursor.positions == {7: 503}
@@ -42,8 +42,8 @@ def test_an_order_that_stands_again_is_shown() -> None:
 def test_it_steps_back_for_orders_that_a_second_restart_brings_back() -> None:
     cursor = Cursor({7: 100})
     cursor.admit(Restart(7, 5000))
-    cursor.admit(abandoned := Abandoned(7, 110, 5000))
-    assert cursor.must_resubscribe(abandoned)
+    cursor.admit(Abandoned(7, 110, 5000))
+    assert cursor.must_resubscribe
     assert cursor.positions == {7: 100}
 
 
@@ -53,8 +53,8 @@ def test_a_cursor_saved_between_two_lost_disks_misses_no_revived_order(brief: bo
     cursor.admit(Restart(7, 5000))
     is_new(cursor, order(5000, 2))
     cursor = reopened(cursor, brief)
-    cursor.admit(abandoned := Abandoned(7, 102, 5001))
-    assert cursor.must_resubscribe(abandoned)
+    cursor.admit(Abandoned(7, 102, 5001))
+    assert cursor.must_resubscribe
     assert [is_new(cursor, order(100, 1)), is_new(cursor, order(101, 2))] == [True, brief]
 
 

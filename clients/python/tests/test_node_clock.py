@@ -26,5 +26,21 @@ def test_orders_that_waited_for_the_trader_are_late_whatever_its_clock_says(skew
 def test_a_clock_that_has_stepped_is_followed_within_two_minutes() -> None:
     clock = NodeClock()
     arrival(clock, 0, 0)
-    late = [beat for beat in range(1, 300) if arrival(clock, 500 * beat, 500 * beat + 9000) is Arrival.LATE]
+    late = []
+    for beat in range(1, 300):
+        clock.has_waited = True
+        late += [beat] * (arrival(clock, 500 * beat, 500 * beat + 9000) is Arrival.LATE)
     assert max(late) == 239
+
+
+def test_a_backlog_stays_late_however_long_it_is() -> None:
+    clock = NodeClock()
+    arrival(clock, 0, 0)
+    assert all(arrival(clock, 500 * beat, 500 * beat + 9000) is Arrival.LATE for beat in range(1, 1000))
+
+
+@pytest.mark.parametrize(("way_ms", "expected"), [(20, Arrival.LATE), (0, Arrival.ON_TIME)])
+def test_the_way_from_the_node_counts_but_a_slow_greeting_does_not(way_ms: int, expected: Arrival) -> None:
+    clock = NodeClock()
+    clock.round_trip_ns = 40 * MS
+    assert arrival(clock, 1000, 1000 + way_ms) is expected

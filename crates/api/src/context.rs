@@ -13,10 +13,12 @@ use crate::acks::Watermarks;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
 use crate::mail::{Question, Submission};
+use crate::silence::Listener;
 
 pub struct Context {
     pub tally: Arc<Tally>,
     pub log: Reader,
+    pub silences: Listener,
     pub roster: Arc<ArcSwap<Roster>>,
     pub encoded: Arc<Encoded>,
     pub registry: Registry,

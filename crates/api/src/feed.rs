@@ -1,6 +1,7 @@
 //! From log records and a cursor to a subscriber's events. Pure.
 
 use evencast_client::{Event, Order, Positions};
+use evencast_proto::MAX_UNCONFIRMED;
 use evencast_proto::batch::{Batch, Header};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::store::Record;
@@ -42,6 +43,16 @@ impl Feed {
             *position = header.end().0;
         }
         is_whole
+    }
+
+    /// `header` is of a batch that was published after the subscription began. No subscriber of this venue can be far
+    /// past that, so such a position is from elsewhere, and it would hide every order.
+    pub(crate) fn check_against_news(&mut self, header: &Header, emit: impl FnOnce(Event)) {
+        let (publisher, to) = (header.publisher, header.previous.end.0);
+        if self.position(publisher).saturating_sub(header.end().0) > MAX_UNCONFIRMED {
+            self.next.insert(publisher, to);
+            emit(Event::Gap { publisher, from: 0, to });
+        }
     }
 
     /// A record from before the subscription began: its orders are marked as replayed.
@@ -96,6 +107,15 @@ impl Feed {
         }
         if previous_end < next && next < header.first.0 {
             emit(Event::Abandoned { publisher, from: previous_end, to: next });
+            // The subscriber followed a whole epoch that was lost, and that may have passed over orders which stand
+            // again. Only the subscriber can know which. If it does, it subscribes anew and never reads this.
+            if next - previous_end > MAX_UNCONFIRMED && previous_end > 0 {
+                emit(Event::Gap {
+                    publisher,
+                    from: previous_end.saturating_sub(MAX_UNCONFIRMED),
+                    to: previous_end,
+                });
+            }
         }
         if header.is_opening() && next < header.first.0 {
             emit(Event::Restart { publisher, next: header.first.0 });

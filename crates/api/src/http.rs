@@ -15,18 +15,25 @@ pub const UNAVAILABLE: &str = "503 Service Unavailable";
 pub const NOT_FOUND: &str = "404 Not Found";
 const BATCH_PATH: &str = "/v1/batch/";
 const STREAM_PATH: &str = "/v1/stream";
+const PROXY_HEADERS: [&str; 6] =
+    ["forwarded", "via", "x-forwarded-for", "x-forwarded-host", "x-forwarded-proto", "x-real-ip"];
 
-/// The hash of the credential that a client must show, if any. Hashes compare in constant time.
 #[derive(Clone, Copy)]
-pub struct Gate(Option<blake3::Hash>);
+pub struct Gate {
+    /// The hash of the node's credential, if it has one. Hashes compare in constant time.
+    wanted: Option<blake3::Hash>,
+    /// Its file's permissions guard a Unix socket, so a client on this host need show nothing there.
+    is_unix: bool,
+}
 
 impl Gate {
-    pub fn new(credential: Option<&str>) -> Self {
-        Self(credential.map(|credential| blake3::hash(credential.as_bytes())))
+    pub fn new(credential: Option<&str>, is_unix: bool) -> Self {
+        Self { wanted: credential.map(|credential| blake3::hash(credential.as_bytes())), is_unix }
     }
 
     pub fn admits(self, credential: &str) -> bool {
-        self.0.is_none_or(|wanted| wanted == blake3::hash(credential.as_bytes()))
+        (self.is_unix && credential.is_empty())
+            || self.wanted.is_none_or(|wanted| wanted == blake3::hash(credential.as_bytes()))
     }
 }
 
@@ -80,7 +87,8 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
         );
     }
     // A page could still share that origin by pointing its own domain at this host.
-    if gate.0.is_none() && !(is_beyond_dns(host) && is_beyond_dns(named)) {
+    let is_named = !(is_beyond_dns(host) && is_beyond_dns(named));
+    if gate.wanted.is_none() && is_named {
         return Route::Denied(
             "403 Forbidden",
             "Without a credential, the host must be localhost or an IP address.",
@@ -90,6 +98,9 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
     let credential = authorization
         .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
         .map(|(_, credential)| credential);
+    // A proxy's permissions say nothing of its clients.
+    let is_proxied = is_named || PROXY_HEADERS.into_iter().any(|name| header(name).is_some());
+    let gate = Gate { is_unix: gate.is_unix && !is_proxied, ..gate };
     if !gate.admits(credential.unwrap_or_default().trim()) {
         return Route::Denied(
             "401 Unauthorized",
@@ -164,4 +175,24 @@ pub fn switch_protocols(out: &mut Vec<u8>, accept: &str) {
         "HTTP/1.1 101 Switching Protocols\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
          Sec-WebSocket-Accept: {accept}\r\n\r\n"
     );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_proxy_in_front_of_the_unix_socket_needs_the_credential_and_a_local_client_does_not() {
+        for (headers, is_admitted) in [
+            ("Host: localhost", true),
+            ("Host: trade.example\r\nAuthorization: Bearer word", true),
+            ("Host: trade.example", false),
+            ("Host: localhost\r\nX-Forwarded-For: 192.0.2.1", false),
+            ("Host: localhost\r\nAuthorization: Bearer wrong", false),
+        ] {
+            let request = format!("GET /health HTTP/1.1\r\n{headers}\r\n\r\n");
+            let (route, _) = route(request.as_bytes(), Gate::new(Some("word"), true)).unwrap();
+            assert_eq!(route == Route::Ask(Question::Alive), is_admitted, "{headers}");
+        }
+    }
 }

@@ -19,7 +19,7 @@ pub fn serve_pages(
     page: impl Fn(Query) -> Option<String> + Send + 'static,
     trouble: impl Fn() -> Option<String> + Send + 'static,
 ) -> io::Result<()> {
-    let gate = Gate::new(credential);
+    let gate = Gate::new(credential, false);
     let serve = move || {
         for stream in listener.incoming() {
             // A client that fails has only itself to tell, but a want of descriptors must not spin.

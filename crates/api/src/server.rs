@@ -18,9 +18,10 @@ use crate::mail::Question;
 use crate::room;
 use crate::settings::{Settings, StartError};
 use crate::shared::{Shared, lock};
+use crate::silence;
 use crate::socket::Listener;
 
-const TICK: Duration = Duration::from_millis(500);
+pub const TICK: Duration = Duration::from_millis(500);
 const WAKER: Token = Token(0);
 const LISTENER: Token = Token(1);
 /// Keys are never used again, so that a late answer cannot reach another client.
@@ -51,17 +52,18 @@ impl Server {
         let poll = Poll::new()?;
         let mut listeners = Vec::new();
         for endpoint in settings.listen {
-            let credential = settings.credential.as_deref().filter(|_| matches!(endpoint, Endpoint::Tcp(_)));
+            let gate = Gate::new(settings.credential.as_deref(), matches!(endpoint, Endpoint::Unix(_)));
             let mut listener =
                 Listener::bind(&endpoint).map_err(|error| StartError::Listen(endpoint, error))?;
             poll.registry().register(listener.source(), LISTENER, Interest::READABLE)?;
-            listeners.push((listener, Gate::new(credential)));
+            listeners.push((listener, gate));
         }
         let shared =
             Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?, Arc::clone(&settings.roster)));
         let context = Context {
             tally: Arc::clone(&shared.tally),
             roster: Arc::clone(&shared.roster),
+            silences: silence::Listener::new(log.clone(), Instant::now()),
             log,
             encoded: Arc::default(),
             registry: poll.registry().try_clone()?,
@@ -116,10 +118,9 @@ impl Server {
     }
 
     fn wait(&mut self, events: &mut Events, is_busy: bool) {
-        let is_idle = self.connections.is_empty() && !self.may_accept;
         let until_tick = self.next_tick.saturating_duration_since(Instant::now());
-        let timeout = if is_busy { Some(Duration::ZERO) } else { (!is_idle).then_some(until_tick) };
-        if let Err(error) = self.poll.poll(events, timeout) {
+        let timeout = if is_busy { Duration::ZERO } else { until_tick };
+        if let Err(error) = self.poll.poll(events, Some(timeout)) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "epoll failed: {error}");
         }
         self.shared.is_woken.store(false, SeqCst);
@@ -140,6 +141,7 @@ impl Server {
         let tick = (context.now >= self.next_tick).then(evencast_sys::host::clock::wall);
         if tick.is_some() {
             self.next_tick = context.now + TICK;
+            context.silences.listen(context.now, true);
         }
         let mut streams = 0;
         self.connections.retain(|_, connection| {
@@ -155,6 +157,7 @@ impl Server {
         });
         context.streams = streams;
         self.tell_core();
+        self.context.silences.listen(self.context.now, false);
         // While the list changes, the core and the writers can each leave a subscriber to the other.
         self.list_subscribers() || is_busy
     }

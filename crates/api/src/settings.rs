@@ -9,7 +9,7 @@ use evencast_types::{NodeId, Roster};
 #[derive(Clone)]
 pub struct Settings {
     pub listen: Vec<Endpoint>,
-    /// Asked of every TCP client. A Unix socket is guarded by its file's permissions.
+    /// Asked of every TCP client. A Unix socket is guarded by its file's permissions, so there only a proxy is asked.
     pub credential: Option<String>,
     pub node: NodeId,
     /// The one in force at the start. A client may subscribe before the core has begun to run.

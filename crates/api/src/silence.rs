@@ -1,10 +1,13 @@
 //! Notices a publisher that has stopped. Nodes send each other no heartbeats, so each publisher is
-//! held against its own habit.
+//! held against its own habit. The node keeps the habits, so they do not depend on when a subscriber came.
 
 use std::time::{Duration, Instant};
 
 use evencast_client::Event;
-use evencast_types::NodeId;
+use evencast_proto::store::Record;
+use evencast_store::{Reader, Tail};
+use evencast_sys::host::clock;
+use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
 /// Random arrivals leave a pause of this many mean pauses about once in nine million.
@@ -12,32 +15,93 @@ const USUAL_PAUSES: u32 = 16;
 const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
 const LONGEST_SILENCE: Duration = Duration::from_secs(60);
 const FIRST_USUAL_PAUSE: Duration = Duration::from_millis(250);
+/// Between ticks, the log is read in pieces of this size, so that no piece holds up a trader for long.
+const PIECE_BYTES: u64 = 16 * 1024;
 
-#[derive(Default)]
-pub struct Silences {
-    habits: FxHashMap<NodeId, Habit>,
+/// Follows the log.
+pub struct Listener {
+    log: Reader,
+    tail: Tail,
+    records: Vec<Record>,
+    pub habits: Habits,
 }
 
-struct Habit {
-    heard: Instant,
-    usual_pause: Duration,
-    is_told: bool,
-}
-
-impl Silences {
-    pub fn hear(&mut self, publisher: NodeId, now: Instant) {
-        let first = Habit { heard: now, usual_pause: FIRST_USUAL_PAUSE, is_told: false };
-        let habit = self.habits.entry(publisher).or_insert(first);
-        let pause = (now - habit.heard).min(LONGEST_SILENCE);
-        *habit = Habit { heard: now, usual_pause: (habit.usual_pause * 7 + pause) / 8, is_told: false };
+impl Listener {
+    pub fn new(log: Reader, now: Instant) -> Self {
+        let ((ends, tail), mut habits) = (log.tail(), Habits::default());
+        let has_orders = |(publisher, _): &(NodeId, Sequence)| {
+            log.last(*publisher).is_some_and(|it| it.header().count > 0)
+        };
+        ends.into_iter().filter(has_orders).for_each(|(publisher, end)| habits.skip_to(publisher, end, now));
+        Self { log, tail, records: Vec::new(), habits }
     }
 
-    /// Tells of each silence once.
-    pub fn poll(&mut self, now: Instant, mut emit: impl FnMut(Event)) {
-        for (&publisher, habit) in self.habits.iter_mut().filter(|(_, habit)| !habit.is_told) {
+    pub fn listen(&mut self, now: Instant, is_tick: bool) {
+        while self.tail.behind_bytes() > if is_tick { 0 } else { PIECE_BYTES } {
+            // A habit is not worth a wait for the disk.
+            if !self.tail.is_in_memory() || self.tail.read(&mut self.records).is_err() {
+                let ends;
+                (ends, self.tail) = self.log.tail();
+                return ends
+                    .into_iter()
+                    .for_each(|(publisher, end)| self.habits.skip_to(publisher, end, now));
+            }
+            let wall = clock::wall();
+            for record in self.records.drain(..) {
+                if let Record::Batch { batch, arrived, .. } = record
+                    && let header = batch.header()
+                    && header.count > 0
+                {
+                    // It was appended since the last tick, whatever the clock has done.
+                    let heard = now.checked_sub((wall - arrived).min(crate::server::TICK)).unwrap_or(now);
+                    self.habits.hear(header.publisher, header.end(), heard);
+                }
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Habits(FxHashMap<NodeId, Habit>);
+
+struct Habit {
+    end: Sequence,
+    heard: Instant,
+    /// Unknown until a batch has been heard.
+    usual_pause: Option<Duration>,
+}
+
+/// Where each publisher's chain ended when one subscriber was last told that it is silent.
+pub type Told = FxHashMap<NodeId, Sequence>;
+
+impl Habits {
+    fn hear(&mut self, publisher: NodeId, end: Sequence, now: Instant) {
+        let usual_pause = self
+            .0
+            .get(&publisher)
+            .and_then(|habit| Some((habit.usual_pause? * 7 + (now - habit.heard).min(LONGEST_SILENCE)) / 8));
+        self.0.insert(
+            publisher,
+            Habit { end, heard: now, usual_pause: usual_pause.or(Some(FIRST_USUAL_PAUSE)) },
+        );
+    }
+
+    /// Its chain has reached `end`, at times that are not known.
+    fn skip_to(&mut self, publisher: NodeId, end: Sequence, now: Instant) {
+        let habit = self.0.entry(publisher).or_insert(Habit { end, heard: now, usual_pause: None });
+        if std::mem::replace(&mut habit.end, end) != end {
+            habit.heard = now;
+        }
+    }
+
+    /// Tells a subscriber of each silence once.
+    pub fn poll(&self, now: Instant, told: &mut Told, mut emit: impl FnMut(Event)) {
+        for (&publisher, habit) in &self.0 {
+            let limit = habit.usual_pause.map_or(LONGEST_SILENCE, |pause| pause * USUAL_PAUSES);
             let quiet = now - habit.heard;
-            if quiet >= (habit.usual_pause * USUAL_PAUSES).clamp(SHORTEST_SILENCE, LONGEST_SILENCE) {
-                habit.is_told = true;
+            if quiet >= limit.clamp(SHORTEST_SILENCE, LONGEST_SILENCE)
+                && told.insert(publisher, habit.end) != Some(habit.end)
+            {
                 emit(Event::Silent { publisher, quiet_ms: quiet.as_millis().try_into().unwrap_or(u32::MAX) });
             }
         }
@@ -50,13 +114,16 @@ mod tests {
 
     #[test]
     fn a_busy_publisher_is_missed_sooner_than_an_idle_one_and_each_only_once() {
-        let (start, mut silences) = (Instant::now(), Silences::default());
+        let (start, mut habits, mut once) = (Instant::now(), Habits::default(), Told::default());
         let at = |ms| start + Duration::from_millis(ms);
-        (0..=100).for_each(|turn| silences.hear(NodeId(1), at(99_000 + turn * 10)));
-        (0..=100).for_each(|turn| silences.hear(NodeId(2), at(turn * 1_000)));
+        (0..=100).for_each(|turn| habits.hear(NodeId(1), Sequence(turn), at(99_000 + turn * 10)));
+        (0..=100).for_each(|turn| habits.hear(NodeId(2), Sequence(turn), at(turn * 1_000)));
+        habits.skip_to(NodeId(3), Sequence(5), at(100_000));
         let mut told = Vec::new();
-        (100_000..200_000).step_by(500).for_each(|ms| silences.poll(at(ms), |event| told.push(event)));
+        (100_000..200_000)
+            .step_by(500)
+            .for_each(|ms| habits.poll(at(ms), &mut once, |event| told.push(event)));
         let silent = |id, quiet_ms| Event::Silent { publisher: NodeId(id), quiet_ms };
-        assert_eq!(told, [silent(1, 1_000), silent(2, 16_000)]);
+        assert_eq!(told, [silent(1, 1_000), silent(2, 16_000), silent(3, 60_000)]);
     }
 }

@@ -9,14 +9,14 @@ use evencast_proto::fork::ForkKind;
 use evencast_proto::store::Record;
 use evencast_store::{Reader, Tail};
 use evencast_sys::host::clock;
-use evencast_types::Sequence;
+use evencast_types::{Arrival, Sequence, WallTime};
 
 use crate::context::Context;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
 use crate::feed::Feed;
 use crate::holders::Holders;
-use crate::silence::Silences;
+use crate::silence::Told;
 use crate::wire::Wire;
 
 pub struct Subscription {
@@ -24,7 +24,9 @@ pub struct Subscription {
     tail: Tail,
     feed: Feed,
     records: Vec<Record>,
-    silences: Silences,
+    silences: Told,
+    /// By the node's clock.
+    opened: WallTime,
     holders: Holders,
     encoded: Arc<Encoded>,
     /// When the subscriber last had everything. `None` until its replay is over.
@@ -63,7 +65,8 @@ impl Subscription {
             tail,
             feed,
             records: Vec::new(),
-            silences: Silences::default(),
+            silences: Told::default(),
+            opened: clock::wall(),
             holders,
             encoded: Arc::clone(&context.encoded),
             level_at,
@@ -93,14 +96,14 @@ impl Subscription {
         let mut announcements = self.holders.announce(&self.records, &self.feed);
         for (index, mut record) in self.records.drain(..).enumerate() {
             if let Record::Batch { batch, arrived, arrival } = &mut record {
-                let Header { publisher, count, instant, .. } = *batch.header();
+                if matches!(arrival, Arrival::OnTime | Arrival::Late) && *arrived > self.opened {
+                    self.feed.check_against_news(batch.header(), |event| emit(wire, event));
+                }
+                let Header { instant, .. } = *batch.header();
                 // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.
                 *arrival = arrival.when_had(wall, instant, *arrived);
                 if let Some((_, event)) = announcements.pop_if(|(before, _)| *before == index) {
                     emit(wire, event);
-                }
-                if count > 0 && !is_replay {
-                    self.silences.hear(publisher, now);
                 }
             }
             match record {
@@ -123,10 +126,13 @@ impl Subscription {
     }
 
     /// Tells of silent publishers. Returns since when a live subscriber has been behind, if it is.
-    pub fn handle_tick(&mut self, wire: &mut Wire, now: Instant) -> Option<Instant> {
+    pub fn handle_tick(&mut self, wire: &mut Wire, context: &Context) -> Option<Instant> {
         if self.is_caught_up() {
-            self.level_at = Some(now);
-            self.silences.poll(now, |event| wire.send(&Message::Event(event)));
+            self.level_at = Some(context.now);
+            context
+                .silences
+                .habits
+                .poll(context.now, &mut self.silences, |event| wire.send(&Message::Event(event)));
         }
         self.level_at
     }

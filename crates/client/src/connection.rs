@@ -57,6 +57,8 @@ pub struct Connection {
     frame: Vec<u8>,
     silence_limit: Duration,
     heard: Instant,
+    /// A read has left room in its buffer, so it took all that had come.
+    pub(crate) is_drained: bool,
     /// Moved on only when it fires, which spares a timer for every read.
     alarm: Pin<Box<Sleep>>,
 }
@@ -74,6 +76,7 @@ impl Connection {
             frame: Vec::new(),
             silence_limit: limit,
             heard: Instant::now(),
+            is_drained: false,
             alarm: Box::pin(sleep(limit)),
         };
         connection.send(&Request::Hello {
@@ -126,6 +129,7 @@ impl Connection {
                         return Err(Error::Ended);
                     }
                     self.heard = Instant::now();
+                    self.is_drained |= self.input.len() < self.input.capacity();
                 }
                 () = &mut self.alarm => {
                     if self.heard.elapsed() >= self.silence_limit {

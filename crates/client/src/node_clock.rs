@@ -1,11 +1,11 @@
 //! The node's clock, as its heartbeats show it here. By it a subscriber tells that an order has gone stale on
 //! the way from the node, or while its own program was busy or stopped.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::{Event, WallTime};
 
-/// A minute's worth. So many that a pause, which makes some heartbeats look old, does not make them all so.
+/// A minute's worth. Those of a backlog do not count, since its age would pass for a difference between the clocks.
 const HEARTBEATS: u32 = 120;
 
 #[derive(Default)]
@@ -13,6 +13,10 @@ pub(crate) struct NodeClock {
     /// The least by which this host's clock was ahead of a heartbeat, in the last run of them and in this one.
     leads_ns: [Option<i64>; 2],
     heartbeats: u32,
+    /// Whether the subscriber has had to wait for the node since the last heartbeat.
+    pub has_waited: bool,
+    /// To the node and back.
+    pub round_trip: Duration,
 }
 
 pub(crate) fn wall_clock() -> WallTime {
@@ -25,15 +29,18 @@ impl NodeClock {
         match event {
             Event::Heartbeat { time } => {
                 let [before, least] = &mut self.leads_ns;
-                if self.heartbeats.is_multiple_of(HEARTBEATS) {
+                let counts = std::mem::take(&mut self.has_waited);
+                self.heartbeats += u32::from(counts);
+                if counts && self.heartbeats.is_multiple_of(HEARTBEATS) {
                     *before = least.take();
                 }
                 *least = Some(now.nanos_after(*time).min(least.unwrap_or(i64::MAX)));
-                self.heartbeats += 1;
             }
             Event::Order(order) => {
                 if let Some(lead_ns) = self.leads_ns.into_iter().flatten().min() {
-                    let at_node = WallTime::from_nanos(now.as_nanos().saturating_sub_signed(lead_ns));
+                    // Part of the lead is the way from the node, and no difference between the clocks.
+                    let way = (self.round_trip / 2).min(Duration::from_nanos(lead_ns.unsigned_abs()));
+                    let at_node = WallTime::from_nanos(now.as_nanos().saturating_sub_signed(lead_ns)) + way;
                     order.arrival = order.arrival.when_had(at_node, order.instant, order.arrived);
                 }
             }
@@ -85,7 +92,25 @@ mod tests {
     fn a_clock_that_has_stepped_is_followed_within_two_minutes() {
         let clock = &mut NodeClock::default();
         arrival(clock, 0, 0);
-        let late = (1..300).filter(|beat| arrival(clock, 500 * beat, 500 * beat + 9000) == Arrival::Late);
+        let late = (1..300).filter(|beat| {
+            clock.has_waited = true;
+            arrival(clock, 500 * beat, 500 * beat + 9000) == Arrival::Late
+        });
         assert_eq!(late.max(), Some(239));
+    }
+
+    #[test]
+    fn a_backlog_stays_late_however_long_it_is() {
+        let clock = &mut NodeClock::default();
+        arrival(clock, 0, 0);
+        assert!((1..1000).all(|beat| arrival(clock, 500 * beat, 500 * beat + 9000) == Arrival::Late));
+    }
+
+    #[test]
+    fn the_way_from_the_node_counts_but_a_slow_greeting_on_one_host_does_not() {
+        for (way_ms, expected) in [(20, Arrival::Late), (0, Arrival::OnTime)] {
+            let clock = &mut NodeClock { round_trip: Duration::from_millis(40), ..NodeClock::default() };
+            assert_eq!(arrival(clock, 1000, 1000 + way_ms), expected);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Reads every order in the venue once, across lost connections.
 
 use std::pin::Pin;
+use std::time::Instant;
 
 use crate::node_clock::{NodeClock, wall_clock};
 use crate::{Connection, Cursor, Error, Event, Message, Positions, Request, Target, Welcome};
@@ -35,7 +36,9 @@ impl Subscriber {
     /// Returns once the node has fixed where the subscription starts. Only this first connection is
     /// not retried.
     pub async fn connect(target: Target, start: Start) -> Result<Self, Error> {
+        let began = Instant::now();
         let (mut connection, welcome) = Connection::open(&target).await?;
+        let greeted = Instant::now();
         let cursor = match start {
             Start::Now => None,
             Start::Beginning => Some(Cursor::default()),
@@ -57,6 +60,7 @@ impl Subscriber {
                 _ => {}
             }
         };
+        clock.round_trip = greeted.elapsed().min(greeted - began);
         let mut cursor = cursor.unwrap_or_else(|| positions.into());
         cursor.venue = Some(welcome.venue);
         Ok(Self { target, cursor, clock, early: early.into_iter(), state: State::Open(connection) })
@@ -76,6 +80,7 @@ impl Subscriber {
                         if !self.cursor.admit(&mut event) {
                             continue;
                         }
+                        self.clock.has_waited |= std::mem::take(&mut connection.is_drained);
                         self.clock.handle_event(wall_clock(), &mut event);
                         if self.cursor.must_resubscribe() {
                             self.reconnect();

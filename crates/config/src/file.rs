@@ -159,7 +159,7 @@ pub(crate) fn sync_directory_of(path: &Path) -> io::Result<()> {
 
 /// Replaces the file in one step, so that a node which is reading it never sees half. It is on disk when this
 /// returns, and a loss of power leaves the old file or the new one, whole.
-pub(crate) fn replace(path: &Path, text: &str) -> Result<(), FileError> {
+pub fn replace(path: &Path, text: &str) -> Result<(), FileError> {
     let write = || -> io::Result<()> {
         let target = fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
         let mut file = NamedTempFile::new_in(directory_of(&target))?;

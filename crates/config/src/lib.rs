@@ -15,7 +15,7 @@ mod venue;
 mod written;
 
 pub use edit::VenueEdit;
-pub use file::{FileError, lock_directory_of};
+pub use file::{FileError, lock_directory_of, replace};
 pub use in_force::{history_for, keep_chain, read_newest_venue, read_venue_at_start};
 pub use key::{generate_key, read_key, write_key, write_key_like};
 pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_new_credential};

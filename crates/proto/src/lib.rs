@@ -24,6 +24,7 @@ mod stream;
 
 pub use admission::intake::INTAKE_DATAGRAMS;
 pub use admission::ration::Ration;
+pub use confirm::witnesses::MAX_UNCONFIRMED;
 pub use crypto::{Production, SecretKey, Suite};
 pub use engine::{Core, Output, Proven, Setup, Unchecked};
 #[cfg(feature = "testbed")]

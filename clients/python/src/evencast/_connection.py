@@ -62,6 +62,8 @@ class Connection:
         self._silence_limit_s = target.silence_limit_s
         self._input: list[bytes] = []
         self._is_decoded = True
+        # The last read took all that had come.
+        self.is_drained = False
         # What the next `send` writes first.
         self.output = bytearray()
         self._is_sending = False
@@ -123,7 +125,7 @@ class Connection:
             return
         if not self._input[-1]:
             raise ConnectionError("the node closed the connection")
-        self._heard = time.monotonic()
+        self._heard, self.is_drained = time.monotonic(), len(self._input[-1]) < _ONE_READ[0]
         messages, rest = _wire.decode(b"".join(self._input))
         if messages and isinstance(last := messages[-1], _wire.Closed):
             del messages[-1]

@@ -25,6 +25,9 @@ class Cursor:
         self._jumps: defaultdict[int, deque[range]] = defaultdict(lambda: deque(maxlen=_MAX_JUMPS))
         # The roster that installed each publisher's last holder that was announced.
         self._holders: dict[int, int] = {}
+        # A publisher that loses two disks in a row can build on orders that its first restart passed over.
+        # A subscriber that followed that restart has yet to see them, and only it knows so.
+        self.must_resubscribe = False
         if "version" not in saved:
             saved = {"version": _VERSION, "cursor": saved}
         if saved["version"] != _VERSION:
@@ -84,11 +87,6 @@ class Cursor:
                 self._holders[publisher] = roster
         return True
 
-    def must_resubscribe(self, event: Abandoned) -> bool:
-        """A publisher that loses two disks in a row can build on orders that its first restart passed
-        over. A subscriber that followed that restart has yet to see them, and only it knows so."""
-        return self.positions.get(event.publisher, event.start) < event.start
-
     def admit_order(self, order: Order) -> bool:
         publisher = order.publisher
         if order.sequence < self.positions.get(publisher, 0):
@@ -108,6 +106,7 @@ class Cursor:
             position = min(position, jumps.pop().start)
         (recent, tail), earlier = self._recent[publisher].divide(start), self._abandoned[publisher]
         abandoned = (earlier if len(earlier) + len(tail) <= 2 * MAX_UNCONFIRMED else {}) | dict.fromkeys(tail)
+        self.must_resubscribe = len(jumps) < len(self._jumps[publisher])
         self.positions[publisher], self._jumps[publisher] = position, jumps
         self._recent[publisher], self._abandoned[publisher] = recent, abandoned
 

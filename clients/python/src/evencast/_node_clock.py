@@ -7,7 +7,7 @@ busy or stopped.
 from ._events import Arrival, Heartbeat, Order
 
 LATE_AFTER_NS = 5_000_000
-# A minute's worth. So many that a pause, which makes some heartbeats look old, does not make them all so.
+# A minute's worth. Those of a backlog do not count, since its age would pass for a difference of the clocks.
 HEARTBEATS = 120
 
 
@@ -17,20 +17,24 @@ class NodeClock:
         self._leads_ns: list[int] = []
         self._lead_ns: int | None = None
         self._heartbeats = 0
+        # Whether the subscriber has had to wait for the node since the last heartbeat.
+        self.has_waited = False
+        # To the node and back.
+        self.round_trip_ns = 0
 
     def handle_heartbeat(self, now_ns: int, heartbeat: Heartbeat) -> None:
         lead_ns = now_ns - heartbeat.time_ns
-        if self._heartbeats % HEARTBEATS == 0:
+        counts, self.has_waited = self.has_waited, False
+        self._heartbeats += counts
+        if not self._leads_ns or (counts and self._heartbeats % HEARTBEATS == 0):
             self._leads_ns = [*self._leads_ns[-1:], lead_ns]
         self._leads_ns[-1] = min(self._leads_ns[-1], lead_ns)
         self._lead_ns = min(self._leads_ns)
-        self._heartbeats += 1
 
     def judge(self, now_ns: int, order: Order) -> None:
         """Call it as the trader gets `order`."""
-        if (
-            order.arrival is Arrival.ON_TIME
-            and self._lead_ns is not None
-            and now_ns - self._lead_ns - min(order.instant_ns, order.arrived_ns) > LATE_AFTER_NS
-        ):
-            order.arrival = Arrival.LATE
+        if order.arrival is Arrival.ON_TIME and self._lead_ns is not None:
+            # Part of the lead is the way from the node, and no difference between the clocks.
+            way_ns = min(self.round_trip_ns // 2, abs(self._lead_ns))
+            if now_ns - self._lead_ns + way_ns - min(order.instant_ns, order.arrived_ns) > LATE_AFTER_NS:
+                order.arrival = Arrival.LATE

@@ -8,7 +8,7 @@ from . import _wire
 from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
 from ._cursor import Cursor
 from ._errors import Rejected
-from ._events import Abandoned, Disconnected, Event, Heartbeat, Order
+from ._events import Disconnected, Event, Heartbeat, Order
 from ._node_clock import NodeClock
 
 
@@ -35,10 +35,10 @@ class Subscriber:
         request = _wire.subscribe(None if start == "now" else self._cursor.positions)
         self._target = Target(endpoint, credential, silence_limit_s)
         self._is_closed = self._is_receiving = False
-        # The last that was returned, until it is known whether it calls for a new subscription.
-        self._abandoned: Abandoned | None = None
         self._clock = NodeClock()
+        began_ns = time.monotonic_ns()
         connection = Connection(self._target)
+        greeted_ns = time.monotonic_ns()
         early = []
         try:
             if self._cursor.venue not in (None, venue := connection.welcome.venue):
@@ -53,6 +53,7 @@ class Subscriber:
         except BaseException:
             connection.close()
             raise
+        self._clock.round_trip_ns = min(greeted_ns - began_ns, time.monotonic_ns() - greeted_ns)
         connection.messages.extendleft(reversed(early))
         self._link: Connection | Attempt = connection
         self._cursor.venue = venue
@@ -98,10 +99,9 @@ class Subscriber:
     def _receive(self, deadline: float | None) -> Event | None:
         """Between the cursor's move past an event and its return, there is no call and no loop. So no
         signal's handler runs there, and an event is either returned or still to come."""
-        if self._abandoned:
-            if self._cursor.must_resubscribe(self._abandoned):
-                self._reconnect(0)
-            self._abandoned = None
+        if self._cursor.must_resubscribe:
+            self._reconnect(0)
+            self._cursor.must_resubscribe = False
         has_waited = False
         while not self._is_closed:
             link = self._link
@@ -113,8 +113,6 @@ class Subscriber:
                 else:
                     if isinstance(event, Heartbeat):
                         self._clock.handle_heartbeat(time.time_ns(), event)
-                    elif isinstance(event, Abandoned):
-                        self._abandoned = event
                     is_news = isinstance(event, Event) and self._cursor.admit(event)
                 del link.messages[0]
                 if is_news:
@@ -129,6 +127,7 @@ class Subscriber:
             try:
                 link.send()
                 link.read(left_s)
+                self._clock.has_waited |= link.is_drained
             except OSError as error:
                 # Such as the `TimeoutError` of a signal's handler.
                 if error.errno is None and not isinstance(error, ConnectionError):

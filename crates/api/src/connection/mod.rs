@@ -227,7 +227,7 @@ impl Connection {
             }
             Phase::Streaming => {
                 let behind_since =
-                    self.subscription.as_mut().and_then(|it| it.handle_tick(&mut self.wire, now));
+                    self.subscription.as_mut().and_then(|it| it.handle_tick(&mut self.wire, context));
                 if [self.blocked_since, behind_since]
                     .into_iter()
                     .flatten()

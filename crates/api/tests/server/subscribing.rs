@@ -205,6 +205,50 @@ async fn a_late_subscriber_still_gets_the_proof_of_an_equivocation() {
 }
 
 #[tokio::test]
+async fn positions_from_another_venue_hide_no_order() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+    rig.append(handed_over(chain.open(100, [1], b"x")));
+    let mut subscriber = subscribe(&rig, Start::At(Positions::from([(NodeId(1), 9_000_000)]).into())).await;
+    rig.append(handed_over(chain.next([2], b"x")));
+    let gap = Event::Gap { publisher: NodeId(1), from: 0, to: 101 };
+    next_where(&mut subscriber, |event| (event == gap).then_some(())).await;
+    expect(&mut subscriber, [(2, false)]).await;
+}
+
+#[tokio::test]
+async fn only_bare_positions_get_a_gap_where_orders_may_have_been_revived() {
+    for is_bare in [false, true] {
+        let (follower, other, mut chain) = (Rig::unix(), Rig::unix(), Chain::new(1));
+        let mut subscriber = subscribe(&follower, Start::Now).await;
+        let (first, passing_over) = (chain.open(100, [1], b"x"), chain.clone().open(5_000_000, [2], b"x"));
+        follower.append(handed_over(first.clone()));
+        follower.append(handed_over(passing_over));
+        expect(&mut subscriber, [(1, false), (2, false)]).await;
+        let start =
+            if is_bare { Start::At(subscriber.positions().into()) } else { save_and_load(subscriber) };
+
+        for batch in [first, chain.next([3], b"x"), chain.open(9_000_000, [4], b"x")] {
+            other.append(handed_over(batch));
+        }
+        let news = next_where(&mut subscribe(&other, start).await, |event| match event {
+            Event::Gap { from, to, .. } => Some(Err((from..to).contains(&101))),
+            Event::Order(order) => Some(Ok(order.sequence)),
+            _ => None,
+        })
+        .await;
+        assert_eq!(news, if is_bare { Err(true) } else { Ok(101) });
+    }
+}
+
+#[tokio::test]
+async fn a_publisher_that_stopped_before_the_subscriber_came_is_reported() {
+    let rig = Rig::unix();
+    rig.append(handed_over(Chain::new(8).open(100, [1], b"x")));
+    let silent = |event| if let Event::Silent { publisher, .. } = event { Some(publisher) } else { None };
+    assert_eq!(next_where(&mut subscribe(&rig, Start::Now).await, silent).await, NodeId(8));
+}
+
+#[tokio::test]
 async fn a_publisher_that_stops_is_reported() {
     let rig = Rig::unix();
     let mut subscriber = subscribe(&rig, Start::Now).await;

@@ -51,7 +51,7 @@ impl Cursor {
             Event::Gap { publisher, to, .. } => self.stream(publisher).next = to,
             Event::Restart { publisher, next } => self.stream(publisher).jump(next),
             Event::Abandoned { publisher, from, .. } => {
-                self.has_stepped_back |= self.stream(publisher).abandon(from) < from;
+                self.has_stepped_back |= self.stream(publisher).abandon(from);
             }
             // A node that cannot see from the position that the subscriber was told tells it again.
             Event::KeyReplaced { publisher, roster, .. } => {
@@ -104,9 +104,10 @@ impl Stream {
         self.next = to;
     }
 
-    /// Returns the new position.
-    fn abandon(&mut self, from: u64) -> u64 {
+    /// True if it undoes a jump.
+    fn abandon(&mut self, from: u64) -> bool {
         self.next = from;
+        let jumps = self.jumps.len();
         while let Some((start, _)) = self.jumps.pop_back_if(|&mut (_, end)| from < end) {
             self.next = self.next.min(start);
         }
@@ -115,7 +116,7 @@ impl Stream {
             self.abandoned.clear();
         }
         self.abandoned.extend(tail);
-        self.next
+        self.jumps.len() < jumps
     }
 }
 

@@ -11,7 +11,7 @@ use crate::context::{Context, quorum};
 use crate::wire::{Frame, Recovered};
 
 /// The most orders that a publisher has out without confirmation.
-pub(crate) const MAX_UNCONFIRMED: u64 = 1 << 18;
+pub const MAX_UNCONFIRMED: u64 = 1 << 18;
 /// How far an opening jumps past every number known to be used or promised. It also clears the numbers that a lost
 /// disk took with it.
 pub(crate) const OPENING_JUMP: u64 = 2 * MAX_UNCONFIRMED;

@@ -11,12 +11,12 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use anyhow::Context;
-use evencast_client::{Event, Start, Subscriber};
+use evencast_client::{Arrival, Event, Start, Subscriber};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
 
 use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
-use output::Output;
+use output::{Output, Pace};
 use place::{Place, Printed};
 
 /// A pipe takes so much in one piece, so a stop leaves no part of a line in it.
@@ -105,7 +105,7 @@ impl Args {
         out: &mut BufWriter<&Output>,
         log: Option<mpsc::Sender<Printed>>,
     ) -> anyhow::Result<()> {
-        let (mut orders, mut line, mut printed_bytes) = (0, Vec::new(), 0);
+        let (mut orders, mut line, mut printed_bytes, mut pace) = (0, Vec::new(), 0, Pace::default());
         while self.count != Some(orders) {
             let event = tokio::select! {
                 biased;
@@ -117,7 +117,13 @@ impl Args {
                 None if unless_closed(out.flush())? => subscriber.next().await,
                 None => break,
             };
-            let event = self.node.explain(event)?;
+            let mut event = self.node.explain(event)?;
+            if let Event::Order(order) = &mut event
+                && pace.is_behind(out.get_ref())
+                && order.arrival == Arrival::OnTime
+            {
+                order.arrival = Arrival::Late;
+            }
             line.clear();
             match &event {
                 Event::Heartbeat { .. } => continue,
@@ -137,6 +143,7 @@ impl Args {
                 break;
             }
             printed_bytes += line.len() as u64;
+            pace.handle_printed(printed_bytes);
             orders += u64::from(matches!(event, Event::Order(_)) && !line.is_empty());
             let is_last = self.until_live && event == Event::Live;
             if log.as_ref().is_some_and(|log| log.send((printed_bytes, event)).is_err()) || is_last {

@@ -4,8 +4,10 @@ use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Instant;
 
 use evencast_sys::host::queues;
+use evencast_types::LATE_AFTER;
 
 pub struct Output {
     pub file: File,
@@ -32,6 +34,24 @@ impl Output {
 
     pub fn has_lost_its_reader(&self) -> bool {
         queues::is_unread_for_good(&self.file)
+    }
+}
+
+/// Tells whether the reader keeps up, since an order that goes behind stale lines will wait as they have.
+#[derive(Default)]
+pub struct Pace {
+    /// The end of the oldest line that may be unread, and when it was printed.
+    oldest: Option<(u64, Instant)>,
+}
+
+impl Pace {
+    pub fn handle_printed(&mut self, end_bytes: u64) {
+        self.oldest.get_or_insert_with(|| (end_bytes, Instant::now()));
+    }
+
+    pub fn is_behind(&mut self, out: &Output) -> bool {
+        let is_stale = self.oldest.is_some_and(|(_, printed)| printed.elapsed() > LATE_AFTER);
+        is_stale && self.oldest.take_if(|(end_bytes, _)| *end_bytes <= out.taken_bytes()).is_none()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 
@@ -47,18 +47,8 @@ impl Place {
         if out.metadata()?.is_file() {
             out.sync_data().context("standard output")?;
         }
-        replace(&self.path, text + "\n")
-            .with_context(|| format!("cannot save the cursor in {}", self.path.display()))
+        evencast_config::replace(&self.path, &(text + "\n")).context("cannot save the cursor")
     }
-}
-
-fn replace(path: &Path, text: String) -> io::Result<()> {
-    let draft = path.with_added_extension("new");
-    let mut file = File::create(&draft)?;
-    file.write_all(text.as_bytes())?;
-    file.sync_all()?;
-    std::fs::rename(&draft, path)?;
-    File::open(std::path::absolute(path)?.parent().expect("a file is in a folder"))?.sync_all()
 }
 
 pub fn load(path: &Path) -> anyhow::Result<Option<Cursor>> {
