@@ -87,7 +87,7 @@ pub enum Sight {
         ticket: Ticket,
         sequence: u64,
         instant: WallTime,
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        #[serde(default)]
         repeat: bool,
     },
     Gap {
