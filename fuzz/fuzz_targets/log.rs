@@ -6,7 +6,7 @@ use std::ops::ControlFlow;
 
 use arbitrary::Arbitrary;
 use evencast_proto::Store;
-use evencast_store::{Log, Options};
+use evencast_store::{Halt, Log, Options};
 use evencast_types::{NodeId, Sequence};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/store/fixtures/version-1");
@@ -70,7 +70,7 @@ libfuzzer_sys::fuzz_target!(|damage: Damage| {
     let Ok(log) = Log::open(options, |_| ()) else { return };
     for (publisher, _) in log.reader().tail().0 {
         let mut reached = None;
-        log.read(publisher, Sequence::ZERO, &mut |batch| {
+        let _ = log.read(publisher, Sequence::ZERO, &mut |batch| {
             assert!(reached.is_none_or(|end| end == batch.header().previous.end));
             reached = Some(batch.header().end());
             ControlFlow::Continue(())
@@ -79,8 +79,8 @@ libfuzzer_sys::fuzz_target!(|damage: Damage| {
     let mut tail = log.reader().replay(|_| Sequence::ZERO);
     // A checkpoint that claims a far position retires every segment, and the replay lapses.
     while !tail.is_caught_up() {
-        if tail.read(&mut Vec::new()).is_err() {
-            assert!(is_far);
+        if let Err(halt) = tail.read(&mut Vec::new()) {
+            assert!(is_far || halt == Halt::Unreadable);
             break;
         }
     }

@@ -119,10 +119,11 @@ impl Holders {
 /// last few would not do. A new holder signs again what the old one held back, and another node may have the old signature.
 fn surely_passed(log: &Reader, publisher: NodeId, next: Sequence) -> Option<Batch> {
     let (mut earliest, mut count) = (None, 0);
-    log.read_back(publisher, next, &mut |batch| {
+    let read = log.read_back(publisher, next, &mut |batch| {
         count += 1;
         let is_sure = earliest.insert(batch).header().is_opening() || count > MOST_HELD_BACK;
         if is_sure { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
-    earliest
+    // To be told of a holder again does less harm than never to be.
+    read.ok().and(earliest)
 }

@@ -7,7 +7,7 @@ use evencast_client::{CloseReason, Event, Message, Positions};
 use evencast_proto::batch::Header;
 use evencast_proto::fork::ForkKind;
 use evencast_proto::store::Record;
-use evencast_store::{Reader, Tail};
+use evencast_store::{Halt, Reader, Tail};
 use evencast_sys::host::clock;
 use evencast_types::{Arrival, Sequence, WallTime};
 
@@ -31,6 +31,8 @@ pub struct Subscription {
     encoded: Arc<Encoded>,
     /// When the subscriber last had everything. `None` until its replay is over.
     level_at: Option<Instant>,
+    /// The log cannot be read at its place. It is tried again at the next tick.
+    is_held: bool,
 }
 
 impl Subscription {
@@ -70,11 +72,16 @@ impl Subscription {
             holders,
             encoded: Arc::clone(&context.encoded),
             level_at,
+            is_held: false,
         }
     }
 
     pub fn is_caught_up(&self) -> bool {
         self.level_at.is_some() && self.tail.is_caught_up()
+    }
+
+    pub fn can_be_fed(&self) -> bool {
+        !self.is_held && !self.is_caught_up()
     }
 
     /// Whether it is live, at most `most_bytes` behind, and needs no disk for its next `feed`.
@@ -84,7 +91,11 @@ impl Subscription {
 
     /// Encodes one read's worth of the log.
     pub fn feed(&mut self, wire: &mut Wire, now: Instant, tally: &Tally) -> Result<(), CloseReason> {
-        self.tail.read(&mut self.records).map_err(|_| CloseReason::SlowReader)?;
+        match self.tail.read(&mut self.records) {
+            Ok(()) => {}
+            Err(Halt::Unreadable) => self.is_held = true,
+            Err(Halt::Lapsed) => return Err(CloseReason::SlowReader),
+        }
         let (mut orders, mut shared_orders) = (0, 0);
         let mut emit = |wire: &mut Wire, event| {
             orders += u64::from(matches!(event, Event::Order(_)));
@@ -108,8 +119,14 @@ impl Subscription {
             }
             match record {
                 _ if is_replay => {
-                    let batch_after = |publisher, end| self.log.batch_after(publisher, end);
+                    let mut read = Ok(None);
+                    let batch_after = |publisher, end| {
+                        read = self.log.batch_after(publisher, end);
+                        read.clone().ok().flatten()
+                    };
                     self.feed.replay(&record, batch_after, |event| emit(wire, event));
+                    // The record has been left out, so the subscriber must come again for it.
+                    read.map_err(|_| CloseReason::SlowReader)?;
                 }
                 Record::Batch { batch, arrived, arrival } if self.feed.pass_whole(batch.header()) => {
                     shared_orders += u64::from(batch.header().count);
@@ -127,6 +144,7 @@ impl Subscription {
 
     /// Tells of silent publishers. Returns since when a live subscriber has been behind, if it is.
     pub fn handle_tick(&mut self, wire: &mut Wire, context: &Context) -> Option<Instant> {
+        self.is_held = false;
         if self.is_caught_up() {
             self.level_at = Some(context.now);
             context

@@ -36,7 +36,7 @@ pub use hooks::tap::Tap;
 pub use publish::booking::{Booked, Booking};
 pub use publish::burst::{Burst, BurstId, Departure, Payload, postpone};
 pub use publish::calendar::WireCosts;
-pub use publish::order_ids::ID_MEMORY;
+pub use publish::order_ids::{ID_MEMORY, RETRY_MEMORY};
 pub use publish::planner::{BATCH_EVERY, RoutePolicy};
 pub use session::{keys, seal};
 pub use status::{Counters, Health, PeerInfo};

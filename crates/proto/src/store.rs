@@ -4,8 +4,25 @@ use std::ops::ControlFlow;
 
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 
-use crate::wire::batch::Batch;
+use crate::wire::batch::{Batch, Place};
 use crate::wire::fork::Fork;
+
+/// A node refuses orders while its own unconfirmed batches take this much, since its log must keep them all.
+pub const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
+
+/// The log should hold what was asked for, and cannot read it now. That says nothing of retention.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Unreadable;
+
+/// Batches that the log has lost to damage, and that peers must give back, the latest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hole {
+    pub publisher: NodeId,
+    /// They end after this.
+    pub after: Sequence,
+    /// The latest of them, as the batch that follows it names it.
+    pub last: Place,
+}
 
 /// How many records have been appended since the node started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -52,6 +69,8 @@ impl Record {
     }
 }
 
+pub type Visit<'a> = &'a mut dyn FnMut(Batch) -> ControlFlow<()>;
+
 /// Appending is the hand-over: subscribers see a record at once, before it is on disk.
 pub trait Store: Send {
     /// Never blocks. The driver calls `handle_durable` once the record is on disk.
@@ -63,10 +82,32 @@ pub trait Store: Send {
 
     /// Visits in order the retained batches of `publisher`'s chain that end after `after`.
     /// The last batch of a chain is retained for ever, and any other for at least [`crate::ID_MEMORY`].
-    fn read(&self, publisher: NodeId, after: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>);
+    /// This node's own batches are also retained until they are confirmed.
+    fn read(&self, publisher: NodeId, after: Sequence, visit: Visit<'_>) -> Result<(), Unreadable>;
 
     /// Visits the retained batches of `publisher`'s chain that end at `end` or before it, the latest first.
-    fn read_back(&self, publisher: NodeId, end: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>);
+    fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable>;
+
+    /// The batches of `publisher`'s chain up to this end are known to be over [`crate::RETRY_MEMORY`] old.
+    fn aged(&self, publisher: NodeId) -> Sequence;
+
+    /// This node's own orders below `end` are confirmed.
+    fn confirm(&mut self, end: Sequence);
+
+    /// The size of this node's own batches that are not known to be confirmed. A restart does not lower it.
+    fn unconfirmed_bytes(&self) -> u64;
+
+    /// False while the log knows of records that it cannot read, and that peers may yet give back.
+    fn is_whole(&self) -> bool;
+
+    /// At most one for each publisher.
+    fn holes(&self) -> Vec<Hole>;
+
+    /// Takes back the last batch of a hole. It is no new record, so no mark counts it.
+    fn mend(&mut self, batch: Batch, now: WallTime);
+
+    /// The hole is past the venue's retention, so readers take it for a gap.
+    fn give_up(&mut self, hole: Hole);
 
     /// The last batch of `publisher`'s chain.
     fn last(&self, publisher: NodeId) -> Option<Batch>;

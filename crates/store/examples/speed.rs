@@ -86,7 +86,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             assert_eq!(batch.header().first.0, reached);
             (reached, count) = (reached + 1, count + 1);
             ControlFlow::Continue(())
-        });
+        })
+        .expect("the log is sound");
         assert_eq!(reached, end);
     }
     println!("read the last {count} batches, chain by chain: {:.0?}", began.elapsed());

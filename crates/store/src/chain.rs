@@ -1,108 +1,258 @@
-//! Reading one publisher's chain.
+//! Reading one publisher's chain. A batch is found, gone or unreadable, and only retention makes it gone.
 
-use std::ops::ControlFlow;
-
-use evencast_proto::batch::Batch;
+use evencast_proto::batch::Place;
+use evencast_proto::store::{Hole, Unreadable, Visit};
 use evencast_types::{NodeId, Sequence};
 
+use crate::damage::{Wound, would_be_retired};
 use crate::entry::Entry;
+use crate::segment::Fault;
 use crate::shared::Shared;
 
-/// A batch that is part of its chain.
-pub struct Chained {
-    pub entry: Entry,
-    pub batch: Batch,
+/// Where a batch should be.
+#[derive(Clone, Copy)]
+struct Link {
+    position: u64,
+    /// False for a link from a mend, which says only about where.
+    is_exact: bool,
+}
+
+impl Link {
+    fn back_from(entry: &Entry) -> Option<Self> {
+        entry.back.map(|position| Self { position, is_exact: !entry.is_mend })
+    }
+}
+
+fn show(entry: &Entry, visit: Visit<'_>) -> bool {
+    entry.batch().is_some_and(|batch| visit(batch.clone()).is_continue())
 }
 
 impl Shared {
-    /// Each batch visited follows the one before. A hole, left by damage, ends the visit; a visit
-    /// that starts at the hole shows it, as a first batch whose `previous.end` is beyond `after`.
+    pub fn floor(&self, publisher: NodeId) -> Sequence {
+        self.state.lock().index.chains.get(&publisher).map_or(Sequence::ZERO, |chain| chain.floor)
+    }
+
+    /// Each batch visited follows the one before. A gap ends the visit; a visit that starts at the gap
+    /// shows it, as a first batch whose `previous.end` is beyond `after`.
     pub fn visit_chain(
         &self,
         publisher: NodeId,
         after: Sequence,
-        visit: &mut dyn FnMut(Batch) -> ControlFlow<()>,
-    ) {
-        let mut reached = None;
+        visit: Visit<'_>,
+    ) -> Result<(), Unreadable> {
+        let (after, mut reached) = (after.max(self.floor(publisher)), None);
         loop {
-            let stretch = self.stretch(publisher, reached.unwrap_or(after));
+            let stretch = self.stretch(publisher, reached.unwrap_or(after))?;
             if stretch.is_empty() {
-                return;
+                return Ok(());
             }
-            for Chained { batch, .. } in stretch {
-                let header = *batch.header();
-                if reached.is_some_and(|end| end != header.previous.end) || visit(batch).is_break() {
-                    return;
+            for entry in stretch {
+                if reached.is_some_and(|end| end != entry.header().previous.end) || !show(&entry, visit) {
+                    return Ok(());
                 }
-                reached = Some(header.end());
+                reached = Some(entry.header().end());
             }
         }
     }
 
-    /// Each batch visited is the one that the last builds on. A hole, left by damage, ends the visit.
+    /// Each batch visited is the one that the last builds on. A gap ends the visit.
     pub fn visit_chain_back(
         &self,
         publisher: NodeId,
         end: Sequence,
-        visit: &mut dyn FnMut(Batch) -> ControlFlow<()>,
-    ) {
-        let head = || self.state.lock().index.chains.get(&publisher).map(|chain| chain.head.clone());
-        let top = self.top_of_stretch(publisher, end - 1).or_else(head);
-        let batches = self.batches_back(publisher, top, Sequence::ZERO).map(|it| it.batch);
-        let _ = batches.filter(|batch| batch.header().end() <= end).try_for_each(visit);
+        visit: Visit<'_>,
+    ) -> Result<(), Unreadable> {
+        let Some(head) = self.head(publisher) else { return Ok(()) };
+        let sought = end.min(head.header().end()) - 1;
+        let top = match self.at_hand(publisher, sought)?.into_iter().next() {
+            Some(near) if near.header().previous.end <= sought => near,
+            _ => self.top_of_stretch(publisher, sought).unwrap_or(head),
+        };
+        for entry in self.batches_back(top, Sequence::ZERO, sought) {
+            let entry = entry?;
+            if entry.header().end() <= end && !show(&entry, visit) {
+                break;
+            }
+        }
+        Ok(())
     }
 
-    /// The first readable batches that end after `after`, up to a waypoint or the head, in order.
-    pub fn stretch(&self, publisher: NodeId, after: Sequence) -> Vec<Chained> {
-        let mut stretch: Vec<_> =
-            self.batches_back(publisher, self.top_of_stretch(publisher, after), after).collect();
+    /// The first few retained batches that end after `after`, in order.
+    pub fn stretch(&self, publisher: NodeId, after: Sequence) -> Result<Vec<Entry>, Unreadable> {
+        let at_hand = self.at_hand(publisher, after)?;
+        let is_first =
+            |it: &Entry| it.header().previous.end <= after || it.position < self.state.lock().start();
+        if at_hand.first().is_some_and(is_first) {
+            return Ok(at_hand);
+        }
+        let Some(top) = self.top_of_stretch(publisher, after) else { return Ok(Vec::new()) };
+        let mut stretch = self.batches_back(top, after, after).collect::<Result<Vec<_>, _>>()?;
         stretch.reverse();
-        stretch
+        Ok(stretch)
+    }
+
+    /// The position of the batch that follows `after`, in the chain as it was when it had the batch at `top`.
+    /// None if that batch is gone, or not in its own place.
+    pub fn position_after(
+        &self,
+        publisher: NodeId,
+        after: Sequence,
+        top: u64,
+    ) -> Result<Option<u64>, Unreadable> {
+        let Ok(Some(top)) = self.batch_at(publisher, top) else {
+            return self.stretch(publisher, after).map(|_| None);
+        };
+        let start = self.state.lock().start();
+        for entry in self.batches_back(top, after, after) {
+            let entry = entry?;
+            if entry.is_mend || entry.position < start {
+                break;
+            } else if entry.header().previous.end <= after {
+                return Ok(Some(entry.position));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The first batches after `after` that need no link to be found: this node's own in memory, or else a mend.
+    fn at_hand(&self, publisher: NodeId, after: Sequence) -> Result<Vec<Entry>, Unreadable> {
+        let state = self.state.lock();
+        let own = state.index.own.stretch(publisher, after);
+        let follows = |entry: &Entry| entry.header().previous.end <= after;
+        if own.first().is_some_and(follows) {
+            return Ok(own);
+        }
+        state.damage.check(publisher, after)?;
+        let mend = state.index.chains.get(&publisher).and_then(|chain| {
+            let (&end, &position) = chain.mends.range(after..).find(|&(&end, _)| end > after)?;
+            chain.waypoint_after(after, 0).is_none_or(|waypoint| waypoint.end >= end).then_some(position)
+        });
+        drop(state);
+        let mend = mend.and_then(|position| self.batch_at(publisher, position).ok().flatten());
+        Ok(mend.filter(follows).map_or(own, |mend| vec![mend]))
+    }
+
+    fn head(&self, publisher: NodeId) -> Option<Entry> {
+        self.state.lock().index.chains.get(&publisher).map(|chain| chain.head.clone())
     }
 
     /// The batch in `top`, and those that it builds on that end after `after`. Each is read only when it is asked for.
+    /// One that cannot be read opens a hole, which reaches back to `sought`.
     fn batches_back(
         &self,
-        publisher: NodeId,
-        mut top: Option<Entry>,
+        top: Entry,
         after: Sequence,
-    ) -> impl Iterator<Item = Chained> {
-        let (mut back, mut wanted_end) = (None, None);
+        sought: Sequence,
+    ) -> impl Iterator<Item = Result<Entry, Unreadable>> {
+        let publisher = top.publisher();
+        let (mut wanted, mut link, mut top) = (Place::default(), None::<Link>, Some(top));
         std::iter::from_fn(move || {
-            loop {
-                let entry = top.take().or_else(|| self.entry(back.take()?))?;
-                let batch = entry.batch().filter(|batch| batch.header().publisher == publisher)?.clone();
-                let (previous_end, end) = (batch.header().previous.end, batch.header().end());
-                match wanted_end {
-                    // A later batch rewound the chain to before this one.
-                    Some(wanted_end) if wanted_end <= previous_end => back = entry.back,
-                    Some(wanted_end) if wanted_end != end => return None,
-                    _ => {
-                        (back, wanted_end) =
-                            (entry.back.filter(|_| previous_end > after), Some(previous_end));
-                        return Some(Chained { entry, batch });
+            let entry = top.take().map(Ok).or_else(|| {
+                loop {
+                    let at = link.take()?;
+                    match self.find(publisher, wanted.end, at).transpose()? {
+                        // A later batch rewound the chain to before this one.
+                        Ok(entry) if wanted.end <= entry.header().previous.end => {
+                            link = Link::back_from(&entry)
+                        }
+                        Ok(entry) => return (entry.header().end() == wanted.end).then_some(Ok(entry)),
+                        Err(fault) => {
+                            return Some(Err(self.open_hole(publisher, sought, wanted, at, &fault)));
+                        }
                     }
                 }
+            })?;
+            if let Ok(entry) = &entry {
+                wanted = entry.header().previous;
+                link = Link::back_from(entry).filter(|_| wanted.end > after);
             }
+            Some(entry)
         })
     }
 
+    fn open_hole(
+        &self,
+        publisher: NodeId,
+        sought: Sequence,
+        last: Place,
+        link: Link,
+        fault: &Fault,
+    ) -> Unreadable {
+        self.count_fault(link.position, fault);
+        let mut state = self.state.lock();
+        // The batches between a waypoint and the damage have lost their link, so they are fetched too.
+        let after = state.index.chains[&publisher].last_end(|it| it.end <= sought && it.end < last.end);
+        let failed_at = matches!(fault, Fault::Failed(_)).then_some(link.position);
+        let hole = Hole { publisher, after, last };
+        let wound = Wound { hole, position: link.position, failed_at, is_lasting: failed_at.is_none() };
+        self.change_damage(&mut state, |damage| damage.open(wound));
+        Unreadable
+    }
+
+    /// The batch that `link` leads to, or else the one with this `end`, if it is kept or mended. None if it is gone.
+    fn find(&self, publisher: NodeId, end: Sequence, link: Link) -> Result<Option<Entry>, Fault> {
+        let waypoint = || self.state.lock().index.chains[&publisher].waypoint_after(end - 1, 0);
+        let position = link
+            .is_exact
+            .then_some(link.position)
+            .or_else(|| waypoint().filter(|it| it.end == end).map(|it| it.position));
+        let read = position.map_or(Err(Fault::Damaged), |position| self.batch_at(publisher, position));
+        if let Ok(Some(_)) = read {
+            return read;
+        }
+        let state = self.state.lock();
+        if let Some(own) =
+            state.index.own.after(publisher, end - 1).next().filter(|it| it.header().end() == end)
+        {
+            return Ok(Some(own.clone()));
+        }
+        let mend = state.index.chains[&publisher].mends.get(&end).copied();
+        let is_gone = state.damage.is_lost(publisher, end) || would_be_retired(link.position, state.start());
+        drop(state);
+        let found = mend.map_or(read, |position| self.batch_at(publisher, position));
+        found.or_else(|fault| if is_gone { Ok(None) } else { Err(fault) })
+    }
+
+    fn batch_at(&self, publisher: NodeId, position: u64) -> Result<Option<Entry>, Fault> {
+        Ok(self.entry(position)?.filter(|entry| entry.batch().is_some() && entry.publisher() == publisher))
+    }
+
+    /// The batch at the first waypoint past `after` that can be read, or else the head.
     fn top_of_stretch(&self, publisher: NodeId, mut after: Sequence) -> Option<Entry> {
-        loop {
+        // The waypoint that is `skipped` on: its batch, or its end if it is gone. None if it cannot be read.
+        let look = |after: Sequence, skipped: usize| -> Option<Result<Entry, Sequence>> {
             let state = self.state.lock();
-            let chain = state.index.chains.get(&publisher).filter(|chain| chain.end() > after)?;
-            let Some(waypoint) = chain
-                .waypoint_after(after)
-                .filter(|waypoint| waypoint.end > after && waypoint.end < chain.end())
+            let chain = &state.index.chains[&publisher];
+            let Some(waypoint) =
+                chain.waypoint_after(after, skipped).filter(|it| it.end > after && it.end < chain.end())
             else {
-                return Some(chain.head.clone());
+                return Some(Ok(chain.head.clone()));
             };
             drop(state);
-            let is_at_waypoint =
-                |entry: &Entry| entry.batch().is_some_and(|batch| batch.header().end() == waypoint.end);
-            match self.entry(waypoint.position).filter(is_at_waypoint) {
-                Some(entry) => return Some(entry),
-                None => after = waypoint.end,
+            let found =
+                self.find(publisher, waypoint.end, Link { position: waypoint.position, is_exact: true });
+            Some(found.ok()?.filter(|entry| entry.header().end() == waypoint.end).ok_or(waypoint.end))
+        };
+        self.head(publisher).filter(|head| head.header().end() > after)?;
+        loop {
+            // Damage may span many waypoints, so its far side is found by doubling, and then by halving.
+            let (mut unreadable, mut skipped) = (0, 0);
+            let mut seen = loop {
+                match look(after, skipped) {
+                    Some(seen) => break seen,
+                    None => (unreadable, skipped) = (skipped, 2 * skipped + 1),
+                }
+            };
+            while skipped > unreadable + 1 {
+                let middle = unreadable.midpoint(skipped);
+                match look(after, middle) {
+                    Some(nearer) => (seen, skipped) = (nearer, middle),
+                    None => unreadable = middle,
+                }
+            }
+            match seen {
+                Ok(top) => return Some(top),
+                Err(end) => after = end,
             }
         }
     }

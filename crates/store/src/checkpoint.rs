@@ -3,7 +3,7 @@
 
 use bytes::{Buf, BufMut};
 
-use evencast_types::Sequence;
+use evencast_types::{NodeId, Sequence};
 
 use crate::entry::{Entry, Salt};
 use crate::index::{Index, Waypoint};
@@ -11,7 +11,10 @@ use crate::index::{Index, Waypoint};
 /// Far beyond any real log, and far enough below the limit that sums of positions cannot overflow.
 pub const POSITION_LIMIT: u64 = 1 << 62;
 
-#[derive(Debug, Default, PartialEq, Eq)]
+/// It stands in place of a position, before what is known of a chain's gap and mends.
+const CHAIN_NOTE: u64 = u64::MAX;
+
+#[derive(Debug, PartialEq, Eq)]
 pub struct Checkpoint {
     pub position: u64,
     pub index: Index,
@@ -28,43 +31,64 @@ impl Checkpoint {
             entry.encode(salt, &mut out);
             if entry.batch().is_some() {
                 let chain = &self.index.chains[&entry.publisher()];
+                let count = if entry.position == chain.head.position { chain.waypoints.len() } else { 0 };
                 out.put_u32_le(chain.bytes_since_waypoint);
-                out.put_u32_le(chain.waypoints.len() as u32);
-                for waypoint in &chain.waypoints {
-                    out.put_u64_le(waypoint.end.0);
-                    out.put_u64_le(waypoint.position);
-                }
+                put_waypoints(&mut out, chain.waypoints.iter().copied().take(count));
             }
+        }
+        let mut chains: Vec<_> = self.index.chains.iter().collect();
+        chains.retain(|(_, chain)| chain.floor > Sequence::ZERO || !chain.mends.is_empty());
+        chains.sort_unstable_by_key(|(publisher, _)| **publisher);
+        for (publisher, chain) in chains {
+            out.put_u64_le(CHAIN_NOTE);
+            out.put_u16_le(publisher.0);
+            out.put_u64_le(chain.floor.0);
+            put_waypoints(&mut out, chain.mends.iter().map(|(&end, &position)| Waypoint { end, position }));
         }
         out.put_u32_le(salt.checksum(0, &out));
         out
     }
 
-    pub fn decode(salt: Salt, bytes: &[u8]) -> Option<Self> {
+    /// `index` is empty.
+    pub fn decode(salt: Salt, bytes: &[u8], mut index: Index) -> Option<Self> {
         let (mut bytes, checksum) = bytes.split_last_chunk()?;
         if u32::from_le_bytes(*checksum) != salt.checksum(0, bytes) {
             return None;
         }
         let position = bytes.try_get_u64_le().ok().filter(|&position| position < POSITION_LIMIT)?;
         let earlier = |bytes: &mut &[u8]| bytes.try_get_u64_le().ok().filter(|&at| at < position);
-        let mut index = Index::default();
+        let waypoints = |bytes: &mut &[u8]| -> Option<Vec<Waypoint>> {
+            (0..bytes.try_get_u32_le().ok()?)
+                .map(|_| {
+                    Some(Waypoint { end: Sequence(bytes.try_get_u64_le().ok()?), position: earlier(bytes)? })
+                })
+                .collect()
+        };
         while !bytes.is_empty() {
+            if let Some(rest) = bytes.strip_prefix(&CHAIN_NOTE.to_le_bytes()) {
+                bytes = rest;
+                let chain = index.chains.get_mut(&NodeId(bytes.try_get_u16_le().ok()?))?;
+                chain.floor = Sequence(bytes.try_get_u64_le().ok()?);
+                chain.mends = waypoints(&mut bytes)?.into_iter().map(|it| (it.end, it.position)).collect();
+                continue;
+            }
             let entry = Entry::decode(salt, earlier(&mut bytes)?, &mut bytes)?;
             let head_of = entry.batch().map(|batch| batch.header().publisher);
             index.apply(entry);
             if let Some(publisher) = head_of {
                 let chain = index.chains.get_mut(&publisher)?;
                 chain.bytes_since_waypoint = bytes.try_get_u32_le().ok()?;
-                chain.waypoints = (0..bytes.try_get_u32_le().ok()?)
-                    .map(|_| {
-                        Some(Waypoint {
-                            end: Sequence(bytes.try_get_u64_le().ok()?),
-                            position: earlier(&mut bytes)?,
-                        })
-                    })
-                    .collect::<Option<_>>()?;
+                chain.waypoints = waypoints(&mut bytes)?.into();
             }
         }
         Some(Self { position, index })
+    }
+}
+
+fn put_waypoints(out: &mut Vec<u8>, waypoints: impl ExactSizeIterator<Item = Waypoint>) {
+    out.put_u32_le(waypoints.len() as u32);
+    for waypoint in waypoints {
+        out.put_u64_le(waypoint.end.0);
+        out.put_u64_le(waypoint.position);
     }
 }

@@ -2,21 +2,24 @@
 
 use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use evencast_types::NodeId;
+use parking_lot::Mutex;
 
 use crate::checkpoint::{Checkpoint, POSITION_LIMIT};
 use crate::entry::Salt;
-use crate::segment::Segment;
+use crate::index::Index;
+use crate::segment::{OPEN_SEGMENTS, Segment};
 
 const VERSION: &str = "2";
-/// It lacks only one kind of record. A release that wrote it would take that kind for damage, and cut the log there.
+/// It lacks two kinds of frame. A release that wrote it would take those for damage, and cut the log there.
 const FIRST_VERSION: &str = "1";
 const IDENTITY: &str = "identity";
 const CHECKPOINT: &str = "checkpoint";
+const AGES: &str = "ages";
 const SEGMENT_SUFFIX: &str = ".log";
 
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +54,8 @@ pub struct Directory {
     /// It holds the lock.
     handle: File,
     pub salt: Salt,
+    /// The identity, while it has yet to be written.
+    unclaimed: Mutex<Option<String>>,
 }
 
 impl Directory {
@@ -62,36 +67,58 @@ impl Directory {
             TryLockError::WouldBlock => OpenError::Locked { dir: path.to_owned() },
             TryLockError::Error(error) => io(error),
         })?;
-        let mut directory = Self { path: path.to_owned(), handle, salt: Salt(rand::random()) };
-        match read_identity(path, venue, node)? {
-            Some((salt, version)) => {
-                directory.salt = salt;
-                if version != VERSION {
-                    directory.claim(venue, node).map_err(&io)?;
-                }
-            }
-            None if directory.segment_starts().map_err(&io)?.is_empty() => {
-                directory.claim(venue, node).map_err(&io)?
-            }
+        let mut directory =
+            Self { path: path.to_owned(), handle, salt: Salt(rand::random()), unclaimed: None.into() };
+        let found = read_identity(path, venue, node)?;
+        match found {
+            Some((salt, _)) => directory.salt = salt,
+            None if directory.segment_starts().map_err(&io)?.is_empty() => {}
             None => return Err(OpenError::Identity { dir: path.to_owned() }),
         }
+        let is_claimed = found.is_some_and(|(_, version)| version == VERSION);
+        directory.unclaimed = (!is_claimed).then(|| identity(VERSION, directory.salt, venue, node)).into();
         Ok(directory)
     }
 
-    fn claim(&self, venue: &str, node: NodeId) -> io::Result<()> {
-        self.replace(IDENTITY, identity(VERSION, self.salt, venue, node).as_bytes())?;
+    /// Writes the identity of a new or upgraded log. No record may be written before it.
+    pub fn claim(&self) -> io::Result<()> {
+        let Some(identity) = self.unclaimed.lock().clone() else { return Ok(()) };
+        self.replace(IDENTITY, identity.as_bytes())?;
         // The directory, and the data directory above it, may be new too.
         for ancestor in fs::canonicalize(&self.path)?.ancestors().skip(1).take(2) {
             if let Ok(ancestor) = File::open(ancestor) {
                 ancestor.sync_all()?;
             }
         }
+        *self.unclaimed.lock() = None;
         Ok(())
+    }
+
+    /// Whether somebody has deleted or moved the log.
+    pub fn is_gone(&self) -> bool {
+        self.unclaimed.lock().is_none() && matches!(fs::exists(self.path.join(IDENTITY)), Ok(false))
+    }
+
+    /// It tells a bad sector from a disk that reads nothing at all.
+    pub fn check_readable(&self) -> io::Result<()> {
+        fs::read(self.path.join(IDENTITY)).map(drop)
+    }
+
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        let space = nix::sys::statvfs::fstatvfs(&self.handle)?;
+        Ok(space.blocks_available() * space.fragment_size())
     }
 
     /// In order of position.
     pub fn segments(&self) -> io::Result<Vec<Segment>> {
-        self.segment_starts()?.into_iter().map(|start| self.open_segment(start, false)).collect()
+        let starts = self.segment_starts()?;
+        let (closed, open) = starts.split_at(starts.len().saturating_sub(OPEN_SEGMENTS));
+        let open = open.iter().map(|&start| self.open_segment(start, false));
+        closed.iter().map(|&start| Ok(self.closed_segment(start))).chain(open).collect()
+    }
+
+    pub fn closed_segment(&self, start: u64) -> Segment {
+        Segment { start, path: self.segment_path(start).into(), file: None, salt: self.salt }
     }
 
     /// Always a new file: one of the same name may have pages that the disk failed to take.
@@ -108,21 +135,35 @@ impl Directory {
         }
     }
 
-    /// None if there is no valid one.
-    pub fn read_checkpoint(&self) -> io::Result<Option<Checkpoint>> {
+    /// None if there is no valid one. `index` is empty.
+    pub fn read_checkpoint(&self, index: Index) -> io::Result<Option<Checkpoint>> {
         let bytes = match fs::read(self.path.join(CHECKPOINT)) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             outcome => outcome?,
         };
-        let checkpoint = Checkpoint::decode(self.salt, &bytes);
+        let checkpoint = Checkpoint::decode(self.salt, &bytes, index);
         if checkpoint.is_none() {
-            tracing::warn!("the log's checkpoint is damaged; rebuilding it from the segments");
+            tracing::warn!("the log's checkpoint is damaged, and will be made again");
         }
         Ok(checkpoint)
     }
 
     pub fn write_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
         self.replace(CHECKPOINT, &checkpoint.encode(self.salt))
+    }
+
+    pub fn read_ages(&self) -> io::Result<Vec<u8>> {
+        fs::read(self.path.join(AGES))
+    }
+
+    /// In place, which needs no room, and with no sync: the file only saves time.
+    pub fn write_ages(&self, bytes: &[u8]) -> io::Result<()> {
+        let file = OpenOptions::new().write(true).create(true).truncate(false).open(self.path.join(AGES))?;
+        file.write_all_at(bytes, 0)
+    }
+
+    pub fn remove_ages(&self) -> io::Result<()> {
+        fs::remove_file(self.path.join(AGES))
     }
 
     pub fn sync(&self) -> io::Result<()> {
@@ -142,7 +183,7 @@ impl Directory {
     fn open_segment(&self, start: u64, new: bool) -> io::Result<Segment> {
         let file =
             OpenOptions::new().read(true).write(true).create_new(new).open(self.segment_path(start))?;
-        Ok(Segment { start, file: Arc::new(file), salt: self.salt })
+        Ok(Segment { file: Some(Arc::new(file)), ..self.closed_segment(start) })
     }
 
     fn segment_path(&self, start: u64) -> PathBuf {

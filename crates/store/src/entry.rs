@@ -1,7 +1,7 @@
 //! A record in its place in the log, and its frame on disk.
 
 use bytes::{Buf, BufMut, Bytes};
-use evencast_proto::batch::{Batch, MAX_BATCH_BYTES};
+use evencast_proto::batch::{Batch, Header, MAX_BATCH_BYTES};
 use evencast_proto::fork::Fork;
 use evencast_proto::store::{Record, Word};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
@@ -18,6 +18,7 @@ const SIGNED: u8 = 1;
 const BATCH: u8 = 2;
 const FORK: u8 = 3;
 const WORD: u8 = 4;
+const MEND: u8 = 5;
 const NONE: u64 = u64::MAX;
 const ARRIVALS: [Arrival; 4] = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed];
 
@@ -40,10 +41,16 @@ pub struct Entry {
     pub position: u64,
     /// For a batch: the position of its publisher's batch before it in the log.
     pub back: Option<u64>,
+    /// A batch that peers gave back after damage. It belongs earlier in its chain, and its `back` is only a bound.
+    pub is_mend: bool,
     pub record: Record,
 }
 
 impl Entry {
+    pub fn new(position: u64, back: Option<u64>, record: Record) -> Self {
+        Self { position, back, is_mend: false, record }
+    }
+
     pub fn publisher(&self) -> NodeId {
         match &self.record {
             Record::Signed(batch) | Record::Batch { batch, .. } => batch.header().publisher,
@@ -58,6 +65,11 @@ impl Entry {
             Record::Batch { batch, .. } => Some(batch),
             Record::Signed(_) | Record::Fork { .. } | Record::Word(_) => None,
         }
+    }
+
+    /// For an entry that is known to hand a batch over.
+    pub fn header(&self) -> &Header {
+        self.batch().expect("it is a batch").header()
     }
 
     pub fn frame_bytes(&self) -> usize {
@@ -89,7 +101,7 @@ impl Entry {
                 out.put_slice(batch.bytes());
             }
             Record::Batch { batch, arrived, arrival } => {
-                out.put_u8(BATCH);
+                out.put_u8(if self.is_mend { MEND } else { BATCH });
                 out.put_u64_le(self.back.unwrap_or(NONE));
                 out.put_u64_le(arrived.as_nanos());
                 out.put_u8(ARRIVALS.iter().position(|known| known == arrival).expect("all are listed") as u8);
@@ -126,10 +138,10 @@ impl Entry {
         frame.advance(4);
         // A copy, since a slice would keep a whole read buffer alive for as long as one chain's head.
         let batch = |bytes: &[u8]| Batch::decode(Bytes::copy_from_slice(bytes));
-        let mut back = None;
-        let record = match frame.get_u8() {
+        let (mut back, kind) = (None, frame.get_u8());
+        let record = match kind {
             SIGNED => Record::Signed(batch(frame)?),
-            BATCH => {
+            BATCH | MEND => {
                 back = optional(frame.try_get_u64_le().ok()?).filter(|&back| back < position);
                 let arrived = WallTime::from_nanos(frame.try_get_u64_le().ok()?);
                 let arrival = *ARRIVALS.get(usize::from(frame.try_get_u8().ok()?))?;
@@ -152,7 +164,7 @@ impl Entry {
             _ => return None,
         };
         *bytes = rest;
-        Some(Self { position, back, record })
+        Some(Self { position, back, is_mend: kind == MEND, record })
     }
 }
 

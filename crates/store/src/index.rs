@@ -8,6 +8,7 @@ use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::entry::Entry;
+use crate::own::Own;
 
 /// A chain gets a waypoint after this many bytes. Links back lead from a waypoint to the batches before it,
 /// so the index takes 2 MiB for each GiB of log, and finding any batch reads about this much.
@@ -20,12 +21,16 @@ pub struct Waypoint {
     pub position: u64,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Chain {
     /// Always a `Record::Batch`.
     pub head: Entry,
     pub waypoints: VecDeque<Waypoint>,
     pub bytes_since_waypoint: u32,
+    /// Where the chain last started afresh. The log may hold batches from before that gap too.
+    pub floor: Sequence,
+    /// The positions of the batches that peers gave back, by their ends.
+    pub mends: BTreeMap<Sequence, u64>,
 }
 
 impl Chain {
@@ -37,19 +42,37 @@ impl Chain {
         self.last().header().end()
     }
 
-    pub fn waypoint_after(&self, end: Sequence) -> Option<Waypoint> {
-        self.waypoints.get(self.waypoints.partition_point(|waypoint| waypoint.end <= end)).copied()
+    /// The first waypoint past `end`, or the one that is `skipped` farther on.
+    pub fn waypoint_after(&self, end: Sequence, skipped: usize) -> Option<Waypoint> {
+        self.waypoints.get(self.waypoints.partition_point(|waypoint| waypoint.end <= end) + skipped).copied()
+    }
+
+    /// The end at the last waypoint for which `is_early` holds, or zero.
+    pub fn last_end(&self, is_early: impl Fn(&Waypoint) -> bool) -> Sequence {
+        let last = self.waypoints.partition_point(is_early).checked_sub(1);
+        last.map_or(Sequence::ZERO, |last| self.waypoints[last].end)
     }
 
     pub fn forget_before(&mut self, position: u64) {
         let retired = self.waypoints.partition_point(|waypoint| waypoint.position < position);
         self.waypoints.drain(..retired);
         self.waypoints.shrink_to(2 * self.waypoints.len());
+        self.mends.retain(|_, at| *at >= position);
     }
 
     fn extend(&mut self, head: Entry, header: &Header) {
-        if head.back.is_none() || self.end() < header.previous.end {
-            self.waypoints.clear();
+        let before = Waypoint { end: self.end(), position: self.head.position };
+        if before.end < header.previous.end {
+            // No link leads back over a gap, or through damage.
+            if self.waypoints.back() != Some(&before) {
+                self.waypoints.push_back(before);
+            }
+            if head.back.is_none() {
+                self.floor = header.previous.end;
+            }
+        } else if before.end > header.previous.end {
+            self.floor = self.floor.min(header.previous.end);
+            self.mends.retain(|&end, _| end <= header.previous.end);
         }
         while self.waypoints.back().is_some_and(|waypoint| waypoint.end > header.previous.end) {
             self.waypoints.pop_back();
@@ -63,8 +86,9 @@ impl Chain {
     }
 }
 
-#[derive(Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Index {
+    pub own: Own,
     pub chains: FxHashMap<NodeId, Chain>,
     pub unsent: Vec<Entry>,
     pub forks: BTreeMap<NodeId, Entry>,
@@ -72,6 +96,17 @@ pub struct Index {
 }
 
 impl Index {
+    /// The orders of `me` below `confirmed` are known to be confirmed.
+    pub fn new(me: NodeId, confirmed: Sequence) -> Self {
+        Self {
+            own: Own::new(me, confirmed),
+            chains: FxHashMap::default(),
+            unsent: Vec::new(),
+            forks: BTreeMap::new(),
+            words: FxHashMap::default(),
+        }
+    }
+
     /// The link back for a record that is about to be appended. A chain that starts afresh has none.
     pub fn back_for(&self, record: &Record) -> Option<u64> {
         let Record::Batch { batch, .. } = record else { return None };
@@ -84,25 +119,45 @@ impl Index {
             Record::Signed(_) => self.unsent.push(entry),
             Record::Fork { .. } => drop(self.forks.insert(entry.publisher(), entry)),
             Record::Word(word) => drop(self.words.insert(word.publisher, entry)),
+            Record::Batch { batch, .. } if entry.is_mend => {
+                let chain = self.chains.get_mut(&batch.header().publisher);
+                chain
+                    .into_iter()
+                    .for_each(|chain| chain.mends.extend([(batch.header().end(), entry.position)]));
+            }
             Record::Batch { batch, .. } => {
                 let header = *batch.header();
+                if header.publisher == self.own.me {
+                    self.own.add(entry.clone());
+                }
                 if self.unsent.first().is_some_and(|own| own.publisher() == header.publisher) {
                     self.unsent.retain(
                         |own| matches!(&own.record, Record::Signed(own) if own.header().end() > header.end()),
                     );
                 }
-                let fresh =
-                    || Chain { head: entry.clone(), waypoints: VecDeque::new(), bytes_since_waypoint: 0 };
+                let fresh = || Chain {
+                    head: entry.clone(),
+                    waypoints: VecDeque::new(),
+                    bytes_since_waypoint: 0,
+                    floor: Sequence::ZERO,
+                    mends: BTreeMap::new(),
+                };
                 self.chains.entry(header.publisher).or_insert_with(fresh).extend(entry, &header);
             }
         }
     }
 
+    pub fn unconfirmed_bytes(&self) -> u64 {
+        self.own.unconfirmed_bytes() + self.unsent.iter().map(|entry| entry.frame_bytes() as u64).sum::<u64>()
+    }
+
     /// The records that outlive retention, in no order.
     pub fn kept(&self) -> impl Iterator<Item = &Entry> {
+        let own_head = self.chains.get(&self.own.me).map(|chain| chain.head.position);
         self.chains
             .values()
             .map(|chain| &chain.head)
+            .chain(self.own.iter().filter(move |entry| Some(entry.position) != own_head))
             .chain(&self.unsent)
             .chain(self.forks.values())
             .chain(self.words.values())

@@ -1,27 +1,32 @@
 //! A node's log: checksummed records in segments, with group commit and bounded retention.
 //!
 //! Four kinds of thread meet here. The core appends to memory through [`Log`]. One writer moves
-//! records to disk. A short-lived thread retires old segments. Subscribers follow through [`Reader`].
+//! records to disk. A short-lived thread retires old segments and looks into damage. Subscribers follow through [`Reader`].
 //! They share one lock, which nobody holds across a system call.
 //!
 //! A record's *position* is its offset in the log as if that were one endless file.
 
+mod ages;
 mod chain;
 mod checkpoint;
+mod damage;
 mod directory;
 mod disk;
 mod entry;
 mod index;
 mod log;
+mod own;
 mod reader;
 mod recover;
 mod retention;
 mod segment;
 mod shared;
+mod tail;
 #[cfg(test)]
 mod tests;
 mod writer;
 
 pub use directory::{OpenError, check_owner};
 pub use log::{Log, Options};
-pub use reader::{Lapsed, Reader, Stats, Tail};
+pub use reader::{Reader, Stats};
+pub use tail::{Halt, Tail};

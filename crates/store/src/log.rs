@@ -1,25 +1,25 @@
 //! The core's end of the log.
 
-use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use evencast_proto::ID_MEMORY;
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
-use evencast_proto::store::{Mark, Record, Store, Word};
-use evencast_types::{NodeId, Sequence};
+use evencast_proto::store::{Hole, Mark, Record, Store, Unreadable, Visit, Word};
+use evencast_proto::{ID_MEMORY, RETRY_MEMORY};
+use evencast_types::{Arrival, NodeId, Sequence, WallTime};
+use parking_lot::MutexGuard;
 
 use crate::directory::{Directory, OpenError};
 use crate::disk::{Disk, RealDisk};
 use crate::entry::Entry;
 use crate::reader::Reader;
-use crate::recover::recover;
+use crate::recover::{Recovered, recover};
 use crate::retention::Retention;
-use crate::shared::Shared;
+use crate::shared::{Shared, State};
 use crate::writer::{LAZY_COMMIT_BYTES, MAX_PENDING_BYTES, Writer};
 
 #[derive(Clone, Debug)]
@@ -32,33 +32,63 @@ pub struct Options {
     pub retention_bytes: u64,
 }
 
+/// How long the log waits for things. Tests shorten it.
+#[derive(Clone, Copy)]
+pub(crate) struct Patience {
+    /// No record goes before it is this old.
+    pub least_age: Duration,
+    /// No retry needs the id of an order that is this old.
+    pub ids: Duration,
+    /// A read that has failed for this long has met damage.
+    pub reading: Duration,
+    /// A disk that has not answered for this long is out of service.
+    pub writing: Duration,
+}
+
+impl Patience {
+    pub const USUAL: Self = Self {
+        least_age: ID_MEMORY,
+        ids: RETRY_MEMORY,
+        reading: Duration::from_secs(3),
+        writing: Duration::from_secs(5),
+    };
+}
+
 /// Dropping it writes out what is pending, and releases the directory.
 pub struct Log {
     reader: Reader,
     writer: Option<JoinHandle<()>>,
+    me: NodeId,
+    /// A copy of the index's, so that an order takes no lock.
+    unconfirmed_bytes: u64,
 }
 
 impl Log {
     /// `on_change` is given the durable mark, on the writer's thread, whenever that mark has moved
     /// or the disk has begun to fail. `has_room` may then have changed.
     pub fn open(options: Options, on_change: impl Fn(Mark) + Send + 'static) -> Result<Self, OpenError> {
-        Self::open_on(options, ID_MEMORY, RealDisk, on_change)
+        Self::open_on(options, Patience::USUAL, RealDisk, on_change)
     }
 
     pub(crate) fn open_on(
         options: Options,
-        least_age: Duration,
-        mut disk: impl Disk,
+        patience: Patience,
+        disk: impl Disk,
         on_change: impl Fn(Mark) + Send + 'static,
     ) -> Result<Self, OpenError> {
         let io = OpenError::io(&options.dir);
         let directory = Arc::new(Directory::open(&options.dir, &options.venue, options.node)?);
-        let shared = Arc::new(Shared::new(recover(&directory, &mut disk).map_err(&io)?));
-        let retention = Retention::new(shared.clone(), directory.clone(), options.retention_bytes, least_age);
-        let writer = Writer::new(shared.clone(), directory, retention, disk);
+        let Recovered { state, segments, damage, ages, ending } =
+            recover(&directory, options.node, patience).map_err(&io)?;
+        let unconfirmed_bytes = state.index.unconfirmed_bytes();
+        let shared = Arc::new(Shared::new(state, segments, damage));
+        let retention =
+            Retention::new(shared.clone(), directory.clone(), options.retention_bytes, ages, patience);
+        let writer =
+            Writer::open(shared.clone(), directory, retention, disk, ending, patience).map_err(&io)?;
         let writer =
             thread::Builder::new().name("log-writer".into()).spawn(|| writer.run(on_change)).map_err(&io)?;
-        Ok(Self { reader: Reader::new(shared), writer: Some(writer) })
+        Ok(Self { reader: Reader::new(shared), writer: Some(writer), me: options.node, unconfirmed_bytes })
     }
 
     /// Starts making every record up to `mark` durable, at once. It does not wait for that.
@@ -91,16 +121,10 @@ impl Log {
     fn wake_writer(&self) {
         self.writer.iter().for_each(|writer| writer.thread().unpark());
     }
-}
 
-impl Store for Log {
-    fn append(&mut self, record: Record) {
-        let shared = &self.reader.shared;
-        let mut state = shared.state.lock();
-        let entry = Entry { position: state.end, back: state.index.back_for(&record), record };
+    fn push(&self, mut state: MutexGuard<'_, State>, entry: Entry) {
+        let shared = self.shared();
         state.end = entry.after();
-        state.appended.0 += 1;
-        state.words += u64::from(matches!(entry.record, Record::Word(_)));
         state.recent.push_back(entry.clone());
         state.index.apply(entry);
         shared.end.store(state.end, Ordering::Release);
@@ -114,17 +138,78 @@ impl Store for Log {
             self.wake_writer();
         }
     }
+}
+
+impl Store for Log {
+    fn append(&mut self, record: Record) {
+        let mut state = self.shared().state.lock();
+        let entry = Entry::new(state.end, state.index.back_for(&record), record);
+        state.appended.0 += 1;
+        state.words += u64::from(matches!(entry.record, Record::Word(_)));
+        let is_own = entry.publisher() == self.me;
+        self.push(state, entry);
+        if is_own {
+            self.unconfirmed_bytes = self.reader.shared.state.lock().index.unconfirmed_bytes();
+        }
+    }
 
     fn has_room(&self) -> bool {
-        self.shared().has_room.load(Ordering::Relaxed)
+        self.shared().has_room.load(Ordering::Relaxed) && !self.shared().is_hung()
     }
 
-    fn read(&self, publisher: NodeId, after: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
-        self.shared().visit_chain(publisher, after, visit);
+    fn read(&self, publisher: NodeId, after: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
+        self.shared().visit_chain(publisher, after, visit)
     }
 
-    fn read_back(&self, publisher: NodeId, end: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
-        self.reader.read_back(publisher, end, visit);
+    fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
+        if end <= self.shared().floor(publisher) {
+            return Ok(());
+        }
+        self.reader.read_back(publisher, end, visit)
+    }
+
+    fn aged(&self, publisher: NodeId) -> Sequence {
+        let state = self.shared().state.lock();
+        match state.index.chains.get(&publisher) {
+            Some(chain) if chain.head.position < state.aged_before => chain.end(),
+            Some(chain) => chain.last_end(|waypoint| waypoint.position < state.aged_before),
+            None => Sequence::ZERO,
+        }
+    }
+
+    fn confirm(&mut self, end: Sequence) {
+        let state = &mut *self.reader.shared.state.lock();
+        state.index.own.confirm(end, state.overdue_before);
+        self.unconfirmed_bytes = state.index.unconfirmed_bytes();
+    }
+
+    fn unconfirmed_bytes(&self) -> u64 {
+        self.unconfirmed_bytes
+    }
+
+    fn is_whole(&self) -> bool {
+        self.shared().is_whole.load(Ordering::Relaxed)
+    }
+
+    fn holes(&self) -> Vec<Hole> {
+        self.shared().state.lock().damage.lasting_holes().collect()
+    }
+
+    fn mend(&mut self, batch: Batch, now: WallTime) {
+        let mut state = self.shared().state.lock();
+        let record = Record::Batch { batch, arrived: now, arrival: Arrival::Replayed };
+        let (mut entry, start) =
+            (Entry { is_mend: true, ..Entry::new(state.end, None, record) }, state.start());
+        entry.back = self.shared().change_damage(&mut state, |damage| damage.fill(&entry, start));
+        if entry.back.is_some() {
+            self.push(state, entry);
+        }
+    }
+
+    fn give_up(&mut self, hole: Hole) {
+        let (publisher, end) = (hole.publisher, hole.last.end);
+        tracing::warn!(%publisher, %end, "no peer retains a batch that the log has lost; readers see a gap");
+        self.shared().change_damage(&mut self.shared().state.lock(), |damage| damage.give_up(hole));
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

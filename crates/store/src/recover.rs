@@ -1,70 +1,160 @@
 //! Rebuilding the index from the checkpoint and the segments after it.
 
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
 
+use evencast_types::{NodeId, Sequence};
+
+use crate::ages::Ages;
 use crate::checkpoint::Checkpoint;
+use crate::damage::Damage;
 use crate::directory::Directory;
 use crate::disk::{Disk, MAX_COMMIT_BYTES};
 use crate::entry::MAX_FRAME_BYTES;
-use crate::segment::Segment;
+use crate::index::Index;
+use crate::log::Patience;
+use crate::segment::{Fault, Segment, Skip};
+
+/// How far back from a file's end its last commit can have begun.
+const LAST_COMMIT_BYTES: u64 = MAX_COMMIT_BYTES + MAX_FRAME_BYTES as u64;
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Recovered {
     /// The index at the log's end.
     pub state: Checkpoint,
-    /// Never empty. The last one ends exactly at the log's end.
+    /// Never empty.
     pub segments: Vec<Segment>,
+    pub damage: Damage,
+    pub ages: Ages,
+    pub ending: Ending,
 }
 
-/// Whatever follows the last segment's first bad frame is cut. After a power loss that is a torn
-/// write, which nobody was told is durable. If it is rot instead, the node is as one with an old disk,
-/// and its peers give back what it lost: better than keeping the later records around a hole.
-pub fn recover(directory: &Directory, disk: &mut impl Disk) -> io::Result<Recovered> {
-    let mut segments = directory.segments()?;
-    let mut state = directory.read_checkpoint()?.unwrap_or_default();
-    let unread = state.position;
-    advance(&mut state, &segments, u64::MAX)?;
-    match segments.last().filter(|last| last.start >= unread) {
-        Some(last) => {
-            let valid_bytes = state.position - last.start;
-            let cut_bytes = last.file.metadata()?.len().saturating_sub(valid_bytes);
-            if cut_bytes > 0 {
-                tracing::warn!(cut_bytes, "the log ends in a torn or damaged record, and was cut there");
-                last.file.set_len(valid_bytes)?;
-            }
-            commit_again(last, valid_bytes, disk)?;
-            directory.sync()?;
+/// The end of the log, as the last process left it.
+#[derive(Clone, Default)]
+pub struct Ending {
+    /// The last segment, and the sound records that its last commit may have held.
+    last: Option<(Segment, Range<u64>)>,
+    is_damaged: bool,
+}
+
+impl Ending {
+    /// A killed process leaves a last commit that can be read, but may not be on disk. A sync alone would not
+    /// show that: after one has failed, Linux takes the pages for clean. So they are written again.
+    /// Returns the segment, if it can take more records.
+    pub fn settle(&self, disk: &mut impl Disk) -> io::Result<Option<Segment>> {
+        let Some((last, sound)) = &self.last else { return Ok(None) };
+        let (file, offset) = (last.open()?, sound.start - last.start);
+        let cut_bytes = last.file_end()?.saturating_sub(sound.end);
+        if cut_bytes > 0 {
+            tracing::warn!(cut_bytes, "the log ends in a torn or damaged record, and was cut there");
+            file.set_len(sound.end - last.start)?;
         }
-        None => segments.push(directory.create_segment(state.position)?),
+        let mut bytes = vec![0; (sound.end - sound.start) as usize];
+        file.read_exact_at(&mut bytes, offset)?;
+        disk.commit(&file, offset, &bytes)?;
+        Ok((!self.is_damaged).then(|| last.clone()))
     }
-    Ok(Recovered { state, segments })
+
+    /// The most that can be done on a full disk.
+    pub fn sync(&self) -> io::Result<()> {
+        self.last.iter().try_for_each(|(last, _)| last.open()?.sync_data())
+    }
 }
 
-/// A killed process leaves a last commit that can be read, but may not be on disk. A sync alone would not
-/// show that: after one has failed, Linux takes the pages for clean. So they are written again.
-fn commit_again(last: &Segment, valid_bytes: u64, disk: &mut impl Disk) -> io::Result<()> {
-    let offset = valid_bytes.saturating_sub(MAX_COMMIT_BYTES + MAX_FRAME_BYTES as u64);
-    let mut bytes = vec![0; (valid_bytes - offset) as usize];
-    last.file.read_exact_at(&mut bytes, offset)?;
-    disk.commit(&last.file, offset, &bytes)
+/// Decides whether a read error is damage.
+struct Retries<'a> {
+    directory: &'a Directory,
+    left: Duration,
 }
 
-/// Applies the segments that start from `state.position` and before `until`. Damage costs the rest
-/// of its segment, and each chain that loses a batch there starts afresh with its next one.
-pub fn advance(state: &mut Checkpoint, segments: &[Segment], until: u64) -> io::Result<()> {
-    let unread = state.position..until;
-    for (at, segment) in segments.iter().enumerate().filter(|(_, segment)| unread.contains(&segment.start)) {
-        let end = segments.get(at + 1).map(|next| next.start);
-        state.position = segment.start;
-        loop {
-            let run = segment.run(state.position..end.unwrap_or(u64::MAX))?;
-            let Some(last) = run.last() else { break };
-            state.position = last.after();
-            run.into_iter().for_each(|entry| state.index.apply(entry));
+impl Retries<'_> {
+    /// True, after a pause, while the error may yet pass. A disk that reads nothing at all stops the start.
+    fn allow_another(&mut self) -> io::Result<bool> {
+        if self.left.is_zero() {
+            return self.directory.check_readable().map(|()| false);
         }
-        if let Some(end) = end.filter(|&end| end > state.position) {
-            tracing::warn!(from = state.position, to = end, "the log is damaged between these positions");
-            state.position = end;
+        std::thread::sleep(RETRY_INTERVAL);
+        self.left = self.left.saturating_sub(RETRY_INTERVAL);
+        Ok(true)
+    }
+}
+
+/// A bad frame that may be of the last commit is taken for a torn write, which nobody was told is durable, and the log
+/// is cut there. Any other is damage: the records after it count, and peers give back the batches that it held.
+pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Result<Recovered> {
+    let mut segments = directory.segments()?;
+    let file_ends = segments.iter().map(Segment::file_end).collect::<io::Result<Vec<_>>>()?;
+    let file_end = file_ends.last().copied().unwrap_or(0);
+    let read_ages = |bytes: Vec<u8>| Ages::decode(Instant::now(), directory.salt, patience, &bytes);
+    let (mut ages, confirmed) =
+        directory.read_ages().ok().and_then(read_ages).unwrap_or((Ages::new(patience), Sequence::ZERO));
+    // It is newer than the segments, and would make old the records that take their place.
+    if ages.end() > file_end {
+        directory.remove_ages()?;
+        ages = Ages::new(patience);
+    }
+
+    let mut retries = Retries { directory, left: patience.reading };
+    let checkpoint = loop {
+        match directory.read_checkpoint(Index::new(me, confirmed)) {
+            Ok(checkpoint) => break checkpoint,
+            Err(_) if retries.allow_another()? => {}
+            Err(error) => {
+                tracing::warn!(%error, "the log's checkpoint cannot be read, and will be made again");
+                break None;
+            }
+        }
+    };
+    let mut state =
+        checkpoint.unwrap_or_else(|| Checkpoint { position: 0, index: Index::new(me, confirmed) });
+    if segments.is_empty() || file_end < state.position {
+        segments.push(directory.closed_segment(state.position));
+    }
+    let mut skipped: Vec<_> =
+        file_ends.iter().zip(&segments[1..]).map(|(&end, next)| end..next.start).collect();
+    skipped.retain(|short| !short.is_empty());
+
+    let last = &segments[segments.len() - 1];
+    let torn_from = file_end.saturating_sub(LAST_COMMIT_BYTES).max(last.start).max(state.position);
+    let mut damaged_to = None;
+    while let Err(Skip { to, fault }) = advance(&mut state, &segments, file_end) {
+        let from = state.position;
+        match fault {
+            Fault::Failed(_) if retries.allow_another()? => continue,
+            Fault::Damaged if from >= torn_from.max(ages.end()) && damaged_to != Some(from) => break,
+            _ => skipped.push(from..to),
+        }
+        (state.position, damaged_to) = (to, Some(to));
+    }
+
+    let mut damage = Damage::default();
+    if let Some(first) = skipped.first() {
+        tracing::warn!(
+            from = first.start,
+            "part of the log is damaged or missing, and will be fetched from peers"
+        );
+    }
+    skipped.into_iter().for_each(|span| damage.note_span(span));
+    let sound = torn_from.max(damaged_to.unwrap_or(0)).min(state.position)..state.position;
+    let ending = Ending {
+        last: last.file.is_some().then(|| (last.clone(), sound)),
+        is_damaged: damaged_to > Some(last.start),
+    };
+    Ok(Recovered { state, segments, damage, ages, ending })
+}
+
+/// Applies the records from `state.position` up to `until`, or up to the first that cannot be read.
+pub fn advance(state: &mut Checkpoint, segments: &[Segment], until: u64) -> Result<(), Skip> {
+    for (at, segment) in segments.iter().enumerate() {
+        let end = segments.get(at + 1).map_or(until, |next| next.start.min(until));
+        state.position = state.position.max(segment.start.min(until));
+        while state.position < end {
+            for entry in segment.scan(state.position..end)? {
+                state.position = entry.after();
+                state.index.apply(entry);
+            }
         }
     }
     Ok(())

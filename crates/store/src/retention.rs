@@ -1,88 +1,198 @@
 //! Checkpoints and retention. They run on a thread of their own, so that no commit waits for them.
 
-use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use evencast_types::NodeId;
+use evencast_types::{NodeId, Sequence};
 
+use crate::ages::Ages;
+use crate::checkpoint::Checkpoint;
 use crate::directory::Directory;
+use crate::index::Index;
+use crate::log::Patience;
 use crate::recover::advance;
-use crate::segment::Segment;
+use crate::segment;
 use crate::shared::{RECORDS_PER_HOLD, Shared};
 
-/// Each is an open file. Only a disk that keeps failing and recovering makes this many.
-const MAX_SEGMENTS: usize = 256;
+/// A log that is larger than this gives way to a disk that runs short.
+const ASSURED_BYTES: u64 = 1 << 30;
+/// An own batch is confirmed late if that takes one part in this many of the least age.
+const OVERDUE_PARTS: u32 = 9;
+const SAVE_AGES_EVERY: Duration = Duration::from_secs(2);
+const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Retention {
-    job: Job,
-    running: Option<JoinHandle<()>>,
-    least_age: Duration,
-    /// When the log had reached each of its recent segments. What a start finds counts as new.
-    reached: VecDeque<(Instant, u64)>,
-}
-
-#[derive(Clone)]
-struct Job {
     shared: Arc<Shared>,
     directory: Arc<Directory>,
     retention_bytes: u64,
     segment_bytes: u64,
-    /// Nothing from here on is old enough to go, whatever the log's size.
-    young_from: u64,
+    patience: Patience,
+    ages: Ages,
+    /// When `ages` was last saved, and whether it has changed since.
+    saved: (Instant, bool),
+    confirmed: Sequence,
+    /// The batch that last began to linger, and when.
+    lingering: (Option<u64>, Instant),
+    running: Option<JoinHandle<Option<Outcome>>>,
+    /// The position of the last checkpoint.
+    covered: u64,
+    /// A copy of the index in memory, which waits until all that it covers is on disk.
+    snapshot: Option<Checkpoint>,
+    failed_at: Option<Instant>,
 }
+
+/// One round of retention.
+struct Job {
+    shared: Arc<Shared>,
+    directory: Arc<Directory>,
+    /// The start of the segment that is being written.
+    active: u64,
+    keep_from: u64,
+    snapshot: Option<Checkpoint>,
+}
+
+/// The checkpoint's position, or none if damage keeps the disk from giving a whole one.
+type Outcome = io::Result<Option<u64>>;
 
 impl Retention {
     pub fn new(
         shared: Arc<Shared>,
         directory: Arc<Directory>,
         retention_bytes: u64,
-        least_age: Duration,
+        ages: Ages,
+        patience: Patience,
     ) -> Self {
-        let job = Job {
+        let (now, confirmed) = (Instant::now(), shared.state.lock().index.own.confirmed);
+        let mut retention = Self {
+            patience,
             shared,
             directory,
             retention_bytes,
             segment_bytes: segment_bytes(retention_bytes),
-            young_from: 0,
+            ages,
+            saved: (now, false),
+            confirmed,
+            lingering: (None, now),
+            running: None,
+            covered: 0,
+            snapshot: None,
+            failed_at: None,
         };
-        Self { job, running: None, least_age, reached: VecDeque::new() }
+        retention.follow_ages(now);
+        retention
     }
 
     pub fn segment_bytes(&self) -> u64 {
-        self.job.segment_bytes
+        self.segment_bytes
     }
 
-    /// Starts a round of work. If the last is still running, a whole segment later, the writer waits
-    /// for it: that is what keeps the log within its retention on a slow disk.
+    /// Starts a round of work, if there is any and the last round is over.
     pub fn tidy(&mut self) {
-        self.finish();
-        let segments = self.job.shared.state.lock().segments.clone();
-        if segments.len() == 1 {
+        let now = Instant::now();
+        self.follow_ages(now);
+        if self.running.as_ref().is_some_and(|running| !running.is_finished()) {
             return;
         }
-        let active = segments[segments.len() - 1].start;
-        self.reached.push_back((Instant::now(), active));
-        while let Some((_, position)) = self.reached.pop_front_if(|(at, _)| at.elapsed() >= self.least_age) {
-            self.job.young_from = position;
+        self.finish();
+        let job = self.plan().filter(|_| self.failed_at.is_none_or(|at| now >= at + RETRY_INTERVAL));
+        let ages = (now >= self.saved.0 + SAVE_AGES_EVERY).then(|| self.unsaved_ages(now)).flatten();
+        let is_damaged = !self.shared.state.lock().damage.is_settled();
+        if job.is_none() && ages.is_none() && !is_damaged {
+            return;
         }
-        // A log that must outgrow its retention takes larger segments, not more of them.
-        let young_bytes = active - self.job.young_from.max(segments[0].start).min(active);
-        self.job.segment_bytes = segment_bytes(self.job.retention_bytes.max(young_bytes));
-        let job = self.job.clone();
-        let complain = |error| tracing::warn!(%error, "cannot retire the log's old segments");
-        let thread = thread::Builder::new().name("log-retention".into());
-        self.running =
-            thread.spawn(move || job.run(&segments).unwrap_or_else(complain)).map_err(complain).ok();
+        let (shared, directory) = (self.shared.clone(), self.directory.clone());
+        let round = move || {
+            ages.into_iter().for_each(|ages| drop(directory.write_ages(&ages)));
+            if is_damaged {
+                shared.look_into_damage(directory.check_readable().is_ok());
+            }
+            job.map(Job::run)
+        };
+        match thread::Builder::new().name("log-retention".into()).spawn(round) {
+            Ok(running) => self.running = Some(running),
+            Err(error) => self.conclude(Err(error)),
+        }
     }
 
-    fn finish(&mut self) {
-        if let Some(running) = self.running.take() {
-            drop(running.join());
+    /// Waits for the round that is under way.
+    pub fn finish(&mut self) {
+        if let Some(outcome) = self.running.take().and_then(|running| running.join().ok().flatten()) {
+            self.conclude(outcome);
         }
     }
+
+    fn conclude(&mut self, outcome: Outcome) {
+        match outcome {
+            Ok(Some(covered)) => (self.covered, self.failed_at) = (covered, None),
+            Ok(None) => {
+                let state = self.shared.state.lock();
+                self.snapshot = Some(Checkpoint { position: state.end, index: state.index.clone() });
+            }
+            Err(error) => {
+                if self.failed_at.replace(Instant::now()).is_none() {
+                    tracing::warn!(%error, "cannot retire the log's old segments");
+                }
+            }
+        }
+    }
+
+    fn follow_ages(&mut self, now: Instant) {
+        let (least, mut state) = (self.patience.least_age, self.shared.state.lock());
+        self.ages.note(now, state.durable_end);
+        state.young_from = self.ages.older_than(now, least);
+        state.overdue_before = self.ages.older_than(now, least / OVERDUE_PARTS);
+        state.aged_before = self.ages.older_than(now, self.patience.ids);
+        let has_young = state.aged_before.min(state.young_from) < self.ages.end();
+        let own = &mut state.index.own;
+        self.saved.1 |= has_young || own.confirmed != self.confirmed;
+        self.confirmed = own.confirmed;
+        if own.last_lingering() != self.lingering.0 {
+            self.lingering = (own.last_lingering(), now);
+        }
+        let freed = (now >= self.lingering.1 + least).then(|| own.take_lingering());
+        drop(state);
+        drop(freed);
+    }
+
+    fn unsaved_ages(&mut self, now: Instant) -> Option<Vec<u8>> {
+        let (_, has_changed) = std::mem::replace(&mut self.saved, (now, false));
+        has_changed.then(|| self.ages.encode(now, self.directory.salt, self.confirmed))
+    }
+
+    fn plan(&mut self) -> Option<Job> {
+        let can_give_way = self.retention_bytes > ASSURED_BYTES;
+        let free_bytes = can_give_way.then(|| self.directory.free_bytes().ok()).flatten();
+        let state = self.shared.state.lock();
+        let (start, active) = (state.start(), state.segments[state.segments.len() - 1].start);
+        let limit =
+            allowed_bytes(self.retention_bytes, free_bytes.map(|free| free + (state.durable_end - start)));
+        // A log that must outgrow its retention takes larger segments, not more of them.
+        self.segment_bytes = segment_bytes(limit.max(active - state.young_from.clamp(start, active)));
+        // A checkpoint holds the unconfirmed batches, and so does the next while it is written.
+        let needed =
+            self.segment_bytes.max(state.durable_end - active) + 2 * state.index.own.unconfirmed_bytes();
+        let size_limit = (active + needed).saturating_sub(limit).min(active);
+        let young =
+            segment::locate(&state.segments, state.young_from).map_or(start, |(young, _)| young.start);
+        let keep_from = size_limit.min(young);
+        let snapshot = self.snapshot.take_if(|snapshot| snapshot.position <= state.durable_end);
+        let has_work =
+            snapshot.is_some() || self.snapshot.is_none() && (self.covered < active || keep_from > start);
+        has_work.then(|| Job {
+            shared: self.shared.clone(),
+            directory: self.directory.clone(),
+            active,
+            keep_from,
+            snapshot,
+        })
+    }
+}
+
+/// The log leaves a ninth of the room that it has, if that is known.
+pub fn allowed_bytes(retention_bytes: u64, room_bytes: Option<u64>) -> u64 {
+    room_bytes.map_or(retention_bytes, |room| retention_bytes.min((room / 9 * 8).max(ASSURED_BYTES)))
 }
 
 /// A start reads the last segment whole, which sets the upper bound.
@@ -93,33 +203,54 @@ fn segment_bytes(log_bytes: u64) -> u64 {
 impl Drop for Retention {
     fn drop(&mut self) {
         self.finish();
+        let now = Instant::now();
+        self.follow_ages(now);
+        self.unsaved_ages(now).into_iter().for_each(|ages| drop(self.directory.write_ages(&ages)));
     }
 }
 
 impl Job {
-    /// The new checkpoint is made from the disk, as at a start, and not from the index in memory.
-    /// So it holds only what is durable, and the core never waits for a copy of the index.
-    fn run(&self, segments: &[Segment]) -> io::Result<()> {
-        let active = segments[segments.len() - 1].start;
-        let size_limit = (active + self.segment_bytes).saturating_sub(self.retention_bytes).min(active);
-        let keep_from =
-            size_limit.min(self.young_from).max(segments[segments.len().saturating_sub(MAX_SEGMENTS)].start);
-
-        let mut checkpoint = self.directory.read_checkpoint()?.unwrap_or_default();
-        // What the old checkpoint covers goes first, which on a full disk makes room for the new one.
-        self.retire(keep_from.min(checkpoint.position))?;
-        if checkpoint.position < active {
-            advance(&mut checkpoint, segments, active)?;
-            checkpoint.index.chains.values_mut().for_each(|chain| chain.forget_before(keep_from));
-            self.directory.write_checkpoint(&checkpoint)?;
-        }
-        self.retire(keep_from)
+    /// The new checkpoint is made from the disk, as at a start, so the core never waits for a copy of the index.
+    /// Only damage calls for such a copy, since the disk then lacks records that must be kept.
+    fn run(mut self) -> Outcome {
+        let mut checkpoint = match self.snapshot.take() {
+            Some(snapshot) => snapshot,
+            None => {
+                let Some(mut checkpoint) = self.last_checkpoint() else { return Ok(None) };
+                // What the old checkpoint covers goes first, which on a full disk makes room for the new one.
+                self.retire(checkpoint.position)?;
+                if checkpoint.position >= self.active {
+                    return Ok(Some(checkpoint.position));
+                }
+                let segments = self.shared.state.lock().segments.clone();
+                if advance(&mut checkpoint, &segments, self.active).is_err() {
+                    return Ok(None);
+                }
+                checkpoint
+            }
+        };
+        checkpoint.index.own.take_lingering();
+        let keep_from = self.keep_from.min(checkpoint.position);
+        checkpoint.index.chains.values_mut().for_each(|chain| chain.forget_before(keep_from));
+        self.directory.write_checkpoint(&checkpoint)?;
+        self.retire(checkpoint.position)?;
+        Ok(Some(checkpoint.position))
     }
 
-    /// Removes the segments that start before `position`.
-    fn retire(&self, position: u64) -> io::Result<()> {
+    /// A log that has lost no segment can do without one.
+    fn last_checkpoint(&self) -> Option<Checkpoint> {
+        let state = self.shared.state.lock();
+        let (start, index) = (state.start(), Index::new(state.index.own.me, state.index.own.confirmed));
+        drop(state);
+        let found = self.directory.read_checkpoint(index.clone()).ok().flatten();
+        Some(found.unwrap_or(Checkpoint { position: 0, index })).filter(|it| it.position >= start)
+    }
+
+    /// Removes the segments that start before `keep_from`, and that a checkpoint at `covered` covers whole.
+    fn retire(&self, covered: u64) -> io::Result<()> {
         let mut state = self.shared.state.lock();
-        let count = state.segments.partition_point(|segment| segment.start < position);
+        let goes = |pair: &&[segment::Segment]| pair[0].start < self.keep_from && pair[1].start <= covered;
+        let count = state.segments.windows(2).take_while(goes).count();
         if count == 0 {
             return Ok(());
         }

@@ -1,28 +1,35 @@
 //! What the core, the writer and the readers share.
 
 use std::collections::VecDeque;
-use std::io;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use evencast_proto::store::Mark;
 use parking_lot::Mutex;
 
+use crate::checkpoint::Checkpoint;
+use crate::damage::Damage;
 use crate::entry::Entry;
 use crate::index::Index;
-use crate::recover::Recovered;
-use crate::segment::{self, RUN_BYTES, Segment};
+use crate::segment::{self, Fault, RUN_BYTES, Segment};
 
 /// The most records that are copied or dropped under one hold of the lock, for which `append` may wait.
 pub const RECORDS_PER_HOLD: usize = 128;
 const NEAR_END: usize = 32;
+const IDLE: u64 = u64::MAX;
 
 pub struct Shared {
     pub state: Mutex<State>,
     /// A copy of `State::end`, so that an idle reader takes no lock.
     pub end: AtomicU64,
     pub has_room: AtomicBool,
+    /// A copy of `Damage::is_settled`.
+    pub is_whole: AtomicBool,
     pub damaged_reads: AtomicU64,
+    opened: Instant,
+    /// When the writer's present call to the disk will have taken too long, counted from `opened`.
+    hung_at_ms: AtomicU64,
 }
 
 pub struct State {
@@ -31,9 +38,16 @@ pub struct State {
     pub recent: VecDeque<Entry>,
     /// Never empty.
     pub segments: Vec<Segment>,
+    pub damage: Damage,
     /// The next record's position.
     pub end: u64,
     pub durable_end: u64,
+    /// Nothing from here on is known to be old enough to go.
+    pub young_from: u64,
+    /// No retry needs the ids before this position.
+    pub aged_before: u64,
+    /// An own batch before this position has waited long for its confirmation.
+    pub overdue_before: u64,
     pub appended: Mark,
     /// How many of those records are words.
     pub words: u64,
@@ -81,14 +95,22 @@ impl State {
 }
 
 impl Shared {
-    pub fn new(Recovered { state, segments }: Recovered) -> Self {
-        let end = state.position;
+    pub fn new(
+        Checkpoint { position: end, index }: Checkpoint,
+        segments: Vec<Segment>,
+        damage: Damage,
+    ) -> Self {
+        let is_whole = damage.is_settled().into();
         let state = State {
-            index: state.index,
+            index,
             recent: VecDeque::new(),
             segments,
+            damage,
             end,
             durable_end: end,
+            young_from: 0,
+            aged_before: 0,
+            overdue_before: 0,
             appended: Mark(0),
             words: 0,
             durable: Mark(0),
@@ -99,34 +121,39 @@ impl Shared {
             failed_commits: 0,
             commit_time_ns: 0,
         };
-        Self { state: Mutex::new(state), end: end.into(), has_room: true.into(), damaged_reads: 0.into() }
+        Self {
+            state: Mutex::new(state),
+            end: end.into(),
+            has_room: true.into(),
+            is_whole,
+            damaged_reads: 0.into(),
+            opened: Instant::now(),
+            hung_at_ms: IDLE.into(),
+        }
     }
 
-    /// The record at `position`, unless it is retired or damaged.
-    pub fn entry(&self, position: u64) -> Option<Entry> {
+    /// Does the writer's `work`, and counts the disk as hung once that has taken `limit`.
+    pub fn watch<T>(&self, limit: Duration, work: impl FnOnce() -> T) -> T {
+        self.hung_at_ms.store((self.opened.elapsed() + limit).as_millis() as u64, Ordering::Relaxed);
+        let outcome = work();
+        self.hung_at_ms.store(IDLE, Ordering::Relaxed);
+        outcome
+    }
+
+    pub fn is_hung(&self) -> bool {
+        let hung_at_ms = self.hung_at_ms.load(Ordering::Relaxed);
+        hung_at_ms != IDLE && self.opened.elapsed().as_millis() as u64 >= hung_at_ms
+    }
+
+    /// The record at `position`, unless it is retired.
+    pub fn entry(&self, position: u64) -> Result<Option<Entry>, Fault> {
         let state = self.state.lock();
-        if position < state.start() {
-            return None;
-        }
+        let Some((segment, _)) = segment::locate(&state.segments, position) else { return Ok(None) };
         if position >= state.recent_start() {
-            return state.recent_run(position..position + 1).next();
+            return Ok(state.recent_run(position..position + 1).next());
         }
-        let segment = segment::locate(&state.segments, position)?.0.clone();
+        let segment = segment.clone();
         drop(state);
-        self.note_damage(position, segment.entry(position))
-    }
-
-    /// Counts a read that found no valid record, and tells the operator at the 1st, 2nd, 4th and so on.
-    pub fn note_damage<T>(&self, position: u64, outcome: io::Result<Option<T>>) -> Option<T> {
-        let cause = match outcome {
-            Ok(Some(found)) => return Some(found),
-            Ok(None) => "bad checksum".to_owned(),
-            Err(error) => error.to_string(),
-        };
-        let count = self.damaged_reads.fetch_add(1, Ordering::Relaxed) + 1;
-        if count.is_power_of_two() {
-            tracing::warn!(position, count, cause, "a record in the log cannot be read; readers see a gap");
-        }
-        None
+        segment.entry(position).map(Some)
     }
 }

@@ -1,6 +1,6 @@
 //! The thread that moves records to disk. Whatever gathers during one commit goes in the next.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -11,8 +11,10 @@ use evencast_proto::store::Mark;
 use crate::directory::Directory;
 use crate::disk::{Disk, MAX_COMMIT_BYTES};
 use crate::entry::Entry;
+use crate::log::Patience;
+use crate::recover::Ending;
 use crate::retention::Retention;
-use crate::segment::Segment;
+use crate::segment::{OPEN_SEGMENTS, Segment};
 use crate::shared::{RECORDS_PER_HOLD, Shared};
 
 /// Records that nobody waits for are committed when this many bytes have gathered, or after this long.
@@ -24,6 +26,8 @@ pub const MAX_PENDING_BYTES: u64 = 32 << 20;
 /// Durable records stay in memory for repairs and subscribers: about half a second at peak load.
 const RECENT_BYTES: u64 = 4 << 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How often retention runs, whether or not anything can be written.
+const TICK: Duration = Duration::from_millis(500);
 
 pub struct Writer<D> {
     shared: Arc<Shared>,
@@ -31,41 +35,79 @@ pub struct Writer<D> {
     retention: Retention,
     directory: Arc<Directory>,
     disk: D,
+    patience: Patience,
+    /// What the last process left, until the disk has room to settle it.
+    ending: Option<Ending>,
     /// None after a failed commit. Linux marks the pages that it failed to write as clean, so a second
     /// fsync would succeed without them. The records go to a new file instead.
     segment: Option<Segment>,
+    /// Somebody has deleted the log. Nothing more is written.
+    is_gone: bool,
     frames: Vec<u8>,
     entries: Vec<Entry>,
 }
 
 impl<D: Disk> Writer<D> {
-    pub fn new(shared: Arc<Shared>, directory: Arc<Directory>, retention: Retention, disk: D) -> Self {
-        let segment = shared.state.lock().segments.last().cloned();
-        Self { shared, retention, directory, disk, segment, frames: Vec::new(), entries: Vec::new() }
+    /// A full disk does not stop it: the log is then only read, until there is room.
+    pub fn open(
+        shared: Arc<Shared>,
+        directory: Arc<Directory>,
+        retention: Retention,
+        disk: D,
+        ending: Ending,
+        patience: Patience,
+    ) -> io::Result<Self> {
+        let mut writer = Self {
+            shared,
+            retention,
+            directory,
+            disk,
+            patience,
+            ending: Some(ending.clone()),
+            segment: None,
+            is_gone: false,
+            frames: Vec::new(),
+            entries: Vec::new(),
+        };
+        match writer.take_over() {
+            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+                ending.sync()?;
+                writer.note_failure(&error);
+            }
+            outcome => outcome?,
+        }
+        Ok(writer)
     }
 
     pub fn run(mut self, on_change: impl Fn(Mark)) {
-        self.retention.tidy();
-        let mut last_commit = Instant::now();
+        let (shared, limit) = (self.shared.clone(), self.patience.writing);
+        let (mut last_commit, mut next_tick) = (Instant::now(), Instant::now());
         loop {
-            let state = self.shared.state.lock();
+            if Instant::now() >= next_tick {
+                shared.watch(limit, || self.tick());
+                next_tick = Instant::now() + TICK;
+            }
+            let state = shared.state.lock();
             let (closing, pending_bytes) = (state.closing, state.pending_bytes());
+            let is_idle = pending_bytes == 0 && state.failure.is_none() && !self.is_gone;
             let is_urgent = closing
+                || self.is_gone
                 || state.wanted > state.durable
                 || state.failure.is_some()
                 || pending_bytes >= LAZY_COMMIT_BYTES;
             drop(state);
 
-            let patience = LAZY_COMMIT_INTERVAL.saturating_sub(last_commit.elapsed());
+            let wait = LAZY_COMMIT_INTERVAL.saturating_sub(last_commit.elapsed());
             if pending_bytes == 0 && closing {
-                return;
-            } else if pending_bytes == 0 {
-                thread::park_timeout(LAZY_COMMIT_INTERVAL);
-            } else if !is_urgent && !patience.is_zero() {
-                thread::park_timeout(patience);
+                self.retention.finish();
+                return self.tick();
+            } else if is_idle {
+                thread::park_timeout(TICK);
+            } else if !is_urgent && !wait.is_zero() {
+                thread::park_timeout(wait.min(TICK));
             } else {
                 last_commit = Instant::now();
-                match self.commit() {
+                match shared.watch(limit, || self.commit()) {
                     Ok(durable) => {
                         on_change(durable);
                         self.evict();
@@ -82,20 +124,49 @@ impl<D: Disk> Writer<D> {
         }
     }
 
+    fn tick(&mut self) {
+        self.is_gone |= self.directory.is_gone() || self.segment.as_ref().is_some_and(Segment::is_gone);
+        if !self.is_gone {
+            self.retention.tidy();
+        }
+    }
+
+    /// Makes what the last process left ready for new records, unless that has been done.
+    fn take_over(&mut self) -> io::Result<()> {
+        let Some(ending) = &self.ending else { return Ok(()) };
+        self.directory.claim()?;
+        let open = ending.settle(&mut self.disk)?;
+        self.directory.sync()?;
+        let end = self.shared.state.lock().durable_end;
+        self.segment = Some(open.map_or_else(|| self.roll(end), Ok)?);
+        self.ending = None;
+        Ok(())
+    }
+
     /// Makes the first pending records durable, and returns the new mark.
     fn commit(&mut self) -> io::Result<Mark> {
+        // A file that has no name takes writes, and loses them with the process.
+        let gone = || io::Error::other("its files have been deleted or moved; restart the node");
+        if self.is_gone {
+            return Err(gone());
+        }
+        self.take_over()?;
         let began = Instant::now();
         let from = self.shared.state.lock().durable_end;
         let segment = match self.segment.take() {
             Some(segment) if from - segment.start < self.retention.segment_bytes() => segment,
             _ => self.roll(from)?,
         };
-        let offset = from - segment.start;
+        let (offset, file) = (from - segment.start, segment.open()?);
         let records = self.gather(from, MAX_COMMIT_BYTES.min(self.retention.segment_bytes() - offset));
-        if let Err(error) = self.disk.commit(&segment.file, offset, &self.frames) {
+        if let Err(error) = self.disk.commit(&file, offset, &self.frames) {
             // Otherwise a restart could find these frames in the page cache, and take them for durable.
-            drop(segment.file.set_len(offset));
+            drop(file.set_len(offset));
             return Err(error);
+        }
+        self.is_gone = segment.is_gone();
+        if self.is_gone {
+            return Err(gone());
         }
         self.segment = Some(segment);
 
@@ -122,7 +193,7 @@ impl<D: Disk> Writer<D> {
         self.frames.clear();
         while from + (self.frames.len() as u64) < end {
             self.entries.extend(self.shared.state.lock().recent_run(from + self.frames.len() as u64..end));
-            records += self.entries.len() as u64;
+            records += self.entries.iter().filter(|entry| !entry.is_mend).count() as u64;
             self.entries.drain(..).for_each(|entry| entry.encode(self.directory.salt, &mut self.frames));
         }
         records
@@ -133,8 +204,12 @@ impl<D: Disk> Writer<D> {
         let mut state = self.shared.state.lock();
         let replaced = state.segments.pop_if(|last| last.start == start);
         state.segments.push(segment.clone());
+        let closed = state.segments.iter_mut().nth_back(OPEN_SEGMENTS).and_then(|old| old.file.take());
         drop(state);
+        drop(closed);
         if replaced.is_none() {
+            // The writer waits for a round that has taken a whole segment. That keeps the log within its retention.
+            self.retention.finish();
             self.retention.tidy();
         }
         Ok(segment)

@@ -1,12 +1,11 @@
 //! A node's log in the simulator. It can crash, be wiped, be rolled back and fill up.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::ops::ControlFlow;
 
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
-use evencast_proto::store::{Mark, Record, Store, Word};
-use evencast_types::{NodeId, Sequence};
+use evencast_proto::store::{Hole, Mark, Record, Store, Unreadable, Visit, Word};
+use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 
 use crate::archive::{BatchId, Desk};
@@ -47,6 +46,11 @@ pub struct Disk {
     /// Where a chain starts, if not at the beginning.
     starts: FxHashMap<NodeId, Sequence>,
     signed: Vec<BatchId>,
+    /// The end and the size of each own batch that is not confirmed.
+    unconfirmed: VecDeque<(Sequence, u64)>,
+    unconfirmed_bytes: u64,
+    /// When own orders were confirmed, and up to where. Their retention counts from then.
+    confirmations: VecDeque<(u64, Sequence)>,
     forks: Vec<Fork>,
     words: FxHashMap<NodeId, Word>,
     /// With the time of each record. It reaches back to the last sync, or to the start with `records`.
@@ -70,6 +74,9 @@ impl Disk {
             tips: Vec::new(),
             starts: FxHashMap::default(),
             signed: Vec::new(),
+            unconfirmed: VecDeque::new(),
+            unconfirmed_bytes: 0,
+            confirmations: VecDeque::new(),
             forks: Vec::new(),
             words: FxHashMap::default(),
             undo: VecDeque::new(),
@@ -127,7 +134,10 @@ impl Disk {
         self.records.as_mut().map(Vec::pop);
         self.appended.0 = self.appended.0.saturating_sub(1);
         match undo {
-            Undo::Signed => drop(self.signed.pop()),
+            Undo::Signed => {
+                self.signed.pop();
+                self.unconfirmed_bytes -= self.unconfirmed.pop_back().map_or(0, |(_, bytes)| bytes);
+            }
             Undo::Fork => drop(self.forks.pop()),
             Undo::Word(word) if word == Word { publisher: word.publisher, ..Word::default() } => {
                 self.words.remove(&word.publisher);
@@ -168,10 +178,14 @@ impl Disk {
         let archive = &self.desk.archive;
         let (after, oldest_ns) =
             (after.max(self.start(publisher)), archive.now_ns().saturating_sub(self.retention_ns));
+        let released = self.confirmations.partition_point(|&(at_ns, _)| at_ns < oldest_ns).checked_sub(1);
+        let released = released.map_or(Sequence::ZERO, |last| self.confirmations[last].1);
+        let kept_after = if publisher == self.me { released } else { Sequence::MAX };
         let shelves = archive.shelves();
         std::iter::successors(Some(shelves.get(tip)), |filed| shelves.parent(filed))
             .take_while(|filed| {
-                filed.batch.header().end() > after && (filed.id == tip || filed.born_ns >= oldest_ns)
+                let end = filed.batch.header().end();
+                end > after && (filed.id == tip || filed.born_ns >= oldest_ns || end > kept_after)
             })
             .map(|filed| filed.id)
             .collect()
@@ -215,6 +229,8 @@ impl Store for Disk {
         let undo = match &record {
             Record::Signed(batch) => {
                 self.signed.push(self.desk.file(batch).0);
+                self.unconfirmed.push_back((batch.header().end(), batch.bytes().len() as u64));
+                self.unconfirmed_bytes += batch.bytes().len() as u64;
                 Undo::Signed
             }
             Record::Batch { batch, .. } => self.extend_chain(batch),
@@ -241,14 +257,51 @@ impl Store for Disk {
         !self.full
     }
 
-    fn read(&self, publisher: NodeId, after: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
+    fn read(&self, publisher: NodeId, after: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
         let _ =
             self.retained(publisher, after).into_iter().rev().map(|id| self.batch(id)).try_for_each(visit);
+        Ok(())
     }
 
-    fn read_back(&self, publisher: NodeId, end: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
+    fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
         let batches = self.retained(publisher, Sequence::ZERO).into_iter().map(|id| self.batch(id));
         let _ = batches.filter(|batch| batch.header().end() <= end).try_for_each(visit);
+        Ok(())
+    }
+
+    fn aged(&self, _: NodeId) -> Sequence {
+        Sequence::ZERO
+    }
+
+    fn confirm(&mut self, end: Sequence) {
+        while let Some((_, bytes)) = self.unconfirmed.pop_front_if(|(own, _)| *own <= end) {
+            self.unconfirmed_bytes -= bytes;
+        }
+        let now_ns = self.desk.archive.now_ns();
+        self.confirmations.push_back((now_ns, end));
+        while self.confirmations.get(1).is_some_and(|&(at_ns, _)| now_ns - at_ns > self.retention_ns) {
+            self.confirmations.pop_front();
+        }
+    }
+
+    fn unconfirmed_bytes(&self) -> u64 {
+        self.unconfirmed_bytes
+    }
+
+    fn is_whole(&self) -> bool {
+        true
+    }
+
+    fn holes(&self) -> Vec<Hole> {
+        Vec::new()
+    }
+
+    fn mend(&mut self, _: Batch, _: WallTime) {
+        unreachable!("this disk has no holes");
+    }
+
+    fn give_up(&mut self, _: Hole) {
+        unreachable!("this disk has no holes");
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {
@@ -274,11 +327,12 @@ impl Store for Disk {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::ControlFlow;
     use std::sync::Arc;
 
     use evencast_proto::batch::{Draft, Header, Place};
     use evencast_proto::crypto::SecretKey;
-    use evencast_types::{Arrival, OrderId, WallTime};
+    use evencast_types::{Arrival, OrderId};
 
     use super::*;
     use crate::StandIn;
@@ -323,7 +377,8 @@ mod tests {
         disk.read(PUBLISHER, Sequence(after), &mut |batch| {
             ends.push(batch.header().end().0);
             ControlFlow::Continue(())
-        });
+        })
+        .unwrap();
         ends
     }
 

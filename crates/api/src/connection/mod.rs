@@ -168,7 +168,7 @@ impl Connection {
 
     fn is_feed_due(&self) -> bool {
         self.wire.buffers.output.len() < FEED_AHEAD_BYTES
-            && self.subscription.as_ref().is_some_and(|subscription| !subscription.is_caught_up())
+            && self.subscription.as_ref().is_some_and(Subscription::can_be_fed)
     }
 
     pub fn handle_readiness(&mut self, event: &mio::event::Event) {

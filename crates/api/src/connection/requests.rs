@@ -26,6 +26,8 @@ const MAX_OUTPUT_BYTES: usize = 4 << 20;
 const MAX_OPEN_ORDERS: usize = 1 << 17;
 const MAX_DETAIL_BYTES: usize = 200;
 
+const UNREADABLE_BATCH: &str =
+    "This node cannot read that part of its log now. Try again, or ask another node.\n";
 const NO_BATCH: &str =
     "This node does not hold that order. It may be past retention, or have been abandoned.\n";
 
@@ -128,11 +130,12 @@ impl Connection {
             }
             Route::Batch { publisher, sequence } => {
                 let batch = context.log.batch_after(publisher, Sequence(sequence));
-                let (status, body) = match batch.filter(|batch| batch.header().first <= Sequence(sequence)) {
-                    Some(batch) => {
+                let (status, body) = match batch {
+                    Ok(Some(batch)) if batch.header().first <= Sequence(sequence) => {
                         (http::OK, format!("{}\n", evencast_client::SignedBatch(batch.bytes().to_vec())))
                     }
-                    None => (http::NOT_FOUND, NO_BATCH.into()),
+                    Ok(_) => (http::NOT_FOUND, NO_BATCH.into()),
+                    Err(_) => (http::UNAVAILABLE, UNREADABLE_BATCH.into()),
                 };
                 self.respond(status, http::TEXT, &body, context);
             }

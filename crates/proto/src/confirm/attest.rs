@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 
 use crate::confirm::witnesses::{OPENING_JUMP, number_at};
 use crate::context::Context;
-use crate::store::{Mark, Store, Word};
+use crate::store::{Mark, Store, Unreadable, Word};
 use crate::stream::Streams;
 use crate::wire::batch::Header;
 use crate::wire::{Frame, Recovered};
@@ -101,6 +101,7 @@ impl Attester {
         if now < self.timeout() {
             return None;
         }
+        let damaged = if streams.store.is_whole() { Vec::new() } else { streams.store.holes() };
         for publisher in self.owed.drain(..) {
             let (watch, end) = (self.watches.entry(publisher).or_default(), streams.head(publisher).end);
             let word = streams.word(publisher);
@@ -114,12 +115,14 @@ impl Attester {
                     head: end,
                     promised,
                     after,
-                    next: streams.successor(publisher, after),
+                    next: streams.successor(publisher, after).unwrap_or_default(),
                     guess: number_at(wall),
                 };
                 self.syncing.push_back((publisher, Answer::Promise(answer)));
             }
-            if watch.is_current && end > Sequence::ZERO {
+            // An acknowledgement covers all before it, so none is given while some of that is damaged.
+            if watch.is_current && end > Sequence::ZERO && !damaged.iter().any(|it| it.publisher == publisher)
+            {
                 streams.give_word(Word { acknowledged: end, ..streams.word(publisher) });
                 self.syncing.push_back((publisher, Answer::Ack { end, whole_from: word.whole_from }));
             }
@@ -154,13 +157,17 @@ impl Attester {
 }
 
 /// Whether `opening` passes over a batch, up to `limit`, that this node has acknowledged.
-pub(crate) fn objects_to<L: Store>(streams: &Streams<L>, opening: &Header, limit: Sequence) -> bool {
+pub(crate) fn objects_to<L: Store>(
+    streams: &Streams<L>,
+    opening: &Header,
+    limit: Sequence,
+) -> Result<bool, Unreadable> {
     let (publisher, built_on) = (opening.publisher, opening.previous.end);
     let defended = streams.word(publisher).acknowledged.min(limit);
-    let Some(first) = streams.batch_after(publisher, built_on).map(|batch| *batch.header()) else {
-        return false;
+    let Some(first) = streams.try_batch_after(publisher, built_on)?.map(|batch| *batch.header()) else {
+        return Ok(false);
     };
     // An acknowledgement covers all before it, even what is behind a gap or past retention here.
     let passed = if first.previous.end > built_on { first.end().min(defended) } else { first.end() };
-    passed <= defended && opening.passes_over(passed)
+    Ok(passed <= defended && opening.passes_over(passed))
 }

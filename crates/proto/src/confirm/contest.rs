@@ -79,7 +79,7 @@ impl Contests {
             }
             contest.due = now + contest.pause;
             own.extend(contest.pending.contains_key(&context.me).then_some(opening));
-            let stray = streams.successor(publisher, opening.header.previous.end);
+            let stray = streams.successor(publisher, opening.header.previous.end).unwrap_or_default();
             context.send_to_all(
                 contest.pending.keys().copied(),
                 &Frame::Contest { opening: Box::new(opening), stray },

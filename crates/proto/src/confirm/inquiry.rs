@@ -15,7 +15,7 @@ use crate::confirm::jury::{believable, witnesses_of};
 use crate::context::{Context, quorum};
 use crate::crypto::Suite;
 use crate::session::seal::first_word;
-use crate::store::Store;
+use crate::store::{Store, Unreadable};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
 use crate::wire::batch::Place;
@@ -143,17 +143,17 @@ pub(crate) fn answer<S: Suite, L: Store>(
     to: NodeId,
     Question { publisher, after, until, keys }: Question,
     is_level: bool,
-) -> Closing {
+) -> Result<Closing, Unreadable> {
     let released = streams.released(now, publisher, embargo_for(context.rtt(to)));
     let end = if after >= released {
         Sequence::ZERO
     } else if keys == print_of_keys(context, publisher) {
-        streams.closing::<S>(&context.roster, publisher, after)
+        streams.closing::<S>(&context.roster, publisher, after)?
     } else {
         // One of the two lacks the newest roster, so the asker may be able to check no signature at all.
         released
     };
-    let place = streams.place_by(publisher, end.min(until).min(released));
+    let place = streams.place_by(publisher, end.min(until).min(released))?;
     let is_final = is_level && has_left(context, publisher) && streams.head(publisher).end <= after;
-    Closing { publisher, until, place, roster: newest_roster(context, publisher), is_final }
+    Ok(Closing { publisher, until, place, roster: newest_roster(context, publisher), is_final })
 }

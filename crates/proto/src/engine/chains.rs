@@ -140,8 +140,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 context.send(from, &Frame::Fork { fork: Box::new(streams.forks()[&publisher].clone()) });
             }
             let is_level = self.has_started && !self.repair.is_behind(publisher, question.after);
-            let closing = inquiry::answer::<S, L>(now, context, streams, from, question, is_level);
-            context.send(from, &Frame::Closing { closing });
+            if let Ok(closing) = inquiry::answer::<S, L>(now, context, streams, from, question, is_level) {
+                context.send(from, &Frame::Closing { closing });
+            }
         }
     }
 
@@ -160,9 +161,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         let is_real = || opening.header.passes_over(head) && opening.is_signed::<S>(&self.context.roster);
         let limit = if named < head && is_real() { head } else { named };
         // One that holds another branch has no say on this one.
-        let own = self.streams.successor(publisher, opening.header.previous.end);
+        let own = self.streams.successor(publisher, opening.header.previous.end).ok()?;
         let objects = (own == stray || own == Sequence::ZERO || stray == Sequence::ZERO)
-            && objects_to(&self.streams, &opening.header, limit);
+            && objects_to(&self.streams, &opening.header, limit).ok()?;
         Some(Stance { publisher, end: opening.header.end(), objects })
     }
 

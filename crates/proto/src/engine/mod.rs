@@ -352,13 +352,14 @@ impl<S: Suite, L: Store> Core<S, L> {
         let me = self.context.me;
         let head = self.streams.head(me).end;
         if may_open
+            && let Ok(tip) = self.publisher.read_past(now, me, &self.streams)
             && let Some(first) =
                 self.witnesses.finish_recovery(now.mono, head, head.max(self.publisher.unsent_end()))
         {
             self.repair.forget(me);
             self.streams.forget_waiting(me);
             let (publisher, mut signing) = self.signing(now);
-            publisher.open::<S, L>(&mut signing, first);
+            publisher.open::<S, L>(&mut signing, tip, first);
         }
     }
 
@@ -405,6 +406,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             return Some(Output::Accepted(self.told.accepted));
         }
         if rise(&mut self.told.confirmed, self.witnesses.confirmed()) {
+            self.streams.store.confirm(self.told.confirmed);
             return Some(Output::Confirmed(self.told.confirmed));
         }
         if let Some((to, bytes)) =
@@ -474,7 +476,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             roster_agreed,
             cut_off: self.anti_entropy.is_cut_off(),
             confirming: self.witnesses.is_confirming(),
-            disk_ok: self.streams.store.has_room(),
+            disk_ok: self.streams.store.has_room() && self.streams.store.is_whole(),
         }
     }
 

@@ -235,6 +235,9 @@ impl<S: Suite, L: Store> Core<S, L> {
     ) {
         let header = *batch.header();
         let publisher = header.publisher;
+        if !timed && self.repair.mender.take(arrived, &mut self.streams.store, &batch) {
+            return;
+        }
         if !self.follows(publisher) {
             return self.context.counters.dropped_unasked += 1;
         }

@@ -6,6 +6,7 @@ pub(crate) mod burst;
 pub(crate) mod calendar;
 pub(crate) mod filling;
 pub(crate) mod order_ids;
+mod past;
 pub(crate) mod planner;
 pub(crate) mod publisher;
 pub(crate) mod throttle;

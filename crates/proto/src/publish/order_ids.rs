@@ -12,7 +12,7 @@ pub const ID_MEMORY: Duration = Duration::from_secs(90);
 /// Every id is remembered for at least this long, since a retry that begins in time may go on for a minute.
 pub const RETRY_MEMORY: Duration = Duration::from_secs(160);
 /// The last this many are remembered however old they are.
-const IDS_KEPT: usize = 4096;
+pub(super) const IDS_KEPT: usize = 4096;
 
 /// A tree, since a hash table would stall the node each time that it doubled.
 #[derive(Default)]

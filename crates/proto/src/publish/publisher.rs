@@ -1,11 +1,10 @@
 //! This node's own orders, on their way from a trader to the wire: draft, sign, sync, book, release.
 
 use std::collections::VecDeque;
-use std::ops::ControlFlow;
 use std::time::Duration;
 
 use evencast_distance::Estimator;
-use evencast_types::{Instant, MAX_ORDER_BYTES, Now, OrderId, Refusal, Sequence};
+use evencast_types::{Instant, MAX_ORDER_BYTES, NodeId, Now, OrderId, Refusal, Sequence};
 
 use crate::admission::cost;
 use crate::admission::pace::{Pace, rate_cost};
@@ -15,10 +14,11 @@ use crate::crypto::{Hash, SecretKey, Suite};
 use crate::publish::booking::{Booked, Booking};
 use crate::publish::burst::BurstId;
 use crate::publish::order_ids::OrderIds;
+use crate::publish::past::Past;
 use crate::publish::planner::{Planner, Route};
 use crate::publish::throttle::Throttle;
 use crate::session::Sessions;
-use crate::store::{Mark, Record, Store};
+use crate::store::{MAX_UNCONFIRMED_BYTES, Mark, Record, Store, Unreadable};
 use crate::stream::{Checked, Streams};
 use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch, Draft, Header, ORDER_OVERHEAD_BYTES, Place};
 
@@ -70,6 +70,7 @@ pub(crate) struct Publisher {
     booking: Option<Syncing>,
     flying: VecDeque<Flying>,
     pub ids: OrderIds,
+    past: Past,
     rate: Pace,
     /// A running mean, by which a batch's instant allows for its sync.
     sync_time: Duration,
@@ -103,6 +104,7 @@ impl Publisher {
             booking: None,
             flying: VecDeque::new(),
             ids: OrderIds::default(),
+            past: Past::default(),
             rate: Pace::default(),
             sync_time: Duration::ZERO,
             accepted: Sequence::ZERO,
@@ -154,40 +156,40 @@ impl Publisher {
         }
     }
 
-    /// Opens this epoch at `first`, after the recovered chain and whatever the log held back from it.
-    pub fn open<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>, first: Sequence) {
-        let (now, me) = (signing.now.mono, signing.context.me);
+    /// Reads the ids of the recovered chain, and returns the batch that this epoch builds on.
+    pub fn read_past<L: Store>(
+        &mut self,
+        now: Now,
+        me: NodeId,
+        streams: &Streams<L>,
+    ) -> Result<Place, Unreadable> {
         // This start may have fetched a stray that an opening in the log had passed over. That opening's orders
         // were accepted on this disk, and the stray was lost with an earlier one, so the stray goes.
-        let head = signing.streams.head(me);
-        let is_in_chain = |place: Place| {
-            place.end == Sequence::ZERO
-                || signing.streams.batch_ending(me, place.end).is_some_and(|it| it.receipt().place() == place)
-        };
-        let mut headers = self.unsent.iter().map(Batch::header);
-        let opening = headers.find(|it| it.passes_over(head.end) && is_in_chain(it.previous));
-        self.tip = opening.map_or(head, |it| it.previous);
-        let mut remember = |batch: &Batch| {
-            let age = signing.now.wall - batch.header().instant;
-            batch.orders().for_each(|it| self.ids.insert(now, age, it.id, it.bytes, it.sequence));
-        };
-        signing.streams.store.read(me, Sequence::ZERO, &mut |batch| {
-            if batch.header().end() > self.tip.end {
-                return ControlFlow::Break(());
+        let mut tip = streams.head(me);
+        for opening in self.unsent.iter().map(Batch::header) {
+            if opening.passes_over(tip.end) && streams.is_in_chain(me, opening.previous)? {
+                tip = opening.previous;
+                break;
             }
-            remember(&batch);
-            ControlFlow::Continue(())
-        });
+        }
+        self.past.read_to(now, me, streams, tip).map(|()| tip)
+    }
+
+    /// Opens this epoch at `first`, after the `tip` that `read_past` gave and whatever the log held back from it.
+    pub fn open<S: Suite, L: Store>(&mut self, signing: &mut Signing<'_, L>, tip: Place, first: Sequence) {
+        let (now, mut past) = (signing.now.mono, std::mem::take(&mut self.past));
+        self.tip = tip;
         let mut held_back = Vec::new();
         for batch in std::mem::take(&mut self.unsent) {
             if batch.header().previous == self.tip {
-                remember(&batch);
+                past.remember(signing.now, &batch);
                 self.tip = batch.receipt().place();
                 // The key may have been replaced since, and peers take a timed copy under no other.
                 let signature = S::sign(&self.secret, &batch.receipt().digest(signing.context.roster.name()));
                 held_back.push((batch.with_signature(&signature), self.tip.hash));
             }
         }
+        self.ids = past.ids;
         self.planner.refresh(signing.context, signing.estimator);
         for (batch, hash) in held_back {
             let route = self.planner.choose_route(now, batch.bytes().len());
@@ -231,6 +233,7 @@ impl Publisher {
         };
         if self.planner.is_full(now)
             || sequence.since(confirmed.max(self.opening)) >= MAX_UNCONFIRMED
+            || signing.streams.store.unconfirmed_bytes() >= MAX_UNCONFIRMED_BYTES
             || self.syncing.front().is_some_and(is_held_up)
             || self.flying.front().is_some_and(|oldest| {
                 oldest.release_at == Instant::NEVER && now - oldest.instant > SLOW_WIRE + excused

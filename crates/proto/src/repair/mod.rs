@@ -2,7 +2,7 @@
 //!
 //! Each chain with something missing has a `want`. It is `live` repair while a copy has just been lost, and
 //! `catch_up` when much is missing. `retention` gives up what the venue no longer has, and `ended_keys`
-//! turns a catch-up round when signatures show nothing.
+//! turns a catch-up round when signatures show nothing. `mend` fetches back what the log has lost to damage.
 
 pub(crate) mod anti_entropy;
 pub(crate) mod neighbours;
@@ -15,6 +15,7 @@ mod ended_keys;
 mod famine;
 mod lag;
 mod live;
+mod mend;
 mod retention;
 mod roster_check;
 mod serve;
@@ -37,6 +38,7 @@ use crate::wire::{Closing, Fetched, Head};
 pub(crate) use claims::Grounds;
 use claims::Trust;
 use lag::Lag;
+use mend::Mender;
 pub(crate) use serve::{Server, Way};
 use want::{Room, Want};
 
@@ -55,6 +57,7 @@ pub(crate) struct Repair {
     holding_up_start: usize,
     trust: Trust,
     lag: Lag,
+    pub mender: Mender,
 }
 
 impl Repair {
@@ -110,6 +113,7 @@ impl Repair {
 
     pub fn expects(&self, publisher: NodeId, from: NodeId) -> bool {
         self.wants.get(&publisher).is_some_and(|want| want.expects(from))
+            || self.mender.expects(publisher, from)
     }
 
     pub fn is_claimed_by(&self, publisher: NodeId, peer: NodeId) -> bool {
@@ -165,6 +169,7 @@ impl Repair {
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
         let publisher = fetched.publisher;
         self.lag.handle_fetched(from, fetched);
+        self.mender.handle_fetched(now, from, fetched);
         if let Some(due) = self.wants.get_mut(&publisher).and_then(|it| it.handle_fetched(now, from, fetched))
         {
             self.wake(due, publisher);
@@ -176,7 +181,7 @@ impl Repair {
     }
 
     pub fn timeout(&self) -> Instant {
-        self.next_want().min(self.lag.due)
+        self.next_want().min(self.lag.due).min(self.mender.timeout())
     }
 
     pub fn handle_timeout<S: Suite, L: Store>(
@@ -204,6 +209,7 @@ impl Repair {
                 }
             }
         }
+        self.mender.handle_timeout(now.mono, context, &mut streams.store);
         if self.lag.due <= now.mono {
             let wanted = self.wants.iter().map(|(&publisher, want)| (publisher, want.since));
             self.lag.handle_timeout(now.mono, context, streams, wanted);

@@ -263,14 +263,17 @@ impl Server {
             *back_from = back_from.and(Some(header.previous.end));
             ControlFlow::Continue(())
         };
-        match top {
+        let read = match top {
             Some(top) => streams.store.read_back(publisher, top, &mut visit),
             None => streams.store.read(publisher, from, &mut visit),
-        }
-        // An answer that goes back tells of retention only if that is why it is empty.
+        };
+        // An answer that goes back tells of retention only if that is why it is empty. What cannot be read is not
+        // past retention: the answer then stops short, and the peer asks again.
         let oldest = match top {
             _ if has_begun => None,
-            Some(_) if first.is_none() => streams.batch_after(publisher, after).map(|batch| *batch.header()),
+            Some(_) if first.is_none() && read.is_ok() => {
+                streams.batch_after(publisher, after).map(|batch| *batch.header())
+            }
             Some(_) => None,
             None => first,
         };

@@ -11,7 +11,7 @@ use evencast_types::{NodeId, Now, Roster, Sequence};
 use super::{Checked, Streams};
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::store::Store;
+use crate::store::{Store, Unreadable};
 use crate::wire::batch::{Batch, Header, Place};
 
 const MILESTONE_EVERY_BYTES: usize = 2 << 20;
@@ -50,17 +50,24 @@ impl Walk {
 
 impl<L: Store> Streams<L> {
     /// The end of the closing of `publisher`'s chain as it is here. Zero if a listed key signed what follows `after`.
-    pub fn closing<S: Suite>(&mut self, roster: &Roster, publisher: NodeId, after: Sequence) -> Sequence {
+    pub fn closing<S: Suite>(
+        &mut self,
+        roster: &Roster,
+        publisher: NodeId,
+        after: Sequence,
+    ) -> Result<Sequence, Unreadable> {
         if let Some(&known) = self.closings.get(&publisher).filter(|&&known| known > after) {
-            return known;
+            return Ok(known);
         }
         let has_ended = |batch: &Batch| !batch.receipt().is_signed::<S>(roster);
-        let Some(first) = self.batch_after(publisher, after).filter(has_ended) else { return Sequence::ZERO };
+        let Some(first) = self.try_batch_after(publisher, after)?.filter(has_ended) else {
+            return Ok(Sequence::ZERO);
+        };
         // A bisection, which tries the head first: the closing ends at `low`, at `high` or between them.
         let (mut low, mut high) = (first.header().end(), self.head(publisher).end);
         let mut middle = high - 1;
         while low < high
-            && let Some(batch) = self.batch_after(publisher, middle)
+            && let Some(batch) = self.try_batch_after(publisher, middle)?
         {
             if has_ended(&batch) {
                 low = batch.header().end();
@@ -72,17 +79,17 @@ impl<L: Store> Streams<L> {
         if self.frontier(publisher).is_none() {
             self.closings.insert(publisher, low);
         }
-        low
+        Ok(low)
     }
 
     /// The place after the last retained batch that ends by `end`, or the default place.
-    pub fn place_by(&self, publisher: NodeId, end: Sequence) -> Place {
+    pub fn place_by(&self, publisher: NodeId, end: Sequence) -> Result<Place, Unreadable> {
         let mut place = Place::default();
         self.store.read_back(publisher, end, &mut |batch| {
             place = batch.receipt().place();
             ControlFlow::Break(())
-        });
-        place
+        })?;
+        Ok(place)
     }
 
     /// `closing` is known to be in the chain. False if the walk is from there already.

@@ -21,7 +21,7 @@ use crate::admission::pace::{Allowance, Pace};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::hooks::defence::{Defence, Defences};
-use crate::store::{Mark, Record, Store, Word};
+use crate::store::{Mark, Record, Store, Unreadable, Word};
 use crate::stream::embargo::{Embargo, Naming};
 use crate::wire::batch::{Batch, Place, Receipt};
 use crate::wire::fork::Fork;
@@ -224,24 +224,36 @@ impl<L: Store> Streams<L> {
         self.waiting.iter(publisher).next().map(|checked| &checked.batch)
     }
 
-    /// The first stored batch that ends after `end`.
+    /// As `try_batch_after`, for callers that do nothing without the batch, and conclude nothing from its absence.
     pub fn batch_after(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
+        self.try_batch_after(publisher, end).ok().flatten()
+    }
+
+    /// The first stored batch that ends after `end`.
+    pub fn try_batch_after(&self, publisher: NodeId, end: Sequence) -> Result<Option<Batch>, Unreadable> {
         let mut first = None;
         self.store.read(publisher, end, &mut |batch| {
             first = Some(batch);
             ControlFlow::Break(())
-        });
-        first
+        })?;
+        Ok(first)
     }
 
     /// The end of the batch that directly follows `end`, which names a branch. Zero if none is kept.
-    pub fn successor(&self, publisher: NodeId, end: Sequence) -> Sequence {
-        let next = self.batch_after(publisher, end).map(|batch| *batch.header());
-        next.filter(|header| header.previous.end == end).map_or(Sequence::ZERO, |header| header.end())
+    pub fn successor(&self, publisher: NodeId, end: Sequence) -> Result<Sequence, Unreadable> {
+        let next = self.try_batch_after(publisher, end)?.map(|batch| *batch.header());
+        Ok(next.filter(|header| header.previous.end == end).map_or(Sequence::ZERO, |header| header.end()))
     }
 
     pub fn batch_ending(&self, publisher: NodeId, end: Sequence) -> Option<Batch> {
         self.batch_after(publisher, end - 1).filter(|batch| batch.header().end() == end)
+    }
+
+    pub fn is_in_chain(&self, publisher: NodeId, place: Place) -> Result<bool, Unreadable> {
+        Ok(place.end == Sequence::ZERO
+            || self
+                .try_batch_after(publisher, place.end - 1)?
+                .is_some_and(|it| it.receipt().place() == place))
     }
 
     pub fn head_receipt(&self, publisher: NodeId) -> Option<Receipt> {

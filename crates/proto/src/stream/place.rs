@@ -141,12 +141,14 @@ impl<L: Store> Streams<L> {
         else {
             return;
         };
+        // While the log cannot be read the opening stays contested, and the witnesses are asked again.
+        let Ok(branch) = self.try_batch_after(publisher, header.previous.end) else { return };
         let opening = self.contested.remove(&publisher).expect("it is contested");
         if self.waiting.supersedes(&header) {
             return;
         }
         // After two lost disks in a row, an opening can build on batches that the one before passed over.
-        let branch = self.batch_after(publisher, header.previous.end).map(|batch| *batch.header());
+        let branch = branch.map(|batch| *batch.header());
         if let Some(Header { previous, .. }) = branch.filter(|branch| branch.passes_over(header.previous.end))
             && let Some(fork) = self.fork_with(&opening)
         {

@@ -1,10 +1,11 @@
-use std::collections::BTreeMap;
-use std::ops::ControlFlow;
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
+use evencast_proto::store::{Hole, Unreadable, Visit};
 use evencast_proto::{Record, Store, Word};
-use evencast_types::{NodeId, Sequence};
+use evencast_types::{NodeId, Sequence, WallTime};
 
 #[derive(Default)]
 pub struct MemoryStore {
@@ -12,6 +13,14 @@ pub struct MemoryStore {
     /// The same, without words.
     pub shown: Vec<Record>,
     pub full: bool,
+    /// Only the last batch of each chain can be read.
+    pub fails_reads: bool,
+    /// The batches that cannot be read until they are mended, by publisher and end.
+    pub damaged: BTreeSet<(NodeId, Sequence)>,
+    pub aged: Sequence,
+    pub confirmed: Sequence,
+    /// The end of the earliest batch that has been read.
+    pub earliest_read: RefCell<Option<Sequence>>,
     chains: BTreeMap<NodeId, Vec<Batch>>,
 }
 
@@ -26,6 +35,21 @@ impl MemoryStore {
         for chain in self.chains.values_mut() {
             chain.drain(..chain.len().saturating_sub(count));
         }
+    }
+
+    fn show<'a>(&self, batches: impl Iterator<Item = &'a Batch>, visit: Visit<'_>) -> Result<(), Unreadable> {
+        for batch in batches {
+            let (publisher, end) = (batch.header().publisher, batch.header().end());
+            let fails = self.fails_reads && self.last(publisher).as_ref() != Some(batch);
+            if fails || self.damaged.contains(&(publisher, end)) {
+                return Err(Unreadable);
+            }
+            self.earliest_read.replace_with(|earliest| Some(earliest.unwrap_or(end).min(end)));
+            if visit(batch.clone()).is_break() {
+                break;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -47,21 +71,56 @@ impl Store for MemoryStore {
         !self.full
     }
 
-    fn read(&self, publisher: NodeId, after: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
+    fn read(&self, publisher: NodeId, after: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
         let chain = self.chains.get(&publisher).map_or(&[][..], Vec::as_slice);
-        let _ = chain[chain.partition_point(|it| it.header().end() <= after)..]
-            .iter()
-            .cloned()
-            .try_for_each(visit);
+        self.show(chain[chain.partition_point(|it| it.header().end() <= after)..].iter(), visit)
     }
 
-    fn read_back(&self, publisher: NodeId, end: Sequence, visit: &mut dyn FnMut(Batch) -> ControlFlow<()>) {
+    fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
         let chain = self.chains.get(&publisher).map_or(&[][..], Vec::as_slice);
-        let _ = chain[..chain.partition_point(|it| it.header().end() <= end)]
-            .iter()
-            .rev()
-            .cloned()
-            .try_for_each(visit);
+        self.show(chain[..chain.partition_point(|it| it.header().end() <= end)].iter().rev(), visit)
+    }
+
+    fn aged(&self, _: NodeId) -> Sequence {
+        self.aged
+    }
+
+    fn confirm(&mut self, end: Sequence) {
+        self.confirmed = end;
+    }
+
+    fn unconfirmed_bytes(&self) -> u64 {
+        let size = |record: &Record| match record {
+            Record::Signed(batch) => Some((batch.header().end(), batch.bytes().len() as u64)),
+            _ => None,
+        };
+        let signed = self.records.iter().rev().filter_map(size);
+        signed.take_while(|&(end, _)| end > self.confirmed).map(|(_, bytes)| bytes).sum()
+    }
+
+    fn is_whole(&self) -> bool {
+        self.damaged.is_empty()
+    }
+
+    fn holes(&self) -> Vec<Hole> {
+        let hole = |(&publisher, chain): (&NodeId, &Vec<Batch>)| {
+            let mut damaged =
+                chain.iter().filter(|it| self.damaged.contains(&(publisher, it.header().end())));
+            let last = damaged.next_back()?;
+            let after = damaged.next().unwrap_or(last).header().previous.end;
+            Some(Hole { publisher, after, last: last.receipt().place() })
+        };
+        self.chains.iter().filter_map(hole).collect()
+    }
+
+    fn mend(&mut self, batch: Batch, _: WallTime) {
+        assert!(self.chains[&batch.header().publisher].contains(&batch));
+        self.damaged.remove(&(batch.header().publisher, batch.header().end()));
+    }
+
+    fn give_up(&mut self, Hole { publisher, last, .. }: Hole) {
+        self.damaged.retain(|&(other, _)| other != publisher);
+        self.chains.entry(publisher).or_default().retain(|it| it.header().end() > last.end);
     }
 
     fn words(&self) -> Vec<Word> {

@@ -6,7 +6,7 @@ use super::*;
 use crate::entry::Entry;
 
 fn frame_bytes(record: &Record) -> usize {
-    Entry { position: 0, back: None, record: record.clone() }.frame_bytes()
+    Entry::new(0, None, record.clone()).frame_bytes()
 }
 
 /// The records that lie wholly within the log's first `bytes`.
@@ -76,8 +76,8 @@ proptest! {
             fs::remove_file(file.get(&files)).unwrap();
         }
 
-        let log = open(dir.path(), 512 << 10);
-        let replayed = drain(&mut log.reader().replay(|_| Sequence::ZERO));
+        let mut log = open(dir.path(), 512 << 10);
+        let replayed = replay_among(&mut log, &Script::default());
         let mut appended = script.records.iter();
         prop_assert!(replayed.iter().all(|record| appended.any(|original| original == record)));
         for publisher in (0..PUBLISHERS).map(NodeId) {
@@ -85,7 +85,11 @@ proptest! {
             // A reader that asks again from where it stopped gets past every hole, to the chain's end.
             let mut reached = None::<Batch>;
             while reached != log.last(publisher) {
-                let visit = chain(&log, publisher, reached.map_or(Sequence::ZERO, |batch| batch.header().end()));
+                let after = reached.as_ref().map_or(Sequence::ZERO, |batch| batch.header().end());
+                let Ok(visit) = try_chain(&log, publisher, after) else {
+                    answer_holes(&mut log, &Script::default());
+                    continue;
+                };
                 prop_assert!(visit.iter().all(|batch| originals.contains(batch)));
                 prop_assert!(visit.windows(2).all(|pair| pair[0].receipt().place() == pair[1].header().previous));
                 reached = Some(visit.last().expect("the head is always readable").clone());
@@ -111,8 +115,8 @@ fn damage_in_an_old_segment_is_counted_and_costs_only_that_segment() {
     let victim = &segment_files(dir.path())[2];
     fs::write(victim, vec![0; victim.metadata().unwrap().len() as usize]).unwrap();
 
-    let log = open(dir.path(), 512 << 10);
-    let missing = script.records.len() - drain(&mut log.reader().replay(|_| Sequence::ZERO)).len();
+    let mut log = open(dir.path(), 512 << 10);
+    let missing = script.records.len() - replay_among(&mut log, &Script::default()).len();
     assert_eq!(missing, (32usize << 10).div_ceil(frame_bytes(&script.records[1])));
     assert!(log.reader().stats().damaged_reads > 0);
 }

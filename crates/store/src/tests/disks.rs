@@ -48,10 +48,9 @@ impl Disk for FaultyDisk {
 fn open_faulty(dir: &Path) -> (Log, Switches, mpsc::Receiver<Mark>) {
     let (disk, (marks, reported)) = (FaultyDisk::default(), mpsc::channel());
     let switches = disk.switches.clone();
-    let log = Log::open_on(options(dir, AMPLE_BYTES), evencast_proto::ID_MEMORY, disk, move |mark| {
-        marks.send(mark).unwrap_or(())
-    })
-    .unwrap();
+    let log =
+        Log::open_on(options(dir, AMPLE_BYTES), YOUNG, disk, move |mark| marks.send(mark).unwrap_or(()))
+            .unwrap();
     (log, switches, reported)
 }
 
@@ -151,8 +150,83 @@ fn a_start_after_one_whose_sync_failed_puts_the_last_records_on_disk() {
     let platter = Arc::new(File::create(&segment_files(after_power_loss.path())[0]).unwrap());
     for is_failing in [true, false] {
         let disk = CachedDisk { platter: Arc::clone(&platter), is_failing };
-        let opened = Log::open_on(options(dir.path(), AMPLE_BYTES), evencast_proto::ID_MEMORY, disk, |_| ());
+        let opened = Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, disk, |_| ());
         assert_eq!(opened.is_err(), is_failing);
     }
     script.assert_whole(&open(after_power_loss.path(), AMPLE_BYTES));
+}
+
+fn open_on_switches(dir: &Path, retention_bytes: u64, patience: Patience, switches: &Switches) -> Log {
+    let disk = FaultyDisk { switches: switches.clone(), ..FaultyDisk::default() };
+    Log::open_on(options(dir, retention_bytes), patience, disk, |_| ()).unwrap()
+}
+
+#[test]
+fn a_full_disk_frees_itself() {
+    let (dir, switches) = (tempfile::tempdir().unwrap(), Switches::default());
+    let patience = Patience { least_age: Duration::from_secs(1), ..HASTY };
+    let (mut log, mut script) =
+        (open_on_switches(dir.path(), 64 << 10, patience, &switches), Script::default());
+    script.extend(&mut log, 1, 4000, 100);
+    flush(&log);
+    switches.full.store(true, Ordering::SeqCst);
+    script.extend(&mut log, 1, 10, 1);
+    log.sync(log.appended());
+    wait_until(|| log.reader().stats().retained_bytes < 70 << 10);
+}
+
+#[test]
+fn a_hung_disk_ends_the_room_however_little_waits() {
+    let (dir, switches) = (tempfile::tempdir().unwrap(), Switches::default());
+    let patience = Patience { writing: Duration::from_millis(50), ..YOUNG };
+    let mut log = open_on_switches(dir.path(), AMPLE_BYTES, patience, &switches);
+    let stall = switches.stall.lock();
+    Script::default().play(&mut log, Step::Sign);
+    log.sync(log.appended());
+    wait_until(|| !log.has_room() && log.reader().stats().failure.is_some());
+    drop(stall);
+    wait_until(|| log.has_room());
+}
+
+/// It takes no write at all while it is full, as a copy-on-write file system.
+struct Refusing(Arc<AtomicBool>);
+
+impl Disk for Refusing {
+    fn commit(&mut self, file: &File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if self.0.load(Ordering::SeqCst) {
+            Err(ErrorKind::StorageFull.into())
+        } else {
+            file.write_all_at(bytes, offset)
+        }
+    }
+}
+
+#[test]
+fn a_log_on_a_full_disk_opens_and_is_read_and_has_room_once_space_returns() {
+    let (dir, full) = (tempfile::tempdir().unwrap(), Arc::new(AtomicBool::new(true)));
+    let mut script = Script::default();
+    script.extend(&mut open(dir.path(), AMPLE_BYTES), 1, 200, 10);
+    let log = Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, Refusing(full.clone()), |_| ()).unwrap();
+    assert!(!log.has_room());
+    script.assert_whole(&log);
+    full.store(false, Ordering::SeqCst);
+    wait_until(|| log.has_room());
+}
+
+#[test]
+fn no_number_of_segments_makes_a_record_go() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut script = Script::default();
+    script.extend(&mut open(dir.path(), AMPLE_BYTES), 1, 100, 300);
+    // A disk that keeps failing and recovering leaves a segment for each commit.
+    let bytes = fs::read(&segment_files(dir.path())[0]).unwrap();
+    for (at, frame) in bytes.chunks(bytes.len() / 300).enumerate() {
+        fs::write(dir.path().join(format!("{:020}.log", at * frame.len())), frame).unwrap();
+    }
+    for _ in 0..2 {
+        let log = open(dir.path(), AMPLE_BYTES);
+        script.assert_whole(&log);
+        let segments = log.reader().shared.state.lock().segments.clone();
+        assert_eq!(segments.iter().filter(|segment| segment.file.is_some()).count(), 256);
+    }
 }

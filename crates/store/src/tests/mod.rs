@@ -1,10 +1,12 @@
 //! The log is held against a plain model of `Store`, through restarts, damage and failing disks.
 
 mod crashes;
+mod damage;
 mod disks;
 mod format;
 mod model;
 mod readers;
+mod retention;
 mod script;
 
 use std::fs;
@@ -13,14 +15,24 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use evencast_proto::batch::Batch;
-use evencast_proto::store::{Record, Store};
-use evencast_types::{NodeId, Sequence};
+use evencast_proto::store::{Record, Store, Unreadable};
+use evencast_types::{NodeId, Sequence, WallTime};
 
 use crate::disk::RealDisk;
+use crate::log::Patience;
 use crate::{Log, Options, Tail};
 
 const ME: NodeId = NodeId(0);
 const AMPLE_BYTES: u64 = 1 << 30;
+/// Every record is old at once.
+const HASTY: Patience = Patience {
+    least_age: Duration::ZERO,
+    ids: Duration::ZERO,
+    reading: Duration::ZERO,
+    writing: Duration::from_secs(3600),
+};
+/// No record grows old.
+const YOUNG: Patience = Patience { least_age: HASTY.writing, ids: HASTY.writing, ..HASTY };
 
 fn options(dir: &Path, retention_bytes: u64) -> Options {
     Options { dir: dir.to_owned(), venue: "test venue".into(), node: ME, retention_bytes }
@@ -28,7 +40,7 @@ fn options(dir: &Path, retention_bytes: u64) -> Options {
 
 /// A log whose size alone decides what it retains.
 fn open(dir: &Path, retention_bytes: u64) -> Log {
-    Log::open_on(options(dir, retention_bytes), Duration::ZERO, RealDisk, |_| ()).unwrap()
+    Log::open_on(options(dir, retention_bytes), HASTY, RealDisk, |_| ()).unwrap()
 }
 
 fn wait_until(mut condition: impl FnMut() -> bool) {
@@ -45,18 +57,45 @@ fn flush(log: &Log) {
 }
 
 fn chain(log: &Log, publisher: NodeId, after: Sequence) -> Vec<Batch> {
+    try_chain(log, publisher, after).unwrap()
+}
+
+fn try_chain(log: &Log, publisher: NodeId, after: Sequence) -> Result<Vec<Batch>, Unreadable> {
     let mut batches = Vec::new();
     log.read(publisher, after, &mut |batch| {
         batches.push(batch);
         ControlFlow::Continue(())
-    });
-    batches
+    })?;
+    Ok(batches)
 }
 
 fn drain(tail: &mut Tail) -> Vec<Record> {
     let mut records = Vec::new();
     while !tail.is_caught_up() {
         tail.read(&mut records).unwrap();
+    }
+    records
+}
+
+/// Does what the core does with holes. What `peers` lack is past their retention.
+fn answer_holes(log: &mut Log, peers: &script::Script) {
+    log.reader().shared.look_into_damage(true);
+    while let Some(hole) = log.holes().pop() {
+        match peers.chain(hole.publisher).iter().find(|batch| batch.receipt().place() == hole.last) {
+            Some(batch) => log.mend(batch.clone(), WallTime::ZERO),
+            None => log.give_up(hole),
+        }
+    }
+}
+
+/// A replay from the beginning, at a node that has these peers.
+fn replay_among(log: &mut Log, peers: &script::Script) -> Vec<Record> {
+    let (mut tail, mut records) = (log.reader().replay(|_| Sequence::ZERO), Vec::new());
+    while !tail.is_caught_up() {
+        if let Err(halt) = tail.read(&mut records) {
+            assert_eq!(halt, crate::Halt::Unreadable);
+            answer_holes(log, peers);
+        }
     }
     records
 }

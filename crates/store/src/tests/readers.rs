@@ -5,7 +5,7 @@ use proptest::sample::Index;
 
 use super::script::{PUBLISHERS, Script, Step, steps};
 use super::*;
-use crate::Lapsed;
+use crate::Halt::Lapsed;
 
 fn shown(records: &[Record]) -> Vec<Record> {
     records.iter().filter(|record| !matches!(record, Record::Signed(_) | Record::Word(_))).cloned().collect()

@@ -199,7 +199,8 @@ fn chain_back(log: &Log, publisher: NodeId, end: Sequence) -> Vec<Batch> {
     log.read_back(publisher, end, &mut |batch| {
         batches.push(batch);
         std::ops::ControlFlow::Continue(())
-    });
+    })
+    .unwrap();
     batches.reverse();
     batches
 }

@@ -72,8 +72,9 @@ impl Subscriber {
             disk.read(publisher, end, &mut |batch| {
                 first = Some(batch);
                 ControlFlow::Break(())
-            });
-            first
+            })
+            .ok()
+            .and(first)
         };
         let records = disk.records();
         let mut must_resubscribe = false;

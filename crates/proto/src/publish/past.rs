@@ -1,0 +1,70 @@
+//! The ids of the orders from before this start. A node does not open until it has read them, or a retry would be
+//! published twice.
+
+use std::ops::ControlFlow;
+
+use evencast_types::{NodeId, Now, Sequence};
+
+use crate::publish::order_ids::{IDS_KEPT, OrderIds};
+use crate::store::{Store, Unreadable};
+use crate::stream::Streams;
+use crate::wire::batch::{Batch, Place};
+
+#[derive(Default)]
+pub(super) struct Past {
+    pub ids: OrderIds,
+    /// The last batch that has been read.
+    reached: Place,
+}
+
+impl Past {
+    /// Reads on to `tip`. It keeps its place if the log cannot be read, or the chain grows.
+    pub fn read_to<L: Store>(
+        &mut self,
+        now: Now,
+        me: NodeId,
+        streams: &Streams<L>,
+        tip: Place,
+    ) -> Result<(), Unreadable> {
+        if self.reached == tip {
+            return Ok(());
+        }
+        if self.reached.end > tip.end || !streams.is_in_chain(me, self.reached)? {
+            *self = Self::default();
+        }
+        let mut after = self.reached.end;
+        if after == Sequence::ZERO {
+            after = first_needed(me, &streams.store, tip.end);
+        }
+        // A gap ends a visit.
+        while after < tip.end {
+            let mut last = None;
+            let read = streams.store.read(me, after, &mut |batch| {
+                if batch.header().end() > tip.end {
+                    return ControlFlow::Break(());
+                }
+                self.remember(now, last.insert(batch));
+                ControlFlow::Continue(())
+            });
+            self.reached = last.as_ref().map_or(self.reached, |last| last.receipt().place());
+            after = read.map(|()| last.map_or(tip.end, |last| last.header().end()))?;
+        }
+        self.reached = tip;
+        Ok(())
+    }
+
+    pub fn remember(&mut self, now: Now, batch: &Batch) {
+        let age = now.wall - batch.header().instant;
+        batch.orders().for_each(|it| self.ids.insert(now.mono, age, it.id, it.bytes, it.sequence));
+    }
+}
+
+/// Where the ids begin that a node would still know had it not stopped. Damage to the old ones does not hold it up.
+fn first_needed<L: Store>(me: NodeId, store: &L, end: Sequence) -> Sequence {
+    let (mut after, mut orders) = (store.aged(me).min(end), 0);
+    let _ = store.read_back(me, after, &mut |batch| {
+        (after, orders) = (batch.header().previous.end, orders + usize::from(batch.header().count));
+        if orders < IDS_KEPT { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    });
+    after
+}

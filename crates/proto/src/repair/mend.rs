@@ -1,0 +1,152 @@
+//! Fetches back what the log has lost to damage. The batch after a hole names the hash of the one before it, so the
+//! batches come the latest first, from anyone, and need no signature.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, Now};
+
+use crate::ID_MEMORY;
+use crate::context::{Context, quorum};
+use crate::store::{Hole, Store};
+use crate::wire::batch::Batch;
+use crate::wire::{Fetch, Fetched, Frame};
+
+/// How many peers a round asks in turn, besides the publisher.
+const ROUND_PEERS: usize = 12;
+const MOST_FETCHES: usize = 8;
+const FETCH_BYTES: u32 = 64 << 10;
+const ANSWER_TIME: Duration = Duration::from_millis(250);
+const REST: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+struct Mending {
+    hole: Hole,
+    /// When a batch last came.
+    progress_at: Instant,
+    due: Instant,
+    /// Who has been asked, and has yet to answer or time out.
+    asked: Option<NodeId>,
+    has_helped: bool,
+    round: Round,
+}
+
+#[derive(Default)]
+struct Round {
+    size: usize,
+    /// The next to be asked is last.
+    left: Vec<NodeId>,
+    /// How many have answered without a batch, and how many of those say that the hole is past their retention.
+    empty: usize,
+    trimmed: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct Mender {
+    holes: BTreeMap<NodeId, Mending>,
+    due: Instant,
+}
+
+impl Mender {
+    /// A new hole waits for whatever wakes the core next.
+    pub fn timeout(&self) -> Instant {
+        if self.holes.is_empty() { Instant::NEVER } else { self.due }
+    }
+
+    pub fn expects(&self, publisher: NodeId, from: NodeId) -> bool {
+        self.holes.get(&publisher).is_some_and(|mending| mending.asked == Some(from))
+    }
+
+    /// True if `batch` was the next that the log needs.
+    pub fn take<L: Store>(&mut self, now: Now, store: &mut L, batch: &Batch) -> bool {
+        let header = batch.header();
+        let is_next =
+            |it: &&mut Mending| it.hole.last.end == header.end() && it.hole.last == batch.receipt().place();
+        let Some(mending) = self.holes.get_mut(&header.publisher).filter(is_next) else { return false };
+        (mending.hole.last, mending.progress_at, mending.has_helped) = (header.previous, now.mono, true);
+        store.mend(batch.clone(), now.wall);
+        true
+    }
+
+    pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
+        let is_answer = |it: &&mut Mending| it.asked == Some(from) && it.hole.after == fetched.after;
+        let Some(mending) = self.holes.get_mut(&fetched.publisher).filter(is_answer) else { return };
+        if !mending.has_helped && fetched.sent == fetched.after {
+            mending.round.empty += 1;
+            mending.round.trimmed += usize::from(fetched.floor >= mending.hole.last.end);
+        }
+        mending.end_fetch();
+        (mending.due, self.due) = (now, now);
+    }
+
+    pub fn handle_timeout<L: Store>(&mut self, now: Instant, context: &mut Context, store: &mut L) {
+        if now < self.due || (self.holes.is_empty() && store.is_whole()) {
+            return;
+        }
+        self.due = now + LOOK_EVERY;
+        let mut known = std::mem::take(&mut self.holes);
+        for hole in store.holes() {
+            let same = known.remove(&hole.publisher).filter(|mending| mending.hole == hole);
+            self.holes.insert(hole.publisher, same.unwrap_or_else(|| Mending::new(now, hole)));
+        }
+        self.holes.values_mut().filter(|mending| mending.due <= now).for_each(Mending::end_fetch);
+        let under_way = self.holes.values().filter(|mending| mending.asked.is_some()).count();
+        let mut due: Vec<_> =
+            self.holes.values_mut().filter(|it| it.due <= now && store.has_room()).collect();
+        due.sort_by_key(|mending| mending.due);
+        for mending in due.into_iter().take(MOST_FETCHES - under_way) {
+            if mending.is_hopeless(now, context) {
+                store.give_up(mending.hole);
+            } else {
+                mending.ask_next(now, context);
+            }
+        }
+    }
+}
+
+impl Mending {
+    fn new(now: Instant, hole: Hole) -> Self {
+        Self { hole, progress_at: now, due: now, asked: None, has_helped: false, round: Round::default() }
+    }
+
+    /// A peer that has helped is asked again, and what others said of later batches no longer counts.
+    fn end_fetch(&mut self) {
+        if let Some(source) = self.asked.take().filter(|_| std::mem::take(&mut self.has_helped)) {
+            self.round = Round { left: vec![source], ..Round::default() };
+        }
+    }
+
+    /// A whole round has brought nothing. Peers that only lack the batch, or cannot read it either, get longer.
+    fn is_hopeless(&self, now: Instant, context: &Context) -> bool {
+        let Round { size, ref left, empty, trimmed } = self.round;
+        let waited = now - self.progress_at;
+        let is_over = left.is_empty() && (size > 0 || context.peer_count() == 0);
+        let has_waited = waited >= ID_MEMORY && empty >= quorum(size);
+        is_over && waited >= REST && (trimmed == size || has_waited)
+    }
+
+    fn ask_next(&mut self, now: Instant, context: &mut Context) {
+        let Hole { publisher, after, last } = self.hole;
+        if let Some(peer) = self.round.left.pop() {
+            let fetch = Fetch { publisher, after, until: last.end, limit_bytes: FETCH_BYTES };
+            context.send(peer, &Frame::FetchBack { fetch });
+            context.counters.fetches_sent += 1;
+            let wait = if context.is_up(peer) {
+                context.answer_time(peer) * 2 + ANSWER_TIME
+            } else {
+                Duration::ZERO
+            };
+            (self.asked, self.due) = (Some(peer), now + wait);
+            return;
+        }
+        self.due = if self.round.size > 0 { now + REST } else { now };
+        let mut peers = context.sample(ROUND_PEERS);
+        if publisher != context.me
+            && context.roster.member(publisher).is_some()
+            && !peers.contains(&publisher)
+        {
+            peers.insert(0, publisher);
+        }
+        self.round = Round { size: peers.len(), left: peers, ..Round::default() };
+    }
+}

@@ -1,0 +1,125 @@
+//! A log that cannot be read, or can keep no more.
+
+use evencast_proto::Store;
+use evencast_proto::store::MAX_UNCONFIRMED_BYTES;
+use evencast_types::{MAX_ORDER_BYTES, Refusal, Sequence};
+
+use crate::net::{Net, id, ms};
+
+fn damage(net: &mut Net, node: usize, orders: &[(Sequence, u128)]) {
+    net.core(node).store_mut().damaged.extend(orders.iter().map(|&(sequence, _)| (id(0), sequence + 1)));
+}
+
+#[test]
+fn a_publisher_refuses_orders_that_its_log_could_not_keep() {
+    let mut net = Net::new(4, 1).started();
+    net.passes = Box::new(|from, to| from / 2 == to / 2);
+    let mut accepted_bytes = 0;
+    for order in 0..20_000 {
+        match net.submit(0, order, &[0; MAX_ORDER_BYTES]) {
+            Ok(_) => accepted_bytes += MAX_ORDER_BYTES as u64,
+            Err(refusal) => assert_eq!(refusal, Refusal::Overloaded),
+        }
+        net.run(ms(1));
+    }
+    assert!(
+        (MAX_UNCONFIRMED_BYTES * 7 / 8..MAX_UNCONFIRMED_BYTES).contains(&accepted_bytes),
+        "{accepted_bytes}"
+    );
+    net.passes = Box::new(|_, _| true);
+    net.run(ms(40_000));
+    assert_eq!(net.core(0).store().unconfirmed_bytes(), 0);
+    assert!(net.submit(0, u128::MAX, b"order").is_ok());
+}
+
+#[test]
+fn peers_wait_for_logs_that_cannot_be_read() {
+    let mut net = Net::new(4, 2).started();
+    net.passes = Box::new(|from, to| from / 2 == to / 2);
+    let orders = net.publish(0, 20, 0, ms(50));
+    (0..2).for_each(|node| net.core(node).store_mut().fails_reads = true);
+    net.passes = Box::new(|_, _| true);
+    net.run(ms(15_000));
+    assert!(net.handed_over(2, 0).is_empty() && net.core(0).confirmed() <= orders[0].0);
+    (0..2).for_each(|node| net.core(node).store_mut().fails_reads = false);
+    net.run(ms(5000));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
+fn damage_is_fetched_again_and_the_node_is_unwell_until_then() {
+    let mut net = Net::new(4, 3).started();
+    let orders = net.publish(0, 60, 3000, ms(20));
+    net.run(ms(500));
+    net.passes = Box::new(|from, _| from != 1);
+    damage(&mut net, 1, &orders[5..50]);
+    damage(&mut net, 2, &orders[20..21]);
+    net.run(ms(1000));
+    assert!(!net.core(1).health().disk_ok && net.core(2).health().disk_ok);
+    (net.passes, net.loss) = (Box::new(|_, _| true), 0.02);
+    net.run(ms(10_000));
+    assert!(net.core(1).health().disk_ok);
+    assert!(
+        net.core(1)
+            .store()
+            .read(id(0), Sequence::ZERO, &mut |batch| {
+                assert_eq!(batch.header().previous.end, Sequence::ZERO);
+                std::ops::ControlFlow::Break(())
+            })
+            .is_ok()
+    );
+}
+
+#[test]
+fn damage_is_given_up_only_when_no_peer_retains_it() {
+    let mut net = Net::new(4, 4).started();
+    let orders = net.publish(0, 10, 0, ms(100));
+    net.run(ms(500));
+    [0, 2].into_iter().for_each(|node| net.core(node).store_mut().retain_last(2));
+    net.passes = Box::new(|from, _| from != 3);
+    damage(&mut net, 1, &orders[3..5]);
+    net.run(ms(10_000));
+    assert!(!net.core(1).store().is_whole());
+    net.core(3).store_mut().retain_last(2);
+    net.passes = Box::new(|_, _| true);
+    net.run(ms(5000));
+    assert!(net.core(1).store().is_whole());
+}
+
+#[test]
+fn a_publisher_opens_only_when_it_has_read_every_young_id() {
+    for is_damaged in [false, true] {
+        let mut net = Net::new(4, 5).started();
+        let orders = net.publish(0, 10, 0, ms(100));
+        net.run(ms(500));
+        net.kill(0);
+        net.start(0);
+        if is_damaged {
+            damage(&mut net, 0, &orders[3..4]);
+        } else {
+            net.core(0).store_mut().fails_reads = true;
+            net.run(ms(3000));
+            assert_eq!(net.submit(0, orders[3].1, b""), Err(Refusal::CatchingUp));
+            net.core(0).store_mut().fails_reads = false;
+        }
+        net.wait_until_open();
+        assert!(orders.iter().all(|&(sequence, id)| net.submit(0, id, b"") == Ok(sequence)));
+    }
+}
+
+#[test]
+fn a_start_reads_no_more_old_ids_than_a_running_node_keeps() {
+    let mut net = Net::new(4, 6).started();
+    let mut submit = |order| {
+        net.run(ms(u64::from(order % 10 == 0)));
+        net.submit(0, order, b"").unwrap()
+    };
+    let numbers: Vec<_> = (0..10_000).map(&mut submit).collect();
+    net.run(ms(1000));
+    net.kill(0);
+    net.start(0);
+    net.core(0).store_mut().aged = numbers[9000];
+    net.wait_until_open();
+    assert!(net.core(0).store().earliest_read.take().unwrap() > numbers[4000]);
+    assert!((5000..10_000).all(|order| net.submit(0, order, b"") == Ok(numbers[order as usize])));
+}

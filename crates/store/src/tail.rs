@@ -1,0 +1,231 @@
+//! One subscriber's way through the log.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use evencast_proto::store::{Record, Unreadable};
+use evencast_types::{NodeId, Sequence};
+use rustc_hash::FxHashMap;
+
+use crate::entry::Entry;
+use crate::segment::{self, Fault, RUN_BYTES, Skip};
+use crate::shared::Shared;
+
+/// Finding where one publisher's replay starts takes up to a few dozen reads.
+const PUBLISHERS_PER_READ: usize = 4;
+/// After so many read errors in a row, a scan goes round the place.
+const TRIES: u32 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Halt {
+    #[error("the reader fell behind the log's retention")]
+    Lapsed,
+    /// The tail keeps its place, and can be read again after a pause.
+    #[error("the log cannot be read there now")]
+    Unreadable,
+}
+
+impl From<Unreadable> for Halt {
+    fn from(_: Unreadable) -> Self {
+        Self::Unreadable
+    }
+}
+
+pub struct Tail {
+    shared: Arc<Shared>,
+    position: u64,
+    /// The log's end when this was made. What lies before is replay.
+    born: u64,
+    /// Where the log began then.
+    start: u64,
+    /// The end of each publisher's last batch that the subscriber has.
+    ends: FxHashMap<NodeId, Sequence>,
+    /// The publishers whose replay has yet to be found, each with the position of a batch a little past its start.
+    unplaced: Vec<(NodeId, u64)>,
+    /// Where the replay of each publisher starts. Those not listed have none.
+    firsts: FxHashMap<NodeId, u64>,
+    /// What comes before `position`, and has yet to be given.
+    queue: VecDeque<Entry>,
+    failures: u32,
+    is_replaying: bool,
+}
+
+impl Tail {
+    pub(crate) fn new(shared: Arc<Shared>, born: u64, ends: &[(NodeId, Sequence)]) -> Self {
+        Self {
+            shared,
+            position: born,
+            born,
+            start: born,
+            ends: ends.iter().copied().collect(),
+            unplaced: Vec::new(),
+            firsts: FxHashMap::default(),
+            queue: VecDeque::new(),
+            failures: 0,
+            is_replaying: false,
+        }
+    }
+
+    /// It reads nothing yet.
+    pub(crate) fn rewound(mut self, cursor: impl Fn(NodeId) -> Sequence) -> Self {
+        self.start = self.shared.state.lock().start().min(self.born);
+        for (&publisher, end) in self.ends.iter_mut().filter(|(publisher, end)| cursor(**publisher) < **end) {
+            *end = cursor(publisher);
+            let index = &self.shared.state.lock().index;
+            let chain = &index.chains[&publisher];
+            let top = chain.waypoint_after(*end, 0).map_or(chain.head.position, |waypoint| waypoint.position);
+            // Unless a better place is found, it is all that the log has of the chain.
+            let kept = index.own.after(publisher, *end).next().map_or(top, |own| own.position);
+            self.firsts.insert(publisher, top.min(kept).min(self.start));
+            if chain.head.position < self.start {
+                continue;
+            } else if *end < chain.floor {
+                self.position = self.start;
+            } else {
+                self.unplaced.push((publisher, top));
+            }
+        }
+        if !self.firsts.is_empty() {
+            self.queue_kept(0..self.start);
+        }
+        self
+    }
+
+    /// Appends the next records to `out`, in log order: about 256 KiB at most, and perhaps none while
+    /// it skips what the cursor already has. A reader that is far behind reads the disk.
+    ///
+    /// A batch that was damaged comes just before the next of its chain. One is left out only if it is past
+    /// retention, and that always shows: the chain's next batch, or else its last, names the end before it.
+    pub fn read(&mut self, out: &mut Vec<Record>) -> Result<(), Halt> {
+        if !self.unplaced.is_empty() {
+            self.is_replaying = true;
+            return self.place_some();
+        }
+        if self.queue.is_empty() {
+            self.queue_run()?;
+        }
+        self.is_replaying = self.queue.front().is_some_and(|entry| entry.position < self.born);
+        let (mut bytes, had) = (0, out.len());
+        while let Some(entry) = self.queue.pop_front_if(|_| bytes < RUN_BYTES) {
+            bytes += entry.batch().map_or(0, |batch| batch.bytes().len());
+            if !self.wants(&entry) {
+                continue;
+            }
+            if let Some(&header) = entry.batch().map(|batch| batch.header()) {
+                let end = self.ends.entry(header.publisher).or_default();
+                if *end < header.previous.end {
+                    self.queue.push_front(entry);
+                    return if out.len() > had {
+                        Ok(())
+                    } else {
+                        self.bridge(header.publisher, header.previous.end, out)
+                    };
+                }
+                *end = header.end();
+            }
+            out.push(entry.record);
+        }
+        Ok(())
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.unplaced.is_empty() && self.queue.is_empty() && self.behind_bytes() == 0
+    }
+
+    /// Whether the next `read` needs no disk.
+    pub fn is_in_memory(&self) -> bool {
+        self.unplaced.is_empty()
+            && self.queue.is_empty()
+            && self.position >= self.shared.state.lock().recent_start()
+    }
+
+    /// Whether the last `read` gave records older than this tail. One read never mixes old and new.
+    pub fn is_replaying(&self) -> bool {
+        self.is_replaying
+    }
+
+    pub fn behind_bytes(&self) -> u64 {
+        self.shared.end.load(Ordering::Acquire) - self.position
+    }
+
+    fn wants(&self, entry: &Entry) -> bool {
+        let is_replayed =
+            || self.firsts.get(&entry.publisher()).is_some_and(|&first| first <= entry.position);
+        !(entry.is_mend || matches!(entry.record, Record::Signed(_) | Record::Word(_)))
+            && (entry.position >= self.born || is_replayed())
+    }
+
+    fn place_some(&mut self) -> Result<(), Halt> {
+        for _ in 0..PUBLISHERS_PER_READ {
+            let Some(&(publisher, top)) = self.unplaced.last() else { break };
+            let first = self.shared.position_after(publisher, self.ends[&publisher], top)?;
+            self.firsts.extend(first.map(|first| (publisher, first.min(self.born))));
+            self.position = self.position.min(first.unwrap_or(self.start));
+            self.unplaced.pop();
+        }
+        // Retention may have moved on meanwhile.
+        let start = self.shared.state.lock().start().min(self.born);
+        if self.unplaced.is_empty() && self.position < start {
+            self.queue_kept(self.position..start);
+            self.position = start;
+        }
+        Ok(())
+    }
+
+    /// Gives some of the batches up to `until` that the scan has not met, or else accepts that they are gone.
+    fn bridge(&mut self, publisher: NodeId, until: Sequence, out: &mut Vec<Record>) -> Result<(), Halt> {
+        let mut missed = self.shared.stretch(publisher, self.ends[&publisher])?;
+        missed.retain(|entry| entry.header().end() <= until);
+        self.ends.insert(publisher, missed.last().map_or(until, |last| last.header().end()));
+        out.extend(missed.into_iter().map(|entry| entry.record));
+        Ok(())
+    }
+
+    fn queue_run(&mut self) -> Result<(), Halt> {
+        if self.is_caught_up() {
+            return Ok(());
+        }
+        let (from, state) = (self.position, self.shared.state.lock());
+        let until = if from < self.born { self.born } else { state.end };
+        if from >= state.recent_start() {
+            self.queue.extend(state.recent_run(from..until));
+            drop(state);
+        } else {
+            let (segment, next_start) = segment::locate(&state.segments, from).ok_or(Halt::Lapsed)?;
+            let (segment, until) = (segment.clone(), until.min(next_start).min(state.recent_start()));
+            drop(state);
+            match segment.scan(from..until) {
+                Ok(run) => self.queue.extend(run),
+                Err(skip) => return self.go_round(skip),
+            }
+        }
+        (self.position, self.failures) = (self.queue.back().map_or(until, Entry::after), 0);
+        Ok(())
+    }
+
+    /// No batch is missed by that, since each that follows names the one before it, and the last are kept.
+    fn go_round(&mut self, Skip { to, fault }: Skip) -> Result<(), Halt> {
+        let from = self.position;
+        self.shared.count_fault(from, &fault);
+        self.failures = self.failures.saturating_add(1);
+        if matches!(fault, Fault::Failed(_)) && self.failures <= TRIES {
+            return Err(Halt::Unreadable);
+        }
+        self.shared.change_damage(&mut self.shared.state.lock(), |damage| damage.note_span(from..to));
+        self.position = to;
+        self.queue_kept(from..to);
+        Ok(())
+    }
+
+    /// Queues the records in `range` that outlive retention, since their own place in the log cannot be read.
+    fn queue_kept(&mut self, range: Range<u64>) {
+        let state = self.shared.state.lock();
+        let mut kept: Vec<_> =
+            state.index.kept().filter(|entry| range.contains(&entry.position)).cloned().collect();
+        drop(state);
+        kept.sort_unstable_by_key(|entry| entry.position);
+        self.queue.extend(kept);
+    }
+}

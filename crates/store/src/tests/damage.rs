@@ -1,0 +1,229 @@
+//! What cannot be read is waited for and fetched again, and is never taken for retention.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use super::script::{PUBLISHERS, Script, Step};
+use super::*;
+use crate::Halt;
+
+const RETENTION_BYTES: u64 = 1 << 20;
+
+/// Ten segments or so, with a busy publisher and two quiet ones.
+fn written(dir: &Path) -> Script {
+    let (mut log, mut script) = (open(dir, RETENTION_BYTES), Script::default());
+    for serial in 0..900 {
+        let publisher = [2, 3].into_iter().find(|it| serial % (7 * it) == *it).unwrap_or(1);
+        script.play(&mut log, Step::Extend { publisher, order_bytes: 500 });
+    }
+    script
+}
+
+fn flip(path: &Path, offset: u64) {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
+}
+
+/// Reads of one segment give an error until the returned function is called.
+fn fail_reads(log: &Log, segment: usize) -> impl FnOnce() + use<> {
+    let shared = log.reader().shared;
+    let mut state = shared.state.lock();
+    let write_only = File::options().write(true).open(&state.segments[segment].path).unwrap();
+    let sound = state.segments[segment].file.replace(Arc::new(write_only));
+    drop(state);
+    move || shared.state.lock().segments[segment].file = sound
+}
+
+fn assert_replays_all(log: &mut Log, script: &Script) {
+    let replayed = replay_among(log, script);
+    for publisher in (0..PUBLISHERS).map(NodeId) {
+        assert!(batches_of(&replayed, publisher) == script.chain(publisher), "publisher {publisher}");
+    }
+}
+
+fn settle(log: &mut Log, peers: &Script) {
+    wait_until(|| {
+        answer_holes(log, peers);
+        log.is_whole()
+    });
+}
+
+#[test]
+fn a_passing_read_error_is_no_gap_for_the_core_or_a_subscriber() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = written(dir.path());
+    let log = open(dir.path(), RETENTION_BYTES);
+    let recover = fail_reads(&log, 3);
+    assert_eq!(try_chain(&log, NodeId(1), Sequence::ZERO), Err(Unreadable));
+    assert!(!log.is_whole());
+    let (mut tail, mut records) = (log.reader().replay(|_| Sequence::ZERO), Vec::new());
+    // It is held both at the error, and once it has gone round it.
+    let halts = std::iter::repeat_with(|| tail.read(&mut records)).take(500).filter_map(Result::err);
+    assert_eq!(halts.filter(|&halt| halt == Halt::Unreadable).take(100).count(), 100);
+
+    recover();
+    wait_until(|| log.is_whole());
+    records.extend(drain(&mut tail));
+    for publisher in (0..PUBLISHERS).map(NodeId) {
+        assert!(batches_of(&records, publisher) == script.chain(publisher));
+    }
+    script.assert_whole(&log);
+}
+
+#[test]
+fn a_lasting_read_error_is_mended_from_peers() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = written(dir.path());
+    let mut log = open(dir.path(), RETENTION_BYTES);
+    let _lasts = fail_reads(&log, 3);
+    assert_replays_all(&mut log, &script);
+    settle(&mut log, &script);
+    script.assert_whole(&log);
+}
+
+#[test]
+fn a_flipped_bit_that_no_peer_can_mend_costs_one_batch() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = written(dir.path());
+    flip(&segment_files(dir.path())[2], 1000);
+    let replayed = replay_among(&mut open(dir.path(), RETENTION_BYTES), &Script::default());
+    assert_eq!(replayed.len(), script.records.len() - 1);
+}
+
+#[test]
+fn a_copy_whose_segments_fall_short_of_its_checkpoint_is_made_whole_unasked() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = written(dir.path());
+    let files = segment_files(dir.path());
+    File::options().write(true).open(&files[2]).unwrap().set_len(5000).unwrap();
+    files[3..].iter().for_each(|file| fs::remove_file(file).unwrap());
+
+    let mut log = open(dir.path(), AMPLE_BYTES);
+    assert!(!log.is_whole());
+    settle(&mut log, &script);
+    let is_held = |record: &&Record| match record {
+        Record::Batch { batch, .. } => {
+            log.last(batch.header().publisher).unwrap().header().end() >= batch.header().end()
+        }
+        _ => false,
+    };
+    let held = Script::of(&script.records.iter().filter(is_held).cloned().collect::<Vec<_>>());
+    assert!(held.records.len() > 700);
+    held.assert_whole(&log);
+}
+
+#[test]
+fn damage_in_the_last_segment_costs_nothing_that_is_known_to_have_been_on_disk() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap();
+    let (mut log, mut script) = (open(), Script::default());
+    script.extend(&mut log, 1, 4000, 1500);
+    script.play(&mut log, Step::Acknowledge { publisher: 1 });
+    drop(log);
+    flip(&segment_files(dir.path())[0], 100_000);
+    let mut log = open();
+    script.assert_kept(&log);
+    assert_replays_all(&mut log, &script);
+}
+
+#[test]
+fn retention_gets_past_damage_and_keeps_what_must_outlive_it() {
+    for victim in ["checkpoint", "segment"] {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut log, mut script) = (open(dir.path(), 64 << 10), Script::default());
+        script.extend(&mut log, 2, 100, 1);
+        script.extend(&mut log, 1, 4000, 100);
+        script.extend(&mut log, 3, 100, 1);
+        drop(log);
+        let mut log = open(dir.path(), 64 << 10);
+        let last = segment_files(dir.path()).pop().unwrap();
+        flip(&if victim == "segment" { last.clone() } else { dir.path().join(victim) }, 100);
+        script.extend(&mut log, 1, 4000, 100);
+        flush(&log);
+        wait_until(|| !last.exists());
+        drop(log);
+        script.assert_kept(&open(dir.path(), 64 << 10));
+    }
+}
+
+#[test]
+fn a_checkpoint_that_cannot_be_read_does_not_stop_the_start() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = written(dir.path());
+    fs::remove_file(dir.path().join("checkpoint")).unwrap();
+    fs::create_dir(dir.path().join("checkpoint")).unwrap();
+    script.assert_whole(&open(dir.path(), RETENTION_BYTES));
+}
+
+#[test]
+fn a_batch_from_before_a_gap_is_found_after_a_restart_too() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), RETENTION_BYTES), Script::default());
+    script.extend(&mut log, 1, 500, 40);
+    let before = script.chain(NodeId(1)).to_vec();
+    script.play(&mut log, Step::Afresh { publisher: 1 });
+    script.extend(&mut log, 1, 500, 300);
+    for _ in 0..2 {
+        for batch in &before {
+            assert_eq!(log.reader().batch_after(NodeId(1), batch.header().first), Ok(Some(batch.clone())));
+        }
+        script.assert_whole(&log);
+        drop(log);
+        log = open(dir.path(), RETENTION_BYTES);
+    }
+}
+
+#[test]
+fn a_replay_reads_little_before_it_lets_others_have_a_turn() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
+    (0..200).for_each(|serial| script.extend(&mut log, 1 + serial % 100, 100, 1));
+    drop(log);
+    let log = open(dir.path(), AMPLE_BYTES);
+    let _lasts = fail_reads(&log, 0);
+    let mut tail = log.reader().replay(|_| Sequence::ZERO);
+    assert_eq!(log.reader().stats().damaged_reads, 0);
+    assert_eq!((tail.read(&mut Vec::new()), log.reader().stats().damaged_reads), (Err(Halt::Unreadable), 1));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(30))]
+
+    #[test]
+    fn peers_make_any_damage_to_old_segments_good_for_ever(
+        flips in prop::collection::vec(any::<(Index, Index)>(), 0..4),
+        lost in prop::option::of(any::<Index>()),
+        loses_checkpoint: bool,
+    ) {
+        let dir = tempfile::tempdir().unwrap();
+        let script = written(dir.path());
+        let mut files = segment_files(dir.path());
+        files.truncate(files.len() - 2);
+        for (file, at) in flips {
+            let file = file.get(&files);
+            flip(file, at.index(file.metadata().unwrap().len() as usize) as u64);
+        }
+        if let Some(file) = lost {
+            fs::remove_file(file.get(&files[1..])).unwrap();
+        }
+        if loses_checkpoint {
+            fs::remove_file(dir.path().join("checkpoint")).unwrap();
+        }
+
+        let mut log = open(dir.path(), 2 * RETENTION_BYTES);
+        assert_replays_all(&mut log, &script);
+        settle(&mut log, &script);
+        script.assert_whole(&log);
+        let mut script = script;
+        script.extend(&mut log, 1, 4000, 70);
+        drop(log);
+        let mut log = open(dir.path(), 2 * RETENTION_BYTES);
+        script.assert_whole(&log);
+        prop_assert_eq!(replay_among(&mut log, &Script::default()).len(), script.records.len());
+    }
+}

@@ -1,0 +1,121 @@
+//! Old records go whether or not anything is written. Young ones stay, and so do own batches until they are confirmed.
+
+use evencast_proto::store::MAX_UNCONFIRMED_BYTES;
+
+use super::script::{Script, Step};
+use super::*;
+use crate::ages::Ages;
+use crate::entry::Salt;
+use crate::retention::allowed_bytes;
+
+const SMALL_BYTES: u64 = 64 << 10;
+
+fn publish(script: &mut Script, log: &mut Log, batches: usize) {
+    for step in [Step::Sign, Step::Send].repeat(batches) {
+        script.play(log, step);
+    }
+}
+
+#[test]
+fn own_batches_outlive_retention_and_restarts_until_they_are_confirmed() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), SMALL_BYTES), Script::default());
+    publish(&mut script, &mut log, 100);
+    log.confirm(script.chain(ME)[39].header().end());
+    let unconfirmed_bytes = log.unconfirmed_bytes();
+    script.extend(&mut log, 1, 4000, 100);
+    drop(log);
+
+    let mut log = open(dir.path(), SMALL_BYTES);
+    assert!(chain(&log, NodeId(1), Sequence::ZERO).len() < 20);
+    assert!(chain(&log, ME, Sequence::ZERO) == script.chain(ME)[40..]);
+    let replayed =
+        drain(&mut log.reader().replay(|it| if it == ME { Sequence::ZERO } else { Sequence::MAX }));
+    assert!(batches_of(&replayed, ME) == script.chain(ME)[40..]);
+    assert_eq!(log.unconfirmed_bytes(), unconfirmed_bytes);
+
+    log.confirm(script.chain(ME)[99].header().end());
+    assert_eq!(log.unconfirmed_bytes(), 0);
+    script.extend(&mut log, 1, 4000, 10);
+    drop(log);
+    assert!(chain(&open(dir.path(), SMALL_BYTES), ME, Sequence::ZERO) == script.chain(ME)[99..]);
+}
+
+#[test]
+fn only_batches_that_are_confirmed_late_linger_and_a_log_that_is_told_nothing_keeps_a_bounded_number() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
+    script.extend(&mut log, ME.0, 4096, 18_000);
+    assert!((MAX_UNCONFIRMED_BYTES..MAX_UNCONFIRMED_BYTES * 9 / 8).contains(&log.unconfirmed_bytes()));
+
+    let mut own = log.reader().shared.state.lock().index.own.clone();
+    let tenth = own.iter().nth(10).unwrap().position;
+    own.confirm(Sequence::MAX, tenth);
+    assert_eq!((own.iter().count(), own.unconfirmed_bytes()), (10, 0));
+}
+
+#[test]
+fn a_log_that_goes_quiet_shrinks_once_its_records_are_old() {
+    let dir = tempfile::tempdir().unwrap();
+    let patience = Patience { least_age: Duration::from_secs(1), ..HASTY };
+    let mut log = Log::open_on(options(dir.path(), SMALL_BYTES), patience, RealDisk, |_| ()).unwrap();
+    Script::default().extend(&mut log, 1, 4000, 100);
+    flush(&log);
+    wait_until(|| log.reader().stats().retained_bytes <= SMALL_BYTES + 5000);
+}
+
+#[test]
+fn a_restart_does_not_make_old_records_young() {
+    let dir = tempfile::tempdir().unwrap();
+    let patience = Patience { least_age: Duration::from_secs(1), ids: Duration::from_secs(1), ..HASTY };
+    let open = || Log::open_on(options(dir.path(), AMPLE_BYTES), patience, RealDisk, |_| ()).unwrap();
+    let (mut log, mut script) = (open(), Script::default());
+    script.extend(&mut log, 1, 4000, 10);
+    flush(&log);
+    wait_until(|| log.aged(NodeId(1)) == Sequence(20));
+    drop(log);
+    assert_eq!(open().aged(NodeId(1)), Sequence(20));
+
+    // An older copy of the segments takes new records where the old ones were.
+    fs::write(&segment_files(dir.path())[0], []).unwrap();
+    assert_eq!(open().reader().shared.state.lock().young_from, 0);
+    assert!(!dir.path().join("ages").exists());
+}
+
+#[test]
+fn only_the_time_for_which_a_node_has_run_counts_towards_an_age() {
+    let (began, least) = (Instant::now(), Patience::USUAL.least_age);
+    let at = |seconds| began + Duration::from_secs(seconds);
+    let mut ages = Ages::new(Patience::USUAL);
+    (0..4000).for_each(|tick| ages.note(at(tick / 10), 1 + tick / 10));
+    let saved = ages.encode(at(400), Salt(1), Sequence(7));
+    let (ages, confirmed) = Ages::decode(at(5000), Salt(1), Patience::USUAL, &saved).unwrap();
+    assert_eq!(confirmed, Sequence(7));
+    assert_eq!([5000, 5030].map(|now| ages.older_than(at(now), least)), [311, 341]);
+    assert_eq!(ages.older_than(at(5000), Patience::USUAL.ids), 241);
+}
+
+#[test]
+fn a_large_log_gives_way_to_a_short_disk() {
+    let allowed_gib = |retention: u64, room: u64| allowed_bytes(retention << 30, Some(room << 30)) >> 30;
+    assert_eq!([allowed_gib(16, 100), allowed_gib(16, 10), allowed_gib(16, 0)], [16, 8, 1]);
+}
+
+#[test]
+fn a_log_that_is_deleted_makes_nothing_durable() {
+    for deletes_all in [true, false] {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
+        if deletes_all {
+            fs::remove_dir_all(dir.path()).unwrap();
+            wait_until(|| !log.has_room());
+        } else {
+            fs::remove_file(&segment_files(dir.path())[0]).unwrap();
+        }
+        script.play(&mut log, Step::Sign);
+        log.sync(log.appended());
+        wait_until(|| log.reader().stats().failed_commits >= 3);
+        assert!(!log.has_room() && log.durable() < log.appended());
+        assert!(log.reader().stats().failure.unwrap().contains("restart the node"));
+    }
+}
