@@ -68,7 +68,7 @@ impl Default for ApiConfig {
 
 impl Default for LogConfig {
     fn default() -> Self {
-        Self { retention_mib: 1024 }
+        Self { retention_mib: 16 * 1024 }
     }
 }
 

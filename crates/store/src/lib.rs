@@ -29,4 +29,5 @@ mod writer;
 pub use directory::{OpenError, check_owner};
 pub use log::{Log, Options};
 pub use reader::{Reader, Stats};
+pub use retention::allowed_bytes;
 pub use tail::{Halt, Tail};

@@ -190,7 +190,7 @@ impl Retention {
     }
 }
 
-/// The log leaves a ninth of the room that it has, if that is known.
+/// How large a log grows. It leaves a ninth of the room that it has, if that is known.
 pub fn allowed_bytes(retention_bytes: u64, room_bytes: Option<u64>) -> u64 {
     room_bytes.map_or(retention_bytes, |room| retention_bytes.min((room / 9 * 8).max(ASSURED_BYTES)))
 }

@@ -100,7 +100,7 @@ fn troubles(Status { health, name, degraded_because, moved_to, .. }: &Status) ->
         (!health.roster_agreed, "its roster differs from its peers', so compare their fingerprints"),
         (health.cut_off, "cut off, by the network or by a roster that it or its peers have not heard of"),
         (!health.confirming, "its witnesses are not keeping up"),
-        (!health.disk_ok, "its disk is full, failing or slow"),
+        (!health.disk_ok, "its disk is full, failing, slow or damaged"),
     ];
     let holding = conditions.into_iter().filter(|&(holds, _)| holds).map(|(_, trouble)| trouble.to_owned());
     holding.chain(health.refusal.map(|refusal| format!("refusing orders: {refusal}"))).collect()
@@ -265,6 +265,9 @@ fn log(log: &evencast_store::Stats, recent: &Recent) -> String {
     let size = HumanBytes(log.retained_bytes);
     match (&log.failure, (recent.commit_time_ns / 1000).checked_div(recent.commits)) {
         (Some(cause), _) => format!("CANNOT WRITE: {cause}"),
+        _ if log.holes > 0 => {
+            format!("{size}; CANNOT READ batches of {} publishers, and asks its peers", log.holes)
+        }
         (None, Some(mean_us)) => format!("{size}, {} for a commit", millis(mean_us)),
         (None, None) => size.to_string(),
     }

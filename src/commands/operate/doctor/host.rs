@@ -17,6 +17,8 @@ const GOOD_TIMER_ERROR: Duration = Duration::from_micros(50);
 /// Beyond this, `evencast fairness` cannot tell lateness from the clock's error.
 const GOOD_CLOCK_ERROR: Duration = Duration::from_micros(evencast_proto::fairness::TOLERANCE_US as u64);
 const DISK_SAMPLES: usize = 21;
+/// What 20,000 orders/s of 200 bytes add to the log, if others publish them.
+const PEAK_BYTES_PER_MINUTE: u64 = 275 << 20;
 /// Every own batch waits for one commit, out of the 10 ms that a node may add.
 const GOOD_COMMIT: Duration = Duration::from_millis(2);
 
@@ -77,9 +79,9 @@ fn judge_clock(source: Option<&str>, bound: Option<Duration>) -> Finding {
 
 pub fn disk(config: &NodeConfig, running: Option<&Status>) -> Finding {
     if let Some(cause) = running.and_then(|status| status.totals.log.failure.as_ref()) {
-        return Grade::Failure
-            .seen(format!("the node cannot write its log: {cause}"))
-            .fix("free some space, raise `ulimit -n`, or replace the disk");
+        return Grade::Failure.seen(format!("the node cannot write its log: {cause}")).fix(
+            "free some space, raise `ulimit -n`, or replace the disk; restart a node whose log was deleted",
+        );
     }
     let log_dir = config.log_dir();
     // The node makes the directories that are missing.
@@ -94,7 +96,13 @@ pub fn disk(config: &NodeConfig, running: Option<&Status>) -> Finding {
     };
     let files = fs::read_dir(&log_dir).into_iter().flatten().flatten();
     let used_bytes: u64 = files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum();
-    let retention_bytes = config.log.retention_bytes();
+    let retention_bytes =
+        evencast_store::allowed_bytes(config.log.retention_bytes(), Some(free_bytes + used_bytes));
+    let lasts = format!(
+        "; a log of {} lasts {} minutes at 20,000 orders/s",
+        HumanBytes(retention_bytes),
+        retention_bytes / PEAK_BYTES_PER_MINUTE
+    );
     let seen = format!("{} free, {} us for a commit", HumanBytes(free_bytes), commit.as_micros());
     if free_bytes + used_bytes < retention_bytes + retention_bytes / 8 {
         Grade::Failure
@@ -106,7 +114,7 @@ pub fn disk(config: &NodeConfig, running: Option<&Status>) -> Finding {
     } else if commit > GOOD_COMMIT {
         Grade::Warning.seen(seen + ": every order waits for one").fix("put data_dir on a local SSD")
     } else {
-        Grade::Good.seen(seen)
+        Grade::Good.seen(seen + &lasts)
     }
 }
 

@@ -1,0 +1,38 @@
+# Mending the log
+
+A read of the log ends in one of three ways: found, gone or unreadable. Only retention, here or at every peer, makes a batch gone.
+
+## Getting a damaged batch back
+
+| Option | Verdict |
+|---|---|
+| Skip to the next sound frame, and tell a `gap` | Not enough. Peers hold the orders, and a read error may pass. |
+| Cut the log at the damage, and catch up as with an old disk | Rejected on paper. One flipped bit would throw away gigabytes of sound orders, some of which no peer may hold, and a running node would have to restart. |
+| Write the batch back in its place | Rejected on paper. Its link back is lost, the frames around it are unknown, and the sector may be bad. |
+| Refuse a folder that has a hole | It suits a bad copy, but not a bit that flips under a running node. |
+| **Append it as a mend, and index it by its end** | Kept. One mechanism serves flipped bits, bad sectors, missing segments and copies of a running log. |
+
+The batch after a hole names the hash of the one before it. So the core fetches backwards, with the `FetchBack` that ended keys already use, and needs no signature and no quorum.
+The batches between the hole and the waypoint before it have lost their link, so up to 8 KiB of sound batches are fetched too.
+
+## Subscribers
+
+A subscriber scans the log, and cannot know whose batches a damaged stretch held. So it remembers each publisher's last end. When a batch does not follow that end, it asks the chain
+for what lies between, and then gets those batches, waits, or learns that they are gone. That makes it safe to skip anything in a scan. It costs one look-up in a hash table
+for each batch and subscriber.
+
+## Errors that pass
+
+A hole that comes from a read error is tried again at each tick, and peers are asked only once that has failed while `identity` can be read. Otherwise a disk that fails
+every read for two seconds would have its whole log fetched again. A start tries again for 3 s before it calls an error damage.
+
+## The checkpoint
+
+It is made from the disk, so damage would make it forget a word or a quiet publisher's last batch. When that path meets damage, the log copies its index from memory instead, and writes
+that once everything in it is durable. Such a checkpoint lies in the middle of a segment.
+
+## What is left
+
+- Words and forks that are damaged before a start has read them cannot be fetched. The node is then as one with an old disk.
+- A batch that no peer can give is a gap. That the node gave up is not stored, so it asks again after a restart.
+- Damage in the last 4 MiB that the `ages` file does not cover cannot be told from a torn write, and the log is cut there.
