@@ -11,16 +11,20 @@ mod saved;
 mod scouts;
 mod standing;
 mod steep;
+#[cfg(test)]
+mod tests;
 mod trace;
 mod turns;
 mod uplink;
+mod walk;
+mod way;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use evencast_distance::gauge::{Census, Gauge};
-use evencast_distance::probe::Query;
+use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, NodeId, Roster};
 use rand_chacha::ChaCha8Rng;
@@ -34,10 +38,10 @@ pub(crate) use standing::Progress;
 use standing::Standings;
 use turns::{Job, Turns};
 
-use crate::Proof;
 use crate::defence::Defences;
 use crate::finding::Finding;
 use crate::note::Note;
+use crate::{Door, Proof};
 
 /// Ids are never used again, since probes may still be in flight for what has gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -55,6 +59,8 @@ struct Anchor {
     is_beacon: bool,
     /// The beacon has not answered ping, so a closed port is tried.
     by_port: bool,
+    /// It has answered ping, so it is pinged again after a cut.
+    has_echoed: bool,
     gauge: Option<Gauge>,
     /// The gauge dates from before a restart, and no reply has borne it out.
     is_stale: bool,
@@ -101,6 +107,13 @@ struct Subnet {
     is_tracing: bool,
     /// The depth of the hop before the last router, while that is silent.
     gap: Option<Ttl>,
+    /// No reply has shown that the way ends right behind its anchor.
+    is_open: bool,
+    /// Nothing has shown yet that this node's way passes the router that is credited.
+    is_unchecked: bool,
+    /// The reply to the probe that left right after the trace's latest, and its depth.
+    witness: Option<(Ttl, Heard)>,
+    member_traces: usize,
     /// The last trace found a slower way than the one that is credited.
     was_slower: bool,
     /// Its gateway has answered from a hop farther off since the way was traced.
@@ -125,6 +138,8 @@ struct Peer {
     own: Option<Micros>,
     greetings: u8,
     least_own: Option<Micros>,
+    /// The round trip to the deepest hop of its own way, if that does not pass the beacon that stands in for it.
+    parted_at: Option<Micros>,
     /// It has answered sooner than its anchor then did, so it speaks for no other member.
     outruns: bool,
 }
@@ -250,8 +265,10 @@ impl Tracker {
                 && !old.finding.hints.has_gap
                 && old.finding.blind().is_some_and(|it| fresh.finding.blind() == Some(it))
             {
-                let (way, gateway, depth) = (old.way, old.gateway, old.depth);
-                (self.subnet_mut(new).gateway, self.subnet_mut(new).depth) = (gateway, depth);
+                let Subnet { way, gateway, depth, doubts, is_open, is_unchecked, .. } = *old;
+                let fresh = self.subnet_mut(new);
+                (fresh.gateway, fresh.depth, fresh.doubts) = (gateway, depth, doubts);
+                (fresh.is_open, fresh.is_unchecked) = (is_open, is_unchecked);
                 self.set_way(now, new, way);
             }
         }
@@ -330,6 +347,8 @@ impl Tracker {
         let beacons: SmallVec<_> = finding.beacons.iter().map(beacon).collect();
         beacons.iter().for_each(|&beacon| self.anchor_mut(beacon).subnets.push(id));
         let (peers, way) = (SmallVec::new(), Way::Untraced);
+        // Its gateway's answer would cap a beacon that is not on the way.
+        let is_unchecked = finding.blind().is_some_and(|it| it.door == Door::Swallowed);
         let subnet = Subnet {
             finding,
             peers,
@@ -338,6 +357,10 @@ impl Tracker {
             doubts: 0,
             is_tracing: false,
             gap: None,
+            is_open: false,
+            is_unchecked,
+            witness: None,
+            member_traces: 0,
             was_slower: false,
             has_deepened: false,
             rise_doubted_until: None,
@@ -366,6 +389,7 @@ impl Tracker {
             address,
             is_beacon,
             by_port: false,
+            has_echoed: false,
             gauge: None,
             is_stale: false,
             depth: Ttl::ZERO,

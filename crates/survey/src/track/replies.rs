@@ -58,6 +58,7 @@ impl Tracker {
         };
         if let Some(heard) = heard.filter(is_its) {
             anchor.has_strayed = false;
+            anchor.by_port &= !std::mem::replace(&mut anchor.has_echoed, query.echo);
             return self.sample_anchor(now, id, heard);
         }
         let may_be_shorter = query.repeat != 0 && !anchor.is_beacon && !is_even && anchor.misses == 0;
@@ -98,7 +99,7 @@ impl Tracker {
         self.compare_ways(id, heard);
         let (mut census, queue) = (self.census, self.uplink.queue(now));
         let anchor = self.anchor_mut(id);
-        let is_first = anchor.depth != heard.place();
+        let (is_first, is_back) = (anchor.depth != heard.place(), anchor.is_lost());
         (anchor.misses, anchor.depth, anchor.hops_back) = (0, heard.place(), heard.hops_back);
         let (address, hearsay) = (anchor.address, std::mem::take(&mut anchor.hearsay));
         let (mut shift, old_floor) = (Shift::None, anchor.gauge.map(|it| it.floor));
@@ -112,6 +113,11 @@ impl Tracker {
         let was_told = hearsay.len() == 2;
         for (_, peer) in hearsay.into_iter().filter(|&(rtt, _)| rtt + Micros::NOISE < floor) {
             self.peers[peer.index()].outruns = true;
+        }
+        // Traces that were made while it was cut off have stopped short.
+        for subnet in self.anchors[&id].subnets.clone().into_iter().filter(|_| is_back) {
+            let subnet = self.subnet_mut(subnet);
+            subnet.doubts = subnet.doubts.max(subnet.is_open.into());
         }
         if is_first {
             self.anchors[&id].subnets.clone().into_iter().for_each(|subnet| self.look_nearby(now, subnet));
@@ -189,7 +195,9 @@ impl Tracker {
     /// The way to the subnet has grown.
     pub(super) fn forget_caps(&mut self, id: SubnetId) {
         (self.subnet_mut(id).gateway, self.subnet_mut(id).expiry) = (None, None);
-        self.subnets[&id].peers.iter().for_each(|peer| self.peers[peer.index()].own = None);
+        for peer in &self.subnets[&id].peers {
+            (self.peers[peer.index()].own, self.peers[peer.index()].parted_at) = (None, None);
+        }
     }
 
     /// A gateway that moves while its anchor does not has a queue in its link, or a way of its own.

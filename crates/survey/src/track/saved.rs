@@ -48,11 +48,16 @@ impl Tracker {
                 if let Some(subnet) = subnet.filter(|it| self.subnets[it].finding.blind().is_some()) {
                     let anchor = *id.get_or_insert_with(|| self.add_anchor(now, address, is_beacon));
                     self.set_way(now, subnet, Way::By(anchor, ttl));
+                    self.subnet_mut(subnet).is_open = true;
                 }
             }
             if let Some(anchor) = id.and_then(|id| self.anchors.get_mut(&id)) {
                 (anchor.gauge, anchor.is_stale) = (Some(gauge), true);
             }
+        }
+        // A router answers its pings wherever the way has gone since.
+        for subnet in self.subnets.values_mut().filter(|it| !it.finding.proves_nothing()) {
+            subnet.is_unchecked = true;
         }
         self.refresh_all();
     }

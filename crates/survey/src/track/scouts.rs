@@ -28,7 +28,7 @@ const SCOUTS: [usize; 2] = [8, 2];
 /// Between two parties of scouts for one anchor.
 const SCOUTING_GAP: Duration = Duration::from_secs(1);
 /// A smaller fall is not worth anyone's probe.
-const NEWS: Micros = Micros(1000);
+pub(super) const NEWS: Micros = Micros(1000);
 /// Members this near share a sender's long routes, and anchors this near each other may share one.
 const NEIGHBOURHOOD: [Micros; 2] = [Micros(8000), Micros(2000)];
 /// An author is not heard after this many prompts that came to nothing. It is forgiven half in each `PARDON`.

@@ -7,9 +7,9 @@ use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashSet;
 
 use super::{AnchorId, Subnet, SubnetId, Tracker, Way};
-use crate::Proof;
 use crate::credit::{Credit, Evidence, Link, credit};
 use crate::defence::Defence;
+use crate::{Door, Proof};
 
 /// A change is over when no credit has moved for this long.
 const CALM: Duration = Duration::from_secs(1);
@@ -165,6 +165,14 @@ impl Tracker {
             && !subnet.beacons.iter().any(|&it| self.stands_in(it, subnet))
     }
 
+    /// A node that is starting waits for this, where there are turns enough. A gateway will soon cap the credit anyway,
+    /// so members that have answered are enough there.
+    pub(super) fn awaits_check(&self, subnet: &Subnet) -> bool {
+        let is_mute = |id: &NodeId| self.peers[id.index()].own.is_none() && !self.awaits_greeting(*id);
+        let has_gateway = subnet.finding.blind().is_some_and(|it| it.door != Door::Swallowed);
+        subnet.is_unchecked && self.is_small() && (!has_gateway || subnet.peers.iter().any(is_mute))
+    }
+
     /// A beacon in this node's own site may lie beyond the subnet, unless the gateway is deeper.
     pub(super) fn stands_in(&self, id: AnchorId, subnet: &Subnet) -> bool {
         let is_before = !self.is_within(id, OWN_SITE) || subnet.depth > self.anchors[&id].depth;
@@ -259,7 +267,8 @@ impl Tracker {
             // The hops before the anchor may have answered by a slow branch, which hides that much more of it.
             evidence.rise = evidence.rise + self.census.widest(gauge.floor);
         }
-        if self.awaits_climb(subnet) {
+        evidence.beyond = evidence.beyond.into_iter().chain(peer.parted_at).min();
+        if self.awaits_climb(subnet) || self.awaits_check(subnet) {
             progress = Progress::Unsounded;
         }
         if subnet.own_anchor() == Some(anchor_id) {

@@ -1,32 +1,41 @@
-//! Finds the deepest hop on this node's own way that passes on a probe for a subnet's blind address.
+//! Follows this node's own way to a subnet, as far as the deepest hop that passes on a probe for its blind address.
 //!
-//! No host sees these probes, so no reply can be forged. A wrong guess of the depth only costs probes.
+//! No host sees these probes, so no reply can be forged. A wrong guess of the depth only costs probes. A subnet with no
+//! blind address is traced by a member's own, and that trace can only cap the member's credit.
 
 use std::net::Ipv4Addr;
 
-use evencast_distance::gauge::Gauge;
+use evencast_distance::Ttl;
 use evencast_distance::probe::{Heard, Query};
-use evencast_distance::{Micros, Ttl};
-use evencast_types::Instant;
+use evencast_types::{Instant, NodeId};
 use rand::Rng;
 
+use super::scouts::NEWS;
 use super::standing::OWN_SITE;
-use super::{AnchorId, Subnet, SubnetId, Task, Tracker, Way};
-use crate::finding::Finding;
-use crate::{Door, Hints};
+use super::walk::{LONGEST_SILENCE, Walk};
+use super::{AnchorId, SubnetId, Task, Tracker, Way};
+use crate::{Blind, Door, Hints};
 
 /// Where a search starts if nothing says how long the way is.
 const BLIND_GUESS: Ttl = Ttl(8);
-/// A search for a gateway goes on past this many silent hops.
-const LONGEST_SILENCE: u8 = 3;
 /// The pace of traces that another's change of way has prompted. Senders find a change turns apart, so it is no rush.
 const RETRACES_PER_TURN: u32 = 6;
+/// A flooded router answers the second probe of a pair and not the first once in a hundred times.
+const PAIRS_TO_PART: u8 = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Search {
     /// The member is asked how many hops away it is.
-    Guessing(Bounds),
-    Hopping(Bounds),
+    Guessing(Trace),
+    Hopping(Trace),
+    /// It leaves right after a probe of the trace, to show whether that one's silence means anything.
+    Witnessing,
+    /// The way to the beacon is asked at the deepest hop of a trace that has fallen short of it.
+    Comparing(Trace),
+    /// The depth after that is tried again, with the way to the beacon as its witness.
+    Parting(Trace),
+    /// No end has been found, so the depths past the anchor are tried now and then.
+    Peeking,
     /// The hop before the last router is silent, perhaps flooded.
     Hunting,
     /// That address is pinged, with too little TTL to reach the last router.
@@ -36,22 +45,32 @@ pub(super) enum Search {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Bounds {
-    /// The deepest hop at which the probe has expired.
-    passed: Option<(Ttl, Heard)>,
-    /// The least TTL at which it has not, once the search is on its way back.
-    failed: Option<Ttl>,
-    /// The least TTL with which the gateway has answered.
-    arrived: Option<Ttl>,
+pub(super) struct Trace {
+    pub walk: Walk,
+    /// Whose address is traced, if the subnet has no blind one.
+    member: Option<(NodeId, Ipv4Addr)>,
     is_retry: bool,
-    /// Silent hops in a row, on the way up to a gateway.
-    silences: u8,
     /// Nothing has cast doubt on the way, so meeting its anchor, or the hop that the panel met, is enough.
     is_routine: bool,
+    /// It has stopped at such a hop.
+    pub is_known: bool,
     /// The member has answered from just behind the first router.
-    is_next_door: bool,
-    /// A hop that should have answered has not.
-    has_gap: bool,
+    pub is_next_door: bool,
+    /// How often replies have shown that the way does not pass the beacon that is credited.
+    partings: u8,
+}
+
+impl Trace {
+    pub fn has_parted(&self) -> bool {
+        self.partings >= PAIRS_TO_PART
+    }
+}
+
+impl Blind {
+    /// An ordinary address of the subnet, whose probes do expire at the last router.
+    pub(super) fn beside(self) -> Query {
+        Query::closed_port(Ipv4Addr::from_bits(self.address.to_bits() ^ 2), 0)
+    }
 }
 
 impl Tracker {
@@ -62,31 +81,71 @@ impl Tracker {
         }
     }
 
+    pub(super) fn peek(&mut self, id: SubnetId, past: Ttl) {
+        let skipped = if self.rng.random() { 0 } else { self.rng.random_range(1..=LONGEST_SILENCE) };
+        if let Some(blind) = self.subnets[&id].finding.blind() {
+            let ttl = (past + 1 + skipped).min(Ttl::DEEPEST);
+            self.send(blind.query(0).at(ttl), Task::Trace(id, Search::Peeking));
+        }
+    }
+
     pub(super) fn start_trace(&mut self, id: SubnetId) {
         let is_thorough = self.rng.random_ratio(1, 8);
         let subnet = self.subnet_mut(id);
         let is_routine =
             subnet.doubts == 0 && subnet.gap.is_none() && (subnet.way == Way::Untraced || !is_thorough);
-        let bounds = Bounds { is_routine, ..Bounds::default() };
+        let trace = Trace { is_routine, ..Trace::default() };
         (subnet.is_tracing, subnet.doubts) = (true, subnet.doubts.saturating_sub(1));
         let subnet = &self.subnets[&id];
-
+        if subnet.finding.blind().is_none() {
+            return self.trace_a_member(id);
+        }
         match (subnet.way, self.roster.member(subnet.peers[0])) {
-            (Way::By(_, depth), _) => self.hop(id, depth, bounds),
-            _ if subnet.depth > Ttl(2) => self.hop(id, subnet.depth - 1, bounds),
+            (Way::By(_, depth), _) => self.walk_from(id, depth, trace),
+            _ if subnet.depth > Ttl(2) => self.walk_from(id, subnet.depth - 1, trace),
             (_, Some(member)) => {
                 self.send(
                     Query::closed_port(*member.address.ip(), 0),
-                    Task::Trace(id, Search::Guessing(bounds)),
+                    Task::Trace(id, Search::Guessing(trace)),
                 );
             }
-            (_, None) => self.hop(id, BLIND_GUESS, Bounds::default()),
+            (_, None) => self.walk_from(id, BLIND_GUESS, Trace::default()),
         }
+    }
+
+    /// Each has its turn, since what one of them forges must not touch another's credit.
+    fn trace_a_member(&mut self, id: SubnetId) {
+        let subnet = self.subnet_mut(id);
+        subnet.member_traces += 1;
+        let peer = subnet.peers[subnet.member_traces % subnet.peers.len()];
+        let member = self.roster.member(peer).map(|it| (peer, *it.address.ip()));
+        match self.pinged_for(id).filter(|_| member.is_some()) {
+            Some(beacon) => {
+                self.walk_from(id, self.anchors[&beacon].depth, Trace { member, ..Trace::default() })
+            }
+            None => self.subnet_mut(id).is_tracing = false,
+        }
+    }
+
+    /// The router that the subnet is credited by, if that is timed by ping, and so answers wherever the way has gone.
+    pub(super) fn pinged_for(&self, id: SubnetId) -> Option<AnchorId> {
+        let own = self.subnets[&id].own_anchor().filter(|it| self.anchors[it].live_gauge().is_some());
+        let is_pinged = |it: &AnchorId| self.anchors[it].is_beacon && self.anchors[it].live_gauge().is_some();
+        own.or(self.timed_at(id)).filter(is_pinged)
+    }
+
+    /// That router, if it lies farther off than `hop`.
+    pub(super) fn pinged_past(&self, id: SubnetId, hop: Heard) -> Option<AnchorId> {
+        self.pinged_for(id).filter(|it| {
+            let anchor = &self.anchors[it];
+            let is_past = |floor| hop.rtt + NEWS + self.census.widest(floor) < floor;
+            anchor.address != hop.from && anchor.gauge.is_some_and(|it| is_past(it.floor))
+        })
     }
 
     /// The way to `moved` has left its anchor `old` for a later hop. Whatever shares the stretch that changed would
     /// wait a turn each at one router, so those ways are traced out of turn, from `depth`.
-    fn retrace_siblings(&mut self, now: Instant, moved: SubnetId, old: AnchorId, depth: Ttl) {
+    pub(super) fn retrace_siblings(&mut self, now: Instant, moved: SubnetId, old: AnchorId, depth: Ttl) {
         let router = self.subnets[&moved].finding.hints.router;
         // No way to another site turns so soon, so the change is on this node's side of the anchor.
         let is_own_side = self.anchors[&old].depth < OWN_SITE;
@@ -116,14 +175,40 @@ impl Tracker {
         self.retraces.remove(&(at, id, depth));
         if let Some(subnet) = self.subnets.get_mut(&id).filter(|it| it.doubts > 0 && !it.is_tracing) {
             (subnet.is_tracing, subnet.doubts) = (true, 0);
-            self.hop(id, depth, Bounds::default());
+            self.walk_from(id, depth, Trace::default());
         }
         true
     }
 
-    fn hop(&mut self, id: SubnetId, ttl: Ttl, bounds: Bounds) {
-        let blind = self.subnets[&id].finding.blind().expect("only a blind address is traced");
-        self.send(blind.query(0).at(ttl), Task::Trace(id, Search::Hopping(bounds)));
+    fn door(&self, id: SubnetId) -> Option<Door> {
+        self.subnets[&id].finding.blind().map(|it| it.door)
+    }
+
+    fn flow(&self, id: SubnetId, trace: Trace) -> Query {
+        match trace.member {
+            Some((_, address)) => Query::closed_port(address, 0),
+            None => self.subnets[&id].finding.blind().expect("a trace has one or the other").query(0),
+        }
+    }
+
+    fn walk_from(&mut self, id: SubnetId, start: Ttl, trace: Trace) {
+        let start = start.clamp(Ttl::FIRST, Ttl::DEEPEST);
+        let is_gateway = self.door(id).is_some_and(|it| it != Door::Swallowed);
+        self.hop(id, start, Trace { walk: Walk::new(start, is_gateway), ..trace });
+    }
+
+    fn hop(&mut self, id: SubnetId, ttl: Ttl, trace: Trace) {
+        self.send(self.flow(id, trace).at(ttl), Task::Trace(id, Search::Hopping(trace)));
+    }
+
+    /// A router that answers `witness` had an error to spare for the probe that left just before it.
+    fn witness(&mut self, id: SubnetId, witness: Query) {
+        self.subnet_mut(id).witness = None;
+        self.send(witness, Task::Trace(id, Search::Witnessing));
+    }
+
+    fn take_witness(&mut self, id: SubnetId, ttl: Ttl) -> Option<Heard> {
+        self.subnet_mut(id).witness.take().filter(|it| it.0 == ttl).map(|it| it.1)
     }
 
     pub(super) fn handle_trace(
@@ -135,7 +220,27 @@ impl Tracker {
         heard: Option<Heard>,
     ) {
         match (search, heard.filter(Heard::arrived)) {
-            (Search::Hopping(bounds), _) => self.handle_hop(now, id, bounds, query.ttl, heard),
+            (Search::Hopping(trace), _) => self.handle_hop(now, id, trace, query.ttl, heard),
+            (Search::Witnessing, _) => {
+                let heard = heard.filter(|it| it.expired() || it.arrived());
+                heard.into_iter().for_each(|it| self.subnet_mut(id).witness = Some((query.ttl, it)));
+            }
+            (Search::Comparing(trace), _) => self.handle_comparison(now, id, trace, *query.to.ip(), heard),
+            (Search::Parting(trace), _) if heard.is_some_and(|it| !it.has_no_route()) => {
+                self.handle_hop(now, id, Trace { partings: 0, ..trace }, query.ttl, heard)
+            }
+            (Search::Parting(trace), _) => match self.take_witness(id, query.ttl).filter(|_| heard.is_none())
+            {
+                Some(_) => self.compare(now, id, Trace { partings: trace.partings + 1, ..trace }),
+                None => self.finish(now, id, trace),
+            },
+            (Search::Peeking, _) => {
+                if heard.is_some_and(|it| !it.has_no_route()) && !self.subnets[&id].is_tracing {
+                    self.subnet_mut(id).is_tracing = true;
+                    let walk = Walk::new(query.ttl, self.door(id) != Some(Door::Swallowed));
+                    self.handle_hop(now, id, Trace { walk, ..Trace::default() }, query.ttl, heard);
+                }
+            }
             (Search::Hunting, _) => {
                 if let Some(heard) = heard.filter(Heard::expired) {
                     self.send(Query::echo(heard.from).at(query.ttl), Task::Trace(id, Search::Confirming));
@@ -143,172 +248,174 @@ impl Tracker {
             }
             (Search::Confirming, Some(heard)) if self.subnets[&id].gap == Some(query.ttl) => {
                 let anchor = self.beacon_at(now, heard.from);
-                self.subnet_mut(id).gap = None;
+                (self.subnet_mut(id).gap, self.subnet_mut(id).is_open) = (None, false);
                 self.set_way(now, id, Way::By(anchor, query.ttl));
                 self.sample_anchor(now, anchor, heard);
             }
             (Search::Confirming, _) => {}
             (Search::Beyond, _) => {
                 let subnet = self.subnet_mut(id);
-                (subnet.expiry, subnet.awaits_expiry) = (heard.map(|it| it.rtt), false);
+                (subnet.expiry, subnet.awaits_expiry) =
+                    (heard.filter(Heard::expired).map(|it| it.rtt), false);
                 self.subnets[&id].own_anchor().into_iter().for_each(|anchor| self.look_beyond(now, anchor));
                 self.refresh_subnet(now, id);
             }
             (Search::Guessing(_), None) if !query.echo => {
                 self.send(Query::echo(*query.to.ip()), Task::Trace(id, search))
             }
-            (Search::Guessing(bounds), reply) => {
-                let guess = reply.map_or(BLIND_GUESS, |reply| reply.place() - 2);
-                let bounds = Bounds { is_next_door: guess == Ttl::ZERO, ..bounds };
-                self.hop(id, guess.clamp(Ttl::FIRST, Ttl::DEEPEST), bounds);
+            (Search::Guessing(trace), reply) => {
+                let beacon = self.pinged_for(id).map(|it| self.anchors[&it].depth);
+                let guess = reply.map(|reply| reply.place() - 2).or(beacon).unwrap_or(BLIND_GUESS);
+                self.walk_from(id, guess, Trace { is_next_door: guess == Ttl::ZERO, ..trace });
             }
         }
     }
 
-    fn handle_hop(&mut self, now: Instant, id: SubnetId, mut bounds: Bounds, ttl: Ttl, heard: Option<Heard>) {
+    pub(super) fn has_beacon(&self, id: SubnetId) -> bool {
         let subnet = &self.subnets[&id];
-        let is_gateway = subnet.finding.blind().is_some_and(|blind| blind.door != Door::Swallowed);
-        let (Hints { router, parent, .. }, has_beacon) =
-            (subnet.finding.hints, subnet.beacons.iter().any(|&it| self.stands_in(it, subnet)));
+        subnet.beacons.iter().any(|&it| self.stands_in(it, subnet))
+    }
+
+    /// The hop that the way is thought to end at.
+    fn expected(&self, id: SubnetId, trace: Trace) -> Option<Ipv4Addr> {
+        let subnet = &self.subnets[&id];
+        let parent = subnet.finding.hints.parent.filter(|_| self.has_beacon(id) || trace.walk.end.is_some());
+        subnet.own_anchor().map(|it| self.anchors[&it].address).or(parent)
+    }
+
+    /// Whether a trace need not, or must not, go on past `hop`.
+    fn stops_at(&self, id: SubnetId, trace: Trace, hop: Heard) -> bool {
+        let subnet = &self.subnets[&id];
+        let Some(blind) = subnet.finding.blind() else { return self.pinged_past(id, hop).is_none() };
+        let is_expected = self.expected(id, trace) == Some(hop.from);
+        let pin = self.roster.note_on(subnet.peers[0]).filter(|note| note.pinned);
+        if blind.door != Door::Swallowed || pin.is_some_and(|it| it.prefix.broadcast() == blind.address) {
+            return is_expected && trace.is_routine;
+        }
+        // An address that seemed to be swallowed may have been kept quiet by a host, until now.
+        let mut beacons = subnet.beacons.iter().filter_map(|it| self.anchors[it].live_gauge());
+        let is_short = subnet.is_open || beacons.any(|it| hop.rtt + NEWS < it.floor);
+        subnet.finding.hints.parent == Some(hop.from) || (is_expected && (trace.is_routine || !is_short))
+    }
+
+    fn handle_hop(&mut self, now: Instant, id: SubnetId, mut trace: Trace, ttl: Ttl, heard: Option<Heard>) {
+        let subnet = &self.subnets[&id];
+        let (Hints { router, parent, .. }, blind) = (subnet.finding.hints, subnet.finding.blind());
+        let swallowed = blind.filter(|it| it.door == Door::Swallowed);
+        let is_gateway = trace.walk.looks_ahead;
         let present = subnet.own_anchor().map(|it| &self.anchors[&it]);
         let is_pinged = present.is_some_and(|it| it.is_beacon && !it.is_lost());
-        let expected =
-            present.map(|it| it.address).or(parent.filter(|_| has_beacon || bounds.arrived.is_some()));
-        let was_retry = std::mem::take(&mut bounds.is_retry);
+        let was_retry = std::mem::take(&mut trace.is_retry);
         match heard {
             // The last router has passed it on, so a host may play whatever lies behind.
-            Some(heard) if heard.expired() && router == Some(heard.from) && router != parent => {}
+            Some(heard) if heard.expired() && router == Some(heard.from) && router != parent => {
+                trace.walk.arrive(ttl, heard);
+                trace.is_known = trace.member.is_some() && self.stops_at(id, trace, heard);
+            }
             Some(heard) if heard.expired() => {
-                if let Some((_, before)) =
-                    bounds.passed.replace((ttl, heard)).filter(|it| Some(it.1.from) != expected.or(parent))
-                {
+                let expected = self.expected(id, trace).or(parent);
+                if let Some((_, before)) = trace.walk.passed.filter(|it| Some(it.1.from) != expected) {
                     self.turns.charge(before.from);
                 }
-                // An address that seemed to be swallowed may have been kept quiet by a host, until now.
-                let is_known = (bounds.is_routine || !is_gateway) && expected == Some(heard.from);
-                if !is_known && ttl + 1 < bounds.failed.unwrap_or(Ttl::DEEPEST + 1) {
-                    return self.hop(id, ttl + 1, bounds);
-                }
+                trace.walk.pass(ttl, heard);
+                trace.is_known = self.stops_at(id, trace, heard);
             }
-            Some(heard) if heard.arrived() && is_gateway => {
-                router.into_iter().for_each(|router| self.turns.charge(router));
-                self.sample_gateway(now, id, heard);
-                bounds.has_gap = bounds.passed.is_some_and(|(passed, _)| passed + 1 < ttl);
-                bounds.arrived = Some(ttl);
+            Some(heard) if heard.has_no_route() => trace.walk.refuse(ttl, heard),
+            Some(heard) => {
+                if heard.arrived() && is_gateway {
+                    router.into_iter().for_each(|router| self.turns.charge(router));
+                    self.sample_gateway(now, id, heard);
+                }
+                trace.walk.arrive(ttl, heard);
             }
             // A flood, since a way that had shortened would have led to the gateway.
-            None if bounds.is_routine && is_pinged && is_gateway && bounds.passed.is_none() => {
-                self.subnet_mut(id).is_tracing = false;
-                return;
+            None if trace.is_routine && is_pinged && is_gateway && trace.walk.passed.is_none() => {
+                (self.subnet_mut(id).is_tracing, self.subnet_mut(id).is_unchecked) = (false, false);
+                return self.refresh_subnet(now, id);
             }
-            None if !was_retry && (is_gateway || bounds.passed.is_none()) => {
-                return self.hop(id, ttl, Bounds { is_retry: true, ..bounds });
+            None if !was_retry => {
+                self.hop(id, ttl, Trace { is_retry: true, ..trace });
+                return swallowed.into_iter().for_each(|it| self.witness(id, it.beside().at(ttl)));
             }
-            None if is_gateway && bounds.failed.is_none() && bounds.silences < LONGEST_SILENCE => {
-                return self.hop(id, ttl + 1, Bounds { silences: bounds.silences + 1, ..bounds });
+            None => {
+                // A hop that is known to pass the blind address on has only been slow to refill.
+                let is_last = |it: &Heard| it.expired() && (Some(it.from) != parent || router == parent);
+                match self.take_witness(id, ttl).filter(is_last) {
+                    Some(last) => trace.walk.arrive(ttl, last),
+                    None => trace.walk.give_up(ttl),
+                }
+                // Every sender may be probing these depths, so the search is paid for in turns.
+                let station = self.timed_at(id).filter(|_| !is_gateway && !self.is_small());
+                station.into_iter().for_each(|it| self.turns.charge(self.anchors[&it].address));
             }
-            _ => bounds.has_gap |= (bounds.failed.is_some() || is_gateway) && heard.is_none(),
         }
         // Behind a flooded router, its beacon does better than the hop before, which every sender would probe.
-        let gives_up = bounds.has_gap && has_beacon;
-        if bounds.passed.is_none() && ttl > Ttl::FIRST && !gives_up {
-            // The member may have lied about its depth, but the gateway's reply says where to look.
-            let next = heard.filter(Heard::arrived).map_or(ttl, |it| it.place().clamp(Ttl(2), ttl)) - 1;
-            return self.hop(id, next, Bounds { failed: Some(ttl), ..bounds });
+        let gives_up = is_gateway && trace.walk.has_met_silence() && self.has_beacon(id) && !self.is_small();
+        match trace.walk.ahead().or(trace.walk.back().filter(|_| !gives_up)) {
+            Some(next) if !trace.is_known => self.hop(id, next, trace),
+            _ => self.compare(now, id, trace),
         }
-        self.subnet_mut(id).is_tracing = false;
-        self.end_trace(now, id, Bounds { passed: bounds.passed.filter(|_| !gives_up), ..bounds });
+    }
+
+    /// A trace that ends in silence, short of the beacon, may have been cut off or may have gone another way. Only
+    /// replies from the way to the beacon itself can tell.
+    fn compare(&mut self, now: Instant, id: SubnetId, trace: Trace) {
+        let is_plain = trace.is_known || trace.has_parted() || trace.walk.is_closed();
+        let hop = trace.walk.passed.filter(|_| !is_plain);
+        let beacon = hop.and_then(|(_, hop)| self.pinged_past(id, hop)).map(|it| &self.anchors[&it]);
+        // Its gateway lies right behind where the beacon is, so a spine beside that one may be the silent hop.
+        let fits = |depth| trace.walk.looks_ahead && trace.walk.end.is_some_and(|it| it.0 == depth + 1);
+        match hop.zip(beacon.filter(|it| !fits(it.depth))) {
+            Some(((ttl, _), beacon)) => {
+                let query = Query::closed_port(beacon.address, 0).at(ttl);
+                self.send(query, Task::Trace(id, Search::Comparing(trace)));
+            }
+            None => self.finish(now, id, trace),
+        }
+    }
+
+    fn handle_comparison(
+        &mut self,
+        now: Instant,
+        id: SubnetId,
+        trace: Trace,
+        beacon: Ipv4Addr,
+        heard: Option<Heard>,
+    ) {
+        let (ttl, hop) = trace.walk.passed.expect("only a hop is compared");
+        let is_elsewhere = |it: Heard| {
+            it.from != hop.from && (it.rtt - hop.rtt).abs() > NEWS + self.census.widest(it.rtt.max(hop.rtt))
+        };
+        if heard.filter(|it| !it.has_no_route()).is_some_and(is_elsewhere) {
+            return self.compare(now, id, Trace { partings: trace.partings + 1, ..trace });
+        }
+        self.send(self.flow(id, trace).at(ttl + 1), Task::Trace(id, Search::Parting(trace)));
+        self.witness(id, Query::closed_port(beacon, 0).at(ttl + 1));
+    }
+
+    fn finish(&mut self, now: Instant, id: SubnetId, trace: Trace) {
+        (self.subnet_mut(id).is_tracing, self.subnet_mut(id).is_unchecked) = (false, false);
+        match trace.member {
+            Some((peer, _)) => self.end_members_trace(id, peer, trace),
+            None => self.end_trace(now, id, trace),
+        }
         self.refresh_subnet(now, id);
     }
 
-    fn end_trace(&mut self, now: Instant, id: SubnetId, bounds: Bounds) {
-        let subnet = &self.subnets[&id];
-        let present = subnet.own_anchor().map(|it| (it, &self.anchors[&it]));
-        let live = present.and_then(|(_, anchor)| anchor.live_gauge().copied());
-        let leads = present.filter(|(_, anchor)| !anchor.is_beacon && anchor.subnets[0] == id).map(|it| it.0);
-        let present = present.map(|it| it.0);
-        let present = present.or(self.timed_at(id));
-        let rival = present.and_then(|it| self.anchors[&it].live_gauge().copied());
-        let was_awaited = self.awaits_trace(subnet);
-        let is_queued = !was_awaited && self.uplink.queue(now) > Micros::ZERO;
-        if (bounds.has_gap && live.is_some()) || is_queued {
-            // The gateway has answered from where the anchor was, so the anchor has left the way.
-            if matches!(subnet.way, Way::By(_, depth) if bounds.arrived.is_some_and(|it| it <= depth)) {
-                self.subnet_mut(id).doubts = 1;
+    /// A host can forge hops, but only past the true ones. So it can lift its cap, and no more.
+    fn end_members_trace(&mut self, id: SubnetId, peer: NodeId, trace: Trace) {
+        // A filter may stop these probes anywhere, and let orders pass.
+        let is_whole =
+            trace.walk.is_closed() && trace.walk.end.is_some_and(|it| it.1.arrived() || it.1.expired());
+        let peer = &mut self.peers[peer.index()];
+        match trace.walk.passed.filter(|_| peer.subnet == Some(id)) {
+            _ if trace.is_known => peer.parted_at = None,
+            Some((_, hop)) if trace.has_parted() || is_whole => {
+                let is_news = peer.parted_at.replace(hop.rtt).is_none();
+                // Its neighbours have likely moved too.
+                self.subnet_mut(id).doubts |= u8::from(is_news);
             }
-            return;
-        }
-        // This node's own surveys may have used up the router's limit.
-        let is_new = subnet.way == Way::Untraced || (subnet.way == Way::Hidden && bounds.passed.is_some());
-        let doubts = if bounds.has_gap && is_new { 1 } else { subnet.doubts };
-        let gap = bounds.arrived.filter(|_| bounds.has_gap).map(|depth| depth - 1);
-        let subnet = self.subnet_mut(id);
-        (subnet.doubts, subnet.gap) = (doubts, gap);
-        gap.into_iter().for_each(|depth| self.hunt(id, depth));
-        let Some((ttl, heard)) = bounds.passed else {
-            let is_home = !bounds.has_gap && (bounds.arrived.is_some() || bounds.is_next_door);
-            return self.set_way(now, id, if is_home { Way::Home } else { Way::Hidden });
-        };
-        let fits = |gauge: &Gauge| (heard.rtt - gauge.floor).abs() <= gauge.slack(&self.census);
-        let known = self.anchors_at(heard.from).find(|it| self.anchors[it].live_gauge().is_some_and(fits));
-        let anchor = known.or(leads.filter(|it| self.anchors[it].address == heard.from));
-        // A stall is no reason to leave an anchor, so a slower one must be met twice.
-        if anchor.is_none()
-            && rival.is_some_and(|it| heard.rtt > it.floor + it.slack(&self.census))
-            && !self.subnets[&id].was_slower
-        {
-            let subnet = self.subnet_mut(id);
-            (subnet.was_slower, subnet.doubts) = (true, 1);
-            present.into_iter().for_each(|present| self.check_uplink(now, present, true));
-            if let Some(present) = present.filter(|it| self.anchors[it].address == heard.from) {
-                self.sample_anchor(now, present, heard);
-            }
-            let station = present.map_or(heard.from, |it| self.anchors[&it].address);
-            return self.follow_up(now, station);
-        }
-        if anchor.is_none() && rival.is_some() {
-            self.hasten(now, heard.from);
-        }
-        // Another way in to the router that the panel met.
-        let Finding { hints, beacons, .. } = &self.subnets[&id].finding;
-        hints
-            .parent
-            .filter(|it| beacons.contains(it))
-            .into_iter()
-            .for_each(|it| self.turns.alias(heard.from, it));
-        let anchor = anchor.unwrap_or_else(|| self.add_anchor(now, heard.from, false));
-        self.subnet_mut(id).has_deepened = false;
-        let was_slower = std::mem::take(&mut self.subnet_mut(id).was_slower);
-        if was_slower {
-            // It has been met twice.
-            self.anchor_mut(anchor).gauge.get_or_insert(Gauge::new(heard.rtt));
-        }
-        let is_outgrown = |&old: &AnchorId| {
-            let is_later = |it: &Gauge| heard.rtt > it.floor + Micros::NOISE;
-            old != anchor && self.anchors[&old].depth < ttl && live.as_ref().is_some_and(is_later)
-        };
-        let outgrown = self.subnets[&id].own_anchor().filter(is_outgrown);
-        if was_slower || outgrown.is_some() {
-            self.forget_caps(id);
-        }
-        if let Some(old) = outgrown {
-            self.retrace_siblings(now, id, old, ttl);
-        }
-        self.set_way(now, id, Way::By(anchor, ttl));
-        self.sample_anchor(now, anchor, heard);
-        self.look_beyond(now, anchor);
-        self.start_climb(id);
-        let Subnet { finding, expiry, .. } = &self.subnets[&id];
-        let blind =
-            finding.blind().filter(|it| it.door == Door::Swallowed && expiry.is_none() && self.is_small());
-        if let Some(beside) = blind.map(|it| Ipv4Addr::from_bits(it.address.to_bits() ^ 2)) {
-            self.send(Query::closed_port(beside, 0).at(ttl + 1), Task::Trace(id, Search::Beyond));
-            self.subnet_mut(id).awaits_expiry |= was_awaited;
-        }
-        if let Some(old) =
-            live.filter(|it| Some(anchor) != present && heard.rtt + it.slack(&self.census) < it.floor)
-        {
-            self.spread_news(now, anchor, old.floor, heard.rtt);
+            _ => {}
         }
     }
 }

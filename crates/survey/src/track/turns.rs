@@ -79,7 +79,15 @@ impl Subnet {
     /// Gateways whose router has no one address may all be one router's, so they share a station.
     pub(super) fn jobs(&self, id: SubnetId, anchor: Option<Ipv4Addr>) -> SmallVec<[(Ipv4Addr, Job); 2]> {
         let Some(blind) = self.finding.blind() else {
-            return self.finding.hints.router.map(|it| (it, Job::Gateway(id))).into_iter().collect();
+            let trace = self.finding.beacons.first().map(|&it| (it, Job::Trace(id)));
+            return self
+                .finding
+                .hints
+                .router
+                .map(|it| (it, Job::Gateway(id)))
+                .into_iter()
+                .chain(trace)
+                .collect();
         };
         let parent = anchor.or(self.finding.hints.parent).unwrap_or(blind.address);
         let mut jobs = smallvec![(parent, Job::Trace(id))];
@@ -226,6 +234,7 @@ impl Tracker {
 
     /// `age` is how many turns the job has waited.
     fn need(&self, station: &Station, job: Job, age: u32, is_hastened: bool) -> Need {
+        let is_rested = self.turns.period() * age >= CHECK_GAP * station.jobs.len() as u32;
         match job {
             Job::Watch(id) => {
                 let anchor = &self.anchors[&id];
@@ -247,9 +256,19 @@ impl Tracker {
             }
             Job::Trace(id) => match &self.subnets[&id] {
                 subnet if subnet.is_tracing => Need::Idle,
+                subnet if subnet.finding.blind().is_none() => match self.pinged_for(id) {
+                    Some(_) if self.awaits_check(subnet) => Need::Blocking,
+                    Some(_) if subnet.doubts > 0 || age >= TURNS_TO_RETRACE * station.jobs.len() as u32 => {
+                        Need::Wanted
+                    }
+                    Some(_) if self.is_small() && is_rested => Need::Routine,
+                    _ => Need::Idle,
+                },
                 subnet if subnet.doubts > 0 && self.has_parted(subnet) => Need::Parted,
                 subnet if subnet.own_anchor().is_some_and(|it| self.anchors[&it].is_lost()) => Need::Blocking,
-                subnet if subnet.doubts > 0 || self.awaits_trace(subnet) => Need::Blocking,
+                subnet if subnet.doubts > 0 || self.awaits_trace(subnet) || self.awaits_check(subnet) => {
+                    Need::Blocking
+                }
                 subnet
                     if subnet.way == Way::Untraced
                         || subnet.gap.is_some()
@@ -260,7 +279,7 @@ impl Tracker {
                 }
                 // Unlike a ping to the anchor, this shows that it is still on the way.
                 subnet => match subnet.own_anchor().map(|it| &self.anchors[&it]) {
-                    _ if self.turns.period() * age < CHECK_GAP * station.jobs.len() as u32 => Need::Idle,
+                    _ if !is_rested => Need::Idle,
                     Some(anchor) if anchor.gauge.is_some_and(|it| !it.is_uneven()) => Need::Routine,
                     _ => Need::Idle,
                 },

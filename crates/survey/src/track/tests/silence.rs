@@ -1,0 +1,97 @@
+//! Silence must neither keep a credit that the way has left, nor take one that it has not.
+
+use super::*;
+
+const PROOFS: [Option<Blind>; 3] = [Some(BROADCAST), Some(GATEWAY), None];
+
+#[test]
+fn a_member_gains_nothing_by_hiding_or_misstating_its_depth() {
+    for member_hops in [None, Some(1), Some(6), Some(9), Some(12), Some(45)] {
+        for mut bench in benches(Some(BROADCAST)) {
+            (bench.way, bench.member_hops) = (PEERING.into(), member_hops);
+            bench.assert_starts_with(5);
+        }
+    }
+}
+
+#[test]
+fn a_beacon_off_the_way_is_not_credited_behind_a_mute_router() {
+    for (mute, ms) in [(vec![LAST], 5), (vec![20], 1), (vec![20, LAST], 1)] {
+        for mut bench in benches(Some(BROADCAST)) {
+            (bench.way, bench.mute) = (PEERING.into(), mute.clone());
+            bench.assert_starts_with(ms);
+        }
+    }
+}
+
+fn shortened(blind: Option<Blind>, mute: Vec<u8>) -> impl Iterator<Item = Bench> {
+    benches(blind).map(move |mut bench| {
+        bench.mute = mute.clone();
+        bench.assert_settles(20, 60);
+        bench.way = PEERING.into();
+        bench
+    })
+}
+
+#[test]
+fn a_way_that_loses_three_hops_is_followed() {
+    for mute in [vec![], vec![LAST]] {
+        shortened(Some(BROADCAST), mute).for_each(|mut bench| bench.assert_settles(20, 5));
+    }
+}
+
+#[test]
+fn a_shortcut_past_a_beacon_is_seen_with_no_blind_address() {
+    for mut bench in shortened(None, vec![LAST]) {
+        bench.assert_settles(20, 5);
+        bench.way = TRANSIT.into();
+        bench.assert_settles(20, 60);
+    }
+}
+
+#[test]
+fn a_saved_way_is_traced_again_before_a_node_starts() {
+    for mut bench in PROOFS.into_iter().flat_map(|blind| shortened(blind, vec![LAST])) {
+        bench.restart();
+        bench.assert_starts_with(5);
+    }
+}
+
+#[test]
+fn a_credit_comes_back_after_an_outage() {
+    for (blind, refuses, restarts) in (0..12).map(|it| (PROOFS[it % 3], it / 3 % 2 == 1, it >= 6)) {
+        for mut bench in benches(blind) {
+            bench.assert_settles(20, 60);
+            (bench.cut_after, bench.refuses) = (Some(5), refuses);
+            bench.run(20 + 3 * bench.seed);
+            bench.cut_after = None;
+            if restarts {
+                bench.restart();
+            }
+            bench.assert_settles(15, 60);
+        }
+    }
+}
+
+#[test]
+fn a_mute_router_where_the_trace_starts_costs_nothing() {
+    for (mute, member_hops) in [(5, Some(6)), (4, Some(5)), (1, Some(1)), (BEACON, None)] {
+        for mut bench in benches(Some(BROADCAST)) {
+            (bench.mute, bench.member_hops) = (vec![mute], member_hops);
+            bench.assert_starts_with(60);
+        }
+    }
+}
+
+#[test]
+fn routers_that_run_out_of_errors_take_no_credit_away() {
+    for mute in [vec![6, 7, BEACON], vec![6, 7, BEACON, LAST], vec![4, 5, 6, 7, BEACON, LAST]] {
+        for mut bench in PROOFS.into_iter().flat_map(benches) {
+            bench.assert_settles(20, 60);
+            bench.mute = mute.clone();
+            bench.assert_settles(0, 60);
+            bench.mute.clear();
+            bench.assert_settles(0, 60);
+        }
+    }
+}
