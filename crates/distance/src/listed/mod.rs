@@ -11,6 +11,7 @@ pub mod direction;
 pub mod exit;
 mod findings;
 mod inquiry;
+mod kept;
 pub mod note;
 mod pace;
 mod places;
@@ -20,6 +21,8 @@ mod rivals;
 mod scouts;
 mod screening;
 mod standing;
+#[cfg(test)]
+mod tests;
 mod timing;
 mod trace;
 pub mod uplink;
@@ -64,7 +67,8 @@ enum Task {
     Rival(Key),
     BeyondRival(Key),
     SecondLook(Key),
-
+    KeptHop(Key),
+    KeptHopsPort(Key),
     Hint(Key),
     Outrun(Key),
     Scout(NodeId),
@@ -299,6 +303,8 @@ impl Listed {
             Task::BeyondRival(key) => self.handle_beyond_rival(key, query, heard),
             Task::SecondLook(key) => self.handle_second_look(key, query, heard),
 
+            Task::KeptHop(key) => self.handle_kept_hop(key, query, heard),
+            Task::KeptHopsPort(key) => self.handle_kept_hops_port(key, heard),
             Task::Hint(key) => self.handle_hint(key, heard),
             Task::Outrun(key) => {
                 let has_arrived = heard.as_ref().is_some_and(Heard::arrived);

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::Listed;
 use super::branches::Flows;
+use super::kept::Kept;
 use super::rivals::Rivals;
 use super::trace::{Trace, Way};
 use crate::gauge::{Census, Gauge};
@@ -78,6 +79,7 @@ pub(super) struct Place {
     /// When its gateway, or a router that is known to be near it, last answered.
     pub heard_at: Instant,
     pub way: Option<Way>,
+    pub kept: Kept,
     pub rivals: Rivals,
     pub trace: Option<Box<Trace>>,
     /// It has a turn in the sweep of traces.
@@ -296,6 +298,7 @@ impl Listed {
             misses: 0,
             heard_at: Instant::ZERO,
             way: None,
+            kept: Kept::default(),
             rivals: Rivals::default(),
             trace: None,
             awaits_trace: false,

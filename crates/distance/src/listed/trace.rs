@@ -24,7 +24,7 @@ const SILENT_HOPS: u8 = 2;
 
 /// A place has left its anchor once this many traces in a row have met silence there, while the anchor reported other
 /// errors. A flood does that by chance once in 65,000 times at most. A quarter as many do if they meet another router.
-const MOST_DOUBTS: u8 = 8;
+pub(super) const MOST_DOUBTS: u8 = 8;
 /// A flood that lets one probe in a hundred through stops this many in a row once in 150 times.
 pub(super) const MOST_TRIES: u16 = 500;
 /// They go this many at a time, in a large venue, a small one and a tiny one.
@@ -180,7 +180,13 @@ impl Listed {
             .or(anchor_depth.map(|depth| depth + 1))
             .unwrap_or_default();
         let query = probe_of(key, place.answered_echo.unwrap_or(place.by_echo), 0);
-        let start = start.clamp(Ttl::FIRST, Ttl::DEEPEST);
+        let start = self
+            .place(key)
+            .kept
+            .left_at
+            .take()
+            .map_or(start, |depth| depth - 1)
+            .clamp(Ttl::FIRST, Ttl::DEEPEST);
         self.place(key).trace = Some(Box::new(Trace {
             query,
             start,
@@ -232,6 +238,7 @@ impl Listed {
             (trace.conclude(place.way), trace.arrives == Some(Ttl::FIRST) && !trace.is_refused);
         place.was_refused = trace.is_refused;
         let is_fresh = trace.deepest.is_some();
+        let is_mute = place.depth.is_none() && trace.arrives.is_none();
         let old = std::mem::replace(&mut place.way, way);
         // Other probes may have spent a router's errors, so a trace that ends short of a live gateway is tried again.
         let is_short = !is_anchored && !is_beside && trace.reach > Ttl::ZERO && trace.arrives.is_none();
@@ -251,6 +258,9 @@ impl Listed {
         } else {
             self.check_hop(key, old);
             self.time_way(key);
+        }
+        if is_mute && !is_fresh {
+            self.question_kept_hop(key);
         }
         self.review_place(key);
     }
@@ -403,7 +413,7 @@ impl Listed {
         }
     }
 
-    fn set_doubts(&mut self, key: Key, doubts: u8) {
+    pub(super) fn set_doubts(&mut self, key: Key, doubts: u8) {
         if std::mem::replace(&mut self.place(key).doubts, doubts) != doubts {
             self.tally.doubts = self.places.values().map(|place| place.doubts).max().unwrap_or(0);
         }

@@ -20,7 +20,7 @@ const SLIGHT: Micros = Micros(1100);
 /// Vouched lengths are rounded down.
 const ROUNDING: Micros = Micros(200);
 /// A neighbour may turn its queue on and off, so the longest of this time is taken to be there still.
-pub(super) const QUEUE_LASTS: Duration = Duration::from_secs(60);
+pub const QUEUE_LASTS: Duration = Duration::from_secs(60);
 /// No two checks are closer. One this near a probe shows the queue that the probe met.
 const SHORTEST_GAP: Duration = Duration::from_millis(25);
 const TOGETHER: Duration = Duration::from_millis(1);

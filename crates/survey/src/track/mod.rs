@@ -67,6 +67,8 @@ struct Anchor {
     depth: Ttl,
     hops_back: u8,
     misses: u8,
+    /// When its last reply came and how long that took, if it showed a fall that a standing queue in the uplink hid.
+    hidden_fall: Option<(Instant, Micros)>,
     ways: lopsided::Ways,
     /// The last probe expired elsewhere, as one on a branch of another length does.
     has_strayed: bool,
@@ -151,6 +153,8 @@ pub(crate) struct Errand(Task);
 #[derive(Clone, Copy, Debug)]
 enum Task {
     Watch(AnchorId),
+    /// A traced anchor has fallen silent, and is pinged with too little TTL to get past it.
+    Rouse(AnchorId),
     Gateway(SubnetId),
     Trace(SubnetId, trace::Search),
     Climb(SubnetId, steep::Climb),
@@ -283,8 +287,9 @@ impl Tracker {
             };
             self.steep_members = self.steep_members + steep(subnet) - steep(old);
             let proof = |id: Option<SubnetId>| id.map(|it| self.subnets[&it].finding.proof);
+            let parted_at = self.peers[id.index()].parted_at.filter(|_| subnet.is_some());
             let kept = if proof(old) == proof(subnet) { self.peers[id.index()] } else { Peer::default() };
-            self.peers[id.index()] = Peer { subnet, flow: Flow::default(), ..kept };
+            self.peers[id.index()] = Peer { subnet, flow: Flow::default(), parted_at, ..kept };
             subnet.into_iter().for_each(|subnet| self.subnet_mut(subnet).peers.push(id));
             old.into_iter().for_each(|old| self.leave(old, id));
         }
@@ -348,7 +353,7 @@ impl Tracker {
         beacons.iter().for_each(|&beacon| self.anchor_mut(beacon).subnets.push(id));
         let (peers, way) = (SmallVec::new(), Way::Untraced);
         // Its gateway's answer would cap a beacon that is not on the way.
-        let is_unchecked = finding.blind().is_some_and(|it| it.door == Door::Swallowed);
+        let is_unchecked = finding.blind().is_none_or(|it| it.door == Door::Swallowed);
         let subnet = Subnet {
             finding,
             peers,
@@ -396,6 +401,7 @@ impl Tracker {
             hops_back: 0,
             misses: 0,
             has_strayed: false,
+            hidden_fall: None,
             ways: Default::default(),
             is_doubted: false,
             subnets: SmallVec::new(),
@@ -418,6 +424,12 @@ impl Tracker {
             subnet.jobs(id, subnet.own_anchor().map(|anchor| tracker.anchors[&anchor].address))
         };
         let (old_jobs, old) = (jobs(self), self.subnets[&id].own_anchor());
+        // A member can silence its anchor, which must not bring back a beacon that lies farther off.
+        let parted_at = self.nearer_than_beacons(&self.subnets[&id]);
+        for peer in &self.subnets[&id].peers {
+            let cap = &mut self.peers[peer.index()].parted_at;
+            *cap = parted_at.or(*cap).filter(|_| way == Way::Hidden);
+        }
         self.subnet_mut(id).way = way;
         let new = self.subnets[&id].own_anchor();
         old.into_iter().for_each(|old| self.look_beyond(now, old));

@@ -20,6 +20,9 @@ impl Tracker {
         let arrival = heard.filter(Heard::arrived);
         match task {
             Task::Watch(id) if self.anchors.contains_key(&id) => self.handle_watch(now, id, query, heard),
+            Task::Rouse(id) if self.anchors.contains_key(&id) => {
+                arrival.into_iter().for_each(|heard| self.time_by_ping(now, id, heard))
+            }
             Task::Trace(id, search) if self.subnets.contains_key(&id) => {
                 self.handle_trace(now, id, search, query, heard)
             }
@@ -30,13 +33,13 @@ impl Tracker {
             Task::Climb(id, climb) if self.subnets.contains_key(&id) => {
                 self.handle_climb(now, id, climb, heard)
             }
-            Task::Flow(peer) => self.handle_flow(peer, heard),
+            Task::Flow(peer) => self.handle_flow(now, peer, heard),
             Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
             Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
             Task::Parent(id) => arrival.into_iter().for_each(|heard| self.handle_parent(now, id, heard)),
             Task::ThirdHop => self.handle_third_hop(now, heard),
             Task::Uplink(sent) => self.handle_check(now, sent, heard),
-            Task::Watch(_) | Task::Trace(..) | Task::Climb(..) | Task::Gateway(_) => {}
+            Task::Watch(_) | Task::Rouse(_) | Task::Trace(..) | Task::Climb(..) | Task::Gateway(_) => {}
         }
         // It may drop an anchor, so it comes when nothing else holds one.
         heard.into_iter().for_each(|heard| self.rejoin(now, heard.from));
@@ -73,6 +76,10 @@ impl Tracker {
         anchor.is_doubted |= was_answering && is_even;
         anchor.by_port ^= anchor.is_beacon && (anchor.gauge.is_none() || anchor.is_stale || anchor.is_lost());
         let has_moved = is_certain && !anchor.is_beacon && (heard.is_some() || anchor.misses > 1);
+        // A flood may be using up its errors, or this node's own probes to its other addresses. No echo is rate-limited.
+        if has_moved && heard.is_none() && anchor.live_gauge().is_some() && self.is_small() {
+            self.send(Query::echo(address).at(usual.ttl), Task::Rouse(id));
+        }
         if let Some(heard) = heard.filter(|it| it.arrived() && is_traced) {
             self.sample_gateway(now, first, heard);
         }
@@ -95,20 +102,63 @@ impl Tracker {
         self.refresh_anchor(now, id);
     }
 
+    /// A router that is still just as far away becomes a beacon. Traces will show whether it is still on the way.
+    fn time_by_ping(&mut self, now: Instant, id: AnchorId, heard: Heard) {
+        let anchor = &self.anchors[&id];
+        let fits = |it: &Gauge| (heard.rtt - it.floor).abs() < Micros::NOISE;
+        if heard.from != anchor.address || !anchor.live_gauge().is_some_and(fits) {
+            return;
+        }
+        let (subnets, beacon) = (anchor.subnets.clone(), self.beacon_at(now, heard.from));
+        // It takes over the traced anchor's soundings, so it is timed before that one goes.
+        self.sample_anchor(now, beacon, heard);
+        self.move_ways(now, &subnets, beacon);
+    }
+
+    fn move_ways(&mut self, now: Instant, subnets: &[SubnetId], to: AnchorId) {
+        for &id in subnets {
+            if let Way::By(_, depth) = self.subnets[&id].way {
+                self.set_way(now, id, Way::By(to, depth));
+                self.refresh_subnet(now, id);
+            }
+        }
+    }
+
+    /// Less the queue in this node's uplink. A fall that rests on the probe's having met that queue counts when it has
+    /// been seen twice, with a check in between.
+    fn true_round_trip(&mut self, now: Instant, id: AnchorId, rtt: Micros) -> Micros {
+        let Some(Gauge { floor, .. }) = self.anchors[&id].gauge else {
+            return (rtt - self.uplink.queue(now)).max(Micros::ZERO);
+        };
+        let cautious = self.uplink.without_queue(now, rtt, floor);
+        let is_hidden = rtt - self.uplink.standing_queue(Instant::ZERO) + Micros::NOISE < cautious;
+        let (since, earlier) = self.anchor_mut(id).hidden_fall.take().unwrap_or((now, rtt));
+        match self.uplink.standing_queue(since) {
+            _ if !is_hidden => cautious,
+            queue if queue > Micros::ZERO && since < now => {
+                (rtt.max(earlier) - queue).clamp(Micros::ZERO, cautious)
+            }
+            _ => {
+                self.anchor_mut(id).hidden_fall = Some((since, earlier));
+                cautious
+            }
+        }
+    }
+
     pub(super) fn sample_anchor(&mut self, now: Instant, id: AnchorId, heard: Heard) {
         self.compare_ways(id, heard);
-        let (mut census, queue) = (self.census, self.uplink.queue(now));
+        let (mut census, rtt) = (self.census, self.true_round_trip(now, id, heard.rtt));
         let anchor = self.anchor_mut(id);
         let (is_first, is_back) = (anchor.depth != heard.place(), anchor.is_lost());
         (anchor.misses, anchor.depth, anchor.hops_back) = (0, heard.place(), heard.hops_back);
         let (address, hearsay) = (anchor.address, std::mem::take(&mut anchor.hearsay));
         let (mut shift, old_floor) = (Shift::None, anchor.gauge.map(|it| it.floor));
         if let Some(gauge) = &mut anchor.gauge {
-            let (before, rtt) = (*gauge, (heard.rtt - queue).max(heard.rtt.min(gauge.floor)));
+            let before = *gauge;
             shift = gauge.sample(rtt, &census);
             census.count(&before, rtt, shift, gauge);
         }
-        let floor = anchor.gauge.get_or_insert(Gauge::new((heard.rtt - queue).max(Micros::ZERO))).floor;
+        let floor = anchor.gauge.get_or_insert(Gauge::new(rtt)).floor;
         anchor.is_stale &= shift == Shift::Suspected;
         let was_told = hearsay.len() == 2;
         for (_, peer) in hearsay.into_iter().filter(|&(rtt, _)| rtt + Micros::NOISE < floor) {
@@ -129,8 +179,10 @@ impl Tracker {
         self.turns.count_watched(address, id);
         self.share_soundings(id, floor);
         let old = std::mem::replace(&mut self.census, census);
-        self.check_uplink(now, id, shift != Shift::None);
+        let may_have_fallen = self.anchors[&id].hidden_fall.is_some();
+        self.check_uplink(now, id, shift != Shift::None || may_have_fallen);
         match shift {
+            Shift::None if may_have_fallen => self.follow_up(now, address),
             Shift::None => {}
             Shift::Suspected => {
                 self.standings.count_moved(now, self.peers_if_foretold(now, id));
@@ -170,12 +222,8 @@ impl Tracker {
             || self.anchors_at(address).filter_map(|id| Some((id, self.anchors[&id].live_gauge()?.floor)));
         let Some((beacon, floor)) = gauges().find(|it| self.anchors[&it.0].is_beacon) else { return };
         let twin = gauges().find(|it| it.0 != beacon && (it.1 - floor).abs() < Micros::NOISE);
-        for id in twin.map(|it| self.anchors[&it.0].subnets.clone()).unwrap_or_default() {
-            if let Way::By(_, depth) = self.subnets[&id].way {
-                self.set_way(now, id, Way::By(beacon, depth));
-                self.refresh_subnet(now, id);
-            }
-        }
+        let subnets = twin.map(|it| self.anchors[&it.0].subnets.clone()).unwrap_or_default();
+        self.move_ways(now, &subnets, beacon);
     }
 
     /// What was measured against the old round trip means nothing against the new.
@@ -253,13 +301,19 @@ impl Tracker {
         }
     }
 
-    fn handle_flow(&mut self, id: NodeId, heard: Option<Heard>) {
+    fn handle_flow(&mut self, now: Instant, id: NodeId, heard: Option<Heard>) {
         let peer = &mut self.peers[id.index()];
         let Some(subnet) = peer.subnet.map(|it| &self.subnets[&it]) else { return };
         let Some(anchor) = subnet.own_anchor().map(|it| &self.anchors[&it]) else { return };
         let flow = &mut peer.flow;
         match heard.filter(Heard::expired) {
-            Some(heard) if heard.from == anchor.address => flow.sample(heard.rtt),
+            Some(heard) if heard.from == anchor.address => {
+                flow.sample(self.uplink.without_queue(
+                    now,
+                    heard.rtt,
+                    anchor.gauge.map_or(heard.rtt, |it| it.floor),
+                ));
+            }
             // One hop more could reach the peer, unless this hop's reply came from before the anchor.
             Some(heard) if flow.strays == 0 && heard.hops_back < anchor.hops_back => flow.strays = 1,
             Some(heard) if flow.strays == 0 && heard.hops_back > anchor.hops_back => flow.strays = 2,

@@ -56,9 +56,7 @@ impl Tracker {
             }
         }
         // A router answers its pings wherever the way has gone since.
-        for subnet in self.subnets.values_mut().filter(|it| !it.finding.proves_nothing()) {
-            subnet.is_unchecked = true;
-        }
+        self.subnets.values_mut().for_each(|subnet| subnet.is_unchecked = true);
         self.refresh_all();
     }
 }

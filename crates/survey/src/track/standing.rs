@@ -6,6 +6,7 @@ use evencast_distance::{Cause, Micros, NOTICEABLE, Ttl, Verdict};
 use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashSet;
 
+use super::scouts::NEWS;
 use super::{AnchorId, Subnet, SubnetId, Tracker, Way};
 use crate::credit::{Credit, Evidence, Link, credit};
 use crate::defence::Defence;
@@ -130,6 +131,13 @@ impl Tracker {
         };
         let counts = move |id: &AnchorId| needs_beacons && is_of_use(*id) && Some(*id) != odd;
         own.into_iter().chain(subnet.beacons.iter().copied().filter(counts))
+    }
+
+    /// The last round trip to the subnet's own anchor, if its beacons all lie plainly farther off.
+    pub(super) fn nearer_than_beacons(&self, subnet: &Subnet) -> Option<Micros> {
+        let floor = self.anchors[&subnet.own_anchor()?].gauge?.floor;
+        let beacons = subnet.beacons.iter().filter_map(|it| Some(self.anchors[it].gauge?.floor));
+        beacons.min().filter(|&it| floor + NEWS + self.census.widest(it) < it).map(|_| floor)
     }
 
     /// A spare beacon that is far nearer than all the others, as one that colluders have named would be.
@@ -267,7 +275,9 @@ impl Tracker {
             // The hops before the anchor may have answered by a slow branch, which hides that much more of it.
             evidence.rise = evidence.rise + self.census.widest(gauge.floor);
         }
-        evidence.beyond = evidence.beyond.into_iter().chain(peer.parted_at).min();
+        let lost = subnet.own_anchor().filter(|it| self.anchors[it].is_lost());
+        let parted_at = lost.and_then(|_| self.nearer_than_beacons(subnet)).or(peer.parted_at);
+        evidence.beyond = evidence.beyond.into_iter().chain(parted_at).min();
         if self.awaits_climb(subnet) || self.awaits_check(subnet) {
             progress = Progress::Unsounded;
         }

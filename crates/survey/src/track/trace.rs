@@ -138,7 +138,8 @@ impl Tracker {
     pub(super) fn pinged_past(&self, id: SubnetId, hop: Heard) -> Option<AnchorId> {
         self.pinged_for(id).filter(|it| {
             let anchor = &self.anchors[it];
-            let is_past = |floor| hop.rtt + NEWS + self.census.widest(floor) < floor;
+            let rtt = hop.rtt - self.uplink.standing_queue(Instant::ZERO);
+            let is_past = |floor| rtt + NEWS + self.census.widest(floor) < floor;
             anchor.address != hop.from && anchor.gauge.is_some_and(|it| is_past(it.floor))
         })
     }
@@ -411,7 +412,8 @@ impl Tracker {
         match trace.walk.passed.filter(|_| peer.subnet == Some(id)) {
             _ if trace.is_known => peer.parted_at = None,
             Some((_, hop)) if trace.has_parted() || is_whole => {
-                let is_news = peer.parted_at.replace(hop.rtt).is_none();
+                let is_news =
+                    peer.parted_at.replace(hop.rtt - self.uplink.standing_queue(Instant::ZERO)).is_none();
                 // Its neighbours have likely moved too.
                 self.subnet_mut(id).doubts |= u8::from(is_news);
             }

@@ -24,6 +24,7 @@ const REST: Duration = Duration::from_millis(200);
 const CROWD_SHARE: usize = 10;
 /// The checks go on until this many in a row have found no queue.
 const CHECKS_TO_CLEAR: u8 = 8;
+const CHECKS_TO_STAND: u8 = 8;
 const BUSY_SHARE: f64 = 0.01;
 /// The checks a second that all busy senders make together, since they may have one second hop.
 const VIGILANT_POOL: f64 = 30.0;
@@ -48,9 +49,35 @@ pub(crate) struct Uplink {
     rested_at: Instant,
     direction: Direction,
     margin: Micros,
+    level: Level,
     /// The queue as of the last check, if two checks have lately met one.
     pub lasting_queue: Micros,
     pub revision: u64,
+}
+
+/// The queue that the latest checks have all met.
+#[derive(Clone, Copy, Default)]
+struct Level {
+    queue: Micros,
+    checks: u8,
+    /// When the last of them left.
+    sent: Instant,
+    /// A queue that has fallen may be one that comes and goes.
+    doubted_until: Instant,
+}
+
+impl Level {
+    fn handle_check(&mut self, sent: Instant, queue: Micros) {
+        // One stall is no level, so its end is no fall.
+        if queue + Micros::NOISE < self.queue && self.checks > 1 {
+            self.doubted_until = sent + checks::QUEUE_LASTS;
+        }
+        (self.queue, self.checks) = match (queue - self.queue).abs() > Micros::NOISE {
+            true => (queue, 1),
+            false => (queue.min(self.queue), self.checks.saturating_add(1)),
+        };
+        self.sent = sent;
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -82,6 +109,18 @@ impl Uplink {
     /// The longest queue that may be there now, beyond any that has always stood.
     pub fn queue(&self, now: Instant) -> Micros {
         self.checks.queue(now)
+    }
+
+    /// The part of it that has stood still, as when the link has grown. Checks after `since` must have met it too.
+    pub(super) fn standing_queue(&self, since: Instant) -> Micros {
+        let Level { queue, checks, sent, doubted_until } = self.level;
+        let stands = checks >= CHECKS_TO_STAND && sent >= since.max(doubted_until);
+        if stands { queue } else { Micros::ZERO }
+    }
+
+    /// A round trip without the queue, which may have been empty just then. So that takes it no lower than `floor`.
+    pub(super) fn without_queue(&self, now: Instant, rtt: Micros, floor: Micros) -> Micros {
+        (rtt - self.queue(now)).max(rtt.min(floor))
     }
 
     pub(super) fn poll_timeout(&self) -> Instant {
@@ -171,6 +210,7 @@ impl Tracker {
         let crowd = self.roster.ids().len() / CROWD_SHARE;
         (self.uplink.checks, self.uplink.hop) =
             (checks::Uplink::new(now, exit, crowd, self.rng.random()), None);
+        self.uplink.level = Level::default();
     }
 
     /// Queues the check that is due. False if none is.
@@ -218,6 +258,7 @@ impl Tracker {
             uplink.checks_owed.saturating_sub(1)
         };
         uplink.lasting_queue = if uplink.checks.is_wary(now) { uplink.queue(now) } else { Micros::ZERO };
+        uplink.level.handle_check(sent, queue);
         uplink.direction.handle_check(now, sent, queue, self.roster.ids().len());
         self.review_margin(now);
     }

@@ -19,7 +19,9 @@ impl Tracker {
         let present = present.map(|it| it.0).or(self.timed_at(id));
         let rival = present.and_then(|it| self.anchors[&it].live_gauge().copied());
         let was_awaited = self.awaits_trace(subnet);
-        let is_queued = !was_awaited && self.uplink.queue(now) > Micros::ZERO;
+        // A queue that stands may do so for good, and must not hide another hop for as long.
+        let standing = if is_same { Micros::ZERO } else { self.uplink.standing_queue(Instant::ZERO) };
+        let is_queued = !was_awaited && self.uplink.queue(now) > Micros::ZERO && standing == Micros::ZERO;
         let is_gateway = walk.looks_ahead;
         let is_parent = walk.passed.is_some_and(|(_, hop)| subnet.finding.hints.parent == Some(hop.from));
         let is_open = !walk.is_closed() && (!trace.is_known || (is_same && subnet.is_open && !is_parent));
@@ -55,12 +57,13 @@ impl Tracker {
         if is_open && trace.is_known {
             self.peek(id, ttl);
         }
-        let fits = |gauge: &Gauge| (heard.rtt - gauge.floor).abs() <= gauge.slack(&self.census);
+        let rtt = (heard.rtt - standing).max(Micros::ZERO);
+        let fits = |gauge: &Gauge| (rtt - gauge.floor).abs() <= gauge.slack(&self.census);
         let known = self.anchors_at(heard.from).find(|it| self.anchors[it].live_gauge().is_some_and(fits));
         let anchor = known.or(leads.filter(|it| self.anchors[it].address == heard.from));
         // A stall is no reason to leave an anchor, so a slower one must be met twice.
         if anchor.is_none()
-            && rival.is_some_and(|it| heard.rtt > it.floor + it.slack(&self.census))
+            && rival.is_some_and(|it| rtt > it.floor + it.slack(&self.census))
             && !self.subnets[&id].was_slower
         {
             let subnet = self.subnet_mut(id);
@@ -87,10 +90,10 @@ impl Tracker {
         let was_slower = std::mem::take(&mut self.subnet_mut(id).was_slower);
         if was_slower {
             // It has been met twice.
-            self.anchor_mut(anchor).gauge.get_or_insert(Gauge::new(heard.rtt));
+            self.anchor_mut(anchor).gauge.get_or_insert(Gauge::new(rtt));
         }
         let is_outgrown = |&old: &AnchorId| {
-            let is_later = |it: &Gauge| heard.rtt > it.floor + Micros::NOISE;
+            let is_later = |it: &Gauge| rtt > it.floor + Micros::NOISE;
             old != anchor && self.anchors[&old].depth < ttl && live.as_ref().is_some_and(is_later)
         };
         let outgrown = self.subnets[&id].own_anchor().filter(is_outgrown);
@@ -121,9 +124,9 @@ impl Tracker {
             self.subnet_mut(id).awaits_expiry |= was_awaited;
         }
         if let Some(old) =
-            live.filter(|it| Some(anchor) != present && heard.rtt + it.slack(&self.census) < it.floor)
+            live.filter(|it| Some(anchor) != present && rtt + it.slack(&self.census) < it.floor)
         {
-            self.spread_news(now, anchor, old.floor, heard.rtt);
+            self.spread_news(now, anchor, old.floor, rtt);
         }
     }
 }

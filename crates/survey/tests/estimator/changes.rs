@@ -200,3 +200,24 @@ fn peers_behind_the_senders_own_router_are_set_back_by_a_queue_in_its_uplink() {
     venue.run(seconds(10));
     assert_eq!(venue.node(0).margin(peers[0]), Duration::ZERO);
 }
+
+#[test]
+fn after_the_senders_own_uplink_has_grown_its_peers_read_together_and_a_fall_still_counts() {
+    for (members, seed) in [(6, 1), (6, 2), (20, 3), (MEMBERS, 1)] {
+        let mut network = harness::network(Profile::CLEAN, members, seed);
+        let [trunk, _, last_link, own] = places(&network);
+        let later = [route(trunk, 0, false), route(last_link, 5, true), route(last_link, 0, false)];
+        network.apply(&route(trunk, 10, false));
+
+        let mut venue = started(network, members);
+        let router = venue.network.host(HostId(0)).router;
+        for change in [route(own, 10, false)].iter().chain(&later) {
+            venue.network.apply(change);
+            venue.run(seconds(30));
+            let outside = (1..members).filter(|&it| venue.network.host(HostId(it as u32)).router != router);
+            let errors: Vec<_> = outside.map(|peer| venue.error_us(0, peer)).collect();
+            let spread = errors.iter().max().unwrap() - errors.iter().min().unwrap();
+            assert!(spread <= 500, "{members} members, after {change:?}: {errors:?}");
+        }
+    }
+}

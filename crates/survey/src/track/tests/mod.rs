@@ -45,13 +45,13 @@ struct Bench {
     way: Vec<Hop>,
     /// Routers that make no errors.
     mute: Vec<u8>,
+    /// Routers that ignore ping.
+    deaf: Vec<u8>,
     /// Nothing passes this router, which says so if `refuses`.
     cut_after: Option<u8>,
     refuses: bool,
     /// How many routers the member's answers seem to have passed, if it gives any. They come late.
     member_hops: Option<u8>,
-    /// What the sender's uplink adds to each round trip past its own router.
-    uplink: Micros,
 }
 
 impl Bench {
@@ -89,10 +89,10 @@ impl Bench {
             sent: 0,
             way: TRANSIT.into(),
             mute: Vec::new(),
+            deaf: Vec::new(),
             cut_after: None,
             refuses: false,
             member_hops: None,
-            uplink: Micros::ZERO,
         }
     }
 
@@ -130,11 +130,11 @@ impl Bench {
             let heard = Heard {
                 from: if is_own { to } else { address(router) },
                 kind,
-                rtt: Micros(ms * 2000 + 50) + if depth > 1 { self.uplink } else { Micros::ZERO },
+                rtt: Micros(ms * 2000 + 50),
                 hops_back: depth - 1,
                 depth: (!is_echo).then_some(Ttl(depth)),
             };
-            return (is_echo || !self.mute.contains(&router)).then_some(heard);
+            return (!if is_echo { &self.deaf } else { &self.mute }.contains(&router)).then_some(heard);
         }
         let hops_back = self.member_hops.filter(|_| to == MEMBER && query.echo)?;
         Some(Heard { from: to, kind: ReplyKind::Echo, rtt: Micros(200_000), hops_back, depth: None })

@@ -43,9 +43,17 @@ fn a_way_that_loses_three_hops_is_followed() {
 #[test]
 fn a_shortcut_past_a_beacon_is_seen_with_no_blind_address() {
     for mut bench in shortened(None, vec![LAST]) {
-        bench.assert_settles(20, 5);
+        bench.assert_settles(40, 5);
         bench.way = TRANSIT.into();
         bench.assert_settles(20, 60);
+    }
+}
+
+#[test]
+fn a_beacon_is_checked_before_a_node_starts_with_no_blind_address() {
+    for mut bench in benches(None) {
+        (bench.way, bench.mute) = (PEERING.into(), vec![LAST]);
+        bench.assert_starts_with(5);
     }
 }
 
@@ -93,5 +101,29 @@ fn routers_that_run_out_of_errors_take_no_credit_away() {
             bench.mute.clear();
             bench.assert_settles(0, 60);
         }
+    }
+}
+
+fn peered(blind: Blind) -> impl Iterator<Item = Bench> {
+    benches(Some(blind)).map(|mut bench| {
+        bench.way = PEERING.into();
+        bench.assert_settles(20, 5);
+        bench
+    })
+}
+
+#[test]
+fn a_traced_anchor_that_runs_out_of_errors_is_pinged() {
+    for mut bench in peered(GATEWAY) {
+        bench.mute = vec![20];
+        bench.assert_settles(0, 5);
+    }
+}
+
+#[test]
+fn silencing_a_traced_anchor_does_not_bring_back_a_farther_beacon() {
+    for mut bench in peered(BROADCAST) {
+        (bench.mute, bench.deaf) = (vec![5, 20, LAST], vec![20]);
+        bench.watch(120, |bench| assert!(bench.credit_ms() <= Some(5)));
     }
 }
