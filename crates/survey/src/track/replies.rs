@@ -246,6 +246,10 @@ impl Tracker {
         for peer in &self.subnets[&id].peers {
             (self.peers[peer.index()].own, self.peers[peer.index()].parted_at) = (None, None);
         }
+        // The router may only be slow, which their answers would show.
+        if self.is_small() {
+            self.scouts.greetings.extend(&self.subnets[&id].peers);
+        }
     }
 
     /// A gateway that moves while its anchor does not has a queue in its link, or a way of its own.
