@@ -70,6 +70,7 @@ impl Tracker {
         }
         let (address, first, is_traced) = (anchor.address, anchor.subnets[0], !anchor.is_beacon);
         let is_certain = anchor.is_beacon || query.repeat == 0;
+        let was_lost = anchor.is_lost();
         let was_answering = !std::mem::replace(&mut anchor.has_strayed, true);
         anchor.misses =
             anchor.misses.saturating_add((is_certain && (anchor.is_beacon || heard.is_none())).into());
@@ -86,6 +87,12 @@ impl Tracker {
         if has_moved {
             let subnet = self.subnet_mut(first);
             subnet.doubts = subnet.doubts.max(1);
+        }
+        // The hop before a silence does better than no router at all.
+        let is_newly_lost = !was_lost && self.anchors[&id].is_lost();
+        for subnet in self.anchors[&id].subnets.clone().into_iter().filter(|_| is_newly_lost) {
+            let subnet = self.subnet_mut(subnet);
+            subnet.doubts = subnet.doubts.max((subnet.way == Way::Hidden).into());
         }
         // A beacon that runs out of errors has not moved, so its peers keep their credit until their way is traced.
         for subnet in self.anchors[&id].subnets.iter().map(|it| &self.subnets[it]) {

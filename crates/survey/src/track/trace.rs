@@ -6,6 +6,7 @@
 use std::net::Ipv4Addr;
 
 use evencast_distance::Ttl;
+use evencast_distance::gauge::Gauge;
 use evencast_distance::probe::{Heard, Query};
 use evencast_types::{Instant, NodeId};
 use rand::Rng;
@@ -39,7 +40,7 @@ pub(super) enum Search {
     /// The hop before the last router is silent, perhaps flooded.
     Hunting,
     /// That address is pinged, with too little TTL to reach the last router.
-    Confirming,
+    Confirming(Heard),
     /// The last router is timed, which exposes a slow hop before it.
     Beyond,
 }
@@ -243,17 +244,22 @@ impl Tracker {
                 }
             }
             (Search::Hunting, _) => {
-                if let Some(heard) = heard.filter(Heard::expired) {
-                    self.send(Query::echo(heard.from).at(query.ttl), Task::Trace(id, Search::Confirming));
+                if let Some(hop) = heard.filter(Heard::expired) {
+                    self.send(Query::echo(hop.from).at(query.ttl), Task::Trace(id, Search::Confirming(hop)));
                 }
             }
-            (Search::Confirming, Some(heard)) if self.subnets[&id].gap == Some(query.ttl) => {
-                let anchor = self.beacon_at(now, heard.from);
-                (self.subnet_mut(id).gap, self.subnet_mut(id).is_open) = (None, false);
-                self.set_way(now, id, Way::By(anchor, query.ttl));
-                self.sample_anchor(now, anchor, heard);
+            (Search::Confirming(hop), echo) if self.subnets[&id].gap == Some(query.ttl) => {
+                // A router that ignores ping will do if it is being timed for other ways, and so is not flooded.
+                let fits = |it: &Gauge| (hop.rtt - it.floor).abs() <= it.slack(&self.census);
+                let timed =
+                    self.anchors_at(hop.from).find(|it| self.anchors[it].live_gauge().is_some_and(fits));
+                if let Some(anchor) = echo.map(|echo| self.beacon_at(now, echo.from)).or(timed) {
+                    (self.subnet_mut(id).gap, self.subnet_mut(id).is_open) = (None, false);
+                    self.set_way(now, id, Way::By(anchor, query.ttl));
+                    self.sample_anchor(now, anchor, echo.unwrap_or(hop));
+                }
             }
-            (Search::Confirming, _) => {}
+            (Search::Confirming(_), _) => {}
             (Search::Beyond, _) => {
                 let subnet = self.subnet_mut(id);
                 (subnet.expiry, subnet.awaits_expiry) =
