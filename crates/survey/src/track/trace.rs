@@ -14,7 +14,7 @@ use rand::Rng;
 use super::scouts::NEWS;
 use super::standing::OWN_SITE;
 use super::walk::{LONGEST_SILENCE, Walk};
-use super::{AnchorId, SubnetId, Task, Tracker, Way};
+use super::{Anchor, AnchorId, SubnetId, Task, Tracker, Way};
 use crate::{Blind, Door, Hints};
 
 /// Where a search starts if nothing says how long the way is.
@@ -305,6 +305,18 @@ impl Tracker {
         subnet.finding.hints.parent == Some(hop.from) || (is_expected && (trace.is_routine || !is_short))
     }
 
+    /// A witness has another address than the probe before it, and so may have met the spine beside a busy one.
+    fn may_be_last(&self, id: SubnetId, ttl: Ttl, witness: Heard) -> bool {
+        let Hints { router, parent, .. } = self.subnets[&id].finding.hints;
+        let is_beside = |anchor: &Anchor| {
+            let is_as_far = |it: &Gauge| (witness.rtt - it.floor).abs() <= it.slack(&self.census);
+            anchor.depth == ttl && anchor.live_gauge().is_some_and(is_as_far)
+        };
+        let is_spine =
+            parent == Some(witness.from) || self.timed_at(id).is_some_and(|it| is_beside(&self.anchors[&it]));
+        witness.expired() && (router == Some(witness.from) || !is_spine)
+    }
+
     fn handle_hop(&mut self, now: Instant, id: SubnetId, mut trace: Trace, ttl: Ttl, heard: Option<Heard>) {
         let subnet = &self.subnets[&id];
         let (Hints { router, parent, .. }, blind) = (subnet.finding.hints, subnet.finding.blind());
@@ -345,9 +357,7 @@ impl Tracker {
                 return swallowed.into_iter().for_each(|it| self.witness(id, it.beside().at(ttl)));
             }
             None => {
-                // A hop that is known to pass the blind address on has only been slow to refill.
-                let is_last = |it: &Heard| it.expired() && (Some(it.from) != parent || router == parent);
-                match self.take_witness(id, ttl).filter(is_last) {
+                match self.take_witness(id, ttl).filter(|&it| self.may_be_last(id, ttl, it)) {
                     Some(last) => trace.walk.arrive(ttl, last),
                     None => trace.walk.give_up(ttl),
                 }

@@ -2,6 +2,7 @@
 
 use evencast_distance::Micros;
 use evencast_distance::gauge::Gauge;
+use evencast_distance::probe::Heard;
 use evencast_types::Instant;
 
 use super::trace::{Search, Trace};
@@ -47,8 +48,12 @@ impl Tracker {
         let doubts = subnet.doubts.max(is_owed.into());
         // A host can say that the way ends farther on than it does, but cannot play a gateway.
         let gap = walk.end.filter(|_| is_open && is_gateway).map(|(depth, _)| depth - 1);
+        // A witness that no survey has met may be a spine after all.
+        let is_strange =
+            |end: Heard| !is_gateway && !is_parent && subnet.finding.hints.router != Some(end.from);
+        let may_go_on = is_open || walk.end.is_some_and(|it| is_strange(it.1));
         let subnet = self.subnet_mut(id);
-        (subnet.doubts, subnet.gap, subnet.is_open) = (doubts, gap, is_open);
+        (subnet.doubts, subnet.gap, subnet.is_open) = (doubts, gap, may_go_on);
         gap.into_iter().for_each(|depth| self.hunt(id, depth));
         let Some((ttl, heard)) = passed else {
             let is_home = walk.is_closed() || (trace.is_next_door && !is_gateway && walk.passed.is_none());
