@@ -1,0 +1,29 @@
+# 5.2: a route that has shortened goes unseen
+
+**Found by** the fairness tester and the tester of hosts, both models, on real daemons and Linux routers at 44c44f3.
+
+## How it showed, and why
+| A peer read early by | When | Because |
+|---|---|---|
+| 55 ms | Its last router made no ICMP, and its provider took a shorter uplink | With no blind address nothing was traced, and the beacon went on answering. A restart took the saved finding unchecked |
+| 10 ms | The sender's own uplink had grown, and then the peer's route shortened | Growth looks like a queue for ever. Since a queue may be empty for one probe, taking it off never took a sample below the old floor |
+| Up to 10 ms | The sender's gateway failed over to a longer uplink | Some anchors took the growth for distance before the queue was seen, and the same clamp kept them there |
+
+The scripts of the last two passed once on 0.3.0, but one of them only by 0.2 ms, and the network model still showed the whole 10 ms. The listed estimator passed the first two.
+
+## The fix
+- A member with no blind address is [traced](../silence.md) by its own. If that way does not pass the beacon, its deepest hop caps that one member's credit. A host can forge hops only past the true ones, so it can lift the cap and no more.
+- In a venue of up to 256, a node that restarts checks such ways before it takes orders.
+- A queue that eight checks in a row have met, and that has not fallen for a minute, is taken off in full. A fall that rests on it must be seen twice, with a check in between. Traces count meanwhile, and the samples of a peer's own flow have the queue taken off too.
+- A subnet that moves to a slower anchor keeps the gateway's answer that ended its trace, and in a venue of up to 256 its members are asked again at once. Before, a slow router was credited until their next turns.
+  An honest member was early in 2 of 200 rehearsed open venues, and now is in none.
+
+I did not subtract the queue from every sample, because a neighbour that ends its queue between two checks would then make a far peer late by half of it.
+
+## What is left
+A peer is early until each sender's next probe, as in [5.1](5.1-lying-pays.md). A slow router with nothing prompt behind it is still credited, which is part of [5.7](5.7-other-lies.md).
+Three older reports, of a node short of cores, of a long queue at a start and of one joiner under churn, were of an earlier estimator, and I did not try them again.
+
+## Tests
+`a_shortcut_past_a_beacon_is_seen_with_no_blind_address` and `a_saved_way_is_traced_again_before_a_node_starts` in `track::tests::silence`, and
+`after_the_senders_own_uplink_has_grown_its_peers_read_together_and_a_fall_still_counts` in crates/survey/tests/estimator.

@@ -1,0 +1,45 @@
+# How a trace reads silence
+
+"Rehearsed" means the real routers' shapes in virtual time, on seeds 1 to 100 with 8 and 20 members.
+
+## The problem
+A probe for a broadcast address, or for a gateway that answers nothing, draws no reply when it has gone far enough. It also draws none at a router that is mute, flooded or out of errors,
+and none during a cut. The tracker guessed which of these it had met from how many silences there had been. One silence was the end of the way, and two were a flood.
+Bugs [5.1](bugs/5.1-lying-pays.md), [5.2](bugs/5.2-unseen-shortening.md) and [5.3](bugs/5.3-late-for-good.md) are the cases in which that guess was wrong.
+
+## The rule
+Silence alone now shows nothing. It counts only beside a **witness**: a second probe that leaves right after the first, and that is answered. A router that makes an error for the second had one to spare for the first.
+
+| Question | Witness | If it is answered |
+|---|---|---|
+| Does the way end at this depth? | An ordinary address of the subnet, with the same TTL | The last router is there, and the hop before it is the anchor |
+| Has the way left the router that is pinged? | That router's own address, with the same TTL | After two such pairs, the deepest hop that answered is credited instead |
+| For a listed site, has it left the hop that is kept? | A closed port of that hop | After three, the hop is dropped |
+
+A walk goes back from a silent depth in growing steps, and then forward past up to three silent hops, so it no longer matters where it starts. If it finds no end, the way is **open**.
+An open way keeps any farther router that still answers, unless a witness shows that the two have parted. Each routine trace of an open way also tries one depth past its anchor, which is how an anchor comes back after a cut.
+
+## Options
+| Option | |
+|---|---|
+| Go on past every silence, and take the deepest hop | It follows a shorter way, but a flood then takes a victim's whole credit. Not built |
+| Trace four more times after a retreat, and only in a pinned subnet | An earlier trial for the flaky tests. It leaves the outage and the open venue. Not used |
+| Let a host's answer say where the way ends | A host can forge that for any depth past its router. It may only make a way open, which costs it nothing and gains it nothing |
+| **Witnesses** | Chosen |
+
+## What went wrong on the way
+- **A witness can meet the spine beside a busy one,** since it has another address. In 5 of 2,000 rehearsed throws of seed 5, a sender took that spine for the last router, and credited only its own.
+  A witness that is just as deep and as far as the anchor now ends nothing, and an end at a router that no survey has met leaves the way open. None of the 2,000 has that fault now.
+- **Waiting for every saved way to be traced made a restart too slow** for the test that allows 5 s. Where a gateway answers, a node now waits only if a member does not.
+- **A member could silence its own anchor to get its beacon back.** A lost anchor now caps a beacon that lies farther off.
+
+## What it costs
+Each silent depth takes two seconds, so a way that has lost hops behind a mute gateway is followed after about 10 s in a small venue, and a start waits that long for such a member.
+Half of the rehearsed pinned venues started in 41 s, against 40 s before. A venue of over 256 does not wait, and there a search costs its router's next turns.
+
+A member whose way parts from its beacon and then meets a mute router is now credited only as far as the parting. It was credited the beacon, which could be too much or too little.
+
+## What is left
+- A liar that floods the routers on the way to its beacon, as well as those on its true way, leaves no witness. It keeps the beacon's credit from a sender that has never traced it.
+- In a venue of over 256, a silent hop before a gateway that answers is not searched behind, so the beacon stands in there until a hunt succeeds.
+- A listed site with a mute gateway keeps a hop that has a private address, since that hop cannot be asked.
