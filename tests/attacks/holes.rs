@@ -53,7 +53,6 @@ pub const OPEN: &[Trick] = &[
     FloatsUpItsWay,
     FloatsNextDoorWithAControl,
     FloatsPastAMuteHop,
-    FloatsFarPastAMuteHop,
 ];
 
 /// Runs the attack alone, since under these there may be no order to compare with a twin's.

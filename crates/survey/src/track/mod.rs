@@ -287,7 +287,9 @@ impl Tracker {
             };
             self.steep_members = self.steep_members + steep(subnet) - steep(old);
             let proof = |id: Option<SubnetId>| id.map(|it| self.subnets[&it].finding.proof);
-            let parted_at = self.peers[id.index()].parted_at.filter(|_| subnet.is_some());
+            // It says nothing of a beacon that a hunt has found since.
+            let beacons = |id: Option<SubnetId>| id.map(|it| &self.subnets[&it].finding.beacons);
+            let parted_at = self.peers[id.index()].parted_at.filter(|_| beacons(old) == beacons(subnet));
             let kept = if proof(old) == proof(subnet) { self.peers[id.index()] } else { Peer::default() };
             self.peers[id.index()] = Peer { subnet, flow: Flow::default(), parted_at, ..kept };
             subnet.into_iter().for_each(|subnet| self.subnet_mut(subnet).peers.push(id));
