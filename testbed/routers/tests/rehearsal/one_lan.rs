@@ -14,6 +14,10 @@ use crate::{Mode, Take, UNCUT, misses_in, roster, start};
 
 /// Each site has that many members on one LAN, four routers from a core.
 fn sites(sizes: &[u8]) -> World {
+    sites_with_links_of(30, sizes)
+}
+
+fn sites_with_links_of(prefix_len: u8, sizes: &[u8]) -> World {
     let mut world = World::default();
     let plan = &mut world.plan;
     let core = plan.add_router("core", 0);
@@ -21,7 +25,7 @@ fn sites(sizes: &[u8]) -> World {
         let mut above = core;
         for (link, delay_us) in (0..).zip([5000, 100, 100, 100]) {
             let router = plan.add_router("router", 0);
-            let prefix = Ipv4Net::new_assert(Ipv4Addr::new(241, site, 0, link * 4), 30);
+            let prefix = Ipv4Net::new_assert(Ipv4Addr::new(241, site, link, 0), prefix_len);
             plan.add_link([above, router], prefix, Duration::from_micros(delay_us));
             above = router;
             let unused = [240, 241].map(|first| Ipv4Net::new_assert(Ipv4Addr::new(first, site, 0, 0), 16));
@@ -77,4 +81,18 @@ fn a_node_is_fair_though_its_neighbours_are_off_or_answer_no_ping() {
         while node.poll_output().is_some() {}
     }
     assert_eq!(node.one_way(NodeId(3)), Some(Duration::ZERO));
+}
+
+fn remote_members_are_credited_across_links_of(prefix_len: u8) -> bool {
+    let world = sites_with_links_of(prefix_len, &[30, 1, 1, 1, 1]);
+    let take = Take { overtime: Duration::from_secs(90), ..Take::default() };
+    let venue = start(&world, &mut Network::new(&world, take.fortune), &roster(&world, Mode::Open), &take);
+    (30..34).all(|id| venue.nodes[0].one_way(NodeId(id)) > Some(Duration::from_millis(10)))
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.8")]
+fn a_venue_of_over_32_credits_its_members_across_wide_links() {
+    assert!(remote_members_are_credited_across_links_of(30));
+    assert!(remote_members_are_credited_across_links_of(24), "open bug 5.8");
 }
