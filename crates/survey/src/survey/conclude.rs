@@ -107,6 +107,12 @@ impl Inquiry {
             return self.conclude();
         }
         let real = if blind.is_some() { end } else { self.deepest_backed(end)? };
+        // Where links are numbered as widely as LANs, every hop answers and the sampled checks back none.
+        let all_answer = Ttl::FIRST.to(end).all(|depth| self.evidence.known_hop(depth).is_some());
+        if !self.plan.is_thorough && real == Ttl::FIRST && end > self.own_hops() && all_answer {
+            self.plan.is_thorough = true;
+            return self.conclude();
+        }
         // A host can hold a queue in its own router's uplink, so a hop that may be that router earns nothing.
         // A public hop that has failed its checks is a sign of forgery, as a private or silent one is not.
         let leads_on = blind.is_none()

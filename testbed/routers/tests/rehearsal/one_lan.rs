@@ -83,16 +83,21 @@ fn a_node_is_fair_though_its_neighbours_are_off_or_answer_no_ping() {
     assert_eq!(node.one_way(NodeId(3)), Some(Duration::ZERO));
 }
 
-fn remote_members_are_credited_across_links_of(prefix_len: u8) -> bool {
+fn least_remote_credit_across_links_of(prefix_len: u8) -> Option<Duration> {
     let world = sites_with_links_of(prefix_len, &[30, 1, 1, 1, 1]);
     let take = Take { overtime: Duration::from_secs(90), ..Take::default() };
     let venue = start(&world, &mut Network::new(&world, take.fortune), &roster(&world, Mode::Open), &take);
-    (30..34).all(|id| venue.nodes[0].one_way(NodeId(id)) > Some(Duration::from_millis(10)))
+    (30..34).map(|id| venue.nodes[0].one_way(NodeId(id))).min()?
 }
 
 #[test]
-#[should_panic(expected = "open bug 5.8")]
-fn a_venue_of_over_32_credits_its_members_across_wide_links() {
-    assert!(remote_members_are_credited_across_links_of(30));
-    assert!(remote_members_are_credited_across_links_of(24), "open bug 5.8");
+fn a_venue_of_over_32_credits_the_shared_routers_where_links_are_as_wide_as_lans() {
+    assert_eq!(least_remote_credit_across_links_of(24), Some(Duration::from_micros(5320)));
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.15")]
+fn wide_links_cost_a_member_no_credit() {
+    let narrow = least_remote_credit_across_links_of(30).unwrap();
+    assert_eq!(least_remote_credit_across_links_of(24), Some(narrow), "open bug 5.15");
 }

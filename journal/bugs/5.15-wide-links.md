@@ -1,0 +1,19 @@
+# 5.15: links that are numbered as /24s cost an unlisted member its credit
+
+**Found by** the tester of public bug reports, a model, on real Linux routers at 44c44f3, as one part of bug 5.8. **Partly fixed.**
+
+## How it showed
+With /24s between routers, a venue of 34 credited none of its remote members, even for the routers that all ways share. All were `disputed`. A venue of 24 credited those routers.
+
+## The cause
+A hop whose address lies in a LAN of the router before it may be a host's forgery, so it is not believed. A thorough survey also believes the hops that a probe to a blind address outside the
+member's block passes. Above 32 members voters only sample their checks, skipped that one, and so proved no hop at all.
+
+## The fix
+A sampled survey in which every hop answers and none is backed goes on as a thorough one. In the rehearsal the members' credit rose from nothing to 5.3 ms of the 10.5 ms that they are due (simulated).
+
+## What is left
+The hops inside the member's own site are still not believed, in a venue of any size, and it is told `unbacked`. A host on a wide link can answer ARP for any free address there and play the next router, so I know of no safe rule. Listing the site mends it.
+
+## Tests
+In the rehearsal's `one_lan`, `a_venue_of_over_32_credits_the_shared_routers_where_links_are_as_wide_as_lans` fails without the fix, and `wide_links_cost_a_member_no_credit` is expected to fail.
