@@ -2,7 +2,7 @@
 
     python3 tests/open_bugs/run.py target/debug/evencast [--all] [SCRIPT...]
 
-It fails if a script's set-up does. A script whose docstring has a line "Not in CI:" runs only with --all, or by name.
+It fails if a set-up does. A script whose docstring has a line "Not in CI:" runs only with --all.
 """
 
 import argparse
