@@ -62,7 +62,8 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Roster { note } => of_roster_note(note),
         Frame::Note { note } => Requests.pays(10_000 + note.len() * 20),
         Frame::Solicit { .. } | Frame::Recover { .. } | Frame::Recovered { .. } => Requests.pays(20_000),
-        Frame::Closing { .. } | Frame::Stance { .. } => Requests.pays(2_000),
+        Frame::Closing { .. } | Frame::Stance { .. } | Frame::Objection { .. } => Requests.pays(2_000),
+        Frame::Settle { .. } | Frame::Canvass { .. } | Frame::Canvassed { .. } => Requests.pays(30_000),
         Frame::Contest { .. } | Frame::Inquire { .. } => Requests.pays(60_000),
         Frame::Fork { .. } => Proofs.pays(6_000),
     }

@@ -120,11 +120,12 @@ impl Attester {
                 };
                 self.syncing.push_back((publisher, Answer::Promise(answer)));
             }
-            // An acknowledgement covers all before it, so none is given while some of that is damaged.
-            if watch.is_current && end > Sequence::ZERO && !damaged.iter().any(|it| it.publisher == publisher)
-            {
+            if watch.is_current && end > Sequence::ZERO {
+                let damaged =
+                    damaged.iter().filter(|hole| hole.publisher == publisher).map(|hole| hole.last.end);
+                let whole_from = damaged.fold(word.whole_from, Sequence::max);
                 streams.give_word(Word { acknowledged: end, ..streams.word(publisher) });
-                self.syncing.push_back((publisher, Answer::Ack { end, whole_from: word.whole_from }));
+                self.syncing.push_back((publisher, Answer::Ack { end, whole_from }));
             }
         }
         self.rest_until = now + SYNC_EVERY.max(context.rest_after(self.syncing.len()));

@@ -2,13 +2,16 @@
 //!
 //! An honest publisher opens an epoch only once two thirds of them have said that they hold nothing newer. So
 //! they consent. A confirmed order has been acknowledged by two thirds, and too many of those object.
+//!
+//! Those that consented may have stopped or left by the time that a holder of a stray asks. It is then enough that a
+//! third say the opening is [settled](super::review), since one of them is honest and has counted for itself.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Now, Sequence};
 
-use crate::confirm::jury::{decisive, witnesses_of};
+use crate::confirm::jury::{believable, decisive, witnesses_of};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::Store;
@@ -19,6 +22,7 @@ use crate::wire::{Frame, Stance};
 const ASK_EVERY: Duration = Duration::from_millis(400);
 /// A refused opening is put to the witnesses again, ever more rarely, since they may have changed.
 const LONGEST_PAUSE: Duration = Duration::from_secs(120);
+const ROUNDS_BEFORE_RECOUNT: u32 = 16;
 
 #[derive(Default)]
 struct Contest {
@@ -28,7 +32,12 @@ struct Contest {
     pending: BTreeMap<NodeId, bool>,
     /// How many more must consent.
     needed: usize,
+    /// How many more must say that it is settled, which does as well.
+    short_of_settled: usize,
+    /// The witnesses that have not said so.
+    unsettled: Vec<NodeId>,
     pause: Duration,
+    rounds: u32,
     due: Instant,
 }
 
@@ -73,9 +82,12 @@ impl Contests {
             contest.pause = if is_refused { (contest.pause * 2).min(LONGEST_PAUSE) } else { ASK_EVERY };
             let witnesses = witnesses_of(&context.roster, publisher);
             let has_left = contest.pending.keys().any(|id| witnesses.binary_search(id).is_err());
-            if is_new || is_refused || has_left {
+            // Those that have consented are asked again now and then, since they may have settled it since.
+            contest.rounds += 1;
+            if is_new || is_refused || has_left || contest.rounds.is_multiple_of(ROUNDS_BEFORE_RECOUNT) {
                 (contest.end, contest.needed) = (opening.header.end(), decisive(witnesses.len()));
-                contest.pending = witnesses.into_iter().map(|id| (id, false)).collect();
+                contest.pending = witnesses.iter().map(|&id| (id, false)).collect();
+                (contest.short_of_settled, contest.unsettled) = (believable(witnesses.len()), witnesses);
             }
             contest.due = now + contest.pause;
             own.extend(contest.pending.contains_key(&context.me).then_some(opening));
@@ -96,17 +108,21 @@ impl Contests {
         context: &mut Context,
         streams: &mut Streams<L>,
         from: NodeId,
-        Stance { publisher, end, objects }: Stance,
+        Stance { publisher, end, objects, is_settled }: Stance,
     ) {
         let Some(contest) = self.all.get_mut(&publisher).filter(|it| it.end == end) else { return };
         if objects {
             contest.pending.entry(from).and_modify(|objects| *objects = true);
-        } else if contest.needed > 0 && contest.pending.remove(&from).is_some() {
-            contest.needed -= 1;
-            if contest.needed == 0 {
-                contest.end = Sequence::ZERO;
-                streams.follow_contested::<S>(now, context, publisher, end);
-            }
+            return;
+        }
+        if contest.pending.remove(&from).is_some() {
+            contest.needed = contest.needed.saturating_sub(1);
+        }
+        let settling = contest.unsettled.extract_if(.., |witness| is_settled && *witness == from).count();
+        contest.short_of_settled = contest.short_of_settled.saturating_sub(settling);
+        if contest.needed == 0 || contest.short_of_settled == 0 {
+            contest.end = Sequence::ZERO;
+            streams.follow_contested::<S>(now, context, publisher, end);
         }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Sequence};
 use rand::seq::IndexedRandom;
 
-use crate::confirm::jury::{believable, witnesses_of};
+use crate::confirm::jury::{believable, decisive, elders_of, witnesses_of};
 use crate::context::{Context, quorum};
 use crate::crypto::Suite;
 use crate::session::seal::first_word;
@@ -37,8 +37,19 @@ pub(crate) struct Inquiry {
     places: Vec<Place>,
     /// How many more must say that the chain is final.
     short_of_final: usize,
+    jury: Jury,
     /// When to call [`Self::conclude`].
     pub due: Instant,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Jury {
+    /// A leaver's fellow members, who are asked first where later ones are most of the venue.
+    Elders,
+    /// The chain cannot be final while enough elders to name a closing have not said that it is.
+    Present { may_be_final: bool },
+    /// A barred member's chain has two versions, so it takes enough witnesses to rule the other out.
+    OfBarred,
 }
 
 pub(crate) enum Finding {
@@ -51,14 +62,34 @@ pub(crate) enum Finding {
 }
 
 impl Inquiry {
-    pub fn open(now: Instant, context: &mut Context, publisher: NodeId, after: Sequence) -> Self {
-        Self::ask(now, context, publisher, after, Sequence::MAX)
+    pub fn open<L: Store>(
+        now: Instant,
+        context: &mut Context,
+        streams: &Streams<L>,
+        publisher: NodeId,
+    ) -> Self {
+        let jury = if streams.is_barred(publisher) { Jury::OfBarred } else { Jury::Elders };
+        Self::ask(now, context, jury, publisher, streams.head(publisher).end, Sequence::MAX)
     }
 
-    fn ask(now: Instant, context: &mut Context, publisher: NodeId, after: Sequence, until: Sequence) -> Self {
-        let mut unanswered = witnesses_of(&context.roster, publisher);
-        let needed = believable(unanswered.len()).max(1);
-        let short_of_final = quorum(unanswered.len()).max(1);
+    fn ask(
+        now: Instant,
+        context: &mut Context,
+        jury: Jury,
+        publisher: NodeId,
+        after: Sequence,
+        until: Sequence,
+    ) -> Self {
+        let elders = if jury == Jury::Elders { elders_of(&context.roster, publisher) } else { None };
+        let (jury, needed, short_of_final, mut unanswered) = if let Some((elders, needed)) = elders {
+            let others = elders.iter().filter(|&&elder| elder != context.me).count();
+            (jury, needed, (others + 1).saturating_sub(needed), elders)
+        } else {
+            let jury = if jury == Jury::Elders { Jury::Present { may_be_final: true } } else { jury };
+            let witnesses = witnesses_of(&context.roster, publisher);
+            let needed = if jury == Jury::OfBarred { decisive } else { believable };
+            (jury, needed(witnesses.len()).max(1), quorum(witnesses.len()).max(1), witnesses)
+        };
         unanswered.retain(|&witness| witness != context.me);
         let question = Question { publisher, after, until, keys: print_of_keys(context, publisher) };
         context.send_to_all(unanswered.iter().copied(), &Frame::Inquire { question });
@@ -71,6 +102,7 @@ impl Inquiry {
             needed,
             places: Vec::new(),
             short_of_final,
+            jury,
             due: now + PATIENCE,
         }
     }
@@ -95,11 +127,27 @@ impl Inquiry {
 
     /// None if the witnesses have been asked again.
     pub fn conclude(&mut self, now: Instant, context: &mut Context) -> Option<Finding> {
+        let finding = self.conclude_with_this_jury(now, context)?;
+        if self.jury == Jury::OfBarred && matches!(finding, Finding::Unclosed) {
+            return Some(Finding::Final);
+        }
+        if self.jury != Jury::Elders || matches!(finding, Finding::Closed(_)) {
+            return Some(finding);
+        }
+        let jury = Jury::Present { may_be_final: self.short_of_final == 0 };
+        *self = Self::ask(now, context, jury, self.publisher, self.after, Sequence::MAX);
+        None
+    }
+
+    fn conclude_with_this_jury(&mut self, now: Instant, context: &mut Context) -> Option<Finding> {
         self.places.sort_unstable_by_key(|place| std::cmp::Reverse(place.end));
         if let Some(&closing) = self.places.iter().find(|&&place| self.is_agreed(place)) {
             return Some(Finding::Closed(closing));
         }
-        if self.short_of_final == 0 && has_left(context, self.publisher) {
+        if self.short_of_final == 0
+            && self.jury == (Jury::Present { may_be_final: true })
+            && has_left(context, self.publisher)
+        {
             return Some(Finding::Final);
         }
         let Some(reached) = self.places.get(self.needed - 1..).filter(|it| !it.is_empty()) else {
@@ -114,7 +162,7 @@ impl Inquiry {
         let until = next.end.min(self.until - 1);
         *self = Self {
             questions: self.questions + 1,
-            ..Self::ask(now, context, self.publisher, self.after, until)
+            ..Self::ask(now, context, self.jury, self.publisher, self.after, until)
         };
         None
     }
@@ -147,10 +195,10 @@ pub(crate) fn answer<S: Suite, L: Store>(
     let released = streams.released(now, publisher, embargo_for(context.rtt(to)));
     let end = if after >= released {
         Sequence::ZERO
-    } else if keys == print_of_keys(context, publisher) {
+    } else if keys == print_of_keys(context, publisher) && !streams.is_barred(publisher) {
         streams.closing::<S>(&context.roster, publisher, after)?
     } else {
-        // One of the two lacks the newest roster, so the asker may be able to check no signature at all.
+        // One of the two lacks the newest roster, or the member is barred. So the asker may be able to trust no signature.
         released
     };
     let place = streams.place_by(publisher, end.min(until).min(released))?;

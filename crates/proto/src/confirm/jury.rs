@@ -2,9 +2,11 @@
 
 use evencast_types::{NodeId, Roster};
 
+const MOST_WITNESSES: usize = 128;
+
 /// In order of id. A member that has left has witnesses too, for the orders that it left behind.
 pub(crate) fn witnesses_of(roster: &Roster, publisher: NodeId) -> Vec<NodeId> {
-    let count = (roster.ids().len().saturating_sub(1) / 4).clamp(48, 128);
+    let count = (roster.ids().len().saturating_sub(1) / 4).clamp(48, MOST_WITNESSES);
     let mut ids = roster.draw(&[b"witnesses", &publisher.0.to_le_bytes()[..]].concat(), count + 1);
     ids.retain(|&id| id != publisher);
     ids.truncate(count);
@@ -12,9 +14,41 @@ pub(crate) fn witnesses_of(roster: &Roster, publisher: NodeId) -> Vec<NodeId> {
     ids
 }
 
+/// Members who joined after `leaver` had left hold its orders only once they have been told of them. Where they are
+/// most of the venue, this gives witnesses from among the others, and how many of those hold an honest one.
+/// It takes the history of a venue with signers.
+pub(crate) fn elders_of(roster: &Roster, leaver: NodeId) -> Option<(Vec<NodeId>, usize)> {
+    let gone = roster.member(leaver).is_none() && roster.has_signers();
+    let left_at = roster
+        .key_spans(leaver)
+        .iter()
+        .filter(|_| gone)
+        .filter_map(|span| span.end)
+        .map(|end| end.roster)
+        .max()?;
+    let was_there = |id: &NodeId| {
+        let mut spans = roster.key_spans(*id).iter();
+        *id != leaver
+            && spans.any(|span| span.from < left_at && span.end.is_none_or(|end| end.roster >= left_at))
+    };
+    let mut elders = roster.draw(&[b"elders", &leaver.0.to_le_bytes()[..]].concat(), roster.ids().len());
+    elders.retain(was_there);
+    let (remaining, at_first) =
+        (elders.len(), elders.len() + roster.retired_ids().iter().copied().filter(was_there).count());
+    elders.truncate(MOST_WITNESSES);
+    // Those that have left since may all have been honest, so the third is of all who were there.
+    let needed = believable((at_first * elders.len()).div_ceil(remaining.max(1))).max(1);
+    (2 * remaining <= roster.ids().len() && needed <= elders.len()).then_some((elders, needed))
+}
+
 /// So many hold an honest one. A confirmed order is on the disks of at least as many honest ones.
 pub(crate) fn believable(witnesses: usize) -> usize {
     witnesses.div_ceil(3)
+}
+
+/// So many leave too few for a quorum.
+pub(crate) fn blocking(witnesses: usize) -> usize {
+    witnesses / 3 + 1
 }
 
 /// So many hold an honest one of any quorum that confirmed an order.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, Sequence, WallTime};
 use rand::Rng;
 
+use crate::confirm::attendance::Attendance;
 use crate::confirm::jury::witnesses_of;
 use crate::context::{Context, quorum};
 use crate::wire::{Frame, Recovered};
@@ -30,6 +31,8 @@ const STALLED_AFTER: Duration = Duration::from_millis(1500);
 /// A witness can lose its disk unseen, so an acknowledgement counts for only this long. Solicits renew it before then.
 const ACK_LIFE: Duration = Duration::from_secs(2);
 const RENEW_AFTER: Duration = ACK_LIFE.saturating_sub(STALLED_AFTER);
+/// Witnesses that were only slow have acknowledged by the shorter of these. The longer makes up for a loss.
+const SETTLE_AFTER: [Duration; 2] = [Duration::from_secs(1), Duration::from_millis(50)];
 
 #[derive(Default)]
 struct Witness {
@@ -55,6 +58,11 @@ pub(crate) struct Witnesses {
     opening: Sequence,
     /// Where the chain ended when this epoch opened.
     inherited: Sequence,
+    /// When to ask the witnesses to settle this epoch's opening, the latest first. None until it is confirmed.
+    settle_at: Option<Vec<Instant>>,
+    /// The end of that opening, once it has been sent.
+    opening_end: Option<Sequence>,
+    pub attendance: Attendance,
     confirmed: Sequence,
     /// Since when a batch that has been sent has gone without any progress in confirmation.
     waiting_since: Option<Instant>,
@@ -70,6 +78,9 @@ impl Witnesses {
             recovery,
             opening: Sequence::MAX,
             inherited: Sequence::ZERO,
+            settle_at: None,
+            opening_end: None,
+            attendance: Attendance::default(),
             confirmed: Sequence::ZERO,
             waiting_since: None,
             is_stalled: false,
@@ -79,11 +90,13 @@ impl Witnesses {
 
     pub fn follow_roster(&mut self, now: Instant, context: &mut Context, head: Sequence) {
         let ids = witnesses_of(&context.roster, context.me);
+        self.attendance.follow_roster();
+        let solicit = Frame::Solicit { end: self.current(head) };
         self.all.retain(|witness| ids.binary_search(&witness.id).is_ok());
         for (place, id) in ids.into_iter().enumerate() {
             if self.all.get(place).is_none_or(|witness| witness.id != id) {
                 self.all.insert(place, Witness { id, ..Witness::default() });
-                context.send(id, &Frame::Solicit { end: Sequence::ZERO });
+                context.send(id, &solicit);
             }
         }
         if self.recovery.is_none() {
@@ -92,10 +105,40 @@ impl Witnesses {
     }
 
     /// The peer may have started again, on another disk.
-    pub fn handle_session(&mut self, context: &mut Context, peer: NodeId) {
+    pub fn handle_session(&mut self, context: &mut Context, peer: NodeId, head: Sequence) {
+        let (end, to_settle) = (self.current(head), self.opening_end.filter(|_| self.is_in_doubt()));
         if let Some(witness) = self.get_mut(peer) {
             witness.acked = Range::default();
-            context.send(peer, &Frame::Solicit { end: Sequence::ZERO });
+            context.send(peer, &Frame::Solicit { end });
+            to_settle.into_iter().for_each(|end| context.send(peer, &Frame::Settle { end }));
+        }
+    }
+
+    /// What a witness may be asked to stand by. Before this epoch's opening, the head may be a stray.
+    fn current(&self, head: Sequence) -> Sequence {
+        if head >= self.opening { head } else { Sequence::ZERO }
+    }
+
+    /// A witness that has neither attested to this start nor acknowledged its opening may hold a stray. The others are
+    /// then asked to settle the opening, while those that confirmed it are still there to say so.
+    pub fn ask_to_settle(&mut self, now: Instant, context: &mut Context) {
+        let Some(end) = self.opening_end.filter(|_| self.confirmed >= self.opening) else { return };
+        let times = self
+            .settle_at
+            .get_or_insert_with(|| SETTLE_AFTER.map(|wait| now + wait + context.slowness()).into());
+        if times.pop_if(|at| *at <= now).is_some() && self.is_in_doubt() {
+            context.send_to_all(self.all.iter().map(|witness| witness.id), &Frame::Settle { end });
+        }
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        !self.all.iter().all(|it| it.acked.end >= self.opening || it.attests(self.opening, self.inherited))
+    }
+
+    /// There is `cause` if some peer has lately been silent.
+    pub fn call_the_roll(&mut self, now: Instant, context: &mut Context, cause: bool) {
+        if self.waiting_since.is_none() {
+            self.attendance.review(now, context, self.all.iter().map(|witness| witness.id), cause);
         }
     }
 
@@ -117,16 +160,17 @@ impl Witnesses {
     }
 
     pub fn is_confirming(&self) -> bool {
-        self.waiting_since.is_none() || !self.is_stalled
+        !self.attendance.is_short && (self.waiting_since.is_none() || !self.is_stalled)
     }
 
     pub fn timeout(&self) -> Instant {
-        self.next_request
+        self.settle_at.iter().flatten().copied().fold(self.next_request, Instant::min)
     }
 
     /// `head` is the end of this node's own chain as far as it has been handed over, and `signed`
     /// the end of all that it knows it signed before this start.
     pub fn handle_timeout(&mut self, now: Now, context: &mut Context, head: Sequence, signed: Sequence) {
+        self.ask_to_settle(now.mono, context);
         if now.mono < self.next_request {
             return;
         }
@@ -163,7 +207,7 @@ impl Witnesses {
 
     /// False if the answer is not to the question now asked.
     pub fn handle_recovered(&mut self, from: NodeId, answer: Recovered) -> bool {
-        let is_current = self.recovery.as_ref().is_some_and(|recovery| recovery.proposal == answer.proposal);
+        let is_current = self.recovery.as_ref().map_or(self.opening, |it| it.proposal) == answer.proposal;
         self.get_mut(from).filter(|_| is_current).map(|witness| witness.answer = Some(answer)).is_some()
     }
 
@@ -210,6 +254,7 @@ impl Witnesses {
 
     /// This node's own chain has reached `head`.
     pub fn handle_released(&mut self, now: Instant, head: Sequence) {
+        self.opening_end = self.opening_end.or((head >= self.opening).then_some(head));
         if self.all.is_empty() {
             self.confirmed = head;
         }
@@ -228,6 +273,7 @@ impl Witnesses {
             let mut acks: Vec<_> = ahead().collect();
             self.confirmed = *acks.select_nth_unstable_by(needed - 1, |a, b| b.cmp(a)).1;
             self.waiting_since = None;
+            self.attendance.handle_quorum(now);
         }
         if self.confirmed >= head {
             (self.waiting_since, self.next_request) = (None, Instant::NEVER);

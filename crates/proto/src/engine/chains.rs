@@ -3,21 +3,22 @@
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Now, Sequence};
+use rand::seq::IteratorRandom;
 
 use super::Core;
 use crate::admission::cost;
 use crate::admission::intake::Source;
 use crate::confirm::attest::objects_to;
-use crate::confirm::inquiry;
+use crate::confirm::{inquiry, review};
 use crate::crypto::Suite;
 use crate::repair::Grounds;
 use crate::repair::anti_entropy::{page_ids, print};
 use crate::store::Store;
-use crate::stream::embargo::EMBARGO;
+use crate::stream::embargo::{EMBARGO, embargo_for};
 use crate::stream::{Change, Checked};
 use crate::wire::batch::{Batch, Receipt};
 use crate::wire::fork::{Fork, ForkKind};
-use crate::wire::{Frame, Head, Ping, PrintedHead, Question, Stance};
+use crate::wire::{Canvassed, Frame, Head, Ping, PrintedHead, Question, Stance};
 
 /// A hole may be only two datagrams that swapped places.
 const REORDER_WAIT: Duration = Duration::from_micros(300);
@@ -67,7 +68,18 @@ impl<S: Suite, L: Store> Core<S, L> {
     pub(super) fn handle_heads(&mut self, now: Instant, from: NodeId, ping: Ping, heads: &[PrintedHead]) {
         let grounds = if self.anti_entropy.is_sweeping() { Grounds::Start } else { Grounds::Hearsay };
         self.anti_entropy.handle_pong(now, &mut self.context, from, ping);
+        self.witnesses.attendance.handle_pong(now, from);
         let Some(asked) = page_ids(&self.context, ping.page) else { return };
+        let is_lower = |it: &&PrintedHead| {
+            asked.contains(&it.publisher)
+                && self.follows(it.publisher)
+                && it.end < self.streams.head(it.publisher).end
+        };
+        // Each takes a look in the log, so only one is tried.
+        let lower: Vec<_> = heads.iter().filter(is_lower).collect();
+        if let Some(&PrintedHead { publisher, end, .. }) = lower.into_iter().choose(&mut self.context.rng) {
+            self.appeals.handle_lower_head(now, &mut self.context, &self.streams, Head { publisher, end });
+        }
         let mut has_sent_receipt = false;
         for &PrintedHead { publisher, end, print: theirs } in heads {
             if !asked.contains(&publisher) {
@@ -147,14 +159,38 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     pub(super) fn handle_contest(&mut self, now: Instant, from: NodeId, opening: &Receipt, stray: Sequence) {
-        if let Some(stance) = self.stance(now, opening, stray) {
-            self.context.send(from, &Frame::Stance { stance });
+        let Some(stance @ Stance { publisher, end, objects, .. }) = self.stance(now, opening, stray) else {
+            return;
+        };
+        self.context.send(from, &Frame::Stance { stance });
+        let released = self.streams.released(now, publisher, embargo_for(self.context.rtt(from)));
+        if objects
+            && let Some(passed) = self.streams.batch_after(publisher, opening.header.previous.end)
+            && passed.header().end() <= released
+        {
+            self.context.send(from, &Frame::Objection { end, passed: Box::new(passed.receipt()) });
+        }
+    }
+
+    pub(super) fn handle_canvass(&mut self, now: Instant, from: NodeId, publisher: NodeId, until: Sequence) {
+        self.neighbours.name_due(now, &mut self.streams);
+        if let Ok(place) = review::answer(now, &self.context, &self.streams, from, publisher, until) {
+            self.context.send(from, &Frame::Canvassed { answer: Canvassed { publisher, place } });
+        }
+    }
+
+    pub(super) fn handle_canvassed(&mut self, from: NodeId, answer: Canvassed) {
+        let before = self.streams.appended;
+        self.reviews.handle_answer(self.context.me, &mut self.streams, from, answer);
+        if self.streams.appended > before {
+            self.wanted = self.streams.appended;
         }
     }
 
     /// None while this node is in no state to say. `stray` is the first batch that the asker would lose, or zero.
     fn stance(&mut self, now: Instant, opening: &Receipt, stray: Sequence) -> Option<Stance> {
-        let publisher = Some(opening.header.publisher).filter(|&id| self.context.has_chain(id))?;
+        let publisher =
+            Some(opening.header.publisher).filter(|&id| self.has_started && self.context.has_chain(id))?;
         self.neighbours.name_due(now, &mut self.streams);
         // Anyone can make an opening up, and must not learn from the answer that an order has just come.
         let (named, head) = (self.streams.named(publisher), self.streams.head(publisher).end);
@@ -164,7 +200,10 @@ impl<S: Suite, L: Store> Core<S, L> {
         let own = self.streams.successor(publisher, opening.header.previous.end).ok()?;
         let objects = (own == stray || own == Sequence::ZERO || stray == Sequence::ZERO)
             && objects_to(&self.streams, &opening.header, limit).ok()?;
-        Some(Stance { publisher, end: opening.header.end(), objects })
+        let end = opening.header.end();
+        let is_settled = end <= self.streams.word(publisher).settled
+            && self.streams.is_in_chain(publisher, opening.place()).ok()?;
+        Some(Stance { publisher, end, objects, is_settled })
     }
 
     pub(super) fn handle_stance(&mut self, now: Now, from: NodeId, stance: Stance) {

@@ -28,9 +28,11 @@ use evencast_distance::{Estimator, Probe, Readiness};
 use evencast_types::{Instant, NodeId, Now, OrderId, PublicKey, Refusal, Roster, Sequence};
 use rand::Rng;
 
+use crate::confirm::appeal::Appeals;
 use crate::confirm::attest::Attester;
 use crate::confirm::bars::Hearsay;
 use crate::confirm::contest::Contests;
+use crate::confirm::review::Reviews;
 use crate::confirm::witnesses::Witnesses;
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
@@ -124,6 +126,8 @@ pub struct Core<S: Suite, L> {
     anti_entropy: AntiEntropy,
     attester: Attester,
     contests: Contests,
+    appeals: Appeals,
+    reviews: Reviews,
     hearsay: Hearsay,
     witnesses: Witnesses,
     publisher: Publisher,
@@ -184,6 +188,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             anti_entropy: AntiEntropy::new(now.mono, &mut context, is_blank),
             attester: Attester::default(),
             contests: Contests::default(),
+            appeals: Appeals::default(),
+            reviews: Reviews::default(),
             hearsay: Hearsay::default(),
             witnesses: Witnesses::new(now.mono),
             supplies: Supplies::default(),
@@ -207,6 +213,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             context,
         };
         core.follow_roster(now.mono, None);
+        core.reviews.follow_roster(now.mono, &core.context, None);
         core
     }
 
@@ -219,6 +226,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.estimator.set_roster(now.mono, Arc::clone(&roster));
         let old = std::mem::replace(&mut self.context.roster, roster);
         self.follow_roster(now.mono, Some(&old));
+        self.reviews.follow_roster(now.mono, &self.context, Some(old));
     }
 
     fn follow_roster(&mut self, now: Instant, old: Option<&Roster>) {
@@ -294,7 +302,11 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.fleet.timeout(),
             self.borrower.timeout(),
             self.shares_timeout(),
-            if self.has_started { self.attester.timeout() } else { Instant::NEVER },
+            if self.has_started {
+                self.attester.timeout().min(self.reviews.timeout())
+            } else {
+                Instant::NEVER
+            },
         ];
         timeouts.into_iter().fold(Instant::NEVER, Instant::min)
     }
@@ -336,6 +348,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.wanted = self.wanted.max(mark);
             self.attester.handle_durable(&mut self.context, self.durable);
         }
+        if self.has_started {
+            self.reviews.handle_timeout(now.mono, &mut self.context, &mut self.streams);
+            self.witnesses.call_the_roll(now.mono, &mut self.context, self.anti_entropy.has_doubts());
+        }
         self.try_to_open(now);
         if self.is_chain_reported && self.publisher.is_unannounced() {
             let (publisher, mut signing) = self.signing(now);
@@ -357,7 +373,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.witnesses.finish_recovery(now.mono, head, head.max(self.publisher.unsent_end()))
         {
             self.repair.forget(me);
-            self.streams.forget_waiting(me);
+            self.streams.forget_rivals(me);
             let (publisher, mut signing) = self.signing(now);
             publisher.open::<S, L>(&mut signing, tip, first);
         }
@@ -475,7 +491,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 && !(self.repair.is_lagging() || self.anti_entropy.is_cut_off()),
             roster_agreed,
             cut_off: self.anti_entropy.is_cut_off(),
-            confirming: self.witnesses.is_confirming(),
+            confirming: self.witnesses.is_confirming() && !self.anti_entropy.is_cut_off(),
             disk_ok: self.streams.store.has_room() && self.streams.store.is_whole(),
         }
     }

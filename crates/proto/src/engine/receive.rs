@@ -57,7 +57,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.locality.is_announced() {
             self.locality.tell(&mut self.context, [peer]);
         }
-        self.witnesses.handle_session(&mut self.context, peer);
+        let head = self.streams.head(self.context.me).end;
+        self.witnesses.handle_session(&mut self.context, peer, head);
         self.estimator.handle_peer_up(now, peer);
         self.renew_bypass(peer);
         self.leases.forget(peer);
@@ -173,11 +174,22 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.publisher.throttle.handle_ration(now, from, ration, self.witnesses.count());
                 let head = self.streams.head(self.context.me).end;
                 self.witnesses.handle_ack(now, from, whole_from..end, head, self.publisher.accepted());
+                self.witnesses.ask_to_settle(now, &mut self.context);
             }
             Frame::Inquire { question } => self.handle_inquire(now, from, question),
             Frame::Closing { closing } => self.repair.handle_closing(now, &self.context, from, closing),
             Frame::Contest { opening, stray } => self.handle_contest(now, from, &opening, stray),
             Frame::Stance { stance } => self.handle_stance(arrived, from, stance),
+            Frame::Objection { end, passed } if self.follows(passed.header.publisher) => {
+                self.appeals.handle_objection(&mut self.context, &mut self.streams, from, end, *passed);
+            }
+            Frame::Settle { end } => {
+                self.reviews.handle_request(now, &self.context, from, end, self.streams.word(from))
+            }
+            Frame::Canvass { publisher, until } if self.context.has_chain(publisher) => {
+                self.handle_canvass(now, from, publisher, until)
+            }
+            Frame::Canvassed { answer } => self.handle_canvassed(from, answer),
             Frame::Recover { proposal, head } => self.handle_recover(arrived, from, proposal, head),
             Frame::Recovered { answer } if self.witnesses.handle_recovered(from, answer) => {
                 self.handle_claim(
@@ -238,7 +250,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         if !timed && self.repair.mender.take(arrived, &mut self.streams.store, &batch) {
             return;
         }
-        if !self.follows(publisher) {
+        // A barred member's signature shows nothing, as if its key had ended. Its witnesses say what stands.
+        let is_barred = self.follows(publisher) && self.streams.is_barred(publisher);
+        if !self.follows(publisher) || (is_barred && timed) {
             return self.context.counters.dropped_unasked += 1;
         }
         let (batch_bytes, late_ns) = (batch.bytes().len(), arrived.wall.nanos_after(header.instant));
@@ -262,6 +276,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         } else if is_closed {
             self.streams.take_closed::<S>(arrived, &mut self.context, batch);
             self.follow_changes(arrived.mono);
+        } else if is_barred {
+            self.handle_unsigned(arrived, from, &batch);
         } else if !(timed && self.leave_unchecked(arrived, &batch)) {
             let roster = &self.context.roster;
             let signed = proven.or_else(|| {

@@ -30,6 +30,8 @@ const SWEEP_PEERS: usize = 12;
 /// How long it waits for their answers. That doubles up to the second, so that a crowded start does not feed itself.
 const SWEEP_PATIENCE: [Duration; 2] = [Duration::from_millis(400), Duration::from_millis(3200)];
 const FORKS_PER_PONG: usize = 2;
+const GREETING: Duration = Duration::from_secs(1);
+const GREETING_EACH: Duration = Duration::from_millis(1);
 /// A ping this late shows that the node was paused.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -48,6 +50,8 @@ pub(crate) struct AntiEntropy {
     /// The last peers to be drawn for a ping, until they answer, however late.
     drawn: VecDeque<NodeId>,
     contact: Contact,
+    /// Until then a starting node may not have had time to reach its peers.
+    greets_until: Instant,
     /// Empty once every page has enough answers.
     sweep: Vec<Swept>,
     pub rosters: RosterCheck,
@@ -61,6 +65,7 @@ impl AntiEntropy {
             page: context.rng.random_range(0..pages(context)),
             drawn: VecDeque::new(),
             contact: Contact::default(),
+            greets_until: now + GREETING + GREETING_EACH * context.peer_count() as u32,
             sweep: vec![Swept::default(); pages(context).into()],
             rosters: RosterCheck::new(now, is_blank),
         }
@@ -78,6 +83,11 @@ impl AntiEntropy {
         self.contact.cut_off
     }
 
+    /// Whether some peer has just left a ping unanswered.
+    pub fn has_doubts(&self) -> bool {
+        self.contact.has_doubts
+    }
+
     /// Datagrams are waiting `unread` for this long before they are read.
     pub fn handle_timeout<L: Store>(
         &mut self,
@@ -93,7 +103,7 @@ impl AntiEntropy {
         streams.present_since = streams.present_since.or(Some(now)).filter(|_| !is_away);
         self.rosters.review(now - unread, context);
         let peer = context.random_peer();
-        if self.is_sweeping() || context.peer_count() == 0 {
+        if (self.is_sweeping() && now < self.greets_until) || context.peer_count() == 0 {
             self.contact = Contact::default();
         } else {
             self.contact.judge(now, now - self.next_ping, unread, context);

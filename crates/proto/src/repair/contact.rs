@@ -1,7 +1,8 @@
 //! Whether the venue hears this node.
 //!
-//! A ping that goes unanswered is a doubt, and a roll call that a third of those called answer settles it. The node is
-//! cut off once the answers have stopped short of that. A slow venue is given longer, but only while some peer still
+//! A ping that goes unanswered is a doubt, and a roll call that a third of those called answer settles it. A small draw
+//! can fall short by chance, so a wide one follows if any peer answers. The node is cut off once that has fallen short too.
+//! A slow venue is given longer, but only while some peer still
 //! hears this node. So total silence is told within a second, however slow the venue was.
 
 use std::collections::VecDeque;
@@ -20,6 +21,9 @@ const CALL_AGAIN_AFTER: Duration = Duration::from_millis(375);
 /// Most doubts are of one lost or slow ping, which half of a few peers can settle. The full call follows with the next ping.
 const FIRST_CALL: usize = 6;
 const FULL_CALL: usize = 24;
+/// If that is not every peer, a fifth will do. A node that reaches a third then falls short once in 20,000 times.
+const WIDE_CALL: usize = 192;
+const WIDE_CALL_EVERY: Duration = Duration::from_secs(2);
 /// A late answer still counts, until its call is this many calls ago.
 const MOST_CALLS: usize = 4;
 const MOST_DOUBTS: usize = 64;
@@ -35,8 +39,10 @@ struct RollCall {
     absent: Vec<NodeId>,
     /// How many more must answer.
     needed: usize,
-    /// Of a full call: when it was made, or last answered.
+    /// Of a full or wide call: when it was made, or last answered.
     quiet_since: Option<Instant>,
+    /// It is too large to fall short by chance.
+    is_conclusive: bool,
 }
 
 #[derive(Default)]
@@ -46,6 +52,8 @@ pub(crate) struct Contact {
     next_call: Instant,
     /// When it sent the last ping that was answered. An acknowledgement would not do, since orders also spread by repair.
     heard_at: Instant,
+    next_wide_call: Instant,
+    pub has_doubts: bool,
     pub cut_off: bool,
 }
 
@@ -89,13 +97,22 @@ impl Contact {
             .find(|doubt| doubt.sent > self.heard_at)
             .map_or(Duration::ZERO, |it| read - it.since);
         let is_overdue = |since: Instant| read > since + PATIENCE + slowness;
-        if !self.cut_off && silence <= PATIENCE && !self.doubts.front().is_some_and(|it| is_overdue(it.since))
-        {
+        self.has_doubts =
+            self.cut_off || silence > PATIENCE || self.doubts.front().is_some_and(|it| is_overdue(it.since));
+        if !self.has_doubts {
             return self.calls.clear();
         }
-        let has_failed = self.calls.iter().find_map(|call| call.quiet_since).is_some_and(is_overdue);
-        self.cut_off |= has_failed || silence > LONGEST_SILENCE;
-        if self.calls.is_empty() && !self.cut_off {
+        let failed = || self.calls.iter().filter(|call| call.quiet_since.is_some_and(is_overdue));
+        self.cut_off |= failed().any(|call| call.is_conclusive) || silence > LONGEST_SILENCE;
+        let is_wide_due = if self.cut_off {
+            now >= self.next_wide_call
+        } else {
+            !self.calls.iter().any(|it| it.is_conclusive)
+        };
+        if is_wide_due && silence <= PATIENCE && failed().any(|call| !call.is_conclusive) {
+            self.call(now, context, WIDE_CALL);
+            self.next_wide_call = now + WIDE_CALL_EVERY;
+        } else if self.calls.is_empty() && !self.cut_off {
             self.call(now, context, FIRST_CALL);
             self.next_call = now;
         } else if now >= self.next_call {
@@ -106,10 +123,19 @@ impl Contact {
     }
 
     fn call(&mut self, now: Instant, context: &mut Context, size: usize) {
-        let (absent, is_full) = (context.sample(size), size == FULL_CALL);
+        let (absent, is_full) = (context.sample(size), size >= FULL_CALL);
+        let is_everyone = absent.len() == context.peer_count();
         absent.iter().for_each(|&peer| time(now, context, peer));
-        let needed = absent.len().div_ceil(if is_full { 3 } else { 2 });
+        // A lucky draw must not end a cut either.
+        let parts = match size {
+            _ if is_full && is_everyone => 3,
+            WIDE_CALL => 5,
+            FULL_CALL if !self.cut_off => 3,
+            _ => 2,
+        };
+        let (needed, is_conclusive) =
+            (absent.len().div_ceil(parts), is_full && (is_everyone || size == WIDE_CALL));
         self.calls.drain(..self.calls.len().saturating_sub(MOST_CALLS - 1));
-        self.calls.push_back(RollCall { absent, needed, quiet_since: is_full.then_some(now) });
+        self.calls.push_back(RollCall { absent, needed, quiet_since: is_full.then_some(now), is_conclusive });
     }
 }

@@ -98,7 +98,7 @@ impl Want {
         streams: &Streams<L>,
         publisher: NodeId,
     ) -> Instant {
-        let open = || Inquiry::open(now, context, publisher, streams.head(publisher).end);
+        let open = || Inquiry::open(now, context, streams, publisher);
         self.ended_keys.inquiry.get_or_insert_with(open).due
     }
 }

@@ -43,8 +43,7 @@ impl<L: Store> Streams<L> {
     fn bar(&mut self, publisher: NodeId) {
         self.streams[publisher.index()].barred = true;
         self.give_word(Word { bars: true, ..self.word(publisher) });
-        self.contested.remove(&publisher);
-        self.forget_waiting(publisher);
+        self.forget_rivals(publisher);
     }
 
     fn outranks_known(&self, fork: &Fork) -> bool {

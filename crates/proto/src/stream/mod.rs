@@ -163,8 +163,7 @@ impl<L: Store> Streams<L> {
 
     /// Whether this node will take no more of the chain.
     pub fn has_ended(&self, publisher: NodeId) -> bool {
-        let stream = &self.streams[publisher.index()];
-        stream.barred || stream.is_final
+        self.streams[publisher.index()].is_final
     }
 
     pub fn is_within_rate(&self, now: Instant, publisher: NodeId) -> bool {

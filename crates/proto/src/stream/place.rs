@@ -8,7 +8,7 @@ use super::{Change, Checked, Stream, Streams};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::{Record, Store, Word};
-use crate::wire::batch::{Header, Receipt};
+use crate::wire::batch::{Header, Place, Receipt};
 use crate::wire::fork::{Fork, ForkKind};
 
 /// A fetched batch whose instant is farther from now than this is history.
@@ -68,11 +68,15 @@ impl<L: Store> Streams<L> {
     fn place<S: Suite>(&mut self, now: Now, context: &mut Context, checked: Checked) {
         let header = *checked.batch.header();
         let Stream { head, barred, .. } = self.streams[header.publisher.index()];
-        if barred || header.end() <= head.end || (header.is_opening() && self.waiting.supersedes(&header)) {
+        let is_superseded = header.is_opening() && self.waiting.supersedes(now.mono, &header);
+        if (barred && checked.timed) || header.end() <= head.end || is_superseded {
             return;
         }
         if header.previous.end > head.end {
             context.counters.dropped_no_room += self.waiting.insert(checked);
+        } else if header.previous != head && barred {
+            // This node took the other version, and a number cannot be given a second meaning.
+            self.make_final(header.publisher);
         } else if header.previous != head {
             self.handle_rival::<S>(now, context, checked);
         } else if header.is_opening() && self.is_known_to_abandon(&header) {
@@ -144,7 +148,7 @@ impl<L: Store> Streams<L> {
         // While the log cannot be read the opening stays contested, and the witnesses are asked again.
         let Ok(branch) = self.try_batch_after(publisher, header.previous.end) else { return };
         let opening = self.contested.remove(&publisher).expect("it is contested");
-        if self.waiting.supersedes(&header) {
+        if self.waiting.supersedes(now.mono, &header) {
             return;
         }
         // After two lost disks in a row, an opening can build on batches that the one before passed over.
@@ -152,9 +156,7 @@ impl<L: Store> Streams<L> {
         if let Some(Header { previous, .. }) = branch.filter(|branch| branch.passes_over(header.previous.end))
             && let Some(fork) = self.fork_with(&opening)
         {
-            self.append(Record::Fork { fork: Box::new(fork), rewind_to: Some(previous.end) });
-            let stream = &mut self.streams[publisher.index()];
-            (stream.head, stream.named) = (previous, stream.named.min(previous.end));
+            self.withdraw(fork, previous);
         }
         if header.previous.end > self.head(publisher).end {
             context.counters.dropped_no_room += self.waiting.insert(opening);
@@ -162,6 +164,36 @@ impl<L: Store> Streams<L> {
             self.hand_over(now, context, opening);
         }
         self.drain::<S>(now, context, publisher);
+    }
+
+    fn withdraw(&mut self, fork: Fork, head: Place) {
+        let publisher = fork.publisher();
+        self.append(Record::Fork { fork: Box::new(fork), rewind_to: Some(head.end) });
+        let (stream, word) = (&mut self.streams[publisher.index()], self.words.get(&publisher).copied());
+        (stream.head, stream.named) = (head, stream.named.min(head.end));
+        self.closings.remove(&publisher);
+        if let Some(word) = word {
+            let [acknowledged, whole_from, settled] =
+                [word.acknowledged, word.whole_from, word.settled].map(|it| it.min(head.end));
+            self.give_word(Word { acknowledged, whole_from, settled, ..word });
+        }
+    }
+
+    /// Goes back to `head`, on which the opening in `fork` builds, since the witnesses have refused that opening.
+    pub fn rewind(&mut self, fork: Fork, head: Place) {
+        let publisher = fork.publisher();
+        if !self.has_ended(publisher) && !self.is_barred(publisher) {
+            self.forget_rivals(publisher);
+            // The proof keeps the opening from being followed unasked when it comes again.
+            self.forks.insert(publisher, fork.clone());
+            self.withdraw(fork, head);
+        }
+    }
+
+    /// Drops all that has not been handed over.
+    pub fn forget_rivals(&mut self, publisher: NodeId) {
+        self.contested.remove(&publisher);
+        self.forget_waiting(publisher);
     }
 
     pub fn hand_over(&mut self, now: Now, context: &mut Context, checked: Checked) {

@@ -1,8 +1,9 @@
 //! Batches that cannot be handed over yet, within a bound on their bytes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use evencast_types::{NodeId, Sequence};
+use evencast_types::{Instant, NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::crypto::Hash;
@@ -14,6 +15,8 @@ const BYTES: usize = 96 << 20;
 const BYTES_ASSURED: usize = 32 << 10;
 /// An honest publisher leaves one such opening for each lost disk.
 const MOST_RIVALS: usize = 16;
+/// What a later opening builds on may be lost for good, so it keeps an earlier one out for only this long.
+const LONGEST_SUPERSEDING: Duration = Duration::from_secs(3);
 
 /// A batch, with what is known of it.
 pub(crate) struct Checked {
@@ -37,6 +40,8 @@ struct Queue {
     openings: BTreeSet<(Sequence, Sequence)>,
     bytes: usize,
     may_be_timed: bool,
+    /// When an opening was first dropped for a later one.
+    superseding_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -75,11 +80,13 @@ impl Waiting {
     }
 
     /// Whether a later opening builds on a batch that `opening` passes over.
-    pub fn supersedes(&self, opening: &Header) -> bool {
+    pub fn supersedes(&mut self, now: Instant, opening: &Header) -> bool {
+        let Some(queue) = self.queues.get_mut(&opening.publisher) else { return false };
         let passed = (opening.previous.end + 1, Sequence::ZERO)..(opening.first, Sequence::ZERO);
-        self.queues.get(&opening.publisher).is_some_and(|queue| {
-            queue.openings.range(passed).rev().take(MOST_RIVALS).any(|&(_, end)| end > opening.end())
-        })
+        if !queue.openings.range(passed).rev().take(MOST_RIVALS).any(|&(_, end)| end > opening.end()) {
+            return false;
+        }
+        now < *queue.superseding_since.get_or_insert(now) + LONGEST_SUPERSEDING
     }
 
     /// Returns how many batches went for want of room. The latest go first: they can be fetched again.

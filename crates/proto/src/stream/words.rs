@@ -18,7 +18,7 @@ impl<L: Store> Streams<L> {
         }
     }
 
-    /// The witnesses agree that the chain of a member that has left ends at the head.
+    /// The chain of a member that has left, or is barred, ends at the head.
     pub fn make_final(&mut self, publisher: NodeId) {
         self.streams[publisher.index()].is_final = true;
         self.give_word(Word { is_final: true, ..self.word(publisher) });

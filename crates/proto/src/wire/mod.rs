@@ -382,7 +382,18 @@ record! {
 
 record! {
     /// A witness's word on the opening of `publisher` that ends at `end`.
-    Stance { publisher: NodeId, end: Sequence, objects: bool }
+    Stance {
+        publisher: NodeId,
+        end: Sequence,
+        objects: bool,
+        /// The witness holds the opening, and has found that a decisive number of the others do.
+        is_settled: bool,
+    }
+}
+
+record! {
+    /// The last batch of `publisher`'s that a witness has acknowledged, of those that it was asked about.
+    Canvassed { publisher: NodeId, place: Place }
 }
 
 record! {
@@ -487,6 +498,13 @@ frames! {
     /// Asks a witness whether this opening would withdraw an order that it stands by.
     25 Contest { opening: Box<Receipt>, stray: Sequence }
     26 Stance { stance: Stance }
+    /// Goes with a stance against the opening that ends at `end`: the first batch that it would withdraw.
+    35 Objection { end: Sequence, passed: Box<Receipt> }
+    /// Asks the sender's witness to find out whether the sender's opening, which ends here, is settled.
+    36 Settle { end: Sequence }
+    /// Asks a fellow witness how much of this chain it has acknowledged, up to `until`.
+    37 Canvass { publisher: NodeId, until: Sequence }
+    38 Canvassed { answer: Canvassed }
     /// As `Relay`, but to be passed on only if too few of the shards with these prints come, or to a peer that has sent a `Need`.
     30 Spare { group: Vec<NodeId>, watch: Watch, prints: Vec<u16>, shard: Shard<'a> }
     /// The sender is short of this publisher's shards, and asks for spares for the next few seconds.

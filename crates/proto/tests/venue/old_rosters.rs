@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use evencast_types::{KeySpan, Member, Refusal, Roster, Rules};
+use evencast_types::{Ending, KeyEnd, KeySpan, Member, Refusal, Roster, Rules};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::net::{Net, id, key, member, ms, roster};
@@ -97,4 +97,28 @@ fn other_rules_or_addresses_are_another_roster_until_its_holder_stops() {
         net.run(ms(4000));
         assert!(net.core(0).health().roster_agreed && net.core(0).health().caught_up);
     }
+}
+
+#[test]
+fn members_that_are_admitted_together_get_the_orders_of_one_that_left_before() {
+    let history = |number: u32, members: usize| {
+        let span = |node: usize| KeySpan {
+            end: (node == 0).then_some(KeyEnd { roster: 1, cause: Ending::Removed }),
+            ..KeySpan::open(id(node), key(node).public(), if node < 4 { 0 } else { 2 })
+        };
+        let present = Roster::clone(&roster((1..members).map(member).collect(), Rules::default()));
+        Arc::new(present.with_retired_ids(vec![id(0)]).with_history(number, (0..members).map(span).collect()))
+    };
+    let mut net = Net::new(11, 6);
+    net.roster = signed(0, 4);
+    (0..4).for_each(|node| net.start(node));
+    net.wait_until_open();
+    let orders = net.publish(0, 3, 10, ms(500));
+    net.kill(0);
+    net.set_roster(history(1, 4));
+    net.run(ms(5000));
+    net.set_roster(history(2, 11));
+    (4..11).for_each(|node| net.start(node));
+    net.run(ms(10_000));
+    net.assert_everyone_has(0, &orders);
 }

@@ -1,0 +1,82 @@
+//! A node may have followed an opening that the venue has refused, because it lacked what the opening passed over. A
+//! dishonest publisher can arrange that, and so can the thief of a key whose revocation has yet to arrive.
+//!
+//! The sign is a peer whose head the opening passes over. The node then puts the opening to the witnesses after all. It
+//! goes back only if a decisive number object, for then nothing after the opening can have been confirmed.
+
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, Sequence};
+
+use crate::confirm::jury::{decisive, witnesses_of};
+use crate::context::Context;
+use crate::store::Store;
+use crate::stream::Streams;
+use crate::wire::batch::Receipt;
+use crate::wire::fork::Fork;
+use crate::wire::{Frame, Head};
+
+/// One appeal is open at a time, for this long, so false heads cost the venue little.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+struct Appeal {
+    opening: Receipt,
+    unanswered: Vec<NodeId>,
+    needed: usize,
+    /// The first batch that each objector would lose.
+    passed: Vec<Receipt>,
+}
+
+#[derive(Default)]
+pub(crate) struct Appeals {
+    open: Option<Appeal>,
+    until: Instant,
+}
+
+impl Appeals {
+    /// A peer's chain ends at `theirs`, short of this node's.
+    pub fn handle_lower_head<L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &Streams<L>,
+        theirs: Head,
+    ) {
+        if now >= self.until
+            && let Some(next) = streams.batch_after(theirs.publisher, theirs.end)
+            && next.header().passes_over(theirs.end)
+        {
+            let (opening, unanswered) = (next.receipt(), witnesses_of(&context.roster, theirs.publisher));
+            let question = Frame::Contest { opening: Box::new(opening), stray: Sequence::ZERO };
+            context.send_to_all(unanswered.iter().copied(), &question);
+            let needed = decisive(unanswered.len());
+            (self.open, self.until) =
+                (Some(Appeal { opening, unanswered, needed, passed: Vec::new() }), now + PATIENCE);
+        }
+    }
+
+    /// `from` stands by `passed`, against the opening that ends at `end`.
+    pub fn handle_objection<L: Store>(
+        &mut self,
+        context: &mut Context,
+        streams: &mut Streams<L>,
+        from: NodeId,
+        end: Sequence,
+        passed: Receipt,
+    ) -> Option<()> {
+        let appeal = self.open.as_mut()?;
+        let header = appeal.opening.header;
+        let fits = (header.publisher, header.end()) == (passed.header.publisher, end)
+            && header.passes_over(passed.header.end());
+        let seat = appeal.unanswered.iter().position(|&witness| witness == from && fits)?;
+        appeal.unanswered.swap_remove(seat);
+        appeal.passed.push(passed);
+        let Appeal { opening, passed, .. } = self.open.take_if(|it| it.passed.len() >= it.needed)?;
+        let commonest = passed.iter().max_by_key(|&it| passed.iter().filter(|&other| other == it).count())?;
+        let fork = Fork::between(*commonest, opening)
+            .filter(|_| streams.is_in_chain(header.publisher, opening.place()) == Ok(true))?;
+        context.counters.openings_refused += 1;
+        streams.rewind(fork, header.previous);
+        Some(())
+    }
+}

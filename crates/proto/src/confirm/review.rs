@@ -1,0 +1,197 @@
+//! A witness asks the others how much of a chain they have acknowledged, and keeps what it learns in its word.
+//!
+//! What over a third have acknowledged, no honest opening passes over. So a witness that got a chain by catching up
+//! stands by that much too, though the publisher never asks it to.
+//!
+//! What a decisive number have acknowledged is *settled*: no opening in it withdrew a confirmed order. The witness
+//! can then say so to a peer that holds a stray, however many of the others have since stopped or left.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_types::{Instant, NodeId, Roster, Sequence};
+
+use crate::admission::pace::Pace;
+use crate::confirm::jury::{blocking, decisive, witnesses_of};
+use crate::context::Context;
+use crate::store::{Store, Unreadable, Word};
+use crate::stream::Streams;
+use crate::stream::embargo::embargo_for;
+use crate::wire::batch::Place;
+use crate::wire::{Canvassed, Frame};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(120);
+/// Drawing a chain's witnesses takes a while in a large venue, so chains are looked at one at a time.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+/// When many publishers start at once, their reviews keep to 500 questions a second.
+const QUESTION_COST: Duration = Duration::from_millis(2);
+const QUESTION_BURST: Duration = Duration::from_millis(500);
+/// An honest publisher asks once for each start.
+const REQUEST_COST: Duration = Duration::from_secs(10);
+const REQUEST_BURST: Duration = Duration::from_secs(60);
+
+struct Review {
+    until: Sequence,
+    /// It goes on until the chain is settled that far, and not only acknowledged.
+    must_settle: bool,
+    /// The present witnesses, and then those of the roster before.
+    juries: Vec<Vec<NodeId>>,
+    /// How far each has acknowledged the chain as it is here.
+    reached: BTreeMap<NodeId, Sequence>,
+    pause: Duration,
+    due: Instant,
+}
+
+impl Review {
+    fn new(until: Sequence, must_settle: bool, juries: Vec<Vec<NodeId>>, due: Instant) -> Self {
+        Self { until, must_settle, juries, reached: BTreeMap::new(), pause: FIRST_PAUSE, due }
+    }
+
+    fn reached_by(&self, jury: &[NodeId], count: usize) -> Sequence {
+        let mut ends: Vec<_> = jury.iter().filter_map(|id| self.reached.get(id).copied()).collect();
+        ends.sort_unstable_by(|a, b| b.cmp(a));
+        ends.get(count.saturating_sub(1)).copied().unwrap_or_default()
+    }
+
+    /// Puts what is known so far in this node's word. True if nothing more is needed.
+    fn conclude<L: Store>(&mut self, me: NodeId, streams: &mut Streams<L>, publisher: NodeId) -> bool {
+        let word = streams.word(publisher);
+        let stood_by = self.juries.iter().map(|jury| self.reached_by(jury, blocking(jury.len())));
+        let acknowledged = stood_by.fold(word.acknowledged, Sequence::max);
+        self.reached.insert(me, acknowledged.min(self.until));
+        let settled = word.settled.max(self.reached_by(&self.juries[0], decisive(self.juries[0].len())));
+        streams.give_word(Word { acknowledged, settled, ..word });
+        self.until <= if self.must_settle { settled } else { acknowledged }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Reviews {
+    all: BTreeMap<NodeId, Review>,
+    /// The chains that have not been looked at since the start, or since the roster changed.
+    unseen: Vec<NodeId>,
+    former: Option<Arc<Roster>>,
+    requests: BTreeMap<NodeId, Pace>,
+    questions: Pace,
+    next: Instant,
+}
+
+impl Reviews {
+    pub fn follow_roster(&mut self, now: Instant, context: &Context, former: Option<Arc<Roster>>) {
+        self.all.retain(|&publisher, review| {
+            review.juries[0] = witnesses_of(&context.roster, publisher);
+            review.must_settle && review.juries[0].contains(&context.me)
+        });
+        (self.unseen, self.former, self.next) = (context.roster.ids().to_vec(), former, now);
+    }
+
+    /// `publisher` has started while some of its witnesses were away, and its opening ends at `end`.
+    pub fn handle_request(
+        &mut self,
+        now: Instant,
+        context: &Context,
+        publisher: NodeId,
+        end: Sequence,
+        word: Word,
+    ) {
+        let pace = self.requests.entry(publisher).or_default();
+        let is_known = end <= word.settled
+            || self.all.get(&publisher).is_some_and(|it| it.must_settle && it.until == end);
+        if is_known || !pace.allows(now, REQUEST_BURST) {
+            return;
+        }
+        pace.charge(now, REQUEST_COST);
+        let jury = witnesses_of(&context.roster, publisher);
+        if jury.contains(&context.me) {
+            self.all.insert(publisher, Review::new(end, true, vec![jury], now));
+            self.next = self.next.min(now);
+        }
+    }
+
+    pub fn timeout(&self) -> Instant {
+        self.next
+    }
+
+    pub fn handle_timeout<L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &mut Streams<L>,
+    ) {
+        if now < self.next {
+            return;
+        }
+        self.look_at_a_chain(now, context, streams);
+        self.all.retain(|&publisher, review| {
+            if now < review.due {
+                return true;
+            }
+            if review.conclude(context.me, streams, publisher) || streams.has_ended(publisher) {
+                return false;
+            }
+            // A node that is behind has orders to read first.
+            if !(self.questions.allows(now, QUESTION_BURST) && context.lag.is_zero()) {
+                review.due = now + QUESTION_BURST;
+                return true;
+            }
+            let until = review.until;
+            let mut behind = review.juries.concat();
+            behind.sort_unstable();
+            behind.dedup();
+            behind.retain(|id| review.reached.get(id).is_none_or(|&end| end < until));
+            let answer_time = behind.iter().map(|&id| context.rtt(id)).min().unwrap_or_default();
+            self.questions.charge(now, QUESTION_COST * behind.len() as u32);
+            context.send_to_all(behind, &Frame::Canvass { publisher, until });
+            review.due = now + answer_time + context.slowness() + review.pause;
+            review.pause = (2 * review.pause).min(LONGEST_PAUSE);
+            true
+        });
+        let look = if self.unseen.is_empty() { Instant::NEVER } else { now + LOOK_EVERY };
+        self.next = self.all.values().map(|review| review.due).fold(look, Instant::min);
+    }
+
+    fn look_at_a_chain<L: Store>(&mut self, now: Instant, context: &Context, streams: &Streams<L>) {
+        let is_undefended =
+            |&id: &NodeId| id != context.me && streams.head(id).end > streams.word(id).acknowledged;
+        let Some(publisher) = std::iter::from_fn(|| self.unseen.pop()).find(is_undefended) else { return };
+        let mut juries = vec![witnesses_of(&context.roster, publisher)];
+        if juries[0].contains(&context.me) {
+            juries.extend(self.former.iter().map(|roster| witnesses_of(roster, publisher)));
+            self.all.entry(publisher).or_insert(Review::new(streams.head(publisher).end, false, juries, now));
+        }
+    }
+
+    pub fn handle_answer<L: Store>(
+        &mut self,
+        me: NodeId,
+        streams: &mut Streams<L>,
+        from: NodeId,
+        Canvassed { publisher, place }: Canvassed,
+    ) {
+        let Some(review) = self.all.get_mut(&publisher) else { return };
+        let is_news = review.juries.iter().any(|jury| jury.contains(&from))
+            && review.reached.get(&from).copied().unwrap_or_default() < place.end
+            && place.end <= review.until;
+        if is_news && streams.is_in_chain(publisher, place) == Ok(true) {
+            review.reached.insert(from, place.end);
+            if review.conclude(me, streams, publisher) {
+                self.all.remove(&publisher);
+            }
+        }
+    }
+}
+
+/// The last batch by `until` that this node has acknowledged.
+pub(crate) fn answer<L: Store>(
+    now: Instant,
+    context: &Context,
+    streams: &Streams<L>,
+    to: NodeId,
+    publisher: NodeId,
+    until: Sequence,
+) -> Result<Place, Unreadable> {
+    let released = streams.released(now, publisher, embargo_for(context.rtt(to)));
+    streams.place_by(publisher, until.min(released).min(streams.word(publisher).acknowledged))
+}

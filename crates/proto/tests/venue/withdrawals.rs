@@ -1,0 +1,136 @@
+//! A dishonest publisher, or the thief of its key, tries to keep confirmed orders from some node.
+
+use evencast_proto::batch::{Batch, Draft, Header, Place};
+use evencast_proto::fork::Fork;
+use evencast_proto::wire::{Frame, Piece};
+use evencast_proto::{Production, Record, Store};
+use evencast_types::{OrderId, Roster, Rules, Sequence};
+
+use crate::faults::{heal, replace_disk, split};
+use crate::keys::revoke;
+use crate::net::{Net, id, key, member, ms};
+
+/// Under node 0's first key.
+fn batch(net: &Net, previous: Place, first: Sequence, order: &[u8]) -> Batch {
+    let mut draft = Draft::default();
+    draft.push(OrderId(1), order);
+    let header = Header { publisher: id(0), previous, first, count: 0, instant: net.clock(0).wall };
+    draft.sign::<Production>(header, &key(0), "test")
+}
+
+fn send_copy(net: &mut Net, to: usize, batch: &Batch) {
+    Piece::cut(batch).for_each(|piece| net.send_frames(0, to, &Frame::Copy { piece }.to_bytes()));
+}
+
+fn head(net: &mut Net, node: usize) -> Place {
+    net.core(node).store().last(id(0)).unwrap().receipt().place()
+}
+
+/// Node 0 comes back only to pass over all that it has published.
+fn assert_withdrawal_fails(net: &mut Net, orders: &[(Sequence, u128)]) {
+    let withdrawal = batch(net, Place::default(), orders[0].0 + 100, b"other");
+    let nodes = net.nodes.len();
+    net.start(0);
+    while !(1..nodes).all(|node| net.core(0).peer(id(node)).unwrap().up) {
+        net.run(ms(1));
+    }
+    (1..nodes).for_each(|node| send_copy(net, node, &withdrawal));
+    net.run(ms(1));
+    net.kill(0);
+    net.run(ms(5000));
+    assert!((1..nodes).all(|node| net.records(node).iter().any(|it| matches!(it, Record::Fork { .. }))));
+    net.assert_everyone_has(0, orders);
+}
+
+#[test]
+fn witnesses_that_have_replaced_their_disks_in_turn_defend_a_silent_publishers_orders() {
+    let mut net = Net::new(4, 1);
+    net.places_us.fill(0);
+    let mut net = net.started();
+    let orders = net.publish(0, 1, 10, ms(500));
+    net.kill(0);
+    for node in 1..4 {
+        replace_disk(&mut net, node);
+        net.run(ms(4000));
+    }
+    assert_withdrawal_fails(&mut net, &orders);
+}
+
+#[test]
+fn witnesses_that_a_new_seed_has_drawn_stand_by_a_silent_publishers_orders() {
+    const NODES: usize = 80;
+    let mut net = Net::new(NODES, 2);
+    net.is_tapped = false;
+    let mut net = net.started();
+    let (order, _) = net.publish(0, 1, 10, ms(500))[0];
+    let members = (0..NODES).map(member).collect();
+    split(&mut net, &[&(1..NODES).collect::<Vec<_>>()]);
+    net.set_roster(
+        Roster::new("test".into(), [8; 32], Rules::default(), members, Vec::new()).unwrap().into(),
+    );
+    net.run(ms(2000));
+    for node in 1..NODES {
+        let stands_by =
+            net.core(node).store().words().iter().any(|it| it.publisher == id(0) && it.acknowledged > order);
+        assert!(stands_by || !net.core(0).peer(id(node)).unwrap().witness, "node {node}");
+    }
+}
+
+#[test]
+fn a_late_node_that_was_given_a_false_opening_first_goes_back_for_the_confirmed_orders() {
+    let mut net = Net::new(7, 3).started();
+    let mut orders = net.publish(0, 1, 10, ms(500));
+    split(&mut net, &[&[0, 1, 2, 3, 4, 5]]);
+    orders.extend(net.publish(0, 2, 10, ms(500)));
+    let previous = head(&mut net, 6);
+    let withdrawal = batch(&net, previous, orders[2].0 + 100, b"other");
+    heal(&mut net);
+    send_copy(&mut net, 6, &withdrawal);
+    net.run(ms(1));
+    net.kill(0);
+    net.run(ms(10_000));
+    assert_eq!(net.handed_over(6, 0), [orders[0], (withdrawal.header().first, 1), orders[1], orders[2]]);
+    assert!((1..6).all(|node| net.handed_over(node, 0) == orders));
+}
+
+#[test]
+fn an_opening_by_the_thief_of_a_revoked_key_does_not_shut_the_new_holder_out() {
+    let mut net = Net::new(5, 4).started();
+    net.publish(0, 1, 10, ms(500));
+    split(&mut net, &[&[0, 1], &[2, 3, 4]]);
+    let previous = head(&mut net, 1);
+    let stolen = batch(&net, previous, Sequence(1 << 52), b"stolen");
+    send_copy(&mut net, 1, &stolen);
+    net.run(ms(200));
+    assert_eq!(head(&mut net, 1), stolen.receipt().place());
+    split(&mut net, &[&[0, 2, 3, 4]]);
+    revoke(&mut net);
+    net.start(0);
+    net.run(ms(4000));
+    let mut orders = net.publish(0, 2, 10, ms(500));
+    heal(&mut net);
+    net.run(ms(8000));
+    net.kill(4);
+    orders.extend(net.publish(0, 1, 10, ms(2000)));
+    assert!(net.handed_over(1, 0).ends_with(&orders) && net.core(0).confirmed() > orders[2].0);
+}
+
+#[test]
+fn a_late_node_gets_the_confirmed_orders_of_a_publisher_that_has_since_been_barred() {
+    let mut net = Net::new(7, 5).started();
+    split(&mut net, &[&[0, 1, 2, 3, 4, 5]]);
+    let orders = net.publish(0, 3, 10, ms(500));
+    let previous = head(&mut net, 1);
+    let [one, other] = [b"buy", b"not"].map(|order| batch(&net, previous, previous.end, order));
+    let fork = Box::new(Fork::between(one.receipt(), other.receipt()).unwrap());
+    // The proof is the first thing that the late node hears.
+    split(&mut net, &[&[0, 1, 2, 3, 4, 5], &[0, 6]]);
+    (1..7).for_each(|node| net.send_frames(0, node, &Frame::Fork { fork: fork.clone() }.to_bytes()));
+    net.run(ms(1));
+    net.kill(0);
+    net.run(ms(1000));
+    assert!(net.core(6).peer(id(0)).unwrap().barred && net.handed_over(6, 0).is_empty());
+    heal(&mut net);
+    net.run(ms(8000));
+    net.assert_everyone_has(0, &orders);
+}
