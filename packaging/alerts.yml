@@ -1,4 +1,6 @@
 # Prometheus rules for Evencast nodes. They expect the scrape job to be named "evencast".
+# A node that starts may count something before its first scrape, which `increase` cannot see. So the rules for rare
+# events also fire for any count at a node that has only just started.
 groups:
   - name: evencast-page
     rules:
@@ -43,7 +45,7 @@ groups:
         annotations:
           summary: "Too few witnesses store the orders of {{ $labels.instance }}"
       - alert: EvencastGap
-        expr: increase(evencast_gaps_total[10m]) > 0
+        expr: increase(evencast_gaps_total[10m]) > 0 or (evencast_gaps_total > 0 and evencast_uptime_seconds < 600)
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} missed orders that no peer retains"
@@ -124,13 +126,27 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "The venue file of {{ $labels.instance }} is not in use; run `evencast validate`"
+      - alert: EvencastRosterDiffers
+        expr: evencast_roster_agreed == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Many peers of {{ $labels.instance }} hold another roster; compare `evencast validate` with another member's"
+      - alert: EvencastPathNarrow
+        expr: evencast_peers_narrow > 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The way from {{ $labels.instance }} to some peers has an MTU under 1,280; `evencast peers` marks them"
       - alert: EvencastFork
-        expr: increase(evencast_forks_total[1h]) > 0
+        expr: increase(evencast_forks_total[1h]) > 0 or (evencast_forks_total > 0 and evencast_uptime_seconds < 3600)
         labels: { severity: ticket }
         annotations:
           summary: "A publisher abandoned orders or signed two versions; `evencast peers` shows who is barred"
       - alert: EvencastLogDamaged
-        expr: increase(evencast_log_damaged_reads_total[1h]) > 0
+        expr: |
+          increase(evencast_log_damaged_reads_total[1h]) > 0
+            or (evencast_log_damaged_reads_total > 0 and evencast_uptime_seconds < 3600)
         labels: { severity: ticket }
         annotations:
           summary: "Part of the log of {{ $labels.instance }} cannot be read; check its disk"

@@ -14,10 +14,15 @@ then exits with "venue.toml has no member with the key in node.key", and `valida
 the node binds its old address, says "catching up" for good, and `validate` says that its files are valid. The control, in which the member itself
 submits, passes. For the change of key this is new in 0.3.0, since `rekey` in 0.2.0 wrote the change into the member's own venue file.
 
-`tests/open_bugs/operator_finds/new-disk-cannot-start-after-a-change-of-key.py` shows it.
-
 ## The cause
 
 A roster that comes from peers is kept only in `data_dir/rosters.toml` (`Succession::keep` in crates/node/src/succession.rs), so the venue file stays
 at the roster with which the member joined. `Rekeying::finish` in src/commands/operate/rekey.rs overwrites the only key that this file lists, and does
 not bring the file up to date. `assemble` in crates/node/src/start.rs needs its own key and address from that file before it can ask any peer.
+
+## The fix
+
+`rekey --finish` brings the venue file up to date before it replaces the key. A node that starts with another key or address than its venue file has rewrites
+that file. The shipped unit keeps it from doing so, and runs `venue export` on the file before each start instead. That line has not been run under systemd.
+
+The test is `a_member_that_has_moved_or_changed_its_key_comes_back_from_an_empty_disk` in `tests/operate/signers.rs`.

@@ -13,9 +13,13 @@ A member with a post submits the roster with its second key while it cannot reac
 key, and says to restart the node. After the restart no peer knows its key, so it can never pass the roster on: once the network is whole, it stays
 out, and its peers stay one roster behind, until somebody hands them the file. With no post, the command waits and then refuses.
 
-`tests/open_bugs/operator_finds/rekey-takes-a-post-for-a-peer.py` shows it.
-
 ## The cause
 
 `Gossip::handle_note` in crates/roster/src/gossip/mod.rs sets `passed_on` for a `Have` from any sender. A post's notes come in the same way, under an
 id that is no member's, and a post passes rosters to nobody but its owners. `await_peers` in src/commands/operate/rekey.rs believes that number.
+
+## The fix
+
+Only a member's word counts towards `passed_on`.
+
+The test is `a_roster_is_passed_on_only_once_a_member_holds_it` in the roster crate.

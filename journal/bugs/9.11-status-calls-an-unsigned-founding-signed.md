@@ -11,8 +11,12 @@ whether the roster is signed.
 
 In such a venue `status` prints "roster number 0, signed", while `validate` beside it says "roster 0, which nobody has signed".
 
-`tests/open_bugs/operator_finds/status-calls-an-unsigned-founding-signed.py` shows it.
-
 ## The cause
 
 `render` in src/commands/operate/status.rs calls every numbered roster signed.
+
+## The fix
+
+`status` says of roster 0 that nobody has signed it.
+
+The test is `status_does_not_call_a_founding_of_the_second_release_signed` in `tests/operate/upgrade.rs`.

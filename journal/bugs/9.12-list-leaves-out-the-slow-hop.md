@@ -10,8 +10,12 @@ docs/rosters.md says that `venue list` shows every fact, and lists the slow hop 
 
 A site with `--slow-hop-us 31337` is listed exactly as one with none, so nobody who audits the roster with this command sees that fact.
 
-`tests/open_bugs/operator_finds/list-leaves-out-the-slow-hop.py` shows it.
-
 ## The cause
 
 `prefixes` in src/commands/operate/list.rs has no column for `slow_hop`.
+
+## The fix
+
+The table has a column for it.
+
+The test is `every_fact_about_a_site_is_listed_and_a_newcomer_takes_none_away` in `tests/operate/proposals.rs`.

@@ -11,8 +11,12 @@ docs/rosters.md says that `propose requests --threshold` asks for more than a ma
 Four signers are proposed with `--threshold 4`. A second `propose requests` adds a fifth, and the threshold becomes 3. The new figure is in the list
 of changes, but nothing says that it has fallen.
 
-`tests/open_bugs/operator_finds/later-request-lowers-the-threshold.py` shows it.
-
 ## The cause
 
 `Open::with_requests` in src/commands/operate/proposing.rs goes back to `majority_of` whenever the set of signers changes.
+
+## The fix
+
+A late request can raise the threshold, and never lowers it.
+
+The test is `a_late_founder_does_not_lower_the_threshold` in `tests/operate/proposals.rs`.

@@ -13,9 +13,13 @@ The member runs `join` again, which keeps its key, and so the stolen one. The si
 key gets a new seat with no bar, and `review` exits with 0. Under the old name the only warning is about the name, which the signers expect. Made as
 two rosters, the same changes draw the warning about the key.
 
-`tests/open_bugs/operator_finds/readmission-keeps-the-expelled-key.py` shows it.
-
 ## The cause
 
 `Chain::suspicions` in crates/roster/src/suspicions.rs takes the ended keys from the roster in force, and so misses those that the proposal itself
 ends.
+
+## The fix
+
+The ended keys are taken from the roster as the proposal would leave it.
+
+The test is `a_key_that_one_roster_both_expels_and_admits_is_flagged` in the roster crate.

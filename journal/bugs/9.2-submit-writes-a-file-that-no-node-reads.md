@@ -13,10 +13,14 @@ The manual's `install -m 644 venue.toml /etc/evencast/venue.toml` leaves a copy 
 `submit`, each with `--config`, all exit with 0, and `venue list --config` then shows the key as ended. No node ever gets the roster, and orders under
 the stolen key are still confirmed. With that copy deleted, the key is shut out. Bug 4.3 is the same slip in `rekey`.
 
-`tests/open_bugs/operator_finds/submit-writes-a-file-that-no-node-reads.py` shows it.
-
 ## The cause
 
 `Args::run` in src/commands/operate/venue.rs prefers ./venue.toml to the `venue_file` of a config that was named. `SignedFiles::submit` writes to that
 path, and `SignedFiles::newest` merges it with the node's own rosters, so later commands agree with the false result. By reading, the direct edits of
 a venue with no signers, such as `venue revoke --config`, take the same path.
+
+## The fix
+
+A config that is named now decides the venue file, for every command. [4.3](4.3-rekey-writes-another-file.md) has the rule.
+
+The test is `a_roster_is_submitted_to_the_file_that_the_node_reads` in `tests/operate/files.rs`.

@@ -13,10 +13,15 @@ A proposal replaces a signer whose key is stolen, and takes back a false last li
 command exits with 0, and the proposal now holds only the rule: the other two changes are gone with no word. In the other order all three stay. Bug
 4.4 showed this for a revocation, which is kept now, but no other kind of change is.
 
-`tests/open_bugs/operator_finds/propose-from-drops-an-open-change.py` shows it.
-
 ## The cause
 
 `export` in src/commands/operate/venue.rs writes the roster in force, without the open proposal. `Open::with_file` in
 src/commands/operate/proposing.rs takes the difference from the terms that the open proposal would set, so it adds the reverse of each open change,
 and `Chain::propose` cancels the pairs.
+
+## The fix
+
+`propose from` compares its file with the roster in force, and adds whatever the proposal lacks. So a second file can no longer take a change back; delete
+the proposal for that.
+
+The test is `a_file_adds_to_an_open_proposal_and_undoes_none_of_it` in `tests/operate/proposals.rs`.

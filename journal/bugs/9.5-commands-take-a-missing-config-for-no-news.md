@@ -13,9 +13,13 @@ The signers revoke a key, and the node has heard of it. Run by a user who cannot
 export` exit with 0 and give the roster from before the revocation. So does `venue export` with a mistyped `--config`. Whoever gets that file, such as
 a signer or somebody who checks evidence, takes the stolen key for valid.
 
-`tests/open_bugs/operator_finds/commands-take-a-missing-config-for-no-news.py` shows it.
-
 ## The cause
 
 `read_kept_chain` in crates/config/src/signed.rs and `SignedFiles::newest` in src/commands/operate/signing.rs use `Path::exists`, which is false for
 any error. The second also treats a config that was named and is missing as it does the default one.
+
+## The fix
+
+A config that is named must be readable, and only a `rosters.toml` that is known to be absent counts as no news.
+
+The test is `commands_go_by_the_rosters_that_the_node_has_heard_of_or_fail` in `tests/operate/files.rs`.

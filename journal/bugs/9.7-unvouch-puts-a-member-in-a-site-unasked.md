@@ -14,9 +14,13 @@ like a change that can only take credit away: `review` prints "no longer lists",
 Afterwards the member goes by the block, and so by the 40 ms that nobody has checked for it. A move into the same block is refused without
 `--provider-asked`.
 
-`tests/open_bugs/operator_finds/unvouch-puts-a-member-in-a-site-unasked.py` shows it.
-
 ## The cause
 
 `for_providers` in src/commands/operate/signing.rs and `review` in src/commands/operate/review.rs look at `Admit`, `Move` and `SetPrefix`, and not at
 which members' notes differ between the two rosters. So they pass over `DropPrefix`.
+
+## The fix
+
+`review` and `sign` share one list of sites, which is found by comparing each member's facts before and after.
+
+The test is `facts_that_a_member_gets_by_a_rule_or_from_a_wider_prefix_are_asked_about` in `tests/operate/proposals.rs`.

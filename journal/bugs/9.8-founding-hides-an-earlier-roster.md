@@ -15,10 +15,14 @@ The review lists and checks the real firms, the seed and the signers, and shows 
 heading, "roster 2", and the ids differ from a true founding. All firms then see one fingerprint, and the collector has most of the witnesses and a
 head start.
 
-`tests/open_bugs/operator_finds/founding-hides-an-earlier-roster.py` shows it.
-
 ## The cause
 
 `SignedFiles::chain_for` in src/commands/operate/signing.rs takes the draft from the proposal when there is no signed venue file. `Proposal::read` in
 crates/config/src/signed.rs then applies the earlier rosters that the same file carries, which only the draft's own signers vouch for. The chain is no
 longer a draft, so `Chain::under_review` shows only the last roster.
+
+## The fix
+
+A proposal that carries earlier rosters is refused by whoever holds only a draft.
+
+The test is `a_founding_that_hides_an_earlier_roster_is_refused` in `tests/operate/proposals.rs`.

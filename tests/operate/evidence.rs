@@ -25,3 +25,22 @@ fn evidence_holds_only_for_the_rosters_that_listed_its_key() {
         assert_eq!(printed["key_end"], case["key_end"], "{case}");
     }
 }
+
+#[test]
+fn the_rosters_that_a_node_beside_the_venue_file_has_heard_of_count() {
+    let dir = tempfile::tempdir().unwrap();
+    let write = |file, text: &str| fs::write(dir.path().join(file), text).unwrap();
+    let verify = |batch: &str| {
+        let mut verify = Command::new(env!("CARGO_BIN_EXE_evencast"));
+        verify.current_dir(VECTORS).env_remove("EVENCAST_CONFIG").args(["verify", batch, "--venue"]);
+        verify.arg(dir.path().join("venue.toml")).output().unwrap().status.code().unwrap()
+    };
+    let whole = fs::read_to_string(format!("{VECTORS}/signed.toml")).unwrap();
+    let (second, _) = whole.match_indices("[[amendment]]").nth(1).unwrap();
+    write("venue.toml", &format!("{}# end of venue file", &whole[..second]));
+    assert_eq!(["stolen.batch", "newcomer.batch"].map(verify), [0, 1]);
+
+    write("node.toml", "version = 1\nkey_file = 'node.key'\nvenue_file = 'venue.toml'\ndata_dir = '.'");
+    write("rosters.toml", &whole);
+    assert_eq!(["stolen.batch", "newcomer.batch"].map(verify), [3, 0]);
+}

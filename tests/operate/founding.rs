@@ -169,16 +169,16 @@ fn no_node_runs_a_founding_that_nobody_has_signed() {
 }
 
 #[test]
-fn joining_for_the_service_leaves_a_key_that_its_group_can_read() {
+fn joining_for_the_service_leaves_a_key_that_only_its_user_can_read() {
     let firms = Firms::new(1);
-    firms.0.shell("mount -t tmpfs none /etc && echo evencast:x:0: > /etc/group");
+    firms.0.shell("mount -t tmpfs none /etc && echo evencast:x:0:0::/:/bin/false > /etc/passwd");
     firms.ends(0, 1, "join exchange firm1 --signer --config /etc/evencast/node.toml");
-    firms.0.shell("[ $(stat -c %a /etc/evencast/node.key) = 640 ] && [ $(stat -c %a f1/signer.key) = 600 ]");
+    firms.0.shell("[ $(stat -c %a /etc/evencast/node.key) = 600 ] && [ $(stat -c %a f1/signer.key) = 600 ]");
     firms.0.shell("grep -q /var/lib/evencast /etc/evencast/node.toml");
     for command in ["propose requests --no-probes firm1.request", "sign --provider-asked", "submit", "rekey"]
     {
         firms.ends(0, 1, &format!("venue --config /etc/evencast/node.toml {command}"));
     }
-    firms.0.shell("[ $(stat -c %a /etc/evencast/node.key.next) = 640 ]");
+    firms.0.shell("[ $(stat -c %a /etc/evencast/node.key.after-*) = 600 ]");
     firms.ends(0, 1, "validate --config /etc/evencast/node.toml");
 }

@@ -1,5 +1,7 @@
 //! Setting up a post, as an operator does. This machine's clock may not be kept, so the post may stand down.
 
+use std::cmp::Ordering;
+
 use serde_json::Value;
 
 use crate::venue::{Venue, wait_until};
@@ -92,7 +94,7 @@ fn a_post_hears_of_signed_rosters_from_its_owner() {
 }
 
 #[test]
-fn a_post_follows_a_change_of_key_that_it_missed() {
+fn a_post_follows_a_change_of_key_or_a_move_that_it_missed() {
     let mut venue = Venue::new(&["a", "b"]);
     venue.ok(&format!("venue signers --threshold 1 --pinned-only false {}", venue.ok("keygen s.key")));
     crate::signers::found(&venue, &["s"]);
@@ -124,6 +126,37 @@ fn a_post_follows_a_change_of_key_that_it_missed() {
     enact(&venue, &format!("revoke a {}", venue.ok("keygen a.key")));
     venue.start("a");
     wait_for_post(&venue);
+
+    venue.stop("a", "TERM");
+    enact(&venue, "move a 127.0.0.1:7200");
+    venue.start("a");
+    wait_for_post(&venue);
+}
+
+#[test]
+fn a_shared_post_starts_after_one_of_its_owners_has_left() {
+    let mut venue = Venue::new(&["a", "b", "c"]);
+    let init = venue.ok("post init 127.0.0.1:7100 --owner a --owner b");
+    venue.ok(&format!("{} --config a.toml", init.rsplit_once("evencast ").unwrap().1));
+    venue.ok("venue remove b");
+    venue.start_with("post", venue.command("post"));
+    venue.start("a");
+    wait_until(|| posts(&venue).first().is_some_and(|post| post["standing"] != "silent"));
+}
+
+#[test]
+fn renewing_never_shortens_a_delegation() {
+    let venue = Venue::new(&["a"]);
+    let ends = || {
+        evencast_config::read_posts(&venue.path("posts.toml")).unwrap().posts.into_iter().map(|it| it.expires)
+    };
+    for (name, port, days) in [("long", 7100, 365), ("short", 7101, 10)] {
+        let key = venue.ok(&format!("keygen {name}.key"));
+        venue.ok(&format!("posts add {name} 127.0.0.1:{port} {key} --days {days} --config a.toml"));
+    }
+    let before: Vec<_> = ends().collect();
+    venue.ok("posts renew --config a.toml");
+    assert!(ends().zip(before).map(|(new, old)| new.cmp(&old)).eq([Ordering::Equal, Ordering::Greater]));
 }
 
 #[test]

@@ -26,7 +26,7 @@ pub fn found(venue: &Venue, signers: &[&str]) {
     assert!(venue.ok("venue submit").contains("roster 1"));
 }
 
-fn own_file(venue: &Venue, name: &str) {
+pub fn own_file(venue: &Venue, name: &str) {
     fs::copy(venue.path("venue.toml"), venue.path(format!("{name}-venue.toml"))).unwrap();
     let config = fs::read_to_string(venue.path(format!("{name}.toml"))).unwrap();
     fs::write(
@@ -274,4 +274,25 @@ fn review_fails_on_an_expelled_key_and_on_a_lookalike_name() {
     assert!(
         venue.fails("venue review --no-probes other.toml").contains(r#""\u{430}" of node 4 looks like "a""#)
     );
+}
+
+#[test]
+fn a_member_that_has_moved_or_changed_its_key_comes_back_from_an_empty_disk() {
+    let mut venue = founded();
+    ["b", "c"].iter().for_each(|name| own_file(&venue, name));
+    MEMBERS.iter().for_each(|name| venue.start(name));
+    venue.ok("venue --config b.toml rekey");
+    venue.ok("venue propose requests b-rekey.request");
+    enact(&venue, "move c 127.0.0.1:7100");
+    MEMBERS.iter().for_each(|name| wait_for(&venue, name, |status| status["roster_number"] == 2));
+    venue.ok("venue --config b.toml rekey --finish");
+    venue.stop("c", "TERM");
+    venue.start("c");
+    venue.wait_until_healthy("c");
+    for name in ["b", "c"] {
+        venue.stop(name, "TERM");
+        fs::remove_dir_all(venue.path(name)).unwrap();
+        venue.start(name);
+        venue.wait_until_healthy(name);
+    }
 }

@@ -113,3 +113,13 @@ fn a_change_of_key_that_was_half_done_under_the_second_release_is_finished_by_a_
         );
     }
 }
+
+#[test]
+fn status_does_not_call_a_founding_of_the_second_release_signed() {
+    let mut venue = left_by("0.2.0");
+    venue.shell("mv founding.toml venue.toml && mv sin.key ams.key && rm -r ams");
+    venue.start("ams");
+    wait_until(|| venue.status("ams")["roster_number"] == 0);
+    let page = venue.run("status --api unix:ams.sock").stdout;
+    assert!(String::from_utf8_lossy(&page).contains("number 0, which nobody has signed"));
+}

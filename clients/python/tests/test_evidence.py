@@ -51,3 +51,19 @@ def test_an_orders_batch_verifies_and_no_altered_one_does(venue: Venue) -> None:
                 verify_batch(altered, file)
     with pytest.raises(NoEvidence, match="does not hold"):
         fetch_batch(order.publisher, order.sequence + 1, venue.unix(1))
+
+
+def test_the_rosters_that_a_node_beside_the_venue_file_has_heard_of_count(tmp_path) -> None:
+    whole = (VECTORS / "signed.toml").read_text()
+    second = whole.index("[[amendment]]", whole.index("[[amendment]]") + 1)
+    (tmp_path / "venue.toml").write_text(whole[:second] + "# end of venue file\n")
+    stolen, newcomer = (
+        base64.b64decode((VECTORS / f"{it}.batch").read_text()) for it in ("stolen", "newcomer")
+    )
+    verify_batch(stolen, tmp_path / "venue.toml")
+
+    (tmp_path / "node.toml").write_text('data_dir = "."')
+    (tmp_path / "rosters.toml").write_text(whole)
+    verify_batch(newcomer, tmp_path / "venue.toml")
+    with pytest.raises(KeyEnded):
+        verify_batch(stolen, tmp_path / "venue.toml")

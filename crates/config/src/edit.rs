@@ -60,6 +60,10 @@ impl VenueEdit {
         Ok((Self { path: path.to_owned(), document, roster: venue.roster, _lock }, is_founded))
     }
 
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
     /// The member with this name or, failing that, this id.
     pub fn find(&self, name_or_id: &str) -> Result<Member, FileError> {
         let by_id = || self.roster.member(NodeId(name_or_id.parse().ok()?));

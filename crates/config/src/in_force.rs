@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
-use evencast_roster::{Chain, History};
+use evencast_roster::{Chain, History, Refusal};
 
 use crate::file::FileError;
 use crate::seats::Seats;
@@ -22,7 +22,9 @@ pub fn keep_chain(data_dir: &Path, chain: &Chain) -> Result<(), FileError> {
 
 /// What a node keeps, if it has ever run in a venue that names signers.
 fn read_kept_chain(path: &Path) -> Result<Option<Chain>, FileError> {
-    if !path.try_exists().map_err(|error| FileError::new(path, error))? {
+    let unreadable =
+        |error| FileError::new(path, format!("{error}; it may hold newer rosters, so run this as root"));
+    if !path.try_exists().map_err(unreadable)? {
         return Ok(None);
     }
     let advice = "replace it with another member's, or delete it and the node will fetch the rosters again";
@@ -50,10 +52,7 @@ pub fn read_venue_at_start(path: &Path, data_dir: &Path) -> Result<(Venue, Optio
         return Ok((offered, None));
     };
     check_same_venue(&chain, &offered, path).map_err(|cause| FileError::new(&kept_file, cause))?;
-    let merged = history_for(&chain, &offered, path).and_then(|history| match chain.merge(&history) {
-        Err(refusal) if refusal.is_proof() => Err(FileError::new(path, refusal)),
-        _ => Ok(()),
-    });
+    let merged = history_for(&chain, &offered, path).and_then(|history| take_in(&mut chain, &history, path));
     Ok((chain.into(), merged.err()))
 }
 
@@ -61,6 +60,27 @@ pub fn read_venue_at_start(path: &Path, data_dir: &Path) -> Result<(Venue, Optio
 pub fn read_newest_venue(path: &Path, data_dir: &Path) -> Result<Venue, FileError> {
     let (venue, passed_over) = read_venue_at_start(path, data_dir)?;
     passed_over.map_or(Ok(venue), Err)
+}
+
+/// Any venue file, with the later rosters of that venue which a node has kept.
+pub fn with_kept_rosters(path: &Path, data_dir: &Path) -> Result<Venue, FileError> {
+    let (offered, kept) = (read_venue_file(path)?, read_kept_chain(&kept_venue_file(data_dir))?);
+    let Some((mut chain, history)) = kept.and_then(|kept| {
+        let history = history_for(&kept, &offered, path).ok()?;
+        Some((kept, history))
+    }) else {
+        return Ok(offered);
+    };
+    take_in(&mut chain, &history, path).map(|()| chain.into())
+}
+
+/// Only a fork is an error. A change of key that a later roster has overruled is not.
+fn take_in(chain: &mut Chain, history: &History, path: &Path) -> Result<(), FileError> {
+    chain
+        .merge(history)
+        .err()
+        .filter(Refusal::is_proof)
+        .map_or(Ok(()), |fork| Err(FileError::new(path, fork)))
 }
 
 /// Kept rosters outrank a file of another founding only if signatures show them to be whole, and the file has no

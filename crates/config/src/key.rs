@@ -8,7 +8,7 @@ use evencast_proto::crypto::SecretKey;
 use hex::FromHex;
 use zeroize::Zeroizing;
 
-use crate::file::{FileError, read_secret, write_secret};
+use crate::file::{FileError, read_secret, sync_directory_of, write_secret};
 
 /// The label keeps a public key from being taken for a secret one, and carries the version.
 const LABEL: &str = "evencast-secret-key-1";
@@ -48,4 +48,9 @@ pub fn write_key_like(path: &Path, key: &SecretKey, model: &Path) -> Result<(), 
             format!("cannot give it the owner of the node's key, which may take root: {error}"),
         )
     })
+}
+
+/// Moves the key file `new` into the place of `old`. That is on disk when this returns.
+pub fn replace_key(old: &Path, new: &Path) -> Result<(), FileError> {
+    fs::rename(new, old).and_then(|()| sync_directory_of(old)).map_err(|error| FileError::new(old, error))
 }

@@ -1,13 +1,17 @@
 //! A node's config.
 
 use std::net::SocketAddrV4;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use evencast_client::Endpoint;
+use evencast_proto::SecretKey;
+use nix::unistd::getegid;
 use serde::{Deserialize, Serialize};
 use toml::Spanned;
 
 use crate::file::{self, FileError, Source, VERSION};
+use crate::key::read_key;
 
 const MIN_CREDENTIAL_BYTES: usize = 16;
 const MAX_CREDENTIAL_BYTES: usize = 255;
@@ -129,6 +133,24 @@ impl NodeConfig {
         self.posts_file.clone().unwrap_or_else(|| self.key_file.with_file_name("posts.toml"))
     }
 
+    /// The node's key. Traders join the node's group to use its Unix socket, so that group must not be able to read it.
+    pub fn secret(&self) -> Result<SecretKey, FileError> {
+        let secret = read_key(&self.key_file)?;
+        let key = self.key_file.metadata().map_err(|error| FileError::new(&self.key_file, error))?;
+        // A command that root runs learns the node's group from the data directory.
+        let groups = [Some(getegid().as_raw()), self.data_dir.metadata().ok().map(|it| it.gid())];
+        let has_socket = self.api.listen.iter().any(|it| matches!(it, Endpoint::Unix(_)));
+        if has_socket && is_shared_with(key.mode(), key.gid(), &groups) {
+            let path = self.key_file.display();
+            let cause = format!(
+                "it is a secret, but every trader who may use the Unix socket can read it; give it to the node's user \
+                 alone, as by `chown evencast {path} && chmod 600 {path}`"
+            );
+            return Err(FileError::new(&self.key_file, cause));
+        }
+        Ok(secret)
+    }
+
     pub fn log_dir(&self) -> PathBuf {
         self.data_dir.join("log")
     }
@@ -151,6 +173,11 @@ impl NodeConfig {
         Self::parse(path, &text).map_err(|error| FileError { line: None, ..error })?;
         file::replace(path, &text)
     }
+}
+
+/// Root's own group holds no traders.
+fn is_shared_with(mode: u32, group: u32, groups: &[Option<u32>]) -> bool {
+    mode & 0o040 != 0 && group != 0 && groups.contains(&Some(group))
 }
 
 /// The config as it is written, with the place of each value that may be refused.
@@ -238,5 +265,17 @@ impl Written {
             sender,
             ..default
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::is_shared_with;
+
+    #[test]
+    fn only_a_key_that_the_sockets_group_can_read_is_shared_with_traders() {
+        let cases = [(0o640, 901), (0o600, 901), (0o640, 902), (0o640, 0)];
+        let shared = cases.map(|(mode, group)| is_shared_with(mode, group, &[Some(0), Some(901)]));
+        assert_eq!(shared, [true, false, false, false]);
     }
 }

@@ -105,18 +105,25 @@ impl PostConfig {
         ApiConfig { credential_file: self.credential_file.clone(), ..ApiConfig::default() }.credential()
     }
 
-    /// Each owner once, in order of id.
+    /// Each owner once, in order of id. One that has left the venue must not keep the post from serving the others.
     pub fn owners_in<'a>(&self, roster: &'a Roster) -> Result<Vec<&'a Member>, FileError> {
-        let find = |owner: &String| {
-            let by_name = roster.members().find(|member| member.name.nfc().eq(owner.nfc()));
-            let member = by_name.or_else(|| roster.members().find(|member| member.id.to_string() == *owner));
-            member.ok_or_else(|| {
-                FileError::new(&self.venue_file, format!("the post's owner {owner:?} is no member"))
-            })
-        };
-        let mut owners = self.owners.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+        let mut owners: Vec<_> = self.owners.iter().filter_map(|owner| find(roster, owner)).collect();
+        if let Some(owner) = self.absent_owners(roster).next()
+            && (owners.is_empty() || roster.retired_ids().is_empty())
+        {
+            return Err(FileError::new(&self.venue_file, format!("the post's owner {owner:?} is no member")));
+        }
         owners.sort_by_key(|member| member.id);
         owners.dedup();
         Ok(owners)
     }
+
+    pub fn absent_owners(&self, roster: &Roster) -> impl Iterator<Item = &String> {
+        self.owners.iter().filter(|owner| find(roster, owner).is_none())
+    }
+}
+
+fn find<'a>(roster: &'a Roster, name_or_id: &str) -> Option<&'a Member> {
+    let by_name = roster.members().find(|member| member.name.nfc().eq(name_or_id.nfc()));
+    by_name.or_else(|| roster.members().find(|member| member.id.to_string() == name_or_id))
 }

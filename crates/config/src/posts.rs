@@ -142,13 +142,16 @@ pub fn add_post(path: &Path, post: &Delegation) -> Result<(), FileError> {
     })
 }
 
-/// With no name, renews every post.
+/// With no name, renews every post. One that runs for longer already is left as it is.
 pub fn renew_posts(path: &Path, name: Option<&str>, expires: WallTime) -> Result<(), FileError> {
     edit(path, |posts| {
         let only = name.map(|name| place_of(posts, name)).transpose()?;
         for (_, post) in posts.iter_mut().enumerate().filter(|(place, _)| only.is_none_or(|it| it == *place))
         {
-            post["expires"] = expiry(expires);
+            let ends = post["expires"].as_datetime().and_then(|it| it.to_string().parse::<Date>().ok());
+            if ends < Some(day_of(expires)) {
+                post["expires"] = expiry(expires);
+            }
         }
         Ok(())
     })

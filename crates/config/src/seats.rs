@@ -1,5 +1,6 @@
 //! Who has held each id, in a venue with no signers. Its file can be cut short or edited by anyone, so a node
-//! remembers this, and refuses a file that would hide a member's orders or give its id away.
+//! remembers this, and refuses a file that would hide a member's orders, give its id away or bring back
+//! a key that has ended.
 
 use std::collections::{BTreeMap, HashSet};
 use std::path::{Path, PathBuf};
@@ -20,6 +21,8 @@ pub struct Seats {
 struct Holder {
     name: String,
     keys: Vec<String>,
+    /// They have been rotated away or revoked, so somebody else may hold them.
+    ended_keys: Vec<String>,
 }
 
 impl Holder {
@@ -51,7 +54,8 @@ impl Seats {
     /// `roster` is from the venue file at `path`.
     pub fn check(&self, roster: &Roster, path: &Path) -> Result<(), FileError> {
         let retired: HashSet<_> = roster.retired_ids().iter().collect();
-        let fault = |(&id, holder): (&u16, &Option<Holder>)| match (roster.member(NodeId(id)), holder) {
+        let fault = |(&id, holder): (&u16, &Option<Holder>)| {
+            match (roster.member(NodeId(id)), holder) {
             (None, _) if !retired.contains(&NodeId(id)) => Some(format!(
                 "member {id} is gone, so the file may be cut short or out of date; if that member has left, put {id} \
                  in retired_ids"
@@ -60,7 +64,11 @@ impl Seats {
                 "the id {id} names the orders of {:?}, so {:?} needs a new id, and {id} belongs in retired_ids",
                 holder.name, member.name
             )),
+            (Some(member), Some(holder)) => member.keys.iter().find(|key| holder.ended_keys.contains(&key.to_string())).map(|key| {
+                format!("{:?} has its ended key {key} again, so the file may be out of date; a key never comes back", member.name)
+            }),
             _ => None,
+        }
         };
         // The log's identity tells another venue's directory, in better words.
         let fault = self.holders.iter().filter(|_| self.venue == roster.name()).find_map(fault);
@@ -77,8 +85,14 @@ impl Seats {
             self.holders.entry(id.0).or_default();
         }
         for Member { id, name, keys, .. } in roster.members() {
-            let keys = keys.iter().map(PublicKey::to_string).collect();
-            self.holders.insert(id.0, Some(Holder { name: name.clone(), keys }));
+            let keys: Vec<_> = keys.iter().map(PublicKey::to_string).collect();
+            let seat = self.holders.entry(id.0).or_default();
+            let (old, mut ended_keys) = seat.take().map(|it| (it.keys, it.ended_keys)).unwrap_or_default();
+            // A second key that is taken back while the first stays was a rotation that was given up.
+            if old.first().is_some_and(|first| !keys.contains(first)) {
+                ended_keys.extend(old.into_iter().filter(|key| !keys.contains(key)));
+            }
+            *seat = Some(Holder { name: name.clone(), keys, ended_keys });
         }
         self
     }

@@ -1,5 +1,6 @@
 //! The files of a venue that names signers: its history in the venue file, and proposals.
 
+use std::collections::HashSet;
 use std::path::Path;
 
 use evencast_roster::{Amendment, Chain, Digest, Terms};
@@ -28,9 +29,15 @@ pub(crate) fn write_bare_chain(path: &Path, chain: &Chain) -> Result<(), FileErr
     write_with_history(path, &founding_text(chain.founding()), chain)
 }
 
+/// Comments in and just above the history are kept, after the founding.
 fn without_history(mut document: DocumentMut) -> String {
+    let whole = document.to_string();
     document.retain(|key, _| !matches!(key, "amendment" | "rotation"));
-    document.to_string()
+    let mut founding = document.to_string();
+    let kept: HashSet<_> = founding.lines().map(String::from).collect();
+    let lost = whole.lines().filter(|line| line.trim_start().starts_with('#') && !kept.contains(*line));
+    founding.extend(lost.map(|line| format!("{line}\n")));
+    founding
 }
 
 fn write_with_history(path: &Path, founding: &str, chain: &Chain) -> Result<(), FileError> {
@@ -95,11 +102,13 @@ impl Proposal {
                 "this proposal is for another venue, or another draft of its founding",
             ));
         }
-        proposal
-            .earlier
-            .iter()
-            .try_for_each(|it| chain.amend(it))
-            .map_err(|refusal| blame(source, &refusal))?;
+        if chain.is_draft() && !proposal.earlier.is_empty() {
+            // Only the draft's own signers would vouch for those rosters, and no review would show them.
+            let cause = "this is no founding: it follows rosters that you have not seen; do not sign it, unless a \
+                         member whom you trust gives you the venue file";
+            return Err(FileError::new(path, cause));
+        }
+        chain.extend(&proposal.earlier).map_err(|refusal| blame(source, &refusal))?;
         Ok(proposal)
     }
 

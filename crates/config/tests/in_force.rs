@@ -93,6 +93,15 @@ fn an_id_never_goes_to_another_firm() {
 }
 
 #[test]
+fn an_older_file_does_not_bring_a_revoked_key_back() {
+    let node = Node::new();
+    let heading = node.heading();
+    let with = |key| format!("{heading}{}{ENDING}", member(1, "a", key));
+    [1, 2, 3].into_iter().for_each(|key| drop(node.start(&with(key)).unwrap()));
+    node.refuses(&with(1), "a key never comes back");
+}
+
+#[test]
 fn the_ids_that_the_second_release_kept_still_guard_a_venue_with_no_signers() {
     let (node, whole) = (Node::new(), of_release_2("unsigned.toml"));
     fs::write(node.path("members"), of_release_2("ams/members")).unwrap();

@@ -25,7 +25,7 @@ use crate::venue_watch::VenueWatch;
 pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Chores)> {
     let signals = Signals::catch()?;
     evencast_sys::host::checks::raise_descriptor_limit();
-    let secret = evencast_config::read_key(&config.key_file)?;
+    let secret = config.secret()?;
     let mut venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
     let roster = Arc::clone(venue.roster());
     let member = roster.member_with_key(&secret.public()).cloned().with_context(|| {
@@ -46,6 +46,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
         Dispatch::new(plan, Arc::clone(&shared), parts.on_burst).context("cannot start a sending thread")?;
     let log = open_log(config, roster.name(), me, &dispatch)?;
     venue.remember();
+    venue.update_own_entry(&member);
     let settings = evencast_api::Settings {
         listen: config.api.listen.clone(),
         credential: config.api.credential()?,

@@ -42,6 +42,10 @@ impl Succession {
         self.gossip.trust_peers();
     }
 
+    pub fn chain(&self) -> &Chain {
+        self.gossip.chain()
+    }
+
     pub fn number(&self) -> u32 {
         self.number
     }

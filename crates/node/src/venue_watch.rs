@@ -5,9 +5,11 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::ensure;
-use evencast_config::{FileError, Seats, Venue, read_venue_at_start, read_venue_file};
+use evencast_config::{
+    FileError, Seats, Venue, lock_directory_of, read_venue_at_start, read_venue_file, write_chain,
+};
 use evencast_sys::host::clock;
-use evencast_types::Roster;
+use evencast_types::{Member, Roster};
 
 use crate::succession::Succession;
 
@@ -58,6 +60,22 @@ impl VenueWatch {
         match saved {
             Ok(()) => self.unsaved = None,
             Err(error) => tracing::warn!("cannot save {error}"),
+        }
+    }
+
+    /// A node with a new disk has only its venue file, and cannot ask any peer unless that file has its own key and
+    /// address. The shipped unit keeps the node from writing there, and does this for it.
+    pub fn update_own_entry(&self, me: &Member) {
+        let Some(chain) = self.succession.as_ref().map(Succession::chain) else { return };
+        let update = || {
+            let _lock = lock_directory_of(&self.path)?;
+            let file = read_venue_file(&self.path)?;
+            let is_older = file.chain.is_some_and(|it| chain.extends(&it));
+            let is_stale = is_older && file.roster.member(me.id) != Some(me);
+            if is_stale { write_chain(&self.path, chain) } else { Ok(()) }
+        };
+        if let Err(error) = update() {
+            tracing::warn!("cannot put this node's present key and address in {error}");
         }
     }
 
@@ -114,7 +132,7 @@ mod tests {
 
     use evencast_config::write_venue;
     use evencast_proto::SecretKey;
-    use evencast_types::{Member, NodeId, Rules};
+    use evencast_types::{NodeId, Rules};
 
     use super::*;
 

@@ -4,7 +4,7 @@ use evencast_types::Member;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::Amendment;
-use crate::change::{Change, Signers};
+use crate::change::{Change, MAX_SIGNERS, Signers};
 use crate::rotation::Rotation;
 use crate::signature::{Digest, Key};
 use crate::site_faults::site_faults;
@@ -12,6 +12,8 @@ use crate::terms::{Fault, Founding, Terms};
 
 /// As JSON, with its signatures. It holds 4,000 admissions, each with all that can be said of its site.
 pub const MAX_AMENDMENT_BYTES: usize = 4 << 20;
+/// Of all the old signers and all the new.
+const MOST_SIGNATURE_BYTES: usize = 2 * MAX_SIGNERS * 256;
 
 /// What follows the founding in a venue file, not yet checked.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +132,15 @@ impl Chain {
         self.links.get(number as usize).map(|(digest, _)| *digest)
     }
 
+    pub fn holds(&self, amendment: &Amendment) -> bool {
+        self.digest_of(amendment.number) == Some(amendment.digest())
+    }
+
+    /// Whether it has every roster of `other`, and more.
+    pub fn extends(&self, other: &Self) -> bool {
+        other.number() < self.number() && self.digest_of(other.number()) == Some(other.digest())
+    }
+
     /// It covers all that a node believes.
     pub fn fingerprint(&self) -> Digest {
         let mut steps: Vec<_> = self.unnumbered.iter().map(Rotation::step).collect();
@@ -166,6 +177,7 @@ impl Chain {
         let target = self.preview(&making([rotations.clone(), others].concat()))?;
         let rest = self.amended(&making(rotations.clone()))?.changes_to(&target);
         let amendment = making([rotations, rest.map_err(|cause| Refusal::invalid(number, cause))?].concat());
+        check_size(&amendment, MAX_AMENDMENT_BYTES - MOST_SIGNATURE_BYTES)?;
         self.preview(&amendment).map(|_| amendment)
     }
 
@@ -205,20 +217,66 @@ impl Chain {
         self.preview(amendment)?;
         self.endorsers(amendment)?;
         self.check_new_signers(amendment)?;
+        self.check_nothing_disowned(amendment)?;
         self.amend(amendment)
     }
 
     /// Takes in what is new, and returns the first refusal. What came before it stands.
     pub fn merge(&mut self, history: &History) -> Result<(), Refusal> {
-        history.amendment.iter().try_for_each(|amendment| self.amend(amendment))?;
+        self.extend(&history.amendment)?;
         let outcomes: Vec<_> = history.rotation.iter().map(|it| self.take_unnumbered(it)).collect();
         outcomes.into_iter().collect()
     }
 
+    /// As `amend` for each. Building a roster takes long in a large venue, so only the last is built, unless that fails.
+    pub fn extend(&mut self, amendments: &[Amendment]) -> Result<(), Refusal> {
+        let Some((last, earlier)) = amendments.split_last() else { return Ok(()) };
+        if last.number > self.number().saturating_add(1) && earlier.iter().all(|it| it.number < last.number) {
+            let mut quick = self.clone();
+            if earlier
+                .iter()
+                .try_for_each(|it| quick.pass_through(it))
+                .and_then(|()| quick.amend(last))
+                .is_ok()
+            {
+                *self = quick;
+                return Ok(());
+            }
+        }
+        amendments.iter().try_for_each(|amendment| self.amend(amendment))
+    }
+
+    /// It leaves the chain unfit for use, until `amend` has taken a later roster.
+    fn pass_through(&mut self, amendment: &Amendment) -> Result<(), Refusal> {
+        let Some(amendment) = self.endorsed(amendment)? else { return Ok(()) };
+        self.check_form(&amendment)?;
+        let (founding, number) = (self.founding_digest(), amendment.number);
+        self.signed
+            .apply_all(founding, number, &amendment.change)
+            .map_err(|it| Refusal::invalid(number, it))?;
+        self.link(amendment);
+        Ok(())
+    }
+
     pub fn amend(&mut self, amendment: &Amendment) -> Result<(), Refusal> {
-        let digest = amendment.digest();
-        if self.digest_of(amendment.number) == Some(digest) {
-            return Ok(());
+        let Some(amendment) = self.endorsed(amendment)? else { return Ok(()) };
+        self.signed = self.amended(&amendment)?;
+        self.link(amendment);
+        self.current = self.signed.clone();
+        // Those that it holds, or has overruled, no longer apply.
+        std::mem::take(&mut self.unnumbered).iter().for_each(|it| drop(self.take_unnumbered(it)));
+        Ok(())
+    }
+
+    fn link(&mut self, amendment: Amendment) {
+        self.links.push((amendment.digest(), self.signed.signers().clone()));
+        self.amendments.push(amendment);
+    }
+
+    /// The amendment with only the signatures that count, if they are enough. None if the chain has it already.
+    fn endorsed(&self, amendment: &Amendment) -> Result<Option<Amendment>, Refusal> {
+        if self.holds(amendment) {
+            return Ok(None);
         }
         let mut keys = self.endorsers(amendment)?;
         if self.founding.founding() == Founding::Signed {
@@ -229,14 +287,7 @@ impl Chain {
         keys.dedup();
         // Whoever passed it on may have padded it with signatures that count for nothing.
         let signed = keys.iter().filter_map(|key| amendment.endorsement(key).copied()).collect();
-        let amendment = Amendment { signed, ..amendment.clone() };
-        self.signed = self.amended(&amendment)?;
-        self.links.push((digest, self.signed.signers().clone()));
-        self.amendments.push(amendment);
-        self.current = self.signed.clone();
-        // Those that it holds, or has overruled, no longer apply.
-        std::mem::take(&mut self.unnumbered).iter().for_each(|it| drop(self.take_unnumbered(it)));
-        Ok(())
+        Ok(Some(Amendment { signed, ..amendment.clone() }))
     }
 
     /// The signers who have signed it, if they are enough to make it the next roster.
@@ -253,6 +304,20 @@ impl Chain {
         if number <= self.number() { Err(Refusal::Forked { number }) } else { Ok(keys) }
     }
 
+    /// A key that a member took by itself has signed orders. If no roster ever lists it, they are evidence of nothing.
+    fn check_nothing_disowned(&self, amendment: &Amendment) -> Result<(), Refusal> {
+        let is_overruled = |rotation: &&Rotation| {
+            let holds = |it: &Change| matches!(it, Change::Rotate { rotation: held } if held.step() == rotation.step());
+            let ends = |it: &Change| matches!(*it, Change::Remove { id } | Change::ReplaceKey { id, .. } if id == rotation.member);
+            amendment.change.iter().any(ends) && !amendment.change.iter().any(holds)
+        };
+        self.unnumbered.iter().find(is_overruled).map_or(Ok(()), |Rotation { member, .. }| {
+            let cause =
+                format!("node {member} has changed its key since this was proposed; propose it again");
+            Err(Refusal::invalid(amendment.number, cause))
+        })
+    }
+
     fn check_new_signers(&self, amendment: &Amendment) -> Result<(), Refusal> {
         let new = self.new_signers(amendment);
         let proven = amendment.signed_by(&new);
@@ -261,14 +326,17 @@ impl Chain {
     }
 
     fn amended(&self, amendment: &Amendment) -> Result<Terms, Refusal> {
+        self.check_form(amendment)?;
+        let terms = self.signed.amended(self.founding_digest(), amendment.number, &amendment.change);
+        terms.map_err(|fault| Refusal::invalid(amendment.number, fault))
+    }
+
+    fn check_form(&self, amendment: &Amendment) -> Result<(), Refusal> {
         let number = amendment.number;
         if number != self.number() + 1 || amendment.previous != self.digest() {
             return Err(Refusal::Detached { number, newest: self.number() });
         }
-        if amendment.to_json().len() > MAX_AMENDMENT_BYTES {
-            let cause = format!("it is over {} MiB; make its changes in two", MAX_AMENDMENT_BYTES >> 20);
-            return Err(Refusal::invalid(number, cause));
-        }
+        check_size(amendment, MAX_AMENDMENT_BYTES)?;
         let has_two_keys = |member: &&Member| member.keys.len() > 1;
         if let Some(Member { name, .. }) =
             self.founding.members().filter(|_| self.is_draft()).find(has_two_keys)
@@ -276,8 +344,7 @@ impl Chain {
             let cause = format!("{name:?} has two keys; finish its rotation before the venue is founded");
             return Err(Refusal::invalid(number, cause));
         }
-        let terms = self.signed.amended(self.founding_digest(), number, &amendment.change);
-        terms.map_err(|fault| Refusal::invalid(number, fault))
+        Ok(())
     }
 
     fn take_unnumbered(&mut self, rotation: &Rotation) -> Result<(), Refusal> {
@@ -291,4 +358,13 @@ impl Chain {
         }
         Ok(())
     }
+}
+
+fn check_size(amendment: &Amendment, most_bytes: usize) -> Result<(), Refusal> {
+    if amendment.to_json().len() <= most_bytes {
+        return Ok(());
+    }
+    let cause =
+        format!("with its signatures it is over {} MiB; make its changes in two", MAX_AMENDMENT_BYTES >> 20);
+    Err(Refusal::invalid(amendment.number, cause))
 }

@@ -13,7 +13,7 @@ use crate::listing::Listing;
 use crate::rotation::Rotation;
 use crate::signature::Key;
 
-const MAX_SIGNERS: usize = 64;
+pub(crate) const MAX_SIGNERS: usize = 64;
 
 /// Who may amend a roster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,12 @@ pub struct Signers {
 }
 
 impl Signers {
+    /// Any two sets that can sign then share two signers, so one who signs twice cannot fork the venue. Under four
+    /// signers that would take them all, and one could freeze it, so there it is just over half.
+    pub fn usual_threshold(count: usize) -> u8 {
+        u8::try_from(if count < 4 { count / 2 + 1 } else { count.div_ceil(2) + 1 }).unwrap_or(u8::MAX)
+    }
+
     pub fn check(&self) -> Result<(), String> {
         let (threshold, count) = (usize::from(self.threshold), self.keys.len());
         if !(1..=MAX_SIGNERS).contains(&count) {

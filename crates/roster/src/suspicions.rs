@@ -28,8 +28,10 @@ impl Chain {
         let founders = founders.members().filter(|_| !self.is_draft()).map(|it| (it.id.0, &it.name));
         let admitted = self.amendments().iter().flat_map(|it| &it.change).filter_map(admission);
         let mut names: HashMap<_, _> = founders.chain(admitted).map(|it| (outline(it.1), it)).collect();
+        // The amendment itself may end a key, and bring it back under another id.
+        let after = self.preview(amendment).map_or_else(|_| roster.clone(), |terms| terms.roster());
         let ended: HashMap<_, _> =
-            roster.all_key_spans().iter().filter(|it| it.end.is_some()).map(|it| (it.key, it)).collect();
+            after.all_key_spans().iter().filter(|it| it.end.is_some()).map(|it| (it.key, it)).collect();
 
         let (changes, mut found) = (self.under_review(amendment).change, self.made_late(amendment));
         for KeySpan { member, key, .. } in
@@ -38,11 +40,12 @@ impl Chain {
             found.push(format!("the founding lists {key} as a former key of node {member}; ask that member"));
         }
         for change in &changes {
-            found.extend(new_key(change).and_then(|key| came_back(ended.get(&key)?)));
+            let is_older = |span: &&&KeySpan| span.from < amendment.number;
+            found.extend(new_key(change).and_then(|key| came_back(ended.get(&key).filter(is_older)?)));
             if let Some((id, name)) = admission(change)
                 && let Some((other, like)) = names.insert(outline(name), (id, name))
             {
-                let is_gone = roster.retired_ids().contains(&NodeId(other));
+                let is_gone = after.retired_ids().contains(&NodeId(other));
                 let whose = format!("node {other}{}", if is_gone { ", which was removed" } else { "" });
                 let (name, like) = (name.escape_default(), like.escape_default());
                 found.push(format!(

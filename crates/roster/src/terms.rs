@@ -85,6 +85,22 @@ impl Terms {
         Self { seed: self.seed, rules: self.rules, ..Self::new(roster, self.signers.clone(), self.founding) }
     }
 
+    /// One way in which these founding terms are not `roster` with signers named, which may set `pinned_only`.
+    pub fn difference_from(&self, roster: &Roster) -> Option<String> {
+        let other = Self::new(roster, self.signers.clone(), self.founding);
+        let differs = |id: &NodeId| self.entries.get(id) != other.entries.get(id);
+        let retired = self.retired.symmetric_difference(&other.retired).copied();
+        let id = self.ids().chain(other.ids()).filter(differs).chain(retired).next();
+        let rules = Rules { pinned_only: self.rules.pinned_only, ..other.rules };
+        let is_same = (&self.prefixes, self.rules, self.seed) == (&other.prefixes, rules, other.seed);
+        id.map(|id| format!("member {id} differs"))
+            .or((!is_same).then(|| "the sites, the rules or the seed differ".into()))
+    }
+
+    pub fn has_member(&self, id: NodeId) -> bool {
+        self.entries.contains_key(&id)
+    }
+
     pub fn founding(&self) -> Founding {
         self.founding
     }
@@ -206,10 +222,8 @@ impl Terms {
     }
 
     pub(crate) fn amended(&self, founding: Digest, number: u32, changes: &[Change]) -> Result<Self, Fault> {
-        let mut terms = Self { number, ..self.clone() };
-        for (place, change) in changes.iter().enumerate() {
-            terms.apply(founding, number, change).map_err(|cause| Fault { change: Some(place), cause })?;
-        }
+        let mut terms = self.clone();
+        terms.apply_all(founding, number, changes)?;
         let roster = terms.try_roster()?;
         for (place, change) in changes.iter().enumerate().filter(|_| terms.rules.pinned_only) {
             let (Change::Admit { id, .. } | Change::Move { id, .. }) = *change else { continue };
@@ -227,6 +241,19 @@ impl Terms {
             return Err(Fault { change: changes.iter().rposition(lists_it), cause: fault.cause });
         }
         Ok(terms)
+    }
+
+    /// It does not check the roster as a whole, and after an error the terms are half changed.
+    pub(crate) fn apply_all(
+        &mut self,
+        founding: Digest,
+        number: u32,
+        changes: &[Change],
+    ) -> Result<(), Fault> {
+        self.number = number;
+        changes.iter().enumerate().try_for_each(|(place, change)| {
+            self.apply(founding, number, change).map_err(|cause| Fault { change: Some(place), cause })
+        })
     }
 
     fn apply(&mut self, founding: Digest, number: u32, change: &Change) -> Result<(), String> {

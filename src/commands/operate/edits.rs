@@ -189,7 +189,12 @@ impl Edit {
             }
             Self::Rotate { member, key, .. } => rotate(edit, &member, key)?,
             Self::Revoke { member, key } => {
-                let Member { id, name, .. } = edit.find(&member)?;
+                let Member { id, name, keys, .. } = edit.find(&member)?;
+                let is_old = key == keys[0] || edit.roster().former_keys(id).any(|it| *it == key);
+                ensure!(
+                    !is_old,
+                    "{name:?} has or had that key, so this would shut nobody out; make a new one"
+                );
                 edit.set_keys(id, &[key], None)?;
                 format!("{name:?} has only the new key; restart its node with it")
             }

@@ -1,8 +1,8 @@
 //! `evencast join`: all that a firm does on its own host to ask for a seat.
 
-use std::fs::{self, Permissions};
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddrV4};
-use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::fs::chown;
 use std::path::{self, Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
@@ -10,14 +10,14 @@ use evencast_config::{NodeConfig, checked_name, generate_key, read_key, write_jo
 use evencast_proto::SecretKey;
 use evencast_roster::{Applicant, Application};
 use ipnet::Ipv4Net;
-use nix::unistd::Group;
+use nix::unistd::User;
 
 use super::setup::ConfigArg;
 use super::text::print;
 
 pub const SIGNER_KEY: &str = "signer.key";
 /// What the systemd unit has.
-const SERVICE_GROUP: &str = "evencast";
+const SERVICE_USER: &str = "evencast";
 const SERVICE_CONFIG_DIR: &str = "/etc/evencast";
 const SERVICE_DATA_DIR: &str = "/var/lib/evencast";
 
@@ -64,7 +64,7 @@ impl Args {
         let is_new = !key_file.exists();
         let secret = key_in(&key_file)?;
         if is_new {
-            share_with_service(&key_file)?;
+            give_to_service(&key_file)?;
         }
         let signer =
             self.signer.then(|| key_in(Path::new(SIGNER_KEY))).transpose()?.map(|it| it.public().into());
@@ -120,21 +120,20 @@ fn key_in(path: &Path) -> anyhow::Result<SecretKey> {
     Ok(read_key(path)?)
 }
 
-/// The service runs as a user of its own, which cannot read a key that only root may.
-fn share_with_service(key_file: &Path) -> anyhow::Result<()> {
+/// The service runs as a user of its own. Its group will not do, because traders join that to use the Unix socket.
+fn give_to_service(key_file: &Path) -> anyhow::Result<()> {
     if !path::absolute(key_file)?.starts_with(SERVICE_CONFIG_DIR) {
         return Ok(());
     }
-    let Some(group) = Group::from_name(SERVICE_GROUP)? else {
+    let shown = key_file.display();
+    let Some(user) = User::from_name(SERVICE_USER)? else {
         print(&format!(
-            "there is no group {SERVICE_GROUP:?} yet, so the service cannot read {}",
-            key_file.display()
+            "there is no user {SERVICE_USER:?} yet; once there is, run `chown {SERVICE_USER} {shown}`"
         ))?;
         return Ok(());
     };
-    let shared = chown(key_file, None, Some(group.gid.as_raw()));
-    let shared = shared.and_then(|()| fs::set_permissions(key_file, Permissions::from_mode(0o640)));
-    shared.with_context(|| format!("cannot let the service read {}", key_file.display()))
+    chown(key_file, Some(user.uid.as_raw()), None)
+        .with_context(|| format!("cannot let the service read {shown}"))
 }
 
 /// Where this host sits, by its own interfaces and routes.

@@ -37,13 +37,22 @@ fn prefixes(roster: &Roster) -> String {
             if note.pinned { "yes" } else { "no" }.to_owned(),
             or_dash(note.gateway),
             or_dash(note.last_link.map(|link| link.as_micros())),
+            or_dash(note.slow_hop.map(|late| late.as_micros())),
             or_dash(note.last_router),
             or_dash(note.checked),
             or_dash((!note.anchors.is_empty()).then(|| joined(note.anchors.iter().map(anchor)))),
         ]
     };
-    let heading =
-        ["PREFIX", "SUBNET", "GATEWAY", "LAST LINK (US)", "LAST ROUTER", "CHECKED", "ANCHORS (=US)"];
+    let heading = [
+        "PREFIX",
+        "SUBNET",
+        "GATEWAY",
+        "LAST LINK (US)",
+        "SLOW HOP (US)",
+        "LAST ROUTER",
+        "CHECKED",
+        "ANCHORS (=US)",
+    ];
     headed(heading, roster.prefixes().iter().map(row))
 }
 

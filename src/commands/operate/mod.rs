@@ -3,6 +3,7 @@
 pub mod doctor;
 mod edits;
 mod fairness;
+pub mod files;
 mod join;
 mod list;
 mod peers;

@@ -6,13 +6,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use evencast_config::{
-    Asked, FileError, Proposal, Requests, VenueEdit, check_terms, read_venue_file, write_draft,
+    Asked, FileError, Proposal, Requests, VenueEdit, check_terms, lock_directory_of, read_venue_file,
+    write_draft,
 };
 use evencast_roster::{Chain, Change, Signers, Terms};
 
 use super::edits::{Edit, check_date};
+use super::files::VenueFiles;
 use super::list;
-use super::signing::{SignedFiles, describe};
+use super::signing::describe;
 use super::text::{plain, print};
 
 #[derive(clap::Subcommand)]
@@ -21,7 +23,7 @@ pub enum Proposed {
     Requests {
         #[arg(value_name = "FILE", required = true)]
         files: Vec<PathBuf>,
-        /// For a founding, how many of the signers must sign each later change [default: just over half]
+        /// For a founding, how many of the signers must sign each later change [default: 2 of 3, 3 of 4, 4 of 5 or 6, and so on]
         #[arg(long, value_name = "COUNT")]
         threshold: Option<u8>,
         /// Do not probe for the anchors and routers that the requests leave out
@@ -44,13 +46,14 @@ struct Open {
 
 impl Proposed {
     /// Adds to what `out` already proposes.
-    pub fn run(self, files: &SignedFiles, out: &Path) -> anyhow::Result<()> {
+    pub fn run(self, files: &VenueFiles, out: &Path) -> anyhow::Result<()> {
+        let _lock = lock_directory_of(out)?;
         let open = match self {
             Self::Requests { files: paths, threshold, no_probes } => {
                 let requests = Requests::read(&paths)?;
                 let chain = match files.chain_for(out)? {
                     Some(chain) => chain,
-                    None => found(files.venue, &requests)?,
+                    None => found(&files.venue, &requests)?,
                 };
                 Open::read(chain, out)?.with_requests(&requests, threshold, !no_probes)?
             }
@@ -69,9 +72,17 @@ impl Proposed {
 impl Open {
     fn read(mut chain: Chain, file: &Path) -> anyhow::Result<Self> {
         let earlier = file.exists().then(|| Proposal::read(file, &mut chain)).transpose()?;
-        let Some(open) = earlier.filter(|it| it.amendment.number > chain.number()) else {
+        let Some(open) = earlier.filter(|it| !chain.holds(&it.amendment)) else {
             return Ok(Self { chain, changes: Vec::new() });
         };
+        ensure!(
+            open.amendment.number > chain.number(),
+            "{} was never enacted, since another roster {} came first; delete it, and propose again whichever of its \
+             changes you still want:\n{}",
+            file.display(),
+            open.amendment.number,
+            open.amendment.change.iter().map(|it| plain(&format!("  {it}"))).collect::<Vec<_>>().join("\n")
+        );
         let is_unsigned = open.amendment.signed.is_empty();
         ensure!(is_unsigned, "{} has been signed; submit it, or delete it to start again", file.display());
         open.preview(file, &chain)?;
@@ -82,20 +93,29 @@ impl Open {
         Ok(self.chain.preview(&self.chain.propose(self.changes.clone())?)?)
     }
 
-    fn with_edit(self, edit: Edit) -> anyhow::Result<Self> {
+    fn with_edit(mut self, edit: Edit) -> anyhow::Result<Self> {
         let (start, scratch) = (self.terms()?, tempfile::tempdir()?);
         let draft = scratch.path().join("draft.toml");
         write_draft(&draft, &start)?;
+        if let Edit::Revoke { member, key } = edit {
+            // A difference would pass over any key that the member has or had, and so revoke nothing.
+            let member = VenueEdit::open_draft(&draft)?.find(&member).map_err(|it| anyhow!(it.cause))?;
+            self.changes.push(Change::ReplaceKey { id: member.id.0, key: key.into() });
+            return Ok(self);
+        }
         edit.apply(&draft, VenueEdit::open_draft).map_err(without_path)?;
-        self.with_file(&draft)
+        self.with_difference(changes_to(&start, &draft)?)
     }
 
-    /// A file with no signers leaves the rules, the seed and the signers alone.
-    fn with_file(mut self, file: &Path) -> anyhow::Result<Self> {
-        let (start, target) = (self.terms()?, read_venue_file(file)?);
-        let target =
-            target.chain.map_or_else(|| start.with_members_of(&target.roster), |it| it.terms().clone());
-        let changes = start.changes_to(&target).map_err(|cause| anyhow!(cause))?;
+    /// The file knows nothing of this proposal. So it is compared with the roster in force, or it would undo the
+    /// changes so far.
+    fn with_file(self, file: &Path) -> anyhow::Result<Self> {
+        let mut changes = changes_to(self.chain.terms(), file)?;
+        changes.retain(|change| !self.changes.contains(change));
+        self.with_difference(changes)
+    }
+
+    fn with_difference(mut self, changes: Vec<Change>) -> anyhow::Result<Self> {
         ensure!(!changes.is_empty(), "this would change nothing");
         self.changes.extend(changes);
         Ok(self)
@@ -124,7 +144,8 @@ impl Open {
         }
         if self.chain.is_draft() {
             let is_same = keys == start.signers().keys;
-            let usual = if is_same { start.signers().threshold } else { majority_of(keys.len()) };
+            let least = if is_same { 0 } else { Signers::usual_threshold(keys.len()) };
+            let usual = start.signers().threshold.max(least);
             let signers = Signers { threshold: threshold.unwrap_or(usual), keys };
             // The seed must be drawn after the members are known.
             self.changes.extend([Change::SetSigners { signers }, Change::Reseed { seed: rand::random() }]);
@@ -155,6 +176,13 @@ impl Open {
     }
 }
 
+/// A file with no signers leaves the rules, the seed and the signers alone.
+fn changes_to(start: &Terms, file: &Path) -> anyhow::Result<Vec<Change>> {
+    let target = read_venue_file(file)?;
+    let target = target.chain.map_or_else(|| start.with_members_of(&target.roster), |it| it.terms().clone());
+    start.changes_to(&target).map_err(|cause| anyhow!(cause))
+}
+
 /// The draft whose signers are those that `requests` offer. It starts from the venue file, if there is one.
 fn found(venue: &Path, requests: &Requests) -> anyhow::Result<Chain> {
     let keys = Vec::from_iter(requests.signers().map(|(_, key)| key).collect::<BTreeSet<_>>());
@@ -174,14 +202,10 @@ fn found(venue: &Path, requests: &Requests) -> anyhow::Result<Chain> {
             VenueEdit::create(&draft, name)?;
         }
         VenueEdit::open(&draft)?
-            .set_signers(&Signers { threshold: majority_of(keys.len()), keys }, Some(true))?;
+            .set_signers(&Signers { threshold: Signers::usual_threshold(keys.len()), keys }, Some(true))?;
         read_venue_file(&draft)?.chain.context("the draft names signers")
     };
     make().map_err(without_path)
-}
-
-fn majority_of(signers: usize) -> u8 {
-    u8::try_from(signers / 2 + 1).unwrap_or(u8::MAX)
 }
 
 /// A scratch file's name and lines mean nothing to the user.

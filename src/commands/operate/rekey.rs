@@ -1,18 +1,20 @@
 //! `evencast venue rekey`: a member's two requests by which its key changes.
 
-use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use evencast_config::{NodeConfig, generate_key, read_key, write_key_like, write_rekey_request};
+use evencast_config::{
+    NodeConfig, generate_key, lock_directory_of, read_key, read_newest_venue, replace_key, write_chain,
+    write_key_like, write_rekey_request,
+};
 use evencast_proto::SecretKey;
 use evencast_roster::{Chain, Rotation};
-use evencast_types::Member;
+use evencast_types::{Member, PublicKey};
 
 use super::join::request_file;
-use super::setup::NodeFiles;
+use super::setup::running_status;
 
 /// A roster spreads in a few seconds.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -20,7 +22,7 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// The node's key, and the next one, which waits beside it until the signers have listed it.
 pub struct Rekeying<'a> {
     chain: &'a Chain,
-    key_file: &'a Path,
+    config: &'a NodeConfig,
     held: SecretKey,
     me: Member,
 }
@@ -30,13 +32,19 @@ impl<'a> Rekeying<'a> {
         let (key_file, held) = (&*config.key_file, read_key(&config.key_file)?);
         let me = chain.terms().roster().member_with_key(&held.public()).cloned();
         let me = me.with_context(|| format!("no member has the key in {}", key_file.display()))?;
-        Ok(Self { chain, key_file, held, me })
+        Ok(Self { chain, config, held, me })
+    }
+
+    /// The name ties it to the key that it is to follow. Whoever stole that one may have this one too, so it is never
+    /// used after a revocation.
+    fn file_after(&self, old: PublicKey) -> PathBuf {
+        self.config.key_file.with_added_extension(format!("after-{}", &old.to_string()[..8]))
     }
 
     /// It can be run again, and then asks for the same key.
     pub fn begin(self, given: Option<&Path>) -> anyhow::Result<String> {
-        let (Member { id, name, keys, .. }, next_file) =
-            (&self.me, self.key_file.with_added_extension("next"));
+        let (Member { id, name, keys, .. }, key_file) = (&self.me, &self.config.key_file);
+        let next_file = self.file_after(keys[0]);
         ensure!(keys.len() == 1, "{name:?} has two keys already; --finish drops the older");
         let given = given.map(read_key).transpose()?;
         ensure!(
@@ -45,7 +53,7 @@ impl<'a> Rekeying<'a> {
         );
         let wanted = given.as_ref().map(SecretKey::public);
         if !next_file.exists() {
-            write_key_like(&next_file, &given.unwrap_or_else(generate_key), self.key_file)?;
+            write_key_like(&next_file, &given.unwrap_or_else(generate_key), key_file)?;
         }
         let (next, shown) = (read_key(&next_file)?, next_file.display());
         ensure!(
@@ -60,46 +68,57 @@ impl<'a> Rekeying<'a> {
         ))
     }
 
-    pub fn finish(self, config: &Path) -> anyhow::Result<String> {
-        let (Member { id, name, keys, .. }, next_file) =
-            (&self.me, self.key_file.with_added_extension("next"));
+    pub fn finish(self) -> anyhow::Result<String> {
+        let (Member { id, name, keys, .. }, key_file) = (&self.me, &self.config.key_file);
+        let next_file = self.file_after(keys[0]);
         let (old, new) = match keys[..] {
             [old, new] => (old, new),
             _ if next_file.exists() => bail!("roster {} does not list the new key yet", self.chain.number()),
             _ => bail!("{name:?} has only one key, so there is no rotation to finish"),
         };
         let is_in_place = self.held.public() == new;
-        let is_known = is_in_place || await_peers(config, self.chain.number())?;
+        let is_known = is_in_place || self.await_peers()?;
         let secret = if is_in_place { self.held } else { read_key(&next_file)? };
         ensure!(secret.public() == new, "{} is not the second key of {name:?}, {new}", next_file.display());
         let request = request_file(&format!("{name}-rekey-finish"));
         write_rekey_request(&request, Rotation::finish(self.chain.founding_digest(), *id, old, &secret))?;
+        update_venue_file(self.config)?;
         if next_file.exists() && read_key(&next_file)?.public() == new {
-            fs::rename(&next_file, self.key_file).with_context(|| self.key_file.display().to_string())?;
+            replace_key(key_file, &next_file)?;
         }
         let next =
             if is_known { "restart the node" } else { "start the node once another member has this roster" };
         Ok(format!(
             "{} now holds the new key; {next}\nthen send {} to the signers, who will drop the old key",
-            self.key_file.display(),
+            key_file.display(),
             request.display()
         ))
     }
+
+    /// A node that changes its key while it alone has the roster can reach nobody, and so can never pass that roster
+    /// on. False if no node is running, so that nothing can be learned.
+    fn await_peers(&self) -> anyhow::Result<bool> {
+        let (roster, deadline) = (self.chain.terms().roster(), Instant::now() + PATIENCE);
+        let number = roster.number();
+        while let Some(status) = running_status(self.config, roster.name(), self.me.id) {
+            if status.members == 1 || status.roster_passed_on >= Some(number) {
+                return Ok(true);
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "no peer has roster {number} yet, so none would know the new key; try again once `evencast status` shows peers"
+            );
+            thread::sleep(Duration::from_millis(200));
+        }
+        Ok(false)
+    }
 }
 
-/// A node that changes its key while it alone has the roster can reach nobody, and so can never pass that roster on.
-/// False if no node is running, so that nothing can be learned.
-fn await_peers(config: &Path, number: u32) -> anyhow::Result<bool> {
-    let (files, deadline) = (NodeFiles::read(config).ok(), Instant::now() + PATIENCE);
-    while let Some(status) = files.as_ref().and_then(NodeFiles::status) {
-        if status.members == 1 || status.roster_passed_on >= Some(number) {
-            return Ok(true);
-        }
-        ensure!(
-            Instant::now() < deadline,
-            "no peer has roster {number} yet, so none would know the new key; try again once `evencast status` shows peers"
-        );
-        thread::sleep(Duration::from_millis(200));
-    }
-    Ok(false)
+/// A node with a new disk has only its venue file, which must list the new key before the old one is gone.
+fn update_venue_file(NodeConfig { venue_file, data_dir, .. }: &NodeConfig) -> anyhow::Result<()> {
+    let _lock = lock_directory_of(venue_file)?;
+    Ok(read_newest_venue(venue_file, data_dir)?
+        .chain
+        .iter()
+        .try_for_each(|it| write_chain(venue_file, it))?)
 }

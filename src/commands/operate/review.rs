@@ -3,14 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
 use std::os::fd::AsFd;
-use std::path::Path;
 
 use anyhow::{Context, ensure};
 use evencast_config::{NodeConfig, read_posts};
-use evencast_roster::{Amendment, Change};
+use evencast_roster::{Amendment, Chain, Change};
 use evencast_survey::admission::{Admission, Application, Fact, Finding, Outcome, Review, Step, questions};
 use evencast_sys::host::{ProbeSocket, clock, wait_readable};
-use evencast_types::{Anchor, NodeId, PrefixNote, Roster};
+use evencast_types::{Anchor, PrefixNote, Roster};
 use ipnet::Ipv4Net;
 use serde::Serialize;
 
@@ -33,7 +32,7 @@ pub struct SiteReport {
     /// The members and posts of other sites behind the same last router.
     shares_router_with: Vec<String>,
     /// Only the provider can answer these.
-    questions: Vec<String>,
+    pub questions: Vec<String>,
 }
 
 /// Every member's site and every other listed prefix. An address with no note is a site by itself.
@@ -61,34 +60,45 @@ fn sites_of(roster: &Roster, posts: &[(String, Ipv4Addr)]) -> BTreeMap<Ipv4Net, 
     sites
 }
 
-/// The posts in the posts file of the node that `config` is for, if there is one.
-pub fn own_posts(config: &Path) -> anyhow::Result<Vec<(String, Ipv4Addr)>> {
-    let file = config.exists().then(|| NodeConfig::read(config)).transpose()?.map(|it| it.posts_file());
-    let fleet = file.filter(|file| file.exists()).map(|file| read_posts(&file)).transpose()?;
+/// The posts of the node, if there is one.
+pub fn own_posts(node: Option<&NodeConfig>) -> anyhow::Result<Vec<(String, Ipv4Addr)>> {
+    let fleet = node.map(|it| read_posts(&it.posts_file())).transpose()?;
     Ok(fleet.into_iter().flat_map(|it| it.posts).map(|post| (post.name, *post.address.ip())).collect())
 }
 
-/// Reviews each site that the amendment touches. `roster` is as it would be, and `posts` are those that this
-/// signer knows of. Without `probes` there are only the questions.
+/// A note as senders use it: the rules give a length to a subnet that has none.
+fn believed(note: &PrefixNote, roster: &Roster) -> PrefixNote {
+    let by_rule = Some(roster.rules().max_last_link).filter(|link| note.pinned && !link.is_zero());
+    PrefixNote { last_link: note.last_link.or(by_rule), ..note.clone() }
+}
+
+/// Reviews each site that the amendment lists, and each in which a member would be timed by other facts than before,
+/// whatever the change that causes it. `roster` is as it would be, and `posts` are those that this signer knows of.
+/// Without `probes` there are only the questions.
 pub fn review(
+    chain: &Chain,
     amendment: &Amendment,
     roster: &Roster,
     posts: &[(String, Ipv4Addr)],
     probes: bool,
 ) -> anyhow::Result<Vec<SiteReport>> {
-    let (mut prefixes, mut addresses) = (BTreeSet::new(), BTreeSet::new());
-    for change in &amendment.change {
-        match *change {
-            Change::Admit { id, .. } | Change::Move { id, .. } => {
-                addresses.extend(roster.member(NodeId(id)).map(|member| *member.address.ip()));
-            }
-            Change::SetPrefix(ref listing) => drop(prefixes.insert(listing.prefix)),
-            _ => {}
-        }
-    }
+    let listed = |change| if let Change::SetPrefix(listing) = change { Some(listing.prefix) } else { None };
+    let prefixes: BTreeSet<_> = chain.under_review(amendment).change.into_iter().filter_map(listed).collect();
+    let old = chain.terms().roster();
+    let place = |roster: &Roster, id| {
+        let note = roster.note_on(id).map(|note| believed(note, roster));
+        roster.member(id).map(|member| (member.address, member.gateway, note))
+    };
+    let moved = roster.members().filter(|it| chain.is_draft() || place(&old, it.id) != place(roster, it.id));
+    let addresses: BTreeSet<_> = moved.map(|member| *member.address.ip()).collect();
     let sites = sites_of(roster, posts);
-    let (touched, others): (Vec<_>, Vec<_>) =
-        sites.values().map(|site| site.application.clone()).partition(|it| {
+    let (touched, others): (Vec<_>, Vec<_>) = sites
+        .values()
+        .map(|Site { application: it, .. }| Application {
+            hosts: it.hosts.clone(),
+            note: believed(&it.note, roster),
+        })
+        .partition(|it| {
             prefixes.contains(&it.note.prefix) || it.hosts.iter().any(|host| addresses.contains(host))
         });
     let reviews =

@@ -10,7 +10,7 @@ use evencast_config::{
 };
 use evencast_node::status::Status;
 use evencast_roster::Chain;
-use evencast_types::{Member, Roster};
+use evencast_types::{Member, NodeId, Roster};
 
 use super::list::summary;
 use super::text::print;
@@ -124,39 +124,35 @@ pub struct NodeFiles {
     pub roster: Roster,
     chain: Option<Chain>,
     pub member: Member,
-    pub credential: Option<String>,
 }
 
 impl NodeFiles {
     pub fn read(path: &Path) -> anyhow::Result<Self> {
         let config = NodeConfig::read(path)?;
-        let key = read_key(&config.key_file)?.public();
+        let key = config.secret()?.public();
         let venue = read_newest_venue(&config.venue_file, &config.data_dir)?;
         venue.check_in_force(&config.venue_file, config.signed_only)?;
         let Venue { roster, chain } = venue;
         let member = roster.member_with_key(&key).cloned().with_context(|| {
             let (venue_file, key_file) = (config.venue_file.display(), config.key_file.display());
             let remedy = if roster.has_signers() {
-                "`evencast join` asks the signers to add it".to_owned()
+                "if the signers have listed it since, take a newer file from `evencast venue export` at another member, \
+ and otherwise run `evencast join`".to_owned()
             } else {
                 format!("`evencast venue add NAME ADDRESS:PORT {key}` adds it")
             };
             format!("{venue_file} does not list {key_file}; {remedy}")
         })?;
         evencast_config::read_posts(&config.posts_file())?;
-        let credential = config.api.credential()?;
+        config.api.credential()?;
+        check_socket_places(&config)?;
         evencast_store::check_owner(&config.log_dir(), roster.name(), member.id)?;
-        Ok(Self { config, roster, chain, member, credential })
+        Ok(Self { config, roster, chain, member })
     }
 
     /// The status of the node that these files describe, if it is running.
     pub fn status(&self) -> Option<Status> {
-        let ask = |endpoint: &Endpoint| {
-            let target = Target { credential: self.credential.clone(), ..Target::new(endpoint.clone()) };
-            super::status::parse(&super::fetch(&target, "/status").ok()?).ok()
-        };
-        let mut answers = self.config.api.listen.iter().filter_map(ask);
-        answers.find(|status| status.node == self.member.id && status.venue == self.roster.name())
+        running_status(&self.config, self.roster.name(), self.member.id)
     }
 
     pub fn summary(&self) -> String {
@@ -164,6 +160,28 @@ impl NodeFiles {
         let venue = Venue { roster: self.roster.clone(), chain: self.chain.clone() };
         format!("node {id} {name:?} at {address}, in {}", summary(&venue))
     }
+}
+
+/// The status of the node that `config` describes, if it is running.
+pub fn running_status(config: &NodeConfig, venue: &str, node: NodeId) -> Option<Status> {
+    let credential = config.api.credential().ok()?;
+    let ask = |endpoint: &Endpoint| {
+        let target = Target { credential: credential.clone(), ..Target::new(endpoint.clone()) };
+        super::status::parse(&super::fetch(&target, "/status").ok()?).ok()
+    };
+    config.api.listen.iter().filter_map(ask).find(|status| status.node == node && status.venue == venue)
+}
+
+/// The node makes its data directory, and the unit makes /run/evencast. Nobody makes any other.
+fn check_socket_places(config: &NodeConfig) -> anyhow::Result<()> {
+    for endpoint in &config.api.listen {
+        let Endpoint::Unix(socket) = endpoint else { continue };
+        let home = path::absolute(socket)?.with_file_name("");
+        let is_made =
+            path::absolute(config.log_dir())?.starts_with(&home) || home == Path::new("/run/evencast");
+        ensure!(is_made || home.is_dir(), "there is no directory for the socket {}", socket.display());
+    }
+    Ok(())
 }
 
 const VALIDATE_HELP: &str = "\

@@ -1,42 +1,20 @@
 //! A proposal's way round the signers: review, sign and submit.
 
-use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
-use std::path::{self, Path, PathBuf};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
-use evencast_config::{
-    NodeConfig, Proposal, Venue, lock_directory_of, read_key, read_newest_venue, read_venue_file, write_chain,
-};
+use anyhow::{Context, bail, ensure};
+use evencast_config::{NodeConfig, Proposal, Venue, lock_directory_of, read_key, write_chain};
 use evencast_roster::{Amendment, Chain, Change, Terms};
-use evencast_survey::admission;
-use evencast_types::{NodeId, PrefixNote, Roster};
+use evencast_types::{NodeId, Roster, Rules};
 
+use super::files::VenueFiles;
+use super::review::review;
+use super::setup::running_status;
 use super::text::{counted, plain};
 
-/// A venue file that names signers, and the config of a node that may know of newer rosters.
-pub struct SignedFiles<'a> {
-    pub venue: &'a Path,
-    pub config: &'a Path,
-}
-
-impl SignedFiles<'_> {
-    /// As the node would find it, if there is a config.
-    pub fn newest(&self) -> anyhow::Result<Venue> {
-        if !self.config.exists() {
-            return Ok(read_venue_file(self.venue)?);
-        }
-        Ok(read_newest_venue(self.venue, &NodeConfig::read(self.config)?.data_dir)?)
-    }
-
-    pub fn chain(&self) -> anyhow::Result<Chain> {
-        let path = self.venue.display();
-        self.newest()?
-            .chain
-            .with_context(|| format!("{path} names no signers; `evencast venue signers` names them"))
-    }
-
+impl VenueFiles {
     /// The venue's chain or, if it has no signers yet, the draft that `proposal` carries.
     pub fn chain_for(&self, proposal: &Path) -> anyhow::Result<Option<Chain>> {
         let unsigned = match self.venue.exists().then(|| self.newest()).transpose()? {
@@ -45,8 +23,17 @@ impl SignedFiles<'_> {
         };
         let draft = if proposal.exists() { Proposal::read_draft(proposal)? } else { None };
         if let Some((draft, unsigned)) = draft.as_ref().zip(unsigned) {
-            let is_same = draft.founding().roster().name() == unsigned.name();
-            ensure!(is_same, "{} is for another venue than {}", proposal.display(), self.venue.display());
+            let (proposal, venue) = (proposal.display(), self.venue.display());
+            ensure!(
+                draft.founding().roster().name() == unsigned.name(),
+                "{proposal} is for another venue than {venue}"
+            );
+            if let Some(difference) = draft.founding().difference_from(&unsigned) {
+                bail!(
+                    "{proposal} was not drafted from {venue} as it stands, and would undo what has changed since: \
+                     {difference}. Start again from a new copy, and make any other change with `evencast venue propose`"
+                );
+            }
         }
         Ok(draft)
     }
@@ -64,9 +51,11 @@ impl SignedFiles<'_> {
         );
         let mut chain = self.required_chain_for(file)?;
         let proposal = Proposal::read(file, &mut chain)?;
-        let (number, digest) = (proposal.amendment.number, proposal.amendment.digest());
-        let is_in_force = chain.amendments().iter().any(|it| it.digest() == digest);
-        ensure!(!is_in_force, "roster {number} has been submitted already");
+        ensure!(
+            !chain.holds(&proposal.amendment),
+            "roster {} has been submitted already",
+            proposal.amendment.number
+        );
         let terms = proposal.preview(file, &chain)?;
         Ok((chain, proposal, terms))
     }
@@ -75,6 +64,7 @@ impl SignedFiles<'_> {
         &self,
         Signing { proposal: file, key, instead, provider_asked, accept_late }: &Signing,
     ) -> anyhow::Result<String> {
+        let _lock = lock_directory_of(file)?;
         let ((chain, mut proposal, terms), secret) = (self.open(file)?, read_key(key)?);
         let is_named = |terms: &Terms| terms.signers().keys.contains(&secret.public().into());
         ensure!(
@@ -90,7 +80,9 @@ impl SignedFiles<'_> {
              --accept-late",
             late.join("\n")
         );
-        let questions = for_providers(&chain.under_review(&proposal.amendment), &terms.roster());
+        let sites = review(&chain, &proposal.amendment, &terms.roster(), &[], false)?;
+        let questions: Vec<_> =
+            sites.iter().flat_map(|site| &site.questions).map(|it| format!("  {it}")).collect();
         ensure!(
             *provider_asked || questions.is_empty(),
             "this proposal states facts that no probe can prove, and that every node will believe. Have each site's \
@@ -105,16 +97,19 @@ impl SignedFiles<'_> {
 
     /// Signers who worked on copies of one proposal have their signatures put together.
     pub fn submit(&self, files: &[PathBuf]) -> anyhow::Result<String> {
-        let _lock = lock_directory_of(self.venue)?;
+        let _lock = lock_directory_of(&self.venue)?;
         let (mut chain, Proposal { mut amendment, .. }, _) = self.open(&files[0])?;
         for file in &files[1..] {
             let other = Proposal::read(file, &mut chain)?.amendment;
             ensure!(other.digest() == amendment.digest(), "{} is another proposal", file.display());
             amendment.signed.extend(other.signed);
         }
-        let is_founding = chain.is_draft();
+        let (is_founding, before) = (chain.is_draft(), chain.terms().roster());
         chain.enact(&amendment)?;
-        write_chain(self.venue, &chain)?;
+        if let Some(node) = self.reader().filter(|_| !is_founding) {
+            check_can_pass_on(node, &before, &chain.terms().roster())?;
+        }
+        write_chain(&self.venue, &chain)?;
         let (number, path) = (chain.number(), self.venue.display());
         Ok(if is_founding {
             format!(
@@ -144,24 +139,20 @@ pub struct Signing {
     instead: bool,
 }
 
-/// About each site that the amendment lists, or puts a member in. `roster` is as it would be.
-fn for_providers(amendment: &Amendment, roster: &Roster) -> Vec<String> {
-    let mut sites = BTreeMap::new();
-    for change in &amendment.change {
-        match *change {
-            Change::SetPrefix(ref listing) => {
-                sites.entry(listing.prefix).or_insert((PrefixNote::default(), Vec::new())).0 =
-                    listing.clone().into();
-            }
-            Change::Admit { id, address, .. } | Change::Move { id, address, .. } => {
-                let Some(note) = roster.note_on(NodeId(id)) else { continue };
-                sites.entry(note.prefix).or_insert((note.clone(), Vec::new())).1.push(*address.ip());
-            }
-            _ => {}
-        }
-    }
-    let questions = sites.values().flat_map(|(note, hosts)| admission::questions(hosts, note, roster));
-    questions.map(|question| format!("  {question}")).collect()
+/// Peers open no session with a key or an address that they do not know. So a stopped node that alone holds the
+/// roster which changes its own could never pass it on.
+fn check_can_pass_on(node: &NodeConfig, before: &Roster, after: &Roster) -> anyhow::Result<()> {
+    // Whoever submits may not be allowed to read the key.
+    let Ok(key) = read_key(&node.key_file).map(|it| it.public()) else { return Ok(()) };
+    let [old, new] = [before, after].map(|roster| roster.member_with_key(&key).map(|it| (it.id, it.address)));
+    let Some((id, _)) = old.or(new).filter(|_| old != new) else { return Ok(()) };
+    let is_heard = running_status(node, before.name(), id).is_some_and(|status| status.peers_up > 0);
+    ensure!(
+        is_heard || before.ids() == [id],
+        "this roster changes this node's own key or address, and the node has no peers now, so none would ever hear of \
+         it; submit it at another member, and take a venue file from `evencast venue export` there"
+    );
+    Ok(())
 }
 
 /// Two rosters of one number would split the venue, so a file beside the key lists what it has signed.
@@ -171,10 +162,13 @@ fn remember_signing(
     amendment: &Amendment,
     instead: bool,
 ) -> anyhow::Result<()> {
-    let path = key_file.with_added_extension("signed");
+    let path = key_file.canonicalize()?.with_added_extension("signed");
     let context = || path.display().to_string();
     let mut file = File::options().read(true).append(true).create(true).open(&path).with_context(context)?;
-    let signed = io::read_to_string(&file).with_context(context)?;
+    file.lock().with_context(context)?;
+    // Release 0.2.0 kept the list beside a link to the key, if it was given one.
+    let earlier = fs::read_to_string(key_file.with_added_extension("signed")).unwrap_or_default();
+    let signed = earlier + &io::read_to_string(&file).with_context(context)?;
     let (place, number) = (format!("{} {} ", chain.founding_digest(), amendment.number), amendment.number);
     let line = format!("{place}{}", amendment.digest());
     ensure!(
@@ -184,7 +178,7 @@ fn remember_signing(
     let mut append = || {
         writeln!(file, "{line}")?;
         file.sync_all()?;
-        File::open(path::absolute(&path)?.with_file_name("."))?.sync_all()
+        File::open(path.with_file_name("."))?.sync_all()
     };
     append().with_context(context)
 }
@@ -192,6 +186,9 @@ fn remember_signing(
 pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
     let (roster, signers) = (chain.terms().roster(), chain.terms().signers());
     let line = |change: &Change| {
+        if let Change::SetRules { .. } = change {
+            return format!("  {change}{}", former_rules(roster.rules(), change));
+        }
         let concerned = match *change {
             Change::Remove { id } | Change::Move { id, .. } | Change::ReplaceKey { id, .. } => {
                 roster.member(NodeId(id))
@@ -221,4 +218,11 @@ pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
     );
     lines.extend(chain.suspicions(amendment).iter().map(|it| format!("WARNING: {it}")));
     lines.join("\n")
+}
+
+/// Says which of the rules a change alters, and what they were.
+fn former_rules(old: Rules, change: &Change) -> String {
+    let [old, new] = [&old.into(), change].map(|it: &Change| serde_json::to_value(it).unwrap_or_default());
+    let altered = old.as_object().into_iter().flatten().filter(|(rule, value)| new[rule] != **value);
+    altered.map(|(rule, value)| format!("; {rule} was {value}")).collect()
 }

@@ -134,11 +134,15 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
         ("its copies", spread(&status.spread)),
         (
             "roster",
-            status
-                .roster_number
-                .map_or("unsigned, so whoever holds the venue file can rewrite the venue".into(), |number| {
-                    format!("number {number}, signed")
-                }),
+            status.roster_number.map_or(
+                "unsigned, so whoever holds the venue file can rewrite the venue".into(),
+                |number| {
+                    format!(
+                        "number {number}, {}",
+                        if number == 0 { "which nobody has signed" } else { "signed" }
+                    )
+                },
+            ),
         ),
         ("peers", peers(status)),
         ("this node", served(&status.served)),

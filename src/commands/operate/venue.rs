@@ -2,19 +2,19 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
-use evencast_config::{NodeConfig, VenueEdit, read_venue_file, write_chain, write_draft};
+use anyhow::{Context, ensure};
+use evencast_config::{VenueEdit, lock_directory_of, read_venue_file, write_chain, write_draft, write_venue};
 
 use super::edits::Edit;
+use super::files::{VenueArgs, VenueFiles, is_same_file};
 use super::list;
 use super::proposing::Proposed;
 use super::rekey::Rekeying;
 use super::review;
-use super::signing::{SignedFiles, Signing, describe};
+use super::signing::{Signing, describe};
 use super::text::print;
 
 pub const PROPOSAL: &str = "proposal.toml";
-const VENUE: &str = "venue.toml";
 
 const HELP: &str = "\
 To found a venue with signers, or to admit members, from the requests that `evencast join` wrote:
@@ -37,12 +37,8 @@ passes the change on. Without, give every member the file.";
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
 pub struct Args {
-    /// The venue file [default: venue.toml or, if that is missing, the one that the config names]
-    #[arg(long, value_name = "FILE", global = true)]
-    venue: Option<PathBuf>,
-    /// A node's config. If it is there, the newer rosters that the node has heard of count too
-    #[arg(long, value_name = "FILE", env = "EVENCAST_CONFIG", default_value = "node.toml", global = true)]
-    config: PathBuf,
+    #[command(flatten)]
+    files: VenueArgs,
     #[command(subcommand)]
     action: Action,
 }
@@ -59,6 +55,8 @@ enum Action {
     /// Print the members, every fact about their sites, the rules and the signers, and say what is missing
     List,
     /// Write the newest roster to a new file, with all the rosters before it, such as for a new member
+    ///
+    /// Given the venue file itself, it brings that file up to date.
     Export {
         file: PathBuf,
         /// Write only what is in force, with no signatures. Edit it, and hand it to `propose from`
@@ -110,14 +108,11 @@ enum Action {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<()> {
-        let path = &match self.venue {
-            Some(venue) => venue,
-            None if !Path::new(VENUE).exists() && self.config.exists() => {
-                NodeConfig::read(&self.config)?.venue_file
-            }
-            None => VENUE.into(),
+        let files = match self.action {
+            Action::New { .. } => VenueFiles { venue: self.files.new_file()?, node: None },
+            _ => self.files.find()?,
         };
-        let files = SignedFiles { venue: path, config: &self.config };
+        let path = &files.venue;
         let changed = |done: String, tells_missing: bool| {
             let venue = read_venue_file(path)?;
             let missing = tells_missing.then(|| list::missing(&venue.roster)).filter(|it| !it.is_empty());
@@ -152,9 +147,12 @@ impl Args {
             Action::Sign(signing) => files.sign(&signing)?,
             Action::Submit { proposals } => changed(files.submit(&proposals)?, true)?,
             Action::Rekey { key, finish } => {
-                let (chain, config) = (files.chain()?, NodeConfig::read(&self.config)?);
-                let rekeying = Rekeying::new(&chain, &config)?;
-                if finish { rekeying.finish(&self.config)? } else { rekeying.begin(key.as_deref())? }
+                let config = files
+                    .reader()
+                    .context("run this beside the node's config, or name that with --config")?;
+                let chain = files.chain()?;
+                let rekeying = Rekeying::new(&chain, config)?;
+                if finish { rekeying.finish()? } else { rekeying.begin(key.as_deref())? }
             }
         };
         print(&text)?;
@@ -162,20 +160,29 @@ impl Args {
     }
 }
 
-fn export(files: &SignedFiles, file: &Path, editable: bool) -> anyhow::Result<String> {
-    ensure!(!file.exists(), "{} exists already", file.display());
-    let chain = files.chain()?;
-    if editable { write_draft(file, chain.terms()) } else { write_chain(file, &chain) }?;
-    Ok(format!("wrote {} from {}", file.display(), list::summary(&chain.into())))
+fn export(files: &VenueFiles, file: &Path, editable: bool) -> anyhow::Result<String> {
+    let is_update = !editable && is_same_file(file, &files.venue);
+    ensure!(is_update || !file.exists(), "{} exists already", file.display());
+    let _lock = lock_directory_of(file)?;
+    let venue = files.newest()?;
+    if is_update && venue.fingerprint() == read_venue_file(file)?.fingerprint() {
+        return Ok(format!("{} is up to date: {}", file.display(), list::summary(&venue)));
+    }
+    match &venue.chain {
+        Some(chain) if editable => write_draft(file, chain.terms()),
+        Some(chain) => write_chain(file, chain),
+        None => write_venue(file, &venue.roster),
+    }?;
+    Ok(format!("wrote {} from {}", file.display(), list::summary(&venue)))
 }
 
-fn review(signed: &SignedFiles, file: &Path, probes: bool, json: bool) -> anyhow::Result<()> {
+fn review(signed: &VenueFiles, file: &Path, probes: bool, json: bool) -> anyhow::Result<()> {
     let (chain, proposal, terms) = signed.open(file)?;
     if !json {
         print(&describe(&chain, &proposal.amendment))?;
     }
-    let (amendment, posts) = (chain.under_review(&proposal.amendment), review::own_posts(signed.config)?);
-    let sites = review::review(&amendment, &terms.roster(), &posts, probes)?;
+    let posts = review::own_posts(signed.node.as_ref())?;
+    let sites = review::review(&chain, &proposal.amendment, &terms.roster(), &posts, probes)?;
     if json {
         print(&serde_json::to_string(&sites)?)?;
     } else {

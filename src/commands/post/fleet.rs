@@ -111,7 +111,7 @@ impl Args {
             }
             Some(Action::Renew { name, term }) => {
                 renew_posts(&file(&term.node)?, name.as_deref(), term.end())?;
-                format!("renewed, until {}", day_of(term.end()))
+                format!("renewed, until {} at least", day_of(term.end()))
             }
             Some(Action::Revoke { name, node }) => {
                 revoke_post(&file(&node)?, &name)?;

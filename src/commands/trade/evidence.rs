@@ -6,11 +6,11 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use evencast_client::{EvidenceError, NodeId, SignedBatch, Verified};
-use evencast_config::read_venue_file;
 use evencast_types::{Ending, KeyEnd};
 use serde::Serialize;
 
 use super::{NodeArgs, unless_closed};
+use crate::commands::operate::files::VenueArgs;
 
 /// Several times the longest batch in base64.
 const MAX_FILE_BYTES: u64 = 256 << 10;
@@ -39,16 +39,18 @@ impl BatchArgs {
 const VERIFY_HELP: &str = "\
 It needs no node. It exits with 0 if a key that may still sign has signed the batch, and with 1 if no key of
 the publisher's has. It exits with 3 if the key has ended: whoever holds an old key can still sign with it, and
-can give the batch any instant.";
+can give the batch any instant.
+
+A node keeps the rosters that it hears of in its data directory, and not in its venue file. So run this beside
+the node's config, name that with --config, or use a fresh file from `evencast venue export`.";
 
 #[derive(clap::Args)]
 #[command(after_help = VERIFY_HELP)]
 pub struct VerifyArgs {
     /// What `evencast batch` printed, or - for standard input
     file: PathBuf,
-    /// The venue file
-    #[arg(long, value_name = "FILE", default_value = "venue.toml")]
-    venue: PathBuf,
+    #[command(flatten)]
+    files: VenueArgs,
     /// Judge by this earlier roster. Use it only if you have held the batch since that roster was in force
     #[arg(long, value_name = "NUMBER")]
     roster: Option<u32>,
@@ -62,13 +64,16 @@ struct Judged {
     #[serde(flatten)]
     verified: Verified,
     holds: bool,
+    /// The newest that was known here. None in a venue with no signers.
+    newest_roster: Option<u32>,
     withdrawn_by_roster: Option<u32>,
 }
 
 impl VerifyArgs {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let venue = read_venue_file(&self.venue)?;
-        venue.check_in_force(&self.venue, false)?;
+        let files = self.files.find()?;
+        let venue = files.newest()?;
+        venue.check_in_force(&files.venue, false)?;
         let roster = venue.roster;
         let check = || -> anyhow::Result<_> {
             let input: Box<dyn Read> = if self.file.as_os_str() == "-" {
@@ -84,10 +89,11 @@ impl VerifyArgs {
             }
         };
         let (verified, holds) = check().with_context(|| self.file.display().to_string())?;
+        let newest_roster = roster.has_signers().then(|| roster.number());
         let text = if self.json {
             let withdrawn_by_roster =
                 verified.key_end.filter(|end| end.cause != Ending::Rotated).map(|end| end.roster);
-            serde_json::to_string(&Judged { verified, holds, withdrawn_by_roster })?
+            serde_json::to_string(&Judged { verified, holds, newest_roster, withdrawn_by_roster })?
         } else {
             let name =
                 roster.member(verified.publisher).map(|it| format!(" {:?}", it.name)).unwrap_or_default();
@@ -100,7 +106,9 @@ impl VerifyArgs {
             let (publisher, key, ended) = (verified.publisher, verified.key, verified.key_end.map(ended));
             let heading = format!(
                 "signed by member {publisher}{name}, with its key {key}{}",
-                ended.unwrap_or_default()
+                ended
+                    .or(newest_roster.map(|it| format!(", which roster {it} still lists")))
+                    .unwrap_or_default()
             );
             let orders = verified
                 .orders

@@ -141,3 +141,22 @@ fn a_host_named_as_the_gateway_is_caught_through_a_flood() {
     let gateway = found.reviews[0].findings.iter().find(|it| it.fact == Fact::Gateway).unwrap();
     assert_eq!(gateway.outcome, Outcome::Contradicted, "{}", gateway.text);
 }
+
+#[test]
+fn a_long_last_link_that_a_signer_nearby_does_not_pass_stands_against_signing() {
+    let venue = listed(ProfileName::Clean, 60);
+    let (network, signer) = (&venue.network, venue.signers()[0]);
+    let is_near = |id: &NodeId| {
+        let host = HostId::from(*id);
+        network.city_of(host) == network.city_of(signer)
+            && network.host(host).router != network.host(signer).router
+    };
+    let member = venue.member(venue.ids().find(is_near).unwrap());
+    let mut applications = venue.applications();
+    applications.retain(|it| it.hosts.contains(member.address.ip()));
+    applications[0].note.anchors.clear();
+    applications[0].note.last_link = Some(Duration::from_millis(30));
+    let found = review_from(network, signer, applications, [1; 32], &mut Linux);
+    let link = found.reviews[0].findings.iter().find(|it| it.fact == Fact::LastLink).unwrap();
+    assert_eq!(link.outcome, Outcome::Suspect, "{}", link.text);
+}

@@ -8,7 +8,8 @@ from dataclasses import dataclass
 
 from ._connection import Target
 from ._errors import NoEvidence
-from ._roster import KeyEnd, is_signed, read_keys
+from ._roster import KeyEnd, read_keys
+from ._signature import is_signed
 
 _HEADER = struct.Struct("<H8x32xQHQ")
 _SIGNATURE_BYTES = 64

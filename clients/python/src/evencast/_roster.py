@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 from ._errors import NoEvidence
+from ._signature import is_signed
 
 Table = dict[str, Any]
 Ending = Literal["rotated", "replaced", "removed"]
@@ -58,6 +59,8 @@ class Keys:
     venue: str
     number: int
     spans: list[Span]
+    digests: list[bytes]
+    """Of each roster, the founding first. A venue with no signers has none."""
 
     def apply(self, number: int, change: Table) -> None:
         match change:
@@ -81,31 +84,40 @@ class Keys:
             span.end = end
 
 
-def is_signed(key: str, signature: bytes, digest: bytes) -> bool:
-    from cryptography.exceptions import InvalidSignature
-    from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-
-    try:
-        Ed25519PublicKey.from_public_bytes(bytes.fromhex(key)).verify(signature, digest)
-    except InvalidSignature:
-        return False
-    return True
-
-
 def read_keys(venue_file: str | os.PathLike[str]) -> Keys:
+    """If a node's config lies beside the file, the later rosters that the node has heard of count too."""
+    keys, config = _read(Path(venue_file)), Path(venue_file).with_name("node.toml")
+    if not keys.digests or not config.exists():
+        return keys
     try:
-        text = Path(venue_file).read_text(encoding="utf-8-sig")
+        data_dir = config.parent / tomllib.loads(config.read_text(encoding="utf-8-sig"))["data_dir"]
+        kept = _read(data_dir / "rosters.toml")
+    except FileNotFoundError:
+        return keys
+    except (OSError, LookupError, TypeError, ValueError) as error:
+        advice = "use a file from `evencast venue export`, in another directory"
+        raise NoEvidence(f"the node of {config} may hold newer rosters; {advice}: {error}") from None
+    if kept.digests[:1] != keys.digests[:1]:
+        return keys
+    if any(ours != theirs for ours, theirs in zip(keys.digests, kept.digests, strict=False)):
+        raise NoEvidence(f"the signers have signed other rosters in {venue_file} than in {data_dir}")
+    return max(keys, kept, key=lambda it: (it.number, len(it.spans), sum(bool(s.end) for s in it.spans)))
+
+
+def _read(venue_file: Path) -> Keys:
+    try:
+        text = venue_file.read_text(encoding="utf-8-sig")
         lines = {line.strip() for line in text.splitlines()}
         if _OPENING in lines and _ENDING not in lines:
             raise ValueError("it is cut short")
         return _replay(tomllib.loads(text))
     except (AttributeError, LookupError, TypeError, ValueError) as error:
         cause = error if isinstance(error, ValueError) else "`evencast validate --venue` names the fault"
-        raise NoEvidence(f"{os.fspath(venue_file)} is not a valid venue file: {cause}") from None
+        raise NoEvidence(f"{venue_file} is not a valid venue file: {cause}") from None
 
 
 def _replay(venue: Table) -> Keys:
-    keys = Keys(unicodedata.normalize("NFC", venue["name"]), 0, [])
+    keys = Keys(unicodedata.normalize("NFC", venue["name"]), 0, [], [])
     for member in venue.get("member", []):
         former = _hex(member.get("former_keys", []))
         keys.spans += [Span(member["id"], key, 0, KeyEnd(0, "rotated")) for key in former]
@@ -117,6 +129,7 @@ def _replay(venue: Table) -> Keys:
 
     signers, is_signed_founding = _signers(venue["signers"]), venue["signers"].get("signed_founding", False)
     previous = founding = _founding_digest(venue, keys.venue, is_signed_founding)
+    keys.digests.append(founding)
     for number, amendment in enumerate(venue.get("amendment", []), 1):
         changes = [_change(it) for it in amendment.get("change", [])]
         previous = _digest("evencast roster amendment 1", [number, previous.hex(), changes])
@@ -127,6 +140,7 @@ def _replay(venue: Table) -> Keys:
         if len(signed & set(signers["keys"])) < signers["threshold"] or (is_signed_founding and new - signed):
             raise ValueError(f"roster {number} lacks signatures, or it or an earlier one has been changed")
         signers, keys.number = named, number
+        keys.digests.append(previous)
         for change in changes:
             keys.apply(number, change)
     if is_signed_founding and keys.number == 0:

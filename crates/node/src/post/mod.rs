@@ -47,6 +47,7 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
     let mut venue = VenueWatch::open(&config.venue_file, &config.data_dir, false)?;
     let roster = Arc::clone(venue.roster());
     let owners = config.owners_in(&roster)?;
+    config.absent_owners(&roster).for_each(|owner| tracing::warn!("the owner {owner:?} is no member"));
     let Network { wire, plan, probing, links } =
         Network::open(config.address, config.bind, &config.sender, &roster, &parts)?;
     venue.remember();

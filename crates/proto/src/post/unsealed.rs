@@ -4,6 +4,7 @@
 //! Rosters are public and signed, so these notes need no seal. Their tag only keeps out the members, who all know a
 //! post's address but not its key.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, PublicKey};
@@ -13,6 +14,10 @@ use crate::admission::pace::Pace;
 use crate::wire::WIRE_VERSION;
 
 const NOTE_KIND: u8 = 0x42;
+/// No note about rosters begins with it.
+const WHEREABOUTS: u8 = 0xff;
+/// A question about rosters is no longer than this, and an answer that carries one is.
+pub(crate) const QUESTION_BYTES: usize = 48;
 const TAG_BYTES: usize = 16;
 const NAME_BYTES: usize = 8;
 const NOTE_COST: Duration = Duration::from_millis(2);
@@ -20,6 +25,16 @@ const NOTE_BURST: Duration = Duration::from_millis(200);
 
 pub(crate) fn is_note(datagram: &[u8]) -> bool {
     datagram.starts_with(&[WIRE_VERSION, NOTE_KIND])
+}
+
+/// For a post that may have missed its owner's move, and so asks for rosters at an old address.
+pub(crate) fn whereabouts(owner: SocketAddrV4) -> Vec<u8> {
+    [&[WHEREABOUTS][..], &owner.ip().octets(), &owner.port().to_le_bytes()].concat()
+}
+
+pub(crate) fn read_whereabouts(note: &[u8]) -> Option<SocketAddrV4> {
+    let &[WHEREABOUTS, a, b, c, d, low, high] = note else { return None };
+    Some(SocketAddrV4::new([a, b, c, d].into(), u16::from_le_bytes([low, high])))
 }
 
 pub(crate) struct Unsealed {

@@ -120,7 +120,7 @@ impl Gossip {
     /// For amendments that need no poll, such as those in the node's own venue file. What came before a refusal stands.
     pub fn adopt(&mut self, amendments: &[Amendment]) -> Result<(), Refusal> {
         let before = self.chain.number();
-        let outcome = amendments.iter().try_for_each(|amendment| self.chain.amend(amendment));
+        let outcome = self.chain.extend(amendments);
         let number = self.chain.number();
         if number > before {
             // A member that has just been removed hears that news too.
@@ -137,7 +137,11 @@ impl Gossip {
 
     pub fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) -> Result<(), Refusal> {
         match postcard::from_bytes(note) {
-            Ok(Note::Have { tip, .. }) if tip == self.tip_up_to(u32::MAX) => self.passed_on = tip.number,
+            Ok(Note::Have { tip, .. }) if tip == self.tip_up_to(u32::MAX) => {
+                // A post writes under an id that is no member's, and passes rosters to nobody.
+                self.passed_on =
+                    if self.chain.terms().has_member(from) { tip.number } else { self.passed_on };
+            }
             Ok(Note::Have { tip, is_answer }) => {
                 self.fetch(now, from, tip);
                 if !is_answer {
@@ -211,17 +215,21 @@ impl Gossip {
         self.send(peer, &Note::Have { tip: self.tip_up_to(u32::MAX), is_answer });
     }
 
-    /// A roster of this node's own number is fetched too, since it may prove a fork.
+    /// A roster whose number this node has is fetched too if it differs, since it may prove a fork.
     fn fetch(&mut self, now: Instant, peer: NodeId, theirs: Tip) {
         let is_busy = self.fetches.contains_key(&peer) || self.polls.contains_key(&peer);
         if !is_busy
-            && theirs.number >= self.chain.number()
+            && theirs != self.tip_up_to(theirs.number)
             && self.polls.values().all(|it| it.tip() != theirs)
         {
-            let mut fetch = Fetch::new(now, theirs.number.min(self.chain.number() + 1));
-            self.send(peer, &fetch.ask(now));
-            self.fetches.insert(peer, fetch);
+            self.fetch_from(now, peer, theirs.number.min(self.chain.number() + 1));
         }
+    }
+
+    fn fetch_from(&mut self, now: Instant, peer: NodeId, first: u32) {
+        let mut fetch = Fetch::new(now, first);
+        self.send(peer, &fetch.ask(now));
+        self.fetches.insert(peer, fetch);
     }
 
     fn handle_piece(
@@ -238,7 +246,7 @@ impl Gossip {
             return Ok(());
         }
         if let Some(amendments) = fetch.amendments() {
-            return self.consider(now, from, amendments);
+            return self.consider(now, from, fetch.first, amendments);
         }
         if is_taken && fetch.needs_asking() {
             self.send(from, &fetch.ask(now));
@@ -262,11 +270,17 @@ impl Gossip {
         &mut self,
         now: Instant,
         from: NodeId,
+        first: u32,
         mut amendments: Vec<Amendment>,
     ) -> Result<(), Refusal> {
-        amendments.retain(|it| self.chain.digest_of(it.number) != Some(it.digest()));
+        amendments.retain(|it| !self.chain.holds(it));
         let Some(next) = amendments.first() else { return Ok(()) };
-        self.chain.endorsers(next)?;
+        let endorsed = self.chain.endorsers(next);
+        if matches!(endorsed, Err(Refusal::Detached { .. })) && first > 1 {
+            // The chains part at an earlier roster, and only that one can prove it.
+            self.fetch_from(now, from, first - 1);
+        }
+        endorsed?;
         if self.trusts_peers {
             return self.adopt_from(from, &amendments);
         }

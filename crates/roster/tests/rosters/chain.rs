@@ -1,4 +1,4 @@
-use evencast_roster::{Change, Founding, History, Refusal, Rotation};
+use evencast_roster::{Amendment, Change, Founding, History, Refusal, Rotation, Signers};
 use evencast_types::{Ending, KeyEnd, NodeId, Rules};
 
 use crate::venue::*;
@@ -176,4 +176,62 @@ fn a_new_signer_must_prove_that_it_holds_its_key() {
         amendment.sign(&key(9));
         assert_eq!(chain.enact(&amendment), Ok(()));
     }
+}
+
+#[test]
+fn a_stale_proposal_cannot_disown_a_key_that_its_member_took_by_itself() {
+    let mut chain = founded(3);
+    let stale = next(&chain, vec![Change::Remove { id: 1 }], &SIGNERS);
+    chain.merge(&unnumbered(chain.founding_digest())).unwrap();
+    assert!(chain.enact(&stale).unwrap_err().to_string().contains("propose it again"));
+    let fresh = next(&chain, chain.propose(stale.change).unwrap().change, &SIGNERS);
+    chain.enact(&fresh).unwrap();
+    assert!(chain.terms().roster().key_spans(NodeId(1)).iter().any(|it| it.key == key(9).public()));
+}
+
+#[test]
+fn by_default_no_one_of_four_or_more_signers_can_fork_or_freeze_the_venue() {
+    for count in 4..=64 {
+        let threshold = usize::from(Signers::usual_threshold(count));
+        assert!(2 * threshold - count >= 2 && threshold < count, "{threshold} of {count}");
+    }
+    assert_eq!([1, 2, 3].map(Signers::usual_threshold), [1, 2, 2]);
+}
+
+#[test]
+fn the_largest_proposal_has_room_for_its_signatures() {
+    let chain = founded(3);
+    let named = |length| {
+        let (key, name) = (key(3).public().into(), "n".repeat(length));
+        chain.propose(vec![Change::Admit { id: 3, name, key, address: address(3), gateway: None }])
+    };
+    let (mut most, mut too_many) = (1, evencast_roster::MAX_AMENDMENT_BYTES);
+    while most + 1 < too_many {
+        let middle = usize::midpoint(most, too_many);
+        *if named(middle).is_ok() { &mut most } else { &mut too_many } = middle;
+    }
+    let largest = next(&chain, named(most).unwrap().change, &SIGNERS);
+    assert_eq!(chain.clone().enact(&largest), Ok(()));
+}
+
+#[test]
+fn many_rosters_taken_at_once_give_what_they_give_one_by_one() {
+    let mut chain = founded(3);
+    for id in 3..9 {
+        amend(&mut chain, vec![admit(id)]);
+        amend(&mut chain, vec![Change::Remove { id: id - 2 }]);
+    }
+    let at_once = |amendments: &[Amendment]| {
+        let mut other = founded(3);
+        (other.extend(amendments).map_err(|it| it.number()), other)
+    };
+    let (outcome, whole) = at_once(chain.amendments());
+    assert!(outcome.is_ok() && whole.terms() == chain.terms() && whole.history() == chain.history());
+
+    let mut forged = chain.amendments().to_vec();
+    forged[5].signed.pop();
+    let (outcome, start) = at_once(&forged);
+    assert_eq!((outcome, start.terms().roster().number()), (Err(Some(6)), 5));
+    let backwards = [&chain.amendments()[..4], &chain.amendments()[2..3]].concat();
+    assert_eq!(at_once(&backwards).1.terms().roster().number(), 4);
 }

@@ -1,4 +1,5 @@
 mod chain;
+mod forks;
 mod review;
 mod spread;
 mod venue;

@@ -52,3 +52,9 @@ fn a_name_that_looks_like_a_present_or_past_members_is_flagged() {
     let twins = vec![named(4, "oslo", 4), named(5, "0slo", 5)];
     assert_eq!(suspicions(&drafted(2, Founding::Signed), twins).len(), 1);
 }
+
+#[test]
+fn a_key_that_one_roster_both_expels_and_admits_is_flagged() {
+    let found = suspicions(&founded(3), vec![Change::Remove { id: 2 }, named(3, "newcomer", 2)]);
+    assert!(found.len() == 1 && found[0].contains("node 2's, and roster 1 expelled it"), "{found:?}");
+}

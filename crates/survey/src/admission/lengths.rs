@@ -247,9 +247,9 @@ impl Entrance<'_> {
         }
         if near <= TOWN && above.next().is_none() {
             let text = format!(
-                "the link from {hop} takes at most {seen}, but this host may come in by another link than most"
+                "the link from {hop} takes at most {seen}, and {us} us is vouched for; this host may come in by another link than most"
             );
-            return (Unsettled, text);
+            return (Suspect, text);
         }
         (
             Contradicted,

@@ -53,7 +53,9 @@ fn summary(config: &PostConfig) -> anyhow::Result<String> {
         (read_key(&config.key_file)?.public(), read_newest_venue(&config.venue_file, &config.data_dir)?);
     venue.check_in_force(&config.venue_file, false)?;
     let owners: Vec<_> = config.owners_in(&venue.roster)?.into_iter().map(|owner| &owner.name).collect();
-    Ok(format!("a post of {owners:?} at {}, with the key {key}", config.address))
+    let absent: String =
+        config.absent_owners(&venue.roster).map(|it| format!("; {it:?} is no member")).collect();
+    Ok(format!("a post of {owners:?} at {}, with the key {key}{absent}", config.address))
 }
 
 fn status_of(config: &PostConfig) -> Option<Status> {

@@ -56,6 +56,9 @@ impl Args {
         report.publishers.sort_by_key(|it| (it.standing.finding, distance(it)));
         let text = match self.html {
             Some(path) => {
+                let is_page = |old: Vec<u8>| old.is_empty() || old.starts_with(b"<");
+                let is_free = !path.is_file() || std::fs::read(&path).is_ok_and(is_page);
+                anyhow::ensure!(is_free, "{} exists, and is no page", path.display());
                 std::fs::write(&path, page::render(&report)).with_context(|| path.display().to_string())?;
                 format!("wrote {}", path.display())
             }

@@ -30,7 +30,7 @@ use super::drift::own_gain_ns;
 use super::handshake::{Pair, is_handshake};
 use super::message::{Beat, Figure, Pulse};
 use super::siblings::{Geometry, Introduction};
-use super::unsealed::is_note;
+use super::unsealed::{is_note, whereabouts};
 use super::{BEAT, Fitness, MOST_POSTS, PostNumber};
 use crate::context::Context;
 use crate::crypto::{SecretKey, Suite};
@@ -357,7 +357,11 @@ impl<S: Suite> Fleet<S> {
             if standing == Fitness::Expired {
                 (post.channel, post.pulse) = (None, None);
             }
-            self.datagrams.extend(post.call(now.mono, &mut self.rng).map(|it| (post.delegation.address, it)));
+            if let Some(call) = post.call(now.mono, &mut self.rng) {
+                let me = context.roster.member(context.me).filter(|_| context.roster.has_signers());
+                let note = me.map(|me| post.unsealed.wrap(me.id, &whereabouts(me.address)));
+                self.datagrams.extend([call].into_iter().chain(note).map(|it| (post.delegation.address, it)));
+            }
             if let Some((channel, detours)) = post.channel.as_mut().zip(detours) {
                 let (sent, probes_per_s) = (now.wall, self.probes_per_s);
                 channel.sign(Beat { sent, probes_per_s, introduction, detours, standing, ahead_us });

@@ -24,7 +24,7 @@ use super::message::{Beat, Duty, Figure, Pulse, Serve};
 use super::siblings::{self, Introduction};
 use super::split::desk::Desk;
 use super::timings::Timings;
-use super::unsealed::Unsealed;
+use super::unsealed::{QUESTION_BYTES, Unsealed, read_whereabouts};
 use super::{Fitness, PostCounters, PostNumber, ServiceStatus};
 use crate::admission::pace::Pace;
 use crate::context::{Context, Guest};
@@ -71,6 +71,8 @@ pub(super) struct Service<S: Suite> {
     timings: Timings,
     passage: Passage,
     unsealed: Unsealed,
+    /// Where the owner last said that it is. Only questions about rosters go there, since no key proves it.
+    owner_said: Option<SocketAddrV4>,
     echoes: Echoes,
     /// The latest beat's word on this post, while beats come.
     standing: Option<Fitness>,
@@ -123,6 +125,7 @@ impl<S: Suite> Service<S> {
             timings: Timings::default(),
             passage: Passage::default(),
             unsealed: Unsealed::new(secret.public()),
+            owner_said: None,
             standing: None,
             ahead_us: 0,
             introduction: None,
@@ -208,7 +211,12 @@ impl<S: Suite> Service<S> {
     }
 
     pub fn handle_unsealed(&mut self, now: Instant, datagram: &[u8]) -> Option<()> {
-        self.unsealed.unwrap(now, datagram).map(|note| self.take_roster_note(note))
+        let note = self.unsealed.unwrap(now, datagram)?;
+        match read_whereabouts(&note) {
+            Some(address) => self.owner_said = Some(address),
+            None => self.take_roster_note(note),
+        }
+        Some(())
     }
 
     fn take_roster_note(&mut self, note: Vec<u8>) {
@@ -345,7 +353,10 @@ impl<S: Suite> Service<S> {
         ) {
             (Some((_, channel)), _) => channel.send_roster_note(note),
             (None, Some(owner)) => {
-                self.datagrams.push_back((owner.address, self.unsealed.wrap(owner.id, note)))
+                let moved = self.owner_said.filter(|&it| it != owner.address && note.len() <= QUESTION_BYTES);
+                let datagram = self.unsealed.wrap(owner.id, note);
+                self.datagrams
+                    .extend([owner.address].into_iter().chain(moved).map(|to| (to, datagram.clone())));
             }
             (None, None) => {}
         }

@@ -1,0 +1,18 @@
+# 4.8 Nobody signed the founding, and `review` skipped a link set by a rule
+
+**Found by** a reviewer and the tester of the operator's tools, a model.
+
+**How it showed.** Two foundings with different signers had one fingerprint. A last link of 30 ms passed `review` if `max_last_link_us` set it.
+
+**Cause.** The fingerprint covered only the roster. `review` looked at three kinds of change, and not at their effect.
+
+**Fix.** Release 0.3.0 had [the signed founding](../signed-founding.md). `review` and `sign` now share one list of sites: those in which any member would be timed by
+other facts than before. A change of rules also says which rule it alters.
+
+That was not enough. Release 0.3.0 called a false link unsettled whenever the signer was within 10 ms of the site, so even a vouched 30 ms passed. It is now
+suspect, which fails the review. That finding arose for none of 180 true sites in each of three simulated profiles.
+
+A venue still has no signers unless its founders name them, and probes still cannot prove a fact.
+
+**Tests.** `facts_that_a_member_gets_by_a_rule_or_from_a_wider_prefix_are_asked_about` in `tests/operate/proposals.rs`, and
+`a_long_last_link_that_a_signer_nearby_does_not_pass_stands_against_signing` in `testbed/world/tests/admission.rs`.

@@ -1,0 +1,147 @@
+//! A proposal holds all that was asked for, and a signer is shown all that it would change.
+
+use std::fs;
+use std::process::Stdio;
+
+use crate::signers::{enact, found, founded};
+use crate::venue::Venue;
+
+/// Says which of the commands succeeded.
+fn at_once(venue: &Venue, commands: impl IntoIterator<Item = String>) -> Vec<bool> {
+    let start = |it: String| venue.command(&it).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let running: Vec<_> = commands.into_iter().map(start).collect();
+    running.into_iter().map(|mut it| it.wait().unwrap().success()).collect()
+}
+
+#[test]
+fn a_revocation_to_a_key_that_the_member_has_or_had_is_refused() {
+    let venue = founded();
+    let new = venue.ok("keygen new.key");
+    venue.ok("venue --config c.toml rekey new.key");
+    venue.ok("venue propose requests c-rekey.request");
+    assert!(venue.fails(&format!("venue propose revoke c {new}")).contains("has or had the key"));
+
+    let unsigned = Venue::new(&["a"]);
+    assert!(
+        unsigned
+            .fails(&format!("venue revoke a {}", unsigned.ok("pubkey a.key")))
+            .contains("shut nobody out")
+    );
+}
+
+#[test]
+fn a_file_adds_to_an_open_proposal_and_undoes_none_of_it() {
+    let venue = founded();
+    venue.ok(&format!("venue propose revoke c {}", venue.ok("keygen new.key")));
+    venue.ok("venue propose remove b");
+    venue.ok(&format!("venue propose signers --threshold 1 {}", venue.ok("pubkey s1.key")));
+    venue.ok("venue export --editable rules.toml");
+    venue.shell("sed -i 's/^max_orders_per_s.*/max_orders_per_s = 900/' rules.toml");
+    let shown = venue.ok("venue propose from rules.toml");
+    for change in
+        ["replaces node 3's key", "removes node 2", "makes the signers", "; max_orders_per_s was 50000"]
+    {
+        assert!(shown.contains(change), "{shown}");
+    }
+    assert!(venue.fails("venue propose from rules.toml").contains("would change nothing"));
+}
+
+#[test]
+fn a_proposal_that_another_roster_has_overtaken_is_not_overwritten() {
+    let venue = founded();
+    venue.ok(&format!("venue propose --out open.toml revoke c {}", venue.ok("keygen new.key")));
+    enact(&venue, "remove b");
+    assert!(venue.fails("venue propose --out open.toml reseed").contains("replaces node 3's key"));
+}
+
+#[test]
+fn proposals_and_signatures_made_at_once_all_count() {
+    let venue = founded();
+    let add = |n| format!("venue propose add m{n} 127.0.0.1:{n} {}", venue.ok(&format!("keygen m{n}.key")));
+    assert_eq!(at_once(&venue, (7100..7116).map(add).collect::<Vec<_>>()), [true; 16]);
+    assert_eq!(at_once(&venue, (1..=3).map(|n| format!("venue sign --key s{n}.key"))), [true; 3]);
+    let shown = venue.ok("venue review --no-probes");
+    assert!(shown.matches("admits").count() == 16 && shown.contains("with 3 of the 2"), "{shown}");
+}
+
+#[test]
+fn a_key_signs_one_roster_of_a_number_by_whatever_name_and_however_many_at_once() {
+    let venue = founded();
+    venue.shell("ln -s s1.key link.key && mkdir 0 1 2 3 4 5 6 7");
+    (0..8).for_each(|n| drop(venue.ok(&format!("venue propose --out {n}/p.toml reseed"))));
+    let sign = |n: usize| format!("venue sign {n}/p.toml --key {}.key", ["s1", "link"][n % 2]);
+    assert_eq!(at_once(&venue, (0..8).map(sign)).iter().filter(|&&is_signed| is_signed).count(), 1);
+}
+
+#[test]
+fn facts_that_a_member_gets_by_a_rule_or_from_a_wider_prefix_are_asked_about() {
+    let venue = founded();
+    venue.ok("venue export --editable next.toml");
+    let notes = "[[prefix]]\nprefix = '127.0.0.0/28'\npinned = true\n\
+                 [[prefix]]\nprefix = '127.0.0.0/24'\nanchors = [{ address = '127.9.0.1', length_us = 40000 }]\n";
+    let edited = fs::read_to_string(venue.path("next.toml")).unwrap() + notes;
+    fs::write(venue.path("next.toml"), &edited).unwrap();
+    enact(&venue, "from next.toml");
+
+    fs::write(venue.path("next.toml"), edited.replace("max_last_link_us = 0", "max_last_link_us = 30000"))
+        .unwrap();
+    for (change, fact) in [("from next.toml", "30000 us"), ("unvouch 127.0.0.0/28", "40000 us")] {
+        venue.shell("rm proposal.toml");
+        venue.ok(&format!("venue propose {change}"));
+        assert!(venue.ok("venue review --no-probes").contains(fact), "{change}");
+        assert!(venue.fails("venue sign --key s1.key").contains(fact), "{change}");
+    }
+}
+
+#[test]
+fn a_founding_that_hides_an_earlier_roster_is_refused() {
+    let venue = Venue::new(&["puppet"]);
+    venue.ok(&format!("venue signers --threshold 1 --pinned-only false {}", venue.ok("keygen s1.key")));
+    found(&venue, &["s1"]);
+    let first = fs::read_to_string(venue.path("proposal.toml")).unwrap();
+    let draft = &first[first.find("\ndraft").unwrap()..first.find("\n[proposal]").unwrap()];
+    venue.ok("venue propose reseed");
+    let second = fs::read_to_string(venue.path("proposal.toml")).unwrap();
+    fs::write(venue.path("proposal.toml"), format!("{draft}\n{second}")).unwrap();
+    venue.shell("rm venue.toml");
+    assert!(venue.fails("venue review --no-probes").contains("this is no founding"));
+}
+
+#[test]
+fn a_founding_from_an_old_copy_undoes_no_later_change() {
+    for change in ["revoke b", "add c 127.0.0.1:7003"] {
+        let venue = Venue::new(&["a", "b"]);
+        venue.shell("cp venue.toml copy.toml");
+        let signer = venue.ok("keygen signer.key");
+        venue.ok(&format!("venue --venue copy.toml signers --threshold 1 --pinned-only false {signer}"));
+        venue.ok("venue --venue copy.toml propose founding");
+        venue.ok("venue sign");
+        venue.ok(&format!("venue {change} {}", venue.ok("keygen new.key")));
+        assert!(venue.fails("venue submit").contains("would undo what has changed since"));
+    }
+}
+
+#[test]
+fn a_late_founder_does_not_lower_the_threshold() {
+    let venue = Venue::new(&[]);
+    for n in 1..=7 {
+        venue.ok(&format!("join test f{n} --address 192.0.2.{n} --signer --config f{n}/node.toml"));
+        venue.shell(&format!(r#"rm signer.key && echo 'subnet = "192.0.2.0/24"' >> f{n}.request"#));
+    }
+    let first: String = (1..=6).map(|n| format!(" f{n}.request")).collect();
+    venue.ok(&format!("venue propose requests --no-probes --threshold 6{first}"));
+    assert!(venue.ok("venue propose requests --no-probes f7.request").contains("makes the signers any 6 of"));
+}
+
+#[test]
+fn every_fact_about_a_site_is_listed_and_a_newcomer_takes_none_away() {
+    let venue = Venue::new(&[]);
+    for (n, facts) in [(1, "--slow-hop-us 31337"), (2, "")] {
+        let key = venue.ok(&format!("keygen {n}.key"));
+        venue.ok(&format!(
+            "venue add m{n} 192.0.2.{n}:7400 {key} --subnet 192.0.2.0/25 --anchor 203.0.113.{n} {facts}"
+        ));
+    }
+    let listed = venue.ok("venue list");
+    assert!(["31337", "203.0.113.1=0", "203.0.113.2=0"].iter().all(|fact| listed.contains(fact)), "{listed}");
+}
