@@ -110,7 +110,11 @@ impl Peer {
                 self.clients.push(client.clone());
                 let venue = self.roster.name().into();
                 let heartbeat = Message::Event(Event::Heartbeat { time: WallTime::ZERO });
-                vec![Message::Welcome(Welcome { version: VERSION, node: self.me, venue }), self.health(), heartbeat]
+                vec![
+                    Message::Welcome(Welcome { version: VERSION, node: self.me, venue }),
+                    self.health(),
+                    heartbeat,
+                ]
             }
             Request::Terms(_) => return,
             Request::Subscribe { .. } => {
@@ -191,7 +195,8 @@ impl Peer {
         let (instant, arrived, arrival) = (WallTime::ZERO, WallTime::ZERO, Arrival::OnTime);
         let events = orders.into_iter().map(|(id, bytes)| {
             *next += 1;
-            let order = Order { publisher, sequence: *next - 1, id, instant, arrived, arrival, repeat: false, bytes };
+            let order =
+                Order { publisher, sequence: *next - 1, id, instant, arrived, arrival, repeat: false, bytes };
             Message::Event(Event::Order(order))
         });
         tell(&mut self.subscribers, events);
