@@ -14,6 +14,15 @@ pub const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unreadable;
 
+/// How far a read has come that does not wait for a slow disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    /// As far as one that waits.
+    All,
+    /// The rest is being read.
+    MoreSoon,
+}
+
 /// Batches that the log has lost to damage, and that peers must give back, the latest first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hole {
@@ -84,6 +93,16 @@ pub trait Store: Send {
     /// The last batch of a chain is retained for ever, and any other for at least [`crate::ID_MEMORY`].
     /// This node's own batches are also retained until they are confirmed.
     fn read(&self, publisher: NodeId, after: Sequence, visit: Visit<'_>) -> Result<(), Unreadable>;
+
+    /// As `read`, for a peer. It may stop short of a slow disk, and may show the chain as it was a moment ago.
+    fn read_promptly(
+        &self,
+        publisher: NodeId,
+        after: Sequence,
+        visit: Visit<'_>,
+    ) -> Result<Reach, Unreadable> {
+        self.read(publisher, after, visit).map(|()| Reach::All)
+    }
 
     /// Visits the retained batches of `publisher`'s chain that end at `end` or before it, the latest first.
     fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable>;

@@ -1,12 +1,14 @@
 //! A node's log: checksummed records in segments, with group commit and bounded retention.
 //!
-//! Four kinds of thread meet here. The core appends to memory through [`Log`]. One writer moves
-//! records to disk. A short-lived thread retires old segments and looks into damage. Subscribers follow through [`Reader`].
+//! Five kinds of thread meet here. The core appends to memory through [`Log`]. One writer moves
+//! records to disk. A short-lived thread retires old segments and looks into damage. Another reads a slow disk for peers.
+//! Subscribers follow through [`Reader`].
 //! They share one lock, which nobody holds across a system call.
 //!
 //! A record's *position* is its offset in the log as if that were one endless file.
 
 mod ages;
+mod ahead;
 mod chain;
 mod checkpoint;
 mod damage;

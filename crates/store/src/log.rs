@@ -8,11 +8,12 @@ use std::time::Duration;
 
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
-use evencast_proto::store::{Hole, Mark, Record, Store, Unreadable, Visit, Word};
+use evencast_proto::store::{Hole, Mark, Reach, Record, Store, Unreadable, Visit, Word};
 use evencast_proto::{ID_MEMORY, RETRY_MEMORY};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 use parking_lot::MutexGuard;
 
+use crate::ahead::Ahead;
 use crate::directory::{Directory, OpenError};
 use crate::disk::{Disk, RealDisk};
 use crate::entry::Entry;
@@ -57,6 +58,7 @@ impl Patience {
 /// Dropping it writes out what is pending, and releases the directory.
 pub struct Log {
     reader: Reader,
+    ahead: Ahead,
     writer: Option<JoinHandle<()>>,
     me: NodeId,
     /// A copy of the index's, so that an order takes no lock.
@@ -82,13 +84,20 @@ impl Log {
             recover(&directory, options.node, patience).map_err(&io)?;
         let unconfirmed_bytes = state.index.unconfirmed_bytes();
         let shared = Arc::new(Shared::new(state, segments, damage));
+        let ahead = Ahead::start(shared.clone()).map_err(&io)?;
         let retention =
             Retention::new(shared.clone(), directory.clone(), options.retention_bytes, ages, patience);
         let writer =
             Writer::open(shared.clone(), directory, retention, disk, ending, patience).map_err(&io)?;
         let writer =
             thread::Builder::new().name("log-writer".into()).spawn(|| writer.run(on_change)).map_err(&io)?;
-        Ok(Self { reader: Reader::new(shared), writer: Some(writer), me: options.node, unconfirmed_bytes })
+        Ok(Self {
+            reader: Reader::new(shared),
+            ahead,
+            writer: Some(writer),
+            me: options.node,
+            unconfirmed_bytes,
+        })
     }
 
     /// Starts making every record up to `mark` durable, at once. It does not wait for that.
@@ -159,6 +168,15 @@ impl Store for Log {
 
     fn read(&self, publisher: NodeId, after: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
         self.shared().visit_chain(publisher, after, visit)
+    }
+
+    fn read_promptly(
+        &self,
+        publisher: NodeId,
+        after: Sequence,
+        visit: Visit<'_>,
+    ) -> Result<Reach, Unreadable> {
+        self.ahead.read(publisher, after, visit)
     }
 
     fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {

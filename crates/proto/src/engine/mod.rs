@@ -299,6 +299,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.witnesses.timeout(),
             self.contests.timeout(),
             self.publisher.timeout(),
+            self.publisher.past_timeout(),
             self.fleet.timeout(),
             self.borrower.timeout(),
             self.shares_timeout(),
@@ -360,6 +361,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     fn try_to_open(&mut self, now: Now) {
+        self.publisher.end_rest();
         let may_open = !self.publisher.is_open()
             && self.has_started
             && self.listed
@@ -368,7 +370,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let me = self.context.me;
         let head = self.streams.head(me).end;
         if may_open
-            && let Ok(tip) = self.publisher.read_past(now, me, &self.streams)
+            && let Some(tip) = self.publisher.read_past(now, me, &self.streams)
             && let Some(first) =
                 self.witnesses.finish_recovery(now.mono, head, head.max(self.publisher.unsent_end()))
         {

@@ -2,32 +2,39 @@
 //! published twice.
 
 use std::ops::ControlFlow;
+use std::time::Duration;
 
-use evencast_types::{NodeId, Now, Sequence};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use crate::publish::order_ids::{IDS_KEPT, OrderIds};
 use crate::store::{Store, Unreadable};
 use crate::stream::Streams;
 use crate::wire::batch::{Batch, Place};
 
+/// About a millisecond of work, and the rest after it, in which the node hands over the orders of others.
+const ORDERS_PER_TURN: usize = 1024;
+const REST: Duration = Duration::from_micros(50);
+
 #[derive(Default)]
 pub(super) struct Past {
     pub ids: OrderIds,
     /// The last batch that has been read.
     reached: Place,
+    /// When the next turn is, if the last was too short.
+    pub due: Option<Instant>,
 }
 
 impl Past {
-    /// Reads on to `tip`. It keeps its place if the log cannot be read, or the chain grows.
+    /// Reads on towards `tip`, and says whether it is there. It keeps its place if the log cannot be read, or the chain grows.
     pub fn read_to<L: Store>(
         &mut self,
         now: Now,
         me: NodeId,
         streams: &Streams<L>,
         tip: Place,
-    ) -> Result<(), Unreadable> {
+    ) -> Result<bool, Unreadable> {
         if self.reached == tip {
-            return Ok(());
+            return Ok(true);
         }
         if self.reached.end > tip.end || !streams.is_in_chain(me, self.reached)? {
             *self = Self::default();
@@ -37,20 +44,26 @@ impl Past {
             after = first_needed(me, &streams.store, tip.end);
         }
         // A gap ends a visit.
+        let mut orders = 0;
         while after < tip.end {
+            if orders >= ORDERS_PER_TURN {
+                self.due = Some(now.mono + REST);
+                return Ok(false);
+            }
             let mut last = None;
             let read = streams.store.read(me, after, &mut |batch| {
                 if batch.header().end() > tip.end {
                     return ControlFlow::Break(());
                 }
+                orders += usize::from(batch.header().count.max(1));
                 self.remember(now, last.insert(batch));
-                ControlFlow::Continue(())
+                if orders < ORDERS_PER_TURN { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             });
             self.reached = last.as_ref().map_or(self.reached, |last| last.receipt().place());
             after = read.map(|()| last.map_or(tip.end, |last| last.header().end()))?;
         }
         self.reached = tip;
-        Ok(())
+        Ok(true)
     }
 
     pub fn remember(&mut self, now: Now, batch: &Batch) {

@@ -18,7 +18,7 @@ use crate::publish::past::Past;
 use crate::publish::planner::{Planner, Route};
 use crate::publish::throttle::Throttle;
 use crate::session::Sessions;
-use crate::store::{MAX_UNCONFIRMED_BYTES, Mark, Record, Store, Unreadable};
+use crate::store::{MAX_UNCONFIRMED_BYTES, Mark, Record, Store};
 use crate::stream::{Checked, Streams};
 use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch, Draft, Header, ORDER_OVERHEAD_BYTES, Place};
 
@@ -156,23 +156,28 @@ impl Publisher {
         }
     }
 
-    /// Reads the ids of the recovered chain, and returns the batch that this epoch builds on.
-    pub fn read_past<L: Store>(
-        &mut self,
-        now: Now,
-        me: NodeId,
-        streams: &Streams<L>,
-    ) -> Result<Place, Unreadable> {
+    /// Reads the ids of the recovered chain, a turn at a time. Once it has them all, it returns the batch to build on.
+    pub fn read_past<L: Store>(&mut self, now: Now, me: NodeId, streams: &Streams<L>) -> Option<Place> {
         // This start may have fetched a stray that an opening in the log had passed over. That opening's orders
         // were accepted on this disk, and the stray was lost with an earlier one, so the stray goes.
         let mut tip = streams.head(me);
         for opening in self.unsent.iter().map(Batch::header) {
-            if opening.passes_over(tip.end) && streams.is_in_chain(me, opening.previous)? {
+            if opening.passes_over(tip.end) && streams.is_in_chain(me, opening.previous).ok()? {
                 tip = opening.previous;
                 break;
             }
         }
-        self.past.read_to(now, me, streams, tip).map(|()| tip)
+        self.past.read_to(now, me, streams, tip).ok()?.then_some(tip)
+    }
+
+    /// The turn that `read_past` asked for has come, whether or not it gets it.
+    pub fn end_rest(&mut self) {
+        self.past.due = None;
+    }
+
+    /// When `read_past` wants its next turn.
+    pub fn past_timeout(&self) -> Instant {
+        self.past.due.unwrap_or(Instant::NEVER)
     }
 
     /// Opens this epoch at `first`, after the `tip` that `read_past` gave and whatever the log held back from it.

@@ -14,7 +14,7 @@ use crate::admission::pace::Pace;
 use crate::admission::{Account, Asker};
 use crate::context::Context;
 use crate::repair::catch_up::{MAX_WINDOW_BYTES, SLICE_BYTES};
-use crate::store::{Mark, Store};
+use crate::store::{Mark, Reach, Store};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
 use crate::wire::batch::{Batch, Header};
@@ -36,6 +36,8 @@ const BURST: Duration = Duration::from_micros(300);
 const TURN_BYTES: u32 = SLICE_BYTES / 4;
 /// Followers come here for all that they lack, so their answers count for this much less.
 const FOLLOWER_WEIGHT: u32 = 32;
+/// An answer that waits for the disk counts as this much work, which spaces its tries.
+const DISK_POLL: Duration = Duration::from_micros(100);
 const MAX_EARLY_EACH: usize = 128;
 
 /// In which order the batches of an answer go.
@@ -264,8 +266,8 @@ impl Server {
             ControlFlow::Continue(())
         };
         let read = match top {
-            Some(top) => streams.store.read_back(publisher, top, &mut visit),
-            None => streams.store.read(publisher, from, &mut visit),
+            Some(top) => streams.store.read_back(publisher, top, &mut visit).map(|()| Reach::All),
+            None => streams.store.read_promptly(publisher, from, &mut visit),
         };
         // An answer that goes back tells of retention only if that is why it is empty. What cannot be read is not
         // past retention: the answer then stops short, and the peer asks again.
@@ -280,12 +282,16 @@ impl Server {
         if let Some(oldest) = oldest.filter(|it| it.end() <= head) {
             fetched.floor = oldest.previous.end.max(after);
         }
+        if read == Ok(Reach::MoreSoon) {
+            (has_more, work) = (true, work.max(DISK_POLL));
+        }
         if has_more {
-            self.answers.push(to, Answer { left_bytes: left_bytes - bytes, has_begun: true, ..answer });
+            let has_begun = has_begun || first.is_some();
+            self.answers.push(to, Answer { left_bytes: left_bytes - bytes, has_begun, ..answer });
         } else {
             pack(Frame::Fetched { fetched: *fetched });
         }
-        context.outbox.push_back((to, datagram.into()));
+        context.outbox.extend((!datagram.is_empty()).then(|| (to, datagram.into())));
         work + cost::SEND * (context.outbox.len() - waiting) as u32
     }
 

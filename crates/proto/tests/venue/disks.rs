@@ -1,5 +1,7 @@
 //! A log that cannot be read, or can keep no more.
 
+use std::time::Duration;
+
 use evencast_proto::Store;
 use evencast_proto::store::MAX_UNCONFIRMED_BYTES;
 use evencast_types::{MAX_ORDER_BYTES, Refusal, Sequence};
@@ -43,6 +45,20 @@ fn peers_wait_for_logs_that_cannot_be_read() {
     assert!(net.handed_over(2, 0).is_empty() && net.core(0).confirmed() <= orders[0].0);
     (0..2).for_each(|node| net.core(node).store_mut().fails_reads = false);
     net.run(ms(5000));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
+fn an_answer_waits_for_a_slow_disk_and_tells_of_no_retention() {
+    let mut net = Net::new(4, 7).started();
+    net.passes = Box::new(|from, to| from / 2 == to / 2);
+    let orders = net.publish(0, 20, 0, ms(50));
+    (0..2).for_each(|node| net.core(node).store_mut().is_slow = true);
+    net.passes = Box::new(|_, _| true);
+    net.run(ms(3000));
+    assert!(net.handed_over(2, 0).is_empty());
+    (0..2).for_each(|node| net.core(node).store_mut().is_slow = false);
+    net.run(ms(3000));
     net.assert_everyone_has(0, &orders);
 }
 
@@ -119,7 +135,14 @@ fn a_start_reads_no_more_old_ids_than_a_running_node_keeps() {
     net.kill(0);
     net.start(0);
     net.core(0).store_mut().aged = numbers[9000];
-    net.wait_until_open();
-    assert!(net.core(0).store().earliest_read.take().unwrap() > numbers[4000]);
+    let mut turns = Vec::new();
+    while net.core(0).health().refusal.is_some() {
+        net.run(Duration::from_micros(40));
+        let reads = net.core(0).store().reads.take();
+        turns.extend(reads.first().copied().zip(reads.last().copied()));
+    }
+    assert!(turns.iter().all(|&(first, last)| first.min(last) > numbers[4000]));
+    let going_on = turns.iter().filter(|&&(first, last)| last.since(first) > 500);
+    assert!(going_on.count() >= 4, "it reads in turns: {turns:?}");
     assert!((5000..10_000).all(|order| net.submit(0, order, b"") == Ok(numbers[order as usize])));
 }

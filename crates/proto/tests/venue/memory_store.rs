@@ -3,7 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
-use evencast_proto::store::{Hole, Unreadable, Visit};
+use evencast_proto::store::{Hole, Reach, Unreadable, Visit};
 use evencast_proto::{Record, Store, Word};
 use evencast_types::{NodeId, Sequence, WallTime};
 
@@ -17,10 +17,12 @@ pub struct MemoryStore {
     pub fails_reads: bool,
     /// The batches that cannot be read until they are mended, by publisher and end.
     pub damaged: BTreeSet<(NodeId, Sequence)>,
+    /// Nothing is read for a peer yet.
+    pub is_slow: bool,
     pub aged: Sequence,
     pub confirmed: Sequence,
-    /// The end of the earliest batch that has been read.
-    pub earliest_read: RefCell<Option<Sequence>>,
+    /// The end of each batch that has been read.
+    pub reads: RefCell<Vec<Sequence>>,
     chains: BTreeMap<NodeId, Vec<Batch>>,
 }
 
@@ -44,7 +46,7 @@ impl MemoryStore {
             if fails || self.damaged.contains(&(publisher, end)) {
                 return Err(Unreadable);
             }
-            self.earliest_read.replace_with(|earliest| Some(earliest.unwrap_or(end).min(end)));
+            self.reads.borrow_mut().push(end);
             if visit(batch.clone()).is_break() {
                 break;
             }
@@ -74,6 +76,19 @@ impl Store for MemoryStore {
     fn read(&self, publisher: NodeId, after: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
         let chain = self.chains.get(&publisher).map_or(&[][..], Vec::as_slice);
         self.show(chain[chain.partition_point(|it| it.header().end() <= after)..].iter(), visit)
+    }
+
+    fn read_promptly(
+        &self,
+        publisher: NodeId,
+        after: Sequence,
+        visit: Visit<'_>,
+    ) -> Result<Reach, Unreadable> {
+        if self.is_slow {
+            Ok(Reach::MoreSoon)
+        } else {
+            self.read(publisher, after, visit).map(|()| Reach::All)
+        }
     }
 
     fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {

@@ -1,5 +1,6 @@
 use std::collections::BTreeMap;
 
+use evencast_proto::store::Reach;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -75,6 +76,29 @@ fn a_tail_on_another_thread_sees_every_later_record_in_order() {
         script.play(&mut log, Step::Send);
     }
     assert_eq!(follower.join().unwrap(), shown(&script.records[3..]));
+}
+
+#[test]
+fn a_slow_disk_is_read_for_peers_on_another_thread() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut script = Script::default();
+    script.extend(&mut open(dir.path(), AMPLE_BYTES), 1, 1000, 600);
+    let mut log = open(dir.path(), AMPLE_BYTES);
+    script.extend(&mut log, 2, 100, 5);
+    let read = |publisher, batches: &mut Vec<Batch>, pause| {
+        let after = batches.last().map_or(Sequence::ZERO, |last| last.header().end());
+        log.read_promptly(NodeId(publisher), after, &mut |batch| {
+            std::thread::sleep(pause);
+            batches.push(batch);
+            if pause.is_zero() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })
+    };
+    let (mut old, mut recent) = (Vec::new(), Vec::new());
+    assert_eq!(read(1, &mut old, Duration::from_millis(3)), Ok(Reach::All));
+    assert_eq!((read(1, &mut old, Duration::ZERO), old.len()), (Ok(Reach::MoreSoon), 1));
+    assert_eq!((read(2, &mut recent, Duration::ZERO), recent.len()), (Ok(Reach::All), 5));
+    wait_until(|| read(1, &mut old, Duration::ZERO) == Ok(Reach::All));
+    assert!(old == script.chain(NodeId(1)));
 }
 
 #[test]

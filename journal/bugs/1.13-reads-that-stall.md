@@ -1,0 +1,23 @@
+# 1.13 Reading the log stalled a start, and live orders
+
+**Found by** the tester of disks, a model.
+
+**How it showed.** A publisher with 10 GB of log froze for 85 s at a start, while it said that it had caught up. Forty subscribers that resumed at once stalled a trader for 2 s.
+Peers' fetches from a slow disk held up live orders too.
+
+| Cause | Fix |
+|---|---|
+| A start read the id of every order that the log still had, in one step of the core. | It reads those that may be under 160 s old, and 4,096 before them. It reads about a thousand at a turn, and hands over others' orders in between. |
+| A subscription looked up its place in every chain before the server's thread did anything else. | It looks up four chains at a turn. |
+| The core read the disk for each fetch. | Once a slice has taken 2 ms, another thread reads 256 KiB ahead, and the answer waits for it. What is in memory is still answered at once. After eight quick runs the disk is read directly again. |
+
+**Measured**, on shared cores. A publisher with 4 million orders took 0.4 s and 20 MB to confirm an order again once they were 165 s old, as its peer did.
+With 40 subscribers resuming, a trader's longest wait was 59 ms.
+With 2 ms added to each read of one node's disk, and a peer fetching 120,000 orders from it alone, that node's trader waited 20 ms at p99, against 309 ms before and 15 ms when calm. That is one run each.
+
+**Cost.** When the same orders were 95 to 145 s old, the start still took 5.9 s and 313 MB. That is what a running node holds too: since bug 3.5 a retry may need an id for 160 s, and not 90.
+
+**What is left.** Fetches that go backwards, and a witness's look at an old batch, still read the disk on the core's thread. They are rare, and each is at most one slice.
+
+**Tests.** `a_start_reads_no_more_old_ids_than_a_running_node_keeps` and `an_answer_waits_for_a_slow_disk_and_tells_of_no_retention` in `crates/proto/tests/venue/disks.rs`.
+`a_replay_reads_little_before_it_lets_others_have_a_turn` in `crates/store/src/tests/damage.rs`, and `a_slow_disk_is_read_for_peers_on_another_thread` in `readers.rs` beside it.
