@@ -6,6 +6,7 @@ check.py judge it. See README.md.
 """
 
 import collections
+import contextlib
 import json
 import os
 import random
@@ -54,7 +55,8 @@ import evencast
 
 ALL = "kill,term,blackout,rolling,pause,isolate,split,oneway,loss,wipe,strand,backup,restore"
 ALL += ",rotate,revoke,join,leave"
-ALL += ",disk,power-cut,starve,reseed,hidden-key"  # and revive, away, clock, unreadable
+ALL += ",disk,power-cut,starve,reseed,hidden-key"
+ALL += ",unreadable,damage,hot-backup"  # and revive, away, clock, long-split
 OPTIONS = {
     "seed": "1",
     "signed": "0",
@@ -468,6 +470,23 @@ def play(kind):
             fault("mended", few),
             is_killed and up(n),
         )
+    elif kind == "damage":  # a stretch of a segment that has ended turns to zeros
+        for segment in rng.sample(ended := sorted(Path(f"data{n}/log").glob("*.log"))[:-2], len(ended[:1])):
+            with contextlib.suppress(FileNotFoundError), segment.open("r+b") as file:
+                size = file.seek(0, os.SEEK_END)
+                file.write(bytes(min(size - file.seek(rng.randint(0, size)), rng.choice((1, 4096, 1 << 20)))))
+        rng.random() < 0.5 and (down(n), up(n))
+    elif (
+        kind == "hot-backup" and n not in bare
+    ):  # in order of name, so the checkpoint is newer than the segments
+        shutil.rmtree(f"backup{n}", ignore_errors=True), os.makedirs(f"backup{n}/log")
+        for file in sorted(it for it in Path(f"data{n}").rglob("*") if it.is_file()):
+            file.name == "checkpoint" and nap(0.5, 3)
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copy(file, f"backup{n}" / file.relative_to(f"data{n}"))
+        backups.add(n)
+    elif kind == "long-split":  # neither side can confirm, for longer than a small log retains
+        net(apart(side := rng.sample(members, len(members) // 2), rest(*side))), nap(95, 110), net()
     elif kind == "power-cut":  # what they had not synced is lost
         some = rng.choice((few, members))
         (

@@ -1,15 +1,16 @@
 //! The log's directory: whose it is, its lock, and the names of its files.
 
-use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use evencast_types::NodeId;
 use parking_lot::Mutex;
 
 use crate::checkpoint::{Checkpoint, POSITION_LIMIT};
+use crate::disk::is_full;
 use crate::entry::Salt;
 use crate::index::Index;
 use crate::segment::{OPEN_SEGMENTS, Segment};
@@ -51,8 +52,8 @@ impl OpenError {
 #[derive(Debug)]
 pub struct Directory {
     path: PathBuf,
-    /// It holds the lock.
-    handle: File,
+    /// It holds the lock. There is none while the disk is too full to make the directory.
+    handle: OnceLock<File>,
     pub salt: Salt,
     /// The identity, while it has yet to be written.
     unclaimed: Mutex<Option<String>>,
@@ -61,12 +62,14 @@ pub struct Directory {
 impl Directory {
     pub fn open(path: &Path, venue: &str, node: NodeId) -> Result<Self, OpenError> {
         let io = OpenError::io(path);
-        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(&io)?;
-        let handle = File::open(path).map_err(&io)?;
-        handle.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => OpenError::Locked { dir: path.to_owned() },
-            TryLockError::Error(error) => io(error),
-        })?;
+        let handle = match make_and_lock(path) {
+            Ok(handle) => handle.into(),
+            Err(error) if is_full(&error) => OnceLock::new(),
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                return Err(OpenError::Locked { dir: path.to_owned() });
+            }
+            Err(error) => return Err(io(error)),
+        };
         let mut directory =
             Self { path: path.to_owned(), handle, salt: Salt(rand::random()), unclaimed: None.into() };
         let found = read_identity(path, venue, node)?;
@@ -83,6 +86,13 @@ impl Directory {
     /// Writes the identity of a new or upgraded log. No record may be written before it.
     pub fn claim(&self) -> io::Result<()> {
         let Some(identity) = self.unclaimed.lock().clone() else { return Ok(()) };
+        if self.handle.get().is_none() {
+            let handle = make_and_lock(&self.path)?;
+            if fs::exists(self.path.join(IDENTITY))? {
+                return Err(io::Error::other("another log has been put in its place; restart the node"));
+            }
+            self.handle.get_or_init(|| handle);
+        }
         self.replace(IDENTITY, identity.as_bytes())?;
         // The directory, and the data directory above it, may be new too.
         for ancestor in fs::canonicalize(&self.path)?.ancestors().skip(1).take(2) {
@@ -105,7 +115,7 @@ impl Directory {
     }
 
     pub fn free_bytes(&self) -> io::Result<u64> {
-        let space = nix::sys::statvfs::fstatvfs(&self.handle)?;
+        let space = nix::sys::statvfs::statvfs(&self.path)?;
         Ok(space.blocks_available() * space.fragment_size())
     }
 
@@ -125,7 +135,7 @@ impl Directory {
     pub fn create_segment(&self, start: u64) -> io::Result<Segment> {
         self.remove_segment(start)?;
         let segment = self.open_segment(start, true)?;
-        self.handle.sync_all().map(|()| segment)
+        self.sync().map(|()| segment)
     }
 
     pub fn remove_segment(&self, start: u64) -> io::Result<()> {
@@ -167,7 +177,7 @@ impl Directory {
     }
 
     pub fn sync(&self) -> io::Result<()> {
-        self.handle.sync_all()
+        self.handle.get().ok_or(ErrorKind::NotFound)?.sync_all()
     }
 
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -192,7 +202,7 @@ impl Directory {
 
     fn segment_starts(&self) -> io::Result<Vec<u64>> {
         let mut starts = Vec::new();
-        for file in fs::read_dir(&self.path)? {
+        for file in self.handle.get().map(|_| fs::read_dir(&self.path)).transpose()?.into_iter().flatten() {
             let file = file?;
             let start =
                 file.file_name().to_str().and_then(|name| name.strip_suffix(SEGMENT_SUFFIX)?.parse().ok());
@@ -208,8 +218,15 @@ impl Directory {
 impl Drop for Directory {
     /// A child that is between fork and exec shares the descriptor, so closing it is not enough.
     fn drop(&mut self) {
-        drop(self.handle.unlock());
+        drop(self.handle.get().map(File::unlock));
     }
+}
+
+fn make_and_lock(path: &Path) -> io::Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let handle = File::open(path)?;
+    handle.try_lock()?;
+    Ok(handle)
 }
 
 /// Whether `Log::open` would take `dir` for this node's. It changes nothing, and ignores the lock.

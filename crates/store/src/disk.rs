@@ -1,10 +1,14 @@
 //! The one call by which bytes become durable.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 
 pub const MAX_COMMIT_BYTES: u64 = 4 << 20;
+
+pub fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
+}
 
 /// Lets tests stand in a disk that fails or loses power.
 pub trait Disk: Send + 'static {

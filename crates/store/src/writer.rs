@@ -1,6 +1,6 @@
 //! The thread that moves records to disk. Whatever gathers during one commit goes in the next.
 
-use std::io::{self, ErrorKind};
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::thread;
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use evencast_proto::store::Mark;
 
 use crate::directory::Directory;
-use crate::disk::{Disk, MAX_COMMIT_BYTES};
+use crate::disk::{Disk, MAX_COMMIT_BYTES, is_full};
 use crate::entry::Entry;
 use crate::log::Patience;
 use crate::recover::Ending;
@@ -70,7 +70,7 @@ impl<D: Disk> Writer<D> {
             entries: Vec::new(),
         };
         match writer.take_over() {
-            Err(error) if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) => {
+            Err(error) if is_full(&error) => {
                 ending.sync()?;
                 writer.note_failure(&error);
             }

@@ -11,9 +11,6 @@ use super::plan::RosterChange;
 #[derive(Default)]
 pub struct Supervisor {
     killed: BTreeSet<NodeId>,
-    full: BTreeSet<NodeId>,
-    /// Started on a disk that is both new and full. Such a node cannot make its log, and must say so and exit.
-    homeless: BTreeSet<NodeId>,
     /// Out of the roster at present.
     outsiders: BTreeSet<NodeId>,
     /// Posts whose present start fell while their owner was out. Such a post must say that it has no owner, and exit.
@@ -36,12 +33,7 @@ impl Supervisor {
         lab.apply(action)?;
         match *action {
             Action::Kill(node) => list(&mut self.killed, node, true),
-            Action::DiskFull { node, full } => list(&mut self.full, node, full),
-            Action::Restart { node, .. } => {
-                let is_new = !lab.disk(node).join("identity").exists();
-                list(&mut self.homeless, node, is_new && self.full.contains(&node));
-                list(&mut self.killed, node, false);
-            }
+            Action::Restart { node, .. } => list(&mut self.killed, node, false),
             Action::Post { post, fault: PostFault::Kill } => list(&mut self.orphans, post, false),
             Action::Post { post, fault: PostFault::Start } => {
                 list(&mut self.orphans, post, self.outsiders.contains(&lab.venue().posts[post].owner));
@@ -54,7 +46,6 @@ impl Supervisor {
     /// Starts every node that has stopped by itself, and returns the last words of those that had no cause to.
     pub fn revive(&mut self, lab: &mut Lab) -> anyhow::Result<Vec<String>> {
         let mut crashes: Vec<_> = std::iter::from_fn(|| Some(lab.check().err()?.to_string())).collect();
-        crashes.retain(|crash| !self.homeless.iter().any(|&node| has_exited(crash, node)));
         for post in self.orphans.clone() {
             let (host, owner) = (lab.venue().posts[post].id(), lab.venue().posts[post].owner);
             let last_words = format!("the post's owner \"node{owner}\" is no member");
