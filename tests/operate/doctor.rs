@@ -216,3 +216,14 @@ fn a_wrong_fact_about_the_hosts_own_site_is_named() {
         }
     });
 }
+
+#[test]
+fn a_peer_whose_translator_gives_it_another_port_is_named() {
+    let rule = format!("oifname to-core ip saddr {HOME} udp sport 7400 snat to {PUBLIC}:30000");
+    let site = Site::new(PUBLIC, "198.18.9.0/24 --anchor 198.18.2.2=0");
+    let site = site.with_rule("edge", "nat hook postrouting", &rule).start(&ALL);
+    wait_until(|| {
+        let report = site.command("one", "doctor").output().unwrap().stdout;
+        String::from_utf8_lossy(&report).contains("\"home\" calls from the source port 30000")
+    });
+}

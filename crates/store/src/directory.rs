@@ -231,7 +231,13 @@ fn make_and_lock(path: &Path) -> io::Result<File> {
 
 /// Whether `Log::open` would take `dir` for this node's. It changes nothing, and ignores the lock.
 pub fn check_owner(dir: &Path, venue: &str, node: NodeId) -> Result<(), OpenError> {
-    read_identity(dir, venue, node).map(drop)
+    let is_segment = |file: fs::DirEntry| file.file_name().to_string_lossy().ends_with(SEGMENT_SUFFIX);
+    // A starting node writes its identity first, so segments are looked for first.
+    let has_segments = fs::read_dir(dir).is_ok_and(|files| files.flatten().any(is_segment));
+    match read_identity(dir, venue, node)? {
+        None if has_segments => Err(OpenError::Identity { dir: dir.to_owned() }),
+        _ => Ok(()),
+    }
 }
 
 /// The salt and the version. None if there is no identity file.

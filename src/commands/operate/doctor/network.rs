@@ -20,6 +20,8 @@ const TELLING_PROBES: u64 = 5;
 const TELLING_DATAGRAMS: usize = 2;
 
 const AS_ROOT: &str = "run this as root, which lets it find where the packets stop";
+const STALE_FLOWS: &str = "if the forwarding was set up while peers were already calling, clear the NAT's connection tracking \
+                           for the port, as by `conntrack -D -p udp --dport PORT`";
 const ERRORS: &str = "ICMP time-exceeded and destination-unreachable";
 const LOOKS_FAR: &str = "the node then takes its peers' routers for silent";
 
@@ -85,6 +87,9 @@ impl<'a> Network<'a> {
             }
             Some(&Status { peers_up, .. }) => {
                 let state = format!("{peers_up} of {peer_count} peers answer");
+                if let Some(finding) = self.peer_on_another_port().filter(|_| peers_up < peer_count) {
+                    return Finding { seen: format!("{state}: {}", finding.seen), ..finding };
+                }
                 match peers_up {
                     up if 2 * up >= peer_count => return Grade::Good.seen(state),
                     0 => (Grade::Failure, state),
@@ -103,6 +108,19 @@ impl<'a> Network<'a> {
                 .seen(format!("{state}: this host cannot send to its peers: {error}"))
                 .fix("check its addresses and routes, with `ip route get` and a peer's address"),
         }
+    }
+
+    /// Only its peers can see this, since its own translator turns every answer back.
+    fn peer_on_another_port(&self) -> Option<Finding> {
+        self.sounding.as_ref().ok()?.hellos.iter().find_map(|(&id, from)| {
+            let Member { name, address, .. } = self.files.roster.member(id)?;
+            (from.ip() == address.ip() && from != address).then(|| {
+                let seen = format!("{name:?} calls from the source port {}, and is listed at {address}", from.port());
+                Grade::Warning.seen(seen).fix(format!(
+                    "tell its operator that its NAT must forward that port and keep it on the way out; {STALE_FLOWS}"
+                ))
+            })
+        })
     }
 
     /// A fault that the sounding proves.
@@ -155,7 +173,7 @@ impl<'a> Network<'a> {
             grade.seen(seen).fix("have the roster move this member to its public address, and set `bind`")
         } else if self.is_translated {
             grade.seen(format!("{listed} is translated, and nothing comes through the translator")).fix(format!(
-                "have the NAT forward UDP for {listed} to this host's port {}, and its security group pass it",
+                "have the NAT forward UDP for {listed} to this host's port {}, and its security group pass it; {STALE_FLOWS}",
                 local.port()
             ))
         } else {

@@ -1,6 +1,6 @@
 //! Sends a few probes of each kind that a node sends, and watches what comes in on both sides of the host's firewall.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::io::{self, ErrorKind};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
@@ -9,8 +9,9 @@ use std::time::Duration;
 use etherparse::{IpNumber, Ipv4HeaderSlice, UdpHeaderSlice};
 use evencast_distance::listed::SOURCE_PORTS;
 use evencast_distance::packet::{Reply, ReplyKind, Tag, echo_probe, parse_reply, udp_probe};
+use evencast_proto::wire::Datagram;
 use evencast_sys::host::{ProbeSocket, clock, wait_readable};
-use evencast_types::Instant;
+use evencast_types::{Instant, NodeId};
 use nix::sys::socket::{AddressFamily, MsgFlags, SockFlag, SockProtocol, SockType, recv, socket};
 use rand::seq::IndexedRandom;
 
@@ -78,6 +79,8 @@ pub struct Sounding {
     pub probes: Vec<Probe>,
     pub from_own_ports: Datagrams,
     pub from_source_ports: Datagrams,
+    /// Where each member's latest hello came from. Nothing has checked who sent it.
+    pub hellos: BTreeMap<NodeId, SocketAddrV4>,
     /// The most routers that a member's datagram had passed.
     routers_passed: u8,
     /// The routers that have reported others' probes from this host as expired, with their depths on the way back.
@@ -225,6 +228,11 @@ impl Sounding {
         {
             let is_picked = SOURCE_PORTS.contains(&udp.source_port());
             *side(if is_picked { &mut self.from_source_ports } else { &mut self.from_own_ports }) += 1;
+            if let Some(Datagram::Hello(hello)) =
+                Datagram::decode(&packet[ip.slice().len() + udp.slice().len()..])
+            {
+                self.hellos.insert(hello.from, SocketAddrV4::new(ip.source_addr(), udp.source_port()));
+            }
             if self.targets.contains(&ip.source_addr()) {
                 self.routers_passed = self.routers_passed.max(FULL_TTL.saturating_sub(ip.ttl()));
             }
@@ -294,12 +302,12 @@ impl Sounding {
     }
 }
 
-/// Reads the start of some of the packets that are waiting.
+/// Reads some of the packets that are waiting.
 fn read(socket: &OwnedFd, mut visit: impl FnMut(&[u8])) {
-    let mut start = [0; 128];
+    let mut packet = [0; 1500];
     for _ in 0..256 {
-        let Ok(length) = recv(socket.as_raw_fd(), &mut start, MsgFlags::empty()) else { return };
-        visit(&start[..length]);
+        let Ok(length) = recv(socket.as_raw_fd(), &mut packet, MsgFlags::empty()) else { return };
+        visit(&packet[..length]);
     }
 }
 
