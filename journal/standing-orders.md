@@ -27,6 +27,8 @@ both. So whatever a witness can no longer see, it defends.
 Acknowledgements have since gone [on disk](keeping-word.md), because this did not defend an order that came by repair. A witness now objects only for what it acknowledged.
 
 ## Limits
+The first two have since been mended, as [bug 2.9](bugs/2.9-dishonest-publisher.md) tells.
+
 - A dishonest publisher that makes such a gap, or equivocates, also keeps its earlier orders from nodes that have yet to fetch them. Those get `gap` or `fork`.
 - A node that never had the order has nothing to defend. It asks the witnesses only if a proof has reached it before the opening does.
 - Colluders among the witnesses can object falsely. That stalls an honest publisher only at nodes that hold its stray, and only if those and the colluders together are over a third of the witnesses.

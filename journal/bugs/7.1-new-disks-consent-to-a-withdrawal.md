@@ -1,6 +1,6 @@
 # 7.1: Witnesses that got a confirmed order by catching up consent to its withdrawal
 
-Found by the core tester, a model. Its grade is Loss, and it is open.
+Found by the core tester, a model. Its grade is Loss, and it is fixed.
 
 ## The promise
 
@@ -14,8 +14,6 @@ order. Node 1 then signs an opening that passes over the order, by one start on 
 consent, subscribers are told `abandoned`, and the order stands on no node, not even on node 4, which acknowledged it. If nodes 2 and 3 are only
 restarted, subscribers get `fork` and the order stands.
 
-`tests/open_bugs/core_finds/new-disks-consent-to-a-withdrawal.py` shows it.
-
 ## The cause
 
 `objects_to` in crates/proto/src/confirm/attest.rs defends only up to `Word::acknowledged`. A witness that fetched the chain never acknowledges it
@@ -24,3 +22,12 @@ true, and `Witnesses::handle_timeout` solicits nothing once all is confirmed. A 
 holds for members that joined later and for witnesses that a new seed has drawn, so one `reseed` in a large venue leaves a quiet publisher's whole
 chain undefended. Also by reading, `Core::stance` in engine/chains.rs answers before the node has started, so a witness with an empty disk consents
 before it has caught up.
+
+## The fix
+
+A publisher solicits a witness with its head whenever their session is new, or the roster draws it. A witness also [reviews](../reviews-and-appeals.md) each chain that it holds and has not acknowledged, after its start and after each change of roster.
+It takes no stance on an opening before it has started.
+
+The cost is one question to each fellow witness for each such chain, at no more than 500 a second. One case stays under the stated condition: members that join together, and are two thirds of a silent publisher's witnesses, find too few who have acknowledged.
+
+`witnesses_that_have_replaced_their_disks_in_turn_defend_a_silent_publishers_orders` and `witnesses_that_a_new_seed_has_drawn_stand_by_a_silent_publishers_orders` in `crates/proto/tests/venue/withdrawals.rs` show it.

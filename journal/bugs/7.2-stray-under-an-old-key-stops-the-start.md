@@ -21,3 +21,12 @@ Too few witnesses hold the stray for `Inquiry::conclude` in crates/proto/src/con
 But `Witness::attests` in confirm/witnesses.rs does not count a witness whose head is past the node's, and `off_the_largest_branch` counts none of the
 holders of a single branch. So `Witnesses::finish_recovery` never has a quorum, whenever the holders are under a third, and the holders and the silent
 witnesses are together over a third.
+
+## Why it stays open
+
+No rule is safe here. Of four witnesses, A and B hold nothing more, H offers one more order under the ended key, and C is silent. One witness may be false, and the node cannot tell these two cases apart:
+
+- A is false. It confirmed the order together with H and C, and now denies it. To pass over the order would lose a confirmed one.
+- H is false, and has the stolen key. To take the order would publish a forgery under the new holder's chain.
+
+With its old key or its old disk the node can check the order itself, and so it starts. Without either, it has to wait until C is back or is removed. The conditions in docs/guarantees.md now say so.

@@ -1,6 +1,6 @@
 # 7.3: Members that are admitted together never get the confirmed orders of one that has left
 
-Found by the core tester, a model. Its grade is Loss, and it is open.
+Found by the core tester, a model. Its grade is Loss, and it is partly fixed.
 
 ## The promise
 
@@ -22,3 +22,17 @@ The order is then on no node. If the seven are admitted one at a time, all ten n
 holders are under the third that `Inquiry::conclude` in confirm/inquiry.rs needs for a closing. The joiners cannot prove the batches,
 `Retention::do_most_lack` in repair/retention.rs lets them start without, and `inquiry::answer` then has them say that the chain is final where they
 stand. A leaver signs no later batch to walk back from.
+
+## The fix
+
+A signed roster says who was a member when the leaver left. If those are at most half of the venue now, a late node first asks them for the closing, and believes a third of their original number. It does not call the chain final while that many of them have
+not said so. That costs one more round of questions. `members_that_are_admitted_together_get_the_orders_of_one_that_left_before` in `crates/proto/tests/venue/old_rosters.rs` shows it.
+
+## What is left
+
+A venue with no signers keeps no history, so a joiner cannot tell who was there. Two ways round that were rejected:
+
+- To count only the witnesses that say they were there would let a few colluders among the joiners outvote the founders, with the leaver's key.
+- To believe the members with the lowest ids would let one false founder of three forge any leaver's orders, however large the venue had been.
+
+The script above uses such a venue, and so still shows the bug.

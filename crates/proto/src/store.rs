@@ -62,6 +62,9 @@ pub struct Word {
     pub acknowledged: Sequence,
     /// Where the last hole ends that this node has given up. An acknowledgement covers nothing before that.
     pub whole_from: Sequence,
+    /// This node was there when that hole was made, so it has missed no abandonment in it. What lies before it may
+    /// then still be read, and given to peers.
+    pub keeps_past: bool,
     /// This node has found that enough witnesses hold the chain up to here for no opening in it to be refused.
     pub settled: Sequence,
     /// It has had proof that the publisher gave one number two meanings.

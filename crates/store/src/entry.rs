@@ -10,8 +10,8 @@ use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 const PREFIX_BYTES: usize = 9;
 /// The link back, the time of arrival and its manner.
 const BATCH_NOTE_BYTES: usize = 17;
-/// The publisher, four sequence numbers and two flags.
-const WORD_BYTES: usize = 36;
+/// The publisher, four sequence numbers and three flags.
+const WORD_BYTES: usize = 37;
 pub const MAX_FRAME_BYTES: usize = PREFIX_BYTES + BATCH_NOTE_BYTES + MAX_BATCH_BYTES;
 
 const SIGNED: u8 = 1;
@@ -112,11 +112,20 @@ impl Entry {
                 out.put_u64_le(rewind_to.map_or(NONE, |it| it.0));
                 fork.encode(out);
             }
-            Record::Word(Word { publisher, promised, acknowledged, whole_from, settled, bars, is_final }) => {
+            Record::Word(Word {
+                publisher,
+                promised,
+                acknowledged,
+                whole_from,
+                settled,
+                bars,
+                is_final,
+                keeps_past,
+            }) => {
                 out.put_u8(WORD);
                 out.put_u16_le(publisher.0);
                 [promised, acknowledged, whole_from, settled].iter().for_each(|it| out.put_u64_le(it.0));
-                out.put_slice(&[*bars, *is_final].map(u8::from));
+                out.put_slice(&[*bars, *is_final, *keeps_past].map(u8::from));
             }
         }
         let (checksum, covered) = out[start..].split_at_mut(4);
@@ -160,6 +169,7 @@ impl Entry {
                 settled: Sequence(frame.get_u64_le()),
                 bars: flag(frame.get_u8())?,
                 is_final: flag(frame.get_u8())?,
+                keeps_past: flag(frame.get_u8())?,
             }),
             _ => return None,
         };

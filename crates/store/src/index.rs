@@ -60,14 +60,14 @@ impl Chain {
         self.mends.retain(|_, at| *at >= position);
     }
 
-    fn extend(&mut self, head: Entry, header: &Header) {
+    fn extend(&mut self, head: Entry, header: &Header, keeps_past: bool) {
         let before = Waypoint { end: self.end(), position: self.head.position };
         if before.end < header.previous.end {
             // No link leads back over a gap, or through damage.
             if self.waypoints.back() != Some(&before) {
                 self.waypoints.push_back(before);
             }
-            if head.back.is_none() {
+            if head.back.is_none() && !keeps_past {
                 self.floor = header.previous.end;
             }
         } else if before.end > header.previous.end {
@@ -142,7 +142,9 @@ impl Index {
                     floor: Sequence::ZERO,
                     mends: BTreeMap::new(),
                 };
-                self.chains.entry(header.publisher).or_insert_with(fresh).extend(entry, &header);
+                let word = self.words.get(&header.publisher).map(|word| &word.record);
+                let keeps_past = matches!(word, Some(Record::Word(word)) if word.keeps_past);
+                self.chains.entry(header.publisher).or_insert_with(fresh).extend(entry, &header, keeps_past);
             }
         }
     }

@@ -24,6 +24,7 @@ struct Starter {
     roster: Arc<Roster>,
     revoked: Vec<usize>,
     secrets: BTreeMap<NodeId, SecretKey>,
+    old_rosters: BTreeMap<NodeId, Arc<Roster>>,
 }
 
 impl Starter {
@@ -38,7 +39,10 @@ impl Starter {
         let seed =
             |purpose: &str| blake3::derive_key(purpose, &mix(host.machine.key, host.starts).to_le_bytes());
         let now = host.machine.core_now();
-        let roster = Arc::clone(&self.roster);
+        let secret = self.secrets.get(&me).cloned().unwrap_or_else(|| self.venue.secret(me));
+        // A daemon does not start on a roster that lacks its key.
+        let old = self.old_rosters.get(&me).filter(|old| old.member_with_key(&secret.public()).is_some());
+        let roster = Arc::clone(old.unwrap_or(&self.roster));
         let mut estimator = self.config.estimator.build(
             me,
             Arc::clone(&roster),
@@ -49,7 +53,6 @@ impl Starter {
         if let Some(coalition) = &self.coalition {
             estimator = coalition.estimator(me, estimator);
         }
-        let secret = self.secrets.get(&me).cloned().unwrap_or_else(|| self.venue.secret(me));
         let (costs, route) = (self.config.costs.wire, self.config.route);
         let mut core = Core::new(
             Setup { me, secret, roster, seed: seed("core"), costs, route, estimator, store: disk },
@@ -88,6 +91,15 @@ impl<S: Suite> Host<S> {
                 *saved = None;
             }
         }
+    }
+
+    fn set_roster(&mut self, roster: &Arc<Roster>) {
+        let (now_ns, now) = (self.machine.now_ns, self.machine.core_now());
+        if let Some(process) = self.process_mut() {
+            process.core.set_roster(now, Arc::clone(roster));
+            process.poke(now_ns);
+        }
+        self.outpost.iter_mut().for_each(|outpost| outpost.post.set_roster(now, Arc::clone(roster)));
     }
 
     fn pause(&mut self) {
@@ -131,6 +143,7 @@ impl<S: Suite> Simulation<S> {
             roster: roster.clone(),
             revoked: self.revoked.clone(),
             secrets: self.secrets.clone(),
+            old_rosters: self.old_rosters.clone(),
         }
     }
 
@@ -199,17 +212,26 @@ impl<S: Suite> Simulation<S> {
         self.secrets.insert(node, secret);
     }
 
-    /// Every node gets it at once.
+    /// `node` gets no new roster, and starts on `old`, until [`Self::release_roster`].
+    pub fn hold_roster(&mut self, node: NodeId, old: Arc<Roster>) {
+        self.old_rosters.insert(node, old);
+    }
+
+    pub fn release_roster(&mut self, node: NodeId) {
+        self.old_rosters.remove(&node);
+        let roster = Arc::clone(&self.roster);
+        self.change_host(node, |host, _| host.set_roster(&roster));
+    }
+
+    /// Every node gets it at once, unless it is held on an old one.
     pub fn set_roster(&mut self, roster: Roster) {
         let roster = Arc::new(roster);
         self.roster = Arc::clone(&roster);
+        let held = self.old_rosters.clone();
         self.change_hosts(|host, _| {
-            let (now_ns, now) = (host.machine.now_ns, host.machine.core_now());
-            if let Some(process) = host.process_mut() {
-                process.core.set_roster(now, Arc::clone(&roster));
-                process.poke(now_ns);
+            if !held.contains_key(&host.machine.id()) {
+                host.set_roster(&roster);
             }
-            host.outpost.iter_mut().for_each(|outpost| outpost.post.set_roster(now, Arc::clone(&roster)));
         });
     }
 }

@@ -46,6 +46,8 @@ pub struct Simulation<S: Suite> {
     pub(crate) roster: Arc<Roster>,
     /// For members that no longer hold their first key.
     pub(crate) secrets: BTreeMap<NodeId, SecretKey>,
+    /// The rosters of nodes that have yet to get the newest.
+    pub(crate) old_rosters: BTreeMap<NodeId, Arc<Roster>>,
     /// Places in the venue's list of posts.
     pub(crate) revoked: Vec<usize>,
     pub(crate) pool: Arc<rayon::ThreadPool>,
@@ -135,6 +137,7 @@ impl<S: Suite> Simulation<S> {
             members: founders.iter().map(|member| (member.id, member.clone())).collect(),
             revoked: Vec::new(),
             secrets: BTreeMap::new(),
+            old_rosters: BTreeMap::new(),
             pool: Arc::new(pool),
             now_ns: 0,
             venue: Arc::new(venue),

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Bug 7.3: members that are admitted together never get the confirmed orders of one that has left.
 
-In a venue of four, node 1 confirms an order and later leaves. Seven members are then admitted at once.
+In a venue of four with no signers, node 1 confirms an order and leaves. Seven members then join at once.
 Once they have caught up, the three founders replace their disks, one at a time.
 CONTROL=1 admits the seven one at a time.
 """

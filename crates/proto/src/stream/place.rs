@@ -5,6 +5,7 @@ use std::time::Duration;
 use evencast_types::{Arrival, LATE_AFTER, NodeId, Now, Sequence};
 
 use super::{Change, Checked, Stream, Streams};
+use crate::ID_MEMORY;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::{Record, Store, Word};
@@ -44,7 +45,11 @@ impl<L: Store> Streams<L> {
         assert!(first.previous.end > self.head(publisher).end, "there is no hole");
         let checked = self.waiting.remove(publisher, first.end()).expect("it is waiting");
         context.counters.gaps += 1;
-        self.give_word(Word { whole_from: first.previous.end, ..self.word(publisher) });
+        // A node that has been in touch all along meets no retention. Its publisher made the hole, and must not hide its past so.
+        let moved_at = self.streams[publisher.index()].named_at;
+        let keeps_past =
+            self.present_since.is_some_and(|since| since <= moved_at || now.mono >= since + ID_MEMORY);
+        self.give_word(Word { whole_from: first.previous.end, keeps_past, ..self.word(publisher) });
         self.hand_over(now, context, checked);
         self.drain::<S>(now, context, publisher);
     }

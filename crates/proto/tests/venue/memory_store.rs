@@ -23,6 +23,7 @@ pub struct MemoryStore {
     pub confirmed: Sequence,
     /// The end of each batch that has been read.
     pub reads: RefCell<Vec<Sequence>>,
+    keeps_past: BTreeMap<NodeId, bool>,
     chains: BTreeMap<NodeId, Vec<Batch>>,
 }
 
@@ -40,7 +41,12 @@ impl MemoryStore {
     }
 
     fn show<'a>(&self, batches: impl Iterator<Item = &'a Batch>, visit: Visit<'_>) -> Result<(), Unreadable> {
+        let mut last: Option<&Batch> = None;
         for batch in batches {
+            let follows = |a: &Batch, b: &Batch| a.header().previous.end == b.header().end();
+            if last.replace(batch).is_some_and(|last| !follows(batch, last) && !follows(last, batch)) {
+                break;
+            }
             let (publisher, end) = (batch.header().publisher, batch.header().end());
             let fails = self.fails_reads && self.last(publisher).as_ref() != Some(batch);
             if fails || self.damaged.contains(&(publisher, end)) {
@@ -57,10 +63,15 @@ impl MemoryStore {
 
 impl Store for MemoryStore {
     fn append(&mut self, record: Record) {
+        if let Record::Word(word) = &record {
+            self.keeps_past.insert(word.publisher, word.keeps_past);
+        }
         if let Record::Batch { batch, .. } = &record {
             let chain = self.chains.entry(batch.header().publisher).or_default();
             chain.truncate(chain.partition_point(|it| it.header().end() <= batch.header().previous.end));
-            if chain.last().is_some_and(|last| last.header().end() != batch.header().previous.end) {
+            if chain.last().is_some_and(|last| last.header().end() != batch.header().previous.end)
+                && self.keeps_past.get(&batch.header().publisher) != Some(&true)
+            {
                 chain.clear();
             }
             chain.push(batch.clone());

@@ -2,9 +2,9 @@
 
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::Fork;
-use evencast_proto::wire::{Frame, Piece};
-use evencast_proto::{Production, Record, Store};
-use evencast_types::{OrderId, Roster, Rules, Sequence};
+use evencast_proto::wire::{Fetched, Frame, Piece};
+use evencast_proto::{Conduct, Output, Production, Record, Store};
+use evencast_types::{Now, OrderId, Roster, Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
@@ -133,4 +133,59 @@ fn a_late_node_gets_the_confirmed_orders_of_a_publisher_that_has_since_been_barr
     heal(&mut net);
     net.run(ms(8000));
     net.assert_everyone_has(0, &orders);
+}
+
+/// Says that all before this end is past its retention.
+struct Forgetful(Sequence);
+
+impl Conduct<Production> for Forgetful {
+    fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
+        let Output::Frames { to, frames } = &output else { return out.push(output) };
+        let mut unread = &frames[..];
+        let kept = std::iter::from_fn(|| Frame::decode(&mut unread)).filter_map(|frame| match frame {
+            Frame::Repair { .. } => None,
+            Frame::Fetched { fetched } => {
+                Some(Frame::Fetched { fetched: Fetched { floor: self.0, head: self.0 + 1, ..fetched } })
+            }
+            frame => Some(frame),
+        });
+        out.extend(kept.map(|frame| Output::Frames { to: *to, frames: frame.to_bytes() }));
+    }
+}
+
+#[test]
+fn a_gap_that_a_publisher_makes_in_its_chain_hides_no_earlier_order_from_a_late_node() {
+    let mut net = Net::new(7, 6).started();
+    split(&mut net, &[&[0, 1, 2, 3, 4, 5]]);
+    let mut orders = net.publish(0, 3, 10, ms(500));
+    let missing = Place { end: orders[2].0 + 2, hash: [0; 32] };
+    let beyond = batch(&net, missing, missing.end, b"beyond");
+    net.core(0).set_conduct(Box::new(Forgetful(missing.end)));
+    (1..6).for_each(|node| send_copy(&mut net, node, &beyond));
+    net.run(ms(15_000));
+    assert!((1..6).all(|node| net.core(node).counters().gaps == 1));
+    net.kill(0);
+    heal(&mut net);
+    net.run(ms(10_000));
+    orders.push((missing.end, 1));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
+#[should_panic(expected = "open bug 2.9")]
+fn a_late_node_that_was_given_another_order_of_the_same_number_gets_the_confirmed_one() {
+    let mut net = Net::new(7, 7).started();
+    net.publish(0, 1, 10, ms(500));
+    split(&mut net, &[&[0, 1, 2, 3, 4, 5]]);
+    let order = net.publish(0, 1, 10, ms(500))[0];
+    assert!(net.core(0).confirmed() > order.0);
+    let previous = head(&mut net, 6);
+    let other = batch(&net, previous, previous.end, b"other");
+    heal(&mut net);
+    send_copy(&mut net, 6, &other);
+    net.run(ms(1));
+    net.kill(0);
+    net.run(ms(10_000));
+    assert!(net.core(6).peer(id(0)).unwrap().barred);
+    assert!(net.handed_over(6, 0).contains(&order), "open bug 2.9");
 }

@@ -179,6 +179,28 @@ fn a_batch_from_before_a_gap_is_found_after_a_restart_too() {
 }
 
 #[test]
+fn what_lies_before_a_gap_is_given_to_peers_if_the_word_says_so() {
+    use evencast_proto::store::{Record, Store, Word};
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), RETENTION_BYTES), Script::default());
+    script.extend(&mut log, 1, 500, 40);
+    let before = script.chain(NodeId(1)).to_vec();
+    log.append(Record::Word(Word { publisher: NodeId(1), keeps_past: true, ..Word::default() }));
+    script.play(&mut log, Step::Afresh { publisher: 1 });
+    script.extend(&mut log, 1, 500, 300);
+    for _ in 0..2 {
+        let mut read = Vec::new();
+        let outcome = log.read(NodeId(1), Sequence::ZERO, &mut |batch| {
+            read.push(batch);
+            std::ops::ControlFlow::Continue(())
+        });
+        assert_eq!((outcome, read), (Ok(()), before.clone()));
+        drop(log);
+        log = open(dir.path(), RETENTION_BYTES);
+    }
+}
+
+#[test]
 fn a_replay_reads_little_before_it_lets_others_have_a_turn() {
     let dir = tempfile::tempdir().unwrap();
     let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());

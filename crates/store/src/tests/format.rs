@@ -47,11 +47,12 @@ fn a_word_has_the_bytes_that_the_manual_gives() {
         settled: Sequence(6),
         bars: true,
         is_final: false,
+        keeps_past: true,
     };
     let mut frame = Vec::new();
     Entry::new(0, None, Record::Word(word)).encode(Salt(0), &mut frame);
     let numbers = [3u64, 4, 5, 6].map(u64::to_le_bytes);
-    assert_eq!(frame[4..], [&[45, 0, 0, 0, 4, 2, 1], numbers.as_flattened(), &[1, 0]].concat());
+    assert_eq!(frame[4..], [&[46, 0, 0, 0, 4, 2, 1], numbers.as_flattened(), &[1, 0, 1]].concat());
 }
 
 fn refusal(options: Options) -> String {

@@ -148,6 +148,7 @@ impl Script {
                     settled,
                     bars,
                     is_final,
+                    keeps_past: false,
                 })]
             }
             Step::Send => {

@@ -1,6 +1,7 @@
 //! Rounds of faults on a small venue in the simulator. The cores, the node's feed and the library's
 //! cursor are the real ones; the clients' sockets and timers are modelled.
 
+mod courier;
 mod revival;
 mod subscriber;
 mod trader;
@@ -14,7 +15,7 @@ use evencast_measure::Variant;
 use evencast_proto::{ID_MEMORY, RoutePolicy};
 use evencast_sim::{Config, News, Simulation, StandIn};
 use evencast_types::{NodeId, Roster};
-use evencast_world::{Action, ProfileName, RunOptions};
+use evencast_world::{Action, Disk, ProfileName, RunOptions};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -24,6 +25,7 @@ use super::rosters::{self, Registrar, Turnover};
 use super::workload::Workload;
 use crate::record::{Entry, Fact, Note};
 use crate::{Verdict, judge};
+use courier::Courier;
 use revival::{REVIVAL_MS, Revival};
 use subscriber::Subscriber;
 use trader::Trader;
@@ -117,6 +119,7 @@ pub fn run(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Entry>> {
         while let Some(cue) = run.cues.pop_front_if(|cue| cue.at_ms <= now_ms) {
             run.play(cue.what);
         }
+        run.courier.deliver(now_ms, &mut run.simulation);
         run.restart_subscribers(setup.saves_bare_positions);
         run.trade();
     }
@@ -147,6 +150,7 @@ struct Run {
     cues: VecDeque<Cue>,
     revival: Option<Revival>,
     registrar: Registrar,
+    courier: Courier,
     traders: Vec<Trader>,
     subscribers: Vec<Subscriber>,
     /// So many of those keep to one node.
@@ -231,6 +235,7 @@ impl Run {
             restarters_rng: ChaCha8Rng::seed_from_u64(!seed),
             revival,
             registrar: Registrar::new(Roster::clone(simulation.roster())),
+            courier: Courier::new(seed),
             log,
             simulation,
             rng,
@@ -268,12 +273,15 @@ impl Run {
                         .chain(self.restarters.iter_mut().map(|it| &mut it.0))
                         .for_each(|subscriber| subscriber.disconnect(node, &mut self.log));
                 }
+                if let Action::Restart { node, disk: Disk::Wiped | Disk::RolledBack { .. } } = action {
+                    self.courier.handle_lost_disk(self.log.now_ms, &mut self.simulation, node);
+                }
                 self.simulation.apply(&action);
             }
             Move::Roster(node, change) => {
                 let (roster, secret) = self.registrar.apply(node, change);
                 secret.into_iter().for_each(|secret| self.simulation.set_secret(node, secret));
-                self.simulation.set_roster(roster);
+                self.courier.hand_out(self.log.now_ms, &mut self.simulation, roster);
             }
             Move::BackUp(_) => {}
             Move::Say(note) => self.log.add(Fact::Note(note)),
