@@ -1,5 +1,6 @@
 //! Whether this host keeps up, which the protocol core cannot see.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_distance::Readiness;
@@ -16,6 +17,23 @@ const LATE_ONE_IN: u64 = 10;
 const LATE_US: u64 = 1_000;
 /// Fewer say more about one stall than about the host.
 const FEWEST_COPIES: u64 = 200;
+/// A host that sends too few is judged over this long, once so many windows have had a copy over `STALL_US` late.
+const QUIET_SPAN: Duration = Duration::from_secs(20);
+const FEWEST_STALLS: usize = 5;
+const STALL_US: u64 = 5_000;
+
+/// The copies of one window.
+struct Sample {
+    at: Instant,
+    all: u64,
+    stalled: u64,
+}
+
+fn copies_over(bound_us: u64, before: &Lateness, after: &Lateness) -> u64 {
+    let first_bucket = LATENESS_BOUNDS_US.partition_point(|&bound| bound <= bound_us);
+    let sum = |totals: &Lateness| totals.copies[first_bucket..].iter().sum::<u64>();
+    sum(after) - sum(before)
+}
 
 #[derive(Default)]
 pub struct Overload {
@@ -24,6 +42,8 @@ pub struct Overload {
     /// The sender's totals when they were last judged, and at the last window's end.
     judged: Lateness,
     seen: Lateness,
+    /// The windows of the last `QUIET_SPAN` whose copies were too few to be judged.
+    unjudged: VecDeque<Sample>,
     reads_late: bool,
     sends_late: bool,
 }
@@ -45,11 +65,12 @@ impl Overload {
         let (counters, mut lateness) = totals();
         // A copy that never left is as late as can be.
         lateness.copies[LATENESS_BOUNDS_US.len()] += counters.copies_refused_by_kernel;
-        let since = |first_bucket: usize| {
-            let sum = |totals: &Lateness| totals.copies[first_bucket..].iter().sum::<u64>();
-            sum(&lateness) - sum(&self.judged)
-        };
-        let (all, late) = (since(0), since(LATENESS_BOUNDS_US.partition_point(|&bound| bound <= LATE_US)));
+        let [all, late] = [0, LATE_US].map(|bound_us| copies_over(bound_us, &self.judged, &lateness));
+        self.unjudged.retain(|it| all < FEWEST_COPIES && now < it.at + QUIET_SPAN);
+        if all < FEWEST_COPIES {
+            let [all, stalled] = [0, STALL_US].map(|bound_us| copies_over(bound_us, &self.seen, &lateness));
+            self.unjudged.push_back(Sample { at: now, all, stalled });
+        }
         // A node that has stopped sending is unfair to nobody.
         if all >= FEWEST_COPIES || lateness == self.seen {
             self.sends_late = all >= FEWEST_COPIES && late * LATE_ONE_IN >= all;
@@ -58,8 +79,14 @@ impl Overload {
         self.seen = lateness;
     }
 
+    fn keeps_stalling(&self) -> bool {
+        let sum = |of: fn(&Sample) -> u64| self.unjudged.iter().map(of).sum::<u64>();
+        self.unjudged.iter().filter(|it| it.stalled > 0).count() >= FEWEST_STALLS
+            && sum(|it| it.stalled) * LATE_ONE_IN >= sum(|it| it.all)
+    }
+
     pub fn apply(&self, health: Health) -> Health {
-        let is_degraded = self.sends_late && health.fairness == Readiness::Fair;
+        let is_degraded = (self.sends_late || self.keeps_stalling()) && health.fairness == Readiness::Fair;
         Health {
             caught_up: health.caught_up && !self.reads_late,
             fairness: if is_degraded { Readiness::Degraded } else { health.fairness },
@@ -99,6 +126,22 @@ mod tests {
         let counters = SenderCounters { copies_refused_by_kernel: refused, ..Default::default() };
         overload.judge(Instant::ZERO, || (counters, Lateness::default()));
         assert_eq!(overload.apply(GOOD).fairness, Readiness::Degraded);
+    }
+
+    #[test]
+    fn a_quiet_sender_that_keeps_stalling_is_degraded_for_twenty_seconds() {
+        let (mut overload, mut totals) = (Overload::default(), Lateness::default());
+        let mut degraded = Vec::new();
+        for window in 0..100 {
+            // For ten seconds an order a second, whose second copy leaves up to 25 ms late.
+            if window < 20 && window % 2 == 0 {
+                totals.copies[0] += 1;
+                totals.copies[8] += 1;
+            }
+            overload.judge(Instant::ZERO + WINDOW * window, || (SenderCounters::default(), totals.clone()));
+            degraded.extend((overload.apply(GOOD).fairness == Readiness::Degraded).then_some(window));
+        }
+        assert_eq!(degraded, Vec::from_iter(8..50));
     }
 
     #[test]

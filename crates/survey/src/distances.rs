@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_distance::{Cause, Estimator, Listed, Output, ProbeId, Readiness, Verdict};
+use evencast_distance::{Cause, Estimator, Listed, NOTICEABLE, Output, ProbeId, Readiness, Verdict};
 use evencast_types::{Instant, NodeId, Roster};
 use ipnet::Ipv4Net;
 
@@ -133,6 +133,16 @@ impl Distances {
         }
     }
 
+    /// By how much the survey's margin, which only peers beyond the uplink get, leaves `peer` behind them.
+    fn setback(&self, peer: NodeId) -> Duration {
+        let widest = self.surveyed.as_ref().map_or(Duration::ZERO, |it| it.margin_beyond(Duration::MAX));
+        let is_me = matches!(self.host, Host::Node { me, .. } if me == peer);
+        match is_me || self.has_own_gateway() || self.one_way(peer).is_none() {
+            true => Duration::ZERO,
+            false => widest.saturating_sub(self.margin(peer)),
+        }
+    }
+
     fn has_own_gateway(&self) -> bool {
         matches!(self.host, Host::Node { me, .. } if self.roster.site(me).is_some_and(|it| it.gateway.is_some()))
     }
@@ -247,13 +257,21 @@ impl Estimator for Distances {
     }
 
     fn verdict(&self, peer: NodeId) -> Verdict {
-        self.in_charge_of(peer).map(|it| it.verdict(peer)).unwrap_or_else(|| Verdict {
+        let verdict = self.in_charge_of(peer).map(|it| it.verdict(peer)).unwrap_or_else(|| Verdict {
             one_way_us: Some(0),
             evidence: "the roster does not list its site".into(),
             late_because: Some(Cause::NotPinned.advice().into()),
             cause: Some(Cause::NotPinned),
             ..Verdict::default()
-        })
+        });
+        match verdict.cause {
+            None if self.setback(peer) > NOTICEABLE.whole() => Verdict {
+                late_because: Some(Cause::Uplink.advice().into()),
+                cause: Some(Cause::Uplink),
+                ..verdict
+            },
+            _ => verdict,
+        }
     }
 
     fn lead(&self, peer: NodeId) -> Option<Vec<u8>> {

@@ -45,6 +45,8 @@ pub(crate) struct Surveyed {
     alarms: Alarms,
     notes: VecDeque<(NodeId, Vec<u8>)>,
     started: Instant,
+    /// When the first and the last probe since any answer were given up.
+    unanswered: Option<(Instant, Instant)>,
     readiness: Readiness,
     trouble: Option<&'static str>,
     wake: Instant,
@@ -92,6 +94,7 @@ impl Surveyed {
             alarms: Alarms::default(),
             notes: VecDeque::new(),
             started: now,
+            unanswered: None,
             readiness: Readiness::Surveying,
             trouble: None,
             wake: now,
@@ -174,6 +177,7 @@ impl Surveyed {
 
     fn handle_answer(&mut self, now: Instant, answer: Answer<Purpose>) {
         let Answer { purpose, query, heard } = answer;
+        self.unanswered = heard.is_none().then(|| (self.unanswered.map_or(now, |it| it.0), now));
         match (purpose, &mut self.panels) {
             (Purpose::Survey(survey), Some(panels)) => panels.handle_answer(now, survey, query, heard),
             (Purpose::Survey(_), None) => unreachable!("only a panel's member surveys"),

@@ -24,6 +24,9 @@ const FAIR_DESPITE: f64 = 0.05;
 /// With this share unproven, about half the honest peers would be late. This node's firewall drops ICMP, or
 /// colluders have silenced many routers.
 const BLIND_SHARE: f64 = 0.4;
+/// A node that has started is blind again only if it has had no answer to any probe for this long. A flood of the
+/// routers near its peers, which must not stop the venue, leaves it those near itself.
+const DEAF_AFTER: Duration = Duration::from_secs(5);
 
 impl Surveyed {
     /// Returns when it will next change if nothing else does.
@@ -58,10 +61,19 @@ impl Surveyed {
             self.retime(now);
             self.tracker.scatter_turns(now);
         }
+        let standings = &self.tracker.standings;
+        // Only then can the count change the verdict, and it takes a walk.
+        let newcomers = match self.budget.fair && waiting + unproven + tunnelled > FAIR_DESPITE {
+            true => standings.count_newcomers() as f64 / peers as f64,
+            false => 0.0,
+        };
+        let is_deaf = self.unanswered.is_some_and(|(first, last)| last - first >= DEAF_AFTER);
+        let is_blind = is_deaf && unproven + newcomers >= BLIND_SHARE;
         let doubts = [
             (is_contradicted, "what is measured contradicts the roster"),
             (tunnelled > FAIR_DESPITE, "tunnels hide the routers on the way to its peers"),
             (unproven + tunnelled > FAIR_DESPITE, "the distances of too many peers cannot be proven"),
+            (unproven + tunnelled + newcomers > FAIR_DESPITE, "too many of its peers have yet to be timed"),
             (unsettled_until.is_some(), "routes have just changed"),
             (
                 !self.budget.fair || self.panels.as_ref().is_some_and(Panels::are_hunting),
@@ -71,6 +83,7 @@ impl Surveyed {
         self.trouble = doubts.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble));
         self.readiness = match self.readiness {
             _ if self.trouble.is_none() => Readiness::Fair,
+            _ if is_blind && self.budget.fair => Readiness::Surveying,
             Readiness::Surveying if !self.budget.fair && !may_start_early => Readiness::Surveying,
             _ => Readiness::Degraded,
         };

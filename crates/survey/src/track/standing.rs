@@ -92,6 +92,12 @@ impl Standings {
         self.counts[progress as usize]
     }
 
+    /// The peers that wait with no credit, and so are late by their whole distance.
+    pub fn count_newcomers(&self) -> usize {
+        let credited = self.kept.iter().filter(|&&id| self.one_way(id).is_some()).count();
+        self.count(Progress::Waiting).saturating_sub(credited)
+    }
+
     /// When the route change in progress will count as over, if it touches one peer in a hundred.
     pub fn unsettled_until(&self, peers: usize) -> Option<Instant> {
         (self.moved.0 > 0 && self.moved.0 * 100 >= peers).then(|| self.moved.1 + CALM)

@@ -10,3 +10,4 @@ mod path;
 mod steep;
 mod unvouched;
 mod venues;
+mod verdicts;
