@@ -1,11 +1,12 @@
 //! The main thread: the slow chores that must never hold up an order.
 
+use std::collections::HashSet;
 use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use evencast_sys::host::{Request, Signals, clock, wait_readable};
+use evencast_sys::host::{Request, Signals, clock, unresolved_neighbours, wait_readable};
 use evencast_types::{Instant, Member, PublicKey};
 
 use crate::estimates::EstimatesFile;
@@ -70,10 +71,21 @@ impl Chores {
                 self.save_estimates();
                 self.node.iter_mut().for_each(|node| node.fleet.look(&self.shared));
                 self.links.iter_mut().for_each(Links::close_stuck_queues);
+                self.set_dead_hosts_aside();
                 next_round = clock::mono() + ROUND;
             }
         }
         Ok(())
+    }
+
+    fn set_dead_hosts_aside(&self) {
+        let set_aside = |mut unresolved: HashSet<_>| {
+            let members = self.venue.roster().members().map(|member| *member.address.ip());
+            self.shared.wire.socket.set_aside(members.filter(|it| unresolved.remove(it)).collect())
+        };
+        if let Err(error) = unresolved_neighbours().and_then(set_aside) {
+            tracing::debug!("cannot set dead hosts on the link aside: {error}");
+        }
     }
 
     pub fn save_estimates(&self) {

@@ -1,15 +1,18 @@
 //! The node's one UDP port.
 
+use std::collections::HashSet;
 use std::io;
 use std::mem::MaybeUninit;
-use std::net::SocketAddrV4;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::sync::Arc;
 
 use socket2::{Domain, Socket, Type};
 
 use super::inbox::Inbox;
 use super::option;
 use super::option::WANTED_BUFFER_BYTES;
+use super::siding::Siding;
 
 /// The most datagrams in one `sendmmsg`. Past this the system call's own cost no longer shows.
 const GROUP: usize = 64;
@@ -24,13 +27,13 @@ pub struct SendReport {
 
 /// It never blocks, and any number of threads may send on it at once.
 #[derive(Debug)]
-pub struct UdpSocket(Socket);
+pub struct UdpSocket(Socket, Arc<Siding>);
 
 impl UdpSocket {
     pub fn bind(address: SocketAddrV4) -> io::Result<Self> {
         let socket = Self::unbound()?;
         socket.bind(&address.into())?;
-        Ok(Self(socket))
+        Ok(Self(socket, Arc::default()))
     }
 
     /// Another socket that sends from the same port, and receives nothing. Threads that send on one
@@ -45,7 +48,17 @@ impl UdpSocket {
             libc::sock_filter { code: (libc::BPF_RET | libc::BPF_K) as u16, jt: 0, jf: 0, k: 0 };
         let steering = libc::sock_fprog { len: 1, filter: &raw mut first_socket };
         option::set(&twin, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, steering)?;
-        Ok(Self(twin))
+        Ok(Self(twin, Arc::clone(&self.1)))
+    }
+
+    /// From now on, datagrams for just these addresses take no room in this socket or its twins.
+    pub fn set_aside(&self, unresolved: HashSet<Ipv4Addr>) -> io::Result<()> {
+        if !unresolved.is_empty() && self.1.socket.get().is_none() {
+            let twin = self.sending_twin()?.0;
+            self.1.socket.get_or_init(|| twin);
+        }
+        self.1.set(unresolved);
+        Ok(())
     }
 
     fn unbound() -> io::Result<Socket> {
@@ -88,10 +101,19 @@ impl UdpSocket {
     pub fn send_noting<'a>(
         &self,
         datagrams: impl IntoIterator<Item = (SocketAddrV4, &'a [u8])>,
-        note_refused: impl FnMut(usize),
+        mut note_refused: impl FnMut(usize),
     ) -> SendReport {
-        let named = datagrams.into_iter().map(|(to, bytes)| (name_of(to), bytes));
-        send_each_noting(self.as_fd(), named, note_refused)
+        let named = |(to, bytes)| (name_of(to), bytes);
+        let Some((siding, unresolved)) = self.1.in_use() else {
+            return send_each_noting(self.as_fd(), datagrams.into_iter().map(named), note_refused);
+        };
+        let (aside, rest): (Vec<_>, Vec<_>) =
+            datagrams.into_iter().enumerate().partition(|(_, (to, _))| unresolved.contains(to.ip()));
+        let living = rest.iter().map(|it| named(it.1));
+        let report = send_each_noting(self.as_fd(), living, |nth| note_refused(rest[nth].0));
+        // What the siding refuses is lost as any datagram for a dead host is, which is no fault of this one.
+        send_each(siding.as_fd(), aside.iter().map(|it| named(it.1)));
+        SendReport { sent: report.sent + aside.len(), ..report }
     }
 }
 
@@ -164,7 +186,6 @@ pub(super) fn send_each_noting<'a, Name: Copy>(
 
 #[cfg(test)]
 mod tests {
-    use std::net::Ipv4Addr;
     use std::time::Duration;
 
     use super::super::{clock, wait_readable};
@@ -193,6 +214,32 @@ mod tests {
             assert_eq!(inbox.iter_mut().next().unwrap().from, sender.local_address().unwrap());
         }
         assert_eq!(twins[0].local_address().unwrap(), address);
+    }
+
+    #[test]
+    fn datagrams_for_unresolved_addresses_leave_by_another_socket_until_they_resolve() {
+        let ((socket, from), (_receiver, living)) = (loopback(), loopback());
+        let other = UdpSocket::bind("127.0.0.2:0".parse().unwrap()).unwrap();
+        let (twin, dead) = (socket.sending_twin().unwrap(), other.local_address().unwrap());
+        // It now refuses all that it is given, as a full one would. Linux does this though it reports no connection.
+        let _ = twin.0.shutdown(std::net::Shutdown::Write);
+        let refused = || {
+            let mut places = Vec::new();
+            twin.send_noting([dead, living, dead, living].map(|to| (to, &b"order"[..])), |at| {
+                places.push(at)
+            });
+            places
+        };
+
+        socket.set_aside([*dead.ip()].into()).unwrap();
+        assert_eq!(refused(), [1, 3]);
+        assert_eq!(wait_readable([other.as_fd()], clock::mono() + Duration::from_secs(20)).unwrap(), [true]);
+        let mut inbox = Inbox::new(1, 8);
+        other.receive(&mut inbox).unwrap();
+        assert_eq!(inbox.iter_mut().next().unwrap().from, from);
+
+        socket.set_aside(HashSet::new()).unwrap();
+        assert_eq!(refused(), [0, 1, 2, 3]);
     }
 
     #[test]
