@@ -184,7 +184,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             neighbours: Neighbours::new(now.mono),
             locality: Locality::new(now.mono, &context),
             repair: Repair::default(),
-            server: Server::default(),
+            server: Server::new(costs.link_mbit_s),
             anti_entropy: AntiEntropy::new(now.mono, &mut context, is_blank),
             attester: Attester::default(),
             contests: Contests::default(),

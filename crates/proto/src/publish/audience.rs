@@ -9,6 +9,9 @@ use evencast_types::NodeId;
 use crate::context::Context;
 use crate::publish::calendar::{Load, SLOT_NS, spread};
 
+/// Own subscribers see an order this long after the nearest peer should have it.
+pub(crate) const RELEASE_GUARD: Duration = Duration::from_millis(1);
+
 /// When copies of one cost leave, once crowds are spread as the wire needs.
 pub(crate) struct Layout {
     load: Load,
@@ -80,6 +83,21 @@ impl Audience {
 
     pub fn nearest(&self) -> Duration {
         self.peers.last().map_or(Duration::ZERO, |&id| self.delay(id))
+    }
+
+    /// How long after the instant the first copy lands, where no peer is credited its whole way. It goes by the peers'
+    /// own answers. Each can only slow its own, and the soonest counts.
+    pub fn first_landing(&self, context: &Context) -> Duration {
+        let mut soonest = None;
+        for &id in self.peers.iter().rev() {
+            let Some(rtt) = context.peers[id.index()].rtt() else { continue };
+            let landing = (rtt / 2).saturating_sub(self.delay(id));
+            if landing <= RELEASE_GUARD {
+                return Duration::ZERO;
+            }
+            soonest = Some(landing.min(soonest.unwrap_or(context.roster.rules().max_delay)));
+        }
+        soonest.unwrap_or_default()
     }
 
     /// `load` is what one peer's copy costs.

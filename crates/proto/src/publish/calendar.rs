@@ -30,12 +30,16 @@ pub struct WireCosts {
     pub link_mbit_s: u32,
 }
 
+/// How long a datagram fills the link.
+pub(crate) fn link_ns(datagram_bytes: usize, link_mbit_s: u32) -> u32 {
+    ((datagram_bytes + FRAMING_BYTES) as u32 * 8 * 1000).div_ceil(link_mbit_s.max(1))
+}
+
 impl WireCosts {
     pub(crate) fn load(self, datagram_bytes: usize) -> Load {
-        let bits = (datagram_bytes + FRAMING_BYTES) as u32 * 8;
         Load {
             cpu_ns: self.copy_ns.div_ceil(self.threads.max(1)),
-            link_ns: (bits * 1000).div_ceil(self.link_mbit_s.max(1)),
+            link_ns: link_ns(datagram_bytes, self.link_mbit_s),
         }
     }
 }

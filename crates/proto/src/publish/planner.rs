@@ -160,8 +160,16 @@ impl Planner {
         now.wall_at(instant) - self.clock_lateness
     }
 
-    pub fn is_full(&self, now: Instant) -> bool {
-        now < self.full_until
+    /// `unbooked` is how long the batches that are signed, but not yet on the calendar, will fill the link.
+    pub fn is_full(&self, now: Instant, unbooked: Duration) -> bool {
+        now < self.full_until || unbooked > LONGEST_MOVE
+    }
+
+    /// The least time for which a batch fills the link. Relays need it at least once.
+    pub fn least_on_link(&self, batch_bytes: usize, route: Route) -> Duration {
+        let peers = self.audience.peers.len() as u32;
+        let copies = if route == Route::Direct { peers } else { peers.min(1) };
+        Duration::from_nanos(self.copy_load(batch_bytes).link_ns.into()) * copies
     }
 
     pub fn handle_bypass(&mut self, now: Instant, context: &Context, peer: NodeId) {

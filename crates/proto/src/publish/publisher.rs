@@ -11,6 +11,7 @@ use crate::admission::pace::{Pace, rate_cost};
 use crate::confirm::witnesses::MAX_UNCONFIRMED;
 use crate::context::Context;
 use crate::crypto::{Hash, SecretKey, Suite};
+use crate::publish::audience::RELEASE_GUARD;
 use crate::publish::booking::{Booked, Booking};
 use crate::publish::burst::BurstId;
 use crate::publish::order_ids::OrderIds;
@@ -22,8 +23,6 @@ use crate::store::{MAX_UNCONFIRMED_BYTES, Mark, Record, Store};
 use crate::stream::{Checked, Streams};
 use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch, Draft, Header, ORDER_OVERHEAD_BYTES, Place};
 
-/// Own subscribers see an order this long after the nearest peer should have it.
-const RELEASE_GUARD: Duration = Duration::from_millis(1);
 const RATE_BURST: Duration = Duration::from_millis(250);
 /// Orders are refused while a batch has waited this long for the disk.
 const SLOW_DISK: Duration = Duration::from_millis(100);
@@ -37,6 +36,7 @@ struct Syncing {
     hash: Hash,
     mark: Mark,
     route: Route,
+    on_link: Duration,
     signed_at: Instant,
     instant: Instant,
 }
@@ -69,6 +69,8 @@ pub(crate) struct Publisher {
     /// The batch whose booking is out.
     booking: Option<Syncing>,
     flying: VecDeque<Flying>,
+    /// How long after its instant the first copy of the last batch booked should land.
+    first_landing: Duration,
     pub ids: OrderIds,
     past: Past,
     rate: Pace,
@@ -103,6 +105,7 @@ impl Publisher {
             syncing: VecDeque::new(),
             booking: None,
             flying: VecDeque::new(),
+            first_landing: Duration::ZERO,
             ids: OrderIds::default(),
             past: Past::default(),
             rate: Pace::default(),
@@ -199,6 +202,7 @@ impl Publisher {
         for (batch, hash) in held_back {
             let route = self.planner.choose_route(now, batch.bytes().len());
             self.syncing.push_back(Syncing {
+                on_link: self.planner.least_on_link(batch.bytes().len(), route),
                 batch,
                 hash,
                 mark: signing.streams.appended,
@@ -236,7 +240,7 @@ impl Publisher {
         let is_held_up = |it: &Syncing| {
             (it.mark > durable || self.booking.is_some()) && now - it.signed_at > SLOW_DISK + excused
         };
-        if self.planner.is_full(now)
+        if self.planner.is_full(now, self.syncing.iter().map(|it| it.on_link).sum())
             || sequence.since(confirmed.max(self.opening)) >= MAX_UNCONFIRMED
             || signing.streams.store.unconfirmed_bytes() >= MAX_UNCONFIRMED_BYTES
             || self.syncing.front().is_some_and(is_held_up)
@@ -321,6 +325,7 @@ impl Publisher {
         (self.first, self.closed_at) = (Some(self.tip.end), now.mono);
         let mark = streams.append(Record::Signed(batch.clone()));
         self.syncing.push_back(Syncing {
+            on_link: self.planner.least_on_link(batch.bytes().len(), route),
             batch,
             hash: self.tip.hash,
             mark,
@@ -372,6 +377,7 @@ impl Publisher {
         context: &mut Context,
         sessions: &mut Sessions<S>,
     ) -> Booking<S> {
+        self.first_landing = self.planner.audience.first_landing(context);
         let Syncing { batch, route, instant, .. } = self.booking.insert(signed);
         self.planner.prepare(now, context, sessions.links(context), batch, *route, *instant)
     }
@@ -389,7 +395,8 @@ impl Publisher {
 
     pub fn handle_burst_sent(&mut self, now: Instant, id: BurstId) {
         if let Some(flying) = self.flying.iter_mut().find(|flying| flying.batch.header().end() == id.0) {
-            flying.release_at = flying.instant.max(now + self.planner.audience.nearest()) + RELEASE_GUARD;
+            let credited = flying.instant.max(now + self.planner.audience.nearest());
+            flying.release_at = credited + self.first_landing.max(RELEASE_GUARD);
         }
     }
 }

@@ -13,7 +13,9 @@ use crate::admission::fair_queue::FairQueue;
 use crate::admission::pace::Pace;
 use crate::admission::{Account, Asker};
 use crate::context::Context;
+use crate::publish::calendar::link_ns;
 use crate::repair::catch_up::{MAX_WINDOW_BYTES, SLICE_BYTES};
+use crate::session::seal::sealed_bytes;
 use crate::store::{Mark, Reach, Store};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
@@ -38,6 +40,9 @@ const TURN_BYTES: u32 = SLICE_BYTES / 4;
 const FOLLOWER_WEIGHT: u32 = 32;
 /// An answer that waits for the disk counts as this much work, which spaces its tries.
 const DISK_POLL: Duration = Duration::from_micros(100);
+/// Answers take one part in this many of the link, and run no farther ahead of that, since timed copies queue behind them.
+const LINK_PARTS: u32 = 2;
+const LINK_BURST: Duration = Duration::from_millis(1);
 const MAX_EARLY_EACH: usize = 128;
 
 /// In which order the batches of an answer go.
@@ -74,6 +79,8 @@ impl Answer {
 #[derive(Default)]
 pub(crate) struct Server {
     pace: Pace,
+    link: Pace,
+    link_mbit_s: u32,
     reserve: Pace,
     is_quick: bool,
     /// When the flow was last looked at, how many records there were, and the parts that it added.
@@ -87,6 +94,10 @@ pub(crate) struct Server {
 }
 
 impl Server {
+    pub fn new(link_mbit_s: u32) -> Self {
+        Self { link_mbit_s, ..Self::default() }
+    }
+
     /// Only a later batch tells the hash of one that is not released, and timed copies come in order. So a
     /// peer that knows `later` has lost what it lacks before it, and need not wait. Returns the bytes read.
     pub fn handle_later_batch<L: Store>(
@@ -172,7 +183,10 @@ impl Server {
         if context.admission.is_within_share(now, payer, account) {
             let work = self.send_slice(now, context, streams, answer);
             context.admission.charge(now, payer, Cost { account, work });
-        } else if self.answers.would_lead(to) && self.pace.allows(now, 2 * BURST * self.thread_parts()) {
+        } else if self.answers.would_lead(to)
+            && self.link.allows(now, 2 * LINK_BURST)
+            && self.pace.allows(now, 2 * BURST * self.thread_parts())
+        {
             self.take_turn(now, context, streams, answer);
         } else {
             self.answers.push(to, answer);
@@ -183,7 +197,7 @@ impl Server {
         let next_slice = if self.answers.is_empty() {
             Instant::NEVER
         } else {
-            self.pace.allows_at(BURST * self.thread_parts())
+            self.pace.allows_at(BURST * self.thread_parts()).max(self.link.allows_at(LINK_BURST))
         };
         self.early_by_time.first_key_value().map_or(next_slice, |((at, ..), _)| next_slice.min(*at))
     }
@@ -196,6 +210,7 @@ impl Server {
         }
         // A thread that is behind comes here seldom. With no longer a burst, its answers would time out and be asked for again.
         while self.pace.allows(now, BURST * self.thread_parts() + 2 * context.lag)
+            && self.link.allows(now, LINK_BURST)
             && let Some((_, answer)) = self.answers.pop()
         {
             self.take_turn(now, context, streams, answer);
@@ -292,6 +307,9 @@ impl Server {
             pack(Frame::Fetched { fetched: *fetched });
         }
         context.outbox.extend((!datagram.is_empty()).then(|| (to, datagram.into())));
+        let sent = context.outbox.range(waiting..).map(|(_, frames)| sealed_bytes(frames.len()));
+        let on_link_ns: u64 = sent.map(|bytes| u64::from(link_ns(bytes, self.link_mbit_s))).sum();
+        self.link.charge(now, Duration::from_nanos(on_link_ns) * LINK_PARTS);
         work + cost::SEND * (context.outbox.len() - waiting) as u32
     }
 
