@@ -1,0 +1,24 @@
+# 5.4: the sender's own queueing skews arrivals
+
+**Found by** the fairness, stress, hosts and public-reports testers, all models, on real daemons at 44c44f3. The figures are from single runs of their scripts.
+0.3.0 had already mended the large batch that overbooked its link.
+
+## A peer's catch-up
+On a link of 100 Mbit/s, 144 of 1,203 live orders were read over 5 ms apart, and up to 185 ms, while a member caught up. Answers to fetches were paced by the core thread's time alone.
+They now also keep to half of `sender.link_mbit_s`, and 3 of 1,203 were over 5 ms apart, the worst by 8 ms. A first slice within a peer's share still leaves at once, so that a repair does not wait, but it is charged.
+On a link of under 1 Gbit/s a catch-up from one peer is slower for it. The test is `a_peer_that_catches_up_takes_about_half_of_a_slow_link`.
+
+## One large burst
+Of 1,000 orders of 4 KB that were written at once, up to all were taken, and the last came 0.3 to 1 s after its instant. The calendar said that it was full only once a batch was booked, which is after its sync.
+Batches that wait to be booked now count too, by the least time for which they will fill the link. The last order of the median burst then came 0.19 s after its instant, and the rest were refused as `overloaded`.
+The test is `of_one_burst_that_would_fill_the_link_for_a_second_only_the_start_is_taken`.
+
+## Dead hosts on the LAN
+With 50 of 100 hosts off, the kernel refused 61,979 of 237,402 copies. Linux holds 208 KiB for each address that ARP cannot resolve, and charges it to the socket.
+Twice a second the node now reads which members are unresolved, and sends to them from another socket. The kernel then refused none of 237,600.
+Not sending to them at all would have kept ARP from asking again. While any member is unresolved, each group of copies costs a lock and two allocations. For up to half a second after a host's return, it may still lose datagrams.
+The test is `datagrams_for_unresolved_addresses_leave_by_another_socket_until_they_resolve`.
+
+## Open: a link that is slower than its setting
+Behind a shaper of 10 Mbit/s, with the default setting, two peers read 6.4 ms apart while the publisher says `fair`. Copies queue below the system call, where the node does not look, and one that is dropped there counts as sent.
+No fix was tried. The kernel's transmit timestamps could show the queue, at a cost for each copy. tests/open_bugs/hosts/slow-link.py shows it.
