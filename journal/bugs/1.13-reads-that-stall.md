@@ -17,6 +17,8 @@ With 2 ms added to each read of one node's disk, and a peer fetching 120,000 ord
 
 **Cost.** When the same orders were 95 to 145 s old, the start still took 5.9 s and 313 MB. That is what a running node holds too: since bug 3.5 a retry may need an id for 160 s, and not 90.
 
+**A slip.** An answer that had filled its window just as a run ended was queued again, with a window below zero. The lab's campaign found that, as a panic in a debug build.
+
 **What is left.** Fetches that go backwards, and a witness's look at an old batch, still read the disk on the core's thread. They are rare, and each is at most one slice.
 
 **Tests.** `a_start_reads_no_more_old_ids_than_a_running_node_keeps` and `an_answer_waits_for_a_slow_disk_and_tells_of_no_retention` in `crates/proto/tests/venue/disks.rs`.

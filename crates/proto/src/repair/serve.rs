@@ -297,7 +297,7 @@ impl Server {
         if let Some(oldest) = oldest.filter(|it| it.end() <= head) {
             fetched.floor = oldest.previous.end.max(after);
         }
-        if read == Ok(Reach::MoreSoon) {
+        if read == Ok(Reach::MoreSoon) && bytes < left_bytes {
             (has_more, work) = (true, work.max(DISK_POLL));
         }
         if has_more {

@@ -52,7 +52,8 @@ fn peers_wait_for_logs_that_cannot_be_read() {
 fn an_answer_waits_for_a_slow_disk_and_tells_of_no_retention() {
     let mut net = Net::new(4, 7).started();
     net.passes = Box::new(|from, to| from / 2 == to / 2);
-    let orders = net.publish(0, 20, 0, ms(50));
+    let orders = net.publish(0, 100, 3000, ms(10));
+    (0..2).for_each(|node| net.core(node).store_mut().is_sluggish = true);
     (0..2).for_each(|node| net.core(node).store_mut().is_slow = true);
     net.passes = Box::new(|_, _| true);
     net.run(ms(3000));

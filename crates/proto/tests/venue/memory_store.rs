@@ -19,6 +19,8 @@ pub struct MemoryStore {
     pub damaged: BTreeSet<(NodeId, Sequence)>,
     /// Nothing is read for a peer yet.
     pub is_slow: bool,
+    /// One batch at a time is read for a peer.
+    pub is_sluggish: bool,
     pub aged: Sequence,
     pub confirmed: Sequence,
     /// The end of each batch that has been read.
@@ -97,6 +99,13 @@ impl Store for MemoryStore {
     ) -> Result<Reach, Unreadable> {
         if self.is_slow {
             Ok(Reach::MoreSoon)
+        } else if self.is_sluggish {
+            let mut reach = Reach::All;
+            self.read(publisher, after, &mut |batch| {
+                reach = if visit(batch).is_continue() { Reach::MoreSoon } else { Reach::All };
+                std::ops::ControlFlow::Break(())
+            })?;
+            Ok(reach)
         } else {
             self.read(publisher, after, visit).map(|()| Reach::All)
         }
