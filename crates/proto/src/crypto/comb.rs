@@ -58,6 +58,13 @@ impl Known {
         let make = || CompressedEdwardsY(key.0).decompress().map(|point| Multiples::new(-point));
         self.table.get_or_init(make).as_ref()
     }
+
+    fn holds(&self, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+        if self.table.get().is_none() && self.checks.fetch_add(1, Ordering::Relaxed) < CHECKS_BEFORE_TABLE {
+            return false;
+        }
+        self.table(key).is_some_and(|table| holds_by(table, key, message, signature))
+    }
 }
 
 fn look_up(key: &PublicKey) -> Arc<Known> {
@@ -80,11 +87,7 @@ pub fn prepare_key(key: &PublicKey) {
 /// True only for a signature that holds under ZIP 215. False says nothing: the key may have no
 /// table yet, or the signature may hold only with the cofactor.
 pub(super) fn holds(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
-    let known = look_up(key);
-    if known.table.get().is_none() && known.checks.fetch_add(1, Ordering::Relaxed) < CHECKS_BEFORE_TABLE {
-        return false;
-    }
-    known.table(key).is_some_and(|table| holds_by(table, key, message, signature))
+    look_up(key).holds(key, message, signature)
 }
 
 fn holds_by(table: &Multiples, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
@@ -121,9 +124,11 @@ mod tests {
         fn a_table_passes_a_true_signature_and_none_with_a_bit_changed(seed: [u8; 32], digest: Hash, bit in 0..768usize) {
             let secret = SecretKey::from_bytes(seed);
             let (key, mut digest, mut signature) = (secret.public(), digest, Production::sign(&secret, &digest));
-            prop_assert_eq!([(); 4].map(|()| holds(&key, &digest, &signature)), [false, false, true, true]);
+            // Other tests' keys can empty the shared memo at any moment.
+            let known = Known::default();
+            prop_assert_eq!([(); 4].map(|()| known.holds(&key, &digest, &signature)), [false, false, true, true]);
             *signature.iter_mut().chain(&mut digest).nth(bit / 8).unwrap() ^= 1 << (bit % 8);
-            prop_assert!(!holds(&key, &digest, &signature));
+            prop_assert!(!known.holds(&key, &digest, &signature));
             prop_assert!(!Production::verify(&key, &digest, &signature));
         }
     }

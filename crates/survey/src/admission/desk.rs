@@ -37,6 +37,8 @@ const CONTROLS_IN_A_ROW: usize = 3;
 const CONTROLS_IN_ALL: usize = 12;
 /// About a second of what a venue's senders send to one anchor.
 const ECHOES_TO_AN_ANCHOR: u8 = 48;
+/// A router's limit shows in every such second, and a brief outage on the way does not.
+const SECONDS_FOR_AN_ANCHOR: usize = 3;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum Lane {
@@ -60,6 +62,12 @@ enum Known {
 pub struct Timing {
     pub sent: usize,
     pub round_trips: Vec<Micros>,
+}
+
+impl Timing {
+    pub fn is_sparse(&self) -> bool {
+        4 * self.round_trips.len() < 3 * self.sent
+    }
 }
 
 type Waiter = Sender<Option<Heard>>;
@@ -249,8 +257,13 @@ impl Desk {
     pub fn time_anchor(&self, address: Ipv4Addr) -> impl Future<Output = Timing> + use<> {
         let desk = self.clone();
         let timing = async move {
-            let round_trips = desk.echo(address, ECHOES_TO_AN_ANCHOR).await;
-            Timing { sent: ECHOES_TO_AN_ANCHOR.into(), round_trips }
+            let mut timing = Timing { sent: ECHOES_TO_AN_ANCHOR.into(), round_trips: Vec::new() };
+            for _ in 0..SECONDS_FOR_AN_ANCHOR {
+                if timing.is_sparse() {
+                    timing.round_trips = desk.echo(address, ECHOES_TO_AN_ANCHOR).await;
+                }
+            }
+            timing
         };
         self.state
             .borrow_mut()
@@ -299,4 +312,34 @@ impl Desk {
 /// A check that has its answer from an earlier try no longer listens.
 fn deliver(Answer { purpose, heard, .. }: Answer<Waiter>) {
     let _ = purpose.send(heard);
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_netmodel::packet::host_reply;
+
+    use super::*;
+
+    /// Times an anchor that answers whenever `answers` says so of the time since the start.
+    fn timing(answers: impl Fn(Duration) -> bool) -> Timing {
+        let began = Instant::from_nanos(1 << 40);
+        let desk = Desk::new("192.0.2.1:7400".parse().unwrap(), [0; 32], began);
+        let mut timing = desk.time_anchor(Ipv4Addr::new(198, 51, 100, 1)).boxed_local();
+        loop {
+            if let Some(timing) = timing.as_mut().now_or_never() {
+                return timing;
+            }
+            let Some(now) = desk.poll_timeout() else { continue };
+            desk.handle_timeout(now);
+            for probe in std::iter::from_fn(|| desk.poll_probe()).filter(|_| answers(now - began)) {
+                desk.handle_icmp(now, &host_reply(&probe.packet).unwrap());
+            }
+        }
+    }
+
+    #[test]
+    fn a_brief_outage_is_not_taken_for_an_anchors_limit() {
+        assert!(!timing(|age| !(300..800).contains(&age.as_millis())).is_sparse());
+        assert!(timing(|age| age.as_millis() % 100 < 50).is_sparse());
+    }
 }

@@ -48,14 +48,15 @@ impl Candidate {
 /// What can be said of an anchor without knowing the way to its subnet.
 pub async fn time_anchor(desk: &Desk, prefix: Ipv4Net, anchor: Anchor) -> Candidate {
     let address = anchor.address;
-    let Timing { sent, round_trips } = desk.time_anchor(address).await;
+    let timing = desk.time_anchor(address).await;
+    let (is_sparse, Timing { sent, round_trips }) = (timing.is_sparse(), timing);
     let ruling = match round_trips.len() {
         _ if prefix.contains(&address) => (
             Contradicted,
             format!("{address} is on the member's own LAN, where the member can answer for it"),
         ),
         0 => (Contradicted, format!("{address} does not answer ping")),
-        heard if 4 * heard < 3 * sent => (
+        heard if is_sparse => (
             Contradicted,
             format!("{address} answers only {heard} of {sent} pings in about a second, too few for a venue"),
         ),
