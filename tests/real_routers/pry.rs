@@ -75,8 +75,13 @@ impl Pryer {
 
     /// Asks each of `peers` for the log of `publisher`, and returns the ends that anyone has since let on.
     pub fn ask(&mut self, peers: &[NodeId], publisher: NodeId) -> Vec<(NodeId, u64)> {
-        let fetch =
-            Fetch { publisher, after: Sequence::ZERO, until: Sequence(u64::MAX), limit_bytes: 1 << 16 };
+        let fetch = Fetch {
+            publisher,
+            after: Sequence::ZERO,
+            until: Sequence(u64::MAX),
+            limit_bytes: 1 << 16,
+            gap_us: 0,
+        };
         peers.iter().for_each(|&peer| self.send(peer, &Frame::Fetch { fetch }.to_bytes()));
         std::thread::sleep(PAUSE);
         let mut datagram = [0; MAX_DATAGRAM_BYTES];

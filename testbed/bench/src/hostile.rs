@@ -115,7 +115,7 @@ impl Coalition<'_> {
         let (body, victim) = (rng.random(), *cast.nearest.choose(rng)?);
         let shard = |publisher| Shard { publisher, body, index: 0, sealed: &junk };
         let fetch = |publisher, after, limit_bytes| Frame::Fetch {
-            fetch: Fetch { publisher, after, until: Sequence(body), limit_bytes },
+            fetch: Fetch { publisher, after, until: Sequence(body), limit_bytes, gap_us: 0 },
         };
         let seal = |lane, frame: Frame<'_>| peers.seal(from, lane, &frame.to_bytes());
         let many = |frame: Frame<'_>| {

@@ -183,7 +183,7 @@ impl<'a> Script<'a> {
         self.add(at, Some(id), Lane::Timed, &timed).completes =
             orders.iter().map(|order| order.index).collect();
         if !self.cast.colluders.is_empty() && !orders.is_empty() && self.rng.random_ratio(1, LOST_ONE_IN) {
-            let fetch = Fetch { publisher: id, after, until: previous.end, limit_bytes: 8 << 10 };
+            let fetch = Fetch { publisher: id, after, until: previous.end, limit_bytes: 8 << 10, gap_us: 0 };
             let cue = self.add(
                 at + FETCH_LAG,
                 None,

@@ -22,6 +22,8 @@ impl Account {
 pub(crate) const FREE: Duration = Duration::from_micros(5);
 /// Each datagram that a frame makes this node send is added to its cost.
 pub(crate) const SEND: Duration = Duration::from_micros(3);
+/// Setting an answer aside until the one before it has left.
+pub(crate) const PARKING: Duration = Duration::from_nanos(200);
 const RECENT_ORDERS: u64 = 256;
 const DECODING_NS_PER_BYTE: usize = 20;
 /// With what a new session sets off.

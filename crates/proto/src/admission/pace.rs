@@ -51,7 +51,7 @@ pub(crate) struct Allowance {
     orders: Pace,
     /// Each batch costs a signature check, however few orders it holds.
     batches: Pace,
-    /// A publisher can pass anything off as history, so even that keeps to the rate in the long run.
+    /// A publisher can pass anything off as history, so what most peers lack keeps to the rate in the long run.
     history: Pace,
 }
 
@@ -59,7 +59,7 @@ impl Allowance {
     const BURST: Duration = Duration::from_secs(1);
     /// History may come this many times faster than it was made.
     const REPLAY_SPEED: u32 = 32;
-    /// More than the default retention holds at the default rate.
+    /// Enough for a short absence, with no need to ask what most peers hold.
     const HISTORY_BURST: Duration = Duration::from_secs(120);
 
     pub fn allows(self, now: Instant) -> bool {

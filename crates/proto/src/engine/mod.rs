@@ -61,8 +61,8 @@ use crate::stream::Streams;
 use crate::stream::assembly::Assembly;
 use crate::wire::{Frame, MAX_DATAGRAM_BYTES};
 
-/// A publisher can drip an endless past to a node that starts, so past this the node goes ahead.
-/// It still attests to no chain that it is behind on.
+/// A publisher can drip an endless past to a node that starts, so past this the node goes ahead,
+/// unless most peers hold what it lacks. It still attests to no chain that it is behind on.
 const LONGEST_CATCH_UP: Duration = Duration::from_secs(45);
 
 /// A leaver's last batches may have reached only a few peers. Repair spreads them in this time, and its chain then closes.
@@ -342,7 +342,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.follow_changes(now.mono);
         self.advance_contests(now);
         self.has_started |= !self.anti_entropy.is_sweeping()
-            && (!self.repair.holds_up_start() || now.mono > self.started + LONGEST_CATCH_UP);
+            && (!self.repair.holds_up_start()
+                || (now.mono > self.started + LONGEST_CATCH_UP && !self.repair.has_lagged(now.mono)));
         if self.has_started
             && let Some(mark) = self.attester.handle_timeout(now, &self.context, &mut self.streams)
         {

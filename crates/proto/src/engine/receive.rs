@@ -79,6 +79,7 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.take_in(arrived, batch, from, true);
             }
             Frame::Repair { piece } if self.expects_repair(piece.publisher, from) => {
+                self.repair.handle_piece(now, piece.publisher, from);
                 let batch = self.assembly.handle_piece(now, from, &piece);
                 self.take_in(arrived, batch, from, false);
             }

@@ -1,7 +1,7 @@
 //! Pings to random peers. Their answers list chain heads, a page at a time, and so catch whatever
 //! near neighbours missed. Their silence puts this node's `contact` in doubt.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ use crate::wire::fork::{Fork, ForkKind};
 use crate::wire::{Frame, PAGE_HEADS, Ping, PrintedHead};
 
 pub(super) const PING_EVERY: Duration = Duration::from_millis(150);
+/// However high ids go, every page that has a member is compared within so many pings.
+const CYCLE_PINGS: usize = 10;
 /// An answer that takes longer than so many pings is taken to be lost.
 const MOST_DRAWN: usize = 64;
 pub(crate) const NO_PAGE: u16 = u16::MAX - 1;
@@ -47,6 +49,8 @@ struct Swept {
 pub(crate) struct AntiEntropy {
     next_ping: Instant,
     page: u16,
+    /// The pages that have members, the next first. Empty while the turn of every page comes soon enough.
+    member_pages: VecDeque<u16>,
     /// The last peers to be drawn for a ping, until they answer, however late.
     drawn: VecDeque<NodeId>,
     contact: Contact,
@@ -63,6 +67,7 @@ impl AntiEntropy {
         Self {
             next_ping: now + PING_EVERY.mul_f32(context.rng.random()),
             page: context.rng.random_range(0..pages(context)),
+            member_pages: VecDeque::new(),
             drawn: VecDeque::new(),
             contact: Contact::default(),
             greets_until: now + GREETING + GREETING_EACH * context.peer_count() as u32,
@@ -118,7 +123,20 @@ impl AntiEntropy {
             self.rosters.handle_ping(now, peer);
         }
         self.drawn.drain(..self.drawn.len().saturating_sub(MOST_DRAWN));
+        self.compare_member_pages(now, context, streams);
         self.continue_sweep(now, context, streams);
+    }
+
+    /// A node that is behind has enough to read, and one that starts compares every page anyway.
+    fn compare_member_pages<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
+        if self.is_sweeping() || !context.lag.is_zero() {
+            return;
+        }
+        for _ in 0..self.member_pages.len().div_ceil(CYCLE_PINGS) {
+            let Some(peer) = context.random_peer() else { return };
+            ping(now, context, streams, peer, self.member_pages[0]);
+            self.member_pages.rotate_left(1);
+        }
     }
 
     fn continue_sweep<L: Store>(&mut self, now: Instant, context: &mut Context, streams: &Streams<L>) {
@@ -145,6 +163,9 @@ impl AntiEntropy {
     /// A node that has yet to start compares every chain again, with the members that it now knows.
     pub fn follow_roster(&mut self, context: &mut Context, has_started: bool) {
         let before = context.roster_print.members;
+        let ids = context.roster.ids().iter().filter(|_| usize::from(pages(context)) > CYCLE_PINGS);
+        self.member_pages =
+            BTreeSet::from_iter(ids.map(|id| (id.index() / PAGE_HEADS) as u16)).into_iter().collect();
         self.rosters.follow_roster(context);
         if !has_started && context.roster_print.members != before {
             (self.sweep, context.roster_print.is_sure) =

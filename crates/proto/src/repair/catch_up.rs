@@ -1,15 +1,28 @@
 //! Catching up: much is missing, and what counts is bytes a second.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use evencast_types::{NodeId, Sequence};
 use smallvec::SmallVec;
 
 use crate::repair::claims::Claims;
-use crate::wire::Fetch;
+use crate::wire::{Fetch, PIECE_BYTES};
 
-/// Enough for a chain to catch up from the far side of the world at several times the venue's usual rate.
-pub(super) const MAX_WINDOW_BYTES: u32 = 4 << 20;
+/// The widest window for a near source.
+pub(super) const NEAR_WINDOW_BYTES: u32 = 4 << 20;
+/// A source is idle for a round trip between rounds, so a far one is asked for longer than that of its quickest pace.
+const WINDOW_BYTES_PER_MS: u32 = 96 << 10;
+/// As much as can wait behind a lost batch.
+pub(super) const MAX_WINDOW_BYTES: u32 = 24 << 20;
+/// The gap between an answer's datagrams goes from about 75 Mbit/s down to where the largest batch takes a second.
+const GAPS_US: [u16; 2] = [100, 25_600];
+/// Once, a piece may simply have been lost. So it takes this many torn rounds to ask for a gap.
+const TORN_ROUNDS: u32 = 3;
+/// So many reach the longest gap. Until then the chain is not stuck for them.
+const MOST_TORN_ROUNDS: u32 = TORN_ROUNDS + (GAPS_US[1] / GAPS_US[0]).ilog2();
+/// The most that a round with a gap asks for takes this long to send.
+const SPACED_ROUND_US: u32 = 500_000;
 /// The most that a source sends at once.
 pub(super) const SLICE_BYTES: u32 = 64 << 10;
 const FIRST_WINDOW_BYTES: u32 = 8 << 10;
@@ -29,11 +42,15 @@ pub(super) struct CatchUp {
     pub source: Option<NodeId>,
     /// Rounds in a row that brought nothing.
     stalls: u32,
+    /// Those of them in which pieces came, but not the answer's end.
+    torn: u32,
+    /// How far apart sources are asked to send their datagrams.
+    pub gap_us: u16,
 }
 
 impl Default for CatchUp {
     fn default() -> Self {
-        Self { window_bytes: FIRST_WINDOW_BYTES, source: None, stalls: 0 }
+        Self { window_bytes: FIRST_WINDOW_BYTES, source: None, stalls: 0, torn: 0, gap_us: 0 }
     }
 }
 
@@ -47,7 +64,7 @@ impl CatchUp {
     }
 
     pub fn is_stuck(&self) -> bool {
-        self.stalls >= STUCK_AFTER_STALLS
+        self.stalls >= STUCK_AFTER_STALLS + self.torn.min(MOST_TORN_ROUNDS)
     }
 
     pub fn slice_bytes(&self) -> u32 {
@@ -55,18 +72,41 @@ impl CatchUp {
     }
 
     pub fn resume(&mut self) {
-        self.stalls = 0;
+        (self.stalls, self.torn) = (0, 0);
     }
 
-    pub fn widen(&mut self) {
-        self.window_bytes = (self.window_bytes * WINDOW_GROWTH).min(MAX_WINDOW_BYTES);
+    /// The source is a round trip of `rtt` away.
+    pub fn widen(&mut self, rtt: Duration) {
+        let most = (rtt.as_millis() as u32).saturating_mul(WINDOW_BYTES_PER_MS);
+        self.window_bytes =
+            (self.window_bytes * WINDOW_GROWTH).min(most.clamp(NEAR_WINDOW_BYTES, MAX_WINDOW_BYTES));
+    }
+
+    /// What the next round may ask for.
+    pub fn round_bytes(&self) -> u32 {
+        let pieces = SPACED_ROUND_US.checked_div(self.gap_us.into());
+        pieces.map_or(self.window_bytes, |pieces| self.window_bytes.min(pieces * PIECE_BYTES as u32))
+    }
+
+    /// The start of an answer came, and not its end. A port that drops bursts would tear the same batch for ever.
+    pub fn slow_down(&mut self) {
+        let [least, most] = GAPS_US;
+        self.torn += 1;
+        if self.gap_us > 0 || self.torn >= TORN_ROUNDS {
+            self.gap_us = self.gap_us.saturating_mul(2).clamp(least, most);
+        }
+    }
+
+    /// A round helped, and was not torn.
+    pub fn speed_up(&mut self) {
+        self.gap_us = Some(self.gap_us - self.gap_us / 4).filter(|&gap| gap >= GAPS_US[0]).unwrap_or(0);
     }
 
     pub fn stall(&mut self, was_answered: bool, met_retention: bool) {
         self.stalls += 1;
         if met_retention {
             // Retention moves on while the poll is taken, so only a long run of batches stays ahead of it.
-            self.window_bytes = MAX_WINDOW_BYTES;
+            self.window_bytes = self.window_bytes.max(NEAR_WINDOW_BYTES);
         } else if !was_answered || self.stalls > 1 {
             // Once, a piece of the first hole may simply have been lost again, which says nothing of the window.
             self.window_bytes = (self.window_bytes / WINDOW_GROWTH).max(FIRST_WINDOW_BYTES);
@@ -80,6 +120,7 @@ pub(super) fn plan_fetches(
     holes: impl Iterator<Item = Range<Sequence>>,
     claims: &Claims,
     mut window_bytes: u32,
+    gap_us: u16,
     is_first_only: bool,
 ) -> (SmallVec<[Fetch; 1]>, bool) {
     let mut fetches = SmallVec::new();
@@ -90,7 +131,13 @@ pub(super) fn plan_fetches(
         if window_bytes == 0 || fetches.len() == MAX_HOLES {
             return (fetches, true);
         }
-        fetches.push(Fetch { publisher, after: hole.start, until: hole.end, limit_bytes: window_bytes });
+        fetches.push(Fetch {
+            publisher,
+            after: hole.start,
+            until: hole.end,
+            limit_bytes: window_bytes,
+            gap_us,
+        });
         window_bytes -=
             hole.end.since(hole.start).saturating_mul(ORDER_BYTES).min(window_bytes.into()) as u32;
         if is_first_only {

@@ -12,6 +12,7 @@ use crate::stream::Streams;
 use crate::wire::{Fetch, Fetched, Frame};
 
 const EVERY: Duration = Duration::from_secs(1);
+const REMEMBERED: Duration = Duration::from_secs(3);
 const CHAINS: usize = 8;
 const PEERS: usize = 12;
 /// A fetch from past every end brings nothing but the head.
@@ -21,6 +22,18 @@ struct Question {
     publisher: NodeId,
     unanswered: Vec<NodeId>,
     heads: Vec<Sequence>,
+    /// What the last question about this chain found.
+    held_before: Sequence,
+}
+
+impl Question {
+    /// How much of the chain most of those that answered hold, if they are over a third of those asked.
+    /// A node that is catching up may lose the answers, and their loss does not show that it is level.
+    fn held_by_most(&mut self) -> Sequence {
+        self.heads.sort_unstable();
+        let too_few = (self.heads.len() / 2).max((self.heads.len() + self.unanswered.len()) / 3);
+        self.heads.iter().rev().nth(too_few).copied().unwrap_or(self.held_before)
+    }
 }
 
 #[derive(Default)]
@@ -28,6 +41,8 @@ pub(super) struct Lag {
     questions: Vec<Question>,
     /// The chains on which the last questions found this node behind.
     pub behind: Vec<NodeId>,
+    /// A little after the last questions that found it behind on any.
+    pub remembered_until: Instant,
     pub due: Instant,
 }
 
@@ -47,24 +62,31 @@ impl Lag {
         &mut self,
         now: Instant,
         context: &mut Context,
-        streams: &Streams<L>,
+        streams: &mut Streams<L>,
         wanted: impl Iterator<Item = (NodeId, Instant)>,
     ) {
-        let is_behind = |Question { publisher, unanswered, heads }: &Question| {
-            let ahead = heads.iter().filter(|&&head| head > streams.head(*publisher).end).count();
-            2 * ahead > heads.len() && 3 * ahead > heads.len() + unanswered.len()
-        };
-        self.behind = self.questions.drain(..).filter(is_behind).map(|it| it.publisher).collect();
+        let mut behind = Vec::new();
+        for mut question in self.questions.drain(..) {
+            let held = question.held_by_most();
+            streams.set_held_by_most(question.publisher, held);
+            if held > streams.head(question.publisher).end {
+                behind.push((question.publisher, held));
+                self.remembered_until = now + REMEMBERED;
+            }
+        }
+        self.behind = behind.iter().map(|&(publisher, _)| publisher).collect();
         self.due = now + EVERY;
         let most = if context.lag.is_zero() { CHAINS } else { 1 };
         let slow = wanted.filter(|(id, since)| *since + EVERY / 2 < now && !self.behind.contains(id));
         let others =
             slow.map(|(id, _)| id).choose_multiple(&mut context.rng, most.saturating_sub(self.behind.len()));
-        for publisher in self.behind.iter().copied().chain(others) {
+        for (publisher, held_before) in
+            behind.into_iter().chain(others.into_iter().map(|id| (id, Sequence::ZERO)))
+        {
             let unanswered = context.sample(PEERS);
-            let fetch = Fetch { publisher, after: BEYOND, until: BEYOND, limit_bytes: 0 };
+            let fetch = Fetch { publisher, after: BEYOND, until: BEYOND, limit_bytes: 0, gap_us: 0 };
             context.send_to_all(unanswered.iter().copied(), &Frame::Fetch { fetch });
-            self.questions.push(Question { publisher, unanswered, heads: Vec::new() });
+            self.questions.push(Question { publisher, unanswered, heads: Vec::new(), held_before });
         }
     }
 }

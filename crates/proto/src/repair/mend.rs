@@ -128,7 +128,7 @@ impl Mending {
     fn ask_next(&mut self, now: Instant, context: &mut Context) {
         let Hole { publisher, after, last } = self.hole;
         if let Some(peer) = self.round.left.pop() {
-            let fetch = Fetch { publisher, after, until: last.end, limit_bytes: FETCH_BYTES };
+            let fetch = Fetch { publisher, after, until: last.end, limit_bytes: FETCH_BYTES, gap_us: 0 };
             context.send(peer, &Frame::FetchBack { fetch });
             context.counters.fetches_sent += 1;
             let wait = if context.is_up(peer) {

@@ -19,6 +19,7 @@ mod mend;
 mod retention;
 mod roster_check;
 mod serve;
+mod spacer;
 mod want;
 
 use std::cmp::Reverse;
@@ -70,6 +71,11 @@ impl Repair {
         !self.lag.behind.is_empty()
     }
 
+    /// The same for any time in the last few seconds, since only a few chains are asked about at once.
+    pub fn has_lagged(&self, now: Instant) -> bool {
+        now < self.lag.remembered_until
+    }
+
     /// Whether peers reported more of `publisher`'s chain, as this node started, than it has now.
     pub fn is_behind(&self, publisher: NodeId, head: Sequence) -> bool {
         self.wants.get(&publisher).is_some_and(|want| want.claims.at_start(head) > 0)
@@ -114,6 +120,11 @@ impl Repair {
     pub fn expects(&self, publisher: NodeId, from: NodeId) -> bool {
         self.wants.get(&publisher).is_some_and(|want| want.expects(from))
             || self.mender.expects(publisher, from)
+    }
+
+    /// `from` has sent a piece of one of `publisher`'s batches.
+    pub fn handle_piece(&mut self, now: Instant, publisher: NodeId, from: NodeId) {
+        self.wants.get_mut(&publisher).into_iter().for_each(|want| want.handle_piece(now, from));
     }
 
     pub fn is_claimed_by(&self, publisher: NodeId, peer: NodeId) -> bool {

@@ -194,7 +194,7 @@ impl Retention {
             *search = Search { after: hole.start, unanswered, ..Search::default() };
         }
         if now >= search.due && search.calls < CALLS {
-            let fetch = Fetch { publisher, after: hole.start, until: hole.end, limit_bytes: 0 };
+            let fetch = Fetch { publisher, after: hole.start, until: hole.end, limit_bytes: 0, gap_us: 0 };
             context.send_to_all(search.unanswered.iter().copied(), &Frame::Fetch { fetch });
             (search.calls, search.due) = (search.calls + 1, now + CALL_PATIENCE);
         } else if now >= search.due {

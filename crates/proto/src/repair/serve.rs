@@ -17,6 +17,8 @@ use crate::publish::calendar::link_ns;
 use crate::repair::catch_up::{MAX_WINDOW_BYTES, SLICE_BYTES};
 use crate::session::seal::sealed_bytes;
 use crate::store::{Mark, Reach, Store};
+use crate::repair::spacer::Spacer;
+use crate::store::{Mark, Store};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
 use crate::wire::batch::{Batch, Header};
@@ -57,18 +59,25 @@ struct Answer {
     /// For an answer that goes back: the end of the next batch to send.
     back_from: Option<Sequence>,
     left_bytes: u32,
+    /// Between its datagrams.
+    gap: Duration,
     fetched: Fetched,
     has_begun: bool,
     asker: Asker,
 }
 
 impl Answer {
-    fn new(Fetch { publisher, after, until, limit_bytes }: Fetch, head: Sequence, asker: Asker) -> Self {
+    fn new(
+        Fetch { publisher, after, until, limit_bytes, gap_us }: Fetch,
+        head: Sequence,
+        asker: Asker,
+    ) -> Self {
         let fetched = Fetched { publisher, after, sent: after, head, floor: after };
         Self {
             until,
             back_from: None,
             left_bytes: limit_bytes.min(MAX_WINDOW_BYTES),
+            gap: Duration::from_micros(gap_us.into()),
             fetched,
             has_begun: false,
             asker,
@@ -86,6 +95,7 @@ pub(crate) struct Server {
     /// When the flow was last looked at, how many records there were, and the parts that it added.
     flow: (Instant, Mark, u32),
     answers: FairQueue<Answer>,
+    spacer: Spacer<Answer>,
     /// Fetches that wait, by asker, publisher and start, each with when its first batch is released.
     early: BTreeMap<(NodeId, NodeId, Sequence), Instant>,
     early_by_time: BTreeMap<(Instant, NodeId, NodeId, Sequence), (Fetch, Asker)>,
@@ -177,8 +187,10 @@ impl Server {
         let to = answer.asker.payer.id;
         context.counters.fetches_served += 1;
         // A fetch that covers an earlier one's ground replaces it.
-        self.answers
-            .retain(to, |it| (it.fetched.publisher, it.until) != (answer.fetched.publisher, answer.until));
+        let is_other =
+            |it: &Answer| (it.fetched.publisher, it.until) != (answer.fetched.publisher, answer.until);
+        self.answers.retain(to, is_other);
+        self.spacer.retain(to, is_other);
         let (payer, account) = (answer.asker.payer, Account::Requests);
         if context.admission.is_within_share(now, payer, account) {
             let work = self.send_slice(now, context, streams, answer);
@@ -199,6 +211,7 @@ impl Server {
         } else {
             self.pace.allows_at(BURST * self.thread_parts()).max(self.link.allows_at(LINK_BURST))
         };
+        let next_slice = next_slice.min(self.spacer.timeout());
         self.early_by_time.first_key_value().map_or(next_slice, |((at, ..), _)| next_slice.min(*at))
     }
 
@@ -208,6 +221,7 @@ impl Server {
             self.early.remove(&(to, publisher, after));
             self.answer(now, context, streams, Answer::new(fetch, Sequence::ZERO, asker));
         }
+        self.release_spaced(now, context);
         // A thread that is behind comes here seldom. With no longer a burst, its answers would time out and be asked for again.
         while self.pace.allows(now, BURST * self.thread_parts() + 2 * context.lag)
             && self.link.allows(now, LINK_BURST)
@@ -245,7 +259,11 @@ impl Server {
         mut answer: Answer,
     ) -> Duration {
         let to = answer.asker.payer.id;
-        let Answer { until, ref mut back_from, left_bytes, ref mut fetched, has_begun, .. } = answer;
+        if !answer.gap.is_zero() && self.spacer.is_busy(to) {
+            self.spacer.park(to, answer);
+            return cost::PARKING;
+        }
+        let Answer { until, gap, ref mut back_from, left_bytes, ref mut fetched, has_begun, .. } = answer;
         fetched.head = fetched.head.max(self.released(now, context, streams, to, fetched.publisher));
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let (mut work, waiting) = (
@@ -310,7 +328,21 @@ impl Server {
         let sent = context.outbox.range(waiting..).map(|(_, frames)| sealed_bytes(frames.len()));
         let on_link_ns: u64 = sent.map(|bytes| u64::from(link_ns(bytes, self.link_mbit_s))).sum();
         self.link.charge(now, Duration::from_nanos(on_link_ns) * LINK_PARTS);
-        work + cost::SEND * (context.outbox.len() - waiting) as u32
+        context.outbox.push_back((to, datagram.into()));
+        let datagrams = (context.outbox.len() - waiting) as u32;
+        if gap.is_zero() {
+            return work + cost::SEND * datagrams;
+        }
+        self.spacer.send(now, to, gap, context.outbox.drain(waiting..).map(|(_, bytes)| bytes).collect());
+        self.release_spaced(now, context);
+        // Each of them wakes the thread too.
+        work + 2 * cost::SEND * datagrams
+    }
+
+    fn release_spaced(&mut self, now: Instant, context: &mut Context) {
+        for (to, answer) in self.spacer.release(now, &mut context.outbox) {
+            self.answers.push(to, answer);
+        }
     }
 
     fn watch_flow(&mut self, now: Instant, appended: Mark) {

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::admission::intake::Source;
 use crate::context::{Context, quorum};
-use crate::repair::catch_up::{CatchUp, plan_fetches};
+use crate::repair::catch_up::{CatchUp, NEAR_WINDOW_BYTES, plan_fetches};
 use crate::repair::claims::{Claims, Grounds, Trust};
 use crate::repair::ended_keys::EndedKeys;
 use crate::repair::famine::{self, Famine};
@@ -27,6 +27,10 @@ const EMPTY_RETRY: Duration = Duration::from_millis(1);
 const ANSWER_TIME: Duration = Duration::from_millis(3);
 /// The pace of small batches, each with a signature to check.
 const TAKE_IN_NS_PER_BYTE: u64 = 100;
+/// A long answer whose pieces pause for this long has ended.
+const LONGEST_LULL: Duration = Duration::from_millis(100);
+/// The size of a hole is only guessed, so an answer with gaps may take several times as long as planned.
+const LONGEST_SPACED_ROUND: Duration = Duration::from_secs(4);
 const LONGEST_RETRY: Duration = Duration::from_secs(1);
 /// What this many peers report as a node starts is not struck out, since their silence may be a
 /// partition. It takes a poll in which most peers lack it too.
@@ -43,6 +47,9 @@ struct Round {
     is_cut_short: bool,
     /// The answer should have arrived by then.
     until: Instant,
+    /// A long answer is waited for until then, but only while its pieces keep coming.
+    latest: Instant,
+    last_piece_at: Option<Instant>,
     answer: Option<Fetched>,
 }
 
@@ -92,11 +99,19 @@ impl Want {
         self.live.has_tries_left() && !self.holds_up_start && !self.catch_up.is_under_way()
     }
 
-    /// When the round's answer will have been read, if it has come in time and lies in the intake.
+    /// When the round's answer will have been read, if it is still coming, or has come in time and lies in the intake.
     pub fn answer_read_by(&self, context: &Context) -> Option<Instant> {
         let round = self.round.as_ref().filter(|round| round.answer.is_none())?;
-        let wait = Some(context.intake.wait(Source::Control(round.peer))).filter(|wait| !wait.is_zero())?;
-        Some(round.until + wait)
+        let flows_until = round.last_piece_at.map(|at| (at + LONGEST_LULL).min(round.latest));
+        let until = flows_until.filter(|&it| it > round.until);
+        let wait = context.intake.wait(Source::Control(round.peer));
+        until.or((!wait.is_zero()).then_some(round.until)).map(|until| until + wait)
+    }
+
+    pub fn handle_piece(&mut self, now: Instant, from: NodeId) {
+        if let Some(round) = self.round.as_mut().filter(|round| round.peer == from) {
+            round.last_piece_at = Some(now);
+        }
     }
 
     pub fn expects(&self, peer: NodeId) -> bool {
@@ -176,8 +191,16 @@ impl Want {
         if self.retention.do_most_lack(head) {
             self.claims.overrule_start();
         }
-        let Some(Round { peer, head: before, frontier: walked_to, last, is_cut_short, answer, .. }) =
-            self.round.take()
+        let Some(Round {
+            peer,
+            head: before,
+            frontier: walked_to,
+            last,
+            is_cut_short,
+            last_piece_at,
+            answer,
+            ..
+        }) = self.round.take()
         else {
             return;
         };
@@ -189,6 +212,13 @@ impl Want {
         self.live.record(has_helped);
         self.retention.record(has_helped, answer);
         self.catch_up.source = (has_helped && answer.is_some_and(|it| it.head > head)).then_some(peer);
+        let is_spaced = self.catch_up.gap_us > 0;
+        let has_ended = |at: Instant| if is_spaced { at + LONGEST_LULL <= now } else { !has_helped };
+        if answer.is_none() && last_piece_at.is_some_and(has_ended) {
+            self.catch_up.slow_down();
+        } else if has_helped {
+            self.catch_up.speed_up();
+        }
         if !has_helped {
             self.turn += 1;
             self.catch_up.stall(answer.is_some(), self.retention.is_met);
@@ -212,7 +242,7 @@ impl Want {
         }
         if let Some(answer) = answer {
             if is_cut_short || has_walked || answer.sent < answer.head.min(last.until) {
-                self.catch_up.widen();
+                self.catch_up.widen(context.rtt(peer));
             }
             if answer.head > head && self.claims.is_empty() {
                 self.claims.add(peer, answer.head, Grounds::Hearsay);
@@ -249,12 +279,12 @@ impl Want {
             return false;
         };
         let (window_bytes, others_bytes) = match room {
-            Room::Window { others_bytes } => (self.catch_up.window_bytes, others_bytes),
+            Room::Window { others_bytes } => (self.catch_up.round_bytes(), others_bytes),
             Room::OneBatch => (1, 0),
         };
         let is_first_only = self.retention.is_met || self.catch_up.is_dry();
         let plan = |holes: &mut dyn Iterator<Item = Range<Sequence>>, window_bytes| {
-            plan_fetches(publisher, holes, &self.claims, window_bytes, is_first_only)
+            plan_fetches(publisher, holes, &self.claims, window_bytes, self.catch_up.gap_us, is_first_only)
         };
         let (fetches, is_cut_short) = match frontier {
             Some(frontier) => plan(&mut streams.holes_before(publisher, frontier), window_bytes),
@@ -291,10 +321,25 @@ impl Want {
         fetches[1..].iter().for_each(|&fetch| self.send(context, peer, &frame(fetch).to_bytes()));
 
         self.in_flight_bytes = self.catch_up.slice_bytes().min(window_bytes);
-        let transfer = Duration::from_nanos(u64::from(others_bytes + window_bytes) * TAKE_IN_NS_PER_BYTE);
+        let take_in = |bytes: u32| Duration::from_nanos(u64::from(bytes) * TAKE_IN_NS_PER_BYTE);
+        let transfer = take_in(others_bytes + window_bytes.min(NEAR_WINDOW_BYTES));
+        let rest = match self.catch_up.gap_us {
+            0 => take_in(window_bytes.saturating_sub(NEAR_WINDOW_BYTES)),
+            _ => LONGEST_SPACED_ROUND,
+        };
         let wait = if may_wait { embargo_for(context.rtt(peer)) } else { Duration::ZERO };
         self.due = now + context.answer_time(peer) * 5 / 4 + ANSWER_TIME + wait + transfer + self.pause();
-        self.round = Some(Round { peer, head, frontier, last, is_cut_short, until: self.due, answer: None });
+        self.round = Some(Round {
+            peer,
+            head,
+            frontier,
+            last,
+            is_cut_short,
+            until: self.due,
+            latest: self.due + rest,
+            last_piece_at: None,
+            answer: None,
+        });
         true
     }
 

@@ -40,6 +40,8 @@ struct Stream {
     named: Sequence,
     named_at: Instant,
     allowance: Allowance,
+    /// Most peers have taken this much within their own allowances, so fetching it is not charged.
+    held_by_most: Sequence,
     barred: bool,
     is_final: bool,
 }
@@ -164,6 +166,10 @@ impl<L: Store> Streams<L> {
     /// Whether this node will take no more of the chain.
     pub fn has_ended(&self, publisher: NodeId) -> bool {
         self.streams[publisher.index()].is_final
+    }
+
+    pub fn set_held_by_most(&mut self, publisher: NodeId, end: Sequence) {
+        self.streams[publisher.index()].held_by_most = end;
     }
 
     pub fn is_within_rate(&self, now: Instant, publisher: NodeId) -> bool {

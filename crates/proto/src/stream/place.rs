@@ -35,8 +35,10 @@ impl<L: Store> Streams<L> {
             rules.max_orders_per_s = rules.max_orders_per_s.max(before.max_orders_per_s);
             rules.max_bytes_per_s = rules.max_bytes_per_s.max(before.max_bytes_per_s);
         }
-        let allowance = &mut self.streams[checked.batch.header().publisher.index()].allowance;
-        allowance.charge(now.mono, rules, &checked.batch, is_history(now, checked));
+        let stream = &mut self.streams[checked.batch.header().publisher.index()];
+        if checked.timed || checked.batch.header().end() > stream.held_by_most {
+            stream.allowance.charge(now.mono, rules, &checked.batch, is_history(now, checked));
+        }
     }
 
     /// Gives up on the hole before the first waiting batch. Subscribers see it as a gap.

@@ -269,7 +269,14 @@ record! {
 record! {
     /// Asks for up to about `limit_bytes` of the batches that end after `after` and begin before `until`.
     /// With a limit of zero it asks only whether they are still kept.
-    Fetch { publisher: NodeId, after: Sequence, until: Sequence, limit_bytes: u32 }
+    Fetch {
+        publisher: NodeId,
+        after: Sequence,
+        until: Sequence,
+        limit_bytes: u32,
+        /// The answer's datagrams leave this far apart, for an asker whose port drops bursts. Zero for no limit.
+        gap_us: u16,
+    }
 }
 
 record! {

@@ -120,7 +120,13 @@ fn a_datagram_full_of_empty_fetches_gets_a_few_answers_and_checks_no_signature()
     let first = batch(&arena, PUBLISHER, PUBLISHER, Place::default(), 4000);
     send_copy(&mut arena, &first);
     let flood = packed(&Frame::Fetch {
-        fetch: Fetch { publisher: id(PUBLISHER), after: Sequence::ZERO, until: Sequence(9), limit_bytes: 0 },
+        fetch: Fetch {
+            publisher: id(PUBLISHER),
+            after: Sequence::ZERO,
+            until: Sequence(9),
+            limit_bytes: 0,
+            gap_us: 0,
+        },
     });
     besiege(&mut arena, |arena, colluder| arena.send(colluder, &flood), |_| {});
     let datagrams = SECONDS * 100 * COLLUDERS.len() as u64;
@@ -138,8 +144,10 @@ fn history_is_served_within_one_total_and_an_honest_fetch_goes_first() {
         arena.run(ms(1));
     }
     let fetch = |until, limit_bytes| {
-        Frame::Fetch { fetch: Fetch { publisher: id(PUBLISHER), after: Sequence::ZERO, until, limit_bytes } }
-            .to_bytes()
+        Frame::Fetch {
+            fetch: Fetch { publisher: id(PUBLISHER), after: Sequence::ZERO, until, limit_bytes, gap_us: 0 },
+        }
+        .to_bytes()
     };
     let mut served = 0;
     besiege(
@@ -209,4 +217,26 @@ fn colluders_that_shake_hands_without_end_get_few_answers_and_an_honest_restart_
     }
     assert!(answers < 50 * SECONDS, "{answers}");
     assert!(arena.shake_hands(HONEST));
+}
+
+#[test]
+#[should_panic(expected = "open bug 2.17")]
+fn four_colluders_get_no_more_history_than_thirty() {
+    let (mut arena, mut previous) = (arena(), Place::default());
+    for _ in 0..300 {
+        let batch = batch(&arena, PUBLISHER, PUBLISHER, previous, 4000);
+        previous = batch.receipt().place();
+        send_copy(&mut arena, &batch);
+        arena.run(ms(1));
+    }
+    let (after, until) = (Sequence::ZERO, Sequence::MAX);
+    let fetch = Fetch { publisher: id(PUBLISHER), after, until, limit_bytes: u32::MAX, gap_us: 0 };
+    let mut served = 0;
+    for _ in 0..100 {
+        (0..4).for_each(|colluder| arena.send(colluder, &Frame::Fetch { fetch }.to_bytes()));
+        arena.run(ms(10));
+        served += arena.frames.drain(..).map(|(_, frames)| frames.len()).sum::<usize>();
+    }
+    assert!(served > 10_000_000);
+    assert!(served < 35_000_000, "open bug 2.17: they got {served} bytes in a second");
 }

@@ -138,7 +138,13 @@ fn nothing_shows_an_order_before_its_instant() {
     let mut net = Net::new(7, 6).started();
     net.publish(0, 1, 100, Duration::ZERO);
     let fetch = Frame::Fetch {
-        fetch: Fetch { publisher: id(0), after: Sequence::ZERO, until: Sequence::MAX, limit_bytes: 9000 },
+        fetch: Fetch {
+            publisher: id(0),
+            after: Sequence::ZERO,
+            until: Sequence::MAX,
+            limit_bytes: 9000,
+            gap_us: 0,
+        },
     };
     while net.nodes[3].reads.is_empty() {
         assert!(net.records(0).iter().all(|record| matches!(record, Record::Signed(_))));
@@ -171,7 +177,13 @@ fn lag_while_prying(pry: impl Fn(Receipt) -> Vec<Frame<'static>>) -> Duration {
 #[test]
 fn only_the_proof_of_a_loss_gets_a_batch_sooner_than_waiting_for_a_digest() {
     let fetch = || Frame::Fetch {
-        fetch: Fetch { publisher: id(0), after: Sequence::ZERO, until: Sequence::MAX, limit_bytes: 9000 },
+        fetch: Fetch {
+            publisher: id(0),
+            after: Sequence::ZERO,
+            until: Sequence::MAX,
+            limit_bytes: 9000,
+            gap_us: 0,
+        },
     };
     let showing = |receipt| vec![Frame::Receipt { receipt: Box::new(receipt) }, fetch()];
     let guessing = |mut receipt: Receipt| {

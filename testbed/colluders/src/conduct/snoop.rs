@@ -87,8 +87,10 @@ impl Snoop {
         let Some(publisher) = in_turn(&self.busiest) else { return };
         let after = self.chains[&publisher].end;
         let mut frames = Vec::new();
-        Frame::Fetch { fetch: Fetch { publisher, after, until: Sequence::MAX, limit_bytes: 1 << 16 } }
-            .encode(&mut frames);
+        Frame::Fetch {
+            fetch: Fetch { publisher, after, until: Sequence::MAX, limit_bytes: 1 << 16, gap_us: 0 },
+        }
+        .encode(&mut frames);
         Frame::Follow { rest_ms: 0 }.encode(&mut frames);
         let frames = bytes::Bytes::from(frames);
         let asked = [Some(publisher), in_turn(&self.neighbours)].into_iter().flatten();

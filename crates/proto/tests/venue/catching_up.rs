@@ -1,0 +1,124 @@
+//! A node that lacks much: far away, behind a policer, or new to a long history.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use evencast_proto::Store;
+use evencast_types::{Rules, Sequence};
+
+use crate::faults::{heal, split};
+use crate::net::{Net, id, member, ms, roster};
+
+const PUBLISHER: usize = 0;
+const LATE: usize = 3;
+
+/// Three nodes in one city, and one more so far from them.
+fn venue(one_way_ms: u64, rules: Rules) -> Net {
+    let mut net = Net::new(4, 1);
+    net.roster = roster((0..4).map(member).collect(), rules);
+    (net.places_us, net.is_tapped) = (vec![0, 0, 0, one_way_ms * 1000], false);
+    net.started()
+}
+
+fn head(net: &mut Net, node: usize) -> Sequence {
+    net.core(node).store().last(id(PUBLISHER)).map_or(Sequence::ZERO, |batch| batch.header().end())
+}
+
+/// How many orders the late node lacks.
+fn lacks(net: &mut Net) -> u64 {
+    head(net, PUBLISHER).since(head(net, LATE))
+}
+
+/// So many orders of so many bytes every 10 ms.
+fn flow(net: &mut Net, orders: usize, bytes: usize, seconds: u64) {
+    for _ in 0..100 * seconds {
+        net.publish(PUBLISHER, orders, bytes, Duration::ZERO);
+        net.run(ms(10));
+    }
+}
+
+/// The late node's port has a bucket of so many datagrams, and gains one in each `refill`.
+fn run_policed(net: &mut Net, bucket: u32, refill: Duration, seconds: u32) {
+    let (clock, full_at) = (Rc::new(Cell::new(net.now)), Cell::new(net.now));
+    let now = Rc::clone(&clock);
+    net.passes = Box::new(move |_, to| {
+        let has_token = full_at.get() < now.get() + refill * bucket;
+        if to == LATE && has_token {
+            full_at.set(full_at.get().max(now.get()) + refill);
+        }
+        to != LATE || has_token
+    });
+    for _ in 0..5000 * seconds {
+        net.run(ms(1) / 5);
+        clock.set(net.now);
+    }
+    heal(net);
+}
+
+#[test]
+fn a_far_node_gains_on_a_flow_near_the_venues_rate() {
+    let mut net = venue(150, Rules::default());
+    net.kill(LATE);
+    flow(&mut net, 35, 4096, 3);
+    net.start(LATE);
+    flow(&mut net, 35, 4096, 7);
+    assert!(lacks(&mut net) < 3500, "it lacks {} orders", lacks(&mut net));
+}
+
+#[test]
+fn a_batch_that_is_larger_than_a_policers_bucket_gets_through() {
+    // 20, 2 and 0.8 Mbit/s.
+    for (bucket, refill_us) in [(15, 400), (4, 4000), (15, 10_000)] {
+        let mut net = venue(1, Rules::default());
+        net.publish(PUBLISHER, 300, 200, Duration::ZERO);
+        run_policed(&mut net, bucket, Duration::from_micros(refill_us), 10);
+        assert_eq!(lacks(&mut net), 0, "with a bucket of {bucket} and {refill_us} us a datagram");
+    }
+}
+
+/// The late node has been down for 200 s of trading at nine tenths of the rate.
+fn long_history(one_way_ms: u64, bytes: usize) -> Net {
+    let mut net = venue(one_way_ms, Rules { max_orders_per_s: 100, ..Rules::default() });
+    net.kill(LATE);
+    net.publish(PUBLISHER, 18_000, bytes, ms(11));
+    net.start(LATE);
+    net
+}
+
+#[test]
+fn history_that_most_peers_hold_comes_faster_than_the_venues_rate() {
+    let mut net = long_history(1, 20);
+    net.publish(PUBLISHER, 450, 20, ms(11));
+    assert!(lacks(&mut net) < 10, "it lacks {} orders", lacks(&mut net));
+}
+
+#[test]
+fn a_node_takes_no_order_while_most_peers_hold_history_that_it_lacks() {
+    let mut net = long_history(1, 1000);
+    for _ in 0..12 {
+        run_policed(&mut net, 100, ms(4), 5);
+        let health = net.core(LATE).health();
+        assert!(!health.caught_up && health.refusal.is_some(), "{health:?}");
+    }
+    assert!(lacks(&mut net) > 0, "the link is too good for this test");
+    net.wait_until_open();
+    assert_eq!(lacks(&mut net), 0);
+}
+
+#[test]
+fn orders_missed_in_a_partition_come_within_three_seconds_however_high_ids_go() {
+    let mut net = venue(1, Rules::default());
+    let founding = net.roster.clone();
+    net.set_roster(roster([0, 1, 2, 3, 60_000].map(member).into(), Rules::default()));
+    net.set_roster(founding);
+    net.run(ms(5000));
+    for _ in 0..3 {
+        split(&mut net, &[&[0, 1, 2]]);
+        net.publish(PUBLISHER, 10, 20, ms(1));
+        net.run(ms(3000));
+        heal(&mut net);
+        net.run(ms(3000));
+        assert_eq!(lacks(&mut net), 0);
+    }
+}
