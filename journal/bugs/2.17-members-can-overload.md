@@ -1,0 +1,24 @@
+# 2.17 Members or a stranger can overload a node, or stall an opening
+
+**Found by** the project's own hostile benchmark, and by a model that reviewed rosters and borrowing. It is partly open.
+
+## Mended
+
+| How it showed | Test |
+|---|---|
+| A stranger's made-up keys cleared the tables for checking members' signatures | `made_up_keys_push_out_no_members_table` |
+| Colluders who sent more shares kept a steady borrower out | `no_crowd_keeps_out_a_borrower_that_keeps_to_its_sure_places_or_swells_the_ticks_without_end` |
+| A member's empty bodies made a peer late | `no_flood_of_bodies_or_shares_from_one_member_makes_a_peer_late` |
+| A request for rosters cost far more than it was charged | `a_want_draws_one_window_of_pieces_at_most` |
+| Members that published without regard for others delayed everyone's orders | `colluders_that_cry_overload_and_stuff_make_no_honest_publisher_refuse` |
+
+## Open
+
+No fix was tried for these.
+
+- Four colluders can spend the reserve for catching up, and take a third of the core thread for 15 s in every 200. A source cannot tell them from four honest nodes that were away.
+  `four_colluders_get_no_more_history_than_thirty` in `crates/proto/tests/venue/admission.rs` shows it, and is expected to fail. The rest have no such test.
+- A volley of datagrams overflows a node's socket, and timed copies are lost. Only a filter before the socket could stop that.
+- Many members that each publish within their rations look like honest busy ones, and an honest publisher that sends as much is rationed with them.
+- Colluding witnesses can object falsely to an opening, and stall it at nodes that hold its stray, if the two groups together are over a third of the witnesses.
+- A peer that names a locality of its own gets whole bodies, which costs the publisher bandwidth.
