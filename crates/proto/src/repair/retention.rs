@@ -127,7 +127,7 @@ impl Retention {
             return;
         }
         let publisher = Some(fetch.publisher).filter(|id| !unanswered.contains(id));
-        let question = Frame::Fetch { fetch: Fetch { limit_bytes: 0, ..fetch } };
+        let question = Frame::Fetch { fetch: Fetch { limit_bytes: 0, gap_us: 0, ..fetch } };
         context.send_to_all(unanswered.iter().copied().chain(publisher), &question);
         self.poll = Some(Poll {
             after: fetch.after,

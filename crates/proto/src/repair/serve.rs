@@ -15,10 +15,9 @@ use crate::admission::{Account, Asker};
 use crate::context::Context;
 use crate::publish::calendar::link_ns;
 use crate::repair::catch_up::{MAX_WINDOW_BYTES, SLICE_BYTES};
+use crate::repair::spacer::Spacer;
 use crate::session::seal::sealed_bytes;
 use crate::store::{Mark, Reach, Store};
-use crate::repair::spacer::Spacer;
-use crate::store::{Mark, Store};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
 use crate::wire::batch::{Batch, Header};
@@ -186,9 +185,9 @@ impl Server {
     ) {
         let to = answer.asker.payer.id;
         context.counters.fetches_served += 1;
-        // A fetch that covers an earlier one's ground replaces it.
-        let is_other =
-            |it: &Answer| (it.fetched.publisher, it.until) != (answer.fetched.publisher, answer.until);
+        // A fetch that covers an earlier one's ground replaces it. A question about the head covers none.
+        let ground = |it: &Answer| (it.fetched.publisher, it.until, it.left_bytes == 0);
+        let is_other = |it: &Answer| ground(it) != ground(&answer);
         self.answers.retain(to, is_other);
         self.spacer.retain(to, is_other);
         let (payer, account) = (answer.asker.payer, Account::Requests);
@@ -328,7 +327,6 @@ impl Server {
         let sent = context.outbox.range(waiting..).map(|(_, frames)| sealed_bytes(frames.len()));
         let on_link_ns: u64 = sent.map(|bytes| u64::from(link_ns(bytes, self.link_mbit_s))).sum();
         self.link.charge(now, Duration::from_nanos(on_link_ns) * LINK_PARTS);
-        context.outbox.push_back((to, datagram.into()));
         let datagrams = (context.outbox.len() - waiting) as u32;
         if gap.is_zero() {
             return work + cost::SEND * datagrams;

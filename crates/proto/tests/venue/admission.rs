@@ -37,6 +37,17 @@ fn send_copy(arena: &mut Arena, batch: &Batch) {
     Piece::cut(batch).for_each(|piece| arena.send(from, &Frame::Copy { piece }.to_bytes()));
 }
 
+fn arena_with_history() -> Arena {
+    let (mut arena, mut previous) = (arena(), Place::default());
+    for _ in 0..300 {
+        let batch = batch(&arena, PUBLISHER, PUBLISHER, previous, 4000);
+        previous = batch.receipt().place();
+        send_copy(&mut arena, &batch);
+        arena.run(ms(1));
+    }
+    arena
+}
+
 fn packed(frame: &Frame<'_>) -> Vec<u8> {
     frame.to_bytes().repeat(MAX_FRAMES_BYTES / frame.to_bytes().len())
 }
@@ -136,13 +147,7 @@ fn a_datagram_full_of_empty_fetches_gets_a_few_answers_and_checks_no_signature()
 
 #[test]
 fn history_is_served_within_one_total_and_an_honest_fetch_goes_first() {
-    let (mut arena, mut previous) = (arena(), Place::default());
-    for _ in 0..300 {
-        let batch = batch(&arena, PUBLISHER, PUBLISHER, previous, 4000);
-        previous = batch.receipt().place();
-        send_copy(&mut arena, &batch);
-        arena.run(ms(1));
-    }
+    let mut arena = arena_with_history();
     let fetch = |until, limit_bytes| {
         Frame::Fetch {
             fetch: Fetch { publisher: id(PUBLISHER), after: Sequence::ZERO, until, limit_bytes, gap_us: 0 },
@@ -222,13 +227,7 @@ fn colluders_that_shake_hands_without_end_get_few_answers_and_an_honest_restart_
 #[test]
 #[should_panic(expected = "open bug 2.17")]
 fn four_colluders_get_no_more_history_than_thirty() {
-    let (mut arena, mut previous) = (arena(), Place::default());
-    for _ in 0..300 {
-        let batch = batch(&arena, PUBLISHER, PUBLISHER, previous, 4000);
-        previous = batch.receipt().place();
-        send_copy(&mut arena, &batch);
-        arena.run(ms(1));
-    }
+    let mut arena = arena_with_history();
     let (after, until) = (Sequence::ZERO, Sequence::MAX);
     let fetch = Fetch { publisher: id(PUBLISHER), after, until, limit_bytes: u32::MAX, gap_us: 0 };
     let mut served = 0;
@@ -239,4 +238,18 @@ fn four_colluders_get_no_more_history_than_thirty() {
     }
     assert!(served > 10_000_000);
     assert!(served < 35_000_000, "open bug 2.17: they got {served} bytes in a second");
+}
+
+#[test]
+fn a_question_about_the_head_does_not_end_the_answer_that_is_under_way() {
+    let mut arena = arena_with_history();
+    for (after, limit_bytes) in [(Sequence::ZERO, u32::MAX), (Sequence::MAX, 0)] {
+        let fetch = Fetch { publisher: id(PUBLISHER), after, until: Sequence::MAX, limit_bytes, gap_us: 0 };
+        arena.send(HONEST, &Frame::Fetch { fetch }.to_bytes());
+    }
+    arena.run(ms(500));
+    assert!(
+        arena
+            .has_sent(HONEST, |frame| matches!(frame, Frame::Repair { piece } if piece.end == Sequence(250)))
+    );
 }
