@@ -66,6 +66,10 @@ pub struct Net {
     /// Without it no reads are seen, and sessions are as in production.
     pub is_tapped: bool,
     pub sync_time: Duration,
+    /// What nodes are told of their links. The wires are no slower for it.
+    pub link_mbit_s: u32,
+    /// How much of the way to each peer earns no credit.
+    pub uncredited: Duration,
     pub loss: f64,
     /// The share of datagrams that also come a second time, up to 10 ms later.
     pub duplication: f64,
@@ -102,6 +106,8 @@ impl Net {
             route: RoutePolicy::Auto,
             is_tapped: true,
             sync_time: ms(1) / 2,
+            link_mbit_s: 25_000,
+            uncredited: Duration::ZERO,
             loss: 0.0,
             duplication: 0.0,
             passes: Box::new(|_, _| true),
@@ -153,10 +159,12 @@ impl Net {
             secret: self.nodes[node].secret.clone(),
             roster: self.roster.clone(),
             seed: self.rng.random(),
-            costs: WireCosts { copy_ns: 1000, threads: 1, link_mbit_s: 25_000 },
+            costs: WireCosts { copy_ns: 1000, threads: 1, link_mbit_s: self.link_mbit_s },
             route: self.route,
             estimator: Box::new(FixedDelays::ByPeer(
-                (0..self.nodes.len()).map(|to| self.delay(node, to)).collect(),
+                (0..self.nodes.len())
+                    .map(|to| self.delay(node, to).saturating_sub(self.uncredited))
+                    .collect(),
             )),
             store: MemoryStore::holding(&self.nodes[node].disk),
         };
