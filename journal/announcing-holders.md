@@ -40,5 +40,5 @@ A subscription that starts now is told at its start. If it were told at the firs
 The API took clients before it was given the roster, so a replay in a node's first moments could announce nobody. The roster is now one of its settings.
 
 ## What is left
-The look back can still be fooled, if the subscriber changes nodes while it stands on a batch that has two signatures. It also takes a held-back opening, over 256 held-back
-batches, or a log that begins with them. This was reasoned, and never seen.
+A tester showed that a held-back opening fools the look back ([bug 8.10](bugs/8.10-new-holder-is-never-told.md)). The node now tells again if a holder's
+first epoch is short. Over 256 held-back batches would still fool it. That was reasoned, and never seen.

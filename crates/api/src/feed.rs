@@ -4,6 +4,7 @@ use evencast_client::{Event, Order, Positions};
 use evencast_proto::MAX_UNCONFIRMED;
 use evencast_proto::batch::{Batch, Header};
 use evencast_proto::fork::{Fork, ForkKind};
+use evencast_proto::jumps::Jump;
 use evencast_proto::store::Record;
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -52,6 +53,25 @@ impl Feed {
         if self.position(publisher).saturating_sub(header.end().0) > MAX_UNCONFIRMED {
             self.next.insert(publisher, to);
             emit(Event::Gap { publisher, from: 0, to });
+        }
+    }
+
+    /// Call it before each record. If a gap lies before it, the gap may hold the opening that gave up the subscriber's
+    /// last orders.
+    pub fn check_gap(
+        &mut self,
+        record: &Record,
+        jump_over: impl FnOnce(NodeId, Sequence) -> Option<Jump>,
+        emit: impl FnMut(Event),
+    ) {
+        if let Record::Batch { batch, .. } = record
+            && let Header { publisher, previous, .. } = *batch.header()
+            && let next = Sequence(self.position(publisher))
+            && next < previous.end
+            && let Some(jump) = jump_over(publisher, next).filter(|jump| jump.to <= previous.end)
+        {
+            self.next.insert(publisher, jump.from.0);
+            abandon(publisher, jump.from.0, next.0, emit);
         }
     }
 
@@ -106,16 +126,7 @@ impl Feed {
             emit(Event::Gap { publisher, from: next, to: previous_end });
         }
         if previous_end < next && next < header.first.0 {
-            emit(Event::Abandoned { publisher, from: previous_end, to: next });
-            // The subscriber followed a whole epoch that was lost, and that may have passed over orders which stand
-            // again. Only the subscriber can know which. If it does, it subscribes anew and never reads this.
-            if next - previous_end > MAX_UNCONFIRMED && previous_end > 0 {
-                emit(Event::Gap {
-                    publisher,
-                    from: previous_end.saturating_sub(MAX_UNCONFIRMED),
-                    to: previous_end,
-                });
-            }
+            abandon(publisher, previous_end, next, &mut emit);
         }
         if header.is_opening() && next < header.first.0 {
             emit(Event::Restart { publisher, next: header.first.0 });
@@ -145,6 +156,15 @@ impl Feed {
             self.next.insert(publisher, from);
             emit(Event::Abandoned { publisher, from, to: next });
         }
+    }
+}
+
+fn abandon(publisher: NodeId, from: u64, to: u64, mut emit: impl FnMut(Event)) {
+    emit(Event::Abandoned { publisher, from, to });
+    // The subscriber followed a whole epoch that was lost, and that may have passed over orders which stand again.
+    // Only the subscriber can know which. If it does, it subscribes anew and never reads this.
+    if to - from > MAX_UNCONFIRMED && from > 0 {
+        emit(Event::Gap { publisher, from: from.saturating_sub(MAX_UNCONFIRMED), to: from });
     }
 }
 

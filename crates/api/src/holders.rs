@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use evencast_client::{Event, Positions};
 use evencast_proto::Production;
-use evencast_proto::batch::Batch;
+use evencast_proto::batch::{Batch, Header};
 use evencast_proto::store::Record;
 use evencast_store::Reader;
 use evencast_types::{NodeId, Roster, Sequence};
@@ -28,26 +28,45 @@ pub struct Holders {
     tally: Arc<Tally>,
     /// The last holder of each publisher that the subscriber has been told of.
     told: FxHashMap<NodeId, u32>,
+    doubts: FxHashMap<NodeId, Doubt>,
+}
+
+/// The subscriber is in a holder's first epoch. If another opens soon, the first may have been the last holder's, and
+/// only signed again, so the subscriber may never have been told.
+struct Doubt {
+    batches_left: usize,
+    last_holder: Option<u32>,
 }
 
 impl Holders {
     /// A subscriber that has come as far as `cursor` was told of its holders on the way. It may read the disk.
     pub fn at(cursor: &Positions, context: &Context) -> Self {
         let (roster, tally) = (Arc::clone(&context.roster), Arc::clone(&context.tally));
-        let mut holders = Self { roster, tally, told: FxHashMap::default() };
+        let mut holders = Self { roster, tally, told: FxHashMap::default(), doubts: FxHashMap::default() };
         let roster = context.roster.load();
         for (&publisher, &next) in cursor {
-            if holders.awaits_any(&roster, publisher)
-                && let Some(batch) = surely_passed(&context.log, publisher, Sequence(next))
-            {
-                holders.learn(&roster, &batch);
+            if !holders.awaits_any(&roster, publisher) {
+                continue;
+            }
+            let passed = look_back(&context.log, publisher, Sequence(next));
+            let Some(earliest) = passed.last() else { continue };
+            if earliest.header().is_opening() {
+                let before = earliest.header().previous.end;
+                let _ = context.log.read_back(publisher, before, &mut |batch| {
+                    holders.learn(&roster, &batch);
+                    ControlFlow::Break(())
+                });
+                holders.learn_from_opening(&roster, earliest, passed.len());
+            } else {
+                holders.learn(&roster, earliest);
             }
         }
         holders
     }
 
     /// For a subscriber that starts now, and so has come no way.
-    pub fn recap(&self, cursor: &Positions) -> impl Iterator<Item = Event> {
+    pub fn recap(&mut self, cursor: &Positions) -> impl Iterator<Item = Event> {
+        self.doubts.clear();
         cursor.iter().filter_map(|(&publisher, &next)| {
             Some(Event::KeyReplaced { publisher, next, roster: *self.told.get(&publisher)? })
         })
@@ -60,6 +79,9 @@ impl Holders {
         for (index, record) in records.iter().enumerate() {
             let Record::Batch { batch, .. } = record else { continue };
             let header = batch.header();
+            if header.end().0 > feed.position(header.publisher) {
+                self.settle_doubt(header);
+            }
             if !self.awaits_any(&roster, header.publisher) {
                 continue;
             }
@@ -67,7 +89,7 @@ impl Holders {
                 unseen.entry(header.publisher).or_default().push((index, batch));
             } else if header.is_opening() {
                 // This node was behind the subscriber.
-                self.learn(&roster, batch);
+                self.learn_from_opening(&roster, batch, 1);
             }
         }
         let mut events = Vec::new();
@@ -88,6 +110,26 @@ impl Holders {
         }
         events.sort_unstable_by_key(|&(index, _)| std::cmp::Reverse(index));
         events
+    }
+
+    fn learn_from_opening(&mut self, roster: &Roster, opening: &Batch, batches_passed: usize) {
+        let publisher = opening.header().publisher;
+        let last_holder = self.told.get(&publisher).copied();
+        if self.learn(roster, opening).is_some() {
+            let batches_left = MOST_HELD_BACK.saturating_sub(batches_passed);
+            self.doubts.insert(publisher, Doubt { batches_left, last_holder });
+        }
+    }
+
+    fn settle_doubt(&mut self, unseen: &Header) {
+        let publisher = unseen.publisher;
+        let Some(Doubt { batches_left, last_holder }) = self.doubts.remove(&publisher) else { return };
+        if unseen.is_opening() {
+            self.told.remove(&publisher);
+            self.told.extend(last_holder.map(|holder| (publisher, holder)));
+        } else if let Some(batches_left) = batches_left.checked_sub(1) {
+            self.doubts.insert(publisher, Doubt { batches_left, last_holder });
+        }
     }
 
     fn awaits_any(&self, roster: &Roster, publisher: NodeId) -> bool {
@@ -115,15 +157,15 @@ impl Holders {
     }
 }
 
-/// A batch whose holder the subscriber met on its way to `next`: the opening of its epoch, or one far enough back. The
-/// last few would not do. A new holder signs again what the old one held back, and another node may have the old signature.
-fn surely_passed(log: &Reader, publisher: NodeId, next: Sequence) -> Option<Batch> {
-    let (mut earliest, mut count) = (None, 0);
+/// The batches before `next`, the latest first, back to the opening of their epoch or far enough. The last few would not
+/// do. A new holder signs again what the old one held back, and another node may have the old signature.
+fn look_back(log: &Reader, publisher: NodeId, next: Sequence) -> Vec<Batch> {
+    let mut passed = Vec::new();
     let read = log.read_back(publisher, next, &mut |batch| {
-        count += 1;
-        let is_sure = earliest.insert(batch).header().is_opening() || count > MOST_HELD_BACK;
-        if is_sure { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        let is_enough = batch.header().is_opening() || passed.len() >= MOST_HELD_BACK;
+        passed.push(batch);
+        if is_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
     // To be told of a holder again does less harm than never to be.
-    read.ok().and(earliest)
+    read.map_or_else(|_| Vec::new(), |()| passed)
 }

@@ -65,6 +65,7 @@ impl Server {
             roster: Arc::clone(&shared.roster),
             silences: silence::Listener::new(log.clone(), Instant::now()),
             log,
+            may_lack_rosters: settings.may_lack_rosters,
             encoded: Arc::default(),
             registry: poll.registry().try_clone()?,
             welcome: Welcome { version: VERSION, node: settings.node, venue: settings.roster.name().into() },
@@ -170,6 +171,7 @@ impl Server {
             (take(&mut news.answers), take(&mut news.replies), take(&mut news.health_changes))
         };
         for health in health_changes {
+            self.context.may_lack_rosters &= !health.caught_up;
             if health != std::mem::replace(&mut self.context.health, health) {
                 self.connections.values().for_each(|connection| lock(connection).handle_health(health));
             }

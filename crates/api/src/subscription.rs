@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use evencast_client::{CloseReason, Event, Message, Positions};
-use evencast_proto::batch::Header;
 use evencast_proto::fork::ForkKind;
 use evencast_proto::store::Record;
 use evencast_store::{Halt, Reader, Tail};
@@ -50,7 +49,7 @@ impl Subscription {
             }
         };
         let mut feed = Feed::new(cursor.clone());
-        let holders = Holders::at(&cursor, context);
+        let mut holders = Holders::at(&cursor, context);
         wire.send(&Message::Subscribed { cursor: cursor.clone() });
         // No batch follows an equivocation, so no cursor can say whether the subscriber has heard of it.
         for fork in log.forks().into_iter().filter(|fork| fork.kind() == ForkKind::Equivocated) {
@@ -106,13 +105,17 @@ impl Subscription {
         let wall = clock::wall();
         let mut announcements = self.holders.announce(&self.records, &self.feed);
         for (index, mut record) in self.records.drain(..).enumerate() {
+            self.feed.check_gap(
+                &record,
+                |publisher, next| self.log.jump_over(publisher, next),
+                |event| emit(wire, event),
+            );
             if let Record::Batch { batch, arrived, arrival } = &mut record {
                 if matches!(arrival, Arrival::OnTime | Arrival::Late) && *arrived > self.opened {
                     self.feed.check_against_news(batch.header(), |event| emit(wire, event));
                 }
-                let Header { instant, .. } = *batch.header();
                 // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.
-                *arrival = arrival.when_had(wall, instant, *arrived);
+                *arrival = arrival.when_had(wall, batch.header().instant, *arrived);
                 if let Some((_, event)) = announcements.pop_if(|(before, _)| *before == index) {
                     emit(wire, event);
                 }
@@ -120,7 +123,11 @@ impl Subscription {
             match record {
                 _ if is_replay => {
                     let mut read = Ok(None);
-                    let batch_after = |publisher, end| {
+                    let batch_after = |publisher, end: Sequence| {
+                        // The log still shows what lay before a gap as if it were in the chain.
+                        if self.log.jump_over(publisher, end + 1).is_some() {
+                            return None;
+                        }
                         read = self.log.batch_after(publisher, end);
                         read.clone().ok().flatten()
                     };

@@ -11,7 +11,7 @@ use crate::signed::write_bare_chain;
 use crate::venue::{Venue, read_venue_file};
 
 /// Where a node keeps the newest roster that it has seen. It is a venue file like any other.
-fn kept_venue_file(data_dir: &Path) -> PathBuf {
+pub fn kept_venue_file(data_dir: &Path) -> PathBuf {
     data_dir.join("rosters.toml")
 }
 

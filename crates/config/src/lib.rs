@@ -16,7 +16,9 @@ mod written;
 
 pub use edit::VenueEdit;
 pub use file::{FileError, lock_directory_of, replace};
-pub use in_force::{history_for, keep_chain, read_newest_venue, read_venue_at_start, with_kept_rosters};
+pub use in_force::{
+    history_for, keep_chain, kept_venue_file, read_newest_venue, read_venue_at_start, with_kept_rosters,
+};
 pub use key::{generate_key, read_key, replace_key, write_key, write_key_like};
 pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_new_credential};
 pub use post::PostConfig;

@@ -6,6 +6,7 @@
 
 pub mod crypto;
 pub mod fairness;
+pub mod jumps;
 pub mod post;
 pub mod store;
 pub mod wire;

@@ -4,6 +4,7 @@ use std::ops::ControlFlow;
 
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 
+use crate::wire::Jump;
 use crate::wire::batch::{Batch, Place};
 use crate::wire::fork::Fork;
 
@@ -67,6 +68,8 @@ pub struct Word {
     pub keeps_past: bool,
     /// This node has found that enough witnesses hold the chain up to here for no opening in it to be refused.
     pub settled: Sequence,
+    /// Peers say that the hole which this node is about to give up holds an opening with this jump.
+    pub missed: Jump,
     /// It has had proof that the publisher gave one number two meanings.
     pub bars: bool,
     /// The publisher has left, and its witnesses have agreed that its chain ends with the last batch in this log.
@@ -130,6 +133,9 @@ pub trait Store: Send {
 
     /// The hole is past the venue's retention, so readers take it for a gap.
     fn give_up(&mut self, hole: Hole);
+
+    /// The jump in `publisher`'s chain that strands `position`. The latest jumps are kept past retention.
+    fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump>;
 
     /// The last batch of `publisher`'s chain.
     fn last(&self, publisher: NodeId) -> Option<Batch>;

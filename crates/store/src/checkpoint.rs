@@ -3,6 +3,7 @@
 
 use bytes::{Buf, BufMut};
 
+use evencast_proto::jumps::{Jump, Jumps};
 use evencast_types::{NodeId, Sequence};
 
 use crate::entry::{Entry, Salt};
@@ -13,6 +14,8 @@ pub const POSITION_LIMIT: u64 = 1 << 62;
 
 /// It stands in place of a position, before what is known of a chain's gap and mends.
 const CHAIN_NOTE: u64 = u64::MAX;
+/// And this before a chain's jumps.
+const JUMPS_NOTE: u64 = u64::MAX - 1;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Checkpoint {
@@ -45,6 +48,12 @@ impl Checkpoint {
             out.put_u64_le(chain.floor.0);
             put_waypoints(&mut out, chain.mends.iter().map(|(&end, &position)| Waypoint { end, position }));
         }
+        for (publisher, jumps) in &self.index.jumps.0 {
+            out.put_u64_le(JUMPS_NOTE);
+            out.put_u16_le(publisher.0);
+            out.put_u32_le(jumps.len() as u32);
+            jumps.iter().flat_map(|jump| [jump.from, jump.to]).for_each(|number| out.put_u64_le(number.0));
+        }
         out.put_u32_le(salt.checksum(0, &out));
         out
     }
@@ -64,7 +73,16 @@ impl Checkpoint {
                 })
                 .collect()
         };
+        let mut jumps = Jumps::default();
         while !bytes.is_empty() {
+            if let Some(rest) = bytes.strip_prefix(&JUMPS_NOTE.to_le_bytes()) {
+                bytes = rest;
+                let (publisher, count) = (NodeId(bytes.try_get_u16_le().ok()?), bytes.try_get_u32_le().ok()?);
+                let mut number = || bytes.try_get_u64_le().ok().map(Sequence);
+                let list = (0..count).map(|_| Some(Jump { from: number()?, to: number()? }));
+                jumps.0.insert(publisher, list.collect::<Option<_>>()?);
+                continue;
+            }
             if let Some(rest) = bytes.strip_prefix(&CHAIN_NOTE.to_le_bytes()) {
                 bytes = rest;
                 let chain = index.chains.get_mut(&NodeId(bytes.try_get_u16_le().ok()?))?;
@@ -81,7 +99,7 @@ impl Checkpoint {
                 chain.waypoints = waypoints(&mut bytes)?.into();
             }
         }
-        Some(Self { position, index })
+        Some(Self { position, index: Index { jumps, ..index } })
     }
 }
 

@@ -3,6 +3,7 @@
 use bytes::{Buf, BufMut, Bytes};
 use evencast_proto::batch::{Batch, Header, MAX_BATCH_BYTES};
 use evencast_proto::fork::Fork;
+use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Record, Word};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 
@@ -10,8 +11,8 @@ use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 const PREFIX_BYTES: usize = 9;
 /// The link back, the time of arrival and its manner.
 const BATCH_NOTE_BYTES: usize = 17;
-/// The publisher, four sequence numbers and three flags.
-const WORD_BYTES: usize = 37;
+/// The publisher, six sequence numbers and three flags.
+const WORD_BYTES: usize = 53;
 pub const MAX_FRAME_BYTES: usize = PREFIX_BYTES + BATCH_NOTE_BYTES + MAX_BATCH_BYTES;
 
 const SIGNED: u8 = 1;
@@ -118,13 +119,16 @@ impl Entry {
                 acknowledged,
                 whole_from,
                 settled,
+                missed,
                 bars,
                 is_final,
                 keeps_past,
             }) => {
                 out.put_u8(WORD);
                 out.put_u16_le(publisher.0);
-                [promised, acknowledged, whole_from, settled].iter().for_each(|it| out.put_u64_le(it.0));
+                [promised, acknowledged, whole_from, settled, &missed.from, &missed.to]
+                    .iter()
+                    .for_each(|it| out.put_u64_le(it.0));
                 out.put_slice(&[*bars, *is_final, *keeps_past].map(u8::from));
             }
         }
@@ -167,6 +171,7 @@ impl Entry {
                 acknowledged: Sequence(frame.get_u64_le()),
                 whole_from: Sequence(frame.get_u64_le()),
                 settled: Sequence(frame.get_u64_le()),
+                missed: Jump { from: Sequence(frame.get_u64_le()), to: Sequence(frame.get_u64_le()) },
                 bars: flag(frame.get_u8())?,
                 is_final: flag(frame.get_u8())?,
                 keeps_past: flag(frame.get_u8())?,

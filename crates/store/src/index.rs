@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use evencast_proto::batch::{Batch, Header};
+use evencast_proto::jumps::Jumps;
 use evencast_proto::store::Record;
 use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
@@ -93,6 +94,7 @@ pub struct Index {
     pub unsent: Vec<Entry>,
     pub forks: BTreeMap<NodeId, Entry>,
     pub words: FxHashMap<NodeId, Entry>,
+    pub jumps: Jumps,
 }
 
 impl Index {
@@ -104,6 +106,7 @@ impl Index {
             unsent: Vec::new(),
             forks: BTreeMap::new(),
             words: FxHashMap::default(),
+            jumps: Jumps::default(),
         }
     }
 
@@ -115,6 +118,9 @@ impl Index {
     }
 
     pub fn apply(&mut self, entry: Entry) {
+        if !entry.is_mend {
+            self.jumps.apply(&entry.record);
+        }
         match &entry.record {
             Record::Signed(_) => self.unsent.push(entry),
             Record::Fork { .. } => drop(self.forks.insert(entry.publisher(), entry)),

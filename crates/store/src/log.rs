@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
+use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Hole, Mark, Reach, Record, Store, Unreadable, Visit, Word};
 use evencast_proto::{ID_MEMORY, RETRY_MEMORY};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
@@ -228,6 +229,10 @@ impl Store for Log {
         let (publisher, end) = (hole.publisher, hole.last.end);
         tracing::warn!(%publisher, %end, "no peer retains a batch that the log has lost; readers see a gap");
         self.shared().change_damage(&mut self.shared().state.lock(), |damage| damage.give_up(hole));
+    }
+
+    fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
+        self.reader.jump_over(publisher, position)
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
+use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Record, Unreadable, Visit};
 use evencast_types::{NodeId, Sequence};
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,11 @@ impl Reader {
     /// Visits the retained batches of `publisher`'s chain that end by `end`, the latest first. It may read the disk.
     pub fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
         self.shared.visit_chain_back(publisher, end, visit)
+    }
+
+    /// The jump in `publisher`'s chain that strands `position`, even if its opening is past retention.
+    pub fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
+        self.shared.state.lock().index.jumps.over(publisher, position)
     }
 
     /// The last fork recorded for each publisher.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
+use evencast_proto::jumps::{Jump, Jumps};
 use evencast_proto::store::{Hole, Mark, Record, Store, Unreadable, Visit, Word};
 use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
@@ -302,6 +303,13 @@ impl Store for Disk {
 
     fn give_up(&mut self, _: Hole) {
         unreachable!("this disk has no holes");
+    }
+
+    /// A disk that keeps no records knows of none.
+    fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
+        let mut jumps = Jumps::default();
+        self.records().iter().for_each(|record| jumps.apply(record));
+        jumps.over(publisher, position)
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

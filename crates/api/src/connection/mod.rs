@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use evencast_client::{CloseReason, Event, Health, Message, Terms};
+use evencast_client::{CloseReason, Event, Health, Message, Positions, Terms};
 use evencast_types::WallTime;
 use mio::{Interest, Token};
 
@@ -71,6 +71,8 @@ pub struct Connection {
     /// For the next frame.
     terms: Terms,
     was_refused: Arc<AtomicBool>,
+    /// Where a subscription is to start, until it can.
+    wanted_start: Option<Option<Positions>>,
     subscription: Option<Subscription>,
 }
 
@@ -90,6 +92,7 @@ impl Connection {
             acks: Acks::default(),
             terms: Terms::default(),
             was_refused: Arc::default(),
+            wanted_start: None,
             subscription: None,
         })
     }
@@ -111,7 +114,7 @@ impl Connection {
     }
 
     pub fn is_subscribed(&self) -> bool {
-        self.subscription.is_some()
+        self.subscription.is_some() || (self.wanted_start.is_some() && self.is_streaming())
     }
 
     /// Called on the core thread or a writer. True if the server's thread must take over.
@@ -144,6 +147,7 @@ impl Connection {
     fn try_turn(&mut self, context: &mut Context) -> io::Result<bool> {
         let has_input = self.take_input(context)?;
         if self.phase == Phase::Streaming {
+            self.open_subscription(context);
             self.acks.release(context.marks, |message| self.wire.send(&message));
             if self.is_feed_due()
                 && let Some(subscription) = &mut self.subscription

@@ -236,8 +236,15 @@ impl Connection {
         if self.is_subscribed() {
             return self.reject("a connection holds one subscription", context);
         }
-        self.subscription = Some(Subscription::open(from, context, &mut self.wire));
-        context.subscribers_changed = true;
+        self.wanted_start = Some(from);
+        self.open_subscription(context);
+    }
+
+    pub(super) fn open_subscription(&mut self, context: &mut Context) {
+        if let Some(from) = self.wanted_start.take_if(|_| !context.may_lack_rosters) {
+            self.subscription = Some(Subscription::open(from, context, &mut self.wire));
+            context.subscribers_changed = true;
+        }
     }
 
     fn reject(&mut self, detail: &str, context: &Context) {

@@ -109,6 +109,17 @@ async fn an_order_that_the_new_holder_signed_again_does_not_show_that_a_subscrib
 }
 
 #[tokio::test]
+async fn nor_does_an_opening_that_the_new_holder_signed_again() {
+    let (rig, mut chain) = (with_holders(2), Chain::new(1));
+    append(&rig, epoch(&mut chain, 1, 500, 1));
+    for first in [1_000, 2_000, 3_000] {
+        append(&rig, epoch(&mut chain, 2, first, 1));
+    }
+    assert_eq!(told(&mut subscribe(&rig, Some(1_001)).await, 3_000).await, [(2, 2_000)]);
+    assert_eq!(told(&mut subscribe(&rig, Some(2_001)).await, 3_000).await, []);
+}
+
+#[tokio::test]
 async fn a_subscriber_that_starts_now_is_told_of_todays_holder_once() {
     let (rig, mut chain) = (with_holders(2), Chain::new(1));
     append(&rig, epoch(&mut chain, 1, 1_000, 1));

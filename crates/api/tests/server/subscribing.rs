@@ -3,7 +3,8 @@ use evencast_client::{
     Start, Subscriber,
 };
 use evencast_proto::fork::Fork;
-use evencast_proto::store::Record;
+use evencast_proto::jumps::Jump;
+use evencast_proto::store::{Record, Word};
 
 use evencast_types::Sequence;
 
@@ -237,6 +238,49 @@ async fn only_bare_positions_get_a_gap_where_orders_may_have_been_revived() {
         })
         .await;
         assert_eq!(news, if is_bare { Err(true) } else { Ok(101) });
+    }
+}
+
+#[tokio::test]
+async fn a_gap_does_not_hide_an_abandonment() {
+    for has_followed_a_lost_epoch in [false, true] {
+        let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+        let mut subscriber = subscribe(&rig, Start::Now).await;
+        rig.append(handed_over(chain.open(100, [1], b"x")));
+        let first = if has_followed_a_lost_epoch { 500 } else { 101 };
+        rig.append(handed_over(chain.clone().open(first, [2], b"x")));
+        expect(&mut subscriber, [(1, false), (2, false)]).await;
+
+        chain.open(900, [3], b"past retention");
+        let (publisher, missed) = (NodeId(1), Jump { from: Sequence(101), to: Sequence(900) });
+        rig.append(Record::Word(Word { publisher, missed, ..Word::default() }));
+        rig.append(handed_over(chain.next([2], b"x")));
+        for told in [
+            Event::Abandoned { publisher, from: 101, to: first + 1 },
+            Event::Gap { publisher, from: 101, to: 901 },
+        ] {
+            next_where(&mut subscriber, |event| (event == told).then_some(())).await;
+        }
+        expect(&mut subscriber, [(2, true)]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_may_lack_rosters_starts_no_subscription_until_it_has_caught_up() {
+    let mut rig = Rig::unix();
+    rig.settings.may_lack_rosters = true;
+    rig.restart();
+    let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
+    connection.send(&Request::Subscribe { from: None });
+    connection.send(&Request::Publish { id: OrderId(1), order: "buy".into() });
+    let mut has_caught_up = false;
+    loop {
+        match connection.receive().await.unwrap() {
+            Message::Confirmed { .. } => rig.core().link().set_health(evencast_client::Health::GOOD),
+            Message::Event(Event::Health(health)) => has_caught_up = health.caught_up,
+            Message::Subscribed { .. } => break assert!(has_caught_up),
+            _ => {}
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use evencast_distance::Estimator;
-use evencast_types::{Instant, MAX_ORDER_BYTES, NodeId, Now, OrderId, Refusal, Sequence};
+use evencast_types::{Instant, MAX_ORDER_BYTES, NodeId, Now, OrderId, Refusal, Sequence, WallTime};
 
 use crate::admission::cost;
 use crate::admission::pace::{Pace, rate_cost};
@@ -29,6 +29,8 @@ const SLOW_DISK: Duration = Duration::from_millis(100);
 /// Orders are refused while a burst is this far behind its instant.
 const SLOW_WIRE: Duration = Duration::from_millis(100);
 const LONGEST_SYNC_ALLOWANCE: Duration = Duration::from_millis(2);
+/// Only a step of the clock sets an instant back by more than this, and such a step is followed.
+const CLOCK_STEP: Duration = Duration::from_secs(1);
 const MOVED_AFTER: Duration = Duration::from_millis(1);
 
 struct Syncing {
@@ -63,6 +65,8 @@ pub(crate) struct Publisher {
     tip: Place,
     draft: Draft,
     closed_at: Instant,
+    /// The instant in the last header.
+    stamped: WallTime,
     /// When the ration lets the draft close.
     turn: Instant,
     syncing: VecDeque<Syncing>,
@@ -101,6 +105,7 @@ impl Publisher {
             tip: Place::default(),
             draft: Draft::default(),
             closed_at: Instant::ZERO,
+            stamped: WallTime::ZERO,
             turn: Instant::ZERO,
             syncing: VecDeque::new(),
             booking: None,
@@ -313,13 +318,11 @@ impl Publisher {
         let route = self.planner.choose_route(now.mono, draft.batch_bytes());
         let instant = self.planner.forecast(now.mono + self.sync_time, route);
         let first = self.first.expect("only an open publisher has a draft");
-        let header = Header {
-            publisher: context.me,
-            previous: self.tip,
-            first,
-            count: 0,
-            instant: self.planner.stamp(*now, instant),
-        };
+        // Readers sort by instant, and a batch is never booked ahead of the one before it.
+        let stamp = self.planner.stamp(*now, instant);
+        self.stamped = if self.stamped - stamp < CLOCK_STEP { stamp.max(self.stamped) } else { stamp };
+        let header =
+            Header { publisher: context.me, previous: self.tip, first, count: 0, instant: self.stamped };
         let batch = draft.sign::<S>(header, &self.secret, context.roster.name());
         self.tip = batch.receipt().place();
         (self.first, self.closed_at) = (Some(self.tip.end), now.mono);

@@ -242,7 +242,7 @@ impl Repair {
         let mut is_gone =
             |end: Sequence| head < end && want.retention.is_gone(now.mono, context, publisher, head..end);
         if waiting_after.is_some_and(&mut is_gone) {
-            streams.skip_hole::<S>(now, context, publisher);
+            streams.skip_hole::<S>(now, context, publisher, want.retention.missed_jump());
             want.start_afresh();
         } else {
             while streams.frontier(publisher).is_some_and(&mut is_gone) {

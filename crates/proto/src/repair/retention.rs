@@ -9,7 +9,7 @@ use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::confirm::jury::witnesses_of;
 use crate::context::{Context, quorum};
-use crate::wire::{Fetch, Fetched, Frame};
+use crate::wire::{Fetch, Fetched, Frame, Jump};
 
 const POLL_SIZE: usize = 12;
 const POLL_AFTER_REFUSALS: u32 = 8;
@@ -30,6 +30,8 @@ struct Poll {
     needed: usize,
     /// Where retention begins at those who say that the hole is past it.
     floors: Vec<Sequence>,
+    /// The jumps over `after` that they name.
+    jumps: Vec<Jump>,
     /// Where the chain ends at each.
     heads: Vec<Sequence>,
     /// Where retention begins at the publisher, if it no longer has the hole either.
@@ -135,6 +137,7 @@ impl Retention {
             needed: quorum(unanswered.len()).max(1),
             unanswered,
             floors: Vec::new(),
+            jumps: Vec::new(),
             heads: Vec::new(),
             publishers_floor: None,
             until: now + POLL_LIFE,
@@ -149,11 +152,19 @@ impl Retention {
         if let Some(place) = poll.unanswered.iter().position(|&peer| peer == from) {
             poll.unanswered.swap_remove(place);
             poll.floors.extend(floor);
+            poll.jumps.extend(Some(fetched.jump).filter(|jump| jump.strands(poll.after)));
             poll.heads.push(fetched.head);
         }
         if from == fetched.publisher {
             poll.publishers_floor = floor;
         }
+    }
+
+    /// The jump over this node's head, if most of the poll name it. The head is then of orders that were given up.
+    pub fn missed_jump(&self) -> Option<Jump> {
+        let poll = self.poll.as_ref()?;
+        let drawn = poll.heads.len() + poll.unanswered.len();
+        poll.jumps.iter().copied().find(|jump| 2 * poll.jumps.iter().filter(|&it| it == jump).count() > drawn)
     }
 
     /// Whether most peers have nothing past `head` either. What too few witnesses hold to prove it, two thirds of them

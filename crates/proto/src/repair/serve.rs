@@ -21,7 +21,7 @@ use crate::store::{Mark, Reach, Store};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
 use crate::wire::batch::{Batch, Header};
-use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece};
+use crate::wire::{Fetch, Fetched, Frame, Head, Jump, MAX_FRAMES_BYTES, Piece};
 
 /// While a few peers catch up, answers take one part in this many of the core thread: about 500 Mbit/s.
 const QUICK_PARTS: u32 = 3;
@@ -71,7 +71,7 @@ impl Answer {
         head: Sequence,
         asker: Asker,
     ) -> Self {
-        let fetched = Fetched { publisher, after, sent: after, head, floor: after };
+        let fetched = Fetched { publisher, after, sent: after, head, floor: after, jump: Jump::default() };
         Self {
             until,
             back_from: None,
@@ -313,6 +313,8 @@ impl Server {
         };
         if let Some(oldest) = oldest.filter(|it| it.end() <= head) {
             fetched.floor = oldest.previous.end.max(after);
+            let jump = fetched.is_trimmed().then(|| streams.store.jump_over(publisher, after));
+            fetched.jump = jump.flatten().unwrap_or_default();
         }
         if read == Ok(Reach::MoreSoon) && bytes < left_bytes {
             (has_more, work) = (true, work.max(DISK_POLL));

@@ -9,6 +9,7 @@ use crate::ID_MEMORY;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::{Record, Store, Word};
+use crate::wire::Jump;
 use crate::wire::batch::{Header, Place, Receipt};
 use crate::wire::fork::{Fork, ForkKind};
 
@@ -41,8 +42,15 @@ impl<L: Store> Streams<L> {
         }
     }
 
-    /// Gives up on the hole before the first waiting batch. Subscribers see it as a gap.
-    pub fn skip_hole<S: Suite>(&mut self, now: Now, context: &mut Context, publisher: NodeId) {
+    /// Gives up on the hole before the first waiting batch. Subscribers see it as a gap, after an abandonment if the hole
+    /// holds a `missed` jump over the head.
+    pub fn skip_hole<S: Suite>(
+        &mut self,
+        now: Now,
+        context: &mut Context,
+        publisher: NodeId,
+        missed: Option<Jump>,
+    ) {
         let Some(first) = self.first_waiting(publisher).map(|batch| *batch.header()) else { return };
         assert!(first.previous.end > self.head(publisher).end, "there is no hole");
         let checked = self.waiting.remove(publisher, first.end()).expect("it is waiting");
@@ -51,7 +59,10 @@ impl<L: Store> Streams<L> {
         let moved_at = self.streams[publisher.index()].named_at;
         let keeps_past =
             self.present_since.is_some_and(|since| since <= moved_at || now.mono >= since + ID_MEMORY);
-        self.give_word(Word { whole_from: first.previous.end, keeps_past, ..self.word(publisher) });
+        let word = Word { whole_from: first.previous.end, keeps_past, ..self.word(publisher) };
+        let missed = missed.filter(|it| it.to <= first.previous.end).unwrap_or_default();
+        self.give_word(Word { missed, ..word });
+        self.give_word(word);
         self.hand_over(now, context, checked);
         self.drain::<S>(now, context, publisher);
     }

@@ -280,6 +280,12 @@ record! {
 }
 
 record! {
+    /// The numbers that an opening passed over. The default is none.
+    #[derive(Default)]
+    Jump { from: Sequence, to: Sequence }
+}
+
+record! {
     /// Ends the answer to a fetch.
     Fetched {
         publisher: NodeId,
@@ -289,6 +295,8 @@ record! {
         head: Sequence,
         /// Where the batches that are kept here begin, or `after` if they reach back to it.
         floor: Sequence,
+        /// The jump over `after` in the chain here, if its opening is past retention.
+        jump: Jump,
     }
 }
 

@@ -3,6 +3,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
+use evencast_proto::jumps::{Jump, Jumps};
 use evencast_proto::store::{Hole, Reach, Unreadable, Visit};
 use evencast_proto::{Record, Store, Word};
 use evencast_types::{NodeId, Sequence, WallTime};
@@ -26,6 +27,7 @@ pub struct MemoryStore {
     /// The end of each batch that has been read.
     pub reads: RefCell<Vec<Sequence>>,
     keeps_past: BTreeMap<NodeId, bool>,
+    jumps: Jumps,
     chains: BTreeMap<NodeId, Vec<Batch>>,
 }
 
@@ -65,6 +67,7 @@ impl MemoryStore {
 
 impl Store for MemoryStore {
     fn append(&mut self, record: Record) {
+        self.jumps.apply(&record);
         if let Record::Word(word) = &record {
             self.keeps_past.insert(word.publisher, word.keeps_past);
         }
@@ -164,6 +167,10 @@ impl Store for MemoryStore {
             _ => None,
         };
         self.records.iter().filter_map(word).collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
+        self.jumps.over(publisher, position)
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

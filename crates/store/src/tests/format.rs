@@ -33,7 +33,15 @@ fn version_1_opens_whole_and_its_records_are_still_written_alike() {
     assert_eq!(fs::read_dir(fresh.path()).unwrap().count(), fs::read_dir(FIXTURE).unwrap().count());
     for file in fs::read_dir(FIXTURE).unwrap().map(Result::unwrap).filter(|it| it.file_name() != "identity") {
         let written = fs::read(fresh.path().join(file.file_name())).unwrap();
-        assert!(written == fs::read(file.path()).unwrap(), "{:?} differs", file.file_name());
+        let recorded = fs::read(file.path()).unwrap();
+        let is_alike = if file.file_name() == "checkpoint" {
+            // The jumps have since been added, before the checksum.
+            let entries = &recorded[..recorded.len() - 4];
+            written.starts_with(&[entries, &(u64::MAX - 1).to_le_bytes()].concat())
+        } else {
+            written == recorded
+        };
+        assert!(is_alike, "{:?} differs", file.file_name());
     }
 }
 
@@ -45,14 +53,15 @@ fn a_word_has_the_bytes_that_the_manual_gives() {
         acknowledged: Sequence(4),
         whole_from: Sequence(5),
         settled: Sequence(6),
+        missed: evencast_proto::jumps::Jump { from: Sequence(7), to: Sequence(8) },
         bars: true,
         is_final: false,
         keeps_past: true,
     };
     let mut frame = Vec::new();
     Entry::new(0, None, Record::Word(word)).encode(Salt(0), &mut frame);
-    let numbers = [3u64, 4, 5, 6].map(u64::to_le_bytes);
-    assert_eq!(frame[4..], [&[46, 0, 0, 0, 4, 2, 1], numbers.as_flattened(), &[1, 0, 1]].concat());
+    let numbers = [3u64, 4, 5, 6, 7, 8].map(u64::to_le_bytes);
+    assert_eq!(frame[4..], [&[62, 0, 0, 0, 4, 2, 1], numbers.as_flattened(), &[1, 0, 1]].concat());
 }
 
 fn refusal(options: Options) -> String {

@@ -119,3 +119,18 @@ fn a_log_that_is_deleted_makes_nothing_durable() {
         assert!(log.reader().stats().failure.unwrap().contains("restart the node"));
     }
 }
+
+#[test]
+fn a_jump_outlives_its_opening_and_a_restart() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), SMALL_BYTES), Script::default());
+    script.extend(&mut log, 1, 20, 3);
+    let stray_end = script.chain(NodeId(1))[2].header().end();
+    script.play(&mut log, Step::Rewind { publisher: 1, batches: 1 });
+    let jump = log.jump_over(NodeId(1), stray_end).expect("the opening passes over the stray");
+    script.extend(&mut log, 1, 4000, 100);
+    drop(log);
+    let log = open(dir.path(), SMALL_BYTES);
+    assert!(chain(&log, NodeId(1), Sequence::ZERO)[0].header().previous.end > jump.to);
+    assert_eq!([jump.from, stray_end].map(|it| log.jump_over(NodeId(1), it)), [None, Some(jump)]);
+}

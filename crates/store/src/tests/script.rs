@@ -146,6 +146,7 @@ impl Script {
                     acknowledged,
                     whole_from,
                     settled,
+                    missed: Default::default(),
                     bars,
                     is_final,
                     keeps_past: false,

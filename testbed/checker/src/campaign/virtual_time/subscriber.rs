@@ -79,13 +79,14 @@ impl Subscriber {
         let records = disk.records();
         let mut must_resubscribe = false;
         for record in &records[std::mem::replace(&mut open.records_read, records.len())..] {
-            let show = |mut event| {
+            let mut show = |mut event| {
                 if !must_resubscribe && cursor.admit(&mut event) {
                     let is_promised = |sight: &Sight| !sight.publisher().is_some_and(|it| nodes.colludes(it));
                     Sight::of(&event).into_iter().filter(is_promised).for_each(&mut see);
                     must_resubscribe = cursor.must_resubscribe();
                 }
             };
+            open.feed.check_gap(record, |publisher, next| disk.jump_over(publisher, next), &mut show);
             if is_replay { open.feed.replay(record, batch_after, show) } else { open.feed.step(record, show) }
         }
         if must_resubscribe {

@@ -1,0 +1,75 @@
+//! What a reader needs of a chain's numbers and instants.
+
+use evencast_proto::jumps::Jump;
+use evencast_proto::wire::{Fetched, Frame};
+use evencast_proto::{Conduct, Output, Production, Record, Store};
+use evencast_types::{Now, Sequence};
+
+use crate::faults::{heal, replace_disk, split};
+use crate::net::{Net, id, ms};
+
+/// Node 1 is away while node 0 publishes, and returns once the others keep only the last of that.
+fn return_after_retention(net: &mut Net) {
+    let orders = net.publish(0, 10, 10, ms(100));
+    net.run(ms(1000));
+    [0, 2, 3, 4].into_iter().for_each(|node| net.core(node).store_mut().retain_last(2));
+    heal(net);
+    net.run(ms(10_000));
+    assert_eq!(net.handed_over(1, 0).last(), orders.last());
+}
+
+#[test]
+fn the_holder_of_a_stray_learns_of_its_abandonment_after_the_opening_has_gone() {
+    let mut net = Net::new(5, 1).started();
+    net.publish(0, 1, 10, ms(500));
+    split(&mut net, &[&[0, 1], &[2, 3, 4]]);
+    let (stray, _) = net.publish(0, 1, 10, ms(300))[0];
+    split(&mut net, &[&[0, 2, 3, 4]]);
+    replace_disk(&mut net, 0);
+    net.run(ms(4000));
+    return_after_retention(&mut net);
+    assert_eq!(net.core(1).store_mut().jump_over(id(0), stray + 1).map(|jump| jump.from), Some(stray));
+}
+
+/// Says that whatever the asker holds was given up.
+struct Denying;
+
+impl Conduct<Production> for Denying {
+    fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
+        let Output::Frames { to, frames } = &output else { return out.push(output) };
+        let mut unread = &frames[..];
+        let told = std::iter::from_fn(|| Frame::decode(&mut unread)).map(|frame| match frame {
+            Frame::Fetched { fetched } => {
+                let jump = Jump { from: Sequence::ZERO, to: fetched.after + 1 };
+                Frame::Fetched { fetched: Fetched { jump, ..fetched } }
+            }
+            frame => frame,
+        });
+        out.extend(told.map(|frame| Output::Frames { to: *to, frames: frame.to_bytes() }));
+    }
+}
+
+#[test]
+fn a_publisher_and_one_friend_cannot_have_a_confirmed_order_abandoned() {
+    let mut net = Net::new(5, 1).started();
+    let (confirmed, _) = net.publish(0, 1, 10, ms(500))[0];
+    split(&mut net, &[&[0, 2, 3, 4]]);
+    [0, 2].into_iter().for_each(|node| net.core(node).set_conduct(Box::new(Denying)));
+    return_after_retention(&mut net);
+    assert_eq!(net.core(1).store_mut().jump_over(id(0), confirmed + 1), None);
+}
+
+#[test]
+fn instants_step_back_only_with_a_large_step_of_the_clock() {
+    for (step_ns, is_followed) in [(-30_000_000, false), (-5_000_000_000, true)] {
+        let mut net = Net::new(3, 1).started();
+        net.publish(0, 3, 10, ms(5));
+        net.nodes[0].clock_step_ns = step_ns;
+        net.publish(0, 3, 10, ms(5));
+        let instant = |record: &Record| match record {
+            Record::Signed(batch) => Some(batch.header().instant),
+            _ => None,
+        };
+        assert_eq!(net.records(0).iter().filter_map(instant).is_sorted(), !is_followed);
+    }
+}
