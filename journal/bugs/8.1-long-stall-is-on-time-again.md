@@ -13,10 +13,13 @@ A Python subscriber is busy for 130 s in a quiet venue, and so is the reader of 
 12 s as `on_time`. After a stall of 20 s, all are `late`. By the code, any order that lands more than 60 to 120 s into a stall is affected,
 however old it is by then, and so is a program that stays a little behind for two minutes.
 
-The script is `tests/open_bugs/client_finds/long-stall-is-on-time-again.py`.
-
 ## The cause
 
 `NodeClock` in crates/client/src/node_clock.rs and clients/python/src/evencast/_node_clock.py keeps the least lead over the last 120 to 240
 heartbeats, and times each heartbeat when the program takes it. Heartbeats that waited in the socket push out the last fresh one, and the
 wait then passes for a difference between the clocks.
+
+## The fix
+
+A heartbeat counts towards the window only if the subscriber has emptied its socket since the last one. `a_backlog_stays_late_however_long_it_is`
+shows it in both libraries.

@@ -17,10 +17,14 @@ reasoned that this could happen.
 With a member that has traded before, the subscriber is told, but nodes give different values of `next`. So subscribers disagree about which
 holder made an order.
 
-The script is `tests/open_bugs/client_finds/new-holder-is-never-told.py`.
-
 ## The cause
 
 `surely_passed` in crates/api/src/holders.rs takes the holder of the epoch's opening for one that the subscriber has met. `Publisher::open`
 in crates/proto/src/publish/publisher.rs signs held-back batches again, an opening included, so that batch has the old signature at one node
 and the new one at another.
+
+## The fix
+
+If a subscriber resumes in a holder's first epoch, and another epoch opens within 256 batches, the node announces the holder there. The libraries drop
+the event if they have had it. Nodes can still differ on `next` by the batches that were signed twice.
+`nor_does_an_opening_that_the_new_holder_signed_again` in crates/api/tests/server shows it.

@@ -13,10 +13,12 @@ The venue allows 200 orders a second, and the command runs with `--rate 100`. It
 that waited goes out in one round. The node takes 50 of them and refuses the rest as `over_rate`, which is final: 353 of 800 lines were
 never published. With no cut, all 800 are confirmed.
 
-The script is `tests/open_bugs/client_finds/rate-is-not-kept-after-a-wait.py`.
-
 ## The cause
 
 `Args::send` in src/commands/trade/publish.rs paces lines as they enter the ledger, and goes on while the ledger is held.
 `Ledger::send_waiting` in crates/client/src/publisher/ledger.rs then sends up to 1,024 at once. A lost connection gathers lines in the same
 way.
+
+## The fix
+
+The ledger keeps the spacing too, as it sends. `spaced_orders_that_were_held_up_do_not_go_out_in_a_burst` in crates/client shows it.

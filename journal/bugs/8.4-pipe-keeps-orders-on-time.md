@@ -18,3 +18,9 @@ The script is `tests/open_bugs/client_finds/pipe-keeps-orders-on-time.py`.
 
 `Args::print_events` in src/commands/trade/subscribe.rs judges an order when it takes it from the library, and then writes it to a pipe that
 holds 64 KiB, or about 300 orders. It does not look whether the reader has taken what came before.
+
+## The fix
+
+It is mended in part. An order that goes behind a line which has been unread for 5 ms is `late`, which leaves 1 of the script's 20 orders. That one
+goes into an empty pipe, and a writer can neither see whether its reader is busy nor change a line that it has written. The script stays, for that
+part.

@@ -13,9 +13,11 @@ The operator changes the node's credential and restarts the node. The command is
 again with the new credential, it prints the orders since its last heartbeat a second time: about 390 orders in three changes, at 400 orders
 a second. If SIGTERM stops it instead, none is repeated. It also keeps only the brief cursor.
 
-The script is `tests/open_bugs/client_finds/subscribe-ends-without-saving.py`.
-
 ## The cause
 
 `Args::run` in src/commands/trade/subscribe.rs returns at `outcome?` before it flushes and saves. The writer then flushes as it is dropped.
 Every final error of the subscriber takes that way.
+
+## The fix
+
+The thread that keeps the cursor saves it however the printing ends. `test_a_subscriber_that_is_turned_away_saves_its_whole_cursor` shows it.

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from stand_in import StandIn, order, stand_in
+from stand_in import StandIn, frame, order, stand_in
 from venue import BINARY, PATIENCE_S
 
 
@@ -46,6 +46,15 @@ def test_a_backlog_is_saved_as_it_is_read(node: StandIn, tmp_path: Path) -> None
                 time.sleep(0.01)
         finally:
             process.kill()
+
+
+def test_a_subscriber_that_is_turned_away_saves_its_whole_cursor(node: StandIn, tmp_path: Path) -> None:
+    unauthorized = frame(0x14, bytes([2]))
+    node.feed = [(1, order(0, 0)), (1, unauthorized)]
+    path = tmp_path / "cursor.json"
+    command = [BINARY, "subscribe", "--from", "beginning", "--cursor", path, "--api", node.endpoint]
+    assert subprocess.run(command, capture_output=True, timeout=PATIENCE_S).returncode == 1
+    assert json.loads(path.read_text())["memory"]["7"]["recent"]
 
 
 def test_exit_status_1_is_never_said_of_an_order_that_may_be_published(node: StandIn, tmp_path: Path) -> None:

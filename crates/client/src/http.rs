@@ -52,3 +52,20 @@ fn exchange(mut stream: impl Read + Write, request: &str) -> io::Result<Response
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the answer is not HTTP")),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::Shutdown;
+
+    use super::*;
+
+    #[test]
+    fn an_answer_that_is_cut_short_is_an_error() {
+        for (body, is_whole) in [("abcd", true), ("abc", false)] {
+            let (client, mut node) = UnixStream::pair().unwrap();
+            write!(node, "HTTP/1.1 200 OK\r\nContent-Length: 4\r\n\r\n{body}").unwrap();
+            node.shutdown(Shutdown::Write).unwrap();
+            assert_eq!(exchange(client, "GET").is_ok(), is_whole);
+        }
+    }
+}

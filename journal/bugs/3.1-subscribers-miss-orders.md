@@ -1,0 +1,42 @@
+# 3.1: subscribers missed confirmed orders in silence
+
+The testers of release 0.2.0's clients, who were models, found it. The project's own campaigns had shown the last part.
+
+## How it showed
+
+- A handler behind `evencast subscribe --cursor` died after 50 of 300 orders, and the other 250 were never read.
+- A cursor from another venue hid 100 of 100 orders.
+- An exception from a signal's handler made a Python subscriber skip whole runs of orders.
+- Bare positions missed orders that a second lost disk brought back.
+
+## The cause
+
+The command counted what lay in the pipe as read. A saved cursor did not name its venue, and numbers are times, so a younger venue's positions were
+ahead of every order. Python could be interrupted between reading bytes and keeping them. A node that never saw a lost epoch cannot know where it
+branched off, and bare positions do not say.
+
+## The fix
+
+The command keeps a second cursor, on a thread of its own, which follows the bytes that have left the pipe. A saved cursor names its venue. For
+positions that name none, the node tells a `gap` when a batch that was published after the subscription began is over 262,144 numbers behind the
+position.
+
+Python reads and stores bytes in one step, and moves its cursor as the last thing before it returns an event. See [signals in
+Python](../signals-in-python.md).
+
+A node that finds a position inside a lost epoch follows `abandoned` with a `gap` over the orders that may have come back. A client that remembers the
+jump subscribes again before it reads that gap, and gets the orders.
+
+## What it costs, and what is left
+
+With `--cursor`, the command does not end until its pipe is empty or has lost its reader. It cannot see what a reader has taken into a buffer of its
+own.
+
+Bare positions get a gap, and not the revived orders. Showing everything from 262,144 orders back would have doubled confirmed orders instead. Closing
+the connection on positions from another venue was rejected, since a publisher that continues two epochs could then end other members' subscribers.
+
+## Tests
+
+`test_the_cursor_is_where_the_reader_is` and `test_an_interrupted_subscriber_loses_no_event` in clients/python/tests. In crates/api/tests/server:
+`a_cursor_of_another_venue_is_refused`, `positions_from_another_venue_hide_no_order` and
+`only_bare_positions_get_a_gap_where_orders_may_have_been_revived`.
