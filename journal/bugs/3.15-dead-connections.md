@@ -22,5 +22,5 @@ itself at both ends of a socket resets it and tries again.
 
 ## Tests
 
-`a_publisher_follows_its_address_to_another_node_but_an_order_in_doubt_does_not` in both libraries. tests/connections.py plays the other two in a
+`a_publisher_follows_its_address_to_another_node_but_an_order_in_doubt_does_not` in both libraries. test_connections.py in clients/python/tests plays the other two in a
 network namespace.
