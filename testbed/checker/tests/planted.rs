@@ -222,6 +222,30 @@ fn a_gap_within_retention() {
 }
 
 #[test]
+fn a_gap_over_a_young_order_that_its_publisher_still_holds() {
+    let gap = Sight::Gap { publisher: PUBLISHER, from: 103, to: 104 };
+    let mut story = Story::new();
+    story.note(Note::ShortRetention).strand().see(&[0, 2], gap).breaks(&[Promise::Retention]);
+    story.lose_disk().breaks(&[]);
+}
+
+#[test]
+fn an_abandoned_order_that_is_younger_than_the_lost_disk() {
+    let mut story = Story::new();
+    story.lose_disk().trade(ticket(3), &[Step::Submitted]).see(&[1], order(ticket(3), 103));
+    story.abandon(&ALL).breaks(&[Promise::Accepted]);
+}
+
+#[test]
+fn a_silent_jump_after_an_abandonment() {
+    let mut story = Story::new();
+    story.strand().lose_disk().see(&ALL, Sight::Fork { publisher: PUBLISHER, equivocated: false });
+    story.see(&[1], Sight::Abandoned { publisher: PUBLISHER, from: 103, to: 104 });
+    story.see(&[0, 2], Sight::Restart { publisher: PUBLISHER, next: 500 });
+    story.publish(4, 500).breaks(&[Promise::InSequence]);
+}
+
+#[test]
 fn an_honest_node_that_is_barred() {
     let proof = Sight::Fork { publisher: PUBLISHER, equivocated: true };
     Story::new().lose_disk().see(&[1], proof).breaks(&[Promise::Innocence]);

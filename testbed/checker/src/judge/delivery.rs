@@ -43,7 +43,7 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
     for (&number, reader) in &readers.by_number {
         for (&publisher, stream) in &reader.streams {
             check_skips(number, publisher, stream, verdict);
-            check_gaps(orders, readers, number, publisher, stream, verdict);
+            check_gaps(notes, orders, readers, number, publisher, stream, verdict);
             for shown in &stream.shown {
                 let fate = orders.get(&shown.ticket);
                 let submitted_us = fate.map_or(0, |fate| fate.submitted_us);
@@ -158,8 +158,9 @@ fn check_proof(readers: &Readers, number: u32, shown: &Shown, verdict: &mut Verd
     }
 }
 
-/// However short the logs, a gap may not swallow a confirmed order that peers must still have.
+/// However short the logs, a gap may not swallow an order that its publisher or its peers must still have.
 fn check_gaps(
+    notes: &Notes,
     orders: &Orders,
     readers: &Readers,
     number: u32,
@@ -170,7 +171,10 @@ fn check_gaps(
     for (gap, at_us) in stream.gaps.iter().filter(|(gap, _)| !gap.is_empty()) {
         let is_recent = |ticket: &&Ticket| {
             orders.get(ticket).is_some_and(|fate| {
-                fate.confirmed.is_some() && *at_us < fate.submitted_us + SURELY_RETAINED_US
+                let is_kept = fate.accepted.is_some()
+                    && !notes.has(Note::DiskLost(publisher), fate.submitted_us..)
+                    && !notes.has(Note::Removed(publisher), ..=*at_us);
+                (fate.confirmed.is_some() || is_kept) && *at_us < fate.submitted_us + SURELY_RETAINED_US
             })
         };
         let swallowed = readers.meanings.range((publisher, gap.start)..(publisher, gap.end));

@@ -24,8 +24,8 @@ pub struct Shown {
 #[derive(Default)]
 pub struct Stream {
     next: u64,
-    /// `next` is only a lower bound, until the next order, gap or restart.
-    is_rewound: bool,
+    /// After an abandonment `next` is only a lower bound, and this is the upper, until the next order, gap or restart.
+    rewound_to: Option<u64>,
     pub shown: Vec<Shown>,
     by_id: FxHashMap<OrderId, usize>,
     /// Each with when it was told.
@@ -38,8 +38,9 @@ pub struct Stream {
 impl Stream {
     /// The next event begins at `from`.
     fn pass_to(&mut self, from: u64) {
-        if !std::mem::take(&mut self.is_rewound) && from > self.next {
-            self.skipped.push(self.next..from);
+        let latest = self.rewound_to.take().unwrap_or(self.next);
+        if from > latest {
+            self.skipped.push(latest..from);
         }
     }
 
@@ -151,7 +152,7 @@ impl Follower<'_> {
                         format_args!("{who} saw node {publisher} restart at {next}, below {}", stream.next);
                     self.verdict.blame(Promise::InSequence, detail);
                 }
-                (stream.next, stream.is_rewound) = (next, false);
+                (stream.next, stream.rewound_to) = (next, None);
             }
             Sight::Abandoned { publisher, from, to } => {
                 if !self.notes.has(Note::DiskLost(publisher), ..=at_us) {
@@ -226,7 +227,13 @@ impl Follower<'_> {
             }
             shown.abandoned_us = Some(at_us);
             self.verdict.tally.abandoned += 1;
-            let confirmed = self.orders.get(&shown.ticket).and_then(|fate| fate.confirmed);
+            let fate = self.orders.get(&shown.ticket);
+            let since_us = fate.map_or(0, |fate| fate.submitted_us);
+            if !self.notes.has(Note::DiskLost(shown.ticket.publisher), since_us..=at_us) {
+                let detail = format_args!("{who} saw {} abandoned, with no disk lost since", shown.ticket);
+                self.verdict.blame(Promise::Accepted, detail);
+            }
+            let confirmed = fate.and_then(|fate| fate.confirmed);
             if confirmed.is_some_and(|answer| answer.sequence == shown.sequence && answer.at_us <= at_us) {
                 let detail = format_args!("{who} saw {} abandoned, though it was confirmed", shown.ticket);
                 self.verdict.blame(Promise::Confirmed, detail);
@@ -236,6 +243,6 @@ impl Follower<'_> {
         // restart passed over. It may never go back over an order that still stands.
         stream.next = resume_at;
         stream.skipped.retain(|skipped| skipped.start < numbers.start);
-        stream.is_rewound = true;
+        stream.rewound_to = Some(numbers.start);
     }
 }
