@@ -46,9 +46,9 @@ def judge(record):
 
     # ---- Traders ----
     sent, accepted, confirmed, refused = {}, {}, {}, set()
-    # The command gives up at its timeout, which may be one second.
+    # A command with a timeout of one second may give up on a busy machine.
     hasty = {
-        tuple(it[2:4]) for name in record if "command" in name for it in record[name] if it[1] == "outcome"
+        tuple(it[2:4]) for lines in record.values() for it in lines if it[1] == "outcome" and it[5:] == [1]
     }
     for name, lines in record.items():
         if not name.startswith("trader"):
@@ -116,8 +116,8 @@ def judge(record):
             set(),
             collections.defaultdict(list),
         )
-        spare, jumps, is_live, node, forks = (
-            collections.Counter(),
+        marked, jumps, is_live, node, forks = (
+            None,
             collections.defaultdict(list),
             False,
             None,
@@ -128,27 +128,23 @@ def judge(record):
             if kind == "order":
                 p, number, id_, mark, instant, arrived, arrival = row
                 key, at = (p, id_), position.get(p, 0)
-                # A library skips the number of an abandoned order that comes again.
-                check(
-                    "D6",
-                    number < 2**53 and (number == at or (is_library and 0 < number - at <= spare[p])),
-                    name,
-                    t,
-                    p,
-                    at,
-                    number,
-                )
+                check("D6", number < 2**53 and number == at, name, t, p, at, number)
                 check("D5", key in sent and sent[key][1] == mark and sent[key][0] <= t, name, t, key)
                 check("D3", key not in refused, name, t, key)
                 check("D7", meaning.setdefault((p, number), key) == key, name, t, key, number)
                 check("C12", instants.setdefault((p, number), instant) == instant, name, t, key)
                 check("D4", key not in ever or key in doubted, name, t, key, ever.get(key), number)
+                if is_library:
+                    check("D4", (marked == [p, number]) == (key in ever), name, t, key, "marked:", marked)
+                marked = None
                 if arrival == "on_time":
                     check("C11", arrived - instant <= 5_000_000, name, t, key, arrived - instant)
                 if not is_live:
                     check("C11", arrival == "replayed", name, t, key, "before live:", arrival)
                 position[p], ever[key] = number + 1, number
                 shown[p].append((number, key)), doubted.discard(key)
+            elif kind == "repeat":
+                marked = row
             elif kind == "at":
                 node, is_live = row[0], False
                 if not is_library:
@@ -181,7 +177,6 @@ def judge(record):
                 while shown[p] and shown[p][-1][0] >= first:
                     number, key = shown[p].pop()
                     doubted.add(key)
-                    spare[p] += 1
                     check(
                         "D17",
                         not (key in confirmed and confirmed[key][1] == number and confirmed[key][0] < t),

@@ -224,6 +224,8 @@ def library_reader(note, r, home):
         while now() < move_at:
             e = reader.receive(0.2)
             if isinstance(e, evencast.Order):
+                if e.repeat:
+                    note("repeat", e.publisher, e.sequence)
                 note(
                     "order",
                     e.publisher,
@@ -280,16 +282,15 @@ def command_trader(note, r, n):
     outcome."""
     while not is_set("quiet") and not is_set(f"left{n}"):
         lines, began = [new_id().encode() for _ in range(r.choice((1, 50, 300)))], now()
-        run = command(
-            n, "publish", "--rate", "200", "--timeout", r.choice(("1", "5", "20")), stdin=subprocess.PIPE
-        )
+        timeout = r.choice((1, 5, 20))
+        run = command(n, "publish", "--rate", "200", "--timeout", str(timeout), stdin=subprocess.PIPE)
         outcomes = [json.loads(it) for it in run.communicate(b"\n".join(lines) + b"\n")[0].splitlines()]
         for line, it in zip(lines, outcomes, strict=False):
             note("send", n, it["id"], mark(line), "new", at=began)
             if it["type"] == "confirmed":
                 note("confirmed", n, it["id"], it["sequence"])
             else:
-                note("outcome", n, it["id"], "unknown" if it["type"] == "unknown" else "refused")
+                note("outcome", n, it["id"], "unknown" if it["type"] == "unknown" else "refused", timeout)
         note("exit", n, run.returncode, sorted({it["type"] for it in outcomes}), len(lines), len(outcomes))
         time.sleep(0.2)
 
@@ -313,7 +314,10 @@ def command_reader(note, r, name, home):
                 break
             *lines, rest = (rest + chunk).split(b"\n")
             for line in lines:
-                note_message(note, from_json(line))
+                message = from_json(line)
+                if json.loads(line).get("repeat"):
+                    note("repeat", *message[1:3])
+                note_message(note, message)
         run.wait(), time.sleep(0.1)
 
 

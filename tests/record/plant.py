@@ -69,6 +69,11 @@ PLANTS = [
     ("D2", "an accepted order is not shown", lambda r: (unconfirm(r), accept(r), drop_final(r))),
     ("D3", "a refused order is shown", lambda r: r[T].append([0, "outcome", 1, final(r)[4], "refused"])),
     ("D4", "an order is shown again under the next number", repeat),
+    (
+        "D4",
+        "a repeat is not marked",
+        lambda r: [drop(it, lambda it: it[1] == "repeat") for it in r.values()],
+    ),
     ("D5", "other bytes are shown", lambda r: alter(r[R], middle(r[R], "order"), 5, lambda it: it ^ 1)),
     ("D5", "an order that nobody sent", lambda r: alter(r[R], middle(r[R], "order"), 4, lambda it: "0" * 32)),
     ("D6", "two orders swap", lambda r: swap(r[R], *places(r[R], "order", busy)[-2:])),
