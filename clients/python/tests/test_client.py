@@ -19,8 +19,11 @@ def wait_for(subscriber: Subscriber, wanted: Callable[[Event], bool]) -> Event:
     raise AssertionError("the event never came")
 
 
-def take(subscriber: Subscriber, count: int) -> list[Order]:
-    events = [wait_for(subscriber, lambda it: isinstance(it, Order) and not it.repeat) for _ in range(count)]
+def take(subscriber: Subscriber, count: int, skips_repeats: bool = False) -> list[Order]:
+    def is_wanted(event: object) -> bool:
+        return isinstance(event, Order) and not (skips_repeats and event.repeat)
+
+    events = [wait_for(subscriber, is_wanted) for _ in range(count)]
     return [event for event in events if isinstance(event, Order)]
 
 
@@ -96,7 +99,7 @@ def test_both_ends_crash_and_no_order_is_lost_or_doubled(venue: Venue, loses_dis
             except evencast.Refused:
                 pass
         publish(publisher, b"last")
-        *seen, last = take(subscriber, len(confirmed) + 1)
+        *seen, last = take(subscriber, len(confirmed) + 1, skips_repeats=loses_disk)
     assert confirmed and last.data == b"last"
     assert {order.id for order in seen} == confirmed
 

@@ -68,20 +68,24 @@ fn assert_recovers_from(load: f64, event: &'static str) {
     assert!(before > 0.99 && after >= 0.95 * before);
 }
 
-/// At its capacity the venue is on an edge, where about half of all seeds keep to these limits. One seed would be a toss.
+/// At its capacity the venue is on an edge, where about half of all seeds keep to the limits on refusals. One seed would
+/// be a toss. The totals bound the seeds that miss.
 #[test]
 fn the_venue_takes_its_capacity_and_little_more() {
     const RUNS: u64 = 25;
-    let takes_its_capacity = |run: u64| {
+    let refusals = |run: u64| {
         let report = play(&[(5.0, 1.0, ""), (5.0, 1.2, "")], (100, SLOWDOWN), |options| options.seed += run);
-        let [at, past] = [&report.phases[0], &report.phases[1]];
-        age_ms(at).0 < 100.0 && at.refused * 100 < at.orders && past.refused * 20 > past.orders
+        assert!(age_ms(&report.phases[0]).0 < 100.0, "run {run}");
+        [0, 1].map(|phase| report.phases[phase].refused as f64 / report.phases[phase].orders as f64)
     };
-    let held: u64 = std::thread::scope(|scope| {
-        let runs: Vec<_> = (0..RUNS).map(|run| scope.spawn(move || takes_its_capacity(run))).collect();
-        runs.into_iter().map(|run| u64::from(run.join().unwrap())).sum()
+    let shares: Vec<_> = std::thread::scope(|scope| {
+        let runs: Vec<_> = (0..RUNS).map(|run| scope.spawn(move || refusals(run))).collect();
+        runs.into_iter().map(|run| run.join().unwrap()).collect()
     });
+    let held = shares.iter().filter(|&&[at, past]| at < 0.01 && past > 0.05).count() as u64;
     assert!(3 * held > RUNS, "{held} of {RUNS} runs held");
+    let [at, past] = [0, 1].map(|phase| shares.iter().map(|it| it[phase]).sum::<f64>() / RUNS as f64);
+    assert!(at < 0.02 && past > 0.05, "{shares:?}");
 }
 
 #[test]
