@@ -104,16 +104,27 @@ fn a_route_that_shortened_while_the_publisher_was_down_makes_no_copy_early() {
     }
 }
 
-#[test]
-fn slow_first_replies_make_no_copy_early() {
+fn earliest_us_after_a_queue_of(span_ns: u64) -> i64 {
     let mut simulation = restarted_after_a_shortening(venue(40, Vouch::None), 1, false);
     let router = simulation.network().host(PUBLISHER.into()).router;
     let queue = |up_ns| Action::Network(Change::Queue { router, up_ns, down_ns: 0 });
     simulation.apply(&queue(30_000_000));
-    simulation.run_until(simulation.now_ns() + SECOND_NS / 2);
+    simulation.run_until(simulation.now_ns() + span_ns);
     simulation.apply(&queue(0));
-    let earliest_us = trade(&mut simulation, 10).earliest_us;
+    trade(&mut simulation, 10).earliest_us
+}
+
+#[test]
+fn slow_first_replies_make_no_copy_early() {
+    let earliest_us = earliest_us_after_a_queue_of(SECOND_NS / 2);
     assert!(earliest_us <= EARLY_LIMIT_US, "{earliest_us} us early");
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.2")]
+fn a_queue_that_outlasts_the_start_makes_no_copy_early() {
+    let earliest_us = [1_500, 3_000, 10_000].map(|ms| earliest_us_after_a_queue_of(ms * 1_000_000));
+    assert!(earliest_us.iter().all(|&us| us <= EARLY_LIMIT_US), "open bug 5.2: {earliest_us:?} us early");
 }
 
 #[test]
