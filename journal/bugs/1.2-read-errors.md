@@ -10,6 +10,9 @@
 The same mistake let a witness consent to an opening, or name a wrong closing, because it could not read the batch that it should have defended. It now stays silent.
 See [mending-the-log.md](../mending-the-log.md).
 
+**A wrong guess.** A replay that could not look up an opening at first closed the connection, and left the client to resume. The load script showed that as a failed replay, and it now waits too.
+
 **Cost.** The node is not healthy until the read succeeds, which is up to half a second after the disk recovers.
 
 **Tests.** `a_passing_read_error_is_no_gap_for_the_core_or_a_subscriber` in `crates/store/src/tests/damage.rs`, and `peers_wait_for_logs_that_cannot_be_read` in `crates/proto/tests/venue/disks.rs`.
+`crates/api/tests/server/damage.rs` has a subscriber wait at damage.

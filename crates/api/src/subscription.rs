@@ -88,11 +88,32 @@ impl Subscription {
         self.level_at.is_some() && self.tail.behind_bytes() <= most_bytes && self.tail.is_in_memory()
     }
 
+    /// Gets the next records, and tries what a replay must read besides to tell of them.
+    fn read(&mut self) -> Result<(), Halt> {
+        if self.records.is_empty() {
+            self.tail.read(&mut self.records)?;
+        }
+        if self.level_at.is_some() {
+            return Ok(());
+        }
+        for record in &self.records {
+            if let Record::Batch { batch, .. } = record
+                && batch.header().is_opening()
+            {
+                self.log.batch_after(batch.header().publisher, batch.header().end() - 1)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Encodes one read's worth of the log.
     pub fn feed(&mut self, wire: &mut Wire, now: Instant, tally: &Tally) -> Result<(), CloseReason> {
-        match self.tail.read(&mut self.records) {
+        match self.read() {
             Ok(()) => {}
-            Err(Halt::Unreadable) => self.is_held = true,
+            Err(Halt::Unreadable) => {
+                self.is_held = true;
+                return Ok(());
+            }
             Err(Halt::Lapsed) => return Err(CloseReason::SlowReader),
         }
         let (mut orders, mut shared_orders) = (0, 0);

@@ -180,8 +180,14 @@ impl Shared {
     ) -> Unreadable {
         self.count_fault(link.position, fault);
         let mut state = self.state.lock();
+        let chain = &state.index.chains[&publisher];
+        // The core may have closed this very hole during the read.
+        let is_mended = chain.mends.get(&last.end).is_some_and(|&position| position >= state.recent_start());
+        if is_mended || state.damage.is_lost(publisher, last.end) {
+            return Unreadable;
+        }
         // The batches between a waypoint and the damage have lost their link, so they are fetched too.
-        let after = state.index.chains[&publisher].last_end(|it| it.end <= sought && it.end < last.end);
+        let after = chain.last_end(|it| it.end <= sought && it.end < last.end);
         let failed_at = matches!(fault, Fault::Failed(_)).then_some(link.position);
         let hole = Hole { publisher, after, last };
         let wound = Wound { hole, position: link.position, failed_at, is_lasting: failed_at.is_none() };

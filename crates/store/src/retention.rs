@@ -141,12 +141,12 @@ impl Retention {
     fn follow_ages(&mut self, now: Instant) {
         let (least, mut state) = (self.patience.least_age, self.shared.state.lock());
         self.ages.note(now, state.durable_end);
+        let had_young = state.aged_before.min(state.young_from) < self.ages.end();
         state.young_from = self.ages.older_than(now, least);
         state.overdue_before = self.ages.older_than(now, least / OVERDUE_PARTS);
         state.aged_before = self.ages.older_than(now, self.patience.ids);
-        let has_young = state.aged_before.min(state.young_from) < self.ages.end();
         let own = &mut state.index.own;
-        self.saved.1 |= has_young || own.confirmed != self.confirmed;
+        self.saved.1 |= had_young && !least.is_zero() || own.confirmed != self.confirmed;
         self.confirmed = own.confirmed;
         if own.last_lingering() != self.lingering.0 {
             self.lingering = (own.last_lingering(), now);

@@ -44,7 +44,7 @@ pub struct Rig {
     pub settings: Settings,
     core: Arc<Mutex<Core>>,
     turns: JoinHandle<()>,
-    _directory: tempfile::TempDir,
+    pub directory: tempfile::TempDir,
 }
 
 impl Rig {
@@ -90,7 +90,7 @@ impl Rig {
         };
         let core = Arc::new(Mutex::new(core));
         let turns = tokio::spawn(take_turns(core.clone()));
-        Self { target, settings, core, turns, _directory: directory }
+        Self { target, settings, core, turns, directory }
     }
 
     pub fn core(&self) -> MutexGuard<'_, Core> {
