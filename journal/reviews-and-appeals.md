@@ -31,7 +31,11 @@ together could make a node withdraw confirmed orders. So it takes a decisive num
 
 Each pong is searched for one such head at random, and one appeal is open at a time. In a venue of 4,000 it can therefore take minutes to notice.
 
-## What was not built
+## A publisher's own opening
 
-A publisher does not go back on its own opening. That would withdraw orders that it has accepted, and its traders would have to be told which. With the roster checked at every start, an honest opening is refused only if over a third of the witnesses lose
-their disks or are replaced together. Such a node says that it is not `confirming`, and recovers on an empty data directory.
+An honest opening is refused only if over a third of the witnesses lose their disks together, or the node ran on a wrong roster. Such a node used to accept orders for good, and every start built on the refused opening again.
+
+It now appeals its own opening: at a start if most witnesses' heads lie in its jump, and later if it cannot confirm. At a start it goes back like any other node. A running node only stops taking orders, and asks to be restarted. To go back there
+would withdraw orders that traders are waiting on, and they are told `confirmed` by a single rising number, which would later cover those too. A restart closes their connections, so that they retry.
+
+Refusing all orders until the opening is confirmed was rejected. A member's first batch is its opening, so every new member's first orders would wait a round trip, for a fault that is outside the conditions.

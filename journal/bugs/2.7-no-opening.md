@@ -12,6 +12,8 @@ retention. That was already mended: they now defend only what they have acknowle
 
 An opening at every start was rejected. At the first start of a venue of 4,000 it would be 16 million copies, of use to nobody.
 
+A publisher whose opening is refused for any other reason now [learns of it, and recovers at its next start](../reviews-and-appeals.md#a-publishers-own-opening).
+
 **Cost.** None on the path of an order.
 
 **Tests.** `a_first_order_that_is_lost_with_its_disk_is_settled_though_no_other_follows` in `crates/proto/tests/venue/strays.rs`.

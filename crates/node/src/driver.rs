@@ -314,6 +314,11 @@ impl Driver {
         }
         self.pieces.link.set_health(client_health(health));
         log_change(before, health);
+        if self.pieces.core.is_opening_refused() {
+            tracing::error!(
+                "its witnesses hold orders that this node has passed over; restart it to fetch them"
+            );
+        }
         // A crash soon after the first survey should not cost another.
         let is_first_fair =
             health.fairness == Readiness::Fair && !std::mem::replace(&mut self.was_fair, true);

@@ -3,12 +3,15 @@
 //!
 //! The sign is a peer whose head the opening passes over. The node then puts the opening to the witnesses after all. It
 //! goes back only if a decisive number object, for then nothing after the opening can have been confirmed.
+//!
+//! A publisher learns in the same way that its own opening is refused. Going back withdraws orders that its traders are
+//! waiting on, so it only stops taking more, and goes back at its next start.
 
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Sequence};
 
-use crate::confirm::jury::{decisive, witnesses_of};
+use crate::confirm::jury::{blocking, decisive, witnesses_of};
 use crate::context::Context;
 use crate::store::Store;
 use crate::stream::Streams;
@@ -22,7 +25,6 @@ const PATIENCE: Duration = Duration::from_secs(2);
 struct Appeal {
     opening: Receipt,
     unanswered: Vec<NodeId>,
-    needed: usize,
     /// The first batch that each objector would lose.
     passed: Vec<Receipt>,
 }
@@ -31,6 +33,9 @@ struct Appeal {
 pub(crate) struct Appeals {
     open: Option<Appeal>,
     until: Instant,
+    has_appealed_at_start: bool,
+    /// So many witnesses object to an opening of this node's own that nothing after it can be confirmed.
+    pub is_own_refused: bool,
 }
 
 impl Appeals {
@@ -42,20 +47,48 @@ impl Appeals {
         streams: &Streams<L>,
         theirs: Head,
     ) {
-        if now >= self.until
-            && let Some(next) = streams.batch_after(theirs.publisher, theirs.end)
-            && next.header().passes_over(theirs.end)
-        {
-            let (opening, unanswered) = (next.receipt(), witnesses_of(&context.roster, theirs.publisher));
-            let question = Frame::Contest { opening: Box::new(opening), stray: Sequence::ZERO };
-            context.send_to_all(unanswered.iter().copied(), &question);
-            let needed = decisive(unanswered.len());
-            (self.open, self.until) =
-                (Some(Appeal { opening, unanswered, needed, passed: Vec::new() }), now + PATIENCE);
+        if now >= self.until {
+            self.appeal(now, context, streams, theirs);
         }
     }
 
-    /// `from` stands by `passed`, against the opening that ends at `end`.
+    fn appeal<L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &Streams<L>,
+        theirs: Head,
+    ) -> Option<()> {
+        let next = streams
+            .batch_after(theirs.publisher, theirs.end)
+            .filter(|it| it.header().passes_over(theirs.end))?;
+        let (opening, unanswered) = (next.receipt(), witnesses_of(&context.roster, theirs.publisher));
+        let question = Frame::Contest { opening: Box::new(opening), stray: Sequence::ZERO };
+        context.send_to_all(unanswered.iter().copied(), &question);
+        (self.open, self.until) = (Some(Appeal { opening, unanswered, passed: Vec::new() }), now + PATIENCE);
+        Some(())
+    }
+
+    /// Whether this node must wait before it builds on its own chain, which most witnesses say ends at `theirs`.
+    pub fn holds_up_start<L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &Streams<L>,
+        theirs: Sequence,
+    ) -> bool {
+        let me = context.me;
+        let is_own = |appeals: &Self| {
+            appeals.open.as_ref().is_some_and(|it| it.opening.header.publisher == me) && now < appeals.until
+        };
+        if !self.has_appealed_at_start && theirs < streams.head(me).end {
+            self.has_appealed_at_start =
+                self.appeal(now, context, streams, Head { publisher: me, end: theirs }).is_some();
+        }
+        self.has_appealed_at_start && is_own(self)
+    }
+
+    /// `from` stands by `passed`, against the opening that ends at `end`. This node `may_go_back` unless it leads that chain.
     pub fn handle_objection<L: Store>(
         &mut self,
         context: &mut Context,
@@ -63,6 +96,7 @@ impl Appeals {
         from: NodeId,
         end: Sequence,
         passed: Receipt,
+        may_go_back: bool,
     ) -> Option<()> {
         let appeal = self.open.as_mut()?;
         let header = appeal.opening.header;
@@ -71,7 +105,12 @@ impl Appeals {
         let seat = appeal.unanswered.iter().position(|&witness| witness == from && fits)?;
         appeal.unanswered.swap_remove(seat);
         appeal.passed.push(passed);
-        let Appeal { opening, passed, .. } = self.open.take_if(|it| it.passed.len() >= it.needed)?;
+        let witnesses = appeal.passed.len() + appeal.unanswered.len();
+        if !may_go_back && header.publisher == context.me && appeal.passed.len() >= blocking(witnesses) {
+            self.is_own_refused = true;
+        }
+        let Appeal { opening, passed, .. } =
+            self.open.take_if(|it| may_go_back && it.passed.len() >= decisive(witnesses))?;
         let commonest = passed.iter().max_by_key(|&it| passed.iter().filter(|&other| other == it).count())?;
         let fork = Fork::between(*commonest, opening)
             .filter(|_| streams.is_in_chain(header.publisher, opening.place()) == Ok(true))?;

@@ -211,6 +211,13 @@ impl Witnesses {
         self.get_mut(from).filter(|_| is_current).map(|witness| witness.answer = Some(answer)).is_some()
     }
 
+    /// Where the chain ends at the middle one of the witnesses that have answered this start.
+    pub fn usual_head(&self) -> Sequence {
+        let mut heads: Vec<_> = self.all.iter().filter_map(|witness| Some(witness.answer?.head)).collect();
+        heads.sort_unstable();
+        heads.get(heads.len() / 2).copied().unwrap_or(Sequence::MAX)
+    }
+
     /// Returns the first sequence number of this epoch, once a quorum has promised it and has nothing
     /// past `head`. That quorum meets every quorum that ever confirmed an order.
     pub fn finish_recovery(&mut self, now: Instant, head: Sequence, signed: Sequence) -> Option<Sequence> {

@@ -72,7 +72,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         let Some(asked) = page_ids(&self.context, ping.page) else { return };
         let is_lower = |it: &&PrintedHead| {
             asked.contains(&it.publisher)
-                && self.follows(it.publisher)
+                && (self.follows(it.publisher)
+                    || (it.publisher == self.context.me && !self.witnesses.is_confirming()))
                 && it.end < self.streams.head(it.publisher).end
         };
         // Each takes a look in the log, so only one is tried.

@@ -371,6 +371,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         let me = self.context.me;
         let head = self.streams.head(me).end;
         if may_open
+            && !self.appeals.holds_up_start(
+                now.mono,
+                &mut self.context,
+                &self.streams,
+                self.witnesses.usual_head(),
+            )
             && let Some(tip) = self.publisher.read_past(now, me, &self.streams)
             && let Some(first) =
                 self.witnesses.finish_recovery(now.mono, head, head.max(self.publisher.unsent_end()))
@@ -425,6 +431,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             return Some(Output::Accepted(self.told.accepted));
         }
         if rise(&mut self.told.confirmed, self.witnesses.confirmed()) {
+            self.appeals.is_own_refused = false;
             self.streams.store.confirm(self.told.confirmed);
             return Some(Output::Confirmed(self.told.confirmed));
         }
@@ -479,9 +486,14 @@ impl<S: Suite, L: Store> Core<S, L> {
                 Refusal::CatchingUp,
             ),
             (self.readiness() == Readiness::Surveying, Refusal::Surveying),
-            (!self.publisher.is_open(), Refusal::CatchingUp),
+            (!self.publisher.is_open() || self.is_opening_refused(), Refusal::CatchingUp),
         ];
         causes.into_iter().find_map(|(holds, refusal)| holds.then_some(refusal))
+    }
+
+    /// Its witnesses stand by orders that its chain has passed over. It goes back for them at its next start.
+    pub fn is_opening_refused(&self) -> bool {
+        self.appeals.is_own_refused && !self.witnesses.is_confirming()
     }
 
     pub fn health(&self) -> Health {

@@ -181,8 +181,16 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Closing { closing } => self.repair.handle_closing(now, &self.context, from, closing),
             Frame::Contest { opening, stray } => self.handle_contest(now, from, &opening, stray),
             Frame::Stance { stance } => self.handle_stance(arrived, from, stance),
-            Frame::Objection { end, passed } if self.follows(passed.header.publisher) => {
-                self.appeals.handle_objection(&mut self.context, &mut self.streams, from, end, *passed);
+            Frame::Objection { end, passed } => {
+                let may_go_back = self.follows(passed.header.publisher);
+                self.appeals.handle_objection(
+                    &mut self.context,
+                    &mut self.streams,
+                    from,
+                    end,
+                    *passed,
+                    may_go_back,
+                );
             }
             Frame::Settle { end } => {
                 self.reviews.handle_request(now, &self.context, from, end, self.streams.word(from))

@@ -107,6 +107,10 @@ fn consent_that_comes_while_a_nodes_own_opening_waits_does_not_break_its_chain()
     net.run(ms(5000));
     orders.extend(net.publish(0, 1, 10, ms(5000)));
     assert!(net.core(0).confirmed() > orders[2].0);
+    assert!(
+        net.records(0).iter().all(|record| record.arrival_of(id(0), end).is_none()),
+        "it took the spare's opening"
+    );
     net.assert_everyone_has(0, &orders);
 }
 

@@ -4,11 +4,11 @@ use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::fork::Fork;
 use evencast_proto::wire::{Fetched, Frame, Piece};
 use evencast_proto::{Conduct, Output, Production, Record, Store};
-use evencast_types::{Now, OrderId, Roster, Rules, Sequence};
+use evencast_types::{Now, OrderId, Refusal, Roster, Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
-use crate::net::{Net, id, key, member, ms};
+use crate::net::{Net, id, key, member, ms, roster};
 
 /// Under node 0's first key.
 fn batch(net: &Net, previous: Place, first: Sequence, order: &[u8]) -> Batch {
@@ -188,4 +188,26 @@ fn a_late_node_that_was_given_another_order_of_the_same_number_gets_the_confirme
     net.run(ms(10_000));
     assert!(net.core(6).peer(id(0)).unwrap().barred);
     assert!(net.handed_over(6, 0).contains(&order), "open bug 2.9");
+}
+
+#[test]
+fn a_publisher_whose_opening_is_refused_stops_taking_orders_and_goes_back_at_its_next_start() {
+    let mut net = Net::new(5, 8).started();
+    let mut orders = net.publish(0, 2, 10, ms(500));
+    // It runs once on an empty disk, with a roster that lists it alone.
+    let whole = std::mem::replace(&mut net.roster, roster(vec![member(0)], Rules::default()));
+    replace_disk(&mut net, 0);
+    net.wait_until_open();
+    net.publish(0, 1, 10, ms(500));
+    net.set_roster(whole);
+    net.publish(0, 1, 10, ms(8000));
+    assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp));
+    net.nodes[0].disk = net.core(0).store().records.clone();
+    net.kill(0);
+    net.start(0);
+    net.wait_until_open();
+    assert_eq!(net.submit(0, orders[1].1, &[orders[1].1 as u8; 10]), Ok(orders[1].0));
+    orders.extend(net.publish(0, 1, 10, ms(2000)));
+    assert!(net.core(0).confirmed() > orders[2].0);
+    assert!((1..5).all(|node| net.handed_over(node, 0) == orders));
 }
