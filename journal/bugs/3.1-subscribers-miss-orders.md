@@ -35,6 +35,9 @@ own.
 Bare positions get a gap, and not the revived orders. Showing everything from 262,144 orders back would have doubled confirmed orders instead. Closing
 the connection on positions from another venue was rejected, since a publisher that continues two epochs could then end other members' subscribers.
 
+In the simulator, four seeds with a revival and bare positions now miss no order without a gap. They still get gaps and unmarked repeats, which
+`bare_positions_get_revived_orders_and_marked_repeats` among the checker's seeds shows, as a test that is expected to fail.
+
 ## Tests
 
 `test_the_cursor_is_where_the_reader_is` and `test_an_interrupted_subscriber_loses_no_event` in clients/python/tests. In crates/api/tests/server:

@@ -27,7 +27,7 @@ A proof of a fork would not do, since it is recorded before the witnesses consen
 A word and the answer to a fetch each grow by 16 bytes.
 
 A node knows nothing of a jump in a gap of its own, unless it lay over its own head. Nor does it know of those that release 0.2.0 retired. A
-subscriber that moves to such a node gets only the gap.
+subscriber that moves to such a node gets only the gap. `a_node_learns_of_a_jump_in_its_own_gap` shows that, and is expected to fail.
 
 ## Tests
 

@@ -144,12 +144,7 @@ fn a_refused_order_that_is_published() {
 fn a_doubled_order() {
     Story::new().see(&ALL, order(ticket(2), 103)).breaks(&[Promise::Once]);
     Story::new().see(&[1], order(ticket(2), 102)).breaks(&[Promise::Once, Promise::InSequence]);
-    Story::new()
-        .strand()
-        .lose_disk()
-        .abandon(&ALL)
-        .publish(3, 500)
-        .breaks(&[Promise::Confirmed, Promise::Once]);
+    Story::new().strand().lose_disk().abandon(&ALL).publish(3, 500).breaks(&[Promise::Once]);
 }
 
 #[test]

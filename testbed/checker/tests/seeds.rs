@@ -46,7 +46,7 @@ fn withheld_batches_stop_no_publisher() {
 }
 
 #[test]
-fn saved_cursors_outlast_a_revival_that_bare_positions_do_not() {
+fn saved_cursors_outlast_a_revival_and_bare_positions_miss_nothing_in_silence() {
     let judge_seeds = |saves_bare_positions| {
         let setup = Setup { nodes: Some(5), has_revival: true, saves_bare_positions, ..Setup::default() };
         virtual_time::judge_seeds(1..5, &setup, || ()).unwrap()
@@ -55,7 +55,15 @@ fn saved_cursors_outlast_a_revival_that_bare_positions_do_not() {
         assert!(verdict.is_clean(), "seed {seed}\n{verdict}");
     }
     let broken: Vec<_> = judge_seeds(true).into_iter().flat_map(|(_, it)| it.broken.into_keys()).collect();
-    assert!(broken.contains(&Promise::Confirmed) && broken.contains(&Promise::Once), "{broken:?}");
+    assert!(broken.iter().all(|it| matches!(it, Promise::Once | Promise::Retention)), "{broken:?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug 3.1")]
+fn bare_positions_get_revived_orders_and_marked_repeats() {
+    let setup = Setup { nodes: Some(5), has_revival: true, saves_bare_positions: true, ..Setup::default() };
+    let verdicts = virtual_time::judge_seeds(1..5, &setup, || ()).unwrap();
+    assert!(verdicts.iter().all(|(_, verdict)| verdict.is_clean()), "open bug 3.1");
 }
 
 #[test]

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Bug 8.4: `evencast subscribe` calls orders `on_time` that waited in the pipe for a busy program.
 
-The program that reads the command's output is busy for 3 s, while 20 orders land. Each must be `late`. In
-the control the program reads through the Python library instead.
+The program that reads the command's output is busy for 3 s, while 20 orders land. Each must be `late`. All
+but the first now are. In the control the program reads through the Python library instead.
 """
 
 import json

@@ -31,6 +31,20 @@ fn the_holder_of_a_stray_learns_of_its_abandonment_after_the_opening_has_gone() 
     assert_eq!(net.core(1).store_mut().jump_over(id(0), stray + 1).map(|jump| jump.from), Some(stray));
 }
 
+/// A subscriber that was shown a stray elsewhere, and then moves to this node, needs it to know.
+#[test]
+#[should_panic(expected = "open bug 3.9")]
+fn a_node_learns_of_a_jump_in_its_own_gap() {
+    let mut net = Net::new(5, 1).started();
+    let (last, _) = net.publish(0, 1, 10, ms(500))[0];
+    split(&mut net, &[&[0, 2, 3, 4]]);
+    replace_disk(&mut net, 0);
+    net.run(ms(4000));
+    return_after_retention(&mut net);
+    assert!(net.core(2).store_mut().jump_over(id(0), last + 2).is_some());
+    assert!(net.core(1).store_mut().jump_over(id(0), last + 2).is_some(), "open bug 3.9");
+}
+
 /// Says that whatever the asker holds was given up.
 struct Denying;
 

@@ -205,7 +205,10 @@ impl Follower<'_> {
         if let Some(first) = stream.find(ticket.id).filter(|first| !repeat || first.abandoned_us.is_none()) {
             let (first_number, first_time) = (first.sequence, At(first.at_us));
             let detail = format_args!("{who} got {ticket} as {sequence}, and as {first_number} {first_time}");
-            return self.verdict.blame(Promise::Once, detail);
+            self.verdict.blame(Promise::Once, detail);
+            if first.abandoned_us.is_none() {
+                return;
+            }
         }
         stream.by_id.insert(ticket.id, stream.shown.len());
         stream.shown.push(shown);
