@@ -1,0 +1,23 @@
+# 8.20: after one outage, `publish --rate` stays a whole timeout behind
+
+The second clients tester, a model, found it. Its grade is Promise.
+
+## The promise
+
+The promise Recovery says that once faults end, orders are confirmed again. The command waits out a restart, so that its lines are
+confirmed.
+
+## How it shows
+
+The command reads a file with `--rate 500 --timeout 2`, and its node is down for 3 s. From then to the end of the file, every line is
+published 2.00 s after it was read, in the last few milliseconds of its timeout. In a healthy venue, 6 to 8% of those lines ended `unknown`
+in three runs, and a few `expired` or `not_sent`. With no outage, all are confirmed in 10 ms. By the code, a shorter outage leaves every
+later line late by its length, and outages add up.
+
+The script is `tests/open_bugs/client_finds/rate-never-recovers.py`.
+
+## The cause
+
+The fix of 8.3 paces lines twice at the same rate. `Args::send` in src/commands/trade/publish.rs goes on reading lines and starting their
+timeouts while the ledger is held, and `Ledger::send_waiting` in crates/client/src/publisher/ledger.rs sends them no faster than they come.
+So the queue never shrinks, and its head is always the oldest line that has yet to time out.
