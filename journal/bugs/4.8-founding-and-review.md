@@ -11,6 +11,7 @@ other facts than before. A change of rules also says which rule it alters.
 
 That was not enough. Release 0.3.0 called a false link unsettled whenever the signer was within 10 ms of the site, so even a vouched 30 ms passed. It is now
 suspect, which fails the review. That finding arose for none of 180 true sites in each of three simulated profiles.
+It did arise on real routers, for a true fact and a signer whose own router hangs below the applicant's. That one case is still called unsettled.
 
 A venue still has no signers unless its founders name them, and probes still cannot prove a fact.
 

@@ -250,7 +250,8 @@ impl Entrance<'_> {
             let text = format!(
                 "the link from {hop} takes at most {seen}, and {us} us is vouched for; this host may come in by another link than most"
             );
-            return (Suspect, text);
+            // A host whose own router is next to that one may well lie below it.
+            return (if self.depth - 1 == Ttl::FIRST { Unsettled } else { Suspect }, text);
         }
         (
             Contradicted,

@@ -1,0 +1,46 @@
+# 6.1: tests that fail now and then
+
+**Found by** CI, which refused two submissions, and traced by the tester of flaky tests, a model, at 44c44f3. The lead, a model, traced the rest. Figures from the rehearsal are simulated.
+
+## How it showed
+`drawn::venues_in_one_city_are_fair_with_and_without_facts` failed with an honest member late by 1.7 to 4.2 ms, always in the open venue of seed 5. That venue is one city with a leaf-spine, three remote sites and two tenants of the border router.
+A daemon draws fresh dice at each start, and the rehearsal had only one set. With 500 sets, 12 runs were unfair. Real routers were worse, since a rig that waits for a core loses replies.
+
+## The causes
+The venue's panels have seven voters and a quorum of three, and for several members only three voters could see straight. One more bad survey then left a sender to its own wrong guess. Each row has the failures after that step and those above it.
+
+| Fault | Mend | Unfair runs |
+|---|---|---|
+| As it was | | 12 of 500 |
+| A voter met its own broadcast address among a member's wider masks, and voted that the member was on its link | A node [knows its own subnet](5.6-one-lan.md), and skips those masks. With it came three mends by the tester: late votes count in a small venue, a narrower vote keeps the rest of the one that it replaces, and a node wakes for its last call | 178 of 600 |
+| A silent probe was repeated while its router was still dry | It waits until no router is overdrawn (the tester's mend) | 85 of 600 |
+| A sibling last router, 394 us nearer than the true hop, passed for it as "just as far away" | The survey seeks an address that comes from the same router as the member's flow, and compares exactly | 1 of 600 |
+| A tenant of the border ran its own router dry with unused addresses, and took that silence for its own link | Silence at the first hop needs a control | 0 of 600, and 12 of 2,500 |
+| The tracker took a dry router for a shorter way | [Only replies end a trace](../silence.md) | 1 of 2,000 |
+
+Seeds 6, 13 and 29 then had no unfair run in 2,000 each. What is left in seed 5 is [a rise](5.14-steep-members.md) that too few voters refute.
+
+**The first mend made it fifteen times worse.** Voters behind long uplinks take their own uplink for a slow router. While they had abstained by mistake, that did no harm. An earlier attempt met the same wall, and was taken out.
+The way through was to count why each vote was wrong, and not only how each run ended.
+
+**A wrong guess.** I had voters survey again for as long as a rise stood against them. That took 85 failures to 39, but the same flows gave the same wrong answer each time. Once the comparison was exact it was worth 2 runs in 2,500, so it is gone.
+
+## Other tests
+| Test | Cause | Mend |
+|---|---|---|
+| `review::true_facts_pass…` | The rig stalled for a third of a second, and the review took 31 answers of 48 for an anchor's rate limit. A brief outage would do the same to a signer | It tries for up to three seconds |
+| `comb::tests::a_table_passes…` | Other tests' keys emptied the shared memo between two checks | The test has its own entry |
+| Any property test | Each run drew new cases | CI seeds them from the tree's hash, so one tree always gets the same |
+| The Python tests | Ports were let go before they were used | Each venue has its own loopback address |
+| `a_borrower_names_the_lenders…` | [Probably a disk that the release build stalled](../unsure-tests.md) | Besides the earlier mend, CI's compilers now end before real daemons start |
+
+I wanted to run the rig's wires in real time, but the machine refused to raise that limit, so they run as before.
+
+## What can still fail
+- On a machine with several times more work than cores, the rig loses replies, and the lab's tests of relays repair more orders than they allow.
+- In a listed venue, a cut of one second just after the start held one node for 31 s, in one rehearsal of 20. Its trace was silent, while its probes to a gateway that ignores ping took that router's errors.
+  A stalled rig did that once to `liars::a_queue_in_a_posts_subnet…`, which allows 30 s and usually needs 5.
+- The simulated attacks replay exactly, but some lie near their limits, so any change to the estimator's dice can tip one.
+
+## Tests
+`dice` in testbed/routers/tests/rehearsal runs CI's venues with 60 sets of dice each. `a_brief_outage_is_not_taken_for_an_anchors_limit` fails without its mend.
