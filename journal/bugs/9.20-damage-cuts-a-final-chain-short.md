@@ -1,0 +1,23 @@
+# 9.20: Damage to the last batch of a member that has left hides a confirmed order for good
+
+The second tester of the operator's tools, a model, found it. Its grade is Loss.
+
+## The promise
+
+docs/guarantees.md says that a confirmed order reaches every subscriber, even if its publisher leaves. docs/log-format.md says that a node fetches
+damaged batches from its peers.
+
+## How it shows
+
+A member leaves while one node holds an unconfirmed order of its, so the others note that its chain is final. One bit then flips in the last batch of
+that chain at one node, where no checkpoint covers it. After a restart that node never shows the confirmed order. It tells no `gap`, and says
+`caught_up` and `disk_ok`. A bit in the batch before is mended.
+
+`tests/open_bugs/operator_finds/damage-cuts-a-final-chain-short.py` shows it.
+
+## The cause
+
+`recover` in crates/store/src/recover.rs skips the frame, so the head falls back by one batch. No later batch links to the lost one, so no hole
+opens, and only ordinary repair could fetch it. But the later `Word` survives, and `is_final` does not say at which end the chain is final.
+`Streams::review_final_chains` in crates/proto/src/stream/words.rs applies it to the shorter chain, and `Core::follows` then ignores every peer that
+has more. By reading, the final chain of a barred member goes the same way.
