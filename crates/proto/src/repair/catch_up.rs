@@ -13,7 +13,7 @@ use crate::wire::{Fetch, PIECE_BYTES};
 pub(super) const NEAR_WINDOW_BYTES: u32 = 4 << 20;
 /// A source is idle for a round trip between rounds, so a far one is asked for longer than that of its quickest pace.
 const WINDOW_BYTES_PER_MS: u32 = 96 << 10;
-/// As much as can wait behind a lost batch.
+/// A third of what can wait behind a lost batch.
 pub(super) const MAX_WINDOW_BYTES: u32 = 24 << 20;
 /// The gap between an answer's datagrams goes from about 75 Mbit/s down to where the largest batch takes a second.
 const GAPS_US: [u16; 2] = [100, 25_600];

@@ -91,7 +91,11 @@ impl<L: Store> Streams<L> {
             return;
         }
         if header.previous.end > head.end {
-            context.counters.dropped_no_room += self.waiting.insert(checked);
+            context.counters.dropped_no_room += if self.walks.contains_key(&header.publisher) {
+                self.waiting.insert(checked)
+            } else {
+                self.waiting.insert_behind_hole(checked)
+            };
         } else if header.previous != head && barred {
             // This node took the other version, and a number cannot be given a second meaning.
             self.make_final(header.publisher);

@@ -10,6 +10,8 @@ use crate::crypto::Hash;
 use crate::wire::batch::{Batch, Header, Place};
 
 const BYTES_EACH: usize = 24 << 20;
+/// Three of the widest windows: a lost piece takes a round or two to fill, and the next windows must not wait for that.
+const BYTES_BEHIND_HOLE: usize = 72 << 20;
 const BYTES: usize = 96 << 20;
 /// What even a full node keeps for each publisher, so that others' backlogs cannot shut one out.
 const BYTES_ASSURED: usize = 32 << 10;
@@ -91,10 +93,19 @@ impl Waiting {
 
     /// Returns how many batches went for want of room. The latest go first: they can be fetched again.
     pub fn insert(&mut self, checked: Checked) -> u64 {
+        self.insert_within(checked, BYTES_EACH)
+    }
+
+    /// The same for a chain that is being fetched forwards.
+    pub fn insert_behind_hole(&mut self, checked: Checked) -> u64 {
+        self.insert_within(checked, BYTES_BEHIND_HOLE)
+    }
+
+    fn insert_within(&mut self, checked: Checked, most_bytes: usize) -> u64 {
         let header = *checked.batch.header();
         self.remove(header.publisher, header.end());
         let queue = self.queues.entry(header.publisher).or_default();
-        let room = BYTES.saturating_sub(self.bytes - queue.bytes).clamp(BYTES_ASSURED, BYTES_EACH);
+        let room = BYTES.saturating_sub(self.bytes - queue.bytes).clamp(BYTES_ASSURED, most_bytes);
         queue.openings.extend(header.is_opening().then_some((header.previous.end, header.end())));
         queue.may_be_timed |= checked.timed;
         queue.bytes += checked.batch.bytes().len();

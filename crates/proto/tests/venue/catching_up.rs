@@ -57,12 +57,13 @@ fn run_policed(net: &mut Net, bucket: u32, refill: Duration, seconds: u32) {
 }
 
 #[test]
-fn a_far_node_gains_on_a_flow_near_the_venues_rate() {
+fn a_far_node_gains_on_a_flow_near_the_venues_rate_though_its_path_loses_datagrams() {
     let mut net = venue(150, Rules::default());
     net.kill(LATE);
-    flow(&mut net, 35, 4096, 3);
+    flow(&mut net, 35, 4096, 4);
     net.start(LATE);
-    flow(&mut net, 35, 4096, 7);
+    net.loss = 0.005;
+    flow(&mut net, 35, 4096, 8);
     assert!(lacks(&mut net) < 3500, "it lacks {} orders", lacks(&mut net));
 }
 
