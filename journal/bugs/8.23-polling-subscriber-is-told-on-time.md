@@ -1,0 +1,23 @@
+# 8.23: a subscriber that polls on a timer is told `on_time` for stale orders after two minutes
+
+The second clients tester, a model, found it. Its grade is Wrong.
+
+## The promise
+
+docs/client-api.md says that `on_time` means "You have it within 5 ms of its instant", and that an order that waited while the program was
+busy is `late`.
+
+## How it shows
+
+Four Python subscribers each take all that has come, twice a second, with `receive(0)`. For 120 s they are told the truth. In the next 20 s,
+two runs gave 364 and 455 orders as `on_time` that were over 50 ms old, and up to 378 ms. Subscribers that wait in `receive` got none. The
+Rust library has the same rule, but it was not run.
+
+The script is `tests/open_bugs/client_finds/polling-subscriber-is-told-on-time.py`.
+
+## The cause
+
+The fix of 8.1 counts a heartbeat if the last read emptied the socket: `is_drained` in clients/python/src/evencast/_connection.py and
+crates/client/src/connection.rs. That is true of any read that does not fill the buffer, however long the bytes had lain there. A timer that
+keeps step with the heartbeats makes each wait about as long, so after 240 of them `NodeClock` takes the wait for a difference between the
+clocks.

@@ -1,0 +1,22 @@
+# 8.24: after one lost disk, the clients of 0.2.0 are told a `gap` over confirmed orders that they have
+
+The second clients tester, a model, found it. Its grade is Wrong.
+
+## The promise
+
+CHANGELOG.md says that the clients of earlier releases keep working. The promise Retention says that what is past retention is a `gap`, and
+nothing else is.
+
+## How it shows
+
+A node restarts, its opening reaches only one peer, and it loses its disk. At that peer, the Python library and `subscribe` of 0.2.0 get
+`abandoned`, and then a `gap` over the 262,144 numbers before it. They had every order there, and nothing is missing. A node of 0.2.0 tells
+them no gap, and nor does today's library get one.
+
+The script is `tests/open_bugs/client_finds/old-client-gets-a-false-gap.py`.
+
+## The cause
+
+`abandon` in crates/api/src/feed.rs, from the fix of 3.1, sends the gap on the ground that a client which remembers the jump subscribes
+again and never reads it. But the libraries and the client API document of 0.2.0 subscribe again only if the abandonment begins *inside* a
+jump. Here it begins at the jump's start, which is the usual case when one epoch is lost.
