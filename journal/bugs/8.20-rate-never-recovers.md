@@ -14,10 +14,16 @@ published 2.00 s after it was read, in the last few milliseconds of its timeout.
 in three runs, and a few `expired` or `not_sent`. With no outage, all are confirmed in 10 ms. By the code, a shorter outage leaves every
 later line late by its length, and outages add up.
 
-The script is `tests/open_bugs/client_finds/rate-never-recovers.py`.
-
 ## The cause
 
 The fix of 8.3 paces lines twice at the same rate. `Args::send` in src/commands/trade/publish.rs goes on reading lines and starting their
 timeouts while the ledger is held, and `Ledger::send_waiting` in crates/client/src/publisher/ledger.rs sends them no faster than they come.
 So the queue never shrinks, and its head is always the oldest line that has yet to time out.
+
+## The fix
+
+While spaced orders that were held up are leaving, `submit` waits, so the command reads no more lines until that backlog has gone. A line that is read
+after that leaves at once. `a_spaced_order_is_not_taken_on_while_a_backlog_is_leaving` in crates/api/tests/server shows it.
+
+The tester's script also asked that the file catch up with its first schedule. That would take sending faster than `--rate` allows, or dropping lines that
+are still in time, so the file now ends later by the length of the backlog.

@@ -33,6 +33,22 @@ def test_the_cursor_is_where_the_reader_is(node: StandIn, tmp_path: Path, is_sto
     assert json.loads(path.read_text())["cursor"] == {"7": 50}
 
 
+def test_a_stop_leaves_a_busy_reader_only_the_line_that_it_has_begun(node: StandIn, tmp_path: Path) -> None:
+    node.feed = [(number + 1, order(number, number)) for number in range(3000)]
+    path = tmp_path / "cursor.json"
+    command = [BINARY, "subscribe", "--from", "beginning", "--cursor", path, "--api", node.endpoint]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0) as process:
+        try:
+            assert process.stdout and (begun := process.stdout.readline() + process.stdout.read(5))
+            process.terminate()
+            assert process.wait(PATIENCE_S) == 0
+            lines = (begun + process.stdout.read()).splitlines()
+        finally:
+            process.kill()
+    assert [line.split()[-1] for line in lines] == [b"x" * 100] * 2
+    assert json.loads(path.read_text())["cursor"] == {"7": 2}
+
+
 def test_a_backlog_is_saved_as_it_is_read(node: StandIn, tmp_path: Path) -> None:
     node.feed = [(number + 1, order(number, number)) for number in range(3000)]
     path = tmp_path / "cursor.json"

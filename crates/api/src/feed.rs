@@ -50,7 +50,10 @@ impl Feed {
     /// past that, so such a position is from elsewhere, and it would hide every order.
     pub(crate) fn check_against_news(&mut self, header: &Header, emit: impl FnOnce(Event)) {
         let (publisher, to) = (header.publisher, header.previous.end.0);
-        if self.position(publisher).saturating_sub(header.end().0) > MAX_UNCONFIRMED {
+        let position = self.position(publisher);
+        // A later epoch is numbered from the microsecond of its start or higher, by the same clock as this instant.
+        let may_be_later = position >= header.instant.as_nanos() / 1000;
+        if position.saturating_sub(header.end().0) > MAX_UNCONFIRMED && !may_be_later {
             self.next.insert(publisher, to);
             emit(Event::Gap { publisher, from: 0, to });
         }

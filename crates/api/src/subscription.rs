@@ -132,7 +132,8 @@ impl Subscription {
                 |event| emit(wire, event),
             );
             if let Record::Batch { batch, arrived, arrival } = &mut record {
-                if matches!(arrival, Arrival::OnTime | Arrival::Late) && *arrived > self.opened {
+                let is_timed = matches!(arrival, Arrival::OnTime | Arrival::Late);
+                if is_timed && batch.header().instant.min(*arrived) > self.opened {
                     self.feed.check_against_news(batch.header(), |event| emit(wire, event));
                 }
                 // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.

@@ -72,6 +72,23 @@ async fn a_patient_publisher_gives_up_on_a_lasting_refusal_and_lets_no_order_be_
 }
 
 #[tokio::test]
+async fn a_spaced_order_is_not_taken_on_while_a_backlog_is_leaving() {
+    let rig = Rig::unix();
+    let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
+    let spaced = |id| order(id).with_spacing(Duration::from_secs(3600)).with_timeout(Submission::MAX_TIMEOUT);
+    publisher.submit(spaced(0)).await.confirmed().await.unwrap();
+    let submitting = async {
+        for id in 1.. {
+            if tokio::time::timeout(Duration::from_millis(200), publisher.submit(spaced(id))).await.is_err() {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(crate::rig::PATIENCE, submitting).await.expect("the backlog grew without end");
+}
+
+#[tokio::test]
 async fn the_node_keeps_the_terms_of_each_order() {
     let rig = Rig::unix();
     let (mut connection, _) = Connection::open(&rig.target).await.unwrap();

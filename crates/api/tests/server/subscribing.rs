@@ -217,6 +217,16 @@ async fn positions_from_another_venue_hide_no_order() {
 }
 
 #[tokio::test]
+async fn a_node_that_is_an_epoch_behind_does_not_move_a_position_back() {
+    let (rig, restarted_at) = (Rig::unix(), crate::rig::INSTANT_NS / 1000 + 1);
+    let mut subscriber =
+        subscribe(&rig, Start::At(Positions::from([(NodeId(1), restarted_at)]).into())).await;
+    rig.append(handed_over(Chain::new(1).open(100, [1], b"x")));
+    rig.append(handed_over(Chain::new(2).open(100, [2], b"x")));
+    expect(&mut subscriber, [(2, false)]).await;
+}
+
+#[tokio::test]
 async fn only_bare_positions_get_a_gap_where_orders_may_have_been_revived() {
     for is_bare in [false, true] {
         let (follower, other, mut chain) = (Rig::unix(), Rig::unix(), Chain::new(1));

@@ -216,6 +216,12 @@ impl Ledger {
         None
     }
 
+    /// Whether the next order has waited for longer than a coarse timer explains.
+    pub fn is_backed_up(&self, now: Instant) -> bool {
+        let next = self.waiting.first().and_then(|turn| self.entries.get(turn));
+        next.is_some_and(|entry| entry.submitted + 2 * SPACING_SLACK < now)
+    }
+
     pub fn handle_message(&mut self, now: Instant, message: &Message) {
         if let Message::Accepted { id, .. } | Message::Refused { id, .. } = *message {
             self.run.last.take_if(|last| *last == id);

@@ -67,6 +67,7 @@ pub struct Publisher {
     room: Arc<Semaphore>,
     health: watch::Receiver<Option<Health>>,
     held_by: watch::Receiver<Option<Refusal>>,
+    has_backlog: watch::Receiver<bool>,
 }
 
 impl Publisher {
@@ -92,16 +93,18 @@ impl Publisher {
         let (entries, inbox) = mpsc::unbounded_channel();
         let (health_out, health) = watch::channel(Some(first_health));
         let (held_by_out, held_by) = watch::channel(None);
+        let (has_backlog_out, has_backlog) = watch::channel(false);
         let submitter = Submitter {
             target,
             venue: welcome.venue,
             inbox,
             health: health_out,
             held_by: held_by_out,
+            has_backlog: has_backlog_out,
             ledger,
         };
         tokio::spawn(submitter.run(connection));
-        Ok(Self { entries, room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)), health, held_by })
+        Ok(Self { entries, room: Arc::new(Semaphore::new(MAX_PENDING_ORDERS)), health, held_by, has_backlog })
     }
 
     /// Publishes `order` under a new id, and waits until it is confirmed.
@@ -111,6 +114,10 @@ impl Publisher {
 
     /// Sends an order without waiting for its outcome. Orders are published in the order of these calls.
     pub async fn submit(&self, submission: Submission) -> Pending {
+        if !submission.spacing.is_zero() {
+            // Orders that went on coming at the pace at which they leave would keep a backlog for good.
+            let _ = self.has_backlog.clone().wait_for(|has_backlog| !has_backlog).await;
+        }
         let (id, now) = (submission.id, Instant::now());
         let age = if submission.is_retry { ids::age(id, wall_clock()) } else { Duration::ZERO };
         let room = self.room.clone().acquire_owned().await.expect("the semaphore is never closed");
@@ -144,6 +151,7 @@ struct Submitter {
     inbox: mpsc::UnboundedReceiver<Entry>,
     health: watch::Sender<Option<Health>>,
     held_by: watch::Sender<Option<Refusal>>,
+    has_backlog: watch::Sender<bool>,
     ledger: Ledger,
 }
 
@@ -160,6 +168,8 @@ impl Submitter {
             let now = Instant::now();
             let next_send =
                 connection.as_mut().and_then(|it| self.ledger.send_waiting(now, |request| it.send(&request)));
+            let has_backlog = next_send.is_some() && self.ledger.is_backed_up(now);
+            self.has_backlog.send_if_modified(|told| std::mem::replace(told, has_backlog) != has_backlog);
             tokio::select! {
                 () = sleep_until(next_send.unwrap_or(now)), if next_send.is_some() => {}
                 count = self.inbox.recv_many(&mut entries, 1024), if is_wanted => {

@@ -187,5 +187,6 @@ fn spaced_orders_that_were_held_up_do_not_go_out_in_a_burst() {
     for pause in [SECOND / 2, SECOND / 10] {
         desk.pass(pause);
         assert_eq!(desk.sent().len(), 1);
+        assert!(desk.ledger.is_backed_up(desk.now));
     }
 }

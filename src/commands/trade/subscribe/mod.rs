@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use anyhow::Context;
 use evencast_client::{Arrival, Event, Start, Subscriber};
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{oneshot, watch};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
 use output::{Output, Pace};
@@ -22,6 +22,7 @@ use place::{Place, Printed};
 /// A pipe takes so much in one piece, so a stop leaves no part of a line in it.
 const WRITE_BYTES: usize = 4096;
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
+const LAST_WRITE: Duration = Duration::from_secs(2);
 const LAST_POLL_PERIOD: Duration = Duration::from_millis(2);
 
 const EXAMPLES: &str = "\
@@ -81,15 +82,16 @@ impl Args {
         let place = self.cursor.clone().map(|path| Place::new(path, subscriber.cursor().clone(), printed));
         place.iter().try_for_each(|place| place.save_whole(&out.file))?;
 
-        let ((stop, stopped), (end, ended)) = (oneshot::channel(), oneshot::channel());
+        let ((stop, stopped), (end, ended)) = (watch::channel(()), oneshot::channel());
         let (printer_out, log) = (Arc::clone(&out), place.is_some().then_some(log));
         std::thread::spawn(move || {
             let mut out = BufWriter::with_capacity(WRITE_BYTES, &*printer_out);
+            let mut stopping = stopped.clone();
             let printed = printing.block_on(async {
                 tokio::select! {
                     biased;
-                    _ = stopped => Ok(()),
-                    printed = self.print_events(&mut subscriber, &mut out, log) => printed,
+                    _ = stopping.changed() => Ok(()),
+                    printed = self.print_events(&mut subscriber, &mut out, log, stopped) => printed,
                 }
             });
             let flushed = unless_closed(out.flush()).context("standard output");
@@ -104,9 +106,11 @@ impl Args {
         subscriber: &mut Subscriber,
         out: &mut BufWriter<&Output>,
         log: Option<mpsc::Sender<Printed>>,
+        stopped: watch::Receiver<()>,
     ) -> anyhow::Result<()> {
         let (mut orders, mut line, mut printed_bytes, mut pace) = (0, Vec::new(), 0, Pace::default());
-        while self.count != Some(orders) {
+        // A backlog never waits, so it would not hear the stop otherwise.
+        while self.count != Some(orders) && stopped.has_changed().is_ok() {
             let event = tokio::select! {
                 biased;
                 event = subscriber.next() => Some(event),
@@ -146,7 +150,10 @@ impl Args {
             pace.handle_printed(printed_bytes);
             orders += u64::from(matches!(event, Event::Order(_)) && !line.is_empty());
             let is_last = self.until_live && event == Event::Live;
-            if log.as_ref().is_some_and(|log| log.send((printed_bytes, event)).is_err()) || is_last {
+            if log.as_ref().is_some_and(|log| {
+                log.send(Printed { event, line: line.clone(), end_bytes: printed_bytes }).is_err()
+            }) || is_last
+            {
                 break;
             }
         }
@@ -160,7 +167,7 @@ async fn keep(
     out: &Output,
     mut place: Option<Place>,
     mut signals: StopRequests,
-    stop: oneshot::Sender<()>,
+    stop: watch::Sender<()>,
     mut ended: oneshot::Receiver<anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let (mut stop, mut outcome) = (Some(stop), None);
@@ -184,6 +191,16 @@ async fn keep(
         if let Some(place) = &mut place {
             place.advance(taken_bytes);
             if is_over {
+                // A reader that is given up on may yet read on.
+                if !is_unread && taken_bytes < out.written_bytes() && out.enlarge_pipe().is_ok() {
+                    if outcome.is_none() {
+                        outcome = timeout(LAST_WRITE, &mut ended).await.ok().and_then(Result::ok);
+                    }
+                    if let Some(Ok(())) = outcome {
+                        // If this fails, the next run repeats those lines, and misses none.
+                        let _ = place.take_back(out);
+                    }
+                }
                 place.save_whole(&out.file)?;
             } else if saved.elapsed() >= SAVE_PERIOD {
                 saved = Instant::now();

@@ -1,13 +1,15 @@
 //! Standard output, with a count of how much of it the reader has taken.
 
 use std::fs::File;
-use std::io::{self, Write};
-use std::os::fd::AsFd;
+use std::io::{self, Read, Write};
+use std::os::fd::{AsFd, AsRawFd};
+use std::os::unix::fs::OpenOptionsExt;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
 use evencast_sys::host::queues;
 use evencast_types::LATE_AFTER;
+use nix::fcntl::{FcntlArg, OFlag, fcntl};
 
 pub struct Output {
     pub file: File,
@@ -30,6 +32,22 @@ impl Output {
         let written = self.written_bytes();
         let taken = queues::unread_bytes(&self.file).map_or(0, |unread| written.saturating_sub(unread));
         self.taken_bytes.fetch_max(taken, SeqCst).max(taken)
+    }
+
+    /// Lets a write that is blocked end. It fails on anything but a pipe.
+    pub fn enlarge_pipe(&self) -> io::Result<()> {
+        let bytes = fcntl(&self.file, FcntlArg::F_GETPIPE_SZ)?;
+        Ok(fcntl(&self.file, FcntlArg::F_SETPIPE_SZ(bytes.saturating_mul(2).max(1 << 16))).map(drop)?)
+    }
+
+    /// Reads all that lies in the pipe in one step, so that its reader gets none of it.
+    pub fn empty_pipe(&self) -> io::Result<Vec<u8>> {
+        let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
+        let mut pipe = File::options().read(true).custom_flags(OFlag::O_NONBLOCK.bits()).open(path)?;
+        let mut unread = vec![0; fcntl(&self.file, FcntlArg::F_GETPIPE_SZ)? as usize];
+        let count = pipe.read(&mut unread)?;
+        unread.truncate(count);
+        Ok(unread)
     }
 
     pub fn has_lost_its_reader(&self) -> bool {

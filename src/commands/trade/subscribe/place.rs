@@ -2,15 +2,21 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::Receiver;
 
 use anyhow::Context;
 use evencast_client::{Cursor, Event};
 
-/// An event, and how many bytes of output there are up to its end.
-pub type Printed = (u64, Event);
+use super::output::Output;
+
+pub struct Printed {
+    pub event: Event,
+    pub line: Vec<u8>,
+    /// How much output there is up to the line's end.
+    pub end_bytes: u64,
+}
 
 pub struct Place {
     path: PathBuf,
@@ -27,10 +33,30 @@ impl Place {
 
     pub fn advance(&mut self, taken_bytes: u64) {
         self.untaken.extend(self.printed.try_iter());
-        while let Some((_, mut event)) = self.untaken.pop_front_if(|(end, _)| *end <= taken_bytes) {
+        while let Some(Printed { mut event, .. }) =
+            self.untaken.pop_front_if(|it| it.end_bytes <= taken_bytes)
+        {
             self.cursor.admit(&mut event);
             self.has_moved = true;
         }
+    }
+
+    /// Takes the unread lines out of the pipe, since the next run shows them. The printing must have ended.
+    pub fn take_back(&mut self, out: &Output) -> io::Result<()> {
+        let unread = out.empty_pipe()?;
+        self.advance(out.written_bytes().saturating_sub(unread.len() as u64));
+        let lines: Vec<u8> = self.untaken.iter().flat_map(|it| &it.line).copied().collect();
+        if !lines.ends_with(&unread) {
+            // Another program writes to this pipe too.
+            return (&out.file).write_all(&unread);
+        }
+        // The reader gets the rest of a line that it has begun.
+        let begun_bytes = lines.len() - unread.len();
+        if let Some(first) = self.untaken.front().filter(|_| begun_bytes > 0) {
+            (&out.file).write_all(first.line.get(begun_bytes..).unwrap_or_default())?;
+            self.advance(first.end_bytes);
+        }
+        Ok(())
     }
 
     /// The whole cursor can be too large to save often.
