@@ -19,6 +19,6 @@ damage, and never get the confirmed order that all peers hold. No peer gets the 
 
 The last batch of the hole is one that no peer has, but the hole begins below their heads. `Server::send_slice` in crates/proto/src/repair/serve.rs
 answers a `FetchBack` from its own head if that is lower, so each peer sends batches. `Mender::take` in crates/proto/src/repair/mend.rs refuses them,
-as they are not the next that it needs. `Mender::handle_fetched` counts an answer as empty only if `sent == after`, so `is_hopeless` never holds. By
-reading, one bit is enough where a checkpoint covers it, since a hole then reaches back to a waypoint. Also by reading, `give_up` would write off the
+as they are not the next that it needs. `Mender::handle_fetched` counts an answer as empty only if `sent == after`, so `is_hopeless` never holds. It does not show once a checkpoint holds the unconfirmed batch.
+By reading, `give_up` would write off the
 whole hole, with the confirmed batches in it.
