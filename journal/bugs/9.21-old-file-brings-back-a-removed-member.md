@@ -12,10 +12,14 @@ In a venue with no signers, a member is removed, and every node takes that file.
 calls it valid, running nodes take it, and the expelled member has orders confirmed again. The same old file is refused if it brings back a revoked
 key.
 
-`tests/open_bugs/operator_finds/old-file-brings-back-a-removed-member.py` shows it.
-
 ## The cause
 
 `Seats::check` in crates/config/src/seats.rs misses a retired id only if no member has it. `Seats::with` keeps the holder of a retired id as it was,
 with no mark that it has left and none of its keys ended, so the old entry passes. An id that was retired before the node saw its holder passes for
 any firm.
+
+## The fix
+
+A node now remembers which ids it has seen retired, and refuses a file that gives one of them a member.
+
+`an_older_file_does_not_bring_a_removed_member_back` in crates/config/tests/in_force.rs fails without it, and the tester's script passes.

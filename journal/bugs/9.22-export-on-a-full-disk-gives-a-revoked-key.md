@@ -12,9 +12,13 @@ The disk of a node fills, and the signers revoke a key. The node runs on that ro
 keep it. `venue export` beside it exits with 0 and writes the roster from before the revocation, with no warning. It is right once the disk has room.
 This is what is left of bug 9.5.
 
-`tests/open_bugs/operator_finds/export-on-a-full-disk-gives-a-revoked-key.py` shows it.
-
 ## The cause
 
 `VenueFiles::newest` in src/commands/operate/files.rs reads only `rosters.toml`, which `Succession::keep` could not replace. It does not compare that
 number with the one in the status of the running node, as `running_status` would let it.
+
+## The fix
+
+Every command that reads the roster first asks the running node for its number, and fails if the files end sooner. That costs one request to the node.
+
+`no_command_goes_by_an_older_roster_than_its_node_runs_on` in tests/operate/proposals.rs fails without it, and the tester's script passes.

@@ -3,8 +3,8 @@
 use std::fs;
 use std::process::Stdio;
 
-use crate::signers::{enact, found, founded};
-use crate::venue::Venue;
+use crate::signers::{enact, found, founded, own_file};
+use crate::venue::{Venue, wait_until};
 
 /// Says which of the commands succeeded.
 fn at_once(venue: &Venue, commands: impl IntoIterator<Item = String>) -> Vec<bool> {
@@ -91,6 +91,35 @@ fn facts_that_a_member_gets_by_a_rule_or_from_a_wider_prefix_are_asked_about() {
         assert!(venue.ok("venue review --no-probes").contains(fact), "{change}");
         assert!(venue.fails("venue sign --key s1.key").contains(fact), "{change}");
     }
+}
+
+#[test]
+fn a_second_file_does_not_take_back_a_rule_that_the_first_has_changed() {
+    let venue = founded();
+    venue.ok("venue export --editable next.toml");
+    let exported = fs::read_to_string(venue.path("next.toml")).unwrap();
+    let [delay, link] = [["max_delay_ms = 175", "max_delay_ms = 100"], ["link_us = 0", "link_us = 900"]];
+    let write = |text: String| fs::write(venue.path("next.toml"), text).unwrap();
+    write(exported.replace(delay[0], delay[1]));
+    venue.ok("venue propose from next.toml");
+    write(exported.replace(link[0], link[1]));
+    assert!(venue.fails("venue propose from next.toml").contains("would take back"));
+    write(exported.replace(link[0], link[1]).replace(delay[0], delay[1]));
+    assert!(venue.ok("venue propose from next.toml").contains("max_delay_ms = 100, max_last_link_us = 900"));
+}
+
+#[test]
+fn no_command_goes_by_an_older_roster_than_its_node_runs_on() {
+    let mut venue = founded();
+    own_file(&venue, "a");
+    venue.shell("cp venue.toml founding.toml");
+    enact(&venue, "reseed");
+    venue.shell("cp venue.toml a-venue.toml");
+    venue.start("a");
+    wait_until(|| venue.status("a")["roster_number"] == 2);
+    venue.ok("venue --config a.toml list");
+    venue.shell("cp founding.toml a-venue.toml && rm a/rosters.toml");
+    assert!(venue.fails("venue --config a.toml list").contains("the node runs on roster 2"));
 }
 
 #[test]

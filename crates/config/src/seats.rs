@@ -1,8 +1,8 @@
 //! Who has held each id, in a venue with no signers. Its file can be cut short or edited by anyone, so a node
 //! remembers this, and refuses a file that would hide a member's orders, give its id away or bring back
-//! a key that has ended.
+//! a member that has left or a key that has ended.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::path::{Path, PathBuf};
 
 use evencast_types::{Member, NodeId, PublicKey, Roster};
@@ -15,6 +15,7 @@ pub struct Seats {
     venue: String,
     /// None if the id was retired before this node saw who held it.
     holders: BTreeMap<u16, Option<Holder>>,
+    retired: BTreeSet<u16>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +46,7 @@ impl Seats {
         let of_ids = |(venue, ids): (String, Vec<u16>)| Self {
             venue,
             holders: ids.into_iter().filter(|_| !roster.has_signers()).map(|id| (id, None)).collect(),
+            retired: BTreeSet::new(),
         };
         Ok(serde_json::from_slice(&bytes)
             .or_else(|_| serde_json::from_slice(&bytes).map(of_ids))
@@ -64,6 +66,10 @@ impl Seats {
                 "the id {id} names the orders of {:?}, so {:?} needs a new id, and {id} belongs in retired_ids",
                 holder.name, member.name
             )),
+            (Some(member), _) if self.retired.contains(&id) => Some(format!(
+                "member {id} has left, so the file may be out of date; if {:?} is to come back, it needs a new id",
+                member.name
+            )),
             (Some(member), Some(holder)) => member.keys.iter().find(|key| holder.ended_keys.contains(&key.to_string())).map(|key| {
                 format!("{:?} has its ended key {key} again, so the file may be out of date; a key never comes back", member.name)
             }),
@@ -79,10 +85,11 @@ impl Seats {
     #[must_use]
     pub fn with(mut self, roster: &Roster) -> Self {
         if self.venue != roster.name() {
-            self = Self { venue: roster.name().to_owned(), holders: BTreeMap::new() };
+            self = Self { venue: roster.name().to_owned(), ..Self::default() };
         }
         for id in roster.retired_ids() {
             self.holders.entry(id.0).or_default();
+            self.retired.insert(id.0);
         }
         for Member { id, name, keys, .. } in roster.members() {
             let keys: Vec<_> = keys.iter().map(PublicKey::to_string).collect();

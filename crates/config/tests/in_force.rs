@@ -80,6 +80,20 @@ fn a_member_leaves_only_through_retired_ids_and_stays_there() {
 }
 
 #[test]
+fn an_older_file_does_not_bring_a_removed_member_back() {
+    for has_seen_it in [true, false] {
+        let node = Node::new();
+        let rest = node.heading() + &member(1, "a", 1);
+        let old = format!("{rest}{}{ENDING}", member(2, "b", 2));
+        if has_seen_it {
+            node.start(&old).unwrap();
+        }
+        node.start(&format!("retired_ids = [2]\n{rest}{ENDING}")).unwrap();
+        node.refuses(&old, "member 2 has left");
+    }
+}
+
+#[test]
 fn an_id_never_goes_to_another_firm() {
     let node = Node::new();
     let rest = node.heading() + &member(1, "a", 1);

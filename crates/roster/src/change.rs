@@ -101,6 +101,18 @@ pub enum Change {
     },
 }
 
+impl Change {
+    /// Each of these sets all that the other does, so the later one replaces the earlier.
+    pub fn has_the_subject_of(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::SetRules { .. }, Self::SetRules { .. }) => true,
+            (Self::SetPrefix(one), Self::SetPrefix(other)) => one.prefix == other.prefix,
+            (Self::Move { id, .. }, Self::Move { id: other, .. }) => id == other,
+            _ => false,
+        }
+    }
+}
+
 impl From<&PrefixNote> for Change {
     fn from(note: &PrefixNote) -> Self {
         Self::SetPrefix(note.into())

@@ -7,6 +7,8 @@ use anyhow::{Context, ensure};
 use evencast_config::{NodeConfig, Venue, read_newest_venue, read_venue_file, with_kept_rosters};
 use evencast_roster::Chain;
 
+use super::setup::statuses_at;
+
 const VENUE: &str = "venue.toml";
 const CONFIG: &str = "node.toml";
 
@@ -63,11 +65,22 @@ impl VenueFiles {
 
     /// The roster in force, if the node reads this file. Any other file is brought up to the node's newest roster.
     pub fn newest(&self) -> anyhow::Result<Venue> {
-        Ok(match (&self.node, self.reader()) {
+        // A node writes a roster down before it shows its number.
+        let running = self.node.iter().flat_map(statuses_at).next();
+        let venue = match (&self.node, self.reader()) {
             (_, Some(node)) => read_newest_venue(&self.venue, &node.data_dir)?,
             (Some(node), None) => with_kept_rosters(&self.venue, &node.data_dir)?,
             (None, None) => read_venue_file(&self.venue)?,
-        })
+        };
+        if let Some(status) = running.filter(|it| it.venue == venue.roster.name()) {
+            let (held, read) = (status.roster_number.unwrap_or(0), venue.roster.number());
+            ensure!(
+                held <= read,
+                "the node runs on roster {held}, but its files end at roster {read}: {}",
+                status.roster_alarm.as_deref().unwrap_or("its rosters.toml is gone or out of date")
+            );
+        }
+        Ok(venue)
     }
 
     pub fn chain(&self) -> anyhow::Result<Chain> {

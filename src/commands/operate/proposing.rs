@@ -112,6 +112,30 @@ impl Open {
     fn with_file(self, file: &Path) -> anyhow::Result<Self> {
         let mut changes = changes_to(self.chain.terms(), file)?;
         changes.retain(|change| !self.changes.contains(change));
+        let in_force = self.chain.terms().roster();
+        let places = in_force.members().map(|it| Change::Move {
+            id: it.id.0,
+            address: it.address,
+            gateway: it.gateway,
+        });
+        let back: Vec<_> = in_force
+            .prefixes()
+            .iter()
+            .map(Change::from)
+            .chain(places)
+            .chain([in_force.rules().into()])
+            .collect();
+        for (later, earlier) in
+            changes.iter().flat_map(|it| self.changes.iter().map(move |earlier| (it, earlier)))
+        {
+            let was = back.iter().find(|it| it.has_the_subject_of(later));
+            ensure!(
+                !(earlier.has_the_subject_of(later) && takes_back(later, earlier, was)),
+                "{} would take back a part of this proposal, which {}; make both changes in one file",
+                file.display(),
+                plain(&earlier.to_string())
+            );
+        }
         self.with_difference(changes)
     }
 
@@ -174,6 +198,13 @@ impl Open {
         print(&parts.join("\n"))?;
         Ok(())
     }
+}
+
+/// Whether `later` gives a field that `earlier` has changed the value that it `was`.
+fn takes_back(later: &Change, earlier: &Change, was: Option<&Change>) -> bool {
+    let [later, earlier, was] = [Some(later), Some(earlier), was].map(|it| serde_json::json!(it));
+    let fields = [&earlier, &was].into_iter().filter_map(|it| it.as_object()).flat_map(|it| it.keys());
+    fields.into_iter().any(|field| earlier[field] != was[field] && later[field] == was[field])
 }
 
 /// A file with no signers leaves the rules, the seed and the signers alone.

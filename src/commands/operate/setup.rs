@@ -164,12 +164,16 @@ impl NodeFiles {
 
 /// The status of the node that `config` describes, if it is running.
 pub fn running_status(config: &NodeConfig, venue: &str, node: NodeId) -> Option<Status> {
-    let credential = config.api.credential().ok()?;
+    statuses_at(config).find(|status| status.node == node && status.venue == venue)
+}
+
+/// What answers at each address of the config's API.
+pub fn statuses_at(config: &NodeConfig) -> impl Iterator<Item = Status> {
     let ask = |endpoint: &Endpoint| {
-        let target = Target { credential: credential.clone(), ..Target::new(endpoint.clone()) };
+        let target = Target { credential: config.api.credential().ok()?, ..Target::new(endpoint.clone()) };
         super::status::parse(&super::fetch(&target, "/status").ok()?).ok()
     };
-    config.api.listen.iter().filter_map(ask).find(|status| status.node == node && status.venue == venue)
+    config.api.listen.iter().filter_map(ask)
 }
 
 /// The node makes its data directory, and the unit makes /run/evencast. Nobody makes any other.
