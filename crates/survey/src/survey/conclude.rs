@@ -17,8 +17,11 @@ const CLOSE: [Micros; 2] = [Micros(2500), Micros(8000)];
 const FLOWS: u8 = 8;
 /// How many hops before the anchor are tried for a beacon, and after the cut for one that answers.
 const REACH: u8 = 4;
-/// The repeats that test a gap. A whole panel's miss a flood that leaks one probe in a hundred once in 130 times.
-const TESTS: std::ops::Range<u8> = 32..50;
+/// A gap is tested in this many rounds, by repeats from this one on.
+const TESTS: (u8, u8) = (6, 32);
+/// The probes in each round. Some 22 voters see the gap, and miss a flood that leaks one probe in a hundred once in
+/// 2,800 times. A thorough survey has fewer errors to spare, and is made again soon.
+const IN_A_ROUND: [u8; 2] = [6, 3];
 
 impl Inquiry {
     pub fn probes_sent(&self) -> u32 {
@@ -49,8 +52,10 @@ impl Inquiry {
             OnGap::Hunt => return Ok(outcome),
             OnGap::Stop => {}
             OnGap::Test => {
-                for repeats in TESTS.collect::<Vec<_>>().chunks(3).filter(|_| !self.is_hurried) {
-                    let tests = repeats.iter().map(|&it| gap[usize::from(it) % gap.len()].repeated(it));
+                let width = IN_A_ROUND[usize::from(self.plan.is_thorough)];
+                for first in (0..TESTS.0).map(|round| TESTS.1 + round * width).filter(|_| !self.is_hurried) {
+                    let tests =
+                        (first..first + width).map(|it| gap[usize::from(it) % gap.len()].repeated(it));
                     let replies = all(tests.map(|it| self.evidence.get(it)))?;
                     outcome.claim.hints.is_flooded |= replies.iter().flatten().any(Heard::expired);
                 }
