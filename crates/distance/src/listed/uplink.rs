@@ -448,8 +448,14 @@ mod tests {
         for &rtt in round_trips_us {
             now = uplink.poll_timeout();
             assert_eq!(uplink.poll(now, None, 0.5), [(Query::echo(ANCHOR), Errand::Check(now))]);
-            let heard =
-                Heard { from: ANCHOR, kind: ReplyKind::Echo, rtt: Micros(rtt), hops_back: 1, depth: None };
+            let heard = Heard {
+                from: ANCHOR,
+                kind: ReplyKind::Echo,
+                rtt: Micros(rtt),
+                hops_back: 1,
+                serial: None,
+                depth: None,
+            };
             uplink.handle_check(now, now, Some(heard));
         }
         uplink.is_vigilant = true;

@@ -50,7 +50,8 @@ pub struct Reply {
     pub tag: Tag,
     /// What was left of the reply's own TTL.
     pub ttl: u8,
-
+    /// Its own IP id.
+    pub id: u16,
     /// What was left of the probe's TTL, if the reply quotes it.
     pub quoted_ttl: Option<u8>,
 }
@@ -134,11 +135,11 @@ pub fn parse_reply(packet: &[u8]) -> Option<Reply> {
     if outer.protocol() != IpNumber::ICMP || outer.fragments_offset().value() != 0 {
         return None;
     }
-    let (from, ttl) = (outer.source_addr(), outer.ttl());
+    let (from, ttl, id) = (outer.source_addr(), outer.ttl(), outer.identification());
     let kind = match *icmp {
         [ECHO_REPLY, 0, _, _, tag @ ..] => {
             let tag = Tag(u32::from_be_bytes(tag));
-            return Some(Reply { from, kind: ReplyKind::Echo, target: from, tag, ttl, quoted_ttl: None });
+            return Some(Reply { from, kind: ReplyKind::Echo, target: from, tag, ttl, id, quoted_ttl: None });
         }
         // Code 1 is a host giving up on reassembly.
         [TIME_EXCEEDED, 0, ..] => ReplyKind::Expired,
@@ -153,7 +154,7 @@ pub fn parse_reply(packet: &[u8]) -> Option<Reply> {
         _ => return None,
     };
     let (target, tag) = (quoted.destination_addr(), Tag(u32::from_be_bytes(tag)));
-    Some(Reply { from, kind, target, tag, ttl, quoted_ttl: Some(quoted.ttl()) })
+    Some(Reply { from, kind, target, tag, ttl, id, quoted_ttl: Some(quoted.ttl()) })
 }
 
 /// The IPv4 header, the eight bytes after it, and the rest.

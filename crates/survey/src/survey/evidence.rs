@@ -29,6 +29,8 @@ const TRIES: u16 = 3;
 const WITNESSED_TRIES: u8 = 3;
 /// A flood that lets one probe in a hundred through swallows this many once in 150 times.
 const HUNTING_TRIES: u16 = 500;
+/// Repeats from this one on must be answered in their order, so no other survey's reply will do.
+pub(super) const FRESH: u8 = 96;
 /// Marks the repeats of a query that serve as controls, or go before one.
 const CONTROL: u8 = 128;
 
@@ -75,7 +77,7 @@ struct Entry {
 
 impl Entry {
     fn is_shared(&self) -> bool {
-        self.role != Role::Control
+        self.role != Role::Control && !(FRESH..CONTROL).contains(&self.query.repeat)
     }
 }
 

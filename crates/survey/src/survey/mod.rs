@@ -9,6 +9,7 @@ mod evidence;
 mod limits;
 mod rise;
 mod same_path;
+mod serials;
 mod standalone;
 mod trace;
 

@@ -34,7 +34,7 @@ impl Inquiry {
         let target = *self.plan.target.ip();
         let is_repeated =
             Ttl::FIRST.to(depth - 1).any(|before| self.evidence.known_hop(before) == Some(address));
-        if is_repeated || !self.is_in_reach(address, depth)? {
+        if is_repeated || !self.is_in_reach(address, depth)? || self.is_borrowed(address, depth)? {
             return Ok(false);
         }
         // The first forged hop has no link from the one before, so a chain of links is as real as its start.

@@ -270,6 +270,8 @@ impl Tracker {
                 && old.finding.blind().is_some_and(|it| fresh.finding.blind() == Some(it))
             {
                 let Subnet { way, gateway, depth, doubts, is_open, is_unchecked, .. } = *old;
+                // A trace that is under way ends with the old subnet.
+                let doubts = doubts.max((old.is_tracing && is_open).into());
                 let fresh = self.subnet_mut(new);
                 (fresh.gateway, fresh.depth, fresh.doubts) = (gateway, depth, doubts);
                 (fresh.is_open, fresh.is_unchecked) = (is_open, is_unchecked);

@@ -492,24 +492,9 @@ fn assert_starts_and_no_lie_pays(seed: u64, members: usize) {
 }
 
 #[test]
-fn a_routed_block_gains_nothing_in_a_listed_venue_by_replaying_the_real_routers_behind_its_own() {
-    for mode in [Mode::Pinned, Mode::Listed] {
+fn a_routed_block_gains_nothing_by_replaying_the_real_routers_behind_its_own() {
+    for mode in [Mode::Open, Mode::Pinned, Mode::Listed] {
         assert_eq!(unfairness(30, 8, mode), [""; 0], "{mode:?}");
-    }
-}
-
-/// A known hole, which 0.2.0 did not have on this network.
-#[test]
-fn in_an_open_venue_that_block_alone_gains_and_no_more_than_its_lie() {
-    assert_only_a_replaying_block_gains(30, 8);
-}
-
-/// Probes cannot tell this liar from a customer of the routers that it replays.
-fn assert_only_a_replaying_block_gains(seed: u64, members: usize) {
-    for miss in unfairness(seed, members, Mode::Open) {
-        let gain_us = miss.strip_prefix("gain ").and_then(|it| it.split(' ').next()?.parse::<i64>().ok());
-        let is_within_its_lie = gain_us.is_some_and(|us| us < 15_000 + MARGIN_US);
-        assert!(miss.contains("routed-block+borrowed-routers") && is_within_its_lie, "{miss}");
     }
 }
 
@@ -525,8 +510,7 @@ fn a_flood_on_the_one_router_between_all_members_does_not_stop_the_start() {
 
 #[test]
 fn a_pinned_liar_gains_nothing_from_voters_whose_own_router_it_floods() {
-    assert_eq!(unfairness(61, 20, Mode::Pinned), [""; 0]);
-    assert_only_a_replaying_block_gains(61, 20);
+    assert_starts_and_no_lie_pays(61, 20);
 }
 
 #[test]

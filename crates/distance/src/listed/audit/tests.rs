@@ -57,7 +57,8 @@ fn play(
             None => (ReplyKind::Unreachable(PORT_UNREACHABLE), (99, 81_000)),
         };
         asked[usize::from(number)] += 1;
-        let heard = Heard { from: router(number), kind, rtt: Micros(rtt), hops_back: 6, depth: None };
+        let heard =
+            Heard { from: router(number), kind, rtt: Micros(rtt), hops_back: 6, serial: None, depth: None };
         audit.handle(turn.depth, turn.target, answers(number, asked[usize::from(number)]).then_some(heard));
         let is_prompted = audit.is_prompted;
         ballot = audit.take_ballot(|_| is_prompted).or(ballot);

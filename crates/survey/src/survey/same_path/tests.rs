@@ -36,6 +36,7 @@ fn answer(query: Query) -> Option<Heard> {
         kind,
         rtt: Micros(10_000) * depth.into(),
         hops_back: depth - 1,
+        serial: None,
 
         depth: (kind != ReplyKind::Echo).then_some(Ttl(depth)),
     })

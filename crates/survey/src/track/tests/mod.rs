@@ -132,12 +132,20 @@ impl Bench {
                 kind,
                 rtt: Micros(ms * 2000 + 50),
                 hops_back: depth - 1,
+                serial: None,
                 depth: (!is_echo).then_some(Ttl(depth)),
             };
             return (!if is_echo { &self.deaf } else { &self.mute }.contains(&router)).then_some(heard);
         }
         let hops_back = self.member_hops.filter(|_| to == MEMBER && query.echo)?;
-        Some(Heard { from: to, kind: ReplyKind::Echo, rtt: Micros(200_000), hops_back, depth: None })
+        Some(Heard {
+            from: to,
+            kind: ReplyKind::Echo,
+            rtt: Micros(200_000),
+            hops_back,
+            serial: None,
+            depth: None,
+        })
     }
 
     /// Looks at the tracker after every step.
