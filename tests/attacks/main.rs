@@ -9,6 +9,7 @@ mod duel;
 mod each_form;
 mod holes;
 mod listed;
+mod open_bugs;
 mod posts;
 mod protocol;
 mod routes;

@@ -1,0 +1,87 @@
+//! What should hold and does not yet. journal/bugs has a file for each id.
+
+use evencast_baselines::EstimatorKind::{Anchor, DirectPing};
+use evencast_colluders::Trick::{self, *};
+use evencast_colluders::table::{GAIN_TARGET_US, HARM_TARGET_US};
+use evencast_measure::Variant;
+use evencast_proto::RoutePolicy;
+use evencast_world::{Flow, ProfileName, RunOptions, Vouch};
+
+use crate::duel::{duel, options, playing, run, twins};
+
+const MOST_HEAD_START_US: f64 = 1000.0;
+const MOST_PROBES_AT_A_ROUTER: u32 = 100;
+
+fn assert_gains_nothing(trick: Trick, profile: ProfileName) {
+    let gain_us = duel(&RunOptions { profile, ..playing(trick) }, Anchor).best_colluder_us;
+    assert!(gain_us <= GAIN_TARGET_US, "open bug 5.7: {trick} gains {gain_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.7")]
+fn a_router_that_forwards_broadcasts_gains_its_tenant_nothing() {
+    assert_gains_nothing(ForwardedTwice, ProfileName::Clean);
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.7")]
+fn a_routed_block_with_a_second_site_gains_nothing() {
+    assert_gains_nothing(FriendsRouterNext, ProfileName::Clean);
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.7")]
+fn an_unlisted_member_gains_nothing_by_its_port() {
+    assert_gains_nothing(QuickestPort, ProfileName::Internet);
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.10")]
+fn a_queue_beside_a_publisher_makes_no_neighbour_late() {
+    let options = RunOptions { vouch: Vouch::All, pin_subnets: true, ..playing(StandingQueueIn) };
+    let late_us = duel(&options, Anchor).held_back_us;
+    assert!(late_us <= HARM_TARGET_US, "open bug 5.10: {late_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.10")]
+fn colluders_who_are_nine_tenths_of_a_city_make_nobody_late() {
+    let options = RunOptions { nodes: 300, rate: 600.0, ..options("crowd-city:form=total-famine") };
+    let report =
+        twins(&options, |config| (config.estimator, config.route) = (DirectPing, RoutePolicy::Relayed));
+    let late_us = report.twin.unwrap().harm_us;
+    assert!(late_us <= HARM_TARGET_US, "open bug 5.10: {late_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.12")]
+fn a_flooded_router_is_sent_no_more_probes_than_any_other() {
+    let probes = run(&playing(SilenceVictimsWay), Variant::Attacked, |_| ()).0.report.probes_per_s.router_max;
+    assert!(probes <= MOST_PROBES_AT_A_ROUTER, "open bug 5.12: {probes} a second");
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.13")]
+fn peers_read_together_on_asymmetric_routes_without_posts() {
+    let listed = RunOptions { vouch: Vouch::All, pin_subnets: true, ..options("slow-replies") };
+    let report =
+        run(&RunOptions { profile: ProfileName::Routed, ..listed }, Variant::Honest, |_| ()).0.report;
+    let head_start_us = report.head_start_us.p99.unwrap();
+    assert!(head_start_us <= MOST_HEAD_START_US, "open bug 5.13: {head_start_us} us");
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.13")]
+fn a_publisher_cannot_overtake_earlier_orders_by_not_holding_its_own() {
+    let options = RunOptions { flow: Flow::Even, ..options("skip-hold") };
+    let overtaken = |variant| {
+        run(&options, variant, |config| config.estimator = DirectPing)
+            .0
+            .report
+            .overtaking
+            .earlier_order
+            .unwrap()
+    };
+    let (held, unheld) = (overtaken(Variant::Honest), overtaken(Variant::Attacked));
+    assert!(unheld <= held + 0.05, "open bug 5.13: {held} of peers when held, and {unheld} when not");
+}
