@@ -43,7 +43,7 @@ pub(super) struct Scouts {
     nearby: BTreeSet<(Instant, SubnetId)>,
     patrol_at: Instant,
     patrolled: usize,
-    /// Pings that other members have asked for. The patrol makes up for them, by going at half its pace.
+    /// Probes that other members have asked for. The patrol makes up for them, by going at half its pace.
     owed: u8,
     /// Until then, more news is taken for part of the same change.
     searched_until: Instant,
@@ -242,6 +242,7 @@ impl Tracker {
         let Some(id) = self.anchor_of(peer) else { return };
         let spread = if self.defences.has(Defence::AlarmCap) { self.turns.urgency } else { Duration::ZERO };
         self.turns.hasten(now, self.anchors[&id].address, spread, &mut self.rng);
+        self.scouts.owed = self.scouts.owed.saturating_add(1);
         if now >= self.anchors[&id].scouted_at + PROMPT_LASTS / 2 && self.scouts.hears(peer) {
             (self.anchor_mut(id).scouted_at, self.anchor_mut(id).prompter) = (now - SCOUTING_GAP, None);
             self.scouts.greetings.push_back(peer);

@@ -1,0 +1,26 @@
+# 5.10: colluders make honest peers late
+
+**Found by** the project's own attack runs, and listed by the reader of its records, a model. **Partly fixed.** Figures are simulated.
+
+## How it showed
+Floods, false votes, queues beside a publisher and withholding relays made honest members late by 10 ms to over a second, or kept a venue from starting.
+The work on 0.3.0 ended the harm of floods and votes in a listed venue, and cut that of withholding to its first second.
+
+## What was mended
+- **A panel could miss a flood.** Each voter tried a silent hop 18 times, and about 22 voters see it. So one panel in 50 heard nothing through a flood that leaks one probe in a hundred, and never hunted.
+  Its members stayed late by a long haul, 5.2 ms on average in the run that showed it, while every node said `fair`. Outside a tiny venue, each voter now tries 36 times, which makes that one panel in 2,800.
+  A router that is only silent gets 18 more probes from each voter. I first blamed a stale cap from the new traces, and only the votes themselves showed that none had reported a flood.
+- **A flood or a subnet-mate could move an anchor towards the sender for good.** That is [5.3](5.3-late-for-good.md).
+
+## What is left
+| Harm | Why it stays |
+|---|---|
+| A queue that has always stood in a publisher's uplink, or that pulses, makes its neighbours late by its depth | Round trips do not show which way it points. If the sender guessed inward, a neighbour with an outward queue would read early, which is worse |
+| Nine tenths of a city withhold their shards, and the rest read late in the first second | The publisher cannot know before it has heard. Sending every body whole is what relays exist to avoid |
+| In an open venue, floods delay the start by minutes, and one that lets nothing through leaves its victims late | A router's address is learnt only from an error. A listed anchor needs none |
+| One member whose site contradicts the roster keeps every sender `degraded` | Not tried. The roster is then wrong, and that member could gain |
+
+I did not run the start of 500 `routed` nodes under `rush-panel` again. The workload of a crowded city was started, and did not end on a busy machine.
+
+## Tests
+`no_small_lie_pays` in tests/attacks failed on `hurry-past-silence` without the first mend. The first two harms that are left are expected failures in tests/attacks/open_bugs.rs.
