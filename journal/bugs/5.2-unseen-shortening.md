@@ -22,7 +22,9 @@ I did not subtract the queue from every sample, because a neighbour that ends it
 
 ## What is left
 A peer is early until each sender's next probe, as in [5.1](5.1-lying-pays.md). A slow router with nothing prompt behind it is still credited, which is part of [5.7](5.7-other-lies.md).
-Three older reports, of a node short of cores, of a long queue at a start and of one joiner under churn, were of an earlier estimator, and I did not try them again.
+A queue that stands in a surveying sender's uplink from its restart, and then ends, still leaves copies early by its depth for up to 2.5 s (simulated, by the auditor of the tests, a model).
+Probably the checks take that queue for the link, and each anchor then falls only in its own turn. I had no time to mend it. `a_queue_that_outlasts_the_start_makes_no_copy_early` in testbed/sim is expected to fail.
+Two older reports, of a node short of cores and of one joiner under churn, were of an earlier estimator, and I did not try them again.
 
 ## Tests
 `a_shortcut_past_a_beacon_is_seen_with_no_blind_address` and `a_saved_way_is_traced_again_before_a_node_starts` in `track::tests::silence`, and

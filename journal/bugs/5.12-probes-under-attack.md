@@ -1,0 +1,27 @@
+# 5.12: a router gets thousands of probes a second under attack
+
+**Found by** the project's own measurements, and listed by the reader of its records, a model. **Open.** Figures are simulated.
+
+## How it shows
+The promise is at most 100 probes a second at any router. While colluders flood routers, a flooded one gets thousands from the venue, and over 20,000 among 4,000 listed nodes.
+A member of a panel can also claim a flood that is not there. A router that is only silent then gets 40 a second from each voter, until each probe has had its 500 tries.
+
+## The cause
+A flooded router answers about one probe in a hundred, so each reply costs a hundred probes. A survey behind it needs 400 to 1,600 of them from each voter of a quorum, and the routers of a town serve many subnets.
+The limit and a start within minutes cannot both hold.
+
+## What was tried
+TRIED
+
+The other ways that I weighed were not built.
+
+| Option | Why not |
+|---|---|
+| Hunt only once a quorum reports the flood | Only three voters in ten see a leak, so true floods would be missed. A colluder can also just flood the router |
+| One voter hunts, and the others ping the address that it names | A colluder would name any router. Each voter must see the hop on its own way |
+| Hold listed senders' sieges to their share of the limit | An address that has moved behind a flood would then pay for hours, where it now pays for a minute or two |
+
+A slower pace trades a broken promise about load for late and early orders, so the pace stays. The router in question is taking about 100,000 packets a second from the flood.
+
+## Tests
+`a_flooded_router_is_sent_no_more_probes_than_any_other` in tests/attacks/open_bugs.rs is expected to fail.
