@@ -23,5 +23,8 @@ The other ways that I weighed were not built.
 
 A slower pace trades a broken promise about load for late and early orders, so the pace stays. The router in question is taking about 100,000 packets a second from the flood.
 
+## False prompts
+They added about 10% to a node's probes, which is the limit of their test, because the patrol could make up for only 1.7 pings a second. It now leaves out up to two pings in three while it owes any.
+
 ## Tests
 `a_flooded_router_is_sent_no_more_probes_than_any_other` in tests/attacks/open_bugs.rs is expected to fail.

@@ -43,7 +43,7 @@ pub(super) struct Scouts {
     nearby: BTreeSet<(Instant, SubnetId)>,
     patrol_at: Instant,
     patrolled: usize,
-    /// Probes that other members have asked for. The patrol makes up for them, by going at half its pace.
+    /// Pings that other members have asked for. The patrol makes up for them, by leaving out up to two in three.
     owed: u8,
     /// Until then, more news is taken for part of the same change.
     searched_until: Instant,
@@ -108,8 +108,9 @@ impl Tracker {
         }
         if now >= self.scouts.patrol_at && !self.anchors.is_empty() {
             let ids = self.roster.ids();
-            self.scouts.patrol_at = now + PATROL_GAP * if self.scouts.owed > 0 { 2 } else { 1 };
-            self.scouts.owed = self.scouts.owed.saturating_sub(1);
+            let skipped = self.scouts.owed.min(2);
+            self.scouts.patrol_at = now + PATROL_GAP * u32::from(1 + skipped);
+            self.scouts.owed -= skipped;
             // A stride that shares no factor with any venue's size visits every member.
             self.scouts.patrolled = (self.scouts.patrolled + 65_537) % ids.len();
             let place = self.scouts.patrolled + self.me.map_or(0, NodeId::index);
@@ -242,7 +243,6 @@ impl Tracker {
         let Some(id) = self.anchor_of(peer) else { return };
         let spread = if self.defences.has(Defence::AlarmCap) { self.turns.urgency } else { Duration::ZERO };
         self.turns.hasten(now, self.anchors[&id].address, spread, &mut self.rng);
-        self.scouts.owed = self.scouts.owed.saturating_add(1);
         if now >= self.anchors[&id].scouted_at + PROMPT_LASTS / 2 && self.scouts.hears(peer) {
             (self.anchor_mut(id).scouted_at, self.anchor_mut(id).prompter) = (now - SCOUTING_GAP, None);
             self.scouts.greetings.push_back(peer);
