@@ -11,7 +11,12 @@ A flooded router answers about one probe in a hundred, so each reply costs a hun
 The limit and a start within minutes cannot both hold.
 
 ## What was tried
-TRIED
+Each voter's hunts were held to its share of the limit, which is three probes a second. The venue had 40 `clean` nodes, and one member's last three routers were flooded. Each row is one run.
+
+| A voter's pace | Most probes a second at a router | All fair, and the victim on time |
+|---|---|---|
+| 40 a second, and 200 once one has leaked | 4,525 | After 71 s |
+| 3 a second | 306 | Not after 30 minutes, when it was still 13 ms late for some senders |
 
 The other ways that I weighed were not built.
 

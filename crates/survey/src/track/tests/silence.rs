@@ -116,7 +116,11 @@ fn peered(blind: Blind) -> impl Iterator<Item = Bench> {
 fn a_traced_anchor_that_runs_out_of_errors_is_pinged() {
     for mut bench in peered(GATEWAY) {
         bench.mute = vec![20];
-        bench.assert_settles(0, 5);
+        bench.watch(60, |bench| {
+            let mut verdict = evencast_distance::Verdict::default();
+            bench.tracker.explain(PEER, &mut verdict);
+            assert_eq!((verdict.anchor, bench.credit_ms()), (Some(address(20)), Some(5)));
+        });
     }
 }
 
