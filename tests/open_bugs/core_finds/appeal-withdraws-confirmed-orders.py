@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Bug 7.20: once a member has left, one holder of a stray gets confirmed orders withdrawn everywhere.
 
-In a venue of four, node 1's last order reaches only node 2, which is then cut off. Node 1 gets a new disk, and
-confirms an order with nodes 3 and 4. Node 4 leaves. Node 1 is stopped while node 2 returns, and then starts again.
+In a venue of four, node 1's last order reaches only node 2, which is then cut off. Node 1 gets a new disk,
+and confirms an order with nodes 3 and 4. Node 4 leaves. Node 1 is stopped while node 2 returns, and then
+starts again.
 
-Node 3's appeal races node 2's fetch. So that the appeal wins, node 2 is paused for a second as the cut heals,
-unless RACE=1. CONTROL=1 keeps node 4 in the venue.
+Node 3's appeal races node 2's fetch. So that the appeal wins, node 2 is paused for a second as the cut
+heals, unless RACE=1. CONTROL=1 keeps node 4 in the venue.
 """
 
 import os
