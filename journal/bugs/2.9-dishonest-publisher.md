@@ -6,7 +6,7 @@ There were three ways, each with its own cause.
 
 | The publisher | Cause | Fix |
 |---|---|---|
-| Gives the late node an opening that passes over the orders | The node had no reason to doubt it, and afterwards took the true batches for repeats. | It [appeals](../reviews-and-appeals.md) when it meets a peer whose head the opening passes over, and goes back if a decisive number of witnesses object. |
+| Gives the late node an opening that passes over the orders | The node had no reason to doubt it, and afterwards took the true batches for repeats. | It [appeals](../reviews-and-appeals.md) when it meets a peer whose head the opening passes over, and goes back if two thirds of the witnesses object. |
 | Equivocates, and so gets itself barred | A node took nothing of a barred chain. | The node treats the member's key as ended, and walks back from the batch that a decisive number of witnesses name. A third would not do, since a third may hold each version. |
 | Makes a hole in its own chain | A node that gave up a hole no longer served what lay before it, in case that had been abandoned unseen. | A node that was in touch all along can have missed no abandonment. It notes that in its word, and its log goes on serving the past. |
 

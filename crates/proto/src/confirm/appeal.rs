@@ -2,7 +2,8 @@
 //! dishonest publisher can arrange that, and so can the thief of a key whose revocation has yet to arrive.
 //!
 //! The sign is a peer whose head the opening passes over. The node then puts the opening to the witnesses after all. It
-//! goes back only if a decisive number object, for then nothing after the opening can have been confirmed.
+//! goes back only if two thirds object, for then nothing after the opening can have been confirmed. Members may have left
+//! since a confirmation, so an opening that this node knows to be settled is never put to them.
 //!
 //! A publisher learns in the same way that its own opening is refused. Going back withdraws orders that its traders are
 //! waiting on, so it only stops taking more, and goes back at its next start.
@@ -11,8 +12,8 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Sequence};
 
-use crate::confirm::jury::{blocking, decisive, witnesses_of};
-use crate::context::Context;
+use crate::confirm::jury::{blocking, witnesses_of};
+use crate::context::{Context, quorum};
 use crate::store::Store;
 use crate::stream::Streams;
 use crate::wire::batch::Receipt;
@@ -62,6 +63,9 @@ impl Appeals {
         let next = streams
             .batch_after(theirs.publisher, theirs.end)
             .filter(|it| it.header().passes_over(theirs.end))?;
+        if next.header().end() <= streams.word(theirs.publisher).settled {
+            return None;
+        }
         let (opening, unanswered) = (next.receipt(), witnesses_of(&context.roster, theirs.publisher));
         let question = Frame::Contest { opening: Box::new(opening), stray: Sequence::ZERO };
         context.send_to_all(unanswered.iter().copied(), &question);
@@ -89,6 +93,7 @@ impl Appeals {
     }
 
     /// `from` stands by `passed`, against the opening that ends at `end`. This node `may_go_back` unless it leads that chain.
+    /// None unless it has gone back.
     pub fn handle_objection<L: Store>(
         &mut self,
         context: &mut Context,
@@ -110,7 +115,7 @@ impl Appeals {
             self.is_own_refused = true;
         }
         let Appeal { opening, passed, .. } =
-            self.open.take_if(|it| may_go_back && it.passed.len() >= decisive(witnesses))?;
+            self.open.take_if(|it| may_go_back && it.passed.len() >= quorum(witnesses))?;
         let commonest = passed.iter().max_by_key(|&it| passed.iter().filter(|&other| other == it).count())?;
         let fork = Fork::between(*commonest, opening)
             .filter(|_| streams.is_in_chain(header.publisher, opening.place()) == Ok(true))?;

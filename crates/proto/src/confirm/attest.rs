@@ -71,6 +71,11 @@ impl Attester {
         self.owe(now, publisher);
     }
 
+    /// What is fetched next is no longer known to be what the running process builds on.
+    pub fn handle_rewind(&mut self, publisher: NodeId) {
+        self.watches.remove(&publisher);
+    }
+
     fn owe(&mut self, now: Instant, publisher: NodeId) {
         if let Err(place) = self.owed.binary_search(&publisher) {
             self.owed.insert(place, publisher);

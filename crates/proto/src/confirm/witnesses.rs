@@ -159,6 +159,11 @@ impl Witnesses {
         self.confirmed
     }
 
+    /// The end of this epoch's opening, once witnesses have confirmed it.
+    pub fn settled(&self) -> Option<Sequence> {
+        self.opening_end.filter(|&end| self.confirmed >= end && !self.all.is_empty())
+    }
+
     pub fn is_confirming(&self) -> bool {
         !self.attendance.is_short && (self.waiting_since.is_none() || !self.is_stalled)
     }

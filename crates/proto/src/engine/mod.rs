@@ -56,7 +56,7 @@ use crate::repair::neighbours::Neighbours;
 use crate::repair::{Repair, Server};
 use crate::session::Sessions;
 use crate::status::{Counters, Health, PeerInfo};
-use crate::store::{Mark, Store};
+use crate::store::{Mark, Store, Word};
 use crate::stream::Streams;
 use crate::stream::assembly::Assembly;
 use crate::wire::{Frame, MAX_DATAGRAM_BYTES};
@@ -432,6 +432,11 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         if rise(&mut self.told.confirmed, self.witnesses.confirmed()) {
             self.appeals.is_own_refused = false;
+            let word = self.streams.word(self.context.me);
+            if let Some(settled) = self.witnesses.settled().filter(|&end| end > word.settled) {
+                self.streams.give_word(Word { settled, ..word });
+                self.wanted = self.streams.appended;
+            }
             self.streams.store.confirm(self.told.confirmed);
             return Some(Output::Confirmed(self.told.confirmed));
         }

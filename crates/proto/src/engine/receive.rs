@@ -183,14 +183,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Stance { stance } => self.handle_stance(arrived, from, stance),
             Frame::Objection { end, passed } => {
                 let may_go_back = self.follows(passed.header.publisher);
-                self.appeals.handle_objection(
-                    &mut self.context,
-                    &mut self.streams,
-                    from,
-                    end,
-                    *passed,
-                    may_go_back,
-                );
+                let Self { appeals, context, streams, .. } = self;
+                if appeals.handle_objection(context, streams, from, end, *passed, may_go_back).is_some() {
+                    self.attester.handle_rewind(passed.header.publisher);
+                }
             }
             Frame::Settle { end } => {
                 self.reviews.handle_request(now, &self.context, from, end, self.streams.word(from))

@@ -155,3 +155,23 @@ fn an_opening_whose_predecessor_is_lost_for_good_does_not_keep_the_true_chain_ou
     net.run(ms(15_000));
     assert_eq!(net.handed_over(3, 0).last(), Some(&order));
 }
+
+#[test]
+fn holders_of_a_stray_withdraw_no_confirmed_order_though_they_are_most_of_the_witnesses_that_are_left() {
+    for (nodes, holders, left) in [(4, 1, 3), (10, 3, 5)] {
+        let (mut net, order) = confirm_past_a_stray(nodes, holders);
+        (left..nodes).for_each(|node| net.kill(node));
+        net.set_roster(roster((0..left).map(member).collect(), Rules::default()));
+        heal(&mut net);
+        net.run(ms(5000));
+        net.kill(0);
+        net.start(0);
+        net.run(ms(10_000));
+        for node in [0, left - 1] {
+            assert_eq!(net.handed_over(node, 0).last(), Some(&order), "node {node} of {nodes}");
+            assert!(
+                !net.records(node).iter().any(|it| matches!(it, Record::Fork { rewind_to: Some(_), .. }))
+            );
+        }
+    }
+}
