@@ -29,7 +29,7 @@ What is counted is that a witness has acknowledged the chain up to the opening, 
 A node that has followed a false opening sees peers whose heads lie in its jump. So does every node while an honest publisher's stray is still about. If over a third of objections were enough to go back, the holders of a stray and the colluders
 together could make a node withdraw confirmed orders. So it takes two thirds, which hold an honest member of any quorum that could have confirmed what follows the opening.
 
-At first a decisive number was enough, and any opening could be appealed. But members leave, and of two witnesses one is decisive, so a single holder of a stray [withdrew confirmed orders](bugs/BUGFILE). A node now never appeals an opening that it knows to be settled.
+At first a decisive number was enough, and any opening could be appealed. But members leave, and of two witnesses one is decisive, so a single holder of a stray [withdrew confirmed orders](bugs/7.20-appeal-withdraws-confirmed-orders.md). A node now never appeals an opening that it knows to be settled.
 
 Each pong is searched for one such head at random, and one appeal is open at a time. In a venue of 4,000 it can therefore take minutes to notice.
 

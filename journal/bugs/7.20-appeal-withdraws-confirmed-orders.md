@@ -1,6 +1,6 @@
 # 7.20: Once a member has left, one holder of a stray gets confirmed orders withdrawn everywhere
 
-Found by the second core tester, a model. Its grade is Loss, and it is open. It came with the appeals that mended 2.9 and 7.4.
+Found by the second core tester, a model. Its grade is Loss, and it is fixed. It came with the appeals that mended 2.9 and 7.4.
 
 ## The promise
 
@@ -14,8 +14,6 @@ confirmed order, and it ends on no node, although nodes 1 and 3 both had it on d
 
 Node 3's appeal races node 2's fetch. It won in three runs of four when left alone, and in six of six when node 2 was paused for a second as the cut healed.
 
-`tests/open_bugs/core_finds/appeal-withdraws-confirmed-orders.py` shows it.
-
 ## The cause
 
 `Appeals::handle_objection` in crates/proto/src/confirm/appeal.rs goes back once `decisive` of the present witnesses object. That shows that nothing
@@ -25,3 +23,12 @@ By reading, node 3 then fetches the stray and acknowledges it, since its `Watch:
 `Appeals::holds_up_start` has it withdraw its own confirmed orders too.
 
 By calculation the same holds wherever the holders of a stray become a decisive number, as with two holders when seven members become four.
+
+## The fix
+
+The fix for bug 2.9 had brought this in. A node no longer appeals an opening that its word calls settled, and a publisher writes that word for its own opening once witnesses have confirmed it. Going back takes two thirds of the
+witnesses, and not only a decisive number. A witness that has gone back acknowledges nothing until the publisher shows that it builds on that chain.
+
+The cost is one more record and one sync at each start of a publisher.
+
+`holders_of_a_stray_withdraw_no_confirmed_order_though_they_are_most_of_the_witnesses_that_are_left` in `crates/proto/tests/venue/strays.rs` shows it.

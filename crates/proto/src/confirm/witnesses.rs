@@ -6,6 +6,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, Sequence, WallTime};
 use rand::Rng;
 
+use crate::ID_MEMORY;
 use crate::confirm::attendance::Attendance;
 use crate::confirm::jury::witnesses_of;
 use crate::context::{Context, quorum};
@@ -67,6 +68,8 @@ pub(crate) struct Witnesses {
     /// Since when a batch that has been sent has gone without any progress in confirmation.
     waiting_since: Option<Instant>,
     is_stalled: bool,
+    /// What waits is so old that witnesses may have met it only as a gap.
+    excuses_holes: bool,
     next_request: Instant,
 }
 
@@ -84,6 +87,7 @@ impl Witnesses {
             confirmed: Sequence::ZERO,
             waiting_since: None,
             is_stalled: false,
+            excuses_holes: false,
             next_request: now,
         }
     }
@@ -157,6 +161,14 @@ impl Witnesses {
 
     pub fn confirmed(&self) -> Sequence {
         self.confirmed
+    }
+
+    /// A witness gives up orders that their publisher still has only once most peers have taken and retired them, and it
+    /// cannot take them later. To wait for it then would stop confirmation for good. `holds_after` says whether this node
+    /// still has what follows an end.
+    pub fn review_holes(&mut self, now: Instant, holds_after: impl FnOnce(Sequence) -> bool) {
+        self.excuses_holes = self.waiting_since.is_some_and(|since| now >= since + ID_MEMORY)
+            && holds_after(self.confirmed.max(self.inherited));
     }
 
     /// The end of this epoch's opening, once witnesses have confirmed it.
@@ -278,13 +290,15 @@ impl Witnesses {
         // A witness that has given up a hole has no say until others have confirmed what was in it.
         let next = self.confirmed.max(self.inherited);
         let counts = |it: &&Witness| {
-            it.acked.end > self.confirmed && it.acked.start <= next && now < it.acked_at + ACK_LIFE
+            it.acked.end > self.confirmed
+                && (it.acked.start <= next || self.excuses_holes)
+                && now < it.acked_at + ACK_LIFE
         };
         let ahead = || self.all.iter().filter(counts).map(|witness| witness.acked.end);
         if recount && needed > 0 && ahead().count() >= needed {
             let mut acks: Vec<_> = ahead().collect();
             self.confirmed = *acks.select_nth_unstable_by(needed - 1, |a, b| b.cmp(a)).1;
-            self.waiting_since = None;
+            (self.waiting_since, self.excuses_holes) = (None, false);
             self.attendance.handle_quorum(now);
         }
         if self.confirmed >= head {

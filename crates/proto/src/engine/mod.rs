@@ -338,6 +338,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.locality.handle_timeout(now.mono, context);
         self.anti_entropy.handle_timeout(now.mono, self.backlog.wait(now.mono), context, streams);
         let head = streams.head(context.me).end;
+        let holds_after =
+            |end| streams.batch_after(context.me, end).is_some_and(|it| it.header().previous.end <= end);
+        self.witnesses.review_holes(now.mono, holds_after);
         self.witnesses.handle_timeout(now, context, head, head.max(self.publisher.unsent_end()));
         self.follow_changes(now.mono);
         self.advance_contests(now);

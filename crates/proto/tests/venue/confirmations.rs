@@ -40,7 +40,7 @@ fn a_witness_that_has_given_up_a_hole_confirms_nothing_in_it() {
     let orders = net.publish(0, 5, 10, ms(100));
     [0, 1].into_iter().for_each(|node| net.core(node).store_mut().retain_last(1));
     heal(&mut net);
-    net.run(ms(10_000));
+    net.run(ms(120_000));
     assert_eq!([2, 3].map(|node| net.core(node).counters().gaps), [1, 1]);
     assert!(net.core(0).confirmed() <= orders[0].0);
 }
@@ -84,5 +84,30 @@ fn a_publisher_that_takes_up_a_lower_rate_a_second_late_is_not_held_back() {
     net.publish(0, 1000, 10, ms(1));
     net.set_roster(slow);
     let (order, _) = net.publish(0, 1, 10, ms(500))[0];
+    assert!(net.core(0).confirmed() > order);
+}
+
+#[test]
+fn orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good() {
+    let mut net = Net::new(6, 7);
+    let of = |members: usize| roster((0..members).map(member).collect(), Rules::default());
+    net.roster = of(4);
+    (0..4).for_each(|node| net.start(node));
+    net.wait_until_open();
+    net.passes = Box::new(|_, to| to != 0);
+    net.publish(0, 3, 10, ms(50));
+    net.run(ms(500));
+    split(&mut net, &[&[1, 2, 3, 4, 5]]);
+    net.run(ms(90_000));
+    (1..4).for_each(|node| net.core(node).store_mut().retain_last(1));
+    for joiner in 4..6 {
+        net.set_roster(of(joiner + 1));
+        net.start(joiner);
+        net.run(ms(8000));
+    }
+    assert_eq!([4, 5].map(|node| net.core(node).counters().gaps), [1, 1]);
+    heal(&mut net);
+    net.run(ms(6000));
+    let (order, _) = net.publish(0, 1, 10, ms(2000))[0];
     assert!(net.core(0).confirmed() > order);
 }
