@@ -12,9 +12,13 @@ On 0.2.0 a member runs `venue rekey new.key`, and the venue is upgraded before i
 keys, and to use `--finish`. That fails with "node.key.after-6e4395c2: No such file or directory", and takes no file. The node trades on with its old
 key. Moving the new key into place by hand works, but nothing says so. The first tester of these tools had this as a lead.
 
-`tests/open_bugs/operator_finds/rekey-begun-on-0.2.0-cannot-be-finished.py` shows it.
-
 ## The cause
 
 `Rekeying::finish` in src/commands/operate/rekey.rs looks for the new key only under the name that `begin` gives it, and `begin` refuses a member
 with two keys before it looks at the file that it was given.
+
+## The fix
+
+`venue rekey FILE` now takes a key that the roster already lists as the second, and puts it where `--finish` looks. `--finish` says so when the key is not there.
+
+`a_change_of_key_is_finished_with_a_new_key_that_was_kept_elsewhere` in tests/operate/proposals.rs shows it. The tester's script failed before the fix, and passes.

@@ -123,6 +123,19 @@ fn no_command_goes_by_an_older_roster_than_its_node_runs_on() {
 }
 
 #[test]
+fn a_change_of_key_is_finished_with_a_new_key_that_was_kept_elsewhere() {
+    let venue = founded();
+    let new = venue.ok("keygen new.key");
+    venue.ok("venue --config c.toml rekey new.key");
+    venue.shell("rm c.key.after-*");
+    enact(&venue, "requests c-rekey.request");
+    assert!(venue.fails("venue --config c.toml rekey --finish").contains("first give its file"));
+    venue.ok("venue --config c.toml rekey new.key");
+    venue.ok("venue --config c.toml rekey --finish");
+    assert_eq!(venue.ok("pubkey c.key"), new);
+}
+
+#[test]
 fn a_founding_that_hides_an_earlier_roster_is_refused() {
     let venue = Venue::new(&["puppet"]);
     venue.ok(&format!("venue signers --threshold 1 --pinned-only false {}", venue.ok("keygen s1.key")));

@@ -45,8 +45,14 @@ impl<'a> Rekeying<'a> {
     pub fn begin(self, given: Option<&Path>) -> anyhow::Result<String> {
         let (Member { id, name, keys, .. }, key_file) = (&self.me, &self.config.key_file);
         let next_file = self.file_after(keys[0]);
-        ensure!(keys.len() == 1, "{name:?} has two keys already; --finish drops the older");
         let given = given.map(read_key).transpose()?;
+        if let Some(&second) = keys.get(1) {
+            let given = given.filter(|it| it.public() == second && !next_file.exists());
+            let given =
+                given.with_context(|| format!("{name:?} has two keys already; --finish drops the older"))?;
+            write_key_like(&next_file, &given, key_file)?;
+            return Ok("the roster lists that key already; run this with --finish".into());
+        }
         ensure!(
             given.as_ref().is_none_or(|it| it.public() != keys[0]),
             "that is the key that {name:?} has now"
@@ -78,7 +84,15 @@ impl<'a> Rekeying<'a> {
         };
         let is_in_place = self.held.public() == new;
         let is_known = is_in_place || self.await_peers()?;
-        let secret = if is_in_place { self.held } else { read_key(&next_file)? };
+        let secret = if is_in_place {
+            self.held
+        } else {
+            ensure!(
+                next_file.exists(),
+                "the new key {new} is not here; first give its file to `evencast venue rekey FILE`"
+            );
+            read_key(&next_file)?
+        };
         ensure!(secret.public() == new, "{} is not the second key of {name:?}, {new}", next_file.display());
         let request = request_file(&format!("{name}-rekey-finish"));
         write_rekey_request(&request, Rotation::finish(self.chain.founding_digest(), *id, old, &secret))?;

@@ -1,0 +1,32 @@
+# What the fixes of 0.3.0 cost on the path of an order
+
+## The problem
+Several fixes add work to that path. Acknowledgements carry an age and a gap, words and checkpoints are larger, a node keeps its own batches until they are confirmed, each order from a library has its terms,
+and the sender counts unbooked batches against its link. They were timed together, and not one by one.
+
+## The method
+`evencast bench node --role ordinary,busiest --seconds 6`, on release builds of 6bcc127 (before) and 2a739b9 (after), four times each in turn, on an otherwise idle machine with 32 cores of AMD EPYC.
+That is one real daemon among 4,000 members at 20,000 orders a second. Each cell has the four runs in order. No run refused, lost or altered an order.
+
+| Ordinary node | Before | After |
+|---|---|---|
+| Hand-over, p50, us | 170, 185, 205, 201 | 200, 199, 170, 196 |
+| Hand-over, p99, us | 941, 891, 1,049, 825 | 886, 1,226, 951, 744 |
+| Added delay, p99, ms | 4.1, 6.2, 4.0, 5.5 | 4.2, 7.0, 4.0, 4.4 |
+| Cores | 0.92, 0.99, 1.05, 1.02 | 1.04, 1.06, 0.94, 1.04 |
+| Memory, MiB | 115 | 119 |
+
+| Busiest node | Before | After |
+|---|---|---|
+| Hand-over, p50, us | 186, 209, 218, 214 | 225, 248, 217, 216 |
+| Hand-over, p99, us | 845, 1,154, 1,618, 1,625 | 2,171, 3,732, 1,308, 1,330 |
+| Departure error, p99, us | 402, 411, 374, 418 | 452, 800, 392, 390 |
+| Added delay, p99, ms | 11.1, 11.3, 10.9, 11.7 | 10.2, 13.0, 12.0, 10.9 |
+| Cores | 7.67, 8.33, 8.09, 8.26 | 8.21, 8.58, 8.17, 8.12 |
+| Memory, MiB | 142, 144, 143, 144 | 146, 148, 145, 145 |
+
+## What it shows
+A node takes 2 to 4 MiB more. The busiest node's hand-over was worse in two runs of four, at 2.2 and 3.7 ms at p99 against at most 1.6 before. In the worst, the machine's cores waited 2.9 s for their host, but in the other they did not, so a cost there is not ruled out.
+Everything else lies within the spread of the runs.
+
+The benchmark uses the Rust client. Python's `submit` now hands each order to the publisher's thread, so that no signal can tear it. That took its median from about 50 us to 150, and one thread's burst from over 50,000 orders a second to 11,000, on a busy machine.
