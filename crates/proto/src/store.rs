@@ -8,7 +8,7 @@ use crate::wire::Jump;
 use crate::wire::batch::{Batch, Place};
 use crate::wire::fork::Fork;
 
-/// A node refuses orders while its own unconfirmed batches take this much, since its log must keep them all.
+/// The most that any log keeps of a node's own unconfirmed batches.
 pub const MAX_UNCONFIRMED_BYTES: u64 = 64 << 20;
 
 /// The log should hold what was asked for, and cannot read it now. That says nothing of retention.
@@ -121,6 +121,11 @@ pub trait Store: Send {
 
     /// The size of this node's own batches that are not known to be confirmed. A restart does not lower it.
     fn unconfirmed_bytes(&self) -> u64;
+
+    /// The node refuses orders while its unconfirmed batches take this much, since the log must keep them all.
+    fn most_unconfirmed_bytes(&self) -> u64 {
+        MAX_UNCONFIRMED_BYTES
+    }
 
     /// False while the log knows of records that it cannot read, and that peers may yet give back.
     fn is_whole(&self) -> bool;

@@ -206,6 +206,10 @@ impl Store for Log {
         self.unconfirmed_bytes
     }
 
+    fn most_unconfirmed_bytes(&self) -> u64 {
+        self.shared().most_unconfirmed_bytes.load(Ordering::Relaxed)
+    }
+
     fn is_whole(&self) -> bool {
         self.shared().is_whole.load(Ordering::Relaxed)
     }

@@ -2,9 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use evencast_proto::store::MAX_UNCONFIRMED_BYTES;
 use evencast_types::{NodeId, Sequence};
 
 use crate::ages::Ages;
@@ -18,6 +20,7 @@ use crate::shared::{RECORDS_PER_HOLD, Shared};
 
 /// A log that is larger than this gives way to a disk that runs short.
 const ASSURED_BYTES: u64 = 1 << 30;
+const LEAST_UNCONFIRMED_BYTES: u64 = 64 << 10;
 /// An own batch is confirmed late if that takes one part in this many of the least age.
 const OVERDUE_PARTS: u32 = 9;
 const SAVE_AGES_EVERY: Duration = Duration::from_secs(2);
@@ -162,17 +165,17 @@ impl Retention {
     }
 
     fn plan(&mut self) -> Option<Job> {
-        let can_give_way = self.retention_bytes > ASSURED_BYTES;
-        let free_bytes = can_give_way.then(|| self.directory.free_bytes().ok()).flatten();
+        let free_bytes = self.directory.free_bytes().ok();
         let state = self.shared.state.lock();
         let (start, active) = (state.start(), state.segments[state.segments.len() - 1].start);
-        let limit =
-            allowed_bytes(self.retention_bytes, free_bytes.map(|free| free + (state.durable_end - start)));
+        let unconfirmed_bytes = state.index.own.unconfirmed_bytes();
+        let room_bytes = free_bytes.map(|free| free + (state.durable_end - start));
+        let limit = allowed_bytes(self.retention_bytes, room_bytes);
+        self.shared.most_unconfirmed_bytes.store(most_unconfirmed_bytes(room_bytes), Ordering::Relaxed);
         // A log that must outgrow its retention takes larger segments, not more of them.
         self.segment_bytes = segment_bytes(limit.max(active - state.young_from.clamp(start, active)));
         // A checkpoint holds the unconfirmed batches, and so does the next while it is written.
-        let needed =
-            self.segment_bytes.max(state.durable_end - active) + 2 * state.index.own.unconfirmed_bytes();
+        let needed = self.segment_bytes.max(state.durable_end - active) + 2 * unconfirmed_bytes;
         let size_limit = (active + needed).saturating_sub(limit).min(active);
         let young =
             segment::locate(&state.segments, state.young_from).map_or(start, |(young, _)| young.start);
@@ -193,6 +196,14 @@ impl Retention {
 /// How large a log grows. It leaves a ninth of the room that it has, if that is known.
 pub fn allowed_bytes(retention_bytes: u64, room_bytes: Option<u64>) -> u64 {
     room_bytes.map_or(retention_bytes, |room| retention_bytes.min((room / 9 * 8).max(ASSURED_BYTES)))
+}
+
+/// A disk must hold them in two checkpoints, and still have room for the segments that the older does not cover.
+/// Otherwise a long partition could fill every disk with what can neither be retired nor confirmed.
+pub fn most_unconfirmed_bytes(room_bytes: Option<u64>) -> u64 {
+    room_bytes.map_or(MAX_UNCONFIRMED_BYTES, |room| {
+        (room / 4).clamp(LEAST_UNCONFIRMED_BYTES, MAX_UNCONFIRMED_BYTES)
+    })
 }
 
 /// A start reads the last segment whole, which sets the upper bound.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use evencast_proto::store::Mark;
+use evencast_proto::store::{MAX_UNCONFIRMED_BYTES, Mark};
 use parking_lot::Mutex;
 
 use crate::checkpoint::Checkpoint;
@@ -27,6 +27,7 @@ pub struct Shared {
     /// A copy of `Damage::is_settled`.
     pub is_whole: AtomicBool,
     pub damaged_reads: AtomicU64,
+    pub most_unconfirmed_bytes: AtomicU64,
     opened: Instant,
     /// When the writer's present call to the disk will have taken too long, counted from `opened`.
     hung_at_ms: AtomicU64,
@@ -127,6 +128,7 @@ impl Shared {
             has_room: true.into(),
             is_whole,
             damaged_reads: 0.into(),
+            most_unconfirmed_bytes: MAX_UNCONFIRMED_BYTES.into(),
             opened: Instant::now(),
             hung_at_ms: IDLE.into(),
         }

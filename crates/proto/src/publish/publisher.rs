@@ -19,7 +19,7 @@ use crate::publish::past::Past;
 use crate::publish::planner::{Planner, Route};
 use crate::publish::throttle::Throttle;
 use crate::session::Sessions;
-use crate::store::{MAX_UNCONFIRMED_BYTES, Mark, Record, Store};
+use crate::store::{Mark, Record, Store};
 use crate::stream::{Checked, Streams};
 use crate::wire::batch::{BATCH_OVERHEAD_BYTES, Batch, Draft, Header, ORDER_OVERHEAD_BYTES, Place};
 
@@ -247,7 +247,7 @@ impl Publisher {
         };
         if self.planner.is_full(now, self.syncing.iter().map(|it| it.on_link).sum())
             || sequence.since(confirmed.max(self.opening)) >= MAX_UNCONFIRMED
-            || signing.streams.store.unconfirmed_bytes() >= MAX_UNCONFIRMED_BYTES
+            || signing.streams.store.unconfirmed_bytes() >= signing.streams.store.most_unconfirmed_bytes()
             || self.syncing.front().is_some_and(is_held_up)
             || self.flying.front().is_some_and(|oldest| {
                 oldest.release_at == Instant::NEVER && now - oldest.instant > SLOW_WIRE + excused

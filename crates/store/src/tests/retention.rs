@@ -6,7 +6,7 @@ use super::script::{Script, Step};
 use super::*;
 use crate::ages::Ages;
 use crate::entry::Salt;
-use crate::retention::allowed_bytes;
+use crate::retention::{allowed_bytes, most_unconfirmed_bytes};
 
 const SMALL_BYTES: u64 = 64 << 10;
 
@@ -99,6 +99,11 @@ fn only_the_time_for_which_a_node_has_run_counts_towards_an_age() {
 fn a_large_log_gives_way_to_a_short_disk() {
     let allowed_gib = |retention: u64, room: u64| allowed_bytes(retention << 30, Some(room << 30)) >> 30;
     assert_eq!([allowed_gib(16, 100), allowed_gib(16, 10), allowed_gib(16, 0)], [16, 8, 1]);
+}
+
+#[test]
+fn a_small_disk_keeps_fewer_unconfirmed_batches() {
+    assert_eq!([16, 1024].map(|room_mib| most_unconfirmed_bytes(Some(room_mib << 20)) >> 20), [4, 64]);
 }
 
 #[test]
