@@ -53,7 +53,7 @@ already gone. The keeper instead reads the last checkpoint and the sealed segmen
 A bad frame in the last segment cuts the log there, even if valid frames follow. Looking for the next valid frame
 would save more, but after a power loss later sectors can survive earlier ones, and the node would then believe
 in a chain with a hole that it never asks its peers to fill. A cut makes it a node with an old disk, which the
-protocol must handle anyway.
+protocol must handle anyway. That now holds only for a frame that may be of the last commit: see [mending-the-log.md](mending-the-log.md).
 
 After a failed `fdatasync` the records go to a new file. The test disk answers a second commit to the same file
 with success and writes nothing, so a plain retry would fail the test.
