@@ -12,6 +12,9 @@ A publisher may be the only node that holds its unconfirmed orders, so retention
 **The cap.** A node refuses orders while its unconfirmed batches take 64 MiB, which is about the 262,144 orders that it could already have out, at 200 bytes each.
 The log does the counting, so a restart does not reset it. Twice that size counts towards `retention_mib`, for the checkpoint and its successor.
 
+**Small disks.** The cap is also at most a quarter of the room that the log has. I first left that out. Four nodes on disks of 16 MiB then filled them all in a partition of 300 s,
+with segments that no checkpoint had room to cover, and had confirmed nothing 420 s after it healed. With the smaller cap they confirmed every accepted order within 6 s.
+
 **What was confirmed is not a record.** That would add up to 40 records a second, for something that only saves memory. The core tells the log, and the log notes it in
 the `ages` file. If that is stale or lost, the log keeps its last 68 MiB of own batches, which must include all the unconfirmed ones, until the next opening is confirmed.
 

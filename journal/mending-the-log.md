@@ -31,6 +31,12 @@ every read for two seconds would have its whole log fetched again. A start tries
 It is made from the disk, so damage would make it forget a word or a quiet publisher's last batch. When that path meets damage, the log copies its index from memory instead, and writes
 that once everything in it is durable. Such a checkpoint lies in the middle of a segment.
 
+## Power cuts
+
+The storage tester's campaign of power cuts on ext4 ran three times after this work, with 896,563 confirmed orders, and lost none. In one run a single batch of three accepted orders was
+missing from its publisher's disk after a cut. The campaign cuts power by shutting the file system down under a running process. A script with no Evencast in it, which only wrote and
+synced, lost a write that `fdatasync` had reported as durable in 550 of 6,753 such shutdowns. That is the likely cause, though no trace of that one commit exists.
+
 ## What is left
 
 - Words and forks that are damaged before a start has read them cannot be fetched. The node is then as one with an old disk.

@@ -136,8 +136,9 @@ pub trait Store: Send {
     /// Takes back the last batch of a hole. It is no new record, so no mark counts it.
     fn mend(&mut self, batch: Batch, now: WallTime);
 
-    /// The hole is past the venue's retention, so readers take it for a gap.
-    fn give_up(&mut self, hole: Hole);
+    /// No peer has the hole's last batch, so readers take that for a gap. It reaches back to `rest`, the last
+    /// batch that peers do have, or else to the hole's start.
+    fn give_up(&mut self, hole: Hole, rest: Option<Place>);
 
     /// The jump in `publisher`'s chain that strands `position`. The latest jumps are kept past retention.
     fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump>;

@@ -1,5 +1,5 @@
 //! How old the log's records are at least. Only the time for which a node has run counts, since a wall clock may jump.
-//! The `ages` file carries that across a restart, with what was confirmed. Without it, every record counts as new.
+//! The `ages` file carries that across a restart, with what was confirmed and retired. Without it, every record counts as new.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -26,6 +26,15 @@ impl Sample {
     fn age(&self, now: Instant) -> Duration {
         self.age + (now - self.taken)
     }
+}
+
+/// What else the file holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// The end of this node's confirmed orders.
+    pub confirmed: Sequence,
+    /// How far retention has come.
+    pub start: u64,
 }
 
 pub struct Ages {
@@ -60,9 +69,10 @@ impl Ages {
         self.samples.iter().rfind(|sample| sample.age(now) >= age).map_or(0, |sample| sample.position)
     }
 
-    pub fn encode(&self, now: Instant, salt: Salt, confirmed: Sequence) -> Vec<u8> {
+    pub fn encode(&self, now: Instant, salt: Salt, progress: Progress) -> Vec<u8> {
         let mut out = Vec::new();
-        out.put_u64_le(confirmed.0);
+        out.put_u64_le(progress.confirmed.0);
+        out.put_u64_le(progress.start);
         for sample in &self.samples {
             out.put_u64_le(sample.position);
             out.put_u64_le(sample.age(now).min(self.span).as_millis() as u64);
@@ -72,17 +82,17 @@ impl Ages {
         out
     }
 
-    /// Also gives the end of this node's confirmed orders.
-    pub fn decode(now: Instant, salt: Salt, patience: Patience, bytes: &[u8]) -> Option<(Self, Sequence)> {
+    pub fn decode(now: Instant, salt: Salt, patience: Patience, bytes: &[u8]) -> Option<(Self, Progress)> {
         let (mut bytes, checksum) = bytes.split_last_chunk()?;
         if u32::from_le_bytes(*checksum) != salt.checksum(0, bytes) {
             return None;
         }
         let confirmed = Sequence(bytes.try_get_u64_le().ok()?);
+        let progress = Progress { confirmed, start: bytes.try_get_u64_le().ok()? };
         let sample = || {
             let position = bytes.try_get_u64_le().ok().filter(|&position| position > 0)?;
             Some(Sample { position, age: Duration::from_millis(bytes.try_get_u64_le().ok()?), taken: now })
         };
-        Some((Self { samples: std::iter::from_fn(sample).collect(), ..Self::new(patience) }, confirmed))
+        Some((Self { samples: std::iter::from_fn(sample).collect(), ..Self::new(patience) }, progress))
     }
 }

@@ -1,8 +1,8 @@
 //! Reading one publisher's chain. A batch is found, gone or unreadable, and only retention makes it gone.
 
 use evencast_proto::batch::Place;
-use evencast_proto::store::{Hole, Unreadable, Visit};
-use evencast_types::{NodeId, Sequence};
+use evencast_proto::store::{Hole, Record, Unreadable, Visit};
+use evencast_types::{Arrival, NodeId, Sequence};
 
 use crate::damage::{Wound, would_be_retired};
 use crate::entry::Entry;
@@ -80,8 +80,9 @@ impl Shared {
     /// The first few retained batches that end after `after`, in order.
     pub fn stretch(&self, publisher: NodeId, after: Sequence) -> Result<Vec<Entry>, Unreadable> {
         let at_hand = self.at_hand(publisher, after)?;
-        let is_first =
-            |it: &Entry| it.header().previous.end <= after || it.position < self.state.lock().start();
+        let is_first = |it: &Entry| {
+            it.is_mend || it.header().previous.end <= after || it.position < self.state.lock().start()
+        };
         if at_hand.first().is_some_and(is_first) {
             return Ok(at_hand);
         }
@@ -129,7 +130,9 @@ impl Shared {
         });
         drop(state);
         let mend = mend.and_then(|position| self.batch_at(publisher, position).ok().flatten());
-        Ok(mend.filter(follows).map_or(own, |mend| vec![mend]))
+        let follows_gap =
+            |mend: &Entry| self.state.lock().damage.is_lost(publisher, mend.header().previous.end);
+        Ok(mend.filter(|mend| follows(mend) || follows_gap(mend)).map_or(own, |mend| vec![mend]))
     }
 
     fn head(&self, publisher: NodeId) -> Option<Entry> {
@@ -220,7 +223,18 @@ impl Shared {
     }
 
     fn batch_at(&self, publisher: NodeId, position: u64) -> Result<Option<Entry>, Fault> {
-        Ok(self.entry(position)?.filter(|entry| entry.batch().is_some() && entry.publisher() == publisher))
+        let as_mend = |entry: Entry| match entry.record {
+            Record::Signed(batch) => {
+                let record =
+                    Record::Batch { arrived: batch.header().instant, batch, arrival: Arrival::Replayed };
+                Entry { is_mend: true, ..Entry::new(position, Some(position), record) }
+            }
+            _ => entry,
+        };
+        Ok(self
+            .entry(position)?
+            .map(as_mend)
+            .filter(|entry| entry.batch().is_some() && entry.publisher() == publisher))
     }
 
     /// The batch at the first waypoint past `after` that can be read, or else the head.

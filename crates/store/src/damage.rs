@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
+use evencast_proto::batch::Place;
 use evencast_proto::store::{Hole, Unreadable};
 use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
@@ -92,8 +93,10 @@ impl Damage {
         Some(position)
     }
 
-    pub fn give_up(&mut self, hole: Hole) {
-        self.wounds.remove(&hole.publisher);
+    pub fn give_up(&mut self, hole: Hole, rest: Option<Place>) {
+        if let Some((wound, last)) = self.wounds.remove(&hole.publisher).zip(rest) {
+            self.open(Wound { hole: Hole { last, ..hole }, ..wound });
+        }
         let lost = self.lost.entry(hole.publisher).or_default();
         *lost = hole.last.end.max(*lost);
     }

@@ -13,7 +13,7 @@ use crate::checkpoint::{Checkpoint, POSITION_LIMIT};
 use crate::disk::is_full;
 use crate::entry::Salt;
 use crate::index::Index;
-use crate::segment::{OPEN_SEGMENTS, Segment};
+use crate::segment::{OPEN_SEGMENTS, Segment, has_lost_name};
 
 const VERSION: &str = "2";
 /// It lacks two kinds of frame. A release that wrote it would take those for damage, and cut the log there.
@@ -104,9 +104,11 @@ impl Directory {
         Ok(())
     }
 
-    /// Whether somebody has deleted or moved the log.
+    /// Whether somebody has deleted, moved or replaced the log.
     pub fn is_gone(&self) -> bool {
-        self.unclaimed.lock().is_none() && matches!(fs::exists(self.path.join(IDENTITY)), Ok(false))
+        let lacks_identity = |_: &_| matches!(fs::exists(self.path.join(IDENTITY)), Ok(false));
+        self.unclaimed.lock().is_none()
+            && self.handle.get().is_some_and(|it| has_lost_name(it, &self.path, lacks_identity))
     }
 
     /// It tells a bad sector from a disk that reads nothing at all.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use evencast_proto::batch::{Batch, Header};
+use evencast_proto::batch::{Batch, Header, Place};
 use evencast_proto::jumps::Jumps;
 use evencast_proto::store::Record;
 use evencast_types::{NodeId, Sequence};
@@ -30,7 +30,7 @@ pub struct Chain {
     pub bytes_since_waypoint: u32,
     /// Where the chain last started afresh. The log may hold batches from before that gap too.
     pub floor: Sequence,
-    /// The positions of the batches that peers gave back, by their ends.
+    /// The positions of the batches that peers gave back, or of their signed copies, by their ends.
     pub mends: BTreeMap<Sequence, u64>,
 }
 
@@ -133,7 +133,10 @@ impl Index {
             }
             Record::Batch { batch, .. } => {
                 let header = *batch.header();
+                // They stand in for hand-overs that are damaged.
+                let mut copies = Vec::new();
                 if header.publisher == self.own.me {
+                    copies = self.signed_copies(header.previous);
                     self.own.add(entry.clone());
                 }
                 if self.unsent.first().is_some_and(|own| own.publisher() == header.publisher) {
@@ -150,9 +153,34 @@ impl Index {
                 };
                 let word = self.words.get(&header.publisher).map(|word| &word.record);
                 let keeps_past = matches!(word, Some(Record::Word(word)) if word.keeps_past);
-                self.chains.entry(header.publisher).or_insert_with(fresh).extend(entry, &header, keeps_past);
+                let chain = self.chains.entry(header.publisher).or_insert_with(fresh);
+                chain.extend(entry, &header, keeps_past);
+                chain.mends.extend(copies);
             }
         }
+    }
+
+    /// Records before `position` have been skipped. A chain that ends there may have lost its last batches, which no
+    /// later one names, so it is not final until the core has compared it with its peers' again.
+    pub fn doubt_final_chains(&mut self, position: u64) {
+        for (publisher, entry) in &mut self.words {
+            if let Record::Word(word) = &mut entry.record {
+                word.is_final &=
+                    self.chains.get(publisher).is_some_and(|chain| chain.head.position >= position);
+            }
+        }
+    }
+
+    /// Where the signed copies are of the own batches up to `wanted` that follow the head.
+    fn signed_copies(&self, mut wanted: Place) -> Vec<(Sequence, u64)> {
+        let head = self.chains.get(&self.own.me).map_or(Sequence::ZERO, Chain::end);
+        let is_wanted = |entry: &Entry| match &entry.record {
+            Record::Signed(batch) if wanted.end > head && batch.receipt().place() == wanted => {
+                Some((std::mem::replace(&mut wanted, batch.header().previous).end, entry.position))
+            }
+            _ => None,
+        };
+        self.unsent.iter().rev().filter_map(is_wanted).collect()
     }
 
     pub fn unconfirmed_bytes(&self) -> u64 {

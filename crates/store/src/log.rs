@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use evencast_proto::batch::Batch;
+use evencast_proto::batch::{Batch, Place};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Hole, Mark, Reach, Record, Store, Unreadable, Visit, Word};
@@ -229,10 +229,10 @@ impl Store for Log {
         }
     }
 
-    fn give_up(&mut self, hole: Hole) {
+    fn give_up(&mut self, hole: Hole, rest: Option<Place>) {
         let (publisher, end) = (hole.publisher, hole.last.end);
-        tracing::warn!(%publisher, %end, "no peer retains a batch that the log has lost; readers see a gap");
-        self.shared().change_damage(&mut self.shared().state.lock(), |damage| damage.give_up(hole));
+        tracing::warn!(%publisher, %end, "no peer has a batch that the log has lost; readers see a gap");
+        self.shared().change_damage(&mut self.shared().state.lock(), |damage| damage.give_up(hole, rest));
     }
 
     fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {

@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use evencast_types::{NodeId, Sequence};
+use evencast_types::NodeId;
 
-use crate::ages::Ages;
+use crate::ages::{Ages, Progress};
 use crate::checkpoint::Checkpoint;
 use crate::damage::Damage;
 use crate::directory::Directory;
@@ -84,12 +84,18 @@ impl Retries<'_> {
 /// A bad frame that may be of the last commit is taken for a torn write, which nobody was told is durable, and the log
 /// is cut there. Any other is damage: the records after it count, and peers give back the batches that it held.
 pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Result<Recovered> {
+    let read_ages = |bytes: Vec<u8>| Ages::decode(Instant::now(), directory.salt, patience, &bytes);
+    let (ages, progress) = directory.read_ages().ok().and_then(read_ages).unzip();
+    let (mut ages, confirmed) = (ages.unwrap_or(Ages::new(patience)), progress.unwrap_or_default().confirmed);
     let mut segments = directory.segments()?;
+    // An empty file stands for first segments that retention did not take. If the note is stale, retention soon takes it.
+    if let Some(Progress { start, .. }) =
+        progress.filter(|it| segments.first().is_none_or(|first| it.start < first.start))
+    {
+        segments.splice(..0, directory.create_segment(start).ok());
+    }
     let file_ends = segments.iter().map(Segment::file_end).collect::<io::Result<Vec<_>>>()?;
     let file_end = file_ends.last().copied().unwrap_or(0);
-    let read_ages = |bytes: Vec<u8>| Ages::decode(Instant::now(), directory.salt, patience, &bytes);
-    let (mut ages, confirmed) =
-        directory.read_ages().ok().and_then(read_ages).unwrap_or((Ages::new(patience), Sequence::ZERO));
     // It is newer than the segments, and would make old the records that take their place.
     if ages.end() > file_end {
         directory.remove_ages()?;
@@ -129,6 +135,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
         (state.position, damaged_to) = (to, Some(to));
     }
 
+    damaged_to.into_iter().for_each(|to| state.index.doubt_final_chains(to));
     let mut damage = Damage::default();
     if let Some(first) = skipped.first() {
         tracing::warn!(

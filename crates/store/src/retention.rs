@@ -7,16 +7,16 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use evencast_proto::store::MAX_UNCONFIRMED_BYTES;
-use evencast_types::{NodeId, Sequence};
+use evencast_types::NodeId;
 
-use crate::ages::Ages;
+use crate::ages::{Ages, Progress};
 use crate::checkpoint::Checkpoint;
 use crate::directory::Directory;
 use crate::index::Index;
 use crate::log::Patience;
 use crate::recover::advance;
 use crate::segment;
-use crate::shared::{RECORDS_PER_HOLD, Shared};
+use crate::shared::{RECORDS_PER_HOLD, Shared, State};
 
 /// A log that is larger than this gives way to a disk that runs short.
 const ASSURED_BYTES: u64 = 1 << 30;
@@ -35,7 +35,7 @@ pub struct Retention {
     ages: Ages,
     /// When `ages` was last saved, and whether it has changed since.
     saved: (Instant, bool),
-    confirmed: Sequence,
+    progress: Progress,
     /// The batch that last began to linger, and when.
     lingering: (Option<u64>, Instant),
     running: Option<JoinHandle<Option<Outcome>>>,
@@ -67,7 +67,7 @@ impl Retention {
         ages: Ages,
         patience: Patience,
     ) -> Self {
-        let (now, confirmed) = (Instant::now(), shared.state.lock().index.own.confirmed);
+        let (now, progress) = (Instant::now(), progress(&shared.state.lock()));
         let mut retention = Self {
             patience,
             shared,
@@ -76,7 +76,7 @@ impl Retention {
             segment_bytes: segment_bytes(retention_bytes),
             ages,
             saved: (now, false),
-            confirmed,
+            progress,
             lingering: (None, now),
             running: None,
             covered: 0,
@@ -148,9 +148,9 @@ impl Retention {
         state.young_from = self.ages.older_than(now, least);
         state.overdue_before = self.ages.older_than(now, least / OVERDUE_PARTS);
         state.aged_before = self.ages.older_than(now, self.patience.ids);
+        let before = std::mem::replace(&mut self.progress, progress(&state));
+        self.saved.1 |= had_young && !least.is_zero() || self.progress != before;
         let own = &mut state.index.own;
-        self.saved.1 |= had_young && !least.is_zero() || own.confirmed != self.confirmed;
-        self.confirmed = own.confirmed;
         if own.last_lingering() != self.lingering.0 {
             self.lingering = (own.last_lingering(), now);
         }
@@ -161,7 +161,7 @@ impl Retention {
 
     fn unsaved_ages(&mut self, now: Instant) -> Option<Vec<u8>> {
         let (_, has_changed) = std::mem::replace(&mut self.saved, (now, false));
-        has_changed.then(|| self.ages.encode(now, self.directory.salt, self.confirmed))
+        has_changed.then(|| self.ages.encode(now, self.directory.salt, self.progress))
     }
 
     fn plan(&mut self) -> Option<Job> {
@@ -191,6 +191,10 @@ impl Retention {
             snapshot,
         })
     }
+}
+
+fn progress(state: &State) -> Progress {
+    Progress { confirmed: state.index.own.confirmed, start: state.start() }
 }
 
 /// How large a log grows. It leaves a ninth of the room that it has, if that is known.

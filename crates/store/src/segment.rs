@@ -1,9 +1,9 @@
 //! One file of frames. It ends where the next begins, whatever its own length.
 
-use std::fs::{self, File};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -50,8 +50,10 @@ impl Segment {
         self.file.clone().map_or_else(|| File::open(&self.path).map(Arc::new), Ok)
     }
 
-    pub fn is_gone(&self) -> bool {
-        matches!(fs::exists(&self.path), Ok(false))
+    /// Whether somebody has deleted or replaced the file, or cut it short of `end`.
+    pub fn is_gone(&self, end: u64) -> bool {
+        let is_short = |named: &Metadata| self.start + named.len() < end;
+        self.file.as_ref().is_some_and(|file| has_lost_name(file, &self.path, is_short))
     }
 
     /// The position after the file's last byte.
@@ -108,6 +110,15 @@ impl Segment {
         });
         bytes.truncate(filled);
         (bytes, outcome.map_or_else(Fault::Failed, |()| Fault::Damaged))
+    }
+}
+
+/// Whether `path` is no longer the name of `file`, or is of one that `is_spoilt`. A failing disk shows neither.
+pub fn has_lost_name(file: &File, path: &Path, is_spoilt: impl FnOnce(&Metadata) -> bool) -> bool {
+    match (fs::metadata(path), file.metadata()) {
+        (Ok(named), Ok(open)) => (named.dev(), named.ino()) != (open.dev(), open.ino()) || is_spoilt(&named),
+        (Err(error), _) => error.kind() == ErrorKind::NotFound,
+        (Ok(_), Err(_)) => false,
     }
 }
 

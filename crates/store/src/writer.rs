@@ -41,7 +41,7 @@ pub struct Writer<D> {
     /// None after a failed commit. Linux marks the pages that it failed to write as clean, so a second
     /// fsync would succeed without them. The records go to a new file instead.
     segment: Option<Segment>,
-    /// Somebody has deleted the log. Nothing more is written.
+    /// Somebody has deleted or replaced the log. Nothing more is written.
     is_gone: bool,
     frames: Vec<u8>,
     entries: Vec<Entry>,
@@ -125,7 +125,8 @@ impl<D: Disk> Writer<D> {
     }
 
     fn tick(&mut self) {
-        self.is_gone |= self.directory.is_gone() || self.segment.as_ref().is_some_and(Segment::is_gone);
+        let end = self.shared.state.lock().durable_end;
+        self.is_gone |= self.directory.is_gone() || self.segment.as_ref().is_some_and(|it| it.is_gone(end));
         if !self.is_gone {
             self.retention.tidy();
         }
@@ -146,7 +147,7 @@ impl<D: Disk> Writer<D> {
     /// Makes the first pending records durable, and returns the new mark.
     fn commit(&mut self) -> io::Result<Mark> {
         // A file that has no name takes writes, and loses them with the process.
-        let gone = || io::Error::other("its files have been deleted or moved; restart the node");
+        let gone = || io::Error::other("its files have been deleted, moved or replaced; restart the node");
         if self.is_gone {
             return Err(gone());
         }
@@ -159,12 +160,17 @@ impl<D: Disk> Writer<D> {
         };
         let (offset, file) = (from - segment.start, segment.open()?);
         let records = self.gather(from, MAX_COMMIT_BYTES.min(self.retention.segment_bytes() - offset));
+        // The write would hide that the file has been cut.
+        self.is_gone = segment.file_end()? < from;
+        if self.is_gone {
+            return Err(gone());
+        }
         if let Err(error) = self.disk.commit(&file, offset, &self.frames) {
             // Otherwise a restart could find these frames in the page cache, and take them for durable.
             drop(file.set_len(offset));
             return Err(error);
         }
-        self.is_gone = segment.is_gone();
+        self.is_gone = segment.is_gone(from);
         if self.is_gone {
             return Err(gone());
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use evencast_proto::batch::Batch;
+use evencast_proto::batch::{Batch, Place};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::{Jump, Jumps};
 use evencast_proto::store::{Hole, Mark, Record, Store, Unreadable, Visit, Word};
@@ -301,7 +301,7 @@ impl Store for Disk {
         unreachable!("this disk has no holes");
     }
 
-    fn give_up(&mut self, _: Hole) {
+    fn give_up(&mut self, _: Hole, _: Option<Place>) {
         unreachable!("this disk has no holes");
     }
 
@@ -338,7 +338,7 @@ mod tests {
     use std::ops::ControlFlow;
     use std::sync::Arc;
 
-    use evencast_proto::batch::{Draft, Header, Place};
+    use evencast_proto::batch::{Draft, Header};
     use evencast_proto::crypto::SecretKey;
     use evencast_types::{Arrival, OrderId};
 

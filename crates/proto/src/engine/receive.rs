@@ -252,7 +252,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     ) {
         let header = *batch.header();
         let publisher = header.publisher;
-        if !timed && self.repair.mender.take(arrived, &mut self.streams.store, &batch) {
+        if !timed && self.repair.mender.take(arrived, &mut self.streams.store, from, &batch) {
             return;
         }
         // A barred member's signature shows nothing, as if its key had ended. Its witnesses say what stands.

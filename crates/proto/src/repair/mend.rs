@@ -9,7 +9,7 @@ use evencast_types::{Instant, NodeId, Now};
 use crate::ID_MEMORY;
 use crate::context::{Context, quorum};
 use crate::store::{Hole, Store};
-use crate::wire::batch::Batch;
+use crate::wire::batch::{Batch, Place};
 use crate::wire::{Fetch, Fetched, Frame};
 
 /// How many peers a round asks in turn, besides the publisher.
@@ -18,6 +18,8 @@ const MOST_FETCHES: usize = 8;
 const FETCH_BYTES: u32 = 64 << 10;
 const ANSWER_TIME: Duration = Duration::from_millis(250);
 const REST: Duration = Duration::from_secs(1);
+/// A peer that lacks a batch which another holds gets it within this time.
+const SPREAD_TIME: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 struct Mending {
@@ -36,9 +38,13 @@ struct Round {
     size: usize,
     /// The next to be asked is last.
     left: Vec<NodeId>,
-    /// How many have answered without a batch, and how many of those say that the hole is past their retention.
+    /// How many have answered without the batch. Of those, some say that it is past their retention, and some that
+    /// their chain ends before it.
     empty: usize,
     trimmed: usize,
+    behind: usize,
+    /// The latest batch in the hole that each of them gave instead.
+    offers: BTreeMap<NodeId, Place>,
 }
 
 #[derive(Default)]
@@ -58,11 +64,16 @@ impl Mender {
     }
 
     /// True if `batch` was the next that the log needs.
-    pub fn take<L: Store>(&mut self, now: Now, store: &mut L, batch: &Batch) -> bool {
+    pub fn take<L: Store>(&mut self, now: Now, store: &mut L, from: NodeId, batch: &Batch) -> bool {
         let header = batch.header();
-        let is_next =
-            |it: &&mut Mending| it.hole.last.end == header.end() && it.hole.last == batch.receipt().place();
-        let Some(mending) = self.holes.get_mut(&header.publisher).filter(is_next) else { return false };
+        let Some(mending) = self.holes.get_mut(&header.publisher) else { return false };
+        let (Hole { after, last, .. }, end) = (mending.hole, header.end());
+        if after < end && end < last.end && mending.asked == Some(from) {
+            mending.round.offers.entry(from).or_insert_with(|| batch.receipt().place());
+        }
+        if end != last.end || batch.receipt().place() != last {
+            return false;
+        }
         (mending.hole.last, mending.progress_at, mending.has_helped) = (header.previous, now.mono, true);
         store.mend(batch.clone(), now.wall);
         true
@@ -71,9 +82,10 @@ impl Mender {
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
         let is_answer = |it: &&mut Mending| it.asked == Some(from) && it.hole.after == fetched.after;
         let Some(mending) = self.holes.get_mut(&fetched.publisher).filter(is_answer) else { return };
-        if !mending.has_helped && fetched.sent == fetched.after {
+        if !mending.has_helped {
             mending.round.empty += 1;
             mending.round.trimmed += usize::from(fetched.floor >= mending.hole.last.end);
+            mending.round.behind += usize::from(fetched.head.max(fetched.floor) < mending.hole.last.end);
         }
         mending.end_fetch();
         (mending.due, self.due) = (now, now);
@@ -96,11 +108,20 @@ impl Mender {
         due.sort_by_key(|mending| mending.due);
         for mending in due.into_iter().take(MOST_FETCHES - under_way) {
             if mending.is_hopeless(now, context) {
-                store.give_up(mending.hole);
+                store.give_up(mending.hole, mending.round.agreed_offer());
             } else {
                 mending.ask_next(now, context);
             }
         }
+    }
+}
+
+impl Round {
+    /// The latest that so many have given that one of them is honest. No later batch names its hash.
+    fn agreed_offer(&self) -> Option<Place> {
+        let is_agreed =
+            |offer: &&Place| 3 * self.offers.values().filter(|other| other == offer).count() > self.size;
+        self.offers.values().filter(is_agreed).max_by_key(|offer| offer.end).copied()
     }
 }
 
@@ -116,13 +137,14 @@ impl Mending {
         }
     }
 
-    /// A whole round has brought nothing. Peers that only lack the batch, or cannot read it either, get longer.
+    /// A whole round has brought nothing. It takes longer if some peers are silent, or cannot read the batch either.
     fn is_hopeless(&self, now: Instant, context: &Context) -> bool {
-        let Round { size, ref left, empty, trimmed } = self.round;
+        let Round { size, ref left, empty, trimmed, behind, .. } = self.round;
         let waited = now - self.progress_at;
         let is_over = left.is_empty() && (size > 0 || context.peer_count() == 0);
         let has_waited = waited >= ID_MEMORY && empty >= quorum(size);
-        is_over && waited >= REST && (trimmed == size || has_waited)
+        let do_all_lack = waited >= SPREAD_TIME && trimmed + behind == size;
+        is_over && waited >= REST && (trimmed == size || do_all_lack || has_waited)
     }
 
     fn ask_next(&mut self, now: Instant, context: &mut Context) {

@@ -104,6 +104,20 @@ fn damage_is_given_up_only_when_no_peer_retains_it() {
 }
 
 #[test]
+fn only_the_part_of_a_hole_that_no_peer_ever_had_is_given_up() {
+    let mut net = Net::new(4, 8).started();
+    let mut orders = net.publish(0, 5, 0, ms(100));
+    net.passes = Box::new(|from, _| from != 0);
+    orders.extend(net.publish(0, 2, 0, ms(20)));
+    net.run(ms(100));
+    damage(&mut net, 0, &orders[3..6]);
+    net.passes = Box::new(|_, _| true);
+    net.run(ms(10_000));
+    assert_eq!(net.core(0).store().given_up.first(), Some(&(orders[5].0..orders[6].0)));
+    assert!(net.core(0).store().is_whole());
+}
+
+#[test]
 fn a_publisher_opens_only_when_it_has_read_every_young_id() {
     for is_damaged in [false, true] {
         let mut net = Net::new(4, 5).started();

@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use evencast_proto::batch::Batch;
+use evencast_proto::batch::{Batch, Place};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::{Jump, Jumps};
 use evencast_proto::store::{Hole, Reach, Unreadable, Visit};
@@ -22,6 +22,8 @@ pub struct MemoryStore {
     pub is_slow: bool,
     /// One batch at a time is read for a peer.
     pub is_sluggish: bool,
+    /// The parts of holes that were given up while the rest was not.
+    pub given_up: Vec<std::ops::Range<Sequence>>,
     pub aged: Sequence,
     pub confirmed: Sequence,
     /// The end of each batch that has been read.
@@ -156,7 +158,11 @@ impl Store for MemoryStore {
         self.damaged.remove(&(batch.header().publisher, batch.header().end()));
     }
 
-    fn give_up(&mut self, Hole { publisher, last, .. }: Hole) {
+    fn give_up(&mut self, Hole { publisher, last, .. }: Hole, rest: Option<Place>) {
+        if let Some(rest) = rest {
+            self.given_up.push(rest.end..last.end);
+            return self.damaged.retain(|&(other, end)| other != publisher || end <= rest.end);
+        }
         self.damaged.retain(|&(other, _)| other != publisher);
         self.chains.entry(publisher).or_default().retain(|it| it.header().end() > last.end);
     }

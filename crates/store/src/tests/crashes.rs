@@ -79,7 +79,13 @@ proptest! {
         let mut log = open(dir.path(), 512 << 10);
         let replayed = replay_among(&mut log, &Script::default());
         let mut appended = script.records.iter();
-        prop_assert!(replayed.iter().all(|record| appended.any(|original| original == record)));
+        // The signed copy of an own batch has no time of arrival, and comes just before the next of its chain.
+        let is_signed_copy = |record: &&Record| {
+            matches!(record, Record::Batch { batch, arrived, .. } if batch.header().publisher == ME && *arrived == batch.header().instant)
+        };
+        prop_assert!(replayed.iter().filter(|it| !is_signed_copy(it)).all(|record| appended.any(|original| original == record)));
+        let mut own = script.chain(ME).iter();
+        prop_assert!(batches_of(&replayed, ME).iter().all(|batch| own.any(|original| original == batch)));
         for publisher in (0..PUBLISHERS).map(NodeId) {
             let originals = batches_of(&script.records, publisher);
             // A reader that asks again from where it stopped gets past every hole, to the chain's end.

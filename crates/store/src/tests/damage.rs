@@ -10,6 +10,7 @@ use proptest::sample::Index;
 use super::script::{PUBLISHERS, Script, Step};
 use super::*;
 use crate::Halt;
+use crate::entry::Entry;
 
 const RETENTION_BYTES: u64 = 1 << 20;
 
@@ -211,6 +212,64 @@ fn a_replay_reads_little_before_it_lets_others_have_a_turn() {
     let mut tail = log.reader().replay(|_| Sequence::ZERO);
     assert_eq!(log.reader().stats().damaged_reads, 0);
     assert_eq!((tail.read(&mut Vec::new()), log.reader().stats().damaged_reads), (Err(Halt::Unreadable), 1));
+}
+
+/// Flips a bit in the frame of each of these records. They lie in the only segment, which the log has noted as durable.
+fn damage_records(dir: &Path, script: &Script, victims: &[usize]) {
+    let size = |record: &Record| Entry::new(0, None, record.clone()).frame_bytes() as u64;
+    for &victim in victims {
+        flip(&segment_files(dir)[0], script.records[..victim].iter().map(size).sum::<u64>() + 20);
+    }
+}
+
+/// Its `ages` covers all that it holds, so that no damage passes for a torn write.
+fn noted(dir: &Path, steps: &[Step]) -> Script {
+    let (mut log, mut script) = (open(dir, AMPLE_BYTES), Script::default());
+    steps.iter().for_each(|&step| script.play(&mut log, step));
+    drop(log);
+    drop(Log::open_on(options(dir, AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap());
+    script
+}
+
+#[test]
+fn a_chain_that_may_have_lost_its_last_batch_is_not_final() {
+    let dir = tempfile::tempdir().unwrap();
+    let extend = Step::Extend { publisher: 1, order_bytes: 10 };
+    let script = noted(dir.path(), &[extend, extend, extend, Step::Acknowledge { publisher: 1 }]);
+    assert!(open(dir.path(), AMPLE_BYTES).words()[0].is_final);
+    damage_records(dir.path(), &script, &[2]);
+    assert!(!open(dir.path(), AMPLE_BYTES).words()[0].is_final);
+}
+
+#[test]
+fn the_signed_copy_of_an_own_batch_stands_in_for_its_damaged_hand_over() {
+    for victims in [&[1][..], &[3], &[1, 3]] {
+        let dir = tempfile::tempdir().unwrap();
+        let script = noted(dir.path(), &[Step::Sign, Step::Send].repeat(3));
+        damage_records(dir.path(), &script, victims);
+        let mut log = open(dir.path(), AMPLE_BYTES);
+        script.assert_whole(&log);
+        assert!(batches_of(&replay_among(&mut log, &Script::default()), ME) == script.chain(ME));
+    }
+}
+
+#[test]
+fn what_peers_have_of_a_hole_is_mended_though_its_last_batch_is_lost() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = noted(dir.path(), &[Step::Extend { publisher: 1, order_bytes: 10 }; 6]);
+    damage_records(dir.path(), &script, &[1, 2, 3]);
+    let replayed = replay_among(&mut open(dir.path(), AMPLE_BYTES), &Script::of(&script.records[..3]));
+    let whole = script.chain(NodeId(1));
+    assert!(batches_of(&replayed, NodeId(1)) == [&whole[..3], &whole[4..]].concat());
+}
+
+#[test]
+fn a_first_segment_that_retention_did_not_take_is_fetched_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = written(dir.path());
+    drop(Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap());
+    fs::remove_file(&segment_files(dir.path())[0]).unwrap();
+    assert_replays_all(&mut open(dir.path(), AMPLE_BYTES), &script);
 }
 
 proptest! {

@@ -83,7 +83,10 @@ fn answer_holes(log: &mut Log, peers: &script::Script) {
     while let Some(hole) = log.holes().pop() {
         match peers.chain(hole.publisher).iter().find(|batch| batch.receipt().place() == hole.last) {
             Some(batch) => log.mend(batch.clone(), WallTime::ZERO),
-            None => log.give_up(hole),
+            None => {
+                let head = peers.chain(hole.publisher).last().map(|batch| batch.receipt().place());
+                log.give_up(hole, head.filter(|head| hole.after < head.end && head.end < hole.last.end));
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ use evencast_proto::store::MAX_UNCONFIRMED_BYTES;
 
 use super::script::{Script, Step};
 use super::*;
-use crate::ages::Ages;
+use crate::ages::{Ages, Progress};
 use crate::entry::Salt;
 use crate::retention::{allowed_bytes, most_unconfirmed_bytes};
 
@@ -88,9 +88,10 @@ fn only_the_time_for_which_a_node_has_run_counts_towards_an_age() {
     let at = |seconds| began + Duration::from_secs(seconds);
     let mut ages = Ages::new(Patience::USUAL);
     (0..4000).for_each(|tick| ages.note(at(tick / 10), 1 + tick / 10));
-    let saved = ages.encode(at(400), Salt(1), Sequence(7));
-    let (ages, confirmed) = Ages::decode(at(5000), Salt(1), Patience::USUAL, &saved).unwrap();
-    assert_eq!(confirmed, Sequence(7));
+    let progress = Progress { confirmed: Sequence(7), start: 8 };
+    let saved = ages.encode(at(400), Salt(1), progress);
+    let (ages, read) = Ages::decode(at(5000), Salt(1), Patience::USUAL, &saved).unwrap();
+    assert_eq!(read, progress);
     assert_eq!([5000, 5030].map(|now| ages.older_than(at(now), least)), [311, 341]);
     assert_eq!(ages.older_than(at(5000), Patience::USUAL.ids), 241);
 }
@@ -108,14 +109,22 @@ fn a_small_disk_keeps_fewer_unconfirmed_batches() {
 
 #[test]
 fn a_log_that_is_deleted_makes_nothing_durable() {
-    for deletes_all in [true, false] {
+    for way in ["folder", "segment", "replaced", "cut"] {
         let dir = tempfile::tempdir().unwrap();
         let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
-        if deletes_all {
+        script.extend(&mut log, 1, 100, 1);
+        flush(&log);
+        let segment = segment_files(dir.path()).remove(0);
+        if way == "folder" {
             fs::remove_dir_all(dir.path()).unwrap();
             wait_until(|| !log.has_room());
+        } else if way == "segment" {
+            fs::remove_file(segment).unwrap();
+        } else if way == "replaced" {
+            fs::copy(&segment, dir.path().join("copy")).unwrap();
+            fs::rename(dir.path().join("copy"), segment).unwrap();
         } else {
-            fs::remove_file(&segment_files(dir.path())[0]).unwrap();
+            fs::write(segment, []).unwrap();
         }
         script.play(&mut log, Step::Sign);
         log.sync(log.appended());
