@@ -20,3 +20,12 @@ The script is `tests/open_bugs/client_finds/old-client-gets-a-false-gap.py`.
 `abandon` in crates/api/src/feed.rs, from the fix of 3.1, sends the gap on the ground that a client which remembers the jump subscribes
 again and never reads it. But the libraries and the client API document of 0.2.0 subscribe again only if the abandonment begins *inside* a
 jump. Here it begins at the jump's start, which is the usual case when one epoch is lost.
+
+## The fix, and what is left
+
+A subscription remembers where its subscriber stood at each restart that it has told. If that was at or just past the place where the new
+epoch builds, the lost epoch passed over nothing that stands again, and no gap is sent.
+`a_lost_epoch_is_a_gap_only_if_it_passed_over_orders_that_stand_again` in crates/api/tests/server/feed.rs shows it.
+
+A client of 0.2.0 that reconnects between the lost restart and the abandonment still gets the gap, because its positions look like bare
+ones, which may really have missed orders. The script now shows that case.

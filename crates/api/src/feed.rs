@@ -16,11 +16,13 @@ pub struct Feed {
     next: FxHashMap<NodeId, u64>,
     /// The publishers whose last batch in the replay was of an epoch that has been given up.
     astray: FxHashSet<NodeId>,
+    /// Where the subscriber stood at each restart that this feed has told, and that has not been given up since.
+    jumped_from: FxHashMap<NodeId, Vec<u64>>,
 }
 
 impl Feed {
     pub fn new(positions: Positions) -> Self {
-        Self { next: positions.into_iter().collect(), astray: FxHashSet::default() }
+        Self { next: positions.into_iter().collect(), ..Self::default() }
     }
 
     pub fn position(&self, publisher: NodeId) -> u64 {
@@ -55,6 +57,7 @@ impl Feed {
         let may_be_later = position >= header.instant.as_nanos() / 1000;
         if position.saturating_sub(header.end().0) > MAX_UNCONFIRMED && !may_be_later {
             self.next.insert(publisher, to);
+            self.jumped_from.remove(&publisher);
             emit(Event::Gap { publisher, from: 0, to });
         }
     }
@@ -74,7 +77,7 @@ impl Feed {
             && let Some(jump) = jump_over(publisher, next).filter(|jump| jump.to <= previous.end)
         {
             self.next.insert(publisher, jump.from.0);
-            abandon(publisher, jump.from.0, next.0, emit);
+            self.abandon(publisher, jump.from.0, next.0, emit);
         }
     }
 
@@ -129,9 +132,10 @@ impl Feed {
             emit(Event::Gap { publisher, from: next, to: previous_end });
         }
         if previous_end < next && next < header.first.0 {
-            abandon(publisher, previous_end, next, &mut emit);
+            self.abandon(publisher, previous_end, next, &mut emit);
         }
         if header.is_opening() && next < header.first.0 {
+            self.jumped_from.entry(publisher).or_default().push(previous_end);
             emit(Event::Restart { publisher, next: header.first.0 });
         }
         orders(batch, arrived, arrival)
@@ -157,17 +161,24 @@ impl Feed {
         let is_stranded = (lost.end()..survivor.first).contains(&Sequence(next));
         if let Some(Sequence(from)) = rewind_to.filter(|end| is_stranded && end.0 < next) {
             self.next.insert(publisher, from);
+            self.forget_jumps(publisher, from);
             emit(Event::Abandoned { publisher, from, to: next });
         }
     }
-}
 
-fn abandon(publisher: NodeId, from: u64, to: u64, mut emit: impl FnMut(Event)) {
-    emit(Event::Abandoned { publisher, from, to });
-    // The subscriber followed a whole epoch that was lost, and that may have passed over orders which stand again.
-    // Only the subscriber can know which. If it does, it subscribes anew and never reads this.
-    if to - from > MAX_UNCONFIRMED && from > 0 {
-        emit(Event::Gap { publisher, from: from.saturating_sub(MAX_UNCONFIRMED), to: from });
+    fn abandon(&mut self, publisher: NodeId, from: u64, to: u64, mut emit: impl FnMut(Event)) {
+        emit(Event::Abandoned { publisher, from, to });
+        // A subscriber that is not known to have come as far as `from` in its own epoch followed a lost one, and that
+        // may have passed over orders which stand again. If it knows which, it subscribes anew and never reads this.
+        let reached = self.forget_jumps(publisher, from).unwrap_or(to);
+        if reached - from > MAX_UNCONFIRMED && from > 0 {
+            emit(Event::Gap { publisher, from: from.saturating_sub(MAX_UNCONFIRMED), to: from });
+        }
+    }
+
+    /// Drops the jumps that began at `from` or later, and returns where the first of them began.
+    fn forget_jumps(&mut self, publisher: NodeId, from: u64) -> Option<u64> {
+        self.jumped_from.get_mut(&publisher)?.extract_if(.., |start| *start >= from).min()
     }
 }
 

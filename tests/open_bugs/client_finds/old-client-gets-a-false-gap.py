@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Bug 8.24: after one lost disk, the clients of 0.2.0 are told a `gap` over confirmed orders that they have.
 
-Node 1 restarts, its opening reaches only node 2, and it loses its disk. A subscriber at node 2 must be told
-no gap. It uses the Python library of 0.2.0, and in the control today's.
+Node 1 restarts, its opening reaches only node 2, and it loses its disk. A subscriber at node 2 that has
+reconnected since the opening must be told no gap. It uses the Python library of 0.2.0, and in the control
+today's.
 
 Not in CI: it takes that library from the repository's history.
 """
@@ -66,6 +67,7 @@ while not isinstance(subscriber.receive(0.1), evencast.Restart):
 has_died.set()
 rig.nodes[1].kill()
 rig.nodes[1].wait()
+subscriber = evencast.Subscriber(rig.api(2), start=subscriber.save())
 shutil.rmtree("data1")
 rig.part([2], [1, 3, 4, 5])
 rig.start(1)

@@ -2,6 +2,7 @@
 
 use evencast_api::Feed;
 use evencast_client::{Cursor, Event, NodeId, Positions};
+use evencast_proto::batch::Batch;
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -19,6 +20,36 @@ fn what_is_past_retention_is_a_gap() {
         events,
         [Event::Gap { publisher, from: 104, to: 110 }, Event::Restart { publisher, next: 500 }]
     );
+}
+
+/// The gaps that one subscriber is told while it follows `batches`.
+fn gaps(batches: impl IntoIterator<Item = Batch>) -> Vec<Event> {
+    let (mut feed, mut events) = (Feed::default(), Vec::new());
+    batches.into_iter().for_each(|batch| feed.step(&handed_over(batch), |event| events.push(event)));
+    events.retain(|event| matches!(event, Event::Gap { .. }));
+    events
+}
+
+#[test]
+fn a_lost_epoch_is_a_gap_only_if_it_passed_over_orders_that_stand_again() {
+    let mut early = Chain::new(1);
+    let first = early.open(100, [1], b"x");
+    let mut late = early.clone();
+    let second = late.next([2], b"x");
+    let open = |chain: &Chain, first| chain.clone().open(first, [], b"");
+
+    for survivor in [&early, &late] {
+        let (start, last) = ([first.clone(), second.clone()], open(survivor, 9_000_000));
+        let mut lost = late.clone();
+        let (once, twice) = (lost.open(3_000_000, [3], b"x"), lost.open(6_000_000, [], b""));
+        assert_eq!(gaps(start.clone().into_iter().chain([once.clone(), last.clone()])), []);
+        assert_eq!(gaps(start.into_iter().chain([once, twice, last])), []);
+    }
+
+    let (revival, gap) = (open(&late, 9_000_000), [Event::Gap { publisher: NodeId(1), from: 0, to: 102 }]);
+    assert_eq!(gaps([first.clone(), open(&early, 6_000_000), revival.clone()]), gap);
+    // It had the second order, but was told to take it back.
+    assert_eq!(gaps([first, second, open(&late, 3_000_000), open(&early, 6_000_000), revival]), gap);
 }
 
 proptest! {
