@@ -8,6 +8,7 @@
 
 **Fix.** Reads return `Unreadable`. A fetch is then answered with no floor, so the peer asks again. A subscriber keeps its place, and is tried again twice a second. `batch` gives 503.
 The same mistake let a witness consent to an opening, or name a wrong closing, because it could not read the batch that it should have defended. It now stays silent.
+It also had a resuming subscriber told `key_replaced` again, if the batches behind its cursor could not be read. That subscriber now waits.
 See [mending-the-log.md](../mending-the-log.md).
 
 **A wrong guess.** A replay that could not look up an opening at first closed the connection, and left the client to resume. The load script showed that as a failed replay, and it now waits too.

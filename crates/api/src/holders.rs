@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use evencast_client::{Event, Positions};
 use evencast_proto::Production;
 use evencast_proto::batch::{Batch, Header};
-use evencast_proto::store::Record;
+use evencast_proto::store::{Record, Unreadable};
 use evencast_store::Reader;
 use evencast_types::{NodeId, Roster, Sequence};
 use rustc_hash::FxHashMap;
@@ -29,6 +29,8 @@ pub struct Holders {
     /// The last holder of each publisher that the subscriber has been told of.
     told: FxHashMap<NodeId, u32>,
     doubts: FxHashMap<NodeId, Doubt>,
+    /// The places in its cursor that the log has yet to read.
+    unread: Vec<(NodeId, Sequence)>,
 }
 
 /// The subscriber is in a holder's first epoch. If another opens soon, the first may have been the last holder's, and
@@ -42,26 +44,39 @@ impl Holders {
     /// A subscriber that has come as far as `cursor` was told of its holders on the way. It may read the disk.
     pub fn at(cursor: &Positions, context: &Context) -> Self {
         let (roster, tally) = (Arc::clone(&context.roster), Arc::clone(&context.tally));
-        let mut holders = Self { roster, tally, told: FxHashMap::default(), doubts: FxHashMap::default() };
-        let roster = context.roster.load();
-        for (&publisher, &next) in cursor {
-            if !holders.awaits_any(&roster, publisher) {
-                continue;
-            }
-            let passed = look_back(&context.log, publisher, Sequence(next));
-            let Some(earliest) = passed.last() else { continue };
-            if earliest.header().is_opening() {
-                let before = earliest.header().previous.end;
-                let _ = context.log.read_back(publisher, before, &mut |batch| {
-                    holders.learn(&roster, &batch);
-                    ControlFlow::Break(())
-                });
-                holders.learn_from_opening(&roster, earliest, passed.len());
-            } else {
-                holders.learn(&roster, earliest);
-            }
-        }
+        let unread = cursor.iter().map(|(&publisher, &next)| (publisher, Sequence(next))).collect();
+        let mut holders =
+            Self { roster, tally, told: FxHashMap::default(), doubts: FxHashMap::default(), unread };
+        // A replay tries again before it begins. One that starts now is told of such a holder with its next batch.
+        let _ = holders.read_cursor(&context.log);
         holders
+    }
+
+    /// Learns the holders at the subscriber's cursor, as far as that has not been done.
+    pub fn read_cursor(&mut self, log: &Reader) -> Result<(), Unreadable> {
+        let mut unread = std::mem::take(&mut self.unread);
+        unread.retain(|&(publisher, next)| self.learn_at(log, publisher, next).is_err());
+        self.unread = unread;
+        if self.unread.is_empty() { Ok(()) } else { Err(Unreadable) }
+    }
+
+    fn learn_at(&mut self, log: &Reader, publisher: NodeId, next: Sequence) -> Result<(), Unreadable> {
+        let roster = self.roster.load();
+        if !self.awaits_any(&roster, publisher) {
+            return Ok(());
+        }
+        let passed = look_back(log, publisher, next)?;
+        let Some(earliest) = passed.last() else { return Ok(()) };
+        if earliest.header().is_opening() {
+            log.read_back(publisher, earliest.header().previous.end, &mut |batch| {
+                self.learn(&roster, &batch);
+                ControlFlow::Break(())
+            })?;
+            self.learn_from_opening(&roster, earliest, passed.len());
+        } else {
+            self.learn(&roster, earliest);
+        }
+        Ok(())
     }
 
     /// For a subscriber that starts now, and so has come no way.
@@ -159,13 +174,12 @@ impl Holders {
 
 /// The batches before `next`, the latest first, back to the opening of their epoch or far enough. The last few would not
 /// do. A new holder signs again what the old one held back, and another node may have the old signature.
-fn look_back(log: &Reader, publisher: NodeId, next: Sequence) -> Vec<Batch> {
+fn look_back(log: &Reader, publisher: NodeId, next: Sequence) -> Result<Vec<Batch>, Unreadable> {
     let mut passed = Vec::new();
     let read = log.read_back(publisher, next, &mut |batch| {
         let is_enough = batch.header().is_opening() || passed.len() >= MOST_HELD_BACK;
         passed.push(batch);
         if is_enough { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
     });
-    // To be told of a holder again does less harm than never to be.
-    read.map_or_else(|_| Vec::new(), |()| passed)
+    read.map(|()| passed)
 }

@@ -96,6 +96,7 @@ impl Subscription {
         if self.level_at.is_some() {
             return Ok(());
         }
+        self.holders.read_cursor(&self.log)?;
         for record in &self.records {
             if let Record::Batch { batch, .. } = record
                 && batch.header().is_opening()

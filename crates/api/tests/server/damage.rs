@@ -1,11 +1,35 @@
 use std::ops::ControlFlow;
 use std::os::unix::fs::FileExt;
 
-use evencast_client::{Event, NodeId, Start, Subscriber};
+use evencast_client::{Event, Start, Subscriber};
 use evencast_proto::Store;
-use evencast_types::{Sequence, WallTime};
+use evencast_proto::batch::Batch;
+use evencast_types::WallTime;
 
 use crate::rig::{Chain, Rig, handed_over, next_where, until};
+
+/// Spoils `batch` on disk, and waits until it has left memory. Over 4 MiB must follow it.
+pub async fn damage(rig: &Rig, batch: &Batch) {
+    let appended = rig.core().log.appended();
+    rig.core().log.sync(appended);
+    until(|| rig.core().log.durable() == appended).await;
+    let (path, header) = (rig.directory.path().join(format!("log/{:020}.log", 0)), batch.header());
+    let offset =
+        std::fs::read(&path).unwrap().windows(batch.bytes().len()).position(|it| it == batch.bytes());
+    let file = std::fs::File::options().write(true).open(path).unwrap();
+    file.write_all_at(b"spoilt", offset.unwrap() as u64).unwrap();
+    let read = || rig.core().log.read(header.publisher, header.first, &mut |_| ControlFlow::Break(()));
+    until(|| read().is_err()).await;
+}
+
+/// As the core would, from peers that hold `batches`.
+pub fn mend(rig: &Rig, batches: &[Batch]) {
+    let log = &mut rig.core().log;
+    while let Some(hole) = log.holes().pop() {
+        let batch = batches.iter().find(|batch| batch.header().end() == hole.last.end).unwrap();
+        log.mend(batch.clone(), WallTime::ZERO);
+    }
+}
 
 /// The damage follows an opening, which a replay looks up in its chain.
 #[tokio::test]
@@ -15,14 +39,7 @@ async fn a_replay_waits_at_damage_until_it_is_mended_and_is_not_cut_off() {
     batches.extend([chain.open(1000, [200], b"opening"), chain.next([201], b"damaged")]);
     batches.extend((202..2000).map(|id| chain.next([id], &[1; 4000])));
     batches.iter().for_each(|batch| rig.append(handed_over(batch.clone())));
-    let appended = rig.core().log.appended();
-    rig.core().log.sync(appended);
-    until(|| rig.core().log.durable() == appended).await;
-    let path = rig.directory.path().join(format!("log/{:020}.log", 0));
-    let offset = std::fs::read(&path).unwrap().windows(7).position(|bytes| bytes == b"damaged").unwrap();
-    std::fs::File::options().write(true).open(path).unwrap().write_all_at(b"D", offset as u64).unwrap();
-    let read = || rig.core().log.read(NodeId(1), Sequence(1001), &mut |_| ControlFlow::Break(()));
-    until(|| read().is_err()).await;
+    damage(&rig, &batches[201]).await;
 
     let mut subscriber = Subscriber::connect(rig.target.clone(), Start::Beginning).await.unwrap();
     let (mut ids, mut heartbeats) = (Vec::new(), 0);
@@ -33,10 +50,8 @@ async fn a_replay_waits_at_damage_until_it_is_mended_and_is_not_cut_off() {
             Event::Gap { .. } => panic!("damage was told as a gap"),
             _ => {}
         }
-        let log = &mut rig.core().log;
-        while let Some(hole) = log.holes().pop().filter(|_| heartbeats >= 2) {
-            let batch = batches.iter().find(|batch| batch.header().end() == hole.last.end).unwrap();
-            log.mend(batch.clone(), WallTime::ZERO);
+        if heartbeats >= 2 {
+            mend(&rig, &batches);
         }
         (ids.len() == 2000).then_some(())
     };

@@ -6,6 +6,7 @@ use evencast_client::{Connection, Event, Message, NodeId, Positions, Request};
 use evencast_proto::batch::Batch;
 use evencast_types::{Replacement, Roster};
 
+use crate::damage::{damage, mend};
 use crate::rig::{Chain, Rig, handed_over, key};
 
 const PUBLISHER: NodeId = NodeId(1);
@@ -127,4 +128,19 @@ async fn a_subscriber_that_starts_now_is_told_of_todays_holder_once() {
     let mut now = subscribe(&rig, None).await;
     append(&rig, [chain.next([2_001], b"order")]);
     assert_eq!(told(&mut now, 2_001).await, [(2, 2_001)]);
+}
+
+#[tokio::test]
+async fn damage_behind_a_cursor_has_no_holder_told_again() {
+    let (rig, mut chain, mut other) = (with_holders(2), Chain::new(1), Chain::new(3));
+    let batches = [epoch(&mut chain, 1, 1_000, 10), epoch(&mut chain, 2, 2_000, 600)].concat();
+    append(&rig, batches.clone());
+    append(&rig, (0..1500).map(|id| other.next([id], &[1; 4000])));
+    damage(&rig, &batches[350]).await;
+    let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
+    let from = Positions::from([(PUBLISHER, 2_500), (NodeId(3), 1500)]);
+    connection.send(&Request::Subscribe { from: Some(from) });
+    while !matches!(connection.receive().await.unwrap(), Message::Subscribed { .. }) {}
+    mend(&rig, &batches);
+    assert_eq!(told(&mut connection, 2_599).await, []);
 }
