@@ -109,7 +109,7 @@ impl Feed {
             Record::Batch { batch, arrived, arrival } => {
                 self.read_batch(batch, *arrived, label.unwrap_or(*arrival), emit);
             }
-            Record::Fork { fork, rewind_to } => self.read_fork(fork, *rewind_to, emit),
+            Record::Fork { fork, rewind_to } => self.read_fork(fork, *rewind_to, label.is_none(), emit),
         }
     }
 
@@ -144,7 +144,13 @@ impl Feed {
             .for_each(emit);
     }
 
-    fn read_fork(&mut self, fork: &Fork, rewind_to: Option<Sequence>, mut emit: impl FnMut(Event)) {
+    fn read_fork(
+        &mut self,
+        fork: &Fork,
+        rewind_to: Option<Sequence>,
+        is_live: bool,
+        mut emit: impl FnMut(Event),
+    ) {
         let publisher = fork.publisher();
         let mut proof = Vec::new();
         fork.encode(&mut proof);
@@ -158,7 +164,12 @@ impl Feed {
         // already be on the surviving chain. Moving it back would show it the same orders twice. So only
         // a position that has followed the lost epoch, and that the surviving chain jumps over, goes back.
         let (next, [lost, survivor]) = (self.position(publisher), fork.receipts().map(|it| it.header));
-        let is_stranded = (lost.end()..survivor.first).contains(&Sequence(next));
+        let is_stranded = if rewind_to == Some(survivor.previous.end) {
+            // The witnesses have refused the later of the two, so the chain goes back to lower numbers.
+            next.checked_sub(survivor.end().0).is_some_and(|past| is_live || past <= MAX_UNCONFIRMED)
+        } else {
+            (lost.end()..survivor.first).contains(&Sequence(next))
+        };
         if let Some(Sequence(from)) = rewind_to.filter(|end| is_stranded && end.0 < next) {
             self.next.insert(publisher, from);
             self.forget_jumps(publisher, from);

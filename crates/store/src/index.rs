@@ -30,6 +30,8 @@ pub struct Chain {
     pub bytes_since_waypoint: u32,
     /// Where the chain last started afresh. The log may hold batches from before that gap too.
     pub floor: Sequence,
+    /// The chain has gone back to here, and its next batch has yet to come.
+    pub rewound_to: Option<Sequence>,
     /// The positions of the batches that peers gave back, or of their signed copies, by their ends.
     pub mends: BTreeMap<Sequence, u64>,
 }
@@ -62,6 +64,7 @@ impl Chain {
     }
 
     fn extend(&mut self, head: Entry, header: &Header, keeps_past: bool) {
+        self.rewound_to = None;
         let before = Waypoint { end: self.end(), position: self.head.position };
         if before.end < header.previous.end {
             // No link leads back over a gap, or through damage.
@@ -123,7 +126,11 @@ impl Index {
         }
         match &entry.record {
             Record::Signed(_) => self.unsent.push(entry),
-            Record::Fork { .. } => drop(self.forks.insert(entry.publisher(), entry)),
+            &Record::Fork { rewind_to, .. } => {
+                let chain = self.chains.get_mut(&entry.publisher());
+                chain.into_iter().for_each(|chain| chain.rewound_to = rewind_to.or(chain.rewound_to));
+                self.forks.insert(entry.publisher(), entry);
+            }
             Record::Word(word) => drop(self.words.insert(word.publisher, entry)),
             Record::Batch { batch, .. } if entry.is_mend => {
                 let chain = self.chains.get_mut(&batch.header().publisher);
@@ -149,6 +156,7 @@ impl Index {
                     waypoints: VecDeque::new(),
                     bytes_since_waypoint: 0,
                     floor: Sequence::ZERO,
+                    rewound_to: None,
                     mends: BTreeMap::new(),
                 };
                 let word = self.words.get(&header.publisher).map(|word| &word.record);

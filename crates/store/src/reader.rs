@@ -55,6 +55,10 @@ impl Reader {
 
     /// The first retained batch of `publisher`'s chain that ends after `end`, even from before a gap. It may read the disk.
     pub fn batch_after(&self, publisher: NodeId, end: Sequence) -> Result<Option<Batch>, Unreadable> {
+        let rewound_to = self.shared.state.lock().index.chains.get(&publisher).and_then(|it| it.rewound_to);
+        if rewound_to.is_some_and(|head| end >= head) {
+            return Ok(None);
+        }
         Ok(self.shared.stretch(publisher, end)?.first().and_then(Entry::batch).cloned())
     }
 

@@ -108,3 +108,9 @@ fn ten_rounds_in_a_row_break_no_promise() {
     let verdict = judge(&virtual_time::run(15, &setup).unwrap());
     assert!(verdict.is_clean() && verdict.tally.lost_disks > 10, "{}{verdict}", verdict.tally);
 }
+
+#[test]
+fn a_replay_between_a_rewind_and_the_next_batch_withdraws_no_confirmed_order() {
+    let verdict = judge(&virtual_time::run(701, &Setup { has_revival: true, ..Setup::default() }).unwrap());
+    assert!(verdict.is_clean(), "{verdict}");
+}

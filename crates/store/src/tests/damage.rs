@@ -202,6 +202,21 @@ fn what_lies_before_a_gap_is_given_to_peers_if_the_word_says_so() {
 }
 
 #[test]
+fn a_reader_finds_nothing_past_a_rewind_before_the_next_batch_comes() {
+    use evencast_proto::store::{Record, Store};
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), RETENTION_BYTES), Script::default());
+    script.extend(&mut log, 1, 500, 3);
+    let chain = script.chain(NodeId(1)).to_vec();
+    let rival = evencast_proto::batch::Receipt { orders_hash: [7; 32], ..chain[2].receipt() };
+    let fork = Box::new(evencast_proto::fork::Fork::between(chain[2].receipt(), rival).unwrap());
+    let head = chain[0].header().end();
+    log.append(Record::Fork { fork, rewind_to: Some(head) });
+    assert_eq!(log.reader().batch_after(NodeId(1), head), Ok(None));
+    assert_eq!(log.reader().batch_after(NodeId(1), head - 1), Ok(Some(chain[0].clone())));
+}
+
+#[test]
 fn a_replay_reads_little_before_it_lets_others_have_a_turn() {
     let dir = tempfile::tempdir().unwrap();
     let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());

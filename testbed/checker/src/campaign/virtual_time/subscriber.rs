@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 
 use evencast_api::{Feed, client_health};
 use evencast_client::{Cursor, Health};
-use evencast_proto::Store;
-use evencast_types::NodeId;
+use evencast_proto::{Record, Store};
+use evencast_types::{NodeId, Sequence};
 
 use super::{Log, Nodes};
 use crate::record::{Fact, Sight};
@@ -67,7 +67,21 @@ impl Subscriber {
             see(Sight::Health(health));
         }
         let disk = nodes.disk(*node);
-        let batch_after = |publisher, end| {
+        // As a log's reader has it, a chain that has gone back ends there until its next batch comes.
+        let rewound_to = |publisher| {
+            let mut latest = disk.records().iter().rev();
+            latest.find_map(|record| match record {
+                Record::Fork { fork, rewind_to: Some(end) } if fork.publisher() == publisher => {
+                    Some(Some(*end))
+                }
+                Record::Batch { batch, .. } if batch.header().publisher == publisher => Some(None),
+                _ => None,
+            })?
+        };
+        let batch_after = |publisher, end: Sequence| {
+            if rewound_to(publisher).is_some_and(|head| end >= head) {
+                return None;
+            }
             let mut first = None;
             disk.read(publisher, end, &mut |batch| {
                 first = Some(batch);

@@ -1,0 +1,34 @@
+//! A node that has followed a refused opening goes back to lower numbers, and its subscribers with it.
+
+use evencast_api::Feed;
+use evencast_client::Event;
+use evencast_proto::batch::{Batch, Draft, Header, Place};
+use evencast_proto::fork::Fork;
+use evencast_proto::{Production, Record, SecretKey};
+use evencast_types::{Arrival, NodeId, OrderId, Sequence, WallTime};
+
+fn batch(previous: Place, first: u64) -> Batch {
+    let mut draft = Draft::default();
+    draft.push(OrderId(first.into()), b"order");
+    let header =
+        Header { publisher: NodeId(1), previous, first: Sequence(first), count: 0, instant: WallTime::ZERO };
+    draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "test")
+}
+
+#[test]
+fn a_subscriber_is_told_abandoned_and_then_gets_the_orders_that_were_passed_over() {
+    let common = batch(Place::default(), 10);
+    let [confirmed, refused] = [11, 1 << 40].map(|first| batch(common.receipt().place(), first));
+    let fork = Box::new(Fork::between(confirmed.receipt(), refused.receipt()).unwrap());
+    let record = |batch| Record::Batch { batch, arrived: WallTime::ZERO, arrival: Arrival::Repaired };
+    let rewind = Record::Fork { fork, rewind_to: Some(Sequence(11)) };
+    let (mut feed, mut seen) = (Feed::new(Default::default()), Vec::new());
+    for record in [record(common), record(refused), rewind, record(confirmed)] {
+        feed.step(&record, |event| match event {
+            Event::Order(order) => seen.push(("order", order.sequence)),
+            Event::Abandoned { from, .. } => seen.push(("abandoned", from)),
+            _ => {}
+        });
+    }
+    assert_eq!(seen, [("order", 10), ("order", 1 << 40), ("abandoned", 11), ("order", 11)]);
+}
