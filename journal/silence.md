@@ -31,6 +31,8 @@ An open way keeps any farther router that still answers, unless a witness shows 
 - **A witness can meet the spine beside a busy one,** since it has another address. In 5 of 2,000 rehearsed throws of seed 5, a sender took that spine for the last router, and credited only its own.
   A witness that is just as deep and as far as the anchor now ends nothing, and an end at a router that no survey has met leaves the way open. None of the 2,000 has that fault now.
 - **Waiting for every saved way to be traced made a restart too slow** for the test that allows 5 s. Where a gateway answers, a node now waits only if a member does not.
+- **Traces were ignored for a minute after any queue in the sender's uplink.** The script for a shorter route failed once on a busy machine, probably for that reason. A hop that is plainly nearer now counts whatever the queue.
+- **The mend for listed sites passed its tests and failed on real routers,** whose addresses were all private, so that the hop was never asked.
 - **A member could silence its own anchor to get its beacon back.** A lost anchor now caps a beacon that lies farther off.
 
 ## What it costs
@@ -42,4 +44,4 @@ A member whose way parts from its beacon and then meets a mute router is now cre
 ## What is left
 - A liar that floods the routers on the way to its beacon, as well as those on its true way, leaves no witness. It keeps the beacon's credit from a sender that has never traced it.
 - In a venue of over 256, a silent hop before a gateway that answers is not searched behind, so the beacon stands in there until a hunt succeeds.
-- A listed site with a mute gateway keeps a hop that has a private address, since that hop cannot be asked.
+- A listed site with a mute gateway keeps a hop that has a private address, unless the gateway has one too, since that hop cannot be asked.

@@ -30,7 +30,10 @@ impl Listed {
     }
 
     fn send_pair(&mut self, key: Key, absences: u8) {
-        let Some(way) = self.places[&key].way.filter(|way| !is_local(way.hop)) else { return };
+        // A private address is somebody else's, unless the whole venue is in that network.
+        let Some(way) = self.places[&key].way.filter(|way| !is_local(way.hop) || is_local(key)) else {
+            return;
+        };
         self.place(key).kept = Kept { absences: Some(absences), ..Kept::default() };
         self.send(way.query.at(way.depth), Task::KeptHop(key));
         self.send(Query::closed_port(way.hop, 0), Task::KeptHopsPort(key));

@@ -5,6 +5,7 @@ use evencast_distance::gauge::Gauge;
 use evencast_distance::probe::Heard;
 use evencast_types::Instant;
 
+use super::scouts::NEWS;
 use super::trace::{Search, Trace};
 use super::{AnchorId, Subnet, SubnetId, Task, Tracker, Way};
 use crate::finding::Finding;
@@ -22,7 +23,11 @@ impl Tracker {
         let was_awaited = self.awaits_trace(subnet);
         // A queue that stands may do so for good, and must not hide another hop for as long.
         let standing = if is_same { Micros::ZERO } else { self.uplink.standing_queue(Instant::ZERO) };
-        let is_queued = !was_awaited && self.uplink.queue(now) > Micros::ZERO && standing == Micros::ZERO;
+        // Any queue only adds, so another hop that is plainly nearer counts too.
+        let is_nearer =
+            |(it, (_, hop)): (Gauge, (_, Heard))| hop.rtt + NEWS + it.slack(&self.census) < it.floor;
+        let is_plain = standing > Micros::ZERO || (!is_same && rival.zip(walk.passed).is_some_and(is_nearer));
+        let is_queued = !was_awaited && self.uplink.queue(now) > Micros::ZERO && !is_plain;
         let is_gateway = walk.looks_ahead;
         let is_parent = walk.passed.is_some_and(|(_, hop)| subnet.finding.hints.parent == Some(hop.from));
         let is_open = !walk.is_closed() && (!trace.is_known || (is_same && subnet.is_open && !is_parent));

@@ -52,6 +52,8 @@ struct Bench {
     refuses: bool,
     /// How many routers the member's answers seem to have passed, if it gives any. They come late.
     member_hops: Option<u8>,
+    /// A queue in the sender's uplink adds this much in three seconds of every six.
+    pulse: Micros,
 }
 
 impl Bench {
@@ -93,6 +95,7 @@ impl Bench {
             cut_after: None,
             refuses: false,
             member_hops: None,
+            pulse: Micros::ZERO,
         }
     }
 
@@ -114,6 +117,7 @@ impl Bench {
     fn answer(&self, query: Query) -> Option<Heard> {
         let to = *query.to.ip();
         let is_on_way = to.octets()[0] == 198 || self.way.iter().any(|it| address(it.0) == to);
+        let is_full = (self.now.as_nanos() / 3_000_000_000).is_multiple_of(2);
         let way = if is_on_way { &self.way[..] } else { &TRANSIT };
         for (&(router, ms), depth) in way.iter().zip(1..) {
             let is_own = to == address(router) || (router == LAST && to == GATEWAY.address);
@@ -130,7 +134,7 @@ impl Bench {
             let heard = Heard {
                 from: if is_own { to } else { address(router) },
                 kind,
-                rtt: Micros(ms * 2000 + 50),
+                rtt: Micros(ms * 2000 + 50) + self.pulse * i32::from(depth > 1 && is_full),
                 hops_back: depth - 1,
                 serial: None,
                 depth: (!is_echo).then_some(Ttl(depth)),

@@ -41,6 +41,18 @@ fn a_way_that_loses_three_hops_is_followed() {
 }
 
 #[test]
+fn a_queue_that_comes_and_goes_in_the_uplink_hides_no_shorter_way() {
+    for mut bench in benches(Some(BROADCAST)) {
+        bench.assert_settles(20, 60);
+        bench.pulse = Micros(2000);
+        bench.run(30);
+        bench.way = PEERING.into();
+        bench.run(40);
+        assert!(bench.credit_ms().is_some_and(|ms| (4..=5).contains(&ms)), "{:?}", bench.credit_ms());
+    }
+}
+
+#[test]
 fn a_shortcut_past_a_beacon_is_seen_with_no_blind_address() {
     for mut bench in shortened(None, vec![LAST]) {
         bench.assert_settles(40, 5);
