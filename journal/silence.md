@@ -41,6 +41,25 @@ Half of the rehearsed pinned venues started in 41 s, against 40 s before. A venu
 
 A member whose way parts from its beacon and then meets a mute router is now credited only as far as the parting. It was credited the beacon, which could be too much or too little.
 
+## On real routers
+These are 64 open venues that nothing was tuned to: `evencast routers run --seed 7001-7032 --members 8,20 --facts none --busy`, once on each side. The later build also has the mends of [5.7](bugs/5.7-other-lies.md)
+and [5.10](bugs/5.10-colluders-make-peers-late.md), and other work on the survey, but not the last two changes above. Both runs shared an overloaded machine, and the later one more so.
+
+| | Fair | A liar gains in | An honest member is early in | Late in | No start | Wires behind in |
+|---|---|---|---|---|---|---|
+| Before | 13 | 23 | 21 | 48 | 0 | 16 |
+| After | 14 | 13 | 14 | 37 | 7 | 25 |
+
+The seven that did not start had their wires behind on 56 to 99% of frames. They were not run again, and they flatter the later counts. Gains of 14 to 44 ms ended in at least eight venues.
+
+The aim was that no venue has a new gain or early read, and that was not shown.
+
+| Venue | Before | After |
+|---|---|---|
+| 7019, 20 members | Gains of 0.4, 1.6 and 9.4 ms | 8.1, 23.1 and 23.1 ms. One sender was that early for several peers, with credits under half their round trips, so its margin is the likely cause. It was not traced |
+| 7007, 8 members | A member was 15 ms late in three runs of four, and 1 ms early in the fourth | It is never late, and someone is 1 to 2 ms early in all four. The venue has a slow border router and unequal branches |
+| 7021, 7020 and 7017, 20 members | None | A gain of 2.2 ms, and early reads of 1.0 and 0.5 ms, in one run each with the wires behind |
+
 ## What is left
 - A liar that floods the routers on the way to its beacon, as well as those on its true way, leaves no witness. It keeps the beacon's credit from a sender that has never traced it.
 - In a venue of over 256, a silent hop before a gateway that answers is not searched behind, so the beacon stands in there until a hunt succeeds.
