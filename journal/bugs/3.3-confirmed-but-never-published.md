@@ -22,7 +22,7 @@ answer can arrive.
 
 ## What it costs
 
-A library of 0.2.0 does not know the new code. It reconnects, and the order ends unknown.
+A library of 0.2.0 does not know the new code. It is told `overloaded` instead (bug 8.26), and its retry ends unknown.
 
 ## Tests
 

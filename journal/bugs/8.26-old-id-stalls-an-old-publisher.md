@@ -13,10 +13,16 @@ A Python publisher of 0.2.0 begins a retry 87 s after its first attempt, while i
 and all five orders after it ended unknown, in two runs of two. In a trial with a retry at 93 s, such later orders were published all the
 same. With a node of 0.2.0, or with today's library, all are confirmed.
 
-The script is `tests/open_bugs/client_finds/old-id-stalls-an-old-publisher.py`.
-
 ## The cause
 
 The node answers `old_id`, from `OrderIds::find` in crates/proto/src/publish/order_ids.rs, even on a connection that has never sent `terms`.
 The old library cannot decode that code, so it reconnects and sends the retry first again. It never reads the answers behind that refusal,
 for up to 60 s.
+
+## The fix
+
+A binary stream that has never sent `terms` is told `overloaded` in place of `old_id`. The old libraries know that code, and take it to speak
+of one attempt alone, so the retry ends unknown and other orders go on. `id_reused` was rejected, since they take it to mean that no attempt was
+published. Giving the first number would have brought back bug 3.3. The cost is that such a client is told the wrong cause.
+
+`a_client_that_knows_no_terms_gets_no_refusal_that_came_with_them` in crates/api/tests/server/publishing.rs shows it.

@@ -70,6 +70,7 @@ pub struct Connection {
     acks: Acks,
     /// For the next frame.
     terms: Terms,
+    has_sent_terms: bool,
     was_refused: Arc<AtomicBool>,
     /// Where a subscription is to start, until it can.
     wanted_start: Option<Option<Positions>>,
@@ -91,6 +92,7 @@ impl Connection {
             wire: Wire::default(),
             acks: Acks::default(),
             terms: Terms::default(),
+            has_sent_terms: false,
             was_refused: Arc::default(),
             wanted_start: None,
             subscription: None,

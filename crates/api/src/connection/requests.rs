@@ -176,7 +176,9 @@ impl Connection {
                 context.tally.bad_frames.add(1);
                 self.close(CloseReason::BadStream, context);
             }
-            (Incoming::Request(Request::Terms(terms)), _) => self.terms = terms,
+            (Incoming::Request(Request::Terms(terms)), _) => {
+                (self.terms, self.has_sent_terms) = (terms, true)
+            }
             (Incoming::Request(Request::Publish { id, order }), _) => self.publish(id, order, context),
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
             (Incoming::Request(Request::Hello { .. }), _) => self.reject("hello comes only once", context),
@@ -227,6 +229,10 @@ impl Connection {
 
     pub(super) fn refuse(&mut self, id: OrderId, reason: Refusal, context: &Context) {
         context.tally.orders_refused.add(1);
+        // A binary client that knows no terms cannot decode `old_id`. It would take `id_reused` to mean that no
+        // attempt was published, so it gets a refusal that speaks of this attempt alone.
+        let is_known = reason != Refusal::OldId || self.has_sent_terms || self.wire.is_websocket();
+        let reason = if is_known { reason } else { Refusal::Overloaded };
         if self.phase == Phase::Streaming {
             self.wire.send(&Message::Refused { id, reason });
         }
