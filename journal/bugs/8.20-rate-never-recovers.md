@@ -27,3 +27,7 @@ after that leaves at once. `a_spaced_order_is_not_taken_on_while_a_backlog_is_le
 
 The tester's script also asked that the file catch up with its first schedule. That would take sending faster than `--rate` allows, or dropping lines that
 are still in time, so the file now ends later by the length of the backlog.
+
+## What is left
+
+A reviewer, a model, found by reading that lines which waited through a long outage still leave at the edge of their timeout, and that a live producer's lag never shrinks. So the script stays, as an expected failure.

@@ -3,6 +3,8 @@
 
 Of four nodes, node 1 publishes orders of 760 bytes, which the default rules allow. Node 4 is down for 30 s.
 CONTROL=1 has orders of 100 bytes. It needs four quiet cores, and 4 GB for the logs.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import subprocess

@@ -3,6 +3,8 @@
 
 Two of six nodes take 60 ms for each read of their socket. Node 1 is offered 500 orders of 500 bytes a
 second. CONTROL=1 adds a seventh member. It needs cc.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import collections

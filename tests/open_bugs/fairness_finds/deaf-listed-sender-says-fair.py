@@ -3,6 +3,8 @@
 
 Node 1's firewall begins to drop ICMP. Later the route to node 3 shortens from 60 ms to 5.
 CONTROL=1 drops nothing.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import time

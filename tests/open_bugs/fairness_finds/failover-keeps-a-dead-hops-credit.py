@@ -3,6 +3,8 @@
 
 Node 3's gateway answers nothing that is sent to its own address. Its link of 60 ms fails, and a spare way of
 5 ms takes over. ANCHORS=1 lists anchors too. CONTROL=1 moves the route and leaves the old link up.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import os

@@ -3,6 +3,8 @@
 
 Every router and host answers, and the venue lists no sites. Node 2 is 2 ms from the core, node 3 is 80 and
 node 4 is 60. The route to node 4 shortens. CONTROL=1 makes its new way only one router shorter.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 from rig import CONTROL, box, carry, judge, link, run_venue, sh, world

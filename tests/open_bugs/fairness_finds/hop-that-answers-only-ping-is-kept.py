@@ -4,6 +4,8 @@
 Node 3's gateway answers nothing that is sent to its own address. The routers above it answer pings and report
 expired probes, but drop UDP to their own addresses. The route then shortens from 60 ms to 5.
 ANCHORS=1 lists anchors too. CONTROL=1 lets those routers answer UDP.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import os

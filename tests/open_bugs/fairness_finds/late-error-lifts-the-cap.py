@@ -4,6 +4,8 @@
 The venue lists no sites. Node 3's last router makes no ICMP, and its host answers no probe. Its route then
 shortens from 60 ms to 5. The host answers each probe that reaches it with `time exceeded`, from its own
 address and 110 ms late. CONTROL=1 leaves those answers out.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import subprocess

@@ -3,6 +3,8 @@
 
 Every router and host answers. The link of 60 ms to node 3 fails, and a spare way of 100 ms takes over.
 CONTROL=1 makes the old link 100 ms long instead.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 from rig import CONTROL, CUT, carry, delay, judge, run_venue, spare_way, take_spare_way, world

@@ -3,6 +3,8 @@
 
 Node 3's gateway answers nothing that is sent to its own address. For 20 s its subnet's packets loop between
 the core and another site's first router. CONTROL=1 drops them at the core for as long instead.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import time

@@ -3,6 +3,8 @@
 
 Every router and host answers. The new uplink is 40 ms long, and the sender's own anchor still answers, by way
 of the core. CONTROL=1 cuts the old uplink from the core too, so that the anchor is silent.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import time

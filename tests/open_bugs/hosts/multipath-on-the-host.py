@@ -3,6 +3,8 @@
 
 Nodes 2 and 3 share an address, and their ports fall on uplinks that differ by 10 ms.
 CONTROL=1 leaves the slow uplink out of the route.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import time

@@ -2,6 +2,8 @@
 """Bug 5.8: behind a firewall that gives each packet a new IP id, far peers earn no credit.
 
 CONTROL=1 leaves the id alone.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import os

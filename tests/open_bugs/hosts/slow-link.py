@@ -2,6 +2,8 @@
 """Bug 5.4: on a link that is slower than `sender.link_mbit_s`, copies queue unseen.
 
 Two peers read orders of 4 KB through a shaper of 10 Mbit/s. CONTROL=1 has no shaper.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 from rig import CONTROL, judge, publish, sh, start, venue, wait_for_orders, world

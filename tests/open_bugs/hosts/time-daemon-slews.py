@@ -3,6 +3,8 @@
 
 A preloaded library imitates chrony's default limit of 83,333 ppm for 6 s. CONTROL=1 does not slew.
 It needs cc.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 import os

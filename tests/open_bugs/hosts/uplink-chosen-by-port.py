@@ -2,6 +2,8 @@
 """Bug 5.8: probes do not follow a routing rule that matches the node's port.
 
 The rule sends copies by an uplink that is 18 ms quicker to one peer. CONTROL=1 sends everything that way.
+
+Not in CI: it times real daemons, so it needs cores to spare.
 """
 
 from rig import CONTROL, judge, link, publish, sh, site, start, venue, wait_for_orders, world

@@ -56,15 +56,24 @@ fn run_policed(net: &mut Net, bucket: u32, refill: Duration, seconds: u32) {
     heal(net);
 }
 
-#[test]
-fn a_far_node_gains_on_a_flow_near_the_venues_rate_though_its_path_loses_datagrams() {
+fn assert_a_far_node_gains(away_s: u64, loss: f64, within_s: u64) {
     let mut net = venue(150, Rules::default());
     net.kill(LATE);
-    flow(&mut net, 35, 4096, 4);
+    flow(&mut net, 35, 4096, away_s);
     net.start(LATE);
-    net.loss = 0.005;
-    flow(&mut net, 35, 4096, 8);
+    net.loss = loss;
+    flow(&mut net, 35, 4096, within_s);
     assert!(lacks(&mut net) < 3500, "it lacks {} orders", lacks(&mut net));
+}
+
+#[test]
+fn a_far_node_gains_on_a_flow_near_the_venues_rate() {
+    assert_a_far_node_gains(3, 0.0, 7);
+}
+
+#[test]
+fn a_far_node_gains_on_a_flow_near_the_venues_rate_though_its_path_loses_datagrams() {
+    assert_a_far_node_gains(4, 0.005, 8);
 }
 
 #[test]
