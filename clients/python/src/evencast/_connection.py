@@ -161,9 +161,16 @@ class Attempt:
         self._process = os.getpid()
         self._done = threading.Lock()
         self._done.acquire()
-        threading.Thread(
-            target=self._run, args=(target, pause_s, on_done), name="evencast-connect", daemon=True
-        ).start()
+        try:
+            threading.Thread(
+                target=self._run, args=(target, pause_s, on_done), name="evencast-connect", daemon=True
+            ).start()
+        except RuntimeError as error:
+            # Any other is from a signal's handler, and the thread may be running.
+            if "new thread" not in str(error):
+                raise
+            # The process is at its limit, or is a Python 3.12 whose main thread has returned.
+            self._run(target, pause_s, on_done)
 
     def outcome(self, timeout_s: float = 0) -> Connection | Exception | None:
         """`None` if it is not over within the timeout."""
