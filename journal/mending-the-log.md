@@ -33,7 +33,7 @@ that once everything in it is durable. Such a checkpoint lies in the middle of a
 
 ## Power cuts
 
-The storage tester's campaign of power cuts on ext4 ran three times after this work, with 896,563 confirmed orders, and lost none. In one run a single batch of three accepted orders was
+The storage tester's campaign of power cuts on ext4 ran four times after this work, with 1,112,942 confirmed orders, and lost none. In one run a single batch of three accepted orders was
 missing from its publisher's disk after a cut. The campaign cuts power by shutting the file system down under a running process. A script with no Evencast in it, which only wrote and
 synced, lost a write that `fdatasync` had reported as durable in 550 of 6,753 such shutdowns. That is the likely cause, though no trace of that one commit exists.
 
