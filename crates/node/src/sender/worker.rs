@@ -247,7 +247,7 @@ impl<C: Copies> Worker<C> {
         if !self.take_jobs() {
             match wake {
                 Instant::NEVER => std::thread::park(),
-                _ => std::thread::park_timeout(wake - clock::mono()),
+                _ => std::thread::park_timeout(clock::nap(wake - clock::mono())),
             }
         }
         self.post.asleep_until_ns.store(0, Ordering::Relaxed);

@@ -14,10 +14,11 @@ fn read(clock: ClockId) -> u64 {
     nanos(clock_gettime(clock).expect("every Linux has this clock"))
 }
 
-/// `CLOCK_MONOTONIC`, which all processes of a machine share.
+/// `CLOCK_MONOTONIC_RAW`, which all processes of a machine share. A time daemon can make
+/// `CLOCK_MONOTONIC` run a tenth fast or slow, and that would bend every hold and round trip.
 #[inline]
 pub fn mono() -> Instant {
-    Instant::from_nanos(read(ClockId::CLOCK_MONOTONIC))
+    Instant::from_nanos(read(ClockId::CLOCK_MONOTONIC_RAW))
 }
 
 #[inline]
@@ -27,14 +28,26 @@ pub fn wall() -> WallTime {
 
 /// Both clocks, within a microsecond of each other.
 pub fn now() -> Now {
+    reading().now
+}
+
+/// Both clocks, and the one that tells a step of the wall clock from a slew.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Reading {
+    pub now: Now,
+    /// `CLOCK_MONOTONIC`, which is slewed with the wall clock, but never stepped.
+    pub slewed_ns: u64,
+}
+
+pub(super) fn reading() -> Reading {
     const TIGHT: Duration = Duration::from_micros(1);
     let sample = || {
         let before = mono();
-        let wall = wall();
+        let (wall, slewed_ns) = (wall(), read(ClockId::CLOCK_MONOTONIC));
         let width = mono() - before;
-        (width, Now { mono: before + width / 2, wall })
+        (width, Reading { now: Now { mono: before + width / 2, wall }, slewed_ns })
     };
-    // An interrupt between the two readings would look like a step of the wall clock.
+    // An interrupt between the readings would look like a step of the wall clock.
     let mut best = sample();
     for _ in 0..3 {
         if best.0 <= TIGHT {
@@ -43,6 +56,20 @@ pub fn now() -> Now {
         best = std::cmp::min_by_key(best, sample(), |(width, _)| *width);
     }
     best.1
+}
+
+/// What `CLOCK_MONOTONIC` reads at `deadline`, if it is not being slewed. Linux has no timers on the raw clock.
+pub(super) fn on_timer_clock(deadline: Instant) -> TimeSpec {
+    let left = deadline - mono();
+    let at = Duration::from_nanos(read(ClockId::CLOCK_MONOTONIC)) + left;
+    TimeSpec::from_duration(at.min(Duration::from_nanos(i64::MAX as u64)))
+}
+
+/// How long to sleep with `left` to go, before looking at the clock again. Timers may run a tenth slow,
+/// so a long wait is taken in steps, of which only the last and shortest can overrun.
+pub fn nap(left: Duration) -> Duration {
+    const SHORT: Duration = Duration::from_millis(1);
+    if left > SHORT { left - left / 8 } else { left }
 }
 
 /// The CPU time that the calling thread has used.
@@ -75,10 +102,11 @@ pub fn ask_for_short_turns() {
 }
 
 pub fn sleep_until(deadline: Instant) {
-    let deadline = TimeSpec::from_duration(Duration::from_nanos(deadline.as_nanos().min(i64::MAX as u64)));
-    while clock_nanosleep(ClockId::CLOCK_MONOTONIC, ClockNanosleepFlags::TIMER_ABSTIME, &deadline)
-        == Err(nix::Error::EINTR)
-    {}
+    while mono() < deadline {
+        // It fails only if a signal comes.
+        let at = on_timer_clock(deadline);
+        let _ = clock_nanosleep(ClockId::CLOCK_MONOTONIC, ClockNanosleepFlags::TIMER_ABSTIME, &at);
+    }
 }
 
 /// Returns the first reading of the clock that is not before `deadline`.
@@ -103,6 +131,24 @@ pub fn sleep_then_spin(deadline: Instant, spin: Duration) -> Instant {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn holds_are_counted_on_the_clock_that_no_time_daemon_slews() {
+        let raw = || read(ClockId::CLOCK_MONOTONIC_RAW);
+        let (before, at, after) = (raw(), mono().as_nanos(), raw());
+        assert!((before..=after).contains(&at));
+    }
+
+    #[test]
+    fn naps_end_on_time_though_timers_run_a_tenth_fast_or_slow() {
+        for (hold_ms, rate) in (1..400).flat_map(|ms| [0.8995, 1.0, 1.1005].map(|rate| (ms, rate))) {
+            let (hold, mut slept) = (Duration::from_millis(hold_ms), Duration::ZERO);
+            while slept < hold {
+                slept += nap(hold - slept).div_f64(rate) + Duration::from_micros(1);
+            }
+            assert!(slept - hold < Duration::from_micros(120), "{slept:?} for {hold:?} at {rate}");
+        }
+    }
 
     #[test]
     fn a_wait_never_ends_early() {

@@ -6,7 +6,8 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 
 use evencast_types::{Now, WallTime};
 
-use super::{clock, stamp};
+use super::clock::{self, Reading};
+use super::stamp;
 
 /// Room for `SCM_TIMESTAMPING` and an extended error, aligned for `cmsghdr`.
 type Control = [u64; 16];
@@ -35,9 +36,9 @@ pub struct Inbox {
     headers: Vec<libc::mmsghdr>,
     filled: usize,
     /// Every datagram now waiting came after this.
-    empty_at: Now,
+    empty_at: Reading,
     /// The readings between which the datagrams in the buffers were stamped.
-    window: (Now, Now),
+    window: (Reading, Reading),
 }
 
 // SAFETY: the raw pointers point into heap buffers that the inbox owns and never reallocates.
@@ -46,7 +47,7 @@ unsafe impl Send for Inbox {}
 impl Inbox {
     /// Room for `count` datagrams. One of over `slot_bytes` is cut to that length.
     pub fn new(count: usize, slot_bytes: usize) -> Self {
-        let now = clock::now();
+        let now = clock::reading();
         Self {
             bytes: vec![0; count * slot_bytes],
             slot_bytes,
@@ -81,7 +82,7 @@ impl Inbox {
             header.msg_control = slot.control.as_mut_ptr().cast();
             header.msg_controllen = size_of::<Control>() as _;
         }
-        let before = clock::now();
+        let before = clock::reading();
         // SAFETY: every header was just pointed at live buffers of the lengths that it states.
         let outcome = unsafe {
             libc::recvmmsg(
@@ -99,7 +100,7 @@ impl Inbox {
                 return Err(error);
             }
         } else {
-            self.window = (self.empty_at, clock::now());
+            self.window = (self.empty_at, clock::reading());
         }
         if !self.is_full() {
             self.empty_at = before;
@@ -117,7 +118,7 @@ impl Inbox {
                 let address = Ipv4Addr::from(u32::from_be(slot.from.sin_addr.s_addr));
                 let length = buffer.len().min(header.msg_len as usize);
                 Received {
-                    arrived: stamp.map_or(after, |mono| Now { mono, wall: after.wall_at(mono) }),
+                    arrived: stamp.map_or(after.now, |mono| Now { mono, wall: after.now.wall_at(mono) }),
                     exact: stamp.is_some(),
                     from: SocketAddrV4::new(address, u16::from_be(slot.from.sin_port)),
                     bytes: &mut buffer[..length],

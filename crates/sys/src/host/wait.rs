@@ -2,7 +2,6 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::time::Duration;
 
 use evencast_types::Instant;
 use nix::poll::{PollFd, PollFlags, ppoll};
@@ -81,6 +80,8 @@ impl AsFd for WakeFd {
 
 /// Readable from its deadline on. A timeout on each wait would set and cancel a hardware timer for
 /// every packet that ends one, which is a fifth of what waking costs on a virtual machine.
+///
+/// While a time daemon slews the clock, it is early or late by that share of the wait.
 #[derive(Debug)]
 pub struct Alarm {
     timer: TimerFd,
@@ -98,9 +99,8 @@ impl Alarm {
     /// It costs nothing if the deadline is the same as before.
     pub fn set(&mut self, deadline: Instant) -> io::Result<()> {
         if std::mem::replace(&mut self.deadline, deadline) != deadline {
-            // To the kernel, zero means never.
-            let at = Duration::from_nanos(deadline.as_nanos().clamp(1, i64::MAX as u64));
-            self.timer.set(Expiration::OneShot(at.into()), TimerSetTimeFlags::TFD_TIMER_ABSTIME)?;
+            let at = clock::on_timer_clock(deadline);
+            self.timer.set(Expiration::OneShot(at), TimerSetTimeFlags::TFD_TIMER_ABSTIME)?;
         }
         Ok(())
     }
@@ -114,6 +114,8 @@ impl AsFd for Alarm {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
