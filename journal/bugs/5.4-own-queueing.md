@@ -21,4 +21,5 @@ The test is `datagrams_for_unresolved_addresses_leave_by_another_socket_until_th
 
 ## Open: a link that is slower than its setting
 Behind a shaper of 10 Mbit/s, with the default setting, two peers read 6.4 ms apart while the publisher says `fair`. Copies queue below the system call, where the node does not look, and one that is dropped there counts as sent.
-No fix was tried. The kernel's transmit timestamps could show the queue, at a cost for each copy. tests/open_bugs/hosts/slow-link.py shows it.
+With `sender.link_mbit_s = 10` behind the same shaper they read 0.2 ms apart, in one run. So the calendar is right once it knows the rate, and what is missing is a way to learn it.
+No fix was tried. The kernel's transmit timestamps could show the queue, at a cost for each copy, but only for a queue on this host, and a rate that was learnt too low would refuse orders. tests/open_bugs/hosts/slow-link.py shows it.

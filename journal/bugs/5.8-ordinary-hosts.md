@@ -1,14 +1,48 @@
 # 5.8: ordinary hosts and routers make peers read apart
 
 **Found by** the hosts tester, a model, on real daemons and Linux routers at 44c44f3. 0.3.0 had already mended routers that send errors with a TTL of 255.
+The figures are from one run each of the tester's scripts, on a crowded machine. They ran at a raised priority, since without it the slew's control failed too, by 100 ms.
 
-These are open, and no fix was tried. Each has a script in tests/open_bugs/hosts. The figures are from one run each of the tester's scripts on 0.3.0.
+## A time daemon slews the clock
+Copies were held and probes timed by `CLOCK_MONOTONIC`, which a time daemon can run a tenth fast or slow. A preloaded library imitated chrony's limit of 83,333 ppm, with peers 135 ms apart.
 
-| Script | How it shows | The cause | What a fix needs |
+| The worst five orders in a row were read apart by | Before | After |
+|---|---|---|
+| Clock slewed fast | 10.3 ms | 0.5 ms |
+| Clock slewed slow | 12.3 ms | 2.7 ms |
+| No slew | not run | 1.8 ms |
+
+A node's monotonic clock is now `CLOCK_MONOTONIC_RAW`. Linux has no timers or packet stamps on that clock, so both are converted.
+A sending thread sleeps seven eighths of any wait of over 1 ms and then looks again, so that a slow timer can overrun only the last millisecond, by about 0.1 ms.
+A stamp's age is corrected by what the slewed clock gained since the socket was last empty. Steps are still told by `CLOCK_MONOTONIC`, so a slew voids no stamp.
+
+It has these costs, which follow from the code and were not measured:
+- A sender wakes up to three more times in a wait of 140 ms, and reading both clocks takes four calls where it took three.
+- The core thread's timer is converted once. During a slew it is late by that share of its wait, or early, and then the thread spins for the rest.
+- Posts and their owners take a slew of over 100 us and 200 ppm between two readings for a step, and allow for it for 65 s.
+- A hello's time drifts with the crystal. After a long run on a fast one, a restarted node may need the handshake's retry, as after a clock that was set back.
+
+The lab stays on `CLOCK_MONOTONIC`, because its machines learn the first one's offset from the wall clock only once. No real time daemon was run.
+The tests are `holds_are_counted_on_the_clock_that_no_time_daemon_slews`, `naps_end_on_time_though_timers_run_a_tenth_fast_or_slow` and `a_slew_either_way_is_taken_out_of_a_stamps_age`.
+
+## A host picks its uplink by port
+Linux routes a raw probe with no ports, so it missed a rule that matched the node's port, and a multipath hash that took ports in. Probes timed one uplink while copies took another, and the publisher said `fair`.
+Before each probe the node now asks the kernel for the route of the UDP socket's datagrams, and for the probe's own. Only if they differ is the probe put on the datagrams' link and gateway.
+
+| Two peers read apart by | Before | After | With one uplink |
 |---|---|---|---|
-| `uplink-chosen-by-port` | Peers read 9 ms apart, and the publisher says `fair` | Linux routes a raw probe with no ports, so it misses a rule that matches them | Each probe must be put on the next hop that its peer's copies take |
-| `multipath-on-the-host` | Two peers at one address read 10 ms apart, both `on time` | The same, where the host hashes ports to pick an uplink | The same, and an anchor timed once for each uplink |
-| `rewritten-ip-id` | A far peer reads 27 ms late, and `doctor` finds nothing | Half of a UDP probe's secret tag is its IP id, which the firewall replaces | Another place for that half. The checksum alone has 16 bits, which a member could guess |
-| `time-daemon-slews` | Peers 135 ms apart read 10 ms apart for a second, as a slew begins | A slew stretches `CLOCK_MONOTONIC`, by which copies are held and probes timed | `CLOCK_MONOTONIC_RAW`, for which Linux has no timers or packet stamps |
+| A rule that matches the port | 9.2 ms | 0.1 ms | 0.1 ms |
+| A hash of the ports, over uplinks 10 ms apart | 10.1 ms | 4.9 ms | 0.0 ms |
+
+The 4.9 ms are what an asymmetric route costs (5.13): in that rig all replies come back by the quick uplink, so half of the difference is not seen.
+The fix costs two netlink queries for each probe. Nodes whose copies go straight on the link make none: those copies are routed with no ports, as probes are, and so are copies from another port.
+The test is `a_probe_takes_the_gateway_that_a_rule_gives_to_the_nodes_port`.
+
+Three things are left, by the code, and have no script. An echo has no ports, so under a hash it may still take another uplink than a peer's copies, and an anchor is not timed once for each uplink.
+A node that sends on the link ignores the rule, but falls back on its UDP socket for a peer with no usable next hop, and that peer's probes do not follow. An uplink that a firewall's mark picks is not looked up.
+
+## Open: a firewall that rewrites IP ids
+A far peer reads 27 ms late, and `doctor` finds nothing. Half of a UDP probe's secret tag is its IP id, which the firewall replaces.
+A fix needs another place for that half: the checksum alone has 16 bits, which a member could guess. None was tried. tests/open_bugs/hosts/rewritten-ip-id.py shows it.
 
 AF_XDP on real drivers was not run again.

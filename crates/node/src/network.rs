@@ -37,7 +37,7 @@ impl Network {
         let (address, peers) = (local.unwrap_or(public), roster.ids().len() - 1);
         // A node behind address translation leaves its packets to the kernel, which may be the translator.
         let translation = find_translation(address, public, roster);
-        let probing = Probing::open(translation)?;
+        let mut probing = Probing::open(translation)?;
         let may_use_link =
             sender.path == SendPath::Auto && peers >= tuning::FEWEST_PEERS_ON_LINK && translation.is_none();
         let routes = may_use_link.then(open_routes).flatten();
@@ -48,6 +48,10 @@ impl Network {
             (0..if plan.on_link { plan.costs.threads } else { 0 }).map(|_| Queue::default()).collect();
 
         let socket = bind(address)?;
+        // Copies that go straight on the link are routed as probes are, with no regard to ports.
+        if !plan.on_link {
+            probing.follow_port(socket.local_address()?.port());
+        }
         let twins = (0..plan.costs.threads)
             .filter(|_| plan.costs.threads > 1)
             .map_while(|_| socket.sending_twin().ok())

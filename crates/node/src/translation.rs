@@ -8,11 +8,11 @@ use std::net::SocketAddrV4;
 use evencast_sys::host::PACKET_HEADER_BYTES;
 
 // Places in an IPv4 packet with no options.
-const PROTOCOL: usize = 9;
-const SOURCE: usize = 12;
-const SOURCE_PORT: usize = 20;
+pub const PROTOCOL: usize = 9;
+pub const SOURCE: usize = 12;
+pub const SOURCE_PORT: usize = 20;
 const UDP_CHECKSUM: usize = 26;
-const UDP: u8 = 17;
+pub const UDP: u8 = 17;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Translation {

@@ -8,15 +8,14 @@ use nix::time::ClockId;
 use nix::unistd::Pid;
 
 use super::check;
-use evencast_sys::host::clock;
 
 fn read_ns(clock: ClockId) -> u64 {
     Duration::from(clock.now().expect("Linux has this clock")).as_nanos() as u64
 }
 
-/// The machine's monotonic clock, which all processes share.
+/// The machine's monotonic clock, which all processes share. Unlike a node's, it keeps step with the wall clock.
 pub fn monotonic_ns() -> u64 {
-    clock::mono().as_nanos()
+    read_ns(ClockId::CLOCK_MONOTONIC)
 }
 
 /// What to subtract from a kernel timestamp to get [`monotonic_ns`]. It changes only when the wall

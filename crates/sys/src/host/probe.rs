@@ -9,6 +9,7 @@ use nix::sys::socket::{ControlMessage, MsgFlags, SockaddrIn, sendmsg};
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::inbox::Inbox;
+use super::routes::Uplink;
 use super::{clock, option};
 
 /// `ICMP_FILTER` of `linux/icmp.h`: a mask of the ICMP types to drop.
@@ -52,16 +53,23 @@ impl ProbeSocket {
     /// If the packet is queued, the time of the call is returned: that sample then comes out long,
     /// like any other that met a queue.
     pub fn send(&mut self, packet: &[u8]) -> io::Result<Instant> {
+        self.send_by(None, packet)
+    }
+
+    /// As `send`, but by `uplink` if there is one.
+    pub fn send_by(&mut self, uplink: Option<Uplink>, packet: &[u8]) -> io::Result<Instant> {
         let address = |at: usize| packet.get(at..).and_then(<[u8]>::first_chunk::<4>).copied();
         let (from, to) = address(12).zip(address(16)).ok_or(io::ErrorKind::InvalidInput)?;
         // Left to itself, the kernel routes a raw packet with no regard to the source in its header.
         let route = libc::in_pktinfo {
-            ipi_ifindex: 0,
+            ipi_ifindex: uplink.map_or(0, |uplink| uplink.link as i32),
             ipi_spec_dst: libc::in_addr { s_addr: u32::from_ne_bytes(from) },
             ipi_addr: libc::in_addr { s_addr: 0 },
         };
+        // The address in the call only picks the next hop. The header keeps the target.
+        let to = uplink.and_then(|uplink| uplink.gateway).unwrap_or(to.into());
         let (route, to) =
-            ([ControlMessage::Ipv4PacketInfo(&route)], SockaddrIn::from(SocketAddrV4::new(to.into(), 0)));
+            ([ControlMessage::Ipv4PacketInfo(&route)], SockaddrIn::from(SocketAddrV4::new(to, 0)));
         let called = clock::mono();
         sendmsg(self.socket.as_raw_fd(), &[IoSlice::new(packet)], &route, MsgFlags::empty(), Some(&to))?;
         Ok(self.take_departures().filter(|&left| left >= called).unwrap_or(called))

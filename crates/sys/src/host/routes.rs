@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::io::{self, Read, Write};
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
 use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
@@ -11,7 +11,7 @@ use netlink_packet_route::neighbour::{
     NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState,
 };
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteType};
-use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 use nix::sys::socket::{NetlinkAddr, bind};
 use socket2::{Protocol, Socket, Type};
 
@@ -28,6 +28,13 @@ pub struct NextHop {
     pub link: u32,
     pub own_mac: [u8; 6],
     pub mac: [u8; 6],
+}
+
+/// How a packet leaves this host. There is no gateway if its target is on the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Uplink {
+    pub(super) link: u32,
+    pub(super) gateway: Option<Ipv4Addr>,
 }
 
 /// Readable when a route, rule, link or neighbour has changed since the last `next_hops`.
@@ -69,10 +76,23 @@ impl Routes {
         };
         targets
             .map(|target| {
-                let (link, gateway) = self.route(from, target)?;
+                let Uplink { link, gateway } = self.route(from, target, [])?;
+                let gateway = gateway?;
                 *known.entry((link, gateway)).or_insert_with(|| hop(link, gateway))
             })
             .collect()
+    }
+
+    /// The way of a UDP socket's datagrams, if a rule or a multipath hash makes it another than a
+    /// `ProbeSocket`'s. The kernel routes a raw packet with no regard to its protocol or ports.
+    pub fn uplink_by_ports(&self, from: SocketAddrV4, to: SocketAddrV4) -> Option<Uplink> {
+        let ports = [
+            RouteAttribute::IpProtocol(IpProtocol::Udp),
+            RouteAttribute::Sport(from.port()),
+            RouteAttribute::Dport(to.port()),
+        ];
+        let raw = self.route(*from.ip(), *to.ip(), [RouteAttribute::IpProtocol(IpProtocol::Icmp)]);
+        self.route(*from.ip(), *to.ip(), ports).filter(|&uplink| Some(uplink) != raw)
     }
 
     fn own_mac(&self, link: u32) -> Option<[u8; 6]> {
@@ -86,12 +106,18 @@ impl Routes {
         })
     }
 
-    fn route(&self, from: Ipv4Addr, to: Ipv4Addr) -> Option<(u32, Ipv4Addr)> {
+    fn route(
+        &self,
+        from: Ipv4Addr,
+        to: Ipv4Addr,
+        flow: impl IntoIterator<Item = RouteAttribute>,
+    ) -> Option<Uplink> {
         let mut request = RouteMessage::default();
         request.header.address_family = AddressFamily::Inet;
         (request.header.source_prefix_length, request.header.destination_prefix_length) = (32, 32);
         request.attributes =
             vec![RouteAttribute::Source(from.into()), RouteAttribute::Destination(to.into())];
+        request.attributes.extend(flow);
         let Message::NewRoute(reply) = self.ask(Message::GetRoute(request))? else { return None };
         let (mut link, mut gateway) = (None, None);
         for attribute in reply.attributes {
@@ -102,7 +128,7 @@ impl Routes {
                 _ => {}
             }
         }
-        link.zip(gateway).filter(|_| reply.header.kind == RouteType::Unicast)
+        link.map(|link| Uplink { link, gateway }).filter(|_| reply.header.kind == RouteType::Unicast)
     }
 
     fn neighbour(&self, link: u32, address: Ipv4Addr) -> Option<[u8; 6]> {
