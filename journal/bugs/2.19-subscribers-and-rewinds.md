@@ -9,6 +9,9 @@
 
 The second came in with the fix for bug 2.9, whose tests looked at the nodes' logs and at replays, and not at a connected subscriber.
 
+At first every connected subscriber past the refused opening was taken back. One seed in 100 then withdrew confirmed orders from a subscriber that had come from a later epoch at another node. So a position
+far past the opening goes back only if this feed led it there.
+
 **Cost.** None on the path of an order.
 
 **Tests.** `a_replay_between_a_rewind_and_the_next_batch_withdraws_no_confirmed_order` in the checker's seeds, `a_reader_finds_nothing_past_a_rewind_before_the_next_batch_comes` in the store, and `crates/api/tests/rewinds.rs`.

@@ -14,6 +14,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 #[derive(Clone, Debug, Default)]
 pub struct Feed {
     next: FxHashMap<NodeId, u64>,
+    /// Where the last epoch begins that this feed has led its subscriber into.
+    epochs: FxHashMap<NodeId, u64>,
     /// The publishers whose last batch in the replay was of an epoch that has been given up.
     astray: FxHashSet<NodeId>,
     /// Where the subscriber stood at each restart that this feed has told, and that has not been given up since.
@@ -109,7 +111,7 @@ impl Feed {
             Record::Batch { batch, arrived, arrival } => {
                 self.read_batch(batch, *arrived, label.unwrap_or(*arrival), emit);
             }
-            Record::Fork { fork, rewind_to } => self.read_fork(fork, *rewind_to, label.is_none(), emit),
+            Record::Fork { fork, rewind_to } => self.read_fork(fork, *rewind_to, emit),
         }
     }
 
@@ -136,6 +138,7 @@ impl Feed {
         }
         if header.is_opening() && next < header.first.0 {
             self.jumped_from.entry(publisher).or_default().push(previous_end);
+            self.epochs.insert(publisher, header.first.0);
             emit(Event::Restart { publisher, next: header.first.0 });
         }
         orders(batch, arrived, arrival)
@@ -144,13 +147,7 @@ impl Feed {
             .for_each(emit);
     }
 
-    fn read_fork(
-        &mut self,
-        fork: &Fork,
-        rewind_to: Option<Sequence>,
-        is_live: bool,
-        mut emit: impl FnMut(Event),
-    ) {
+    fn read_fork(&mut self, fork: &Fork, rewind_to: Option<Sequence>, mut emit: impl FnMut(Event)) {
         let publisher = fork.publisher();
         let mut proof = Vec::new();
         fork.encode(&mut proof);
@@ -166,7 +163,9 @@ impl Feed {
         let (next, [lost, survivor]) = (self.position(publisher), fork.receipts().map(|it| it.header));
         let is_stranded = if rewind_to == Some(survivor.previous.end) {
             // The witnesses have refused the later of the two, so the chain goes back to lower numbers.
-            next.checked_sub(survivor.end().0).is_some_and(|past| is_live || past <= MAX_UNCONFIRMED)
+            // A position that is far past it may be in a later epoch of the true chain, unless this feed led there.
+            let has_followed = self.epochs.remove(&publisher).is_some_and(|first| first >= survivor.first.0);
+            next.checked_sub(survivor.end().0).is_some_and(|past| has_followed || past <= MAX_UNCONFIRMED)
         } else {
             (lost.end()..survivor.first).contains(&Sequence(next))
         };

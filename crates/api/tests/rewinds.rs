@@ -32,3 +32,14 @@ fn a_subscriber_is_told_abandoned_and_then_gets_the_orders_that_were_passed_over
     }
     assert_eq!(seen, [("order", 10), ("order", 1 << 40), ("abandoned", 11), ("order", 11)]);
 }
+
+#[test]
+fn a_subscriber_that_comes_from_a_later_epoch_of_the_true_chain_is_not_taken_back() {
+    let common = batch(Place::default(), 10);
+    let [confirmed, refused] = [11, 1 << 40].map(|first| batch(common.receipt().place(), first));
+    let fork = Box::new(Fork::between(confirmed.receipt(), refused.receipt()).unwrap());
+    let mut feed = Feed::new([(NodeId(1), 1 << 41)].into_iter().collect());
+    let rewind = Record::Fork { fork, rewind_to: Some(Sequence(11)) };
+    feed.step(&rewind, |event| assert!(matches!(event, Event::Fork { .. })));
+    assert_eq!(feed.position(NodeId(1)), 1 << 41);
+}
