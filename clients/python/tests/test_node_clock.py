@@ -1,8 +1,12 @@
 """Orders that have waited for the trader are not called on time."""
 
-import pytest
+import struct
+import time
 
-from evencast import Arrival, Heartbeat, Order
+import pytest
+from stand_in import frame, stand_in
+
+from evencast import Arrival, Heartbeat, Order, Subscriber
 from evencast._node_clock import NodeClock
 
 MS = 1_000_000
@@ -44,3 +48,17 @@ def test_the_way_from_the_node_counts_but_a_slow_greeting_does_not(way_ms: int, 
     clock = NodeClock()
     clock.round_trip_ns = 40 * MS
     assert arrival(clock, 1000, 1000 + way_ms) is expected
+
+
+def test_heartbeats_that_waited_for_a_poll_do_not_pass_for_a_difference_of_clocks() -> None:
+    with stand_in() as node, Subscriber(node.endpoint, start={}, silence_limit_s=60) as subscriber:
+        # The node's clock read zero at its greeting, and each later heartbeat is staler than the last.
+        greeted_ns = time.time_ns()
+        for _ in range(300):
+            node.streams[0].sendall(frame(0x12, bytes(8)))
+            time.sleep(0.002)
+            while subscriber.receive(0):
+                pass
+        stale_ns = time.time_ns() - greeted_ns - 100 * MS
+        node.streams[0].sendall(frame(0x31, struct.pack("<HQ16sQQB", 7, 0, b"", stale_ns, stale_ns, 0)))
+        assert next(subscriber.orders()).arrival is Arrival.LATE

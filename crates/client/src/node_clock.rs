@@ -3,17 +3,45 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use tokio::time::Instant;
+
 use crate::{Event, WallTime};
 
 /// A minute's worth. Those of a backlog do not count, since its age would pass for a difference between the clocks.
 const HEARTBEATS: u32 = 120;
+/// Bytes that lay in the socket for less than this are fresh.
+const MOMENT: Duration = Duration::from_millis(1);
+
+/// Whether what a read brings has only just come, or has lain in the socket while the program was away.
+#[derive(Default)]
+pub(crate) struct Freshness {
+    /// Of the last read.
+    pub is_fresh: bool,
+    /// When a read last began or ended.
+    looked: Option<Instant>,
+    was_away: bool,
+    has_backlog: bool,
+}
+
+impl Freshness {
+    /// A read that is dropped before it ends has found nothing.
+    pub fn begin_read(&mut self, now: Instant) {
+        self.was_away = self.looked.replace(now).is_none_or(|at| now - at >= MOMENT);
+    }
+
+    pub fn end_read(&mut self, now: Instant, took_all: bool) {
+        let had_to_wait = self.looked.replace(now).is_some_and(|began| now - began >= MOMENT);
+        self.is_fresh = took_all && (had_to_wait || !(self.was_away || self.has_backlog));
+        self.has_backlog = !took_all;
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct NodeClock {
     /// The least by which this host's clock was ahead of a heartbeat, in the last run of them and in this one.
     leads_ns: [Option<i64>; 2],
     heartbeats: u32,
-    /// Whether the subscriber has had to wait for the node since the last heartbeat.
+    /// Whether the subscriber was waiting when the next heartbeat came.
     pub has_waited: bool,
     /// To the node and back.
     pub round_trip: Duration,
@@ -97,6 +125,25 @@ mod tests {
             arrival(clock, 500 * beat, 500 * beat + 9000) == Arrival::Late
         });
         assert_eq!(late.max(), Some(239));
+    }
+
+    #[test]
+    fn what_lay_in_the_socket_is_not_fresh() {
+        let (mut freshness, mut now) = (Freshness::default(), Instant::now());
+        for (away_us, wait_us, took_all, is_fresh) in [
+            (0, 500_000, true, true),
+            (500_000, 10, true, false),
+            (10, 10, true, true),
+            (10, 10, false, false),
+            (10, 10, true, false),
+            (100_000, 400_000, true, true),
+        ] {
+            now += Duration::from_micros(away_us);
+            freshness.begin_read(now);
+            now += Duration::from_micros(wait_us);
+            freshness.end_read(now, took_all);
+            assert_eq!(freshness.is_fresh, is_fresh, "away for {away_us} us, then waited {wait_us} us");
+        }
     }
 
     #[test]

@@ -80,7 +80,7 @@ impl Subscriber {
                         if !self.cursor.admit(&mut event) {
                             continue;
                         }
-                        self.clock.has_waited |= std::mem::take(&mut connection.is_drained);
+                        self.clock.has_waited = connection.freshness.is_fresh;
                         self.clock.handle_event(wall_clock(), &mut event);
                         if self.cursor.must_resubscribe() {
                             self.reconnect();

@@ -17,7 +17,7 @@ class NodeClock:
         self._leads_ns: list[int] = []
         self._lead_ns: int | None = None
         self._heartbeats = 0
-        # Whether the subscriber has had to wait for the node since the last heartbeat.
+        # Whether the subscriber was waiting when the next heartbeat came.
         self.has_waited = False
         # To the node and back.
         self.round_trip_ns = 0

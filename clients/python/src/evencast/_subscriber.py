@@ -127,7 +127,7 @@ class Subscriber:
             try:
                 link.send()
                 link.read(left_s)
-                self._clock.has_waited |= link.is_drained
+                self._clock.has_waited = link.is_fresh
             except OSError as error:
                 # Such as the `TimeoutError` of a signal's handler.
                 if error.errno is None and not isinstance(error, ConnectionError):
