@@ -58,7 +58,8 @@ impl Review {
     /// Puts what is known so far in this node's word. True if nothing more is needed.
     fn conclude<L: Store>(&mut self, me: NodeId, streams: &mut Streams<L>, publisher: NodeId) -> bool {
         let word = streams.word(publisher);
-        let stood_by = self.juries.iter().map(|jury| self.reached_by(jury, blocking(jury.len())));
+        // Where members have left, one witness of two may be the holder of a stray.
+        let stood_by = self.juries.iter().map(|jury| self.reached_by(jury, blocking(jury.len()).max(2)));
         let acknowledged = stood_by.fold(word.acknowledged, Sequence::max);
         self.reached.insert(me, acknowledged.min(self.until));
         let settled = word.settled.max(self.reached_by(&self.juries[0], decisive(self.juries[0].len())));

@@ -175,3 +175,19 @@ fn holders_of_a_stray_withdraw_no_confirmed_order_though_they_are_most_of_the_wi
         }
     }
 }
+
+#[test]
+fn a_new_disk_does_not_stand_by_a_stray_on_the_word_of_its_one_fellow_witness() {
+    let (mut net, order) = confirm_past_a_stray(4, 1);
+    net.kill(3);
+    net.set_roster(roster((0..3).map(member).collect(), Rules::default()));
+    split(&mut net, &[&[1, 2]]);
+    replace_disk(&mut net, 2);
+    net.core(0)
+        .set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Repair { .. } | Frame::Fetched { .. }))));
+    net.run(ms(2000));
+    heal(&mut net);
+    net.run(ms(4000));
+    net.core(0).set_conduct(Box::new(Losing(|_| false)));
+    assert_all_follow(net, order, 3);
+}
