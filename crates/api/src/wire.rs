@@ -41,6 +41,8 @@ pub enum Incoming {
     Control,
     /// One frame makes no sense, but the next can be found.
     Invalid(String),
+    /// The same, of a frame that has the type `terms`.
+    InvalidTerms(String),
     /// The next frame cannot be found.
     Broken,
     /// The client has closed its WebSocket.
@@ -75,18 +77,27 @@ impl Wire {
     }
 
     pub fn receive(&mut self) -> Incoming {
-        fn decoded(request: Result<Request, impl ToString>) -> Incoming {
-            request.map_or_else(|error| Incoming::Invalid(error.to_string()), Incoming::Request)
+        fn decoded(request: Result<Request, impl ToString>, is_terms: impl FnOnce() -> bool) -> Incoming {
+            match request {
+                Ok(request) => Incoming::Request(request),
+                Err(error) if is_terms() => Incoming::InvalidTerms(error.to_string()),
+                Err(error) => Incoming::Invalid(error.to_string()),
+            }
         }
         let Some(websocket) = &mut self.websocket else {
             return match binary::split_frame(&mut self.buffers.input) {
-                Ok(Some(frame)) => decoded(binary::decode_request(frame)),
+                Ok(Some(frame)) => {
+                    let is_terms = binary::is_terms(&frame);
+                    decoded(binary::decode_request(frame), || is_terms)
+                }
                 Ok(None) => Incoming::Nothing,
                 Err(_) => Incoming::Broken,
             };
         };
         match websocket.context.read(&mut self.buffers) {
-            Ok(tungstenite::Message::Text(text)) => decoded(json::decode_request(&text)),
+            Ok(tungstenite::Message::Text(text)) => {
+                decoded(json::decode_request(&text), || json::is_terms(&text))
+            }
             Ok(tungstenite::Message::Binary(_)) => Incoming::Invalid("send JSON in text messages".into()),
             Ok(tungstenite::Message::Close(_)) => {
                 // This sends the reply that the closing handshake asks for.

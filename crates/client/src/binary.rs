@@ -123,6 +123,11 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
     }
 }
 
+/// Whether a frame has the type `terms`, even if the rest of it is wrong.
+pub fn is_terms(frame: &[u8]) -> bool {
+    frame.first() == Some(&kind::TERMS)
+}
+
 /// Decodes one frame from [`split_frame`].
 pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
     let body = &mut frame;

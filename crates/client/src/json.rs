@@ -56,6 +56,15 @@ enum Origin {
     Beginning,
 }
 
+/// Whether a message has the type `terms`, even if its other fields are wrong.
+pub fn is_terms(text: &str) -> bool {
+    #[derive(Deserialize)]
+    struct Typed {
+        r#type: Type,
+    }
+    matches!(serde_json::from_str(text), Ok(Typed { r#type: Type::Terms }))
+}
+
 pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
     let fields: Fields = serde_json::from_str(text)?;
     let Fields { deadline_ns: deadline, follows, retry, .. } = fields;

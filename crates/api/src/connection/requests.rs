@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Message, Positions, Request, Terms, VERSION};
-use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence};
+use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence, WallTime};
 
 use super::{Connection, Input, Phase};
 use crate::context::Context;
@@ -183,6 +183,11 @@ impl Connection {
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
             (Incoming::Request(Request::Hello { .. }), _) => self.reject("hello comes only once", context),
             (Incoming::Invalid(detail), _) => self.reject(&detail, context),
+            (Incoming::InvalidTerms(detail), _) => {
+                self.reject(&detail, context);
+                // The order was meant to have a limit, and any limit may have passed.
+                self.terms.deadline = Some(WallTime::ZERO);
+            }
             (Incoming::Control, _) => {}
             (Incoming::Goodbye, _) => self.stop_streaming(context),
         }

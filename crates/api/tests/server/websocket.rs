@@ -61,3 +61,26 @@ async fn a_stock_client_publishes_and_subscribes() {
     let rig = Rig::tcp(None);
     tokio::task::spawn_blocking(move || converse(&rig)).await.unwrap();
 }
+
+#[tokio::test]
+async fn an_order_whose_terms_were_invalid_is_not_published() {
+    let rig = Rig::tcp(None);
+    let converse = move || {
+        let socket = &mut open(&rig);
+        for greeting in ["welcome", "health"] {
+            assert_eq!(hear(socket)["type"], greeting);
+        }
+        let mut ask = |request: Value| {
+            socket.send(Message::text(request.to_string())).unwrap();
+            hear(socket)
+        };
+        let publish = json!({"type": "publish", "id": "1", "text": "buy"});
+        for deadline in [json!(1.5), json!(-1), json!("soon")] {
+            assert_eq!(ask(json!({"type": "terms", "deadline_ns": deadline}))["type"], "invalid");
+            assert_eq!(ask(publish.clone())["reason"], "expired");
+        }
+        assert_eq!(ask(json!({"type": "publish", "text": "no id"}))["type"], "invalid");
+        assert_eq!(ask(publish)["type"], "accepted");
+    };
+    tokio::task::spawn_blocking(converse).await.unwrap();
+}
