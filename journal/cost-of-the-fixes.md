@@ -25,8 +25,19 @@ That is one real daemon among 4,000 members at 20,000 orders a second. Each cell
 | Cores | 7.67, 8.33, 8.09, 8.26 | 8.21, 8.58, 8.17, 8.12 |
 | Memory, MiB | 142, 144, 143, 144 | 146, 148, 145, 145 |
 
+Later fixes moved holds to a clock that no time daemon slews. Three more rounds compared 6bcc127 with bb00b45, which has them.
+
+| | Before | After |
+|---|---|---|
+| Ordinary: hand-over, p99, us | 1,078, 660, 1,080 | 924, 984, 1,000 |
+| Ordinary: added delay, p50, ms | 2.61, 2.54, 2.72 | 2.97, 2.82, 2.98 |
+| Busiest: hand-over, p99, us | 1,936, 1,488, 2,363 | 970, 3,996, 1,714 |
+| Busiest: departure error, p99, us | 359, 409, 405 | 359, 711, 270 |
+| Busiest: cores | 7.92, 7.84, 8.12 | 7.89, 8.70, 8.26 |
+
 ## What it shows
 A node takes 2 to 4 MiB more. The busiest node's hand-over was worse in two runs of four, at 2.2 and 3.7 ms at p99 against at most 1.6 before. In the worst, the machine's cores waited 2.9 s for their host, but in the other they did not, so a cost there is not ruled out.
-Everything else lies within the spread of the runs.
+It was worse in one of the three later runs too, at 4.0 ms.
+In those, an ordinary node's own orders waited about 0.3 ms longer at the median. Everything else lies within the spread of the runs.
 
 The benchmark uses the Rust client. Python's `submit` now hands each order to the publisher's thread, so that no signal can tear it. That took its median from about 50 us to 150, and one thread's burst from over 50,000 orders a second to 11,000, on a busy machine.

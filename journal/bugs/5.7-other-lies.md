@@ -36,3 +36,7 @@ I did not look into a joiner's choice of panel, nor run 4,000 nodes again.
 ## Tests
 `a_routed_block_gains_nothing_by_replaying_the_real_routers_behind_its_own` in the rehearsal, which had allowed that gain in an open venue, and `track::tests::silence`.
 Three lies that still pay are expected failures in tests/attacks/open_bugs.rs, and `a_hidden_address_still_pays` holds the fourth.
+
+## The check of ids broke honest routers again
+As first restored, it ignored the id of any reply whose TTL began above 64. So a router that reports expiries with a TTL of 255, and closed ports with 64, was taken for forged, and the members behind it earned no credit.
+The script that had first shown that fault found it, on the last run of all scripts. An expiry's id now counts whatever its TTL, since a host cannot guess it either way. `routers_that_report_expiries_with_a_ttl_of_255_are_not_taken_for_forged` shows it.

@@ -46,3 +46,5 @@ A far peer reads 27 ms late, and `doctor` finds nothing. Half of a UDP probe's s
 A fix needs another place for that half: the checksum alone has 16 bits, which a member could guess. None was tried. tests/open_bugs/hosts/rewritten-ip-id.py shows it.
 
 AF_XDP on real drivers was not run again.
+
+After the fix for uplinks, `multipath-on-the-host` passed in one run and failed in the next, with peers 10 ms apart. So its script stays, as an expected failure.

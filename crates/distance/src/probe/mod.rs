@@ -68,7 +68,7 @@ pub struct Heard {
     pub rtt: Micros,
     /// How many routers passed the reply on, if its TTL began at 64, 128 or 255.
     pub hops_back: u8,
-    /// The reply's IP id, if it has one and its TTL began at 64, as Linux's do.
+    /// The reply's IP id, if it has one, and if it reports an expiry or its TTL began at 64, as Linux's do.
     pub serial: Option<u16>,
 
     /// The replier's place on the way out, if it quoted the probe.
@@ -217,7 +217,8 @@ impl<P> Prober<P> {
             kind: reply.kind,
             rtt: Micros::of(arrived - left),
             hops_back: reply.hops_back(),
-            serial: Some(reply.id).filter(|&id| id != 0 && reply.ttl <= 64),
+            serial: Some(reply.id)
+                .filter(|&id| id != 0 && (reply.ttl <= 64 || reply.kind == ReplyKind::Expired)),
 
             depth: reply.quoted_ttl.and_then(|rest| query.ttl.0.checked_sub(rest.saturating_sub(1))).map(Ttl),
         };

@@ -43,6 +43,8 @@ impl Fortune {
 pub struct Network<'a> {
     world: &'a World,
     pub fortune: Fortune,
+    /// Routers report expired probes with a TTL of 255, as a common make does.
+    pub expiries_begin_high: bool,
     /// The longest prefix first.
     routes: Vec<Route>,
     /// When each router's bucket for each prober is full again.
@@ -87,7 +89,7 @@ impl<'a> Network<'a> {
         }
         routes.sort_by_key(|it| std::cmp::Reverse(it.prefix.prefix_len()));
         let (buckets, leaks, serials, seconds) = Default::default();
-        Self { world, fortune, routes, buckets, leaks, serials, seconds }
+        Self { world, fortune, expiries_begin_high: false, routes, buckets, leaks, serials, seconds }
     }
 
     /// The most probes that ended at one router in a second. A flooded one has thousands of packets besides.
@@ -123,6 +125,9 @@ impl<'a> Network<'a> {
                 let serial = self.serials.entry((address_at(&reply, 12), host)).or_insert(lot(router) as u16);
                 *serial = serial.wrapping_add(1);
                 reply[4..6].copy_from_slice(&serial.to_be_bytes());
+                if self.expiries_begin_high && reply[20] == 11 {
+                    packet::set_ttl(&mut reply, 255);
+                }
                 (router, reply, plan[router].icmp_delay)
             }
         };

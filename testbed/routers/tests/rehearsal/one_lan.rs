@@ -1,4 +1,4 @@
-//! Venues whose members mostly share one switch, so that no router lies between them.
+//! Venues of plain sites, in each of which the members share one switch.
 
 use std::net::Ipv4Addr;
 use std::time::Duration;
@@ -100,4 +100,13 @@ fn a_venue_of_over_32_credits_the_shared_routers_where_links_are_as_wide_as_lans
 fn wide_links_cost_a_member_no_credit() {
     let narrow = least_remote_credit_across_links_of(30).unwrap();
     assert_eq!(least_remote_credit_across_links_of(24), Some(narrow), "open bug 5.15");
+}
+
+#[test]
+fn routers_that_report_expiries_with_a_ttl_of_255_are_not_taken_for_forged() {
+    let (world, take) = (sites(&[1, 1, 1]), Take::default());
+    let mut network = Network::new(&world, take.fortune);
+    network.expiries_begin_high = true;
+    let venue = start(&world, &mut network, &roster(&world, Mode::Open), &take);
+    assert_eq!(venue.nodes[0].one_way(NodeId(1)), Some(Duration::from_micros(10_520)));
 }
