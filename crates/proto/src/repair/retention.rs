@@ -201,7 +201,8 @@ impl Retention {
         if search.after != hole.start || search.calls == 0 {
             let mut unanswered = witnesses_of(&context.roster, publisher);
             unanswered.push(publisher);
-            unanswered.retain(|&peer| context.is_up(peer));
+            // One that has no session yet is waited for like any that is silent, since its hello may only be lost.
+            unanswered.retain(|&peer| peer != context.me && context.roster.member(peer).is_some());
             *search = Search { after: hole.start, unanswered, ..Search::default() };
         }
         if now >= search.due && search.calls < CALLS {

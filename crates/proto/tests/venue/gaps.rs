@@ -30,6 +30,20 @@ fn orders_that_the_publisher_or_one_witness_still_holds_are_no_gap() {
     }
 }
 
+#[test]
+fn a_holder_whose_first_hello_is_lost_is_waited_for() {
+    for (seed, keeper) in [(1, 0), (2, 0), (3, 3), (4, 10), (5, 13)] {
+        let (mut net, orders) = miss_orders(seed, keeper);
+        net.kill(AWAY);
+        net.passes = Box::new(move |from, to| (from, to) != (AWAY, keeper));
+        net.start(AWAY);
+        net.run(ms(700));
+        heal(&mut net);
+        net.run(ms(5000));
+        assert_eq!(net.handed_over(AWAY, 0), orders, "kept by {keeper}");
+    }
+}
+
 /// Says that it holds everything, and gives nothing.
 struct Boastful;
 
