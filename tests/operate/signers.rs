@@ -281,6 +281,7 @@ fn a_member_that_has_moved_or_changed_its_key_comes_back_from_an_empty_disk() {
     let mut venue = founded();
     ["b", "c"].iter().for_each(|name| own_file(&venue, name));
     MEMBERS.iter().for_each(|name| venue.start(name));
+    MEMBERS.iter().for_each(|name| wait_for(&venue, name, |status| status["peers_up"] == 2));
     venue.ok("venue --config b.toml rekey");
     venue.ok("venue propose requests b-rekey.request");
     enact(&venue, "move c 127.0.0.1:7100");

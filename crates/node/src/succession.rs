@@ -8,7 +8,7 @@ use evencast_config::{Venue, history_for, keep_chain};
 use evencast_roster::{Chain, Change, Gossip, Refusal};
 use evencast_types::{Instant, NodeId, Roster};
 
-/// A removal ends the sessions over which its member could hear of it, so it waits while that one fetches it
+/// A removal or a move ends the sessions over which its member could hear of it, so it waits while that one fetches it
 /// and polls the members.
 const FAREWELL: Duration = Duration::from_millis(1400);
 
@@ -110,9 +110,9 @@ impl Succession {
             return None;
         }
         let amendments = &chain.amendments()[self.number as usize..];
-        let removes =
-            amendments.iter().flat_map(|it| &it.change).any(|it| matches!(it, Change::Remove { .. }));
-        if removes && now < *self.farewell_until.get_or_insert(now + FAREWELL) {
+        let mut changes = amendments.iter().flat_map(|it| &it.change);
+        let ends_sessions = changes.any(|it| matches!(it, Change::Remove { .. } | Change::Move { .. }));
+        if ends_sessions && now < *self.farewell_until.get_or_insert(now + FAREWELL) {
             return None;
         }
         self.farewell_until = None;
