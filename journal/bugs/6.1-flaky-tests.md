@@ -30,6 +30,7 @@ The way through was to count why each vote was wrong, and not only how each run 
 |---|---|---|
 | `review::true_facts_pass…` | The rig stalled for a third of a second, and the review took 31 answers of 48 for an anchor's rate limit. A brief outage would do the same to a signer | It tries for up to three seconds |
 | `signers::a_member_that_has_moved…` | Its peers took the roster that moved a member, and ended their sessions with it, before it had polled them. It then never took that roster | A move now waits 1.4 s, as a removal does, and the test waits until its nodes have met. The race showed once, and has no deterministic test |
+| `drawn::a_listed_venue_with_slower_branches…` | Once, beside CI's other jobs, the wires were behind on 5% of frames, and an honest member read 1.8 ms early. It then passed 8 runs of 8 | The tests on real routers now run before the others, and alone. Why lost replies made that member early is not traced |
 | `comb::tests::a_table_passes…` | Other tests' keys emptied the shared memo between two checks | The test has its own entry |
 | Any property test | Each run drew new cases | CI seeds them from the tree's hash, so one tree always gets the same |
 | The Python tests | Ports were let go before they were used | Each venue has its own loopback address |
