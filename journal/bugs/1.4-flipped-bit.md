@@ -14,3 +14,20 @@
 
 **Tests.** `peers_make_any_damage_to_old_segments_good_for_ever` and `a_flipped_bit_that_no_peer_can_mend_costs_one_batch` in `crates/store/src/tests/damage.rs`.
 `damage_is_fetched_again_and_the_node_is_unwell_until_then` and `damage_is_given_up_only_when_no_peer_retains_it` in `crates/proto/tests/venue/disks.rs`.
+
+## The checkpoint
+
+**How it showed.** By reading: a node's words, and its own unconfirmed orders, are only in the checkpoint once their segments have gone. No peer can give those back. One flipped bit there, while the node was stopped, lost them all.
+
+**Fix.** The checkpoint is written twice, and no segment goes until both writes are over. A start uses the spare if the first is damaged, missing or unreadable, and writes both again.
+
+| Option | Why not |
+|---|---|
+| Refuse to start | The only remedy is an empty folder, which forgets the same words and every order besides |
+| Save the sound frames of a damaged checkpoint | The damaged frame is still lost, and a bad sector or a deleted file loses all |
+| Both copies in one file | The same for a deleted file, and a full disk would need room for four |
+
+**Cost.** Each checkpoint is written and kept twice, off the order's path. It is a few hundred bytes for each publisher and 2 MiB for each GiB of log, and up to 68 MiB more in a long partition.
+A disk with less than twice that free does without the spare, since it must still retire segments. A node that loses both copies is as one with an old disk.
+
+**Test.** `words_and_own_batches_outlive_damage_to_either_copy_of_the_checkpoint_in_turn` in `crates/store/src/tests/retention.rs`.

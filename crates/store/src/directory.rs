@@ -20,6 +20,8 @@ const VERSION: &str = "2";
 const FIRST_VERSION: &str = "1";
 const IDENTITY: &str = "identity";
 const CHECKPOINT: &str = "checkpoint";
+/// The same bytes again. No peer can give back this node's words, or its unconfirmed orders.
+const SPARE_CHECKPOINT: &str = "checkpoint-spare";
 const AGES: &str = "ages";
 const SEGMENT_SUFFIX: &str = ".log";
 
@@ -149,19 +151,46 @@ impl Directory {
 
     /// None if there is no valid one. `index` is empty.
     pub fn read_checkpoint(&self, index: Index) -> io::Result<Option<Checkpoint>> {
-        let bytes = match fs::read(self.path.join(CHECKPOINT)) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            outcome => outcome?,
+        let read = |name| {
+            let bytes = match fs::read(self.path.join(name)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+                outcome => outcome?,
+            };
+            let checkpoint = Checkpoint::decode(self.salt, &bytes, index.clone());
+            if checkpoint.is_none() {
+                tracing::warn!(file = name, "the log's checkpoint is damaged, and will be made again");
+            }
+            Ok(checkpoint)
         };
-        let checkpoint = Checkpoint::decode(self.salt, &bytes, index);
-        if checkpoint.is_none() {
-            tracing::warn!("the log's checkpoint is damaged, and will be made again");
+        match read(CHECKPOINT) {
+            Ok(None) => read(SPARE_CHECKPOINT),
+            Err(error) => read(SPARE_CHECKPOINT).ok().flatten().map(Some).ok_or(error),
+            sound => sound,
         }
-        Ok(checkpoint)
     }
 
+    /// Whether the checkpoint and its spare are alike, or neither has been written.
+    pub fn has_spare_checkpoint(&self) -> bool {
+        let read = |name| fs::read(self.path.join(name)).map_err(|error| error.kind());
+        matches!(read(CHECKPOINT), first @ (Ok(_) | Err(ErrorKind::NotFound)) if first == read(SPARE_CHECKPOINT))
+    }
+
+    /// A disk that is nearly full does without the spare, or it could neither retire segments nor take records.
     pub fn write_checkpoint(&self, checkpoint: &Checkpoint) -> io::Result<()> {
-        self.replace(CHECKPOINT, &checkpoint.encode(self.salt))
+        let bytes = checkpoint.encode(self.salt);
+        match self.replace(CHECKPOINT, &bytes) {
+            Err(error) if is_full(&error) && fs::remove_file(self.path.join(SPARE_CHECKPOINT)).is_ok() => {
+                self.replace(CHECKPOINT, &bytes)?
+            }
+            outcome => outcome?,
+        }
+        // An older one would pass for whole after the segments that follow it had gone.
+        let is_short = self.free_bytes().is_ok_and(|free| free < 2 * bytes.len() as u64);
+        if is_short || self.replace(SPARE_CHECKPOINT, &bytes).is_err() {
+            tracing::warn!("cannot keep a spare copy of the log's checkpoint");
+            drop(fs::remove_file(self.path.join(SPARE_CHECKPOINT)));
+        }
+        Ok(())
     }
 
     pub fn read_ages(&self) -> io::Result<Vec<u8>> {

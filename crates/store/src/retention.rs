@@ -234,7 +234,7 @@ impl Job {
                 let Some(mut checkpoint) = self.last_checkpoint() else { return Ok(None) };
                 // What the old checkpoint covers goes first, which on a full disk makes room for the new one.
                 self.retire(checkpoint.position)?;
-                if checkpoint.position >= self.active {
+                if checkpoint.position >= self.active && self.directory.has_spare_checkpoint() {
                     return Ok(Some(checkpoint.position));
                 }
                 let segments = self.shared.state.lock().segments.clone();

@@ -65,6 +65,7 @@ proptest! {
         lost in prop::option::weighted(0.3, any::<Index>()),
     ) {
         let (dir, script) = written(steps, 512 << 10);
+        drop(fs::remove_file(dir.path().join("checkpoint-spare")));
         let mut files = segment_files(dir.path());
         files.extend(Some(dir.path().join("checkpoint")).filter(|path| path.exists()));
         for (file, at, bit) in flips {
@@ -111,6 +112,7 @@ fn a_lost_checkpoint_is_rebuilt_from_the_segments() {
     let (dir, script) = written(steps.collect(), 512 << 10);
     let checkpoint = fs::read(dir.path().join("checkpoint")).unwrap();
     fs::write(dir.path().join("checkpoint"), &checkpoint[..checkpoint.len() / 2]).unwrap();
+    fs::remove_file(dir.path().join("checkpoint-spare")).unwrap();
     script.assert_whole(&open(dir.path(), 512 << 10));
     assert_eq!(fs::read(dir.path().join("checkpoint")).unwrap(), checkpoint);
 }

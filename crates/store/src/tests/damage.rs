@@ -143,6 +143,7 @@ fn retention_gets_past_damage_and_keeps_what_must_outlive_it() {
         drop(log);
         let mut log = open(dir.path(), 64 << 10);
         let last = segment_files(dir.path()).pop().unwrap();
+        fs::remove_file(dir.path().join("checkpoint-spare")).unwrap();
         flip(&if victim == "segment" { last.clone() } else { dir.path().join(victim) }, 100);
         script.extend(&mut log, 1, 4000, 100);
         flush(&log);
@@ -157,6 +158,7 @@ fn a_checkpoint_that_cannot_be_read_does_not_stop_the_start() {
     let dir = tempfile::tempdir().unwrap();
     let script = written(dir.path());
     fs::remove_file(dir.path().join("checkpoint")).unwrap();
+    fs::remove_file(dir.path().join("checkpoint-spare")).unwrap();
     fs::create_dir(dir.path().join("checkpoint")).unwrap();
     script.assert_whole(&open(dir.path(), RETENTION_BYTES));
 }
@@ -309,6 +311,7 @@ proptest! {
         }
         if loses_checkpoint {
             fs::remove_file(dir.path().join("checkpoint")).unwrap();
+            fs::remove_file(dir.path().join("checkpoint-spare")).unwrap();
         }
 
         let mut log = open(dir.path(), 2 * RETENTION_BYTES);

@@ -42,6 +42,32 @@ fn own_batches_outlive_retention_and_restarts_until_they_are_confirmed() {
 }
 
 #[test]
+fn words_and_own_batches_outlive_damage_to_either_copy_of_the_checkpoint_in_turn() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), SMALL_BYTES), Script::default());
+    publish(&mut script, &mut log, 20);
+    script.extend(&mut log, 2, 100, 1);
+    script.play(&mut log, Step::Acknowledge { publisher: 2 });
+    script.extend(&mut log, 1, 4000, 100);
+    drop(log);
+    for harm in ["flip", "cut", "delete"] {
+        for name in ["checkpoint", "checkpoint-spare"] {
+            let path = dir.path().join(name);
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[100] ^= 1;
+            match harm {
+                "flip" => fs::write(path, bytes).unwrap(),
+                "cut" => fs::write(path, []).unwrap(),
+                _ => fs::remove_file(path).unwrap(),
+            }
+            let log = open(dir.path(), SMALL_BYTES);
+            script.assert_kept(&log);
+            assert!(chain(&log, ME, Sequence::ZERO) == script.chain(ME), "{harm} {name}");
+        }
+    }
+}
+
+#[test]
 fn only_batches_that_are_confirmed_late_linger_and_a_log_that_is_told_nothing_keeps_a_bounded_number() {
     let dir = tempfile::tempdir().unwrap();
     let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
