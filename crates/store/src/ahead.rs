@@ -1,5 +1,8 @@
-//! Reads for peers on a thread of its own while the disk is slow, so that their fetches hold up no live order.
+//! Reads for peers on threads of their own while the disk is slow, so that their fetches hold up no live order.
 //! A quick disk is read directly, which is sooner for the peer.
+//!
+//! A read begins with one batch, which waits behind no long run. That is all that a question about retention needs, and a
+//! peer that got nothing for seconds would pass this node over.
 
 use std::ops::ControlFlow;
 use std::sync::mpsc::{self, Sender};
@@ -20,16 +23,27 @@ const SLICE_BYTES: usize = 16 << 10;
 const SLOW_SLICE: Duration = Duration::from_millis(2);
 /// It is trusted again after so many quick runs in a row. One may only have been in the page cache.
 const QUICK_RUNS: u32 = 8;
+/// Of each length.
 const MOST_RUNS: usize = 32;
 /// A run is kept at least this long if there is want of room, and at most this long, since its chain may change.
 const RUN_LIFE: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(2)];
+/// A read that has waited this long for a long run gets one batch meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_millis(500);
 /// How far a chain is followed to see whether it is in memory.
 const MOST_LINKS: usize = 32;
 
-/// Some of a chain, as the thread reads it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Length {
+    OneBatch,
+    Long,
+}
+
+/// Some of a chain, as a thread reads it.
 struct Run {
     publisher: NodeId,
     after: Sequence,
+    length: Length,
+    asked_at: Instant,
     read: OnceLock<Read>,
 }
 
@@ -47,18 +61,24 @@ impl Run {
         self.publisher == publisher && (after == self.after || self.after < after && Some(after) < end)
     }
 
+    fn may_cover(&self, publisher: NodeId, after: Sequence) -> bool {
+        let is_coming = self.publisher == publisher && self.after <= after && self.read.get().is_none();
+        is_coming || self.covers(publisher, after)
+    }
+
     fn is_older_than(&self, age: Duration) -> bool {
         self.read.get().is_some_and(|read| read.at.elapsed() > age)
     }
 
     fn fill(&self, shared: &Shared) {
         let (began, mut batches, mut bytes) = (Instant::now(), Vec::new(), 0);
+        let most_bytes = if self.length == Length::Long { RUN_BYTES } else { 1 };
         let outcome = shared.visit_chain(self.publisher, self.after, &mut |batch| {
             bytes += batch.bytes().len();
             batches.push(batch);
-            if bytes < RUN_BYTES { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+            if bytes < most_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         });
-        let outcome = outcome.map(|()| if bytes < RUN_BYTES { Reach::All } else { Reach::MoreSoon });
+        let outcome = outcome.map(|()| if bytes < most_bytes { Reach::All } else { Reach::MoreSoon });
         let was_slow = began.elapsed() > SLOW_SLICE * bytes.div_ceil(SLICE_BYTES).max(1) as u32;
         self.read.get_or_init(|| Read { batches, outcome, was_slow, at: Instant::now() });
     }
@@ -74,17 +94,18 @@ struct Runs {
 pub struct Ahead {
     shared: Arc<Shared>,
     runs: Mutex<Runs>,
-    /// The thread ends with it.
-    requests: Sender<Arc<Run>>,
+    /// One for each length of run. Its thread ends with it.
+    requests: [Sender<Arc<Run>>; 2],
 }
 
 impl Ahead {
     pub fn start(shared: Arc<Shared>) -> io::Result<Self> {
-        let ((requests, runs), for_thread) = (mpsc::channel::<Arc<Run>>(), shared.clone());
-        thread::Builder::new()
-            .name("log-reader".into())
-            .spawn(move || runs.iter().for_each(|run| run.fill(&for_thread)))?;
-        Ok(Self { shared, runs: Mutex::default(), requests })
+        let start_thread = || {
+            let ((requests, runs), shared) = (mpsc::channel::<Arc<Run>>(), shared.clone());
+            let work = move || runs.iter().for_each(|run| run.fill(&shared));
+            thread::Builder::new().name("log-reader".into()).spawn(work).map(|_| requests)
+        };
+        Ok(Self { requests: [start_thread()?, start_thread()?], shared, runs: Mutex::default() })
     }
 
     pub fn read(&self, publisher: NodeId, after: Sequence, visit: Visit<'_>) -> Result<Reach, Unreadable> {
@@ -99,22 +120,42 @@ impl Ahead {
         }
         let life = RUN_LIFE[usize::from(runs.all.len() < MOST_RUNS)];
         runs.all.retain(|run| !run.is_older_than(life));
-        let Some(place) = runs.all.iter().position(|run| run.covers(publisher, after)) else {
-            let run = Arc::new(Run { publisher, after, read: OnceLock::new() });
-            if runs.all.len() < MOST_RUNS && self.requests.send(run.clone()).is_ok() {
-                runs.all.push(run);
+        let covering = || runs.all.iter().filter(|run| run.covers(publisher, after));
+        let ready = covering().filter(|run| run.read.get().is_some());
+        let Some(run) = ready.max_by_key(|run| run.length == Length::Long).cloned() else {
+            if covering().all(|run| run.length == Length::Long && run.asked_at.elapsed() > LONGEST_WAIT) {
+                self.request(runs, publisher, after, Length::OneBatch);
             }
             return Ok(Reach::MoreSoon);
         };
-        let run = runs.all[place].clone();
-        let Some(read) = run.read.get() else { return Ok(Reach::MoreSoon) };
+        let read = run.read.get().expect("it is ready");
         let first = read.batches.partition_point(|batch| batch.header().end() <= after);
         if read.batches[first..].iter().cloned().try_for_each(visit).is_break() {
             return Ok(Reach::All);
         }
-        runs.all.swap_remove(place);
-        runs.doubt = if read.was_slow { QUICK_RUNS } else { runs.doubt - 1 };
+        let last = read.batches.last().filter(|_| read.outcome == Ok(Reach::MoreSoon));
+        // One batch is kept for the questions that may be waiting for it.
+        if run.length == Length::Long || last.is_none() {
+            runs.all.retain(|other| !Arc::ptr_eq(other, &run));
+        }
+        if run.length == Length::Long {
+            runs.doubt = if read.was_slow { QUICK_RUNS } else { runs.doubt - 1 };
+        }
+        if let Some(end) = last.map(|last| last.header().end())
+            && !runs.all.iter().any(|other| other.length == Length::Long && other.may_cover(publisher, end))
+        {
+            self.request(runs, publisher, end, Length::Long);
+        }
         read.outcome
+    }
+
+    fn request(&self, runs: &mut Runs, publisher: NodeId, after: Sequence, length: Length) {
+        let run = Arc::new(Run { publisher, after, length, asked_at: Instant::now(), read: OnceLock::new() });
+        if runs.all.iter().filter(|run| run.length == length).count() < MOST_RUNS
+            && self.requests[length as usize].send(run.clone()).is_ok()
+        {
+            runs.all.push(run);
+        }
     }
 
     /// Whether all of the chain past `after` is known to be. A copy that has just been lost must not wait in the queue.

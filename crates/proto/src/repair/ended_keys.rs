@@ -61,7 +61,13 @@ impl Want {
         }
         self.retention.is_unprovable = true;
         // A walk takes any signature, so one false source must not be able to start one over batches that have good ones.
-        let is_believed = |&source: &NodeId| source == publisher || self.catch_up.is_dry();
+        // Where most peers have lost them, those who have not are the only sources.
+        let head = streams.head(publisher).end;
+        let is_believed = |&source: &NodeId| {
+            source == publisher
+                || self.catch_up.is_dry()
+                || self.retention.holders_end(source, head).is_some()
+        };
         self.ended_keys.unexplained =
             source.filter(is_believed).filter(|_| !self.ended_keys.has_asked_for_last);
         self.walk_from_signed_batch(now, streams, publisher);
@@ -76,8 +82,11 @@ impl Want {
         publisher: NodeId,
     ) {
         let named = streams.first_waiting(publisher).map(|batch| batch.header().previous);
-        if let Some(closing) = named.filter(|it| it.end > streams.head(publisher).end)
-            && let Some(source) = self.ended_keys.unexplained.take()
+        let head = streams.head(publisher).end;
+        // A holder whose chain ends before that batch is asked for its own last one first.
+        let reaches = |source, end| self.retention.holders_end(source, head).is_none_or(|its| its >= end);
+        if let Some(closing) = named.filter(|it| it.end > head)
+            && let Some(source) = self.ended_keys.unexplained.take_if(|it| reaches(*it, closing.end))
             && streams.frontier(publisher).is_none()
         {
             streams.walk_back_from(publisher, closing);

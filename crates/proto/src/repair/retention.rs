@@ -14,11 +14,12 @@ use crate::wire::{Fetch, Fetched, Frame, Jump};
 const POLL_SIZE: usize = 12;
 const POLL_AFTER_REFUSALS: u32 = 8;
 const POLL_LIFE: Duration = Duration::from_secs(1);
+const MOST_CALLS_OF_A_DRAW: u32 = 16;
 /// Those that are silent are asked so many times, each after longer than the farthest round trip.
 const CALLS: u8 = 4;
 const CALL_PATIENCE: Duration = Duration::from_millis(400);
 /// A peer that says it holds the hole may be false. It is passed over once it has been asked for it so often, in
-/// so long. The publisher is only once it falls silent, since it can hold up only its own chain.
+/// so long, and given none. The publisher is only once it falls silent, since it can hold up only its own chain.
 const HOLDER_TRIES: u8 = 3;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -26,22 +27,31 @@ struct Poll {
     after: Sequence,
     /// The print of the members from whom it was drawn.
     members: u32,
-    unanswered: Vec<NodeId>,
-    needed: usize,
-    /// Where retention begins at those who say that the hole is past it.
-    floors: Vec<Sequence>,
-    /// The jumps over `after` that they name.
-    jumps: Vec<Jump>,
-    /// Where the chain ends at each.
-    heads: Vec<Sequence>,
+    /// Each with its last answer. A peer whose disk is slow tells of its retention only in a later one.
+    drawn: Vec<(NodeId, Option<Fetched>)>,
     /// Where retention begins at the publisher, if it no longer has the hole either.
     publishers_floor: Option<Sequence>,
+    /// How often this hole has been asked about, and when that is due again.
+    calls: u32,
     until: Instant,
 }
 
 impl Poll {
+    fn needed(&self) -> usize {
+        quorum(self.drawn.len()).max(1)
+    }
+
+    fn answers(&self) -> impl Iterator<Item = Fetched> {
+        self.drawn.iter().filter_map(|&(_, answer)| answer)
+    }
+
     fn ending_by(&self, end: Sequence) -> usize {
-        self.heads.iter().filter(|&&head| head <= end).count()
+        self.answers().filter(|answer| answer.head <= end).count()
+    }
+
+    /// Each draw is given twice as long as the last, since its votes may only be slow to come.
+    fn is_spent(&self) -> bool {
+        (self.calls + 1).is_power_of_two() || (self.calls + 1).is_multiple_of(MOST_CALLS_OF_A_DRAW)
     }
 }
 
@@ -49,7 +59,7 @@ struct Holder {
     peer: NodeId,
     /// What it keeps past this node's head.
     kept: Range<Sequence>,
-    /// When it first said so or, if it is the publisher, when it last did.
+    /// When it first said so, or the hole last shrank. If it is the publisher, when it last said so.
     since: Instant,
     tries: u8,
 }
@@ -58,6 +68,8 @@ struct Holder {
 #[derive(Default)]
 struct Search {
     after: Sequence,
+    /// The least end that the hole has had. A walk fills it from there.
+    until: Sequence,
     unanswered: Vec<NodeId>,
     calls: u8,
     due: Instant,
@@ -118,28 +130,33 @@ impl Retention {
 
     /// Polls the venue about `fetch`, if there is cause to and no poll is under way.
     pub fn doubt(&mut self, now: Instant, context: &mut Context, fetch: Fetch) {
-        let is_asked = self.poll.as_ref().is_some_and(|poll| poll.after == fetch.after && now <= poll.until);
+        let members = context.roster_print.members;
+        let last = self.poll.as_ref().filter(|poll| poll.after == fetch.after);
+        let is_asked = last.is_some_and(|poll| now <= poll.until);
         if is_asked || !context.roster_print.is_sure || !(self.is_met || self.refusals >= POLL_AFTER_REFUSALS)
         {
             return;
         }
-        let unanswered = context.sample(POLL_SIZE);
+        let calls = last.map_or(0, |poll| poll.calls) + 1;
+        let (drawn, publishers_floor) = match last.filter(|it| it.members == members && !it.is_spent()) {
+            Some(poll) => (poll.drawn.clone(), poll.publishers_floor),
+            None => (context.sample(POLL_SIZE).into_iter().map(|peer| (peer, None)).collect(), None),
+        };
+        let peers = || drawn.iter().map(|&(peer, _)| peer);
         // A node that has just started reaches too few, and a poll that must fail would hold up the next.
-        if unanswered.iter().filter(|&&peer| context.is_up(peer)).count() < quorum(unanswered.len()) {
+        if peers().filter(|&peer| context.is_up(peer)).count() < quorum(drawn.len()) {
+            self.poll.iter_mut().for_each(|poll| poll.calls = 1);
             return;
         }
-        let publisher = Some(fetch.publisher).filter(|id| !unanswered.contains(id));
+        let publisher = Some(fetch.publisher).filter(|&id| peers().all(|peer| peer != id));
         let question = Frame::Fetch { fetch: Fetch { limit_bytes: 0, gap_us: 0, ..fetch } };
-        context.send_to_all(unanswered.iter().copied().chain(publisher), &question);
+        context.send_to_all(peers().chain(publisher), &question);
         self.poll = Some(Poll {
             after: fetch.after,
-            members: context.roster_print.members,
-            needed: quorum(unanswered.len()).max(1),
-            unanswered,
-            floors: Vec::new(),
-            jumps: Vec::new(),
-            heads: Vec::new(),
-            publishers_floor: None,
+            members,
+            drawn,
+            publishers_floor,
+            calls,
             until: now + POLL_LIFE,
         });
     }
@@ -148,23 +165,21 @@ impl Retention {
         self.search.handle_fetched(now, from, fetched);
         self.excused.silent.retain(|&peer| peer != from);
         let Some(poll) = self.poll.as_mut().filter(|poll| poll.after == fetched.after) else { return };
-        let floor = fetched.is_trimmed().then_some(fetched.floor);
-        if let Some(place) = poll.unanswered.iter().position(|&peer| peer == from) {
-            poll.unanswered.swap_remove(place);
-            poll.floors.extend(floor);
-            poll.jumps.extend(Some(fetched.jump).filter(|jump| jump.strands(poll.after)));
-            poll.heads.push(fetched.head);
+        if let Some((_, answer)) = poll.drawn.iter_mut().find(|(peer, _)| *peer == from) {
+            // An answer that tells of no retention may only not have read it.
+            let told = answer.filter(|_| !fetched.is_trimmed()).unwrap_or(fetched);
+            *answer = Some(Fetched { head: fetched.head, ..told });
         }
-        if from == fetched.publisher {
-            poll.publishers_floor = floor;
+        if from == fetched.publisher && fetched.is_trimmed() {
+            poll.publishers_floor = Some(fetched.floor);
         }
     }
 
     /// The jump over this node's head, if most of the poll name it. The head is then of orders that were given up.
     pub fn missed_jump(&self) -> Option<Jump> {
         let poll = self.poll.as_ref()?;
-        let drawn = poll.heads.len() + poll.unanswered.len();
-        poll.jumps.iter().copied().find(|jump| 2 * poll.jumps.iter().filter(|&it| it == jump).count() > drawn)
+        let jumps = || poll.answers().map(|answer| answer.jump).filter(|jump| jump.strands(poll.after));
+        jumps().find(|jump| 2 * jumps().filter(|it| it == jump).count() > poll.drawn.len())
     }
 
     /// Whether most peers have nothing past `head` either. What too few witnesses hold to prove it, two thirds of them
@@ -173,7 +188,13 @@ impl Retention {
         let itself = usize::from(self.is_unprovable);
         self.poll
             .as_ref()
-            .is_some_and(|poll| poll.after == head && poll.ending_by(head) + itself >= poll.needed)
+            .is_some_and(|poll| poll.after == head && poll.ending_by(head) + itself >= poll.needed())
+    }
+
+    /// Where the chain ends at `peer`, if most have lost what follows `head` and it has not.
+    pub fn holders_end(&self, peer: NodeId, head: Sequence) -> Option<Sequence> {
+        let holder = self.search.holders.iter().find(|holder| holder.peer == peer);
+        holder.filter(|_| self.search.after == head).map(|holder| holder.kept.end)
     }
 
     /// A peer that holds some of `hole`, and is due another try.
@@ -203,7 +224,11 @@ impl Retention {
             unanswered.push(publisher);
             // One that has no session yet is waited for like any that is silent, since its hello may only be lost.
             unanswered.retain(|&peer| peer != context.me && context.roster.member(peer).is_some());
-            *search = Search { after: hole.start, unanswered, ..Search::default() };
+            *search = Search { after: hole.start, until: hole.end, unanswered, ..Search::default() };
+        }
+        if hole.end < search.until {
+            search.until = hole.end;
+            search.holders.iter_mut().for_each(|holder| (holder.since, holder.tries) = (now, 0));
         }
         if now >= search.due && search.calls < CALLS {
             let fetch = Fetch { publisher, after: hole.start, until: hole.end, limit_bytes: 0, gap_us: 0 };
@@ -215,8 +240,7 @@ impl Retention {
         let holders = || search.holders.iter().filter(|it| it.kept.start < hole.end);
         for &Holder { peer, since, tries, .. } in holders() {
             let is_false = tries >= HOLDER_TRIES && now >= since + HOLDER_PATIENCE;
-            // What cannot be proven is of no use, whoever holds it.
-            if (is_false || self.is_unprovable && tries > 0) && !excused.failed.contains(&peer) {
+            if is_false && !excused.failed.contains(&peer) {
                 excused.failed.push(peer);
             }
         }
@@ -230,14 +254,14 @@ impl Retention {
         let is_current =
             |poll: &&Poll| (poll.after, poll.members) == (hole.start, context.roster_print.members);
         self.poll.as_ref().filter(is_current).is_some_and(|poll| {
-            let votes = poll.floors.iter().filter(|&&floor| floor >= hole.end).count();
+            let votes = poll.answers().filter(|answer| answer.floor >= hole.end).count();
             // Peers that are stuck at the same hole count too, once the publisher cannot fill it either.
             let cannot_be_asked = publisher == context.me || context.roster.member(publisher).is_none();
             let is_hopeless =
                 poll.publishers_floor.map_or(cannot_be_asked && votes > 0, |floor| floor >= hole.end);
             // So do those that are farther into it, if what they have beyond this node cannot be proven.
             let stuck = poll.ending_by(if self.is_unprovable { hole.end - 1 } else { hole.start });
-            votes + if is_hopeless { stuck } else { 0 } >= poll.needed
+            votes + if is_hopeless { stuck } else { 0 } >= poll.needed()
         })
     }
 }

@@ -62,6 +62,8 @@ struct Answer {
     gap: Duration,
     fetched: Fetched,
     has_begun: bool,
+    /// It is a question, and has been answered with all but what waits for a slow disk.
+    is_half_told: bool,
     asker: Asker,
 }
 
@@ -79,6 +81,7 @@ impl Answer {
             gap: Duration::from_micros(gap_us.into()),
             fetched,
             has_begun: false,
+            is_half_told: false,
             asker,
         }
     }
@@ -319,11 +322,18 @@ impl Server {
         if read == Ok(Reach::MoreSoon) && bytes < left_bytes {
             (has_more, work) = (true, work.max(DISK_POLL));
         }
+        // A question is answered at once, since silence would pass for holding nothing. If the disk then shows that the
+        // hole is past retention, it is answered again.
+        let awaits_floor = read == Ok(Reach::MoreSoon) && left_bytes == 0 && first.is_none();
+        if !has_more && (!answer.is_half_told || fetched.is_trimmed()) {
+            pack(Frame::Fetched { fetched: *fetched });
+        }
         if has_more {
             let has_begun = has_begun || first.is_some();
             self.answers.push(to, Answer { left_bytes: left_bytes - bytes, has_begun, ..answer });
-        } else {
-            pack(Frame::Fetched { fetched: *fetched });
+        } else if awaits_floor && after < head {
+            work = work.max(DISK_POLL);
+            self.answers.push(to, Answer { is_half_told: true, ..answer });
         }
         context.outbox.extend((!datagram.is_empty()).then(|| (to, datagram.into())));
         let sent = context.outbox.range(waiting..).map(|(_, frames)| sealed_bytes(frames.len()));

@@ -102,6 +102,32 @@ fn a_slow_disk_is_read_for_peers_on_another_thread() {
 }
 
 #[test]
+fn a_slow_disk_gives_the_first_batch_alone_to_a_fetch_and_to_a_question() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut script = Script::default();
+    script.extend(&mut open(dir.path(), AMPLE_BYTES), 1, 1000, 600);
+    let log = open(dir.path(), AMPLE_BYTES);
+    let read = |pause, flow| {
+        let mut batches = Vec::new();
+        let outcome = log.read_promptly(NodeId(1), Sequence::ZERO, &mut |batch| {
+            std::thread::sleep(pause);
+            batches.push(batch);
+            flow
+        });
+        outcome.map(|_| batches).unwrap()
+    };
+    read(Duration::from_millis(3), ControlFlow::Break(()));
+    for flow in [ControlFlow::Continue(()), ControlFlow::Break(())] {
+        let mut batches = Vec::new();
+        wait_until(|| {
+            batches = read(Duration::ZERO, flow);
+            !batches.is_empty()
+        });
+        assert!(batches == script.chain(NodeId(1))[..1]);
+    }
+}
+
+#[test]
 fn an_own_batch_is_hidden_until_it_is_handed_over() {
     let dir = tempfile::tempdir().unwrap();
     let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
