@@ -14,14 +14,19 @@ read the roster in force. A node whose disk takes nothing keeps the ids in memor
 | Option | Verdict |
 |---|---|
 | Refuse a file with tables below its last line | Release 0.2.0 allowed such files, so a node that holds one would not start after the upgrade. |
-| Refuse a venue of one member at a first start | The manual's own example is such a file, and so is a trial venue of release 0.1.0. |
+| Refuse every file with no last comment at a first start | Files of release 0.1.0 have none, and nor have those that scripts write. |
 | **Judge every file by what the node remembers** | It needs no comment, and changes no format. |
 
-**Cost.** A member can no longer be dropped by deleting its table alone.
+That left a node with an empty data directory, which remembers nothing. If the cut file still lists a peer, the node [waits for peers that hold the same
+members](2.2-founding-roster.md). If it lists the node alone, two more guards apply. The node refuses such a file unless it has the last comment. And it listens for 5 s
+before it takes an order, and waits for as long as members that it does not know call it. The second guard also covers a file that looks whole: one with members below its last
+comment, or the founder's copy from the day when it was alone.
 
-**What is left.** A node with an empty data directory remembers nothing. If its file has no first comment, or has members below its last one, the first part of
-that file is byte for byte a valid file of an earlier release, so no reader can refuse the one and open the other. Files that the commands wrote are not
-affected, and neither are venues with signers. `crates/config/tests/in_force.rs` has the test of this open part.
+**Cost.** A member can no longer be dropped by deleting its table alone. A venue of one member takes 5 s to start while its log is empty, and its file needs the last comment
+if it is written by hand. A stranger who forges datagrams can prolong that start.
 
-**Tests.** `no_first_part_of_a_file_shrinks_the_venue_wherever_its_comments_stand` in `crates/config/tests/in_force.rs`, and
-`a_running_node_refuses_a_file_that_drops_a_member_even_if_its_disk_takes_nothing` in the node.
+**What cannot be fixed.** If the file looks whole, the disk is empty and no other member reaches the node for 5 s, then its files and all that it receives are those of a new venue of one.
+
+**Tests.** In `crates/config/tests/in_force.rs`, `no_first_part_of_a_file_shrinks_the_venue_wherever_its_comments_stand` and
+`a_new_disk_refuses_a_file_of_one_member_that_does_not_show_that_it_is_whole`. In the node, `a_running_node_refuses_a_file_that_drops_a_member_even_if_its_disk_takes_nothing`.
+In `crates/proto/tests/venue/old_rosters.rs`, `a_new_disk_whose_file_lists_it_alone_waits_while_the_other_members_call_it`, and the test of the open part after it.

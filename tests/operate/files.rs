@@ -34,7 +34,7 @@ fn commands_go_by_the_rosters_that_the_node_has_heard_of_or_fail() {
     assert!(venue.fails("posts borrow a c d --config b.toml").contains("no member is called"));
     assert!(venue.fails("venue list --config mistyped.toml").contains("mistyped.toml"));
 
-    assert!(venue.ok("venue export b-venue.toml --config b.toml").contains("wrote"));
+    assert!(venue.ok("venue export --config b.toml").contains("wrote"));
     assert!(venue.ok("venue export b-venue.toml --config b.toml").contains("up to date"));
     assert_eq!(venue.ok("validate --venue b-venue.toml"), venue.ok("validate --venue venue.toml"));
 

@@ -6,9 +6,10 @@ use std::path::{Path, PathBuf};
 use evencast_roster::{Chain, History, Refusal};
 
 use crate::file::FileError;
+use crate::node::log_dir_in;
 use crate::seats::Seats;
 use crate::signed::write_bare_chain;
-use crate::venue::{Venue, read_venue_file};
+use crate::venue::{Venue, check_first_sight, read_venue_file};
 
 /// Where a node keeps the newest roster that it has seen. It is a venue file like any other.
 pub fn kept_venue_file(data_dir: &Path) -> PathBuf {
@@ -48,7 +49,12 @@ pub fn history_for(chain: &Chain, offered: &Venue, path: &Path) -> Result<Histor
 pub fn read_venue_at_start(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileError>), FileError> {
     let (offered, kept_file) = (read_venue_file(path)?, kept_venue_file(data_dir));
     let Some(mut chain) = read_kept_chain(&kept_file)? else {
-        Seats::read(data_dir, &offered.roster)?.check(&offered.roster, path)?;
+        let seats = Seats::read(data_dir, &offered.roster)?;
+        seats.check(&offered.roster, path)?;
+        // Release 0.1.0 kept a log, and no seats.
+        if seats == Seats::default() && !log_dir_in(data_dir).exists() {
+            check_first_sight(path, &offered.roster)?;
+        }
         return Ok((offered, None));
     };
     check_same_venue(&chain, &offered, path).map_err(|cause| FileError::new(&kept_file, cause))?;

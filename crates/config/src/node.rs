@@ -109,6 +109,10 @@ impl LogConfig {
     }
 }
 
+pub(crate) fn log_dir_in(data_dir: &Path) -> PathBuf {
+    data_dir.join("log")
+}
+
 impl NodeConfig {
     /// A config with every default.
     pub fn new(
@@ -152,7 +156,7 @@ impl NodeConfig {
     }
 
     pub fn log_dir(&self) -> PathBuf {
-        self.data_dir.join("log")
+        log_dir_in(&self.data_dir)
     }
 
     /// Relative paths in the file are taken from the file's own directory.

@@ -63,7 +63,8 @@ impl Seats {
                  in retired_ids"
             )),
             (Some(member), Some(holder)) if !holder.is(member, roster) => Some(format!(
-                "the id {id} names the orders of {:?}, so {:?} needs a new id, and {id} belongs in retired_ids",
+                "the id {id} names the orders of {:?}, so {:?} needs a new id, and {id} belongs in retired_ids; if it \
+                 is the same firm with a new name and key, delete the file `members` in the node's data_dir",
                 holder.name, member.name
             )),
             (Some(member), _) if self.retired.contains(&id) => Some(format!(
@@ -98,6 +99,11 @@ impl Seats {
             // A second key that is taken back while the first stays was a rotation that was given up.
             if old.first().is_some_and(|first| !keys.contains(first)) {
                 ended_keys.extend(old.into_iter().filter(|key| !keys.contains(key)));
+            }
+            for former in roster.former_keys(*id).map(PublicKey::to_string) {
+                if !ended_keys.contains(&former) {
+                    ended_keys.push(former);
+                }
             }
             *seat = Some(Holder { name: name.clone(), keys, ended_keys });
         }

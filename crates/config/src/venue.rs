@@ -130,6 +130,19 @@ fn is_line(line: &str, wanted: &str) -> bool {
     line.trim_start_matches('\u{feff}').trim() == wanted
 }
 
+/// The first part of a longer file can list one member, whose node would then confirm orders on its own disk. So
+/// a node that remembers nothing needs a sign that such a file is whole.
+pub(crate) fn check_first_sight(path: &Path, roster: &Roster) -> Result<(), FileError> {
+    if roster.ids().len() != 1 || file::read_text(path)?.lines().any(|line| is_line(line, ENDING)) {
+        return Ok(());
+    }
+    let cause = format!(
+        "it lists only one member, and nothing shows that it was not cut short; if it is whole, add the last \
+         line {ENDING:?}"
+    );
+    Err(FileError::new(path, cause))
+}
+
 /// `text` between the two lines that show it to be whole.
 pub(crate) fn marked_whole(text: &str) -> String {
     let is_kept = |line: &&str| !is_line(line, OPENING) && !is_line(line, ENDING);

@@ -116,6 +116,25 @@ fn an_older_file_does_not_bring_a_revoked_key_back() {
 }
 
 #[test]
+fn an_older_file_does_not_bring_back_a_key_that_was_rotated_away_before_the_node_first_ran() {
+    let node = Node::new();
+    let (heading, old) = (node.heading(), SecretKey::from_bytes([1; 32]).public());
+    node.start(&format!("{heading}{}former_keys = ['{old}']\n{ENDING}", member(1, "a", 2))).unwrap();
+    node.refuses(&format!("{heading}{}{ENDING}", member(1, "a", 1)), "a key never comes back");
+}
+
+#[test]
+fn a_node_that_missed_a_new_name_and_a_revocation_is_told_how_to_go_on() {
+    let node = Node::new();
+    let heading = node.heading();
+    let with = |name, key| format!("{heading}{}{ENDING}", member(1, name, key));
+    node.start(&with("a", 1)).unwrap();
+    node.refuses(&with("renamed", 2), "delete the file `members`");
+    fs::remove_file(node.path("members")).unwrap();
+    node.start(&with("renamed", 2)).unwrap();
+}
+
+#[test]
 fn the_ids_that_the_second_release_kept_still_guard_a_venue_with_no_signers() {
     let (node, whole) = (Node::new(), of_release_2("unsigned.toml"));
     fs::write(node.path("members"), of_release_2("ams/members")).unwrap();
@@ -159,9 +178,14 @@ fn no_flipped_bit_in_the_kept_rosters_changes_the_venue() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 4.1")]
-fn a_new_disk_refuses_the_first_part_of_a_file_with_no_comments() {
+fn a_new_disk_refuses_a_file_of_one_member_that_does_not_show_that_it_is_whole() {
     let whole = include_str!("../fixtures/venue-0.1.0.toml");
+    let first_part = &whole[..whole.rfind("[[member]]").unwrap()];
     assert_eq!(Node::new().start(whole).unwrap().roster.ids().len(), 2);
-    assert!(Node::new().start(&whole[..whole.rfind("[[member]]").unwrap()]).is_err(), "open bug 4.1");
+    Node::new().refuses(first_part, "nothing shows that it was not cut short");
+    Node::new().start(&format!("{first_part}{ENDING}").replace('\n', "\r\n")).unwrap();
+
+    let of_release_1 = Node::new();
+    fs::create_dir(of_release_1.path("log")).unwrap();
+    of_release_1.start(first_part).unwrap();
 }

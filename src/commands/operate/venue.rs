@@ -56,11 +56,11 @@ enum Action {
     List,
     /// Write the newest roster to a new file, with all the rosters before it, such as for a new member
     ///
-    /// Given the venue file itself, it brings that file up to date.
+    /// Given no file, or the venue file itself, it brings the venue file up to date.
     Export {
-        file: PathBuf,
+        file: Option<PathBuf>,
         /// Write only what is in force, with no signatures. Edit it, and hand it to `propose from`
-        #[arg(long)]
+        #[arg(long, requires = "file")]
         editable: bool,
     },
     /// Ask a running node who is served late, and say which facts would help and what to ask the provider
@@ -138,7 +138,9 @@ impl Args {
                 changed(edit.apply(path, VenueEdit::open)?, tells_missing)?
             }
             Action::List => list::everything(&files.newest()?),
-            Action::Export { file, editable } => export(&files, &file, editable)?,
+            Action::Export { file, editable } => {
+                export(&files, file.as_ref().unwrap_or(&files.venue), editable)?
+            }
             Action::Suggest(args) => return args.run(&files.newest()?.roster),
             Action::Propose { out, change } => return change.run(&files, &out),
             Action::Review { proposal, no_probes, json } => {

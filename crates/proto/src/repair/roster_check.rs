@@ -75,10 +75,15 @@ impl RosterCheck {
         self.others = self.answers.iter().filter(|it| it.print.terms != context.roster_print.terms).count();
     }
 
-    /// Without signers the venue file is the roster. A member that is alone has nobody to ask, so it always listens.
+    /// A member that is alone has nobody to ask, so it listens. Without signers the venue file is the roster, and is
+    /// doubted only if it lists no peer and the log is empty, since it may then be old or cut short.
     fn listens(&self, context: &Context) -> bool {
-        context.roster.has_signers()
-            && (context.peer_count() == 0 || self.is_blank && !context.roster_print.is_sure)
+        let is_alone = context.peer_count() == 0;
+        if context.roster.has_signers() {
+            is_alone || self.is_blank && !context.roster_print.is_sure
+        } else {
+            is_alone && self.is_blank
+        }
     }
 
     pub fn hears_strangers(&self, context: &Context) -> bool {

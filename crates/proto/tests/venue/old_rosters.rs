@@ -56,6 +56,34 @@ fn founders_that_all_have_new_disks_wait_while_later_members_call_them() {
 }
 
 #[test]
+fn a_new_disk_whose_file_lists_it_alone_waits_while_the_other_members_call_it() {
+    let mut net = Net::new(4, 7).started();
+    let mut orders = net.publish(0, 1, 10, ms(500));
+    let whole = std::mem::replace(&mut net.roster, roster(vec![member(0)], Rules::default()));
+    replace_disk(&mut net, 0);
+    for _ in 0..600 {
+        net.run(ms(100));
+        assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp));
+    }
+    net.set_roster(whole);
+    net.wait_until_open();
+    orders.extend(net.publish(0, 1, 10, ms(2000)));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
+#[should_panic(expected = "open bug 4.1")]
+fn a_new_disk_whose_file_lists_it_alone_takes_no_order_while_it_is_cut_off() {
+    let mut net = Net::new(4, 7).started();
+    net.roster = roster(vec![member(0)], Rules::default());
+    split(&mut net, &[&[1, 2, 3]]);
+    net.run(ms(200));
+    replace_disk(&mut net, 0);
+    net.run(ms(10_000));
+    assert!(net.submit(0, 1, b"order").is_err(), "open bug 4.1");
+}
+
+#[test]
 fn a_sole_founder_starts_and_stops_taking_orders_once_it_hears_of_later_members() {
     let mut net = Net::new(3, 3);
     net.roster = signed(0, 1);

@@ -194,11 +194,14 @@ fn a_late_node_that_was_given_another_order_of_the_same_number_gets_the_confirme
 fn a_publisher_whose_opening_is_refused_stops_taking_orders_and_goes_back_at_its_next_start() {
     let mut net = Net::new(5, 8).started();
     let mut orders = net.publish(0, 2, 10, ms(500));
-    // It runs once on an empty disk, with a roster that lists it alone.
+    // It runs once on an empty disk, with a roster that lists it alone, and hears nobody.
+    split(&mut net, &[&[1, 2, 3, 4]]);
+    net.run(ms(200));
     let whole = std::mem::replace(&mut net.roster, roster(vec![member(0)], Rules::default()));
     replace_disk(&mut net, 0);
     net.wait_until_open();
     net.publish(0, 1, 10, ms(500));
+    heal(&mut net);
     net.set_roster(whole);
     net.publish(0, 1, 10, ms(8000));
     assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp));
