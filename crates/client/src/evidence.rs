@@ -136,11 +136,12 @@ mod verify {
                 instant: batch.header().instant,
                 orders: orders.collect(),
             };
-            // A change of key that no roster has numbered counts from the newest one.
-            let has_come = |roster_number: u32| roster_number.min(roster.number()) <= number;
             match span.end {
-                _ if !has_come(span.from) => Err(EvidenceError::KeyTooNew(span.from)),
-                Some(end) if has_come(end.roster) => Err(EvidenceError::KeyEnded(verified.into())),
+                _ if span.from > number => Err(EvidenceError::KeyTooNew(span.from)),
+                // An end that no roster has numbered counts from the newest one.
+                Some(end) if end.roster.min(roster.number()) <= number => {
+                    Err(EvidenceError::KeyEnded(verified.into()))
+                }
                 _ => Ok(verified),
             }
         }

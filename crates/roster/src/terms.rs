@@ -340,7 +340,10 @@ impl Terms {
         } else {
             let new = self.unused(rotation.to)?;
             self.entry(id)?.member.keys.push(new);
-            self.key_spans.push(KeySpan::open(NodeId(id), new, number));
+            // Under release 0.2.0 a member used its new key at once, and no roster says since when.
+            let old = self.key_spans.iter().rfind(|it| it.key == from);
+            let since = old.filter(|_| self.founding == Founding::Unsigned).map_or(number, |it| it.from);
+            self.key_spans.push(KeySpan::open(NodeId(id), new, since));
             self.replacements
                 .iter_mut()
                 .rfind(|it| it.member.0 == id)

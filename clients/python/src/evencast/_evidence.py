@@ -91,9 +91,9 @@ def verify_batch(batch: bytes, venue_file: str | os.PathLike[str], *, roster: in
         )
     is_former_key = span.end is not None and span.end.cause == "rotated"
     verified = Verified(publisher, span.key, is_former_key, instant_ns, orders, span.end)
-    # A change of key that no roster has numbered counts from the newest one.
-    if min(span.first, keys.number) > number:
+    if span.first > number:
         raise NoEvidence(f"the key that signed the batch came only with roster {span.first}")
+    # An end that no roster has numbered counts from the newest one.
     if span.end and min(span.end.roster, keys.number) <= number:
         raise KeyEnded(verified)
     return verified

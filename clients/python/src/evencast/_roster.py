@@ -61,6 +61,7 @@ class Keys:
     spans: list[Span]
     digests: list[bytes]
     """Of each roster, the founding first. A venue with no signers has none."""
+    is_signed_founding: bool = False
 
     def apply(self, number: int, change: Table) -> None:
         match change:
@@ -72,7 +73,9 @@ class Keys:
                 self._end(member, KeyEnd(number, "replaced"))
                 self.spans.append(Span(member, key.lower(), number))
             case {"do": "rotate", "rotation": {"member": member, "to": key, "by_old": _}}:
-                self.spans.append(Span(member, key.lower(), number))
+                # Under release 0.2.0 a member used its new key at once, and no roster says since when.
+                since = number if self.is_signed_founding else self.valid(member)[0].first
+                self.spans.append(Span(member, key.lower(), since))
             case {"do": "rotate", "rotation": {"member": member}}:
                 self.valid(member)[0].end = KeyEnd(number, "rotated")
 
@@ -130,6 +133,7 @@ def _replay(venue: Table) -> Keys:
     signers, is_signed_founding = _signers(venue["signers"]), venue["signers"].get("signed_founding", False)
     previous = founding = _founding_digest(venue, keys.venue, is_signed_founding)
     keys.digests.append(founding)
+    keys.is_signed_founding = is_signed_founding
     for number, amendment in enumerate(venue.get("amendment", []), 1):
         changes = [_change(it) for it in amendment.get("change", [])]
         previous = _digest("evencast roster amendment 1", [number, previous.hex(), changes])

@@ -98,7 +98,8 @@ fn the_signers_enact_only_a_rotation_that_the_member_has_asked_for() {
     let roster = chain.terms().roster();
     let spans = roster.key_spans(me).iter().map(|it| (it.key, it.from, it.end));
     let end = Some(KeyEnd { roster: 2, cause: Ending::Rotated });
-    assert!(spans.eq([(key(1).public(), 0, end), (key(9).public(), 1, None)]));
+    // In a venue of release 0.2.0, the member may have used the new key before any roster listed it.
+    assert!(spans.eq([(key(1).public(), 0, end), (key(9).public(), 0, None)]));
 }
 
 #[test]
