@@ -15,11 +15,15 @@ Every error of the command became status 1, which also means that the order was 
 A retry waits for its node until its timeout, and whatever keeps it from being sent makes it unknown. An outcome that cannot be printed goes to
 standard error, and the status speaks of the orders alone. The printing has its own thread, so a stalled reader holds up neither retries nor signals.
 
-## A lead that was not followed
+## A last line that was cut short
 
-`publish` takes a last line with no line end for an order, so a producer that dies in the middle of a line can publish part of one. The command cannot
-tell that from a file that was saved without a last line end and piped in, which works today and has a test. It is unchanged.
+`publish` also took a last line with no line end for an order, so a producer that died in the middle of `buy 100` could publish `buy 1`. The command cannot learn how the
+writer of its pipe ended. So it now sends such a line only if standard input is a regular file, which editors often save without a last line end. Otherwise it names the line and
+the two ways to send it, and exits with 1.
+
+That costs `printf buy | evencast publish`, and `cat FILE |` for a file with no last line end. Refusing such a file under `< FILE` too would also catch a copy that broke off,
+but it would reject far more whole files than cut ones.
 
 ## Tests
 
-`test_exit_status_1_is_never_said_of_an_order_that_may_be_published` in clients/python/tests.
+`test_exit_status_1_is_never_said_of_an_order_that_may_be_published` and `test_a_last_line_with_no_end_is_an_order_only_in_a_file`, in clients/python/tests.

@@ -84,3 +84,14 @@ def test_exit_status_1_is_never_said_of_an_order_that_may_be_published(node: Sta
         1,
         3,
     ]
+
+
+def test_a_last_line_with_no_end_is_an_order_only_in_a_file(node: StandIn, tmp_path: Path) -> None:
+    command, path = [BINARY, "publish", "--api", node.endpoint], tmp_path / "orders.txt"
+    path.write_bytes(b"buy 100 at 99\nsell 1")
+    piped = subprocess.run(command, input=path.read_bytes(), capture_output=True, timeout=PATIENCE_S)
+    assert (piped.returncode, piped.stdout.count(b"confirmed")) == (1, 1)
+    assert b"line 2: it has no line end" in piped.stderr
+    with path.open() as file:
+        saved = subprocess.run(command, stdin=file, capture_output=True, timeout=PATIENCE_S)
+    assert (saved.returncode, saved.stdout.count(b"confirmed")) == (0, 2)

@@ -51,7 +51,7 @@ def test_a_stock_websocket_client_trades(venue: Venue) -> None:
 
 
 def test_the_commands_publish_and_resume(venue: Venue, tmp_path: Path) -> None:
-    status, outcomes = run(venue, 0, "publish", "--json", lines="one\r\ntwo\x1b[2J\n\nthree")
+    status, outcomes = run(venue, 0, "publish", "--json", lines="one\r\ntwo\x1b[2J\n\nthree\n")
     assert (status, [json.loads(line)["type"] for line in outcomes]) == (0, ["confirmed"] * 3)
     resume = ["subscribe", "--from", "beginning", "--cursor", str(tmp_path / "cursor.json")]
     texts = [[line.split()[-1] for line in run(venue, 1, *resume, "--count", n)[1]] for n in "21"]
@@ -65,7 +65,7 @@ def test_the_command_and_the_library_resume_from_each_others_cursors(venue: Venu
     with Subscriber(venue.unix(1)) as subscriber:
         # Bare positions.
         path.write_text(json.dumps({"cursor": subscriber.cursor, "version": 1}))
-    assert run(venue, 0, "publish", lines="a\nb\nc")[0] == 0
+    assert run(venue, 0, "publish", lines="a\nb\nc\n")[0] == 0
     assert run(venue, 1, *resume)[1][0].endswith(" a")
     with Subscriber(venue.unix(2), start=json.loads(path.read_text())) as subscriber:
         assert next(subscriber.orders()).data == b"b"

@@ -4,6 +4,7 @@ use std::ffi::OsString;
 use std::fs::File;
 use std::future::ready;
 use std::io::{self, BufRead, BufReader, Read, Write};
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -27,6 +28,8 @@ Examples:
   evencast publish --id 7f3a 'buy 10 at 99'       under an id of your own
   evencast publish --retry 7f3a 'buy 10 at 99'    after an unknown outcome
   evencast publish --rate 1000 < orders.txt       one order for each line
+
+In a pipe, the last line needs its line end too, since its writer may have died.
 
 While the node is catching up, surveying, cut off or overloaded, orders wait for it
 in turn, until their timeout. Shorten that for orders that go stale, or pass --fail-fast.
@@ -148,7 +151,7 @@ impl Args {
             match (order, file) {
                 (Some(order), _) => send(Ok(order.into_vec())),
                 (_, Some(path)) => send(read_order(&path).with_context(|| path.display().to_string())),
-                _ => read_lines(io::stdin().lock(), |order| send(Ok(order)))
+                _ => read_lines(io::stdin().lock(), has_producer(), |order| send(Ok(order)))
                     .map_or_else(|e| send(Err(e)), |()| true),
             }
         });
@@ -297,8 +300,18 @@ fn read_order(path: &Path) -> io::Result<Vec<u8>> {
     Ok(order)
 }
 
+/// Whether a program writes standard input while it is read. The input then ends wherever that program dies.
+fn has_producer() -> bool {
+    let file = io::stdin().as_fd().try_clone_to_owned().map(File::from);
+    !file.and_then(|it| it.metadata()).is_ok_and(|it| it.is_file())
+}
+
 /// Line ends, blank lines and a byte order mark are no part of any order.
-fn read_lines(mut input: impl BufRead, mut send: impl FnMut(Vec<u8>) -> bool) -> anyhow::Result<()> {
+fn read_lines(
+    mut input: impl BufRead,
+    has_producer: bool,
+    mut send: impl FnMut(Vec<u8>) -> bool,
+) -> anyhow::Result<()> {
     const ROOM_BYTES: u64 = MAX_ORDER_BYTES as u64 + 8;
     for number in 1_u64.. {
         let mut line = Vec::new();
@@ -315,7 +328,13 @@ fn read_lines(mut input: impl BufRead, mut send: impl FnMut(Vec<u8>) -> bool) ->
         };
         let order = text.trim_start_matches('\u{feff}').trim_end_matches(['\r', '\n']);
         ensure!(!order.contains('\r'), stop("a carriage return that does not end the line".into()));
-        if !order.trim().is_empty() && !send(order.into()) {
+        if order.trim().is_empty() {
+            continue;
+        }
+        let unfinished =
+            "it has no line end, so it may be cut short (end the line, or give a whole file with `< FILE`)";
+        ensure!(text.ends_with(['\r', '\n']) || !has_producer, stop(unfinished.into()));
+        if !send(order.into()) {
             break;
         }
     }
@@ -328,7 +347,7 @@ mod tests {
 
     fn lines(input: &[u8]) -> (Vec<Vec<u8>>, Option<String>) {
         let mut orders = Vec::new();
-        let outcome = read_lines(input, |order| {
+        let outcome = read_lines(input, false, |order| {
             orders.push(order);
             true
         });
