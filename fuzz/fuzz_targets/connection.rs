@@ -28,7 +28,6 @@ static SERVER: LazyLock<Mutex<(Link, Log, TempDir)>> = LazyLock::new(|| {
         credential: None,
         node,
         roster,
-        may_lack_rosters: false,
     };
     Mutex::new((evencast_api::start(settings, log.reader(), || ()).unwrap(), log, dir))
 });

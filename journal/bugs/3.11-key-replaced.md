@@ -17,12 +17,12 @@ connection only.
 Release 0.3.0 had mended all but the deleted file. It also made a bar last for life, so `equivocated` stays true, and that script's set-up can no
 longer be reached.
 
-A node of a signed venue that starts with a log and no rosters.toml now opens no subscription until it has caught up.
+At first, a node that started with a log and no rosters.toml opened no subscription until it had caught up. But it wrote the file again at once, so a second restart
+ended the wait, and an old copy of the file never began one.
 
-## What is left
-
-If that node is restarted again before it has caught up, it has a rosters.toml once more, and does not wait.
+The node now asks the log instead. Holders follow each other along a chain, so it checks the last batch of each against every key that its rosters have listed for that
+member. If one fails, subscriptions wait until the node has caught up. That costs a node with signers one signature check for each publisher at a start.
 
 ## Tests
 
-`a_node_that_may_lack_rosters_starts_no_subscription_until_it_has_caught_up`, and holders.rs, in crates/api/tests/server.
+`at_every_start_on_a_roster_that_lacks_a_holder_subscriptions_wait_until_the_node_has_caught_up`, and the rest of holders.rs, in crates/api/tests/server.

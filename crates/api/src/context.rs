@@ -20,6 +20,7 @@ pub struct Context {
     pub log: Reader,
     pub silences: Listener,
     pub roster: Arc<ArcSwap<Roster>>,
+    /// Subscriptions then wait until the node has caught up.
     pub may_lack_rosters: bool,
     pub encoded: Arc<Encoded>,
     pub registry: Registry,

@@ -172,6 +172,20 @@ impl Holders {
     }
 }
 
+/// Whether the log may hold orders of a holder whom `roster` does not know, as after the loss of `rosters.toml`. Such a
+/// holder, or a later one, has signed the last batch of that chain.
+pub fn is_roster_behind_log(roster: &Roster, log: &Reader) -> bool {
+    let is_unknown = |batch: Batch| {
+        let publisher = batch.header().publisher;
+        let spans = roster.key_spans(publisher);
+        // No roster has the keys of a member that left before the venue had signers.
+        let left_early = spans.is_empty() && roster.retired_ids().contains(&publisher);
+        let keys = spans.iter().rev().map(|span| &span.key);
+        !left_early && !batch.receipt().is_signed_by::<Production>(roster.name(), keys)
+    };
+    roster.has_signers() && log.tail().0.into_iter().filter_map(|(id, _)| log.last(id)).any(is_unknown)
+}
+
 /// The batches before `next`, the latest first, back to the opening of their epoch or far enough. The last few would not
 /// do. A new holder signs again what the old one held back, and another node may have the old signature.
 fn look_back(log: &Reader, publisher: NodeId, next: Sequence) -> Result<Vec<Batch>, Unreadable> {

@@ -13,6 +13,7 @@ use mio::{Events, Interest, Poll, Token};
 use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::context::Context;
+use crate::holders::is_roster_behind_log;
 use crate::http::Gate;
 use crate::mail::Question;
 use crate::room;
@@ -64,8 +65,8 @@ impl Server {
             tally: Arc::clone(&shared.tally),
             roster: Arc::clone(&shared.roster),
             silences: silence::Listener::new(log.clone(), Instant::now()),
+            may_lack_rosters: is_roster_behind_log(&settings.roster, &log),
             log,
-            may_lack_rosters: settings.may_lack_rosters,
             encoded: Arc::default(),
             registry: poll.registry().try_clone()?,
             welcome: Welcome { version: VERSION, node: settings.node, venue: settings.roster.name().into() },

@@ -14,9 +14,6 @@ pub struct Settings {
     pub node: NodeId,
     /// The one in force at the start. A client may subscribe before the core has begun to run.
     pub roster: Arc<Roster>,
-    /// The log may hold orders of holders whom that roster does not know, so subscriptions wait until the node has
-    /// caught up.
-    pub may_lack_rosters: bool,
 }
 
 #[derive(Debug, thiserror::Error)]

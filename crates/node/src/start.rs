@@ -45,8 +45,6 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     let dispatch =
         Dispatch::new(plan, Arc::clone(&shared), parts.on_burst).context("cannot start a sending thread")?;
     let log = open_log(config, roster.name(), me, &dispatch)?;
-    let has_lost_rosters =
-        venue.succession.is_some() && !evencast_config::kept_venue_file(&config.data_dir).exists();
     venue.remember();
     venue.update_own_entry(&member);
     let settings = evencast_api::Settings {
@@ -54,7 +52,6 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
         credential: config.api.credential()?,
         node: me,
         roster: Arc::clone(&roster),
-        may_lack_rosters: has_lost_rosters && !log.reader().tail().0.is_empty(),
     };
     let for_api = Arc::clone(&shared);
     let link = evencast_api::start(settings, log.reader(), move || for_api.waker.wake())?;

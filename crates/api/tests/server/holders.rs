@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use evencast_client::{Connection, Event, Message, NodeId, Positions, Request};
+use evencast_client::{Connection, Event, Health, Message, NodeId, OrderId, Positions, Request};
 use evencast_proto::batch::Batch;
-use evencast_types::{Replacement, Roster};
+use evencast_types::{KeySpan, Replacement, Roster};
 
 use crate::damage::{damage, mend};
 use crate::rig::{Chain, Rig, handed_over, key};
@@ -143,4 +143,28 @@ async fn damage_behind_a_cursor_has_no_holder_told_again() {
     while !matches!(connection.receive().await.unwrap(), Message::Subscribed { .. }) {}
     mend(&rig, &batches);
     assert_eq!(told(&mut connection, 2_599).await, []);
+}
+
+#[tokio::test]
+async fn at_every_start_on_a_roster_that_lacks_a_holder_subscriptions_wait_until_the_node_has_caught_up() {
+    let mut rig = Rig::unix();
+    append(&rig, epoch(&mut Chain::new(1), 2, 2_000, 1));
+    let unsigned = Roster::clone(&rig.settings.roster);
+    for (id, known_key, must_wait) in [(1, 1, true), (2, 1, true), (3, 2, false)] {
+        let spans = vec![KeySpan::open(PUBLISHER, key(known_key).public(), 0)];
+        rig.settings.roster = Arc::new(unsigned.clone().with_history(0, spans));
+        rig.restart();
+        let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
+        connection.send(&Request::Subscribe { from: None });
+        connection.send(&Request::Publish { id: OrderId(id), order: "buy".into() });
+        let mut has_caught_up = false;
+        loop {
+            match connection.receive().await.unwrap() {
+                Message::Confirmed { .. } => rig.core().link().set_health(Health::GOOD),
+                Message::Event(Event::Health(health)) => has_caught_up = health.caught_up,
+                Message::Subscribed { .. } => break assert_eq!(has_caught_up, must_wait),
+                _ => {}
+            }
+        }
+    }
 }

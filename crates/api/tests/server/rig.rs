@@ -64,13 +64,7 @@ impl Rig {
                 .unwrap();
         let credential = credential.map(String::from);
         let roster = Arc::new(Roster::new(venue, [0; 32], Rules::default(), Vec::new(), Vec::new()).unwrap());
-        let settings = Settings {
-            listen: vec![endpoint(directory.path())],
-            credential,
-            node: ME,
-            roster,
-            may_lack_rosters: false,
-        };
+        let settings = Settings { listen: vec![endpoint(directory.path())], credential, node: ME, roster };
         let link = evencast_api::start(settings.clone(), log.reader(), || {}).unwrap();
         let target = Target {
             endpoint: link.endpoints()[0].clone(),

@@ -276,25 +276,6 @@ async fn a_gap_does_not_hide_an_abandonment() {
 }
 
 #[tokio::test]
-async fn a_node_that_may_lack_rosters_starts_no_subscription_until_it_has_caught_up() {
-    let mut rig = Rig::unix();
-    rig.settings.may_lack_rosters = true;
-    rig.restart();
-    let (mut connection, _) = Connection::open(&rig.target).await.unwrap();
-    connection.send(&Request::Subscribe { from: None });
-    connection.send(&Request::Publish { id: OrderId(1), order: "buy".into() });
-    let mut has_caught_up = false;
-    loop {
-        match connection.receive().await.unwrap() {
-            Message::Confirmed { .. } => rig.core().link().set_health(evencast_client::Health::GOOD),
-            Message::Event(Event::Health(health)) => has_caught_up = health.caught_up,
-            Message::Subscribed { .. } => break assert!(has_caught_up),
-            _ => {}
-        }
-    }
-}
-
-#[tokio::test]
 async fn a_publisher_that_stopped_before_the_subscriber_came_is_reported() {
     let rig = Rig::unix();
     rig.append(handed_over(Chain::new(8).open(100, [1], b"x")));
