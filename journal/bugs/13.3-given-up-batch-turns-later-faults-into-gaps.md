@@ -10,7 +10,8 @@ docs/log-format.md says that a read which fails is never taken for retention, an
 
 A node loses both copies of an unconfirmed batch, and rightly gives it up. While it runs on, a bit flips in an earlier batch of that chain, which is
 confirmed and which every peer holds. The node asks nobody, says `disk_ok`, and its subscribers miss that order. Without the first loss, the same
-bit is mended. By reading, a read error that would pass goes the same way.
+bit is mended. One run showed the same with a bit that flipped while the node was stopped. By reading,
+a read error that would pass goes the same way.
 
 ## The cause
 

@@ -1,0 +1,24 @@
+# 13.7: Damage to the batch just before a gap is never mended, though peers hold that batch
+
+The third tester of the operator's tools, a model, found it. Its grade is Loss.
+
+## The promise
+
+docs/log-format.md says that subscribers get a `gap` only if no peer can give a batch back. docs/guarantees.md says that a confirmed order reaches
+every subscriber.
+
+## How it shows
+
+A publisher loses both copies of an unconfirmed batch, so every node has a gap in its chain. At one node, a bit then flips in the confirmed batch just
+before that gap. After a restart that node leaves the order out, and says `disk_ok`, while its peers still show it. A bit in the batch before is mended.
+It shows at the publisher too.
+
+## The cause
+
+This is by reading. At a peer, the batch after a gap has no link back, and names a batch that nobody has. So `Shared::follow_chains_across` in
+crates/store/src/damage.rs opens no hole, and the gap just begins one batch sooner. It is the mistake of bug 9.20, at a gap instead of a chain's end.
+
+At the publisher, one hole spans both batches. The peers' heads now lie beyond it, and `Server::send_slice` in crates/proto/src/repair/serve.rs gives
+nothing for a `FetchBack` that begins inside a gap. So `Round::agreed_offer` in mend.rs has no offer, and the whole hole is given up.
+
+`tests/open_bugs/operator_finds/damage-just-before-a-gap-is-never-mended.py` shows it, and with `NODE=4` at the publisher.
