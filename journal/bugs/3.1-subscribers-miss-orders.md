@@ -35,6 +35,9 @@ own.
 Bare positions get a gap, and not the revived orders. Showing everything from 262,144 orders back would have doubled confirmed orders instead. Closing
 the connection on positions from another venue was rejected, since a publisher that continues two epochs could then end other members' subscribers.
 
+No node can do better. A position is one number in the lost epoch, and it is the same whether that epoch branched off before the revived orders or after them. A node that never saw the
+epoch must show them to both subscribers or to neither. Nor can a number hold the ids that mark a repeat.
+
 In the simulator, four seeds with a revival and bare positions now miss no order without a gap. They still get gaps and unmarked repeats, which
 `bare_positions_get_revived_orders_and_marked_repeats` among the checker's seeds shows, as a test that is expected to fail.
 

@@ -21,10 +21,12 @@ On the Unix socket, a credential that is shown is checked, and one is demanded o
 
 The API's thread wakes twice a second even with no clients, and reads each record once.
 
-A proxy that leaves no trace cannot be told from a local client, which needs no credential. The API is still not encrypted, which would be a new
+A proxy that leaves no trace cannot be told from a local client, which needs no credential. To ask every client on the socket would
+shut out programs that follow the manual of release 0.2.0. The API is still not encrypted, which would be a new
 feature.
 
 ## Tests
 
 `a_publisher_that_stopped_before_the_subscriber_came_is_reported` and
 `a_proxy_in_front_of_the_unix_socket_needs_the_credential_and_a_local_client_does_not`, in crates/api.
+The last two tests in its guards.rs show the open parts.

@@ -16,7 +16,9 @@ with no signers, a node refuses an older file that brings a revoked key back.
 I considered letting rosters travel outside sessions, so that any member could submit. That would let strangers spend a node's time on signatures, which
 [an earlier change](../rekey-by-request.md) had just ended.
 
-Orders that witnesses took from a thief before the revocation still stand. They were confirmed, and nothing tells them from the member's own.
+Orders that witnesses took from a thief before the revocation still stand. They were confirmed, and nothing tells them from the member's own. To withdraw them, a revocation would have to
+name a place in the chain, and signers could then undo any member's confirmed orders. That would break a stronger promise.
 
 **Tests.** `tests/operate/proposals.rs`, `a_stopped_node_is_not_left_alone_with_the_roster_that_changes_its_key` in `tests/operate/files.rs`, and
 `an_older_file_does_not_bring_a_revoked_key_back` in `crates/config/tests/in_force.rs`. The sync was checked with strace, and has no test.
+`a_revocation_withdraws_what_a_thief_had_published` in `crates/proto/tests/venue/old_rosters.rs` shows the open part.

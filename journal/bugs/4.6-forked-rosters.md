@@ -13,5 +13,9 @@ roster which does not follow its own steps back through the peer's chain, one fe
 A signer who means to sign twice can delete the list. So the default threshold now makes any two sets of signers share two, from four signers up: 4 of 5 where it
 was 3 of 5. With three signers, only 3 of 3 would do that, and then one could freeze the venue. There one dishonest signer can still cause a fork, if the other two sign rival proposals.
 
+No threshold mends that. If one signer cannot freeze a venue of three, then two are enough, and two pairs can share just the dishonest one. Nodes cannot choose between the two
+rosters either, since each may meet only one for as long as a cut lasts. A default of 3 of 3 would trade a fork that needs a liar, and raises the alarm, for a venue that one lost key freezes for good.
+
 **Tests.** `crates/roster/tests/rosters/forks.rs`, `by_default_no_one_of_four_or_more_signers_can_fork_or_freeze_the_venue` beside it, and
 `a_key_signs_one_roster_of_a_number_by_whatever_name_and_however_many_at_once` in `tests/operate/proposals.rs`.
+`one_of_three_signers_cannot_fork_the_roster` in forks.rs shows the open part.

@@ -13,7 +13,9 @@ That was not enough. Release 0.3.0 called a false link unsettled whenever the si
 suspect, which fails the review. That finding arose for none of 180 true sites in each of three simulated profiles.
 It did arise on real routers, for a true fact and a signer whose own router hangs below the applicant's. That one case is still called unsettled.
 
-A venue still has no signers unless its founders name them, and probes still cannot prove a fact.
+A venue still has no signers unless its founders name them, and probes still cannot prove a fact. The manual founds every real venue with signers, by `join --signer`. A node could refuse
+all others, but the venue files of both releases must still open, and most have none. The config's `signed_only` does that for an operator who wants it.
 
 **Tests.** `facts_that_a_member_gets_by_a_rule_or_from_a_wider_prefix_are_asked_about` in `tests/operate/proposals.rs`, and
 `a_long_last_link_that_a_signer_nearby_does_not_pass_stands_against_signing` in `testbed/world/tests/admission.rs`.
+`in_a_new_venue_whoever_edits_the_file_cannot_replace_a_members_key` in `crates/config/tests/in_force.rs` shows the open part.

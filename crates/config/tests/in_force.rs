@@ -189,3 +189,12 @@ fn a_new_disk_refuses_a_file_of_one_member_that_does_not_show_that_it_is_whole()
     fs::create_dir(of_release_1.path("log")).unwrap();
     of_release_1.start(first_part).unwrap();
 }
+
+#[test]
+#[should_panic(expected = "open bug 4.8")]
+fn in_a_new_venue_whoever_edits_the_file_cannot_replace_a_members_key() {
+    let node = Node::new();
+    let rest = node.heading() + &member(1, "a", 1);
+    node.start(&format!("{rest}{}{ENDING}", member(2, "b", 2))).unwrap();
+    assert!(node.start(&format!("{rest}{}{ENDING}", member(2, "b", 9))).is_err(), "open bug 4.8");
+}

@@ -189,3 +189,25 @@ async fn a_full_node_names_its_limit_and_still_answers_operators() {
     until(|| rig.core().link().connections() == 0).await;
     assert!(Connection::open(&rig.target).await.is_ok());
 }
+
+#[tokio::test]
+#[should_panic(expected = "open bug 3.16")]
+async fn whoever_is_on_the_path_cannot_read_the_credential() {
+    let tap = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = evencast_client::Endpoint::Tcp(tap.local_addr().unwrap());
+    let target = Target { credential: Some(CREDENTIAL.into()), ..Target::new(endpoint) };
+    tokio::spawn(async move { Connection::open(&target).await.is_ok() });
+    let mut seen = Vec::new();
+    tap.accept().await.unwrap().0.read_to_end(&mut seen).await.unwrap();
+    assert!(!seen.windows(CREDENTIAL.len()).any(|it| it == CREDENTIAL.as_bytes()), "open bug 3.16");
+}
+
+/// A proxy that only passes bytes on looks like this client.
+#[tokio::test]
+#[should_panic(expected = "open bug 3.16")]
+async fn a_proxy_that_leaves_no_trace_is_asked_for_the_credential() {
+    let mut rig = Rig::unix();
+    rig.settings.credential = Some(CREDENTIAL.into());
+    rig.restart();
+    assert!(Connection::open(&rig.target).await.is_err(), "open bug 3.16");
+}

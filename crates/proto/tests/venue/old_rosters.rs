@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use evencast_proto::Store;
 use evencast_types::{Ending, KeyEnd, KeySpan, Member, Refusal, Roster, Rules};
 
 use crate::faults::{heal, replace_disk, split};
@@ -149,4 +150,19 @@ fn members_that_are_admitted_together_get_the_orders_of_one_that_left_before() {
     (4..11).for_each(|node| net.start(node));
     net.run(ms(10_000));
     net.assert_everyone_has(0, &orders);
+}
+
+#[test]
+#[should_panic(expected = "open bug 4.4")]
+fn a_revocation_withdraws_what_a_thief_had_published() {
+    let mut net = Net::new(5, 8).started();
+    // The thief runs the member's key on a disk of its own.
+    replace_disk(&mut net, 0);
+    net.wait_until_open();
+    let stolen = net.publish(0, 1, 10, ms(1000))[0];
+    crate::keys::revoke(&mut net);
+    replace_disk(&mut net, 0);
+    net.wait_until_open();
+    net.run(ms(5000));
+    assert!(net.core(1).store().jump_over(id(0), stolen.0 + 1).is_some(), "open bug 4.4");
 }

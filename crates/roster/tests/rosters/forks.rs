@@ -45,3 +45,14 @@ fn a_roster_is_passed_on_only_once_a_member_holds_it() {
     amend(&mut chain, vec![Change::Reseed { seed: [2; 32] }]);
     assert_eq!([1, u16::MAX].map(|alias| talk([&chain, &chain], alias)[0].0.passed_on()), [1, 0]);
 }
+
+#[test]
+#[should_panic(expected = "open bug 4.6")]
+fn one_of_three_signers_cannot_fork_the_roster() {
+    let is_enacted = |id, honest| {
+        let mut chain = founded(2);
+        assert_eq!(chain.terms().signers().threshold, evencast_roster::Signers::usual_threshold(3));
+        chain.amend(&next(&chain, vec![admit(id)], &[SIGNERS[0], honest])).is_ok()
+    };
+    assert!(!(is_enacted(5, SIGNERS[1]) && is_enacted(6, SIGNERS[2])), "open bug 4.6");
+}
