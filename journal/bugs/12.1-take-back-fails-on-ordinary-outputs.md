@@ -16,7 +16,7 @@ exits with 0 and says nothing, and all 50 orders come twice, if its output is an
 - A pipe of 1 MiB, as with Python's `pipesize`.
 - A socket. That is what Node.js gives a child that it spawns.
 
-On a plain pipe none comes twice. The script is `tests/open_bugs/client_finds/take-back-fails-on-ordinary-outputs.py`.
+On a plain pipe none comes twice.
 
 ## The cause
 
@@ -28,3 +28,14 @@ By the code, there are two more ways. A supervisor that keeps one pipe across ru
 cannot open a pipe that another user made, as under `sudo -u`.
 
 In each case the cursor is saved behind lines that the reader can still get, and the exit status does not say so.
+
+## The fix, and what is left
+
+The command no longer enlarges the pipe. It waits for room before each write, so no write blocks, and the printing can always be ended. If standard error is the same pipe, its lines go
+through the output and are counted like any others.
+
+A writer cannot take bytes back from a socket, or from a pipe that it may not open or that another program writes to. To count those lines as read would lose them if the reader dies, and to wait
+for the reader would hang one that waits for the command. So the command keeps its cursor behind them, says so, and exits with 3.
+`tests/open_bugs/client_finds/socket-keeps-its-unread-lines.py` shows that they still come twice.
+
+`test_unread_lines_are_taken_back_from_any_pipe` and `test_lines_that_are_left_in_a_socket_are_told_by_the_exit_status` in clients/python/tests show the fix.

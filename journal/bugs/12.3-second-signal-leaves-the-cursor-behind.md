@@ -10,8 +10,7 @@ The promise Once says that no subscriber is shown an order twice. docs/client-ap
 
 The command replays into `cat`, which keeps up. It gets two signals within a millisecond, as from a terminal and a wrapper that passes Ctrl-C
 on. It exits with 0, and its next run repeats orders in 6 or 7 stops of 40. That was mostly 51 orders, which is one write, and in a trial it was 922. With a file for its
-output, one order came twice in 24 stops. With one signal, none did in 80 stops. The script is
-`tests/open_bugs/client_finds/second-signal-leaves-the-cursor-behind.py`.
+output, one order came twice in 24 stops. With one signal, none did in 80 stops.
 
 ## The cause
 
@@ -21,4 +20,7 @@ things then go wrong:
 - If the pipe is empty just then, or the output is a file, it does not wait for the printing to end. The printer goes on to flush its buffer, after the count.
 - Otherwise it waits, and the reader empties the pipe meanwhile. `Output::empty_pipe` then fails with `WouldBlock`, and `Place::take_back` returns before it has moved the cursor.
 
-It must always wait for the printing to end, take an empty pipe for one with no unread lines, and count again before it saves.
+## The fix
+
+Every stop now ends the same way. The command tells the printing to give up, waits for it, takes back what is unread, and counts again before it saves. An empty pipe holds no unread
+lines. None of the script's 40 stops then repeated an order. `test_two_signals_leave_the_cursor_where_a_quick_reader_ends` in clients/python/tests shows it.

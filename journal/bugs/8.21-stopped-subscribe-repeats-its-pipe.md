@@ -23,5 +23,5 @@ says by its status that the cursor is behind its output.
 ## The fix
 
 When the command gives up on its reader, it reads the unread lines back out of the pipe, and puts back only the rest of a line that the reader has begun.
-If the pipe holds anything that it did not write, it puts everything back, and the next run repeats those lines. So it does if its output is a socket.
+If the pipe holds anything that it did not write, it puts everything back, and the next run repeats those lines. So it does if its output is a socket. It then exits with 3 (see 12.1).
 `test_a_stop_leaves_a_busy_reader_only_the_line_that_it_has_begun` shows it.

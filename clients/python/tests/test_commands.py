@@ -2,6 +2,7 @@
 
 import json
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Iterator
@@ -47,6 +48,58 @@ def test_a_stop_leaves_a_busy_reader_only_the_line_that_it_has_begun(node: Stand
             process.kill()
     assert [line.split()[-1] for line in lines] == [b"x" * 100] * 2
     assert json.loads(path.read_text())["cursor"] == {"7": 2}
+
+
+def subscribe_from(node: StandIn, path: Path) -> list:
+    node.feed = [(number + 1, order(number, number)) for number in range(20_000)]
+    return [BINARY, "subscribe", "--from", "beginning", "--cursor", path, "--api", node.endpoint]
+
+
+def stop_at_once(process: subprocess.Popen) -> None:
+    process.send_signal(signal.SIGINT)
+    process.terminate()
+
+
+@pytest.mark.parametrize("options", [{"stderr": subprocess.STDOUT}, {"pipesize": 1 << 20}])
+def test_unread_lines_are_taken_back_from_any_pipe(node: StandIn, tmp_path: Path, options: dict) -> None:
+    command = subscribe_from(node, path := tmp_path / "cursor.json")
+    live = frame(0x32, b"")
+    node.feed.insert(1, (1, live))
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0, **options) as process:
+        try:
+            assert any(line.startswith(b"7 ") for line in process.stdout)
+            stop_at_once(process)
+            assert process.wait(PATIENCE_S) == 0
+            assert process.stdout.read() == b""
+        finally:
+            process.kill()
+    assert json.loads(path.read_text())["cursor"] == {"7": 1}
+
+
+def test_two_signals_leave_the_cursor_where_a_quick_reader_ends(node: StandIn, tmp_path: Path) -> None:
+    for run in range(20):
+        command = subscribe_from(node, path := tmp_path / f"{run}.json")
+        with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+            try:
+                assert process.stdout.readline()
+                stop_at_once(process)
+                lines = 1 + len(process.stdout.readlines())
+                assert process.wait(PATIENCE_S) == 0
+            finally:
+                process.kill()
+        assert json.loads(path.read_text())["cursor"] == {"7": lines}
+
+
+def test_lines_that_are_left_in_a_socket_are_told_by_the_exit_status(node: StandIn, tmp_path: Path) -> None:
+    command = subscribe_from(node, tmp_path / "cursor.json")
+    ours, theirs = socket.socketpair()
+    with ours, theirs, subprocess.Popen(command, stdout=theirs) as process:
+        try:
+            assert ours.recv(1)
+            stop_at_once(process)
+            assert process.wait(PATIENCE_S) == 3
+        finally:
+            process.kill()
 
 
 def test_a_backlog_is_saved_as_it_is_read(node: StandIn, tmp_path: Path) -> None:

@@ -16,14 +16,16 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
-use output::{Output, Pace};
+use output::{Output, Pace, WRITE_BYTES, has_room};
 use place::{Place, Printed};
 
-/// A pipe takes so much in one piece, so a stop leaves no part of a line in it.
-const WRITE_BYTES: usize = 4096;
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
 const LAST_WRITE: Duration = Duration::from_secs(2);
+/// For a reader that is still reading what cannot be taken back.
+const LAST_READ: Duration = Duration::from_millis(200);
 const LAST_POLL_PERIOD: Duration = Duration::from_millis(2);
+
+const MAY_REPEAT: u8 = 3;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -36,7 +38,9 @@ after the instant, text. Other events go to standard error. With --json, all go
 to standard output, as on the WebSocket.
 
 The cursor moves only past what has been read from the output. So with --cursor,
-the command does not end until a pipe's reader has taken everything, or has gone.";
+the command does not end until a pipe's reader has taken everything, or has gone.
+If a signal ends it sooner, it takes the unread lines back. Where it cannot, as from
+a socket, it exits with 3, and the next run shows those lines again.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -95,10 +99,11 @@ impl Args {
                 }
             });
             let flushed = unless_closed(out.flush()).context("standard output");
+            // Dropping it would try again to write what is left.
+            drop(out.into_parts());
             let _ = end.send(printed.and(flushed.map(drop)));
         });
-        keeping.block_on(keep(&out, place, signals, stop, ended))?;
-        Ok(ExitCode::SUCCESS)
+        keeping.block_on(keep(&out, place, signals, stop, ended))
     }
 
     async fn print_events(
@@ -109,6 +114,8 @@ impl Args {
         stopped: watch::Receiver<()>,
     ) -> anyhow::Result<()> {
         let (mut orders, mut line, mut printed_bytes, mut pace) = (0, Vec::new(), 0, Pace::default());
+        // Everything in the output must be counted, or it could not be taken back.
+        let has_one_output = out.get_ref().is_standard_error_too().unwrap_or(false);
         // A backlog never waits, so it would not hear the stop otherwise.
         while self.count != Some(orders) && stopped.has_changed().is_ok() {
             let event = tokio::select! {
@@ -137,25 +144,25 @@ impl Args {
                 }
                 // A repeat goes where its abandonment went, so that the orders alone come once each.
                 Event::Order(order) if !order.repeat => text::print_order(order, &mut line)?,
+                other if has_one_output => writeln!(line, "{}", text::describe(other))?,
                 other
                     if unless_closed(
                         out.flush().and_then(|()| writeln!(io::stderr(), "{}", text::describe(other))),
                     )? => {}
                 _ => break,
             }
-            if !unless_closed(out.write_all(&line))? {
-                break;
-            }
             printed_bytes += line.len() as u64;
-            pace.handle_printed(printed_bytes);
-            orders += u64::from(matches!(event, Event::Order(_)) && !line.is_empty());
+            orders += u64::from(matches!(&event, Event::Order(order) if self.json || !order.repeat));
             let is_last = self.until_live && event == Event::Live;
-            if log.as_ref().is_some_and(|log| {
-                log.send(Printed { event, line: line.clone(), end_bytes: printed_bytes }).is_err()
-            }) || is_last
-            {
+            // It is noted first, since the write may end in the middle of it.
+            let printed = || Printed { event, line: line.clone(), end_bytes: printed_bytes };
+            if log.as_ref().is_some_and(|log| log.send(printed()).is_err()) {
                 break;
             }
+            if !unless_closed(out.write_all(&line))? || is_last {
+                break;
+            }
+            pace.handle_printed(printed_bytes);
         }
         Ok(())
     }
@@ -169,7 +176,7 @@ async fn keep(
     mut signals: StopRequests,
     stop: watch::Sender<()>,
     mut ended: oneshot::Receiver<anyhow::Result<()>>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<ExitCode> {
     let (mut stop, mut outcome) = (Some(stop), None);
     let (mut taken_bytes, mut moved, mut saved) = (0, Instant::now(), Instant::now());
     let mut is_over = false;
@@ -190,23 +197,43 @@ async fn keep(
         is_over |= stop.is_none() && moved.elapsed() > STALLED_READER;
         if let Some(place) = &mut place {
             place.advance(taken_bytes);
-            if is_over {
-                // A reader that is given up on may yet read on.
-                if !is_unread && taken_bytes < out.written_bytes() && out.enlarge_pipe().is_ok() {
-                    if outcome.is_none() {
-                        outcome = timeout(LAST_WRITE, &mut ended).await.ok().and_then(Result::ok);
-                    }
-                    if let Some(Ok(())) = outcome {
-                        // If this fails, the next run repeats those lines, and misses none.
-                        let _ = place.take_back(out);
-                    }
-                }
-                place.save_whole(&out.file)?;
-            } else if saved.elapsed() >= SAVE_PERIOD {
+            if saved.elapsed() >= SAVE_PERIOD {
                 saved = Instant::now();
                 place.save_brief(&out.file)?;
             }
         }
     }
-    outcome.unwrap_or(Ok(()))
+    let mut status = ExitCode::SUCCESS;
+    if let Some(mut place) = place {
+        out.give_up();
+        // Printing that does not end now is held up by standard error, and has flushed the output.
+        if outcome.is_none() {
+            outcome = timeout(LAST_WRITE, ended).await.ok().and_then(Result::ok);
+        }
+        let settled = settle(&mut place, out).await;
+        place.save_whole(&out.file)?;
+        if let Err(cause) = settled {
+            status = MAY_REPEAT.into();
+            if has_room(io::stderr()) {
+                let _ =
+                    writeln!(io::stderr(), "the next run repeats lines that cannot be taken back: {cause}");
+            }
+        }
+    }
+    outcome.unwrap_or(Ok(())).map(|()| status)
+}
+
+/// Brings the cursor to the last line that the reader will ever get, since one that was given up on may yet read on.
+async fn settle(place: &mut Place, out: &Output) -> io::Result<()> {
+    let began = Instant::now();
+    loop {
+        place.advance(out.taken_bytes());
+        if out.has_lost_its_reader() {
+            return Ok(());
+        }
+        match place.take_back(out) {
+            Err(_) if began.elapsed() < LAST_READ => sleep(LAST_READ / 4).await,
+            outcome => return outcome,
+        }
+    }
 }

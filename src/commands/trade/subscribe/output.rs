@@ -3,24 +3,36 @@
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::OpenOptionsExt;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
 use evencast_sys::host::queues;
 use evencast_types::LATE_AFTER;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
+use nix::poll::{PollFd, PollFlags, poll};
+
+/// A pipe that has room takes so much at once and in one piece.
+pub const WRITE_BYTES: usize = 4096;
+const ROOM_POLL_MS: u8 = 20;
 
 pub struct Output {
     pub file: File,
     written_bytes: AtomicU64,
     taken_bytes: AtomicU64,
+    is_given_up: AtomicBool,
 }
 
 impl Output {
     pub fn standard() -> io::Result<Self> {
         let file = io::stdout().as_fd().try_clone_to_owned()?.into();
-        Ok(Self { file, written_bytes: 0.into(), taken_bytes: 0.into() })
+        Ok(Self { file, written_bytes: 0.into(), taken_bytes: 0.into(), is_given_up: false.into() })
+    }
+
+    /// As after `2>&1`.
+    pub fn is_standard_error_too(&self) -> io::Result<bool> {
+        let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino()));
+        Ok(identity(&self.file)? == identity(&io::stderr().as_fd().try_clone_to_owned()?.into())?)
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -34,18 +46,24 @@ impl Output {
         self.taken_bytes.fetch_max(taken, SeqCst).max(taken)
     }
 
-    /// Lets a write that is blocked end. It fails on anything but a pipe.
-    pub fn enlarge_pipe(&self) -> io::Result<()> {
-        let bytes = fcntl(&self.file, FcntlArg::F_GETPIPE_SZ)?;
-        Ok(fcntl(&self.file, FcntlArg::F_SETPIPE_SZ(bytes.saturating_mul(2).max(1 << 16))).map(drop)?)
+    /// From now on, a write that finds no room fails as if the reader had gone.
+    pub fn give_up(&self) {
+        self.is_given_up.store(true, SeqCst);
     }
 
-    /// Reads all that lies in the pipe in one step, so that its reader gets none of it.
+    /// Reads all that lies in the pipe in one step, so that its reader gets none of it. It fails on a socket that holds
+    /// anything, and on another user's pipe.
     pub fn empty_pipe(&self) -> io::Result<Vec<u8>> {
+        if queues::unread_bytes(&self.file)? == 0 {
+            return Ok(Vec::new());
+        }
         let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
         let mut pipe = File::options().read(true).custom_flags(OFlag::O_NONBLOCK.bits()).open(path)?;
         let mut unread = vec![0; fcntl(&self.file, FcntlArg::F_GETPIPE_SZ)? as usize];
-        let count = pipe.read(&mut unread)?;
+        let count = match pipe.read(&mut unread) {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
+            count => count?,
+        };
         unread.truncate(count);
         Ok(unread)
     }
@@ -73,9 +91,19 @@ impl Pace {
     }
 }
 
+/// Whether a short write would end at once, if only with an error. It waits a moment for that.
+pub fn has_room(out: impl AsFd) -> bool {
+    poll(&mut [PollFd::new(out.as_fd(), PollFlags::POLLOUT)], ROOM_POLL_MS) == Ok(1)
+}
+
 impl Write for &Output {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let count = (&self.file).write(bytes)?;
+        while !has_room(&self.file) {
+            if self.is_given_up.load(SeqCst) {
+                return Err(io::ErrorKind::BrokenPipe.into());
+            }
+        }
+        let count = (&self.file).write(&bytes[..bytes.len().min(WRITE_BYTES)])?;
         self.written_bytes.fetch_add(count as u64, SeqCst);
         Ok(count)
     }

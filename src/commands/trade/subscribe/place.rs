@@ -44,16 +44,18 @@ impl Place {
     /// Takes the unread lines out of the pipe, since the next run shows them. The printing must have ended.
     pub fn take_back(&mut self, out: &Output) -> io::Result<()> {
         let unread = out.empty_pipe()?;
-        self.advance(out.written_bytes().saturating_sub(unread.len() as u64));
+        let taken_bytes = out.written_bytes().saturating_sub(unread.len() as u64);
+        self.advance(taken_bytes);
         let lines: Vec<u8> = self.untaken.iter().flat_map(|it| &it.line).copied().collect();
-        if !lines.ends_with(&unread) {
-            // Another program writes to this pipe too.
-            return (&out.file).write_all(&unread);
-        }
+        let untaken_bytes = self.untaken.back().map_or(0, |last| last.end_bytes - taken_bytes);
+        let begun_bytes = lines.len().checked_sub(untaken_bytes as usize);
+        let Some(begun_bytes) = begun_bytes.filter(|&it| lines[it..].starts_with(&unread)) else {
+            (&out.file).write_all(&unread)?;
+            return Err(io::Error::other("another program writes to this pipe too"));
+        };
         // The reader gets the rest of a line that it has begun.
-        let begun_bytes = lines.len() - unread.len();
         if let Some(first) = self.untaken.front().filter(|_| begun_bytes > 0) {
-            (&out.file).write_all(first.line.get(begun_bytes..).unwrap_or_default())?;
+            (&out.file).write_all(&first.line[begun_bytes..])?;
             self.advance(first.end_bytes);
         }
         Ok(())
