@@ -14,8 +14,6 @@ down for 1 s each time. Then 1,617 of 2,752 quotes were published over 2.5 s aft
 `confirmed`. With four restarts and 190 quotes a second, the oldest was 5.5 s, and each outage adds its length. Without `--rate`, none was
 older than 1.5 s.
 
-The script is `tests/open_bugs/client_finds/rate-publishes-lines-past-their-timeout.py`.
-
 ## The cause
 
 `Publisher::submit` in crates/client/src/publisher/mod.rs waits for `has_backlog` to clear, and only then reads the clock for the order's
@@ -25,5 +23,9 @@ which holds 1,024, and in the pipe. They then leave at the rate, so that queue s
 By the code before that fix, each line of a producer that kept to the rate began its timeout as it came, so the lag could not pass the timeout. A Rust
 program that uses `with_spacing` has the same fault, since the wait inside `submit` does not count.
 
-A file is different, because its lines are all there at the start. So a fix can time a line from its coming when the input is no file, and the
-producer has kept to the rate.
+## The fix
+
+`submit` no longer waits, so a timeout begins when it is called. The command waits for the backlog by itself, and only if its input is a file. In the tester's script, none of 2,355
+quotes was then past its timeout, and the oldest was 1.5 s old. The cost is that a file which comes through a pipe loses lines once its outages add up to most of the timeout. They are told as not sent.
+
+`a_caller_can_wait_while_a_backlog_is_leaving_but_an_order_does_not_wait_untimed` in crates/api/tests/server shows it.

@@ -22,12 +22,16 @@ So the queue never shrinks, and its head is always the oldest line that has yet 
 
 ## The fix
 
-While spaced orders that were held up are leaving, `submit` waits, so the command reads no more lines until that backlog has gone. A line that is read
-after that leaves at once. `a_spaced_order_is_not_taken_on_while_a_backlog_is_leaving` in crates/api/tests/server shows it.
+The first fix made `submit` wait while a backlog was leaving. That let a live producer's lines wait with no timeout, which was bug [12.2](12.2-rate-publishes-lines-past-their-timeout.md). Now only
+the lines of a file wait so, since they do not go stale.
 
-The tester's script also asked that the file catch up with its first schedule. That would take sending faster than `--rate` allows, or dropping lines that
-are still in time, so the file now ends later by the length of the backlog.
+The ledger also no longer begins a spaced order in the last second of its timeout, or in the last quarter if that is less. Such a line ends as not sent or refused, and
+those behind it have time for their answers. In the tester's script, all 3,779 lines that were read after the outage were confirmed.
 
-## What is left
+That script also asked that the file catch up with its first schedule, and it ended 1.5 s behind. To catch up would take sending faster than `--rate` allows, or dropping
+lines that are still in time. So that is the meaning of the option, and the manual says so. A live producer's lag is bounded by the timeout.
 
-A reviewer, a model, found by reading that lines which waited through a long outage still leave at the edge of their timeout, and that a live producer's lag never shrinks. So the script stays, as an expected failure.
+## Tests
+
+`a_spaced_order_with_too_little_time_left_for_an_answer_is_not_sent` in crates/client, and
+`a_caller_can_wait_while_a_backlog_is_leaving_but_an_order_does_not_wait_untimed` in crates/api/tests/server.

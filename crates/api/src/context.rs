@@ -13,11 +13,13 @@ use crate::acks::Watermarks;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
 use crate::mail::{Question, Submission};
+use crate::old_orders::OldOrders;
 use crate::silence::Listener;
 
 pub struct Context {
     pub tally: Arc<Tally>,
     pub log: Reader,
+    pub old_orders: OldOrders,
     pub silences: Listener,
     pub roster: Arc<ArcSwap<Roster>>,
     /// Subscriptions then wait until the node has caught up.

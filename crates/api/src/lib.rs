@@ -14,6 +14,7 @@ mod holders;
 mod http;
 mod link;
 mod mail;
+mod old_orders;
 mod pages;
 mod room;
 mod server;

@@ -13,6 +13,7 @@ use evencast_types::{OrderId, Refusal, Roster};
 use crate::acks::Watermarks;
 use crate::counters::Counters;
 use crate::mail::{Answer, Errand, Query, Question, SUBMISSIONS_PER_TURN, Submission};
+use crate::old_orders::Finding;
 use crate::shared::{FromCore, Shared, lock};
 use crate::writers::{DIRECT_SUBSCRIBERS, Writers};
 
@@ -95,12 +96,18 @@ impl Link {
             self.shared.has_submissions.store(!waiting.is_empty(), SeqCst);
             !waiting.is_empty()
         };
-        for Submission { connection, id, order, terms, was_refused } in self.taken.drain(..) {
+        for Submission { connection, id, order, terms, finding, was_refused } in self.taken.drain(..) {
             let is_expired = terms.deadline.is_some_and(|deadline| deadline < clock::wall());
             let outcome = if terms.follows && was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)
             } else {
-                order.and_then(|order| submit(id, &order, Errand { is_retry: terms.is_retry, is_expired }))
+                let errand =
+                    Errand { is_retry: terms.is_retry, only_asks: is_expired || finding != Finding::Absent };
+                match (order.and_then(|order| submit(id, &order, errand)), finding) {
+                    (Err(Refusal::Expired), Finding::Pending) => Err(Refusal::CatchingUp),
+                    (Err(Refusal::Expired), Finding::Published(sequence)) => Ok(sequence.0),
+                    (outcome, _) => outcome,
+                }
             };
             was_refused.store(outcome.is_err(), Relaxed);
             // A new order has nothing to be told until it is accepted, which wakes the server anyway.

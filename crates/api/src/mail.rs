@@ -7,6 +7,8 @@ use bytes::Bytes;
 use evencast_client::Terms;
 use evencast_types::{OrderId, Refusal};
 
+use crate::old_orders::Finding;
+
 /// The most submissions that the core takes between two looks at the network. It is also how many
 /// answers may gather before the server is woken for them.
 pub const SUBMISSIONS_PER_TURN: usize = 256;
@@ -38,6 +40,7 @@ pub(crate) struct Submission {
     /// A refusal of the server's own takes its turn too, so that the orders that follow it are refused.
     pub order: Result<Bytes, Refusal>,
     pub terms: Terms,
+    pub finding: Finding,
     /// Whether the connection's last order was refused. Only the core thread uses it.
     pub was_refused: Arc<AtomicBool>,
 }
@@ -47,8 +50,8 @@ pub(crate) struct Submission {
 pub struct Errand {
     /// An earlier order under its id is this one, however old that is.
     pub is_retry: bool,
-    /// It may be found, but not published.
-    pub is_expired: bool,
+    /// It may be found, but not published. If it is not found, the answer is `Expired`.
+    pub only_asks: bool,
 }
 
 pub(crate) struct Answer {

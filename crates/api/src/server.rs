@@ -16,6 +16,7 @@ use crate::context::Context;
 use crate::holders::is_roster_behind_log;
 use crate::http::Gate;
 use crate::mail::Question;
+use crate::old_orders::OldOrders;
 use crate::room;
 use crate::settings::{Settings, StartError};
 use crate::shared::{Shared, lock};
@@ -64,6 +65,7 @@ impl Server {
         let context = Context {
             tally: Arc::clone(&shared.tally),
             roster: Arc::clone(&shared.roster),
+            old_orders: OldOrders::new(log.clone(), settings.node),
             silences: silence::Listener::new(log.clone(), Instant::now()),
             may_lack_rosters: is_roster_behind_log(&settings.roster, &log),
             log,
@@ -144,6 +146,7 @@ impl Server {
         if tick.is_some() {
             self.next_tick = context.now + TICK;
             context.silences.listen(context.now, true);
+            context.old_orders.handle_tick(context.now);
         }
         let mut streams = 0;
         self.connections.retain(|_, connection| {
@@ -160,6 +163,7 @@ impl Server {
         context.streams = streams;
         self.tell_core();
         self.context.silences.listen(self.context.now, false);
+        is_busy |= self.context.old_orders.take_turn(self.context.now);
         // While the list changes, the core and the writers can each leave a subscriber to the other.
         self.list_subscribers() || is_busy
     }
@@ -178,6 +182,7 @@ impl Server {
             }
         }
         self.context.unanswered -= answers.len();
+        answers.iter().for_each(|answer| self.context.old_orders.handle_answer(answer));
         for run in answers.chunk_by(|a, b| a.connection == b.connection) {
             if let Some(connection) = self.connections.get(&run[0].connection) {
                 lock(connection).handle_answers(run, &self.context);

@@ -44,6 +44,6 @@ pub use message::{
     CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Positions, Request, Terms,
     VERSION, Welcome,
 };
-pub use publisher::{Pending, PublishError, Published, Publisher, Submission};
+pub use publisher::{Pending, PublishError, Published, Publisher, Submission, tells_its_age};
 pub use subscriber::{Start, Subscriber};
 pub use target::{Endpoint, EndpointError, Target};

@@ -249,10 +249,10 @@ impl Driver {
 
     fn take_submissions(&mut self, now: Now) -> bool {
         let Pieces { core, link, .. } = &mut self.pieces;
-        link.take_submissions(|id, order, Errand { is_retry, is_expired }| {
+        link.take_submissions(|id, order, Errand { is_retry, only_asks }| {
             let sequence = match is_retry.then(|| core.recall(id, order)).flatten() {
                 Some(known) => known?,
-                None if is_expired => return Err(Refusal::Expired),
+                None if only_asks => return Err(Refusal::Expired),
                 None => core.submit(now, id, order)?,
             };
             self.submitted = self.submitted.max(sequence + 1);

@@ -164,7 +164,7 @@ impl Args {
         submitted: mpsc::Sender<Pending>,
         retry_deadline: Instant,
     ) -> anyhow::Result<()> {
-        let (mut orders, mut due) = (self.orders(), Instant::now());
+        let (mut orders, mut due, is_live) = (self.orders(), Instant::now(), has_producer());
         while let Some(order) = orders.recv().await {
             let submission = Submission::new(order?).with_timeout(self.timeout());
             let mut submission = match (self.id, self.retry) {
@@ -181,6 +181,10 @@ impl Args {
                 let spacing = Duration::from_secs(1) / rate;
                 due = due.max(now - Duration::from_millis(5)) + spacing;
                 submission = submission.with_spacing(spacing);
+                // A producer's line goes stale as it waits, so its timeout must begin.
+                if !is_live {
+                    publisher.backlog_gone().await;
+                }
             }
             let Ok(place) = submitted.reserve().await else { break };
             place.send(publisher.submit(submission).await);

@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
-use evencast_client::{CloseReason, Event, Message, Positions, Request, Terms, VERSION};
+use evencast_client::{CloseReason, Event, Message, Positions, Request, Terms, VERSION, tells_its_age};
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence, WallTime};
 
 use super::{Connection, Input, Phase};
 use crate::context::Context;
 use crate::http::{self, Route};
 use crate::mail::{SUBMISSIONS_PER_TURN, Submission};
+use crate::old_orders::Finding;
 use crate::room;
 use crate::subscription::Subscription;
 use crate::wire::Incoming;
@@ -229,7 +230,13 @@ impl Connection {
         self.acks.unanswered += 1;
         context.unanswered += 1;
         let (terms, was_refused) = (std::mem::take(&mut self.terms), Arc::clone(&self.was_refused));
-        context.submissions.push(Submission { connection: self.key, id, order, terms, was_refused });
+        let finding = match &order {
+            Ok(order) if terms.is_retry && !tells_its_age(id) => {
+                context.old_orders.look_up(context.now, context.marks.accepted > 0, id, order)
+            }
+            _ => Finding::Absent,
+        };
+        context.submissions.push(Submission { connection: self.key, id, order, terms, finding, was_refused });
     }
 
     pub(super) fn refuse(&mut self, id: OrderId, reason: Refusal, context: &Context) {

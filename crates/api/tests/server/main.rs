@@ -5,6 +5,7 @@ mod damage;
 mod feed;
 mod guards;
 mod holders;
+mod old_orders;
 mod publishing;
 mod rig;
 mod subscribing;

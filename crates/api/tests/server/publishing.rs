@@ -72,20 +72,24 @@ async fn a_patient_publisher_gives_up_on_a_lasting_refusal_and_lets_no_order_be_
 }
 
 #[tokio::test]
-async fn a_spaced_order_is_not_taken_on_while_a_backlog_is_leaving() {
+async fn a_caller_can_wait_while_a_backlog_is_leaving_but_an_order_does_not_wait_untimed() {
     let rig = Rig::unix();
     let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
     let spaced = |id| order(id).with_spacing(Duration::from_secs(3600)).with_timeout(Submission::MAX_TIMEOUT);
     publisher.submit(spaced(0)).await.confirmed().await.unwrap();
     let submitting = async {
         for id in 1.. {
-            if tokio::time::timeout(Duration::from_millis(200), publisher.submit(spaced(id))).await.is_err() {
+            if tokio::time::timeout(Duration::from_millis(200), publisher.backlog_gone()).await.is_err() {
                 break;
             }
+            publisher.submit(spaced(id)).await;
             tokio::time::sleep(Duration::from_millis(10)).await;
         }
     };
     tokio::time::timeout(crate::rig::PATIENCE, submitting).await.expect("the backlog grew without end");
+    let brief =
+        async { publisher.submit(spaced(u128::MAX).with_timeout(Duration::ZERO)).await.confirmed().await };
+    assert_eq!(tokio::time::timeout(crate::rig::PATIENCE, brief).await, Ok(Err(PublishError::NotSent)));
 }
 
 #[tokio::test]

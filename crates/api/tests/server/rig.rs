@@ -131,8 +131,9 @@ async fn take_turns(core: Arc<Mutex<Core>>) {
         let Some(link) = core.link.as_mut().filter(|_| !core.is_stuck) else { continue };
         while link.take_submissions(|id, _, errand| {
             core.submissions += 1;
-            if errand.is_expired {
-                return Err(Refusal::Expired);
+            if errand.only_asks {
+                let known = core.sequences.get(&id).filter(|_| errand.is_retry && core.refusal.is_none());
+                return known.copied().ok_or(Refusal::Expired);
             }
             let next = core.sequences.len() as u64;
             let refusal = core.refusal.filter(|_| core.refuses_only.is_none_or(|only| only == id));

@@ -11,10 +11,15 @@ pub fn new_id(now: WallTime) -> OrderId {
     OrderId(u128::from(rand::random::<u64>()) << 64 | u128::from(seconds(now)) << 32 | u128::from(TAG))
 }
 
+/// False for an id that the trader chose.
+pub fn tells_its_age(id: OrderId) -> bool {
+    id.0 as u32 == TAG
+}
+
 /// Zero for an id that does not tell.
-pub fn age(OrderId(id): OrderId, now: WallTime) -> Duration {
-    let age_s = seconds(now).saturating_sub((id >> 32) as u32);
-    Duration::from_secs(if id as u32 == TAG { age_s.into() } else { 0 })
+pub fn age(id: OrderId, now: WallTime) -> Duration {
+    let age_s = seconds(now).saturating_sub((id.0 >> 32) as u32);
+    Duration::from_secs(if tells_its_age(id) { age_s.into() } else { 0 })
 }
 
 fn seconds(time: WallTime) -> u32 {

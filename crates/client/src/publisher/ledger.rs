@@ -19,6 +19,9 @@ const PATIENT_WINDOW: usize = 1024;
 const SAFE_RETRY_AGE: Duration = Duration::from_secs(150);
 /// Timers are coarse, so spaced orders make up so much lost time.
 const SPACING_SLACK: Duration = Duration::from_millis(10);
+/// The time that a spaced order must have left for its answer. A backlog of them would otherwise all leave at the very
+/// end of their timeouts, and end unknown.
+const ANSWER_TIME: Duration = Duration::from_secs(1);
 
 pub struct Waiter {
     pub on_accepted: Option<oneshot::Sender<Outcome>>,
@@ -61,6 +64,13 @@ impl Entry {
 
     fn deadline(&self) -> Instant {
         self.submitted + self.submission.timeout
+    }
+
+    fn send_by(&self) -> Instant {
+        if self.submission.spacing.is_zero() || self.is_in_doubt {
+            return self.deadline();
+        }
+        self.deadline() - ANSWER_TIME.min(self.submission.timeout / 4)
     }
 
     /// Until when the node may publish it.
@@ -202,7 +212,7 @@ impl Ledger {
                 return self.next_send;
             }
             self.waiting.pop_first();
-            let is_due = |entry: &&mut Entry| entry.state == State::Waiting && now < entry.deadline();
+            let is_due = |entry: &&mut Entry| entry.state == State::Waiting && now < entry.send_by();
             let Some(entry) = self.entries.get_mut(&turn).filter(is_due) else { continue };
             let Submission { id, ref bytes, is_retry, spacing, .. } = entry.submission;
             self.next_send = self.next_send.max(now.checked_sub(SPACING_SLACK)).map(|due| due + spacing);

@@ -18,6 +18,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use crate::node_clock::wall_clock;
 use crate::{Connection, Error, Event, Health, Message, Target, Welcome};
+pub use ids::tells_its_age;
 use ledger::{Entry, Ledger, Waiter};
 use submission::Outcome;
 pub use submission::{PublishError, Published, Submission};
@@ -114,10 +115,6 @@ impl Publisher {
 
     /// Sends an order without waiting for its outcome. Orders are published in the order of these calls.
     pub async fn submit(&self, submission: Submission) -> Pending {
-        if !submission.spacing.is_zero() {
-            // Orders that went on coming at the pace at which they leave would keep a backlog for good.
-            let _ = self.has_backlog.clone().wait_for(|has_backlog| !has_backlog).await;
-        }
         let (id, now) = (submission.id, Instant::now());
         let age = if submission.is_retry { ids::age(id, wall_clock()) } else { Duration::ZERO };
         let room = self.room.clone().acquire_owned().await.expect("the semaphore is never closed");
@@ -126,6 +123,12 @@ impl Publisher {
         // Sending fails only while the runtime shuts down, and `Pending` then reports the outcome as unknown.
         let _ = self.entries.send(Entry::new(submission, now, age, waiter));
         Pending { id, accepted: Some(accepted), accepted_as: None, confirmed }
+    }
+
+    /// Waits while spaced orders that were held up are leaving. More that came at the same pace would keep that backlog
+    /// for good, so a caller whose orders do not go stale calls this before each.
+    pub async fn backlog_gone(&self) {
+        let _ = self.has_backlog.clone().wait_for(|has_backlog| !has_backlog).await;
     }
 
     /// The node's health as it changes. `None` while there is no connection.

@@ -51,7 +51,7 @@ impl Submission {
     }
 
     /// How long the next order waits behind this one, so that orders which were held up do not go out in a burst.
-    /// While such orders are leaving, `submit` waits for them, and this one's timeout begins after that.
+    /// Such an order is not begun in the last second of its timeout, or in the last quarter if that is less.
     pub fn with_spacing(self, spacing: Duration) -> Self {
         Self { spacing, ..self }
     }

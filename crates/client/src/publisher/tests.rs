@@ -190,3 +190,16 @@ fn spaced_orders_that_were_held_up_do_not_go_out_in_a_burst() {
         assert!(desk.ledger.is_backed_up(desk.now));
     }
 }
+
+#[test]
+fn a_spaced_order_with_too_little_time_left_for_an_answer_is_not_sent() {
+    let mut desk = Desk::new(true);
+    let spaced = |id| Submission::new("buy").with_id(OrderId(id)).with_spacing(SECOND / 10);
+    let mut stale = desk.add(spaced(0), Duration::ZERO);
+    desk.pass(SECOND / 2);
+    desk.add(spaced(1), Duration::ZERO);
+    desk.pass(SECOND * 2 / 5);
+    assert_eq!(desk.sent(), [(1, false)]);
+    desk.pass(SECOND / 10);
+    assert_eq!(stale.try_recv(), Ok(Err(PublishError::NotSent)));
+}

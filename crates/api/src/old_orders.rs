@@ -1,0 +1,118 @@
+//! Looks in the log for the first attempt of a retry whose id does not tell its age, since the core may have forgotten it.
+//!
+//! The core is asked first, and may find the order but not publish it. If it does not know it, the retry is refused as
+//! `catching_up`, and one search begins for all such retries. A later attempt gets what that search has found.
+
+use std::ops::ControlFlow;
+use std::time::{Duration, Instant};
+
+use evencast_proto::RETRY_MEMORY;
+use evencast_store::Reader;
+use evencast_types::{NodeId, OrderId, Refusal, Sequence};
+use rustc_hash::FxHashMap;
+
+use crate::mail::Answer;
+
+/// Of a search's start. The core still knows every order that was published after it.
+const FINDING_LIFE: Duration = RETRY_MEMORY.saturating_sub(Duration::from_secs(60));
+/// As many as one connection may have open. Any more are sought later.
+const MAX_RETRIES: usize = 1 << 17;
+/// About a millisecond of work, between the turns of the clients.
+const BYTES_PER_TURN: usize = 64 * 1024;
+
+/// What the log says of an order that the core does not know.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Finding {
+    Pending,
+    Published(Sequence),
+    Absent,
+}
+
+struct Retry {
+    bytes: blake3::Hash,
+    /// When it came, and later when its search began.
+    since: Instant,
+    finding: Finding,
+}
+
+struct Search {
+    began: Instant,
+    /// It goes backwards, and has read all that follows this.
+    end: Sequence,
+    sought: FxHashMap<OrderId, blake3::Hash>,
+}
+
+pub struct OldOrders {
+    log: Reader,
+    me: NodeId,
+    retries: FxHashMap<OrderId, Retry>,
+    is_search_wanted: bool,
+    search: Option<Search>,
+}
+
+impl OldOrders {
+    pub fn new(log: Reader, me: NodeId) -> Self {
+        Self { log, me, retries: FxHashMap::default(), is_search_wanted: false, search: None }
+    }
+
+    /// Until the node `has_opened` its epoch, its chain may still be fetched or cut back.
+    pub fn look_up(&mut self, now: Instant, has_opened: bool, id: OrderId, order: &[u8]) -> Finding {
+        if !has_opened {
+            return if self.log.last(self.me).is_none() { Finding::Absent } else { Finding::Pending };
+        }
+        let bytes = blake3::hash(order);
+        match self.retries.get(&id) {
+            Some(retry) if retry.bytes == bytes && now - retry.since < FINDING_LIFE => return retry.finding,
+            None if self.retries.len() >= MAX_RETRIES => {}
+            _ => drop(self.retries.insert(id, Retry { bytes, since: now, finding: Finding::Pending })),
+        }
+        Finding::Pending
+    }
+
+    pub fn handle_answer(&mut self, &Answer { id, outcome, .. }: &Answer) {
+        if self.retries.get(&id).is_some_and(|it| it.finding == Finding::Pending) {
+            match outcome {
+                Ok(_) => drop(self.retries.remove(&id)),
+                Err(reason) => self.is_search_wanted |= reason == Refusal::CatchingUp,
+            }
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Instant) {
+        self.retries.retain(|_, retry| now - retry.since < FINDING_LIFE);
+    }
+
+    /// Does a bounded amount of work. True if there is more to do at once.
+    pub fn take_turn(&mut self, now: Instant) -> bool {
+        if self.search.is_none() && std::mem::take(&mut self.is_search_wanted) {
+            let pending = self.retries.iter().filter(|(_, retry)| retry.finding == Finding::Pending);
+            let sought = pending.map(|(&id, retry)| (id, retry.bytes)).collect();
+            self.search = Some(Search { began: now, end: Sequence::MAX, sought });
+        }
+        let Some(Search { began, end, sought }) = &mut self.search else { return false };
+        let mut tell = |id, bytes, finding| {
+            if let Some(retry) = self.retries.get_mut(&id).filter(|retry| retry.bytes == bytes) {
+                (retry.since, retry.finding) = (*began, finding);
+            }
+        };
+        let (mut read_bytes, mut has_more) = (0, false);
+        let read = self.log.read_back(self.me, *end, &mut |batch| {
+            for order in batch.orders() {
+                if let Some(&bytes) = sought.get(&order.id).filter(|it| **it == blake3::hash(order.bytes)) {
+                    tell(order.id, bytes, Finding::Published(order.sequence));
+                    sought.remove(&order.id);
+                }
+            }
+            (*end, read_bytes) = (batch.header().previous.end, read_bytes + batch.bytes().len());
+            has_more = read_bytes >= BYTES_PER_TURN && *end > Sequence::ZERO;
+            if has_more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        // What cannot be read may hold the order, so the search waits there.
+        if !sought.is_empty() && (has_more || read.is_err()) {
+            return has_more;
+        }
+        sought.iter().for_each(|(&id, &bytes)| tell(id, bytes, Finding::Absent));
+        self.search = None;
+        self.is_search_wanted
+    }
+}

@@ -1,0 +1,64 @@
+//! Retries under a trader's own ids, which the core has forgotten.
+
+use evencast_client::{OrderId, Published, Publisher, Submission};
+use evencast_proto::Store;
+use evencast_proto::batch::Batch;
+use evencast_types::Sequence;
+
+use crate::damage::{damage, mend};
+use crate::rig::{Chain, ME, Rig, handed_over, until};
+
+const ORDER: &[u8] = &[1; 4000];
+const OLD_ORDERS: u64 = 2000;
+
+/// The log holds orders whose ids are their numbers. The core knows as many others, and has confirmed them all.
+fn with_a_long_past() -> (Rig, Vec<Batch>) {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(ME.0));
+    let batches = Vec::from_iter((0..OLD_ORDERS).map(|id| chain.next([id.into()], ORDER)));
+    batches.iter().for_each(|batch| rig.append(handed_over(batch.clone())));
+    rig.core().sequences.extend((0..OLD_ORDERS).map(|it| (OrderId(u128::MAX - u128::from(it)), it)));
+    (rig, batches)
+}
+
+fn retry(id: u128, order: &'static [u8]) -> Submission {
+    Submission::new(order).retry_of(OrderId(id)).with_timeout(Submission::MAX_TIMEOUT)
+}
+
+#[tokio::test]
+async fn a_retry_gets_its_first_number_for_as_long_as_the_log_holds_it_and_is_published_otherwise() {
+    let (rig, _) = with_a_long_past();
+    let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
+    let cases =
+        [(0, ORDER, 0), (9_999, ORDER, OLD_ORDERS), (1_234, ORDER, 1_234), (7, b"other", OLD_ORDERS + 1)];
+    let mut pending = Vec::new();
+    for (id, order, _) in cases {
+        pending.push(publisher.submit(retry(id, order)).await);
+    }
+    for (order, (id, _, sequence)) in pending.into_iter().zip(cases) {
+        assert_eq!(order.confirmed().await, Ok(Published { id: OrderId(id), sequence }));
+    }
+}
+
+#[tokio::test]
+async fn a_retry_waits_while_part_of_the_log_cannot_be_read() {
+    let (rig, batches) = with_a_long_past();
+    rig.core().log.confirm(Sequence(OLD_ORDERS));
+    damage(&rig, &batches[350]).await;
+    let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
+    let pending = publisher.submit(retry(350, ORDER)).await;
+    until(|| rig.core().submissions >= 4).await;
+    mend(&rig, &batches);
+    assert_eq!(pending.confirmed().await, Ok(Published { id: OrderId(350), sequence: 350 }));
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug 3.5")]
+async fn a_retry_whose_first_attempt_is_past_retention_is_not_published_again() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(ME.0));
+    chain.next([1], b"buy");
+    rig.append(handed_over(chain.next([2], b"sell")));
+    rig.core().sequences.extend([(OrderId(8), 0), (OrderId(2), 1)]);
+    let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
+    let outcome = publisher.submit(retry(1, b"buy")).await.confirmed().await;
+    assert!(!outcome.is_ok_and(|it| it.sequence != 0), "open bug 3.5");
+}
