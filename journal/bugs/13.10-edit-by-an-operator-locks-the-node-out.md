@@ -1,0 +1,21 @@
+# 13.10: An edit by an operator who is not root leaves a file that the node cannot read
+
+The third tester of the operator's tools, a model, found it. Its grade is Promise.
+
+## The promise
+
+docs/posts.md says that `posts revoke` stops the post's batches within a second.
+
+## How it shows
+
+The node and its operator are two users of one group. That group may write the config's directory, and `posts.toml` has the mode 660. The operator runs
+`posts revoke`, which says "revoked" and exits with 0. The file now belongs to the operator's own user and group, so the node cannot read it, and keeps
+the post. `evencast posts` does say so. By reading, the node would not start again, and the venue file goes the same way. The package's own layout, in
+which root edits these files, is not affected.
+
+## The cause
+
+`replace` in crates/config/src/file.rs sets the owner and the group in one `fchown`, and passes over its failure. A user may not give a file away, so
+the group is not set either, although that alone would be allowed.
+
+`tests/open_bugs/operator_finds/edit-by-an-operator-locks-the-node-out.py` shows it.
