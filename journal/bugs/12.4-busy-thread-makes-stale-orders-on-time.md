@@ -10,10 +10,13 @@ docs/client-api.md says that `on_time` means "You have it within 5 ms of its ins
 
 A program takes all that has come twice a second, with `receive(0.002)`, while other threads of it compute. For about five minutes it is told the truth. From then on,
 orders that are over 200 ms old are `on_time`. With no other threads, none is. A subscriber that waited in `receive` beside a busy thread was told the truth for the 160 s that it ran.
-The script is `tests/open_bugs/client_finds/busy-thread-makes-stale-orders-on-time.py`.
 
 ## The cause
 
 `Connection.read` in clients/python/src/evencast/_connection.py takes a read that lasted 1 ms for one that had to wait for its bytes. But `poll` and `recv` each give up the
 interpreter's lock, and a busy thread then keeps it for 5 ms. So a heartbeat that had lain in the socket counts as fresh, and after 240 of those `NodeClock` takes their wait for a
-difference between the clocks. A read could first poll with no timeout, and count as having waited only if that found nothing.
+difference between the clocks.
+
+## The fix
+
+The libraries no longer ask whether a heartbeat has waited. They ask the node for its time instead, as [12.7](12.7-slower-link-is-on-time-again.md) tells, and its tests show it.

@@ -11,11 +11,20 @@ The promise Once says that no subscriber is shown an order twice, and Retention 
 
 What reaches node 4 is 2.5 s late. Node 1 publishes with a clock that is 10 s ahead, and restarts with the right time. A subscriber follows that at node 2, and resumes from its
 whole cursor at node 4. It is told a `gap` from 0, and is shown 11 to 16 confirmed orders again, not marked as repeats. That happened in three runs of three. If the clock stays
-ahead, it gets neither. The script is `tests/open_bugs/client_finds/corrected-clock-rewinds-a-cursor.py`.
+ahead, it gets neither.
 
 ## The cause
 
 Both guards of the fix of 8.22 rest on the publisher's clock. The old batch's instant is after the subscription began, so `Subscription::feed` in crates/api/src/subscription.rs
 takes it for news. The new epoch's numbers are below that instant in microseconds, so `Feed::check_against_news` in crates/api/src/feed.rs takes the true position for another venue's.
 
-Both libraries then follow the `gap` backwards, although their cursor names this venue. A cursor that does could pass over such a `gap`, and would then drop the repeated orders by itself.
+## The fix
+
+A batch's instant now counts only if it is within 100 ms of its arrival, which is less than a restart takes. Any other timed copy is news only once the subscription is 30 s old.
+So bare positions from another venue can take 30 s longer to be noticed, for a publisher whose clock is wrong.
+
+The libraries could have passed over such a `gap` if their cursor names the venue. But a cursor that began as another venue's bare positions names this one once it is saved, and would then hide orders in silence.
+
+By the code, the fault can still show if the copy's delay happens to equal the clock's error within 100 ms.
+
+`nor_does_one_whose_publisher_had_a_clock_that_was_ahead` in crates/api/tests/server shows the fix.

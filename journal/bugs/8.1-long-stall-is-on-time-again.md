@@ -22,4 +22,4 @@ wait then passes for a difference between the clocks.
 ## The fix
 
 A heartbeat counts towards the window only if the subscriber has emptied its socket since the last one. `a_backlog_stays_late_however_long_it_is`
-shows it in both libraries. Bug 8.23 made that rule stricter.
+shows it in both libraries. Bug 8.23 made that rule stricter, and [12.7](12.7-slower-link-is-on-time-again.md) replaced it.

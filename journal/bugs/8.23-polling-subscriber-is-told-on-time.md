@@ -30,3 +30,5 @@ towards `late`.
 
 `test_heartbeats_that_waited_for_a_poll_do_not_pass_for_a_difference_of_clocks` in Python and `what_lay_in_the_socket_is_not_fresh` in
 crates/client show it.
+
+That rule failed in its turn, and [12.7](12.7-slower-link-is-on-time-again.md) replaced it. The Rust test went with it.

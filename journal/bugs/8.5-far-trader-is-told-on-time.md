@@ -21,5 +21,5 @@ bound that delay, but it is not used.
 ## The fix
 
 The libraries time two round trips as they connect, and add half of the shorter to each order's age. They add no more than the clocks seem to differ,
-so that a slow greeting on one host costs nothing. The trip is not timed again after a reconnection. The tests named `the_way_from_the_node_counts`
+so that a slow greeting on one host costs nothing. Since [12.7](12.7-slower-link-is-on-time-again.md), they time it again after a reconnection. The tests named `the_way_from_the_node_counts`
 show it in both libraries.

@@ -6,5 +6,4 @@ behind it was published however late it came. The node dropped the frame, and to
 Now a frame of the type `terms` that cannot be decoded leaves a deadline that has passed, so the next order is refused as `expired`.
 `an_order_whose_terms_were_invalid_is_not_published` in crates/api/tests/server/websocket.rs shows it.
 
-A message that is not JSON at all has no type, so it still stops no order. Nor does a `publish` that is `invalid` stop an order that
-`follows` it.
+[12.5](12.5-invalid-frame-wipes-terms.md) mends the cases that this left.

@@ -5,6 +5,7 @@ import time
 
 import pytest
 from stand_in import frame, stand_in
+from venue import PATIENCE_S, Venue
 
 from evencast import Arrival, Heartbeat, Order, Subscriber
 from evencast._node_clock import NodeClock
@@ -27,14 +28,34 @@ def test_orders_that_waited_for_the_trader_are_late_whatever_its_clock_says(skew
     assert arrival(clock, 21_000, 21_004 + skew_ms) is Arrival.ON_TIME
 
 
-def test_a_clock_that_has_stepped_is_followed_within_two_minutes() -> None:
+def test_a_clock_that_has_stepped_is_followed_after_one_question() -> None:
     clock = NodeClock()
     arrival(clock, 0, 0)
-    late = []
-    for beat in range(1, 300):
-        clock.has_waited = True
-        late += [beat] * (arrival(clock, 500 * beat, 500 * beat + 9000) is Arrival.LATE)
-    assert max(late) == 239
+    assert not clock.handle_heartbeat(500 * MS, Heartbeat(500 * MS))
+    assert clock.handle_heartbeat(10_000 * MS, Heartbeat(1000 * MS))
+    clock.handle_time(10_400 * MS, 10_000 * MS, 1000 * MS)
+    assert arrival(clock, 1500, 10_500) is Arrival.ON_TIME
+    assert arrival(clock, 2000, 11_006) is Arrival.LATE
+
+
+@pytest.mark.parametrize(("skew_ms", "is_another_node"), [(0, False), (70_000, False), (70_000, True)])
+def test_a_link_that_has_slowed_stays_late(skew_ms: int, is_another_node: bool) -> None:
+    clock = NodeClock()
+    arrival(clock, 0, skew_ms + 9000 * is_another_node)
+    clock.has_reconnected = is_another_node
+    for node_ms in range(500, 500_000, 500):
+        clock.handle_time((node_ms + skew_ms + 50) * MS, (node_ms + skew_ms - 50) * MS, node_ms * MS)
+        assert arrival(clock, node_ms, node_ms + skew_ms + 50) is Arrival.LATE
+
+
+def test_the_node_answers_a_subscriber_whose_clock_has_stepped(
+    venue: Venue, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with Subscriber(venue.unix(0)) as subscriber:
+        real_ns, deadline = time.time_ns, time.monotonic() + PATIENCE_S
+        monkeypatch.setattr(time, "time_ns", lambda: real_ns() + 3_600_000 * MS)
+        while subscriber._clock._lead_ns < 3_500_000 * MS:
+            assert subscriber.receive() and time.monotonic() < deadline
 
 
 def test_a_backlog_stays_late_however_long_it_is() -> None:

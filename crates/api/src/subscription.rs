@@ -1,7 +1,7 @@
 //! One subscriber's way through the log: a replay, and then each record as it is appended.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use evencast_client::{CloseReason, Event, Message, Positions};
 use evencast_proto::fork::ForkKind;
@@ -17,6 +17,11 @@ use crate::feed::Feed;
 use crate::holders::Holders;
 use crate::silence::Told;
 use crate::wire::Wire;
+
+/// Less than a restart takes.
+const CLOCKS_AGREE_WITHIN: Duration = Duration::from_millis(100);
+/// Longer than a timed copy is on its way.
+const LONGEST_WAY: Duration = Duration::from_secs(30);
 
 pub struct Subscription {
     log: Reader,
@@ -133,8 +138,7 @@ impl Subscription {
                 |event| emit(wire, event),
             );
             if let Record::Batch { batch, arrived, arrival } = &mut record {
-                let is_timed = matches!(arrival, Arrival::OnTime | Arrival::Late);
-                if is_timed && batch.header().instant.min(*arrived) > self.opened {
+                if is_news(batch.header().instant, *arrived, *arrival, self.opened) {
                     self.feed.check_against_news(batch.header(), |event| emit(wire, event));
                 }
                 // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.
@@ -184,4 +188,11 @@ impl Subscription {
         }
         self.level_at
     }
+}
+
+/// Whether a batch was published after `opened`. Its instant shows that only if its publisher's clock is right.
+fn is_news(instant: WallTime, arrived: WallTime, arrival: Arrival, opened: WallTime) -> bool {
+    let is_believed = (instant - arrived).max(arrived - instant) < CLOCKS_AGREE_WITHIN;
+    matches!(arrival, Arrival::OnTime | Arrival::Late)
+        && (is_believed && instant.min(arrived) > opened || arrived - opened > LONGEST_WAY)
 }

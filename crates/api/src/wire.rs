@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 
 use bytes::{Buf, BytesMut};
-use evencast_client::{CloseReason, MAX_FRAME_BYTES, Message, Request, binary, json};
+use evencast_client::{CloseReason, MAX_FRAME_BYTES, Meant, Message, Request, binary, json};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext};
@@ -40,9 +40,7 @@ pub enum Incoming {
     /// A WebSocket ping or pong, which has been dealt with.
     Control,
     /// One frame makes no sense, but the next can be found.
-    Invalid(String),
-    /// The same, of a frame that has the type `terms`.
-    InvalidTerms(String),
+    Invalid(String, Meant),
     /// The next frame cannot be found.
     Broken,
     /// The client has closed its WebSocket.
@@ -77,18 +75,14 @@ impl Wire {
     }
 
     pub fn receive(&mut self) -> Incoming {
-        fn decoded(request: Result<Request, impl ToString>, is_terms: impl FnOnce() -> bool) -> Incoming {
-            match request {
-                Ok(request) => Incoming::Request(request),
-                Err(error) if is_terms() => Incoming::InvalidTerms(error.to_string()),
-                Err(error) => Incoming::Invalid(error.to_string()),
-            }
+        fn decoded(request: Result<Request, impl ToString>, meant: impl FnOnce() -> Meant) -> Incoming {
+            request.map_or_else(|error| Incoming::Invalid(error.to_string(), meant()), Incoming::Request)
         }
         let Some(websocket) = &mut self.websocket else {
             return match binary::split_frame(&mut self.buffers.input) {
                 Ok(Some(frame)) => {
-                    let is_terms = binary::is_terms(&frame);
-                    decoded(binary::decode_request(frame), || is_terms)
+                    let meant = binary::meant(&frame);
+                    decoded(binary::decode_request(frame), || meant)
                 }
                 Ok(None) => Incoming::Nothing,
                 Err(_) => Incoming::Broken,
@@ -96,9 +90,12 @@ impl Wire {
         };
         match websocket.context.read(&mut self.buffers) {
             Ok(tungstenite::Message::Text(text)) => {
-                decoded(json::decode_request(&text), || json::is_terms(&text))
+                decoded(json::decode_request(&text), || json::meant(&text))
             }
-            Ok(tungstenite::Message::Binary(_)) => Incoming::Invalid("send JSON in text messages".into()),
+            Ok(tungstenite::Message::Binary(bytes)) => Incoming::Invalid(
+                "send JSON in text messages".into(),
+                json::meant(&String::from_utf8_lossy(&bytes)),
+            ),
             Ok(tungstenite::Message::Close(_)) => {
                 // This sends the reply that the closing handshake asks for.
                 let _ = websocket.context.flush(&mut self.buffers);

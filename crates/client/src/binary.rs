@@ -4,7 +4,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
 use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
 
 use crate::{
-    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Positions, Request, Terms, Welcome,
+    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Meant, Message, Order, Positions, Request, Terms,
+    Welcome,
 };
 
 /// A client's first bytes. No HTTP request starts so, which lets both share a port and keeps web pages out.
@@ -16,6 +17,7 @@ mod kind {
     pub const SUBSCRIBE_NOW: u8 = 0x03;
     pub const SUBSCRIBE_FROM: u8 = 0x04;
     pub const TERMS: u8 = 0x05;
+    pub const ASK_TIME: u8 = 0x06;
 
     pub const WELCOME: u8 = 0x10;
     pub const HEALTH: u8 = 0x11;
@@ -24,6 +26,7 @@ mod kind {
     pub const CLOSED: u8 = 0x14;
     /// A frame of its own, which a client that does not know it skips. It then tries again, as it should.
     pub const FULL: u8 = 0x15;
+    pub const TIME: u8 = 0x16;
     pub const ACCEPTED: u8 = 0x20;
     pub const CONFIRMED: u8 = 0x21;
     pub const REFUSED: u8 = 0x22;
@@ -116,6 +119,7 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
             out.put_u128(id.0);
             out.put_slice(order);
         }),
+        Request::AskTime { asked } => frame(out, kind::ASK_TIME, |out| out.put_u64_le(asked.as_nanos())),
         Request::Subscribe { from: None } => frame(out, kind::SUBSCRIBE_NOW, |_| {}),
         Request::Subscribe { from: Some(positions) } => {
             frame(out, kind::SUBSCRIBE_FROM, |out| put_positions(out, positions));
@@ -123,9 +127,12 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
     }
 }
 
-/// Whether a frame has the type `terms`, even if the rest of it is wrong.
-pub fn is_terms(frame: &[u8]) -> bool {
-    frame.first() == Some(&kind::TERMS)
+pub fn meant(frame: &[u8]) -> Meant {
+    match frame.first() {
+        Some(&kind::TERMS) => Meant::Terms,
+        Some(&kind::PUBLISH) => Meant::Publish,
+        _ => Meant::Other,
+    }
 }
 
 /// Decodes one frame from [`split_frame`].
@@ -139,6 +146,7 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
             is_retry: get_code(body, &FLAGS)?,
         }),
         kind::PUBLISH => Request::Publish { id: get_id(body)?, order: std::mem::take(body) },
+        kind::ASK_TIME => Request::AskTime { asked: WallTime::from_nanos(body.try_get_u64_le()?) },
         kind::SUBSCRIBE_NOW => Request::Subscribe { from: None },
         kind::SUBSCRIBE_FROM => Request::Subscribe { from: Some(get_positions(body)?) },
         other => return Err(DecodeError::UnknownType(other)),
@@ -166,6 +174,10 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
             put_code(out, &REFUSALS, Some(*reason));
         }),
         Message::Subscribed { cursor } => frame(out, kind::SUBSCRIBED, |out| put_positions(out, cursor)),
+        Message::Time { asked, time } => frame(out, kind::TIME, |out| {
+            out.put_u64_le(asked.as_nanos());
+            out.put_u64_le(time.as_nanos());
+        }),
         Message::Invalid { detail } => frame(out, kind::INVALID, |out| out.put_slice(detail.as_bytes())),
         Message::Closed { reason: CloseReason::Full } => frame(out, kind::FULL, |_| ()),
         Message::Closed { reason } => frame(out, kind::CLOSED, |out| put_code(out, &CLOSE_REASONS, *reason)),
@@ -237,6 +249,10 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
             reason: get_code(body, &REFUSALS)?.ok_or(DecodeError::Value)?,
         },
         kind::SUBSCRIBED => Message::Subscribed { cursor: get_positions(body)? },
+        kind::TIME => Message::Time {
+            asked: WallTime::from_nanos(body.try_get_u64_le()?),
+            time: WallTime::from_nanos(body.try_get_u64_le()?),
+        },
         kind::INVALID => Message::Invalid { detail: get_text(body)? },
         kind::FULL => Message::Closed { reason: CloseReason::Full },
         kind::CLOSED => Message::Closed { reason: get_code(body, &CLOSE_REASONS)? },

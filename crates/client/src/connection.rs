@@ -10,7 +10,6 @@ use tokio::net::{TcpStream, UnixStream};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::binary::{self, DecodeError};
-use crate::node_clock::Freshness;
 use crate::{CloseReason, Endpoint, Message, Request, Target, VERSION, Welcome};
 
 const READ_BYTES: usize = 16 * 1024;
@@ -58,7 +57,6 @@ pub struct Connection {
     frame: Vec<u8>,
     silence_limit: Duration,
     heard: Instant,
-    pub(crate) freshness: Freshness,
     /// Moved on only when it fires, which spares a timer for every read.
     alarm: Pin<Box<Sleep>>,
 }
@@ -76,7 +74,6 @@ impl Connection {
             frame: Vec::new(),
             silence_limit: limit,
             heard: Instant::now(),
-            freshness: Freshness::default(),
             alarm: Box::pin(sleep(limit)),
         };
         connection.send(&Request::Hello {
@@ -117,7 +114,6 @@ impl Connection {
             if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
                 self.input.reserve(READ_BYTES);
             }
-            self.freshness.begin_read(Instant::now());
             tokio::select! {
                 biased;
                 written = self.writer.write(&self.output), if !self.output.is_empty() => match written {
@@ -130,7 +126,6 @@ impl Connection {
                         return Err(Error::Ended);
                     }
                     self.heard = Instant::now();
-                    self.freshness.end_read(self.heard, self.input.len() < self.input.capacity());
                 }
                 () = &mut self.alarm => {
                     if self.heard.elapsed() >= self.silence_limit {

@@ -6,7 +6,7 @@ use base64::engine::general_purpose::STANDARD;
 use evencast_types::{NodeId, OrderId, WallTime};
 use serde::Deserialize;
 
-use crate::{Positions, Request, Terms};
+use crate::{Meant, Positions, Request, Terms};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -56,13 +56,19 @@ enum Origin {
     Beginning,
 }
 
-/// Whether a message has the type `terms`, even if its other fields are wrong.
-pub fn is_terms(text: &str) -> bool {
+pub fn meant(text: &str) -> Meant {
     #[derive(Deserialize)]
     struct Typed {
         r#type: Type,
     }
-    matches!(serde_json::from_str(text), Ok(Typed { r#type: Type::Terms }))
+    match serde_json::from_str(text).map(|it: Typed| it.r#type) {
+        Ok(Type::Terms) => Meant::Terms,
+        Ok(Type::Publish) => Meant::Publish,
+        // It is no JSON, as with a deadline of `NaN`, or its type is misspelt.
+        Err(_) if ["\"terms\"", "\"deadline_ns\""].iter().any(|word| text.contains(word)) => Meant::Terms,
+        Err(_) if text.contains("\"publish\"") => Meant::Publish,
+        _ => Meant::Other,
+    }
 }
 
 pub fn decode_request(text: &str) -> Result<Request, DecodeError> {

@@ -41,7 +41,7 @@ pub use evidence::{EvidenceError, SignedBatch};
 #[cfg(feature = "verify")]
 pub use evidence::{SignedOrder, Verified};
 pub use message::{
-    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Message, Order, Positions, Request, Terms,
+    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Meant, Message, Order, Positions, Request, Terms,
     VERSION, Welcome,
 };
 pub use publisher::{Pending, PublishError, Published, Publisher, Submission, tells_its_age};

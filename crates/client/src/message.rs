@@ -33,6 +33,18 @@ pub enum Request {
     Subscribe {
         from: Option<Positions>,
     },
+    /// For the binary stream only. `asked` is by the client's clock, and comes back in the answer.
+    AskTime {
+        asked: WallTime,
+    },
+}
+
+/// What a request that cannot be decoded was meant to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Meant {
+    Terms,
+    Publish,
+    Other,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -71,6 +83,11 @@ pub enum Message {
     /// Where the subscription starts.
     Subscribed {
         cursor: Positions,
+    },
+    /// The node's clock showed `time` at some moment after the client's showed `asked`.
+    Time {
+        asked: WallTime,
+        time: WallTime,
     },
     /// A frame made no sense and was dropped. The connection goes on.
     Invalid {

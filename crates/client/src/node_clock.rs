@@ -1,50 +1,24 @@
 //! The node's clock, as its heartbeats show it here. By it a subscriber tells that an order has gone stale on
 //! the way from the node, or while its own program was busy or stopped.
+//!
+//! A heartbeat that seems old may have waited, or a clock may have moved. Only a question tells which, since its answer
+//! cannot have been written before it was asked.
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use tokio::time::Instant;
-
 use crate::{Event, WallTime};
 
-/// A minute's worth. Those of a backlog do not count, since its age would pass for a difference between the clocks.
-const HEARTBEATS: u32 = 120;
-/// Bytes that lay in the socket for less than this are fresh.
-const MOMENT: Duration = Duration::from_millis(1);
-
-/// Whether what a read brings has only just come, or has lain in the socket while the program was away.
-#[derive(Default)]
-pub(crate) struct Freshness {
-    /// Of the last read.
-    pub is_fresh: bool,
-    /// When a read last began or ended.
-    looked: Option<Instant>,
-    was_away: bool,
-    has_backlog: bool,
-}
-
-impl Freshness {
-    /// A read that is dropped before it ends has found nothing.
-    pub fn begin_read(&mut self, now: Instant) {
-        self.was_away = self.looked.replace(now).is_none_or(|at| now - at >= MOMENT);
-    }
-
-    pub fn end_read(&mut self, now: Instant, took_all: bool) {
-        let had_to_wait = self.looked.replace(now).is_some_and(|began| now - began >= MOMENT);
-        self.is_fresh = took_all && (had_to_wait || !(self.was_away || self.has_backlog));
-        self.has_backlog = !took_all;
-    }
-}
+/// A smaller doubt is not worth a question.
+const MOMENT_NS: i64 = 1_000_000;
 
 #[derive(Default)]
 pub(crate) struct NodeClock {
-    /// The least by which this host's clock was ahead of a heartbeat, in the last run of them and in this one.
-    leads_ns: [Option<i64>; 2],
-    heartbeats: u32,
-    /// Whether the subscriber was waiting when the next heartbeat came.
-    pub has_waited: bool,
+    /// How far this host's clock is ahead of a heartbeat that has not waited.
+    lead_ns: Option<i64>,
     /// To the node and back.
     pub round_trip: Duration,
+    /// The round trip was timed on another connection.
+    pub has_reconnected: bool,
 }
 
 pub(crate) fn wall_clock() -> WallTime {
@@ -52,28 +26,36 @@ pub(crate) fn wall_clock() -> WallTime {
 }
 
 impl NodeClock {
-    /// Call it as the trader gets `event`, which is `now` by this host's clock.
-    pub fn handle_event(&mut self, now: WallTime, event: &mut Event) {
-        match event {
-            Event::Heartbeat { time } => {
-                let [before, least] = &mut self.leads_ns;
-                let counts = std::mem::take(&mut self.has_waited);
-                self.heartbeats += u32::from(counts);
-                if counts && self.heartbeats.is_multiple_of(HEARTBEATS) {
-                    *before = least.take();
-                }
-                *least = Some(now.nanos_after(*time).min(least.unwrap_or(i64::MAX)));
+    /// Call it as the trader gets `event`, which is `now` by this host's clock. True if the node should be asked the time.
+    pub fn handle_event(&mut self, now: WallTime, event: &mut Event) -> bool {
+        match (event, self.lead_ns) {
+            (Event::Heartbeat { time }, known_ns) => {
+                let seen_ns = now.nanos_after(*time);
+                let lead_ns = *self.lead_ns.insert(seen_ns.min(known_ns.unwrap_or(i64::MAX)));
+                return seen_ns.saturating_sub(lead_ns).max(self.way_ns()) > MOMENT_NS;
             }
-            Event::Order(order) => {
-                if let Some(lead_ns) = self.leads_ns.into_iter().flatten().min() {
-                    // Part of the lead is the way from the node, and no difference between the clocks.
-                    let way = (self.round_trip / 2).min(Duration::from_nanos(lead_ns.unsigned_abs()));
-                    let at_node = WallTime::from_nanos(now.as_nanos().saturating_sub_signed(lead_ns)) + way;
-                    order.arrival = order.arrival.when_had(at_node, order.instant, order.arrived);
-                }
+            (Event::Order(order), Some(lead_ns)) => {
+                let at_node = now.as_nanos().saturating_sub_signed(lead_ns.saturating_sub(self.way_ns()));
+                order.arrival =
+                    order.arrival.when_had(WallTime::from_nanos(at_node), order.instant, order.arrived);
             }
             _ => {}
         }
+        false
+    }
+
+    /// The node's clock showed `time` between `asked` and `now`.
+    pub fn handle_time(&mut self, now: WallTime, asked: WallTime, time: WallTime) {
+        let least_ns = asked.nanos_after(time).max(self.lead_ns.unwrap_or(i64::MIN));
+        self.lead_ns = Some(least_ns.min(now.nanos_after(time)));
+        if std::mem::take(&mut self.has_reconnected) || (asked..asked + self.round_trip).contains(&now) {
+            self.round_trip = now - asked;
+        }
+    }
+
+    /// The part of the lead that is the way from the node, and no difference between the clocks.
+    fn way_ns(&self) -> i64 {
+        (self.round_trip.as_nanos() as i64 / 2).min(self.lead_ns.map_or(0, i64::saturating_abs))
     }
 }
 
@@ -117,32 +99,26 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_that_has_stepped_is_followed_within_two_minutes() {
+    fn a_clock_that_has_stepped_is_followed_after_one_question() {
         let clock = &mut NodeClock::default();
         arrival(clock, 0, 0);
-        let late = (1..300).filter(|beat| {
-            clock.has_waited = true;
-            arrival(clock, 500 * beat, 500 * beat + 9000) == Arrival::Late
-        });
-        assert_eq!(late.max(), Some(239));
+        assert!(!clock.handle_event(at(500), &mut Event::Heartbeat { time: at(500) }));
+        assert!(clock.handle_event(at(10_000), &mut Event::Heartbeat { time: at(1000) }));
+        clock.handle_time(at(10_400), at(10_000), at(1000));
+        assert_eq!(arrival(clock, 1500, 10_500), Arrival::OnTime);
+        assert_eq!(arrival(clock, 2000, 11_006), Arrival::Late);
     }
 
     #[test]
-    fn what_lay_in_the_socket_is_not_fresh() {
-        let (mut freshness, mut now) = (Freshness::default(), Instant::now());
-        for (away_us, wait_us, took_all, is_fresh) in [
-            (0, 500_000, true, true),
-            (500_000, 10, true, false),
-            (10, 10, true, true),
-            (10, 10, false, false),
-            (10, 10, true, false),
-            (100_000, 400_000, true, true),
-        ] {
-            now += Duration::from_micros(away_us);
-            freshness.begin_read(now);
-            now += Duration::from_micros(wait_us);
-            freshness.end_read(now, took_all);
-            assert_eq!(freshness.is_fresh, is_fresh, "away for {away_us} us, then waited {wait_us} us");
+    fn a_link_that_has_slowed_stays_late_whatever_the_clocks_say() {
+        for (skew_ms, is_another_node) in [(0, false), (70_000, false), (70_000, true)] {
+            let clock = &mut NodeClock::default();
+            arrival(clock, 0, skew_ms + if is_another_node { 9000 } else { 0 });
+            clock.has_reconnected = is_another_node;
+            for node_ms in (1..1000).map(|beat| 500 * beat) {
+                clock.handle_time(at(node_ms + skew_ms + 50), at(node_ms + skew_ms - 50), at(node_ms));
+                assert_eq!(arrival(clock, node_ms, node_ms + skew_ms + 50), Arrival::Late);
+            }
         }
     }
 

@@ -80,18 +80,23 @@ impl Subscriber {
                         if !self.cursor.admit(&mut event) {
                             continue;
                         }
-                        self.clock.has_waited = connection.freshness.is_fresh;
-                        self.clock.handle_event(wall_clock(), &mut event);
+                        let now = wall_clock();
+                        if self.clock.handle_event(now, &mut event) {
+                            connection.send(&Request::AskTime { asked: now });
+                        }
                         if self.cursor.must_resubscribe() {
                             self.reconnect();
                         }
                         return Ok(event);
                     }
+                    Ok(Message::Time { asked, time }) => self.clock.handle_time(wall_clock(), asked, time),
                     Ok(_) => {}
                     Err(error) => break error,
                 },
                 State::Reopening(reopening) => match reopening.await {
                     Ok((mut connection, welcome)) if self.cursor.venue.as_ref() == Some(&welcome.venue) => {
+                        self.clock.has_reconnected = true;
+                        connection.send(&Request::AskTime { asked: wall_clock() });
                         connection.send(&Request::Subscribe { from: Some(self.cursor.positions()) });
                         self.state = State::Open(connection);
                     }

@@ -16,6 +16,7 @@ fn requests() -> impl Strategy<Value = Request> {
                 Request::Terms(Terms { deadline: nanos.map(WallTime::from_nanos), follows, is_retry })
             }
         ),
+        any::<u64>().prop_map(|nanos| Request::AskTime { asked: WallTime::from_nanos(nanos) }),
         proptest::option::of(positions).prop_map(|from| Request::Subscribe { from }),
     ]
 }

@@ -18,8 +18,6 @@ from ._errors import Rejected
 _DEFAULT_ENDPOINT = "127.0.0.1:7411"
 _ONE_READ = (64 * 1024,)
 RECONNECT_PAUSE_S = 0.1
-# Bytes that lay in the socket for less than this are fresh.
-_MOMENT_S = 0.001
 
 
 @dataclass(frozen=True)
@@ -64,10 +62,6 @@ class Connection:
         self._silence_limit_s = target.silence_limit_s
         self._input: list[bytes] = []
         self._is_decoded = True
-        # What the last read brought had only just come.
-        self.is_fresh = False
-        # When the socket was last seen empty.
-        self._empty_at = 0.0
         # What the next `send` writes first.
         self.output = bytearray()
         self._is_sending = False
@@ -125,16 +119,11 @@ class Connection:
             raise self._closed.error()
         if self._is_sending or self._process != os.getpid():
             raise ConnectionError("a write was interrupted, or the process has forked")
-        began, self.is_fresh = time.monotonic(), False
         if self._is_decoded and not self._fill(timeout_s):
-            self._empty_at = time.monotonic()
             return
         if not self._input[-1]:
             raise ConnectionError("the node closed the connection")
-        now = self._heard = time.monotonic()
-        if len(self._input[-1]) < _ONE_READ[0]:
-            had_to_wait = min(now - began, timeout_s) >= _MOMENT_S
-            self.is_fresh, self._empty_at = had_to_wait or began - self._empty_at < _MOMENT_S, now
+        self._heard = time.monotonic()
         messages, rest = _wire.decode(b"".join(self._input))
         if messages and isinstance(last := messages[-1], _wire.Closed):
             del messages[-1]

@@ -111,8 +111,10 @@ class Subscriber:
                     self._clock.judge(time.time_ns(), event)
                     is_news = self._cursor.admit_order(event)
                 else:
-                    if isinstance(event, Heartbeat):
-                        self._clock.handle_heartbeat(time.time_ns(), event)
+                    if isinstance(event, Heartbeat) and self._clock.handle_heartbeat(time.time_ns(), event):
+                        link.output += _wire.ask_time(time.time_ns())
+                    elif isinstance(event, _wire.Time):
+                        self._clock.handle_time(time.time_ns(), event.asked_ns, event.time_ns)
                     is_news = isinstance(event, Event) and self._cursor.admit(event)
                 del link.messages[0]
                 if is_news:
@@ -127,7 +129,6 @@ class Subscriber:
             try:
                 link.send()
                 link.read(left_s)
-                self._clock.has_waited = link.is_fresh
             except OSError as error:
                 # Such as the `TimeoutError` of a signal's handler.
                 if error.errno is None and not isinstance(error, ConnectionError):
@@ -147,7 +148,8 @@ class Subscriber:
         if isinstance(outcome, Connection) and outcome.welcome.venue != self._cursor.venue:
             outcome = Rejected("a node of another venue now answers at this address")
         if isinstance(outcome, Connection):
-            outcome.output += _wire.subscribe(self._cursor.positions)
+            self._clock.has_reconnected = True
+            outcome.output += _wire.ask_time(time.time_ns()) + _wire.subscribe(self._cursor.positions)
             self._link = outcome
         elif outcome:
             self._reconnect(RECONNECT_PAUSE_S)

@@ -28,8 +28,8 @@ _MAX_FRAME_BYTES = 1 << 20
 _PREAMBLE = b"\xecEVC"
 _VERSION = 1
 
-_HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS = range(0x01, 0x06)
-_WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL = range(0x10, 0x16)
+_HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME = range(0x01, 0x07)
+_WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME = range(0x10, 0x17)
 _ACCEPTED, _CONFIRMED, _REFUSED = range(0x20, 0x23)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
 
@@ -71,6 +71,12 @@ class Subscribed:
 
 
 @dataclass(frozen=True)
+class Time:
+    asked_ns: int
+    time_ns: int
+
+
+@dataclass(frozen=True)
 class Closed:
     reason: str
 
@@ -79,7 +85,7 @@ class Closed:
         return (ConnectionError if may_pass else Rejected)(f"the node closed the connection: {self.reason}")
 
 
-Message: TypeAlias = Event | Welcome | Acknowledgement | Refusing | Subscribed | Closed
+Message: TypeAlias = Event | Welcome | Acknowledgement | Refusing | Subscribed | Time | Closed
 
 
 def _frame(kind: int, body: bytes) -> bytes:
@@ -99,6 +105,10 @@ def subscribe(cursor: Mapping[int, int] | None) -> bytes:
     if cursor is None:
         return _frame(_SUBSCRIBE_NOW, b"")
     return _frame(_SUBSCRIBE_FROM, b"".join(_POSITION.pack(*position) for position in cursor.items()))
+
+
+def ask_time(now_ns: int) -> bytes:
+    return _frame(_ASK_TIME, now_ns.to_bytes(8, "little"))
 
 
 def decode(stream: bytes) -> tuple[list[Message], bytes]:
@@ -148,6 +158,8 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         return Health((None, *_REFUSALS)[refusal], tuple(Fairness)[fairness], *flags)
     if kind == _HEARTBEAT:
         return Heartbeat(*struct.unpack_from("<Q", body))
+    if kind == _TIME:
+        return Time(*struct.unpack_from("<QQ", body))
     if kind == _CLOSED:
         return Closed(_CLOSE_REASONS[body[0]])
     if kind == _FULL:

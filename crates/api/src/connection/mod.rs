@@ -68,9 +68,11 @@ pub struct Connection {
     awaits_room: bool,
     wire: Wire,
     acks: Acks,
-    /// For the next frame.
+    /// For the next order.
     terms: Terms,
     has_sent_terms: bool,
+    /// The last order could not be decoded, which counts as a refusal.
+    was_invalid: bool,
     was_refused: Arc<AtomicBool>,
     /// Where a subscription is to start, until it can.
     wanted_start: Option<Option<Positions>>,
@@ -93,6 +95,7 @@ impl Connection {
             acks: Acks::default(),
             terms: Terms::default(),
             has_sent_terms: false,
+            was_invalid: false,
             was_refused: Arc::default(),
             wanted_start: None,
             subscription: None,

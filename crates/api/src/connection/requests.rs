@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
-use evencast_client::{CloseReason, Event, Message, Positions, Request, Terms, VERSION, tells_its_age};
+use evencast_client::{
+    CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, tells_its_age,
+};
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence, WallTime};
 
 use super::{Connection, Input, Phase};
@@ -182,12 +184,18 @@ impl Connection {
             }
             (Incoming::Request(Request::Publish { id, order }), _) => self.publish(id, order, context),
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
+            (Incoming::Request(Request::AskTime { asked }), _) => {
+                self.wire.send(&Message::Time { asked, time: evencast_sys::host::clock::wall() });
+            }
             (Incoming::Request(Request::Hello { .. }), _) => self.reject("hello comes only once", context),
-            (Incoming::Invalid(detail), _) => self.reject(&detail, context),
-            (Incoming::InvalidTerms(detail), _) => {
+            (Incoming::Invalid(detail, meant), _) => {
                 self.reject(&detail, context);
-                // The order was meant to have a limit, and any limit may have passed.
-                self.terms.deadline = Some(WallTime::ZERO);
+                match meant {
+                    // The order was meant to have a limit, and any limit may have passed.
+                    Meant::Terms => self.terms = Terms { deadline: Some(WallTime::ZERO), ..Terms::default() },
+                    Meant::Publish => (self.terms, self.was_invalid) = (Terms::default(), true),
+                    Meant::Other => {}
+                }
             }
             (Incoming::Control, _) => {}
             (Incoming::Goodbye, _) => self.stop_streaming(context),
@@ -220,7 +228,9 @@ impl Connection {
 
     fn publish(&mut self, id: OrderId, order: Bytes, context: &mut Context) {
         context.tally.orders_submitted.add(1);
-        let order = if order.len() > MAX_ORDER_BYTES {
+        let order = if std::mem::take(&mut self.was_invalid) && self.terms.follows {
+            Err(Refusal::OutOfTurn)
+        } else if order.len() > MAX_ORDER_BYTES {
             Err(Refusal::TooLarge)
         } else if self.acks.open_orders() >= MAX_OPEN_ORDERS {
             Err(Refusal::Overloaded)
@@ -266,7 +276,6 @@ impl Connection {
     }
 
     fn reject(&mut self, detail: &str, context: &Context) {
-        self.terms = Terms::default();
         context.tally.bad_frames.add(1);
         // A parser's message can quote the whole frame.
         let detail = detail[..detail.floor_char_boundary(MAX_DETAIL_BYTES)].into();

@@ -227,6 +227,16 @@ async fn a_node_that_is_an_epoch_behind_does_not_move_a_position_back() {
 }
 
 #[tokio::test]
+async fn nor_does_one_whose_publisher_had_a_clock_that_was_ahead() {
+    let rig = Rig::unix();
+    let mut subscriber = subscribe(&rig, Start::At(Positions::from([(NodeId(1), 9_000_000)]).into())).await;
+    let (batch, arrived) = (Chain::new(1).open(100, [1], b"x"), evencast_sys::host::clock::wall());
+    rig.append(Record::Batch { batch, arrived, arrival: Arrival::Late });
+    rig.append(handed_over(Chain::new(2).open(100, [2], b"x")));
+    expect(&mut subscriber, [(2, false)]).await;
+}
+
+#[tokio::test]
 async fn only_bare_positions_get_a_gap_where_orders_may_have_been_revived() {
     for is_bare in [false, true] {
         let (follower, other, mut chain) = (Rig::unix(), Rig::unix(), Chain::new(1));

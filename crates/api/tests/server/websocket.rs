@@ -84,3 +84,26 @@ async fn an_order_whose_terms_were_invalid_is_not_published() {
     };
     tokio::task::spawn_blocking(converse).await.unwrap();
 }
+
+#[tokio::test]
+async fn an_invalid_frame_frees_no_order_from_its_terms() {
+    let rig = Rig::tcp(None);
+    let converse = move || {
+        let socket = &mut open(&rig);
+        for (frames, reason) in [
+            ([r#"{"type":"terms","deadline_ns":1}"#, r#"{"type":"ping"}"#], "expired"),
+            ([r#"{"type":"terms"}"#, r#"{"type":"terms","deadline_ns":NaN}"#], "expired"),
+            ([r#"{"type":"publish","id":"2","text":"a"}"#, r#"{"type":"publish"}"#], "out_of_turn"),
+        ] {
+            let follows = (reason == "out_of_turn").then_some(r#"{"type":"terms","follows":true}"#);
+            for frame in
+                frames.into_iter().chain(follows).chain([r#"{"type":"publish","id":"1","text":"a"}"#])
+            {
+                socket.send(Message::text(frame)).unwrap();
+            }
+            let answer = std::iter::repeat_with(|| hear(socket)).find(|it| it["id"] == format!("{:032x}", 1));
+            assert_eq!(answer.unwrap()["reason"], reason);
+        }
+    };
+    tokio::task::spawn_blocking(converse).await.unwrap();
+}

@@ -129,8 +129,9 @@ impl Args {
                 None => break,
             };
             let mut event = self.node.explain(event)?;
-            if let Event::Order(order) = &mut event
-                && pace.is_behind(out.get_ref())
+            let now = std::time::Instant::now();
+            if pace.is_behind(now, || out.get_ref().taken_bytes())
+                && let Event::Order(order) = &mut event
                 && order.arrival == Arrival::OnTime
             {
                 order.arrival = Arrival::Late;
@@ -162,7 +163,7 @@ impl Args {
             if !unless_closed(out.write_all(&line))? || is_last {
                 break;
             }
-            pace.handle_printed(printed_bytes);
+            pace.handle_printed(now, printed_bytes);
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! Standard output, with a count of how much of it the reader has taken.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
@@ -76,18 +77,22 @@ impl Output {
 /// Tells whether the reader keeps up, since an order that goes behind stale lines will wait as they have.
 #[derive(Default)]
 pub struct Pace {
-    /// The end of the oldest line that may be unread, and when it was printed.
-    oldest: Option<(u64, Instant)>,
+    /// The end of each line that may be unread, and when it was printed.
+    lines: VecDeque<(u64, Instant)>,
 }
 
 impl Pace {
-    pub fn handle_printed(&mut self, end_bytes: u64) {
-        self.oldest.get_or_insert_with(|| (end_bytes, Instant::now()));
+    pub fn handle_printed(&mut self, now: Instant, end_bytes: u64) {
+        self.lines.push_back((end_bytes, now));
     }
 
-    pub fn is_behind(&mut self, out: &Output) -> bool {
-        let is_stale = self.oldest.is_some_and(|(_, printed)| printed.elapsed() > LATE_AFTER);
-        is_stale && self.oldest.take_if(|(end_bytes, _)| *end_bytes <= out.taken_bytes()).is_none()
+    pub fn is_behind(&mut self, now: Instant, taken_bytes: impl FnOnce() -> u64) -> bool {
+        let is_stale = |&(_, printed): &(u64, Instant)| now - printed > LATE_AFTER;
+        if self.lines.front().is_some_and(is_stale) {
+            let taken_bytes = taken_bytes();
+            while self.lines.pop_front_if(|(end_bytes, _)| *end_bytes <= taken_bytes).is_some() {}
+        }
+        self.lines.front().is_some_and(is_stale)
     }
 }
 
@@ -110,5 +115,21 @@ impl Write for &Output {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_reader_is_behind_until_it_has_taken_every_stale_line() {
+        let (mut pace, start) = (Pace::default(), Instant::now());
+        (1..=3).for_each(|line| pace.handle_printed(start, 100 * line));
+        let later = start + 2 * LATE_AFTER;
+        assert_eq!(
+            [0, 100, 200, 300].map(|taken| pace.is_behind(later, || taken)),
+            [true, true, true, false]
+        );
     }
 }
