@@ -19,4 +19,7 @@ dropped. This is what is left of bug 9.25.
 src/commands/operate/proposing.rs does not compare those. `takes_back` compares a list whole, so a list of anchors that differs in anything else
 passes.
 
-`tests/open_bugs/operator_finds/second-file-brings-back-a-signer.py` shows it.
+## The fix
+
+Both know those changes now, and compare each anchor and each signer by itself. A file is also refused if it brings back, with any value, a fact that the proposal has taken away.
+`a_file_does_not_bring_back_a_signer_an_anchor_or_a_site_that_the_proposal_has_taken_away` in tests/operate/proposals.rs shows it.

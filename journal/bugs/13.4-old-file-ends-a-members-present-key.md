@@ -19,4 +19,7 @@ old key again. When the right file is put back, the node refuses that as "out of
 `Seats::check` lets the old key in, and `with` then notes the present key as ended. A revoked key is listed nowhere, so a node that came later cannot
 know it, and the same mistake would still end the present key there.
 
-`tests/open_bugs/operator_finds/old-file-ends-a-members-present-key.py` shows it.
+## The fix
+
+A node now [remembers former keys too](former-keys-came-back.md), and the test is named there. A node that came after a revocation cannot know the revoked key, so it still cannot tell which of two
+files is the older. Its message now says to delete `members` if the last file was the wrong one.

@@ -19,4 +19,9 @@ operator's own command that is suspended has the same effect.
 `lock_directory_of` in crates/config/src/file.rs locks the directory itself, which takes only the right to list it, and waits with no limit.
 `VenueWatch::update_own_entry` in crates/node/src/venue_watch.rs takes that lock at every start, even if it has nothing to write.
 
-`tests/open_bugs/operator_finds/any-reader-can-lock-a-node-out.py` shows it.
+## The fix
+
+The lock is now on a file, `.evencast.lock`, which only those who may write in the directory can open. It is there only while a command runs. The node takes it only if it has something to write, and never
+waits for it. `venue export` does not take it for a file that is up to date. A new list of what a signer has signed is private too, since it is also locked.
+
+Giving up after a while would have left a revocation blocked. The tests are in crates/config/src/lock.rs.

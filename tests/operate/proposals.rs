@@ -109,6 +109,30 @@ fn a_second_file_does_not_take_back_a_rule_that_the_first_has_changed() {
 }
 
 #[test]
+fn a_file_does_not_bring_back_a_signer_an_anchor_or_a_site_that_the_proposal_has_taken_away() {
+    let (venue, site) = (founded(), "192.0.2.0/25");
+    venue.ok(&format!("venue propose vouch {site} --anchor 203.0.113.1=2600 --anchor 203.0.113.2=9000"));
+    ["s1", "s2"]
+        .iter()
+        .for_each(|name| drop(venue.ok(&format!("venue sign --provider-asked --key {name}.key"))));
+    venue.ok("venue submit");
+    venue.ok("venue export --editable next.toml");
+    let exported = fs::read_to_string(venue.path("next.toml")).unwrap();
+    let keys = ["pubkey s1.key", "pubkey s2.key", "keygen s9.key"].map(|it| venue.ok(it)).join(" ");
+    for (change, [old, new]) in [
+        (format!("signers --threshold 2 {keys}"), ["threshold = 2", "threshold = 3"]),
+        (format!("unvouch {site} --anchor 203.0.113.2"), ["= 2600", "= 2500"]),
+        (format!("unvouch {site} --anchor 203.0.113.2"), ["= 9000", "= 8000"]),
+        (format!("unvouch {site}"), ["= 2600", "= 2500"]),
+    ] {
+        venue.shell("rm -f proposal.toml");
+        venue.ok(&format!("venue propose {change}"));
+        fs::write(venue.path("next.toml"), exported.replace(old, new)).unwrap();
+        assert!(venue.fails("venue propose from next.toml").contains("would take back"), "{change}");
+    }
+}
+
+#[test]
 fn no_command_goes_by_an_older_roster_than_its_node_runs_on() {
     let mut venue = founded();
     own_file(&venue, "a");

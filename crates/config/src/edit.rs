@@ -1,6 +1,5 @@
 //! Changes to a venue file that keep its comments and layout.
 
-use std::fs::File;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 
@@ -11,6 +10,7 @@ use toml_edit::{Array, ArrayOfTables, DocumentMut, InlineTable, Item, Table, Val
 use unicode_normalization::UnicodeNormalization;
 
 use crate::file::{self, FileError, Source};
+use crate::lock::{DirectoryLock, lock_directory_of};
 use crate::site::Site;
 use crate::venue::{marked_whole, parse_file, parse_venue};
 use crate::written::{WrittenMember, WrittenSigners, venue_text};
@@ -21,7 +21,7 @@ pub struct VenueEdit {
     document: DocumentMut,
     roster: Roster,
     /// Two edits at once would each drop the other's change.
-    _lock: File,
+    _lock: DirectoryLock,
 }
 
 impl VenueEdit {
@@ -46,7 +46,7 @@ impl VenueEdit {
     }
 
     fn open_any(path: &Path) -> Result<(Self, bool), FileError> {
-        let _lock = file::lock_directory_of(path)?;
+        let _lock = lock_directory_of(path)?;
         let text = file::read_text(path)?;
         let venue = parse_file(Source { path, text: &text })?;
         let mut document: DocumentMut = text.parse().map_err(|error| FileError::new(path, error))?;

@@ -178,16 +178,6 @@ pub fn replace(path: &Path, text: &str) -> Result<(), FileError> {
     write().map_err(|error| FileError::new(path, error))
 }
 
-/// The lock is on the directory because `replace` gives the file a new inode.
-pub fn lock_directory_of(path: &Path) -> Result<File, FileError> {
-    let lock = || {
-        let directory =
-            File::open(directory_of(&fs::canonicalize(path).unwrap_or_else(|_| path.to_owned())))?;
-        directory.lock().map(|()| directory)
-    };
-    lock().map_err(|error| FileError::new(path, error))
-}
-
-fn directory_of(path: &Path) -> &Path {
+pub(crate) fn directory_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -4,6 +4,7 @@ mod edit;
 mod file;
 mod in_force;
 mod key;
+mod lock;
 mod node;
 mod post;
 mod posts;
@@ -15,11 +16,12 @@ mod venue;
 mod written;
 
 pub use edit::VenueEdit;
-pub use file::{FileError, lock_directory_of, replace};
+pub use file::{FileError, replace};
 pub use in_force::{
     history_for, keep_chain, kept_venue_file, read_newest_venue, read_venue_at_start, with_kept_rosters,
 };
 pub use key::{generate_key, read_key, replace_key, write_key, write_key_like};
+pub use lock::{DirectoryLock, lock_directory_of, try_lock_directory_of};
 pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_new_credential};
 pub use post::PostConfig;
 pub use posts::{add_post, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders};

@@ -195,7 +195,7 @@ fn edit_document(
     path: &Path,
     change: impl FnOnce(&mut DocumentMut) -> Result<(), String>,
 ) -> Result<(), FileError> {
-    let _lock = file::lock_directory_of(path)?;
+    let _lock = crate::lock_directory_of(path)?;
     let text = text_of(path)?;
     parse(path, &text)?;
     let mut document: DocumentMut = text.parse().map_err(|error| FileError::new(path, error))?;

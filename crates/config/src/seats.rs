@@ -72,7 +72,8 @@ impl Seats {
                 member.name
             )),
             (Some(member), Some(holder)) => member.keys.iter().find(|key| holder.ended_keys.contains(&key.to_string())).map(|key| {
-                format!("{:?} has its ended key {key} again, so the file may be out of date; a key never comes back", member.name)
+                format!("{:?} has its ended key {key} again, so the file may be out of date; a key never comes back. \
+                         If it was the last file that was out of date, delete the file `members` in the node's data_dir", member.name)
             }),
             _ => None,
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::ensure;
 use evencast_config::{
-    FileError, Seats, Venue, lock_directory_of, read_venue_at_start, read_venue_file, write_chain,
+    FileError, Seats, Venue, read_venue_at_start, read_venue_file, try_lock_directory_of, write_chain,
 };
 use evencast_sys::host::clock;
 use evencast_types::{Member, Roster};
@@ -67,12 +67,13 @@ impl VenueWatch {
     /// address. The shipped unit keeps the node from writing there, and does this for it.
     pub fn update_own_entry(&self, me: &Member) {
         let Some(chain) = self.succession.as_ref().map(Succession::chain) else { return };
-        let update = || {
-            let _lock = lock_directory_of(&self.path)?;
+        let is_stale = || {
             let file = read_venue_file(&self.path)?;
-            let is_older = file.chain.is_some_and(|it| chain.extends(&it));
-            let is_stale = is_older && file.roster.member(me.id) != Some(me);
-            if is_stale { write_chain(&self.path, chain) } else { Ok(()) }
+            Ok(file.chain.is_some_and(|it| chain.extends(&it)) && file.roster.member(me.id) != Some(me))
+        };
+        let update = || -> Result<(), FileError> {
+            let lock = is_stale()?.then(|| try_lock_directory_of(&self.path)).transpose()?;
+            if lock.is_some() && is_stale()? { write_chain(&self.path, chain) } else { Ok(()) }
         };
         if let Err(error) = update() {
             tracing::warn!("cannot put this node's present key and address in {error}");

@@ -104,11 +104,15 @@ pub enum Change {
 impl Change {
     /// Each of these sets all that the other does, so the later one replaces the earlier.
     pub fn has_the_subject_of(&self, other: &Self) -> bool {
+        let prefix = |change: &Self| match change {
+            Self::SetPrefix(Listing { prefix, .. }) | Self::DropPrefix { prefix } => Some(*prefix),
+            _ => None,
+        };
         match (self, other) {
-            (Self::SetRules { .. }, Self::SetRules { .. }) => true,
-            (Self::SetPrefix(one), Self::SetPrefix(other)) => one.prefix == other.prefix,
+            (Self::SetRules { .. }, Self::SetRules { .. })
+            | (Self::SetSigners { .. }, Self::SetSigners { .. }) => true,
             (Self::Move { id, .. }, Self::Move { id: other, .. }) => id == other,
-            _ => false,
+            _ => prefix(self).is_some_and(|it| prefix(other) == Some(it)),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! `evencast venue propose`: the next roster of a venue with signers, or the first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -10,6 +10,8 @@ use evencast_config::{
     write_draft,
 };
 use evencast_roster::{Chain, Change, Signers, Terms};
+use evencast_types::PrefixNote;
+use serde_json::{Value, json};
 
 use super::edits::{Edit, check_date};
 use super::files::VenueFiles;
@@ -123,7 +125,10 @@ impl Open {
             .iter()
             .map(Change::from)
             .chain(places)
-            .chain([in_force.rules().into()])
+            .chain([
+                in_force.rules().into(),
+                Change::SetSigners { signers: self.chain.terms().signers().clone() },
+            ])
             .collect();
         for (later, earlier) in
             changes.iter().flat_map(|it| self.changes.iter().map(move |earlier| (it, earlier)))
@@ -200,11 +205,32 @@ impl Open {
     }
 }
 
-/// Whether `later` gives a field that `earlier` has changed the value that it `was`.
+/// Whether `later` brings back a fact that `earlier` has taken away, or gives one that it has changed the value that it `was`.
 fn takes_back(later: &Change, earlier: &Change, was: Option<&Change>) -> bool {
-    let [later, earlier, was] = [Some(later), Some(earlier), was].map(|it| serde_json::json!(it));
-    let fields = [&earlier, &was].into_iter().filter_map(|it| it.as_object()).flat_map(|it| it.keys());
-    fields.into_iter().any(|field| earlier[field] != was[field] && later[field] == was[field])
+    let [later, earlier, was] = [Some(later), Some(earlier), was].map(|it| it.map(facts).unwrap_or_default());
+    earlier.keys().chain(was.keys()).any(|name| {
+        let [later, earlier, was] = [&later, &earlier, &was].map(|facts| facts.get(name));
+        earlier != was && (later == was || earlier.is_none() && later.is_some())
+    })
+}
+
+/// What a change states, with a name for each anchor and each signer.
+fn facts(change: &Change) -> BTreeMap<String, Value> {
+    let mut facts: BTreeMap<String, Value> =
+        serde_json::from_value(json!(change)).expect("a change is an object");
+    facts.retain(|_, value| !(value.is_null() || value.is_array() || value.is_object()));
+    match change {
+        Change::SetPrefix(listing) => {
+            let anchors = PrefixNote::from(listing.clone()).anchors;
+            facts.extend(anchors.iter().map(|it| (it.address.to_string(), json!(it.length))));
+        }
+        Change::SetSigners { signers } => {
+            facts.insert("threshold".into(), json!(signers.threshold));
+            facts.extend(signers.keys.iter().map(|key| (key.to_string(), json!(true))));
+        }
+        _ => {}
+    }
+    facts
 }
 
 /// A file with no signers leaves the rules, the seed and the signers alone.

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
@@ -164,7 +165,9 @@ fn remember_signing(
 ) -> anyhow::Result<()> {
     let path = key_file.canonicalize()?.with_added_extension("signed");
     let context = || path.display().to_string();
-    let mut file = File::options().read(true).append(true).create(true).open(&path).with_context(context)?;
+    // Whoever could read it could hold its lock.
+    let mut file =
+        File::options().read(true).append(true).create(true).mode(0o600).open(&path).with_context(context)?;
     file.lock().with_context(context)?;
     // Release 0.2.0 kept the list beside a link to the key, if it was given one.
     let earlier = fs::read_to_string(key_file.with_added_extension("signed")).unwrap_or_default();

@@ -165,11 +165,15 @@ impl Args {
 fn export(files: &VenueFiles, file: &Path, editable: bool) -> anyhow::Result<String> {
     let is_update = !editable && is_same_file(file, &files.venue);
     ensure!(is_update || !file.exists(), "{} exists already", file.display());
-    let _lock = lock_directory_of(file)?;
-    let venue = files.newest()?;
-    if is_update && venue.fingerprint() == read_venue_file(file)?.fingerprint() {
+    // The unit runs this before each start, which should wait for no other command if there is nothing to write.
+    if is_update
+        && let venue = files.newest()?
+        && venue.fingerprint() == read_venue_file(file)?.fingerprint()
+    {
         return Ok(format!("{} is up to date: {}", file.display(), list::summary(&venue)));
     }
+    let _lock = lock_directory_of(file)?;
+    let venue = files.newest()?;
     match &venue.chain {
         Some(chain) if editable => write_draft(file, chain.terms()),
         Some(chain) => write_chain(file, chain),
