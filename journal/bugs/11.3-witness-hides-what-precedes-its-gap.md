@@ -1,6 +1,6 @@
 # 11.3: A witness that has taken a gap says that all before it is past retention, though it holds it
 
-Found by the third core tester, a model. Its grade is Loss, and it is open. It is a way round the fix for 2.4.
+Found by the third core tester, a model. Its grade is Loss, and it is fixed. It is a way round the fix for 2.4.
 
 ## The promise
 
@@ -12,10 +12,16 @@ In a venue of five, node 2 keeps 1 GiB and the others 1 MiB. Node 1 confirms 1,0
 a gap. It still replays the first 1,000 orders. Node 5 then starts on a new disk, and its subscribers are told that those are a `gap`. If node 2 was never away, node 5 gets them all.
 So one outage of a member with a long log takes all of that log's earlier history from the venue.
 
-`tests/open_bugs/core_finds/witness-hides-what-precedes-its-gap.py` shows it.
-
 ## The cause
 
 `Chain::extend` in crates/store/src/index.rs raises the chain's `floor` to the end of a gap, and `Shared::visit_chain` in chain.rs reads from no lower. `Server::send_slice` in
 crates/proto/src/repair/serve.rs therefore answers that the hole is past retention. The entry for [1.10](1.10-batch-before-a-gap.md) gives the reason: what lies before a gap may have been abandoned unseen.
 But that is true only of an unconfirmed tail, the node shows those orders to its own subscribers, and neither the promise nor the known issues make the exception.
+
+## The fix
+
+A gap no longer hides what precedes it. The log leaves out only those batches that a known jump has abandoned, and the node learns of such a jump from its peers as it takes the gap.
+
+**Cost.** If no such jump is known, a late node is given the stray that the witness's own subscribers were shown. A gap that was taken by release 0.2.0 still hides its past.
+
+**Tests.** `a_witness_that_has_taken_a_gap_gives_what_precedes_it_but_for_a_stray` in `crates/proto/tests/venue/holders.rs`, and `strays_before_a_gap_are_not_given_to_peers` in `crates/store/src/tests/damage.rs`.

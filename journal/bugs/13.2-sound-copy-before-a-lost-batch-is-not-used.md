@@ -18,4 +18,9 @@ Two of 40 runs with random damage met this. It is what is left of bug 9.27.
 `Index::signed_copies` in crates/store/src/index.rs walks back by hashes from the next sound hand-over, and so stops at the first batch that has no
 copy. `Index::apply` then drops the earlier frames of kind 1 from `unsent`, although they follow the head by their own hashes.
 
-`tests/open_bugs/operator_finds/sound-copy-before-a-lost-batch-is-not-used.py` shows it.
+## The fix
+
+The walk goes on past a batch that has no copy. No hash leads across it, so a copy is used only if its numbers are so near that no opening can lie between, and only if the log itself once held what is missing.
+A walk forwards from the head was the other option. It would miss a sound copy between two lost batches, and could bring back one that an opening had passed over.
+
+`a_signed_copy_stands_in_though_both_frames_of_a_neighbour_are_damaged` in `crates/store/src/tests/damage.rs` shows it.

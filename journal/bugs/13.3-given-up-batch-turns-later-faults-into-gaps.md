@@ -19,4 +19,8 @@ a read error that would pass goes the same way.
 while a hole was given up only for being past retention. Since the fix of bug 9.26 it is also given up when no peer ever had it, which says nothing of
 earlier batches. `Shared::find` and `open_hole` in chain.rs then take any fault below that end for a batch that is gone.
 
-`tests/open_bugs/operator_finds/given-up-batch-turns-later-faults-into-gaps.py` shows it.
+## The fix
+
+The log notes just the numbers that it has given up. Damage to any other batch is put to the peers afresh, which takes a second or so even if it is past their retention.
+
+`a_batch_that_was_given_up_says_nothing_of_later_damage_to_earlier_ones` in `crates/store/src/tests/damage.rs` shows it.

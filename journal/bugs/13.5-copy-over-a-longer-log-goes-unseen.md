@@ -18,4 +18,8 @@ afterwards, while its peers are away, is gone after a clean restart. This is wha
 `Directory::is_gone` in crates/store/src/directory.rs asks only whether some file is called `identity`, and `Writer::tick` in writer.rs checks only
 the last segment. The identity now holds another salt, so at the next start every frame that this process wrote has a wrong checksum.
 
-`tests/open_bugs/operator_finds/copy-over-a-longer-log-goes-unseen.py` shows it.
+## The fix
+
+The log keeps `identity` open. Twice a second it checks that the name still leads to that file, and that the file says what it did. That costs the writer's thread one small read.
+
+`a_log_that_is_deleted_makes_nothing_durable` in `crates/store/src/tests/retention.rs` shows it, for a file that is replaced and for one that is overwritten.

@@ -21,4 +21,11 @@ crates/store/src/damage.rs opens no hole, and the gap just begins one batch soon
 At the publisher, one hole spans both batches. The peers' heads now lie beyond it, and `Server::send_slice` in crates/proto/src/repair/serve.rs gives
 nothing for a `FetchBack` that begins inside a gap. So `Round::agreed_offer` in mend.rs has no offer, and the whole hole is given up.
 
-`tests/open_bugs/operator_finds/damage-just-before-a-gap-is-never-mended.py` shows it, and with `NODE=4` at the publisher.
+## The fix
+
+A read that comes to a gap first asks whether anything unreadable lies between the last sound batch and the gap. If so, it opens a hole over the whole gap, and the peers name the last batch that they have there.
+The same mistake made a passing read error in that batch look like more of the gap. A fetch that goes back from inside a gap now begins with the batch before it, and a peer that answers so counts as lacking the rest.
+
+**Cost.** Damage that lies before a chain's first batch after a gap makes its subscribers wait for the peers, for 1 to 5 s, even if it took none of that chain. No hash names that last batch, so over a third of the peers asked must still hold it.
+
+**Tests.** `damage_to_the_last_batch_before_a_gap_is_mended` in `crates/store/src/tests/damage.rs`, and `peers_with_a_gap_in_place_of_a_damaged_batch_give_the_damaged_one_before_it` in `crates/proto/tests/venue/holders.rs`.

@@ -20,4 +20,6 @@ other, and only the publisher is cut off.
 Peers that have just started do not set it, so `Chain::extend` in crates/store/src/index.rs raises their floor to the gap's end. `Shared::visit_chain`
 in chain.rs then serves nothing below that floor, and each peer says that the earlier orders are past its retention.
 
-`tests/open_bugs/operator_finds/orders-before-a-gap-are-given-to-nobody.py` shows it.
+## The fix
+
+It is the same bug as [11.3](11.3-witness-hides-what-precedes-its-gap.md), which has the fix and the tests. A gap no longer hides what precedes it.

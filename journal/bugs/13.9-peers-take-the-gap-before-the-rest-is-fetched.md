@@ -21,4 +21,9 @@ their floor, so each answers that the confirmed batches are past its retention. 
 
 A lost datagram may also spoil `Round::agreed_offer`, since a peer whose first batch is lost seems to offer an earlier one.
 
-`tests/open_bugs/operator_finds/peers-take-the-gap-before-the-rest-is-fetched.py` shows it.
+## The fix
+
+Peers that have taken the gap now [still give what precedes it](11.3-witness-hides-what-precedes-its-gap.md), [also backwards](13.7-damage-just-before-a-gap-is-never-mended.md), so the race does no harm.
+
+The guess about lost datagrams was right too. An answer names the latest batch that was sent, and it now says that a peer lacks something only if that batch has come.
+`a_batch_that_is_lost_on_its_way_is_not_taken_for_one_that_peers_lack` in `crates/proto/tests/venue/holders.rs` shows it.

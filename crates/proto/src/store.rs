@@ -63,8 +63,8 @@ pub struct Word {
     pub acknowledged: Sequence,
     /// Where the last hole ends that this node has given up. An acknowledgement covers nothing before that.
     pub whole_from: Sequence,
-    /// This node was there when that hole was made, so it has missed no abandonment in it. What lies before it may
-    /// then still be read, and given to peers.
+    /// What lies before that hole may still be read, and given to peers, unless a jump that the log knows of strands it.
+    /// It is false for a hole that a log of format 1 has.
     pub keeps_past: bool,
     /// This node has found that enough witnesses hold the chain up to here for no opening in it to be refused.
     pub settled: Sequence,

@@ -33,7 +33,7 @@ impl Shared {
     }
 
     /// Each batch visited follows the one before. A gap ends the visit; a visit that starts at the gap
-    /// shows it, as a first batch whose `previous.end` is beyond `after`.
+    /// shows it, as a first batch whose `previous.end` is beyond `after`. Strays before a gap are left out.
     pub fn visit_chain(
         &self,
         publisher: NodeId,
@@ -41,8 +41,13 @@ impl Shared {
         visit: Visit<'_>,
     ) -> Result<(), Unreadable> {
         let (after, mut reached) = (after.max(self.floor(publisher)), None);
+        let missed = self.state.lock().index.missed_jump(publisher, after + 1);
+        let after = missed.map_or(after, |jump| jump.to - 1);
         loop {
-            let stretch = self.stretch(publisher, reached.unwrap_or(after))?;
+            let mut stretch = self.stretch(publisher, reached.unwrap_or(after))?;
+            let state = self.state.lock();
+            stretch.retain(|entry| state.index.missed_jump(publisher, entry.header().end()).is_none());
+            drop(state);
             if stretch.is_empty() {
                 return Ok(());
             }
@@ -55,7 +60,7 @@ impl Shared {
         }
     }
 
-    /// Each batch visited is the one that the last builds on. A gap ends the visit.
+    /// Each batch visited is the one that the last builds on. A gap ends the visit, unless it starts there.
     pub fn visit_chain_back(
         &self,
         publisher: NodeId,
@@ -68,13 +73,16 @@ impl Shared {
             Some(near) if near.header().previous.end <= sought => near,
             _ => self.top_of_stretch(publisher, sought).unwrap_or(head),
         };
+        let mut is_in_gap = true;
         for entry in self.batches_back(top, Sequence::ZERO, sought) {
             let entry = entry?;
-            if entry.header().end() <= end && !show(&entry, visit) {
+            is_in_gap = entry.header().end() > end;
+            if !is_in_gap && !show(&entry, visit) {
                 break;
             }
         }
-        Ok(())
+        let before_gap = is_in_gap.then(|| self.state.lock().index.chains[&publisher].known_end_before(end));
+        before_gap.flatten().map_or(Ok(()), |end| self.visit_chain_back(publisher, end, visit))
     }
 
     /// The first few retained batches that end after `after`, in order.
@@ -89,7 +97,38 @@ impl Shared {
         let Some(top) = self.top_of_stretch(publisher, after) else { return Ok(Vec::new()) };
         let mut stretch = self.batches_back(top, after, after).collect::<Result<Vec<_>, _>>()?;
         stretch.reverse();
+        if let Some(first) =
+            stretch.first().filter(|it| it.back.is_none() && it.header().previous.end > after)
+        {
+            self.check_before_gap(after, first)?;
+        }
         Ok(stretch)
+    }
+
+    /// No batch names the last one before a gap, so damage there would pass for more of the gap. If there may be any
+    /// between `after` and `next`, peers are asked for all of it, and name what they have.
+    fn check_before_gap(&self, after: Sequence, next: &Entry) -> Result<(), Unreadable> {
+        let (publisher, last, state) = (next.publisher(), next.header().previous, self.state.lock());
+        let chain = &state.index.chains[&publisher];
+        if state.damage.is_lost(publisher, last.end) {
+            return Ok(());
+        }
+        let skipped = chain.waypoint_after(after, 0).filter(|it| it.end <= last.end);
+        let sound = chain.last_waypoint(|it| it.end <= after).map_or(0, |it| it.position);
+        let span = state.damage.last_span_in(sound.max(state.start())..next.position);
+        drop(state);
+        let link = |position| Link { position, is_exact: true };
+        match (skipped.map(|it| (it, self.find(publisher, it.end, link(it.position)))), span) {
+            (Some((waypoint, Err(fault))), _) => {
+                Err(self.open_hole(publisher, after, last, link(waypoint.position), &fault))
+            }
+            // The error has just passed.
+            (Some((waypoint, Ok(Some(entry)))), _) if entry.header().end() == waypoint.end => Err(Unreadable),
+            (_, Some(position)) => {
+                Err(self.open_hole(publisher, after, last, link(position), &Fault::Damaged))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The position of the batch that follows `after`, in the chain as it was when it had the batch at `top`.

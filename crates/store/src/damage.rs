@@ -36,8 +36,8 @@ pub struct Damage {
     wounds: BTreeMap<NodeId, Wound>,
     /// What scans have had to skip, by its first position.
     spans: BTreeMap<u64, Span>,
-    /// Up to these ends, a batch that cannot be read is past the venue's retention.
-    lost: FxHashMap<NodeId, Sequence>,
+    /// The numbers that no peer could give back. That says nothing of earlier ones.
+    lost: FxHashMap<NodeId, Vec<Range<Sequence>>>,
 }
 
 /// Whether a batch that was at about `position` would have gone by now, in a log that begins at `start`.
@@ -65,7 +65,13 @@ impl Damage {
     }
 
     pub fn is_lost(&self, publisher: NodeId, end: Sequence) -> bool {
-        self.lost.get(&publisher).is_some_and(|&lost| end <= lost)
+        self.lost.get(&publisher).is_some_and(|lost| lost.iter().any(|it| it.start < end && end <= it.end))
+    }
+
+    /// The last position in `range` that a scan has had to skip.
+    pub fn last_span_in(&self, range: Range<u64>) -> Option<u64> {
+        let (_, span) = self.spans.range(..range.end).next_back()?;
+        Some(span.end.min(range.end) - 1).filter(|last| range.contains(last))
     }
 
     /// A second hole in one chain is found again once the first is closed.
@@ -97,8 +103,8 @@ impl Damage {
         if let Some((wound, last)) = self.wounds.remove(&hole.publisher).zip(rest) {
             self.open(Wound { hole: Hole { last, ..hole }, ..wound });
         }
-        let lost = self.lost.entry(hole.publisher).or_default();
-        *lost = hole.last.end.max(*lost);
+        let from = rest.map_or(hole.after, |rest| rest.end);
+        self.lost.entry(hole.publisher).or_default().push(from..hole.last.end);
     }
 }
 

@@ -7,7 +7,6 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use evencast_types::NodeId;
-use parking_lot::Mutex;
 
 use crate::checkpoint::{Checkpoint, POSITION_LIMIT};
 use crate::disk::is_full;
@@ -57,8 +56,9 @@ pub struct Directory {
     /// It holds the lock. There is none while the disk is too full to make the directory.
     handle: OnceLock<File>,
     pub salt: Salt,
-    /// The identity, while it has yet to be written.
-    unclaimed: Mutex<Option<String>>,
+    identity: String,
+    /// The file that holds it, once there is one.
+    claimed: OnceLock<File>,
 }
 
 impl Directory {
@@ -72,22 +72,26 @@ impl Directory {
             }
             Err(error) => return Err(io(error)),
         };
-        let mut directory =
-            Self { path: path.to_owned(), handle, salt: Salt(rand::random()), unclaimed: None.into() };
+        let (salt, claimed) = (Salt(rand::random()), OnceLock::new());
+        let mut directory = Self { path: path.to_owned(), handle, salt, identity: String::new(), claimed };
         let found = read_identity(path, venue, node)?;
         match found {
             Some((salt, _)) => directory.salt = salt,
             None if directory.segment_starts().map_err(&io)?.is_empty() => {}
             None => return Err(OpenError::Identity { dir: path.to_owned() }),
         }
-        let is_claimed = found.is_some_and(|(_, version)| version == VERSION);
-        directory.unclaimed = (!is_claimed).then(|| identity(VERSION, directory.salt, venue, node)).into();
+        directory.identity = identity(VERSION, directory.salt, venue, node);
+        if found.is_some_and(|(_, version)| version == VERSION) {
+            directory.claimed = File::open(path.join(IDENTITY)).map_err(&io)?.into();
+        }
         Ok(directory)
     }
 
     /// Writes the identity of a new or upgraded log. No record may be written before it.
     pub fn claim(&self) -> io::Result<()> {
-        let Some(identity) = self.unclaimed.lock().clone() else { return Ok(()) };
+        if self.claimed.get().is_some() {
+            return Ok(());
+        }
         if self.handle.get().is_none() {
             let handle = make_and_lock(&self.path)?;
             if fs::exists(self.path.join(IDENTITY))? {
@@ -95,22 +99,26 @@ impl Directory {
             }
             self.handle.get_or_init(|| handle);
         }
-        self.replace(IDENTITY, identity.as_bytes())?;
+        self.replace(IDENTITY, self.identity.as_bytes())?;
         // The directory, and the data directory above it, may be new too.
         for ancestor in fs::canonicalize(&self.path)?.ancestors().skip(1).take(2) {
             if let Ok(ancestor) = File::open(ancestor) {
                 ancestor.sync_all()?;
             }
         }
-        *self.unclaimed.lock() = None;
+        let file = File::open(self.path.join(IDENTITY))?;
+        self.claimed.get_or_init(|| file);
         Ok(())
     }
 
-    /// Whether somebody has deleted, moved or replaced the log.
+    /// Whether somebody has deleted, moved or replaced the log. With another identity, the next start would read no record.
     pub fn is_gone(&self) -> bool {
-        let lacks_identity = |_: &_| matches!(fs::exists(self.path.join(IDENTITY)), Ok(false));
-        self.unclaimed.lock().is_none()
-            && self.handle.get().is_some_and(|it| has_lost_name(it, &self.path, lacks_identity))
+        let path = self.path.join(IDENTITY);
+        let is_other = |_: &_| fs::read(&path).is_ok_and(|bytes| bytes != self.identity.as_bytes());
+        self.claimed.get().is_some_and(|file| {
+            has_lost_name(file, &path, is_other)
+                || self.handle.get().is_some_and(|it| has_lost_name(it, &self.path, |_| false))
+        })
     }
 
     /// It tells a bad sector from a disk that reads nothing at all.

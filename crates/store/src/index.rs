@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use evencast_proto::batch::{Batch, Header, Place};
-use evencast_proto::jumps::Jumps;
+use evencast_proto::batch::{Batch, Header, ORDER_OVERHEAD_BYTES, Place};
+use evencast_proto::jumps::{Jump, Jumps};
 use evencast_proto::store::Record;
 use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
@@ -52,8 +52,17 @@ impl Chain {
 
     /// The end at the last waypoint for which `is_early` holds, or zero.
     pub fn last_end(&self, is_early: impl Fn(&Waypoint) -> bool) -> Sequence {
-        let last = self.waypoints.partition_point(is_early).checked_sub(1);
-        last.map_or(Sequence::ZERO, |last| self.waypoints[last].end)
+        self.last_waypoint(is_early).map_or(Sequence::ZERO, |last| last.end)
+    }
+
+    pub fn last_waypoint(&self, is_early: impl Fn(&Waypoint) -> bool) -> Option<Waypoint> {
+        self.waypoints.partition_point(is_early).checked_sub(1).map(|last| self.waypoints[last])
+    }
+
+    /// The end of the last batch before `end` that needs no link to be found. The last one before a gap never does.
+    pub fn known_end_before(&self, end: Sequence) -> Option<Sequence> {
+        let mend = self.mends.range(..end).next_back().map(|(&end, _)| end);
+        mend.max(self.last_waypoint(|it| it.end < end).map(|it| it.end))
     }
 
     pub fn forget_before(&mut self, position: u64) {
@@ -143,7 +152,7 @@ impl Index {
                 // They stand in for hand-overs that are damaged.
                 let mut copies = Vec::new();
                 if header.publisher == self.own.me {
-                    copies = self.signed_copies(header.previous);
+                    copies = self.signed_copies(header.previous, entry.back);
                     self.own.add(entry.clone());
                 }
                 if self.unsent.first().is_some_and(|own| own.publisher() == header.publisher) {
@@ -179,16 +188,30 @@ impl Index {
         }
     }
 
-    /// Where the signed copies are of the own batches up to `wanted` that follow the head.
-    fn signed_copies(&self, mut wanted: Place) -> Vec<(Sequence, u64)> {
+    /// Where the signed copies are of the own batches up to `wanted` that follow the head. Its hand-over was at `back`.
+    fn signed_copies(&self, mut wanted: Place, back: Option<u64>) -> Vec<(Sequence, u64)> {
         let head = self.chains.get(&self.own.me).map_or(Sequence::ZERO, Chain::end);
-        let is_wanted = |entry: &Entry| match &entry.record {
-            Record::Signed(batch) if wanted.end > head && batch.receipt().place() == wanted => {
-                Some((std::mem::replace(&mut wanted, batch.header().previous).end, entry.position))
-            }
-            _ => None,
+        let is_wanted = |entry: &Entry| {
+            let Record::Signed(batch) = &entry.record else { return None };
+            let end = Some(batch.header().end()).filter(|&end| head < end && end <= wanted.end)?;
+            // No hash leads across a batch that has no copy. An opening there may have passed this one over, but it
+            // would have taken far more numbers than the log has bytes for.
+            let is_near = back.is_some_and(|back| {
+                wanted.end.since(end) <= back.saturating_sub(entry.position) / ORDER_OVERHEAD_BYTES as u64
+            });
+            (batch.receipt().place() == wanted || end < wanted.end && is_near).then(|| {
+                wanted = batch.header().previous;
+                (end, entry.position)
+            })
         };
         self.unsent.iter().rev().filter_map(is_wanted).collect()
+    }
+
+    /// The jump that has abandoned the orders just before `end`, if it lies in a gap or before one. The log was never
+    /// rewound for it, so it may still have them.
+    pub fn missed_jump(&self, publisher: NodeId, end: Sequence) -> Option<Jump> {
+        let Record::Word(word) = self.words.get(&publisher)?.record else { return None };
+        self.jumps.over(publisher, end).filter(|jump| jump.to <= word.whole_from)
     }
 
     pub fn unconfirmed_bytes(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! The core's end of the log.
 
+use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -181,10 +182,15 @@ impl Store for Log {
     }
 
     fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
-        if end <= self.shared().floor(publisher) {
-            return Ok(());
+        let (floor, mut from) = (self.shared().floor(publisher), Some(end));
+        while let Some(end) = from.take().filter(|&end| end > floor) {
+            self.reader.read_back(publisher, end, &mut |batch| {
+                let end = batch.header().end();
+                from = self.shared().state.lock().index.missed_jump(publisher, end).map(|jump| jump.from);
+                if from.is_some() || end <= floor { ControlFlow::Break(()) } else { visit(batch) }
+            })?;
         }
-        self.reader.read_back(publisher, end, visit)
+        Ok(())
     }
 
     fn aged(&self, publisher: NodeId) -> Sequence {

@@ -29,6 +29,8 @@ struct Mending {
     due: Instant,
     /// Who has been asked, and has yet to answer or time out.
     asked: Option<NodeId>,
+    /// The latest batch in the hole that it has given.
+    offer: Option<Place>,
     has_helped: bool,
     round: Round,
 }
@@ -39,12 +41,12 @@ struct Round {
     /// The next to be asked is last.
     left: Vec<NodeId>,
     /// How many have answered without the batch. Of those, some say that it is past their retention, and some that
-    /// their chain ends before it.
+    /// their chain ends before it or has a gap there.
     empty: usize,
     trimmed: usize,
     behind: usize,
     /// The latest batch in the hole that each of them gave instead.
-    offers: BTreeMap<NodeId, Place>,
+    offers: Vec<Place>,
 }
 
 #[derive(Default)]
@@ -68,8 +70,9 @@ impl Mender {
         let header = batch.header();
         let Some(mending) = self.holes.get_mut(&header.publisher) else { return false };
         let (Hole { after, last, .. }, end) = (mending.hole, header.end());
-        if after < end && end < last.end && mending.asked == Some(from) {
-            mending.round.offers.entry(from).or_insert_with(|| batch.receipt().place());
+        let is_latest = mending.offer.map_or(after, |offer| offer.end) < end && end <= last.end;
+        if is_latest && mending.asked == Some(from) {
+            mending.offer = Some(batch.receipt().place());
         }
         if end != last.end || batch.receipt().place() != last {
             return false;
@@ -82,10 +85,14 @@ impl Mender {
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
         let is_answer = |it: &&mut Mending| it.asked == Some(from) && it.hole.after == fetched.after;
         let Some(mending) = self.holes.get_mut(&fetched.publisher).filter(is_answer) else { return };
-        if !mending.has_helped {
-            mending.round.empty += 1;
-            mending.round.trimmed += usize::from(fetched.floor >= mending.hole.last.end);
-            mending.round.behind += usize::from(fetched.head.max(fetched.floor) < mending.hole.last.end);
+        let Mending { hole: Hole { after, last, .. }, offer, has_helped, ref mut round, .. } = *mending;
+        // If the latest batch that it sent was lost on the way, its answer says nothing of what it lacks.
+        if !has_helped && fetched.sent == offer.map_or(after, |offer| offer.end) {
+            let offer = offer.filter(|offer| offer.end < last.end);
+            round.offers.extend(offer);
+            round.empty += 1;
+            round.trimmed += usize::from(fetched.floor >= last.end);
+            round.behind += usize::from(offer.is_some() || fetched.head.max(fetched.floor) < last.end);
         }
         mending.end_fetch();
         (mending.due, self.due) = (now, now);
@@ -120,18 +127,27 @@ impl Round {
     /// The latest that so many have given that one of them is honest. No later batch names its hash.
     fn agreed_offer(&self) -> Option<Place> {
         let is_agreed =
-            |offer: &&Place| 3 * self.offers.values().filter(|other| other == offer).count() > self.size;
-        self.offers.values().filter(is_agreed).max_by_key(|offer| offer.end).copied()
+            |offer: &&Place| 3 * self.offers.iter().filter(|other| other == offer).count() > self.size;
+        self.offers.iter().filter(is_agreed).max_by_key(|offer| offer.end).copied()
     }
 }
 
 impl Mending {
     fn new(now: Instant, hole: Hole) -> Self {
-        Self { hole, progress_at: now, due: now, asked: None, has_helped: false, round: Round::default() }
+        Self {
+            hole,
+            progress_at: now,
+            due: now,
+            asked: None,
+            offer: None,
+            has_helped: false,
+            round: Round::default(),
+        }
     }
 
     /// A peer that has helped is asked again, and what others said of later batches no longer counts.
     fn end_fetch(&mut self) {
+        self.offer = None;
         if let Some(source) = self.asked.take().filter(|_| std::mem::take(&mut self.has_helped)) {
             self.round = Round { left: vec![source], ..Round::default() };
         }

@@ -239,8 +239,14 @@ impl Repair {
         let want = self.wants.get_mut(&publisher)?;
         let head = streams.head(publisher).end;
         let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
-        let mut is_gone =
-            |end: Sequence| head < end && want.retention.is_gone(now.mono, context, publisher, head..end);
+        // To a node that is cut off, every holder is silent.
+        let present_since = streams.present_since;
+        let mut is_gone = |end: Sequence| {
+            head < end
+                && present_since.is_some_and(|since| {
+                    want.retention.is_gone(now.mono, context, publisher, head..end, since)
+                })
+        };
         if waiting_after.is_some_and(&mut is_gone) {
             streams.skip_hole::<S>(now, context, publisher, want.retention.missed_jump());
             want.start_afresh();

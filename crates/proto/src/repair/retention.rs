@@ -22,6 +22,7 @@ const CALL_PATIENCE: Duration = Duration::from_millis(400);
 /// so long, and given none. The publisher is only once it falls silent, since it can hold up only its own chain.
 const HOLDER_TRIES: u8 = 3;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
+const EXCUSED_FOR: Duration = Duration::from_secs(10);
 
 struct Poll {
     after: Sequence,
@@ -41,8 +42,9 @@ impl Poll {
         quorum(self.drawn.len()).max(1)
     }
 
+    /// A node that was away may not know all who hold the hole, so an answer counts only if it is on the same members.
     fn answers(&self) -> impl Iterator<Item = Fetched> {
-        self.drawn.iter().filter_map(|&(_, answer)| answer)
+        self.drawn.iter().filter_map(|&(_, answer)| answer).filter(|it| it.roster.members == self.members)
     }
 
     fn ending_by(&self, end: Sequence) -> usize {
@@ -70,6 +72,8 @@ struct Search {
     after: Sequence,
     /// The least end that the hole has had. A walk fills it from there.
     until: Sequence,
+    /// The print of the roster by which it calls, and since when this node has been in touch with the venue.
+    footing: (u32, Instant),
     unanswered: Vec<NodeId>,
     calls: u8,
     due: Instant,
@@ -102,6 +106,8 @@ impl Search {
 struct Excused {
     silent: Vec<NodeId>,
     failed: Vec<NodeId>,
+    /// A search that begins after this waits for them again.
+    until: Instant,
 }
 
 #[derive(Default)]
@@ -168,7 +174,7 @@ impl Retention {
         if let Some((_, answer)) = poll.drawn.iter_mut().find(|(peer, _)| *peer == from) {
             // An answer that tells of no retention may only not have read it.
             let told = answer.filter(|_| !fetched.is_trimmed()).unwrap_or(fetched);
-            *answer = Some(Fetched { head: fetched.head, ..told });
+            *answer = Some(Fetched { head: fetched.head, roster: fetched.roster, ..told });
         }
         if from == fetched.publisher && fetched.is_trimmed() {
             poll.publishers_floor = Some(fetched.floor);
@@ -214,34 +220,49 @@ impl Retention {
         context: &mut Context,
         publisher: NodeId,
         hole: Range<Sequence>,
+        present_since: Instant,
     ) -> bool {
         if !self.is_voted_gone(context, publisher, &hole) {
             return false;
         }
-        let Self { search, excused, .. } = self;
-        if search.after != hole.start || search.calls == 0 {
+        let Self { search, excused, poll, .. } = self;
+        let (terms, is_begun) = (context.roster_print.terms, search.calls > 0);
+        let footing = (terms, present_since);
+        if (search.after, search.footing) != (hole.start, footing) || !is_begun {
+            if now >= excused.until || is_begun && search.footing != footing {
+                *excused = Excused::default();
+            }
             let mut unanswered = witnesses_of(&context.roster, publisher);
             unanswered.push(publisher);
             // One that has no session yet is waited for like any that is silent, since its hello may only be lost.
             unanswered.retain(|&peer| peer != context.me && context.roster.member(peer).is_some());
-            *search = Search { after: hole.start, until: hole.end, unanswered, ..Search::default() };
+            *search = Search { after: hole.start, until: hole.end, footing, unanswered, ..Search::default() };
         }
         if hole.end < search.until {
             search.until = hole.end;
             search.holders.iter_mut().for_each(|holder| (holder.since, holder.tries) = (now, 0));
+        }
+        // Nobody's silence counts while this node may be calling old addresses.
+        if poll
+            .iter()
+            .any(|poll| poll.answers().filter(|it| it.roster.terms == terms).count() < poll.needed())
+        {
+            search.calls = search.calls.min(1);
+            excused.silent.clear();
         }
         if now >= search.due && search.calls < CALLS {
             let fetch = Fetch { publisher, after: hole.start, until: hole.end, limit_bytes: 0, gap_us: 0 };
             context.send_to_all(search.unanswered.iter().copied(), &Frame::Fetch { fetch });
             (search.calls, search.due) = (search.calls + 1, now + CALL_PATIENCE);
         } else if now >= search.due {
-            excused.silent = search.unanswered.clone();
+            (excused.silent, excused.until) = (search.unanswered.clone(), now + EXCUSED_FOR);
         }
         let holders = || search.holders.iter().filter(|it| it.kept.start < hole.end);
         for &Holder { peer, since, tries, .. } in holders() {
             let is_false = tries >= HOLDER_TRIES && now >= since + HOLDER_PATIENCE;
             if is_false && !excused.failed.contains(&peer) {
                 excused.failed.push(peer);
+                excused.until = now + EXCUSED_FOR;
             }
         }
         holders().all(|holder| excused.failed.contains(&holder.peer))

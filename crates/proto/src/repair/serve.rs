@@ -21,7 +21,7 @@ use crate::store::{Mark, Reach, Store};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
 use crate::wire::batch::{Batch, Header};
-use crate::wire::{Fetch, Fetched, Frame, Head, Jump, MAX_FRAMES_BYTES, Piece};
+use crate::wire::{Fetch, Fetched, Frame, Head, Jump, MAX_FRAMES_BYTES, Piece, RosterPrint};
 
 /// While a few peers catch up, answers take one part in this many of the core thread: about 500 Mbit/s.
 const QUICK_PARTS: u32 = 3;
@@ -73,7 +73,8 @@ impl Answer {
         head: Sequence,
         asker: Asker,
     ) -> Self {
-        let fetched = Fetched { publisher, after, sent: after, head, floor: after, jump: Jump::default() };
+        let (jump, roster) = (Jump::default(), RosterPrint::NONE);
+        let fetched = Fetched { publisher, after, sent: after, head, floor: after, jump, roster };
         Self {
             until,
             back_from: None,
@@ -267,6 +268,7 @@ impl Server {
         }
         let Answer { until, gap, ref mut back_from, left_bytes, ref mut fetched, has_begun, .. } = answer;
         fetched.head = fetched.head.max(self.released(now, context, streams, to, fetched.publisher));
+        fetched.roster = context.roster_print;
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
         let (mut work, waiting) = (
             cost::of_seeking(fetched.head.since(back_from.unwrap_or(fetched.sent))).work,
@@ -308,7 +310,7 @@ impl Server {
         // past retention: the answer then stops short, and the peer asks again.
         let oldest = match top {
             _ if has_begun => None,
-            Some(_) if first.is_none() && read.is_ok() => {
+            Some(_) if first.is_none_or(|it| it.end() <= after) && read.is_ok() => {
                 streams.batch_after(publisher, after).map(|batch| *batch.header())
             }
             Some(_) => None,

@@ -5,7 +5,6 @@ use std::time::Duration;
 use evencast_types::{Arrival, LATE_AFTER, NodeId, Now, Sequence};
 
 use super::{Change, Checked, Stream, Streams};
-use crate::ID_MEMORY;
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::{Record, Store, Word};
@@ -55,11 +54,7 @@ impl<L: Store> Streams<L> {
         assert!(first.previous.end > self.head(publisher).end, "there is no hole");
         let checked = self.waiting.remove(publisher, first.end()).expect("it is waiting");
         context.counters.gaps += 1;
-        // A node that has been in touch all along meets no retention. Its publisher made the hole, and must not hide its past so.
-        let moved_at = self.streams[publisher.index()].named_at;
-        let keeps_past =
-            self.present_since.is_some_and(|since| since <= moved_at || now.mono >= since + ID_MEMORY);
-        let word = Word { whole_from: first.previous.end, keeps_past, ..self.word(publisher) };
+        let word = Word { whole_from: first.previous.end, keeps_past: true, ..self.word(publisher) };
         let missed = missed.filter(|it| it.to <= first.previous.end).unwrap_or_default();
         self.give_word(Word { missed, ..word });
         self.give_word(word);

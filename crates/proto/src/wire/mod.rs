@@ -297,6 +297,8 @@ record! {
         floor: Sequence,
         /// The jump over `after` in the chain here, if its opening is past retention.
         jump: Jump,
+        /// A hole is given up only on the word of peers that hold the same roster.
+        roster: RosterPrint,
     }
 }
 

@@ -2,11 +2,12 @@
 
 use std::time::Duration;
 
-use evencast_types::Sequence;
+use evencast_proto::Store;
+use evencast_types::{Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
-use crate::net::{Net, ms};
+use crate::net::{Net, id, member, ms, roster};
 
 const NODES: usize = 7;
 const KEEPER: usize = 4;
@@ -96,5 +97,141 @@ fn peers_whose_disks_are_slow_still_vote_for_a_gap() {
             }
         }
         assert_eq!(net.handed_over(LATE, 0), orders[18..], "{nodes} nodes, {read_time:?}");
+    }
+}
+
+/// The late node is down while node 0 publishes, and only the keeper retains that.
+fn miss_orders(net: &mut Net) -> Vec<(Sequence, u128)> {
+    net.kill(LATE);
+    let orders = net.publish(0, 20, 10, ms(100));
+    net.run(ms(1000));
+    (0..LATE).filter(|&node| node != KEEPER).for_each(|node| net.core(node).store_mut().retain_last(3));
+    orders
+}
+
+#[test]
+fn a_silent_witness_is_waited_for_while_peers_hold_another_roster() {
+    let mut net = Net::new(NODES, 1).started();
+    let orders = miss_orders(&mut net);
+    let mut members: Vec<_> = (0..NODES).map(member).collect();
+    members[KEEPER].address.set_ip([127, 0, 0, 9].into());
+    let present = std::mem::replace(&mut net.roster, roster(members, Rules::default()));
+    net.passes = Box::new(|from, to| ![from, to].contains(&KEEPER) || ![from, to].contains(&LATE));
+    net.start(LATE);
+    net.run(ms(8000));
+    heal(&mut net);
+    net.set_roster(present);
+    net.run(ms(8000));
+    assert_eq!(net.handed_over(LATE, 0), orders);
+}
+
+#[test]
+fn a_node_that_is_cut_off_after_the_vote_does_not_take_silence_for_retention() {
+    let begin = || {
+        let mut net = Net::new(NODES, 1).started();
+        let orders = miss_orders(&mut net);
+        net.passes = Box::new(|from, to| (from, to) != (KEEPER, LATE));
+        net.start(LATE);
+        (net, orders)
+    };
+    let (mut rehearsal, _) = begin();
+    while rehearsal.core(LATE).counters().gaps == 0 {
+        rehearsal.run(ms(10));
+    }
+    let (mut net, orders) = begin();
+    net.run(rehearsal.now - net.now - ms(1200));
+    split(&mut net, &[&[0, 1, 2, 3, 4, 5]]);
+    net.run(ms(8000));
+    heal(&mut net);
+    net.run(ms(8000));
+    assert_eq!(net.handed_over(LATE, 0), orders);
+}
+
+#[test]
+fn a_node_that_returns_on_an_old_roster_waits_for_a_holder_that_has_joined() {
+    const JOINER: usize = NODES;
+    let mut net = Net::new(NODES + 1, 1);
+    let founding = roster((0..NODES).map(member).collect(), Rules::default());
+    let present = std::mem::replace(&mut net.roster, founding.clone());
+    (0..NODES).for_each(|node| net.start(node));
+    net.run(ms(5000));
+    split(&mut net, &[&[0, 1, 2, 3, 4, 5, JOINER]]);
+    net.set_roster(present.clone());
+    let now = net.clock(LATE);
+    net.core(LATE).set_roster(now, founding);
+    net.start(JOINER);
+    net.run(ms(5000));
+    let orders = net.publish(0, 20, 10, ms(100));
+    net.run(ms(1000));
+    (0..NODES).for_each(|node| net.core(node).store_mut().retain_last(3));
+    heal(&mut net);
+    net.run(ms(8000));
+    net.set_roster(present);
+    net.run(ms(8000));
+    assert_eq!(net.handed_over(LATE, 0), orders);
+}
+
+#[test]
+fn a_witness_that_has_taken_a_gap_gives_what_precedes_it_but_for_a_stray() {
+    for has_stray in [false, true] {
+        let mut net = Net::new(NODES, 1).started();
+        let early = net.publish(0, 10, 10, ms(100));
+        net.run(ms(1000));
+        if has_stray {
+            split(&mut net, &[&[0, KEEPER], &[1, 2, 3, 5, 6]]);
+            net.publish(0, 1, 10, ms(300));
+            net.run(ms(2500));
+        }
+        net.kill(KEEPER);
+        heal(&mut net);
+        if has_stray {
+            replace_disk(&mut net, 0);
+            net.wait_until_open();
+        }
+        let later = net.publish(0, 10, 10, ms(100));
+        net.run(ms(1000));
+        wrap_all_but_the_keeper(&mut net);
+        net.start(KEEPER);
+        net.run(ms(8000));
+        assert_eq!(net.handed_over(KEEPER, 0).len(), 13 + usize::from(has_stray));
+        replace_disk(&mut net, LATE);
+        net.run(ms(15_000));
+        assert_eq!(net.handed_over(LATE, 0), [&early[..], &later[7..]].concat());
+    }
+}
+
+#[test]
+fn peers_with_a_gap_in_place_of_a_damaged_batch_give_the_damaged_one_before_it() {
+    let mut net = Net::new(4, 8).started();
+    let mut orders = net.publish(0, 5, 0, ms(100));
+    net.passes = Box::new(|from, _| from != 0);
+    orders.extend(net.publish(0, 2, 0, ms(20)));
+    net.run(ms(300));
+    net.core(0).store_mut().retain_last(1);
+    heal(&mut net);
+    net.run(ms(10_000));
+    assert!((1..4).all(|node| net.core(node).counters().gaps == 1));
+    net.publish(0, 1, 0, ms(500));
+    net.kill(0);
+    net.start(0);
+    net.core(0).store_mut().damaged.extend([4, 5].map(|it| (id(0), orders[it].0 + 1)));
+    net.run(ms(10_000));
+    assert_eq!(net.core(0).store().given_up.first(), Some(&(orders[5].0..orders[6].0)));
+    assert!(net.core(0).store().is_whole());
+}
+
+#[test]
+fn a_batch_that_is_lost_on_its_way_is_not_taken_for_one_that_peers_lack() {
+    for seed in 0..30 {
+        let mut net = Net::new(4, seed).started();
+        let mut orders = net.publish(0, 5, 4000, ms(100));
+        net.run(ms(300));
+        net.passes = Box::new(|from, _| from != 0);
+        orders.extend(net.publish(0, 2, 0, ms(20)));
+        net.run(ms(300));
+        net.core(0).store_mut().damaged.extend(orders[2..6].iter().map(|it| (id(0), it.0 + 1)));
+        (net.passes, net.loss) = (Box::new(|_, _| true), 0.1);
+        net.run(ms(100_000));
+        assert_eq!(net.core(0).store().given_up.first(), Some(&(orders[5].0..orders[6].0)), "seed {seed}");
     }
 }

@@ -81,6 +81,9 @@ impl Store for MemoryStore {
             {
                 chain.clear();
             }
+            let is_stray =
+                |it: &mut Batch| self.jumps.over(it.header().publisher, it.header().end()).is_some();
+            while chain.pop_if(is_stray).is_some() {}
             chain.push(batch.clone());
         }
         self.shown.extend(Some(record.clone()).filter(|it| !matches!(it, Record::Word(_))));

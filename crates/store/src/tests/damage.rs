@@ -7,7 +7,7 @@ use std::sync::Arc;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use super::script::{PUBLISHERS, Script, Step};
+use super::script::{PUBLISHERS, Script, Step, chain_back};
 use super::*;
 use crate::Halt;
 use crate::entry::Entry;
@@ -204,6 +204,29 @@ fn what_lies_before_a_gap_is_given_to_peers_if_the_word_says_so() {
 }
 
 #[test]
+fn strays_before_a_gap_are_not_given_to_peers() {
+    use evencast_proto::jumps::Jump;
+    use evencast_proto::store::Word;
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), RETENTION_BYTES), Script::default());
+    script.extend(&mut log, 1, 500, 40);
+    let before = script.chain(NodeId(1)).to_vec();
+    let [from, head] = [30, 39].map(|it| before[it].header().end());
+    let word = Word { publisher: NodeId(1), keeps_past: true, whole_from: head + 50, ..Word::default() };
+    log.append(Record::Word(Word { missed: Jump { from, to: head + 20 }, ..word }));
+    log.append(Record::Word(word));
+    script.play(&mut log, Step::Afresh { publisher: 1 });
+    script.extend(&mut log, 1, 500, 300);
+    for _ in 0..2 {
+        assert!(chain(&log, NodeId(1), Sequence::ZERO) == before[..=30]);
+        assert!([from, head - 1].iter().all(|&it| chain(&log, NodeId(1), it) == script.chain(NodeId(1))));
+        assert!([head, head + 50].iter().all(|&it| chain_back(&log, NodeId(1), it) == before[..=30]));
+        drop(log);
+        log = open(dir.path(), RETENTION_BYTES);
+    }
+}
+
+#[test]
 fn a_reader_finds_nothing_past_a_rewind_before_the_next_batch_comes() {
     use evencast_proto::store::{Record, Store};
     let dir = tempfile::tempdir().unwrap();
@@ -267,6 +290,48 @@ fn the_signed_copy_of_an_own_batch_stands_in_for_its_damaged_hand_over() {
         let mut log = open(dir.path(), AMPLE_BYTES);
         script.assert_whole(&log);
         assert!(batches_of(&replay_among(&mut log, &Script::default()), ME) == script.chain(ME));
+    }
+}
+
+#[test]
+fn a_signed_copy_stands_in_though_both_frames_of_a_neighbour_are_damaged() {
+    for (victims, kept) in [(&[3, 4, 5][..], &[0, 1, 3, 4][..]), (&[2, 3, 5, 6, 7], &[0, 2, 4])] {
+        let dir = tempfile::tempdir().unwrap();
+        let script = noted(dir.path(), &[Step::Sign, Step::Send].repeat(5));
+        damage_records(dir.path(), &script, victims);
+        let replayed = replay_among(&mut open(dir.path(), AMPLE_BYTES), &Script::default());
+        let kept: Vec<_> = kept.iter().map(|&it| script.chain(ME)[it].clone()).collect();
+        assert!(batches_of(&replayed, ME) == kept, "{victims:?}");
+    }
+}
+
+#[test]
+fn a_batch_that_was_given_up_says_nothing_of_later_damage_to_earlier_ones() {
+    let dir = tempfile::tempdir().unwrap();
+    let script = noted(dir.path(), &[Step::Extend { publisher: 1, order_bytes: 10 }; 8]);
+    let (peers, whole) = (Script::of(&script.records[..5]), script.chain(NodeId(1)));
+    damage_records(dir.path(), &script, &[5]);
+    let mut log = open(dir.path(), AMPLE_BYTES);
+    for victims in [&[][..], &[2]] {
+        damage_records(dir.path(), &script, victims);
+        assert!(
+            batches_of(&replay_among(&mut log, &peers), NodeId(1)) == [&whole[..5], &whole[6..]].concat()
+        );
+    }
+}
+
+#[test]
+fn damage_to_the_last_batch_before_a_gap_is_mended() {
+    for is_indexed in [false, true] {
+        let dir = tempfile::tempdir().unwrap();
+        let extend = Step::Extend { publisher: 1, order_bytes: 10 };
+        let script = noted(dir.path(), &[extend, extend, extend, Step::Afresh { publisher: 1 }, extend]);
+        let running = is_indexed.then(|| open(dir.path(), AMPLE_BYTES));
+        damage_records(dir.path(), &script, &[2]);
+        let mut log = running.unwrap_or_else(|| open(dir.path(), AMPLE_BYTES));
+        assert!(replay_among(&mut log, &Script::of(&script.records[..3])).len() == 5, "{is_indexed}");
+        drop(log);
+        assert!(replay_among(&mut open(dir.path(), AMPLE_BYTES), &Script::default()).len() == 5);
     }
 }
 

@@ -135,7 +135,7 @@ fn a_small_disk_keeps_fewer_unconfirmed_batches() {
 
 #[test]
 fn a_log_that_is_deleted_makes_nothing_durable() {
-    for way in ["folder", "segment", "replaced", "cut"] {
+    for way in ["folder", "segment", "replaced", "cut", "identity", "other identity"] {
         let dir = tempfile::tempdir().unwrap();
         let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
         script.extend(&mut log, 1, 100, 1);
@@ -149,6 +149,15 @@ fn a_log_that_is_deleted_makes_nothing_durable() {
         } else if way == "replaced" {
             fs::copy(&segment, dir.path().join("copy")).unwrap();
             fs::rename(dir.path().join("copy"), segment).unwrap();
+        } else if way == "identity" {
+            fs::copy(dir.path().join("identity"), dir.path().join("copy")).unwrap();
+            fs::rename(dir.path().join("copy"), dir.path().join("identity")).unwrap();
+            wait_until(|| !log.has_room());
+        } else if way == "other identity" {
+            let other = tempfile::tempdir().unwrap();
+            drop(open(other.path(), AMPLE_BYTES));
+            fs::copy(other.path().join("identity"), dir.path().join("identity")).unwrap();
+            wait_until(|| !log.has_room());
         } else {
             fs::write(segment, []).unwrap();
         }

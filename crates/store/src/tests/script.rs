@@ -196,7 +196,7 @@ impl Script {
 }
 
 /// What `read_back` visits, the oldest first.
-fn chain_back(log: &Log, publisher: NodeId, end: Sequence) -> Vec<Batch> {
+pub fn chain_back(log: &Log, publisher: NodeId, end: Sequence) -> Vec<Batch> {
     let mut batches = Vec::new();
     log.read_back(publisher, end, &mut |batch| {
         batches.push(batch);
