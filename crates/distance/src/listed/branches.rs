@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use evencast_types::Instant;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -22,7 +23,8 @@ const ALL_FLOWS: u8 = 44;
 const FIRST_BURST: usize = 4;
 /// A router that is sounded, or that answers no datagrams, gets one in so many seconds.
 const RESTING: u32 = 8;
-const MOST_MISSES: u8 = 6;
+/// A router is taken to answer no datagrams after so many seconds. The traces of a start can take its errors for half as long.
+const MOST_MISSES: u8 = 12;
 /// Each second's datagrams leave at random within this time.
 const SPREAD: Duration = Duration::from_millis(400);
 /// After so long a node stops holding back `fair` for this, since a member can fake the signs of a branch.
@@ -33,9 +35,11 @@ pub(super) const LONGEST_SEARCH: Duration = Duration::from_secs(22);
 pub(super) struct Flows {
     pub least: Least<ALL_FLOWS>,
     count: u8,
-    /// How many have differed from the echoes, and how many in a row have drawn nothing.
+    /// How many have differed from the echoes.
     deviant: u8,
+    /// In how many seconds in a row they have drawn nothing. A router that is short of errors misses a whole burst.
     misses: u8,
+    missed_at: Instant,
 }
 
 impl Flows {
@@ -65,8 +69,10 @@ impl Flows {
         self.misses = 0;
     }
 
-    fn miss(&mut self) {
-        self.misses = self.misses.saturating_add(1);
+    fn miss(&mut self, now: Instant) {
+        if now > self.missed_at + SPREAD {
+            (self.misses, self.missed_at) = (self.misses.saturating_add(1), now);
+        }
     }
 }
 
@@ -127,7 +133,7 @@ impl Listed {
     pub(super) fn handle_station_flow(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let heard = heard.filter(|heard| self.is_from_station(key, query, heard));
         let Some(station) = self.stations.get_mut(&key) else { return };
-        let Some(heard) = heard else { return station.flows.miss() };
+        let Some(heard) = heard else { return station.flows.miss(self.now) };
         // No queue is taken off, since a cap that was once too low would stay so.
         let by_echo = station.gauge.filter(|_| !self.uplink.needs_watching(self.now));
         station.flows.sample(heard.rtt, by_echo.map(|gauge| gauge.floor + self.uplink.queue(self.now)));
@@ -136,7 +142,7 @@ impl Listed {
 
     pub(super) fn handle_gateway_flow(&mut self, key: Key, heard: Option<Heard>) {
         let Some(place) = self.places.get_mut(&key) else { return };
-        let Some(heard) = heard.filter(Heard::arrived) else { return place.flows.miss() };
+        let Some(heard) = heard.filter(Heard::arrived) else { return place.flows.miss(self.now) };
         place.flows.sample(heard.rtt, None);
         match place.station {
             Some(station) => self.review_places(station),
@@ -155,5 +161,21 @@ impl Listed {
         let mut flows = stations.map(|it| &it.flows).chain(gateways);
         let is_open = self.has_branches() && (flows.any(Flows::are_wanted) || self.has_open_races());
         self.pace.is_tiny() && (is_open || self.places.values().any(Place::seeks_rivals))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_router_is_given_up_by_seconds_of_silence_and_not_by_bursts() {
+        let (mut flows, second) =
+            (Flows::default(), |nth: u8| Instant::ZERO + Duration::from_secs(nth.into()));
+        for nth in 1..=MOST_MISSES {
+            assert!(flows.are_wanted(), "after {nth} s");
+            (0..FIRST_BURST).for_each(|_| flows.miss(second(nth)));
+        }
+        assert!(!flows.are_wanted());
     }
 }

@@ -1,11 +1,12 @@
 //! Sends an audit's probes, at a pace that routers can answer.
 
+use std::hash::BuildHasher;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId};
 use ipnet::Ipv4Net;
-use rand::Rng;
+use rustc_hash::FxBuildHasher;
 
 use super::audit::{ERROR_GAP, Turn};
 use super::scouts::NEWS;
@@ -16,8 +17,8 @@ use crate::probe::{Heard, Query};
 
 /// A probe is awaited this long past the gateway's round trip, since a member that has moved may be as much farther.
 const SPARE_WAIT: Duration = Duration::from_millis(350);
-/// A moved control may answer at once while the others are flooded, so each gets this many tries before the next.
-const TRIES_AT_A_CONTROL: u16 = 128;
+/// A moved control may answer at once while the others are flooded, so each flow gets this many tries before the next.
+const TRIES_AT_A_FLOW: u16 = 128;
 const ERRORS_AT_ONCE: u32 = 6;
 /// Up to this depth, the ways to most members pass the same routers.
 const SHARED_HOPS: Ttl = Ttl(6);
@@ -26,7 +27,7 @@ const AROUND: u8 = 27;
 
 /// The addresses that controls go to. They lie around the gateway, which is the last part of a subnet that could be
 /// routed away, and if there is room not beside the member's. None is another member's, which may have moved too.
-fn control_addresses(
+pub(super) fn control_addresses(
     member: Ipv4Addr,
     others: &[Ipv4Addr],
     prefix: Ipv4Net,
@@ -82,6 +83,9 @@ impl Listed {
             return Some(());
         }
         let place = self.places.get(&self.peers[id.index()].place?)?;
+        // A flow is kept until it is answered, or a router that is short of errors would leave only the other branches
+        // in the sample. After the first, one whose branch is silent makes way for the next.
+        let nth = if turn.answered == 0 { 0 } else { turn.answered + turn.misses / TRIES_AT_A_FLOW };
         let to = match turn.target {
             Target::Member => *member.ip(),
             Target::Gateway => gateway,
@@ -90,9 +94,6 @@ impl Listed {
                 let others: Vec<_> = others.map(|other| *other.address.ip()).collect();
                 let controls = control_addresses(*member.ip(), &others, prefix, gateway);
                 audit.controls = controls.len();
-                // After the first, a control whose branch is silent makes way for the next.
-                let nth =
-                    if turn.answered == 0 { 0 } else { turn.answered + turn.misses / TRIES_AT_A_CONTROL };
                 controls[(usize::from(self.secret as u16) + usize::from(nth)) % controls.len()]
             }
         };
@@ -100,7 +101,9 @@ impl Listed {
         // so that looking again gives chance no second try at a difference. The other flows try other branches.
         let query = match turn.target == Target::Member || turn.answered == 0 {
             true => Query::udp(SocketAddrV4::new(to, member.port())),
-            false => Query::closed_port(to, self.rng.random()),
+            false => {
+                Query::closed_port(to, (FxBuildHasher.hash_one((self.secret, audit.began, nth)) >> 32) as u8)
+            }
         };
         let rtt = place.gateway.get();
         audit.gateway_rtt = rtt;

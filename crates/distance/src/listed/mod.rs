@@ -35,6 +35,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use evencast_types::{Anchor, Instant, NodeId, PrefixNote, Roster};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -42,7 +43,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::alarm::Alarms;
 use crate::gauge::Census;
 use crate::probe::{Answer, Budget, Heard, Prober, Query};
-use crate::{Estimator, Micros, Output, ProbeId, Readiness, Verdict};
+use crate::{Estimator, Micros, Output, ProbeId, Readiness, Ttl, Verdict};
 use exit::Exit;
 use note::Note;
 use pace::{Pace, Sweeps};
@@ -265,12 +266,24 @@ impl Listed {
         let first = self.uplink.search().map_or_else(|| self.rng.random_range(0..count), |nth| nth % count);
         let mut places = self.places.iter().skip(first).chain(&self.places);
         let outside = places.find(|it| !it.1.is_inside()).map(|it| *it.0);
-        for (query, errand) in self.uplink.poll(self.now, outside, self.rng.random()) {
+        for (mut query, errand) in self.uplink.poll(self.now, outside, self.rng.random()) {
+            if let Some(key) = outside.filter(|_| errand == Errand::OtherWay) {
+                query.to.set_ip(self.address_beyond(key, query.ttl));
+            }
             self.prober.send_first(self.now, query, PATIENCE, Task::Uplink(errand));
         }
         for (key, query) in std::mem::take(&mut self.escorted) {
             self.send(query, Task::Station(key));
         }
+    }
+
+    /// Some routers pick a branch by the address alone, and a few gateways may all lie on one. So a probe that expires
+    /// before the place goes to any of its addresses.
+    fn address_beyond(&mut self, key: Key, depth: Ttl) -> Ipv4Addr {
+        let place = &self.places[&key];
+        let site = self.roster.site(place.members[0]).filter(|_| place.depth > Some(depth));
+        let addresses = site.map(|site| inquiry::control_addresses(key, &[], site.prefix, key));
+        addresses.and_then(|it| it.choose(&mut self.rng).copied()).unwrap_or(key)
     }
 
     /// Sends the next probe that is due. False if none is.

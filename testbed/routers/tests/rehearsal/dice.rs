@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use evencast_routers::Recipe;
 use evencast_survey::Defence;
 
 use crate::network::Fortune;
@@ -12,11 +13,21 @@ use crate::{Mode, Take, drawn, misses_by, roster};
 const ORDERS: Duration = Duration::from_secs(4);
 
 fn misses_by_any_luck(seed: u64, members: usize, mode: Mode, without: Option<Defence>) -> Vec<String> {
+    misses_by_lucks(seed, members, mode, without, (0..if members > 8 { 8 } else { 60 }).collect())
+}
+
+fn misses_by_lucks(
+    seed: u64,
+    members: usize,
+    mode: Mode,
+    without: Option<Defence>,
+    lucks: Vec<u16>,
+) -> Vec<String> {
     let number = |name| std::env::var(name).ok().map(|it| it.parse::<u16>().unwrap());
-    let dice = number("DICE").unwrap_or(if members > 8 { 8 } else { 60 });
-    let world = drawn(seed, members).draw();
+    let asked = number("LUCK").map(|luck| luck..luck + 1).or(number("DICE").map(|dice| 0..dice));
+    let world = Recipe { has_equal_ecmp: mode != Mode::Unequal, ..drawn(seed, members) }.draw();
     let roster = roster(&world, mode);
-    let runs = number("LUCK").map_or(0..dice, |luck| luck..luck + 1).flat_map(|luck| {
+    let runs = asked.map_or(lucks, Vec::from_iter).into_iter().flat_map(|luck| {
         let fortune = Fortune { luck, loss_per_mille: number("LOSS").unwrap_or(0) };
         let misses =
             misses_by(&Take { fortune, after: ORDERS, without, ..Take::default() }, &world, &roster, mode).0;
@@ -53,6 +64,12 @@ fn an_open_venue_across_cities_is_fair() {
 #[test]
 fn listed_venues_are_fair() {
     [5, 6, 26, 29, 30].into_iter().for_each(|seed| assert_fair_by_any_luck(seed, Mode::Listed));
+}
+
+/// These dice once left a gateway short of errors, then a router on one branch, and put all gateways behind a slow hop.
+#[test]
+fn a_listed_venue_with_slower_branches_is_fair() {
+    assert_eq!(misses_by_lucks(1030, 8, Mode::Unequal, None, vec![52, 721, 962]), [""; 0]);
 }
 
 /// Five of its members lie just behind long links, which is the next test's matter.
