@@ -19,7 +19,11 @@ Twice a second the node now reads which members are unresolved, and sends to the
 Not sending to them at all would have kept ARP from asking again. While any member is unresolved, each group of copies costs a lock and two allocations. For up to half a second after a host's return, it may still lose datagrams.
 The test is `datagrams_for_unresolved_addresses_leave_by_another_socket_until_they_resolve`.
 
-## Open: a link that is slower than its setting
-Behind a shaper of 10 Mbit/s, with the default setting, two peers read 6.4 ms apart while the publisher says `fair`. Copies queue below the system call, where the node does not look, and one that is dropped there counts as sent.
-With `sender.link_mbit_s = 10` behind the same shaper they read 0.2 ms apart, in one run. So the calendar is right once it knows the rate, and what is missing is a way to learn it.
-No fix was tried. The kernel's transmit timestamps could show the queue, at a cost for each copy, but only for a queue on this host, and a rate that was learnt too low would refuse orders. tests/open_bugs/hosts/slow-link.py shows it.
+## A link that is slower than its setting
+Behind a shaper of 10 Mbit/s, with the default setting, two peers read 6.4 ms apart while the publisher said `fair`. Copies queued below the system call, where the node did not look.
+With `sender.link_mbit_s = 10` they read 0.2 ms apart, so the calendar was right once it knew the rate. The node now [measures it](../learning-the-link.md), and in three runs the median order was read 0.1 to 0.3 ms apart.
+The first three bursts that queue are still skewed, and the node says `degraded` for five seconds after each. The tests are in the sender's `drain`, with `a_queue_for_the_link_degrades_the_node_for_five_seconds`.
+
+## Open: a slow link past this host
+A queue in the provider's router shows on no socket of this host, and tests/open_bugs/hosts/slow-link.py shows that. Nor does one in a virtual machine's host, or a copy that a queue drops, which counts as sent.
+Only the peers could tell, and any of them can lie about it.

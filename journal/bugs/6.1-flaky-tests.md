@@ -30,7 +30,7 @@ The way through was to count why each vote was wrong, and not only how each run 
 |---|---|---|
 | `review::true_facts_pass…` | The rig stalled for a third of a second, and the review took 31 answers of 48 for an anchor's rate limit. A brief outage would do the same to a signer | It tries for up to three seconds |
 | `signers::a_member_that_has_moved…` | Its peers took the roster that moved a member, and ended their sessions with it, before it had polled them. It then never took that roster | A move now waits 1.4 s, as a removal does, and the test waits until its nodes have met. The race showed once, and has no deterministic test |
-| `drawn::a_listed_venue_with_slower_branches…` | Once, beside CI's other jobs, the wires were behind on 5% of frames, and an honest member read 1.8 ms early. It then passed 8 runs of 8 | The tests on real routers now run before the others, and alone. Why lost replies made that member early is not traced |
+| `drawn::a_listed_venue_with_slower_branches…` | Once, beside CI's other jobs, the wires were behind on 5% of frames, and an honest member read 1.8 ms early. It then passed 8 runs of 8 | The tests on real routers now run before the others, and alone. That was a wrong guess, since the rehearsal fails as often with no loss. [The causes](#unequal-branches) are below |
 | `comb::tests::a_table_passes…` | Other tests' keys emptied the shared memo between two checks | The test has its own entry |
 | Any property test | Each run drew new cases | CI seeds them from the tree's hash, so one tree always gets the same |
 | The Python tests | Ports were let go before they were used | Each venue has its own loopback address |
@@ -38,7 +38,19 @@ The way through was to count why each vote was wrong, and not only how each run 
 
 I wanted to run the rig's wires in real time, but the machine refused to raise that limit, so they run as before.
 
+## Unequal branches
+The listed venue of seed 1030 has ECMP branches of unequal delay. In the rehearsal it was unfair with 34 of 3,000 dice, and with 48 if one reply in twenty was lost. All three causes made a real member early or late, under `fair`.
+
+| Fault | Mend |
+|---|---|
+| A gateway whose errors the start's traces had spent missed two bursts of datagrams within a second, and was taken to answer none. Its quicker branch was never found, and its member read 1.8 ms early | Silence is counted in seconds, and it takes twelve. With six, the count for all three mends was 15 |
+| An audit drew a new flow after each miss. While the router on one branch was short of errors, sixteen answers in a row came from the other, which passed for proof that an honest member had moved. It read 23 ms late | A flow is kept until it is answered |
+| The search for a nearer way out went only to gateways. Where a router picks its branch by address, all five could lie behind a slow hop, which then passed for a queue. Peers read up to 4 ms early | Those probes go to any address of the subnet |
+
+It is now unfair with 7 of 3,000 dice, and with 10 under loss. `a_listed_venue_with_slower_branches_is_fair` in `dice` replays one failure of each kind.
+
 ## What can still fail
+- That venue, about once in 400 starts. The search for the quickest branch ends after 22 s, complete or not, and six of seven auditors can name one router by chance.
 - On a machine with several times more work than cores, the rig loses replies, and the lab's tests of relays repair more orders than they allow.
 - In a listed venue, a cut of one second just after the start held one node for 31 s, in one rehearsal of 20. Its trace was silent, while its probes to a gateway that ignores ping took that router's errors.
   A stalled rig did that once to `liars::a_queue_in_a_posts_subnet…`, which allows 30 s and usually needs 5.

@@ -21,6 +21,8 @@ const FEWEST_COPIES: u64 = 200;
 const QUIET_SPAN: Duration = Duration::from_secs(20);
 const FEWEST_STALLS: usize = 5;
 const STALL_US: u64 = 5_000;
+/// The node is unfair for this long after copies have queued for the link.
+const AFTER_A_QUEUE: Duration = Duration::from_secs(5);
 
 /// The copies of one window.
 struct Sample {
@@ -44,6 +46,8 @@ pub struct Overload {
     seen: Lateness,
     /// The windows of the last `QUIET_SPAN` whose copies were too few to be judged.
     unjudged: VecDeque<Sample>,
+    /// How many queues for the link there have been, and until when the last counts.
+    link_queues: (u64, Option<Instant>),
     reads_late: bool,
     sends_late: bool,
 }
@@ -63,6 +67,10 @@ impl Overload {
         self.reads_late = std::mem::take(&mut self.longest_wait) > LONGEST_WAIT;
 
         let (counters, mut lateness) = totals();
+        if counters.link_queues > self.link_queues.0 {
+            self.link_queues = (counters.link_queues, Some(now + AFTER_A_QUEUE));
+        }
+        self.link_queues.1.take_if(|until| now >= *until);
         // A copy that never left is as late as can be.
         lateness.copies[LATENESS_BOUNDS_US.len()] += counters.copies_refused_by_kernel;
         let [all, late] = [0, LATE_US].map(|bound_us| copies_over(bound_us, &self.judged, &lateness));
@@ -86,7 +94,8 @@ impl Overload {
     }
 
     pub fn apply(&self, health: Health) -> Health {
-        let is_degraded = (self.sends_late || self.keeps_stalling()) && health.fairness == Readiness::Fair;
+        let is_late = self.sends_late || self.keeps_stalling() || self.link_queues.1.is_some();
+        let is_degraded = is_late && health.fairness == Readiness::Fair;
         Health {
             caught_up: health.caught_up && !self.reads_late,
             fairness: if is_degraded { Readiness::Degraded } else { health.fairness },
@@ -126,6 +135,17 @@ mod tests {
         let counters = SenderCounters { copies_refused_by_kernel: refused, ..Default::default() };
         overload.judge(Instant::ZERO, || (counters, Lateness::default()));
         assert_eq!(overload.apply(GOOD).fairness, Readiness::Degraded);
+    }
+
+    #[test]
+    fn a_queue_for_the_link_degrades_the_node_for_five_seconds() {
+        let (mut overload, counters) =
+            (Overload::default(), SenderCounters { link_queues: 1, ..Default::default() });
+        let degraded = (0..20).filter(|&window| {
+            overload.judge(Instant::ZERO + WINDOW * window, || (counters.clone(), Lateness::default()));
+            overload.apply(GOOD).fairness == Readiness::Degraded
+        });
+        assert_eq!(Vec::from_iter(degraded), Vec::from_iter(0..10));
     }
 
     #[test]

@@ -1,12 +1,13 @@
 //! One thread's way onto the wire.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
+use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex};
 
 use arc_swap::ArcSwap;
 use evencast_proto::{Departure, MAX_DATAGRAM_BYTES};
 use evencast_sys::host::{
-    LinkSocket, NextHop, PACKET_HEADER_BYTES, RawSocket, UdpSocket, XdpSocket, packet_header,
+    LinkSocket, NextHop, PACKET_HEADER_BYTES, RawSocket, UdpSocket, XdpSocket, packet_header, queues,
 };
 
 use super::copies::{Copies, Datagram};
@@ -145,6 +146,17 @@ impl Outlet {
         packets.iter().skip(first).take(count).for_each(|(way, bytes)| self.ready.push(way, [&[], bytes]));
     }
 
+    /// What the kernel charges this thread's sockets for all that has yet to leave.
+    pub fn unsent(&self) -> u64 {
+        let (raw, link) =
+            (self.wire.raw.as_ref().map(|it| it.0.as_fd()), self.link.as_ref().map(AsFd::as_fd));
+        [Some(self.udp().as_fd()), raw, link].iter().flatten().flat_map(queues::unsent).sum()
+    }
+
+    fn udp(&self) -> &UdpSocket {
+        self.wire.twins.get(self.rank).unwrap_or(&self.wire.socket)
+    }
+
     /// Each copy goes the quickest way that is open to it, and by UDP if that way refuses it.
     pub fn flush(&mut self) -> Flushed {
         let mut guard = self.wire.queues.get(self.rank).and_then(|queue| queue.0.try_lock().ok());
@@ -186,7 +198,7 @@ impl Outlet {
             raw.send(packets, |nth| divert(&[Fate::ByRaw], nth));
         }
         const BY_UDP: &[Fate] = &[Fate::ByUdp, Fate::Diverted];
-        let (tried, socket) = (fates, self.wire.twins.get(self.rank).unwrap_or(&self.wire.socket));
+        let (tried, socket) = (fates, self.udp());
         let datagrams = copies(tried, BY_UDP).map(|(way, bytes)| match way {
             Way::Link(_, to) | Way::Raw(to) => (to, &bytes[PACKET_HEADER_BYTES..]),
             Way::Udp(to) => (to, bytes),

@@ -1,6 +1,6 @@
 //! What the sending threads have done.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,9 @@ pub struct SenderCounters {
     /// Of those by UDP, the ones that a quicker way had refused.
     pub copies_diverted: u64,
     pub copies_refused_by_kernel: u64,
+    /// How often copies were seen to wait for the link, for a millisecond or more.
+    #[serde(default)]
+    pub link_queues: u64,
 }
 
 /// How long after its booked time each timed copy's system call returned.
@@ -52,6 +55,9 @@ pub struct Tally {
     lateness_ns: AtomicU64,
     /// A running median of what a copy has cost in full groups. Zero until there has been one.
     copy_ns: AtomicU64,
+    link_queues: AtomicU64,
+    /// Zero until it has looked.
+    link_mbit_s: AtomicU32,
 }
 
 fn add(counter: &AtomicU64, amount: usize) {
@@ -90,6 +96,15 @@ impl Tally {
         Some(self.copy_ns.load(Ordering::Relaxed)).filter(|&ns| ns > 0)
     }
 
+    pub fn note_link(&self, queues: u64, most_mbit_s: u32) {
+        self.link_queues.store(queues, Ordering::Relaxed);
+        self.link_mbit_s.store(most_mbit_s, Ordering::Relaxed);
+    }
+
+    pub fn most_mbit_s(&self) -> Option<u32> {
+        Some(self.link_mbit_s.load(Ordering::Relaxed)).filter(|&rate| rate > 0)
+    }
+
     pub fn note_burst(&self, worst_late: Duration, is_postponed: bool) {
         add(&self.postponed_bursts, is_postponed.into());
         add(&self.bursts, 1);
@@ -106,6 +121,7 @@ impl Tally {
         counters.copies_by_udp += read(&self.by_udp);
         counters.copies_diverted += read(&self.diverted);
         counters.copies_refused_by_kernel += read(&self.refused);
+        counters.link_queues += read(&self.link_queues);
         lateness.sum_ns += read(&self.lateness_ns);
         for (sum, bucket) in lateness.copies.iter_mut().zip(&self.lateness) {
             *sum += read(bucket);

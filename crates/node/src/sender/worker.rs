@@ -10,11 +10,12 @@ use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
 use evencast_proto::BurstId;
-use evencast_sys::host::clock;
+use evencast_sys::host::{clock, queues};
 use evencast_types::Instant;
 
 use super::copies::Copies;
 use super::crew::{Rota, SLOT_NS};
+use super::drain::{Drain, Look};
 use super::flight::Flight;
 use super::outlet::{Fate, GROUP, Outlet};
 use super::tally::{LATE_BURST, Tally};
@@ -116,13 +117,15 @@ pub struct Worker<C> {
     blocks: BinaryHeap<Due<(Arc<Flight<C>>, usize)>>,
     calls: BinaryHeap<Reverse<Instant>>,
     claims: Vec<(Arc<Flight<C>>, Range<usize>)>,
+    /// Only the first thread keeps it.
+    drain: Drain,
     is_dismissed: bool,
 }
 
 impl<C: Copies> Worker<C> {
     pub fn new(role: Role, post: Arc<Post>, jobs: Receiver<Job<C>>, outlet: Outlet, on_sent: OnSent) -> Self {
-        let (flights, blocks, calls, claims) = Default::default();
-        Self { role, post, jobs, outlet, on_sent, flights, blocks, calls, claims, is_dismissed: false }
+        let (flights, blocks, calls, claims, drain) = Default::default();
+        Self { role, post, jobs, outlet, on_sent, flights, blocks, calls, claims, drain, is_dismissed: false }
     }
 
     /// Returns once its channel has closed and every copy has been claimed.
@@ -135,6 +138,9 @@ impl<C: Copies> Worker<C> {
             if self.send_due(now) || self.seal_ahead(now) {
                 continue;
             }
+            if now >= self.drain.due() {
+                self.look_at_queue();
+            }
             let next_copy = self.next_copy();
             if self.is_dismissed && next_copy.is_none() {
                 return;
@@ -143,7 +149,7 @@ impl<C: Copies> Worker<C> {
             let role = Role { spin: if spares_core { Duration::ZERO } else { self.role.spin }, ..self.role };
             let wake = role.wake_for(next_copy, self.next_call(now), self.blocks.peek().map(|block| block.0));
             if wake > now + SHORTEST_SLEEP {
-                self.sleep_until(wake);
+                self.sleep_until(wake.min(self.drain.due()));
             } else {
                 std::hint::spin_loop();
             }
@@ -203,6 +209,9 @@ impl<C: Copies> Worker<C> {
         if room == GROUP {
             return false;
         }
+        if self.role.rank == 0 && self.drain.is_rested(now) {
+            self.look_at_queue();
+        }
         let tally = &self.post.tally;
         let flushed = self.outlet.flush();
         let left = clock::mono();
@@ -228,6 +237,13 @@ impl<C: Copies> Worker<C> {
             }
         }
         true
+    }
+
+    fn look_at_queue(&mut self) {
+        // In this order, a stall between the readings makes the link seem quicker, and never slower.
+        let (at, queued) = (clock::mono(), self.outlet.unsent());
+        self.drain.handle(Look { at, queued, handed: queues::handed_bytes() });
+        self.post.tally.note_link(self.drain.queues, self.drain.mbit_s(at));
     }
 
     /// Seals one block, if it is time to. Says whether it was.

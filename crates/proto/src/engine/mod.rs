@@ -219,6 +219,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub fn set_costs(&mut self, costs: WireCosts) {
         self.publisher.planner.costs = costs;
+        self.server.link_mbit_s = costs.link_mbit_s;
     }
 
     /// Passes the roster on to the estimator too.

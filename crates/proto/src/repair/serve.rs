@@ -92,7 +92,7 @@ impl Answer {
 pub(crate) struct Server {
     pace: Pace,
     link: Pace,
-    link_mbit_s: u32,
+    pub link_mbit_s: u32,
     reserve: Pace,
     is_quick: bool,
     /// When the flow was last looked at, how many records there were, and the parts that it added.

@@ -4,11 +4,38 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::FileTypeExt;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use super::option;
+
+static HANDED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+/// About how many bytes of the link this process's datagrams have asked for so far.
+pub fn handed_bytes() -> u64 {
+    HANDED_BYTES.load(Ordering::Relaxed)
+}
+
+pub(super) fn note_handed(datagrams: usize, bytes: usize) {
+    const FRAMING_BYTES: usize = 66;
+    HANDED_BYTES.fetch_add((bytes + datagrams * FRAMING_BYTES) as u64, Ordering::Relaxed);
+}
+
+/// What the kernel charges a socket for all that it has sent and no link has yet taken. That is more than its bytes.
+pub fn unsent(socket: &impl AsFd) -> io::Result<u64> {
+    count_by(socket, libc::TIOCOUTQ)
+}
+
+fn count_by(file: &impl AsFd, request: libc::Ioctl) -> io::Result<u64> {
+    let mut count: libc::c_int = 0;
+    // SAFETY: each request that this module makes writes one `int` at the pointer.
+    match unsafe { libc::ioctl(file.as_fd().as_raw_fd(), request, &raw mut count) } {
+        0 => Ok(count as u64),
+        _ => Err(io::Error::last_os_error()),
+    }
+}
 
 /// At least as many bytes as its reader has yet to take. A file or a terminal has none. A socket that its reader has
 /// closed no longer tells.
@@ -17,16 +44,11 @@ pub fn unread_bytes(out: &File) -> io::Result<u64> {
     if !kind.is_fifo() && !kind.is_socket() {
         return Ok(0);
     }
-    let (request, mut count) =
-        (if kind.is_fifo() { libc::FIONREAD } else { libc::TIOCOUTQ }, 0 as libc::c_int);
-    // SAFETY: either request writes one `int` at the pointer.
-    if unsafe { libc::ioctl(out.as_raw_fd(), request, &raw mut count) } != 0 {
-        return Err(io::Error::last_os_error());
-    }
+    let count = if kind.is_fifo() { count_by(out, libc::FIONREAD) } else { unsent(out) }?;
     if kind.is_socket() && is_unread_for_good(out) {
         return Err(io::ErrorKind::BrokenPipe.into());
     }
-    Ok(count as u64)
+    Ok(count)
 }
 
 /// Whether the last reader of a pipe or a socket has gone.
