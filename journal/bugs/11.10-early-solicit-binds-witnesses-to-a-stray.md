@@ -1,6 +1,6 @@
 # 11.10: A roster that comes while an opening waits for the disk binds the witnesses to a stray
 
-Found by the third core tester, a model. Its grade is Stuck, and it is open. In one run of seven it also cost an accepted order.
+Found by the third core tester, a model. Its grade is Stuck, and it is fixed. In one run of seven it also cost an accepted order.
 
 ## The promise
 
@@ -12,9 +12,13 @@ In a venue of five, node 1's last order reaches only node 2, which is then cut o
 seed. When the disk answers again, every witness objects to the opening, and node 1 refuses orders as `catching_up` until it is restarted. An order that it accepted before it learned of that is withdrawn at that start.
 With no change of roster, all is right.
 
-`tests/open_bugs/core_finds/early-solicit-binds-witnesses-to-a-stray.py` shows it.
-
 ## The cause
 
 This is by reading. `Witnesses::follow_roster` in crates/proto/src/confirm/witnesses.rs calls `handle_released` with the inherited head, which starts the wait for confirmation before the opening has left. `Witnesses::handle_timeout` then
 solicits with that head, and not with `current(head)` as the other two solicits do. `Attester::handle_timeout` in attest.rs takes any solicited batch that it holds as a sign that the publisher builds on all of its chain, and so acknowledges the stray beyond it.
+
+## The fix
+
+That solicit now names no head either until the opening has left. It costs nothing.
+
+`a_new_roster_while_an_opening_waits_for_the_disk_binds_no_witness_to_a_stray` in `crates/proto/tests/venue/strays.rs` shows it.

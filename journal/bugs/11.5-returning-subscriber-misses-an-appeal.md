@@ -1,6 +1,6 @@
 # 11.5: A subscriber that is away during an appeal keeps the refused orders, and misses confirmed ones
 
-Found by the third core tester, a model. Its grade is Loss, and it is open. It is a way round the fix for 2.19.
+Found by the third core tester, a model. Its grade is Loss, and it is fixed. It is a way round the fix for 2.19.
 
 ## The promise
 
@@ -15,10 +15,18 @@ A subscriber that stays connected is told all. One that reconnects by itself, be
 
 It is mended when the publisher signs a later opening. By reading, it lasts for good if the publisher has left.
 
-`tests/open_bugs/core_finds/returning-subscriber-misses-an-appeal.py` shows it.
-
 ## The cause
 
 `Tail::rewound` in crates/store/src/tail.rs replays a publisher's records only if the cursor is short of the chain's end. A cursor in the refused epoch is past that end, so the record of the rewind is
 never read, and `Feed::read_fork` in crates/api/src/feed.rs never sees it. `Subscription::open` repeats only the forks that are equivocations. Even if it repeated this one, a cursor in a second epoch that was built on the refused
 opening would not go back, since a new feed has not led it there.
+
+## The fix
+
+A node that goes back writes the refused branch's place, first number and end in its word, which outlives retention. A subscription checks its cursor against that when it opens, and after each rewind that it reads. A position that is on that branch, and past the chain's end, is told `abandoned`.
+
+The proof of the fork would not do, since it does not say where the branch ended. To take back every position past the refused opening would withdraw confirmed orders from a subscriber that comes from a node which is ahead.
+
+The cost is 24 bytes in the words on such a publisher. Only the last refused branch is kept. A subscriber that moves to a node which never followed the branch is told with that publisher's next order or opening, as before.
+
+`a_subscriber_on_a_refused_branch_goes_back_whenever_it_returns` in `crates/api/tests/server/subscribing.rs` shows it.

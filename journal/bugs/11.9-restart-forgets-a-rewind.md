@@ -1,6 +1,6 @@
 # 11.9: A node that restarts just after its chain went back tells a gap for a confirmed order
 
-Found by the third core tester, a model. Its grade is Loss, and it is open. It is a way round the fix for 2.19, which taught only the subscribers' reader about a rewind.
+Found by the third core tester, a model. Its grade is Loss, and it is fixed. It is a way round the fix for 2.19, which taught only the subscribers' reader about a rewind.
 
 ## The promise
 
@@ -12,9 +12,14 @@ In a venue of seven, node 1 loses three disks in a row. The first leaves a stray
 which goes back but cannot fetch the stray. Node 3 is then restarted. The fourth disk builds on the second's order, and confirms it. Node 3's subscribers, and every later replay there, are told
 `abandoned` and then `gap` for that order, and never get it again. If node 3 is not restarted, it fetches the order and shows it again.
 
-`tests/open_bugs/core_finds/restart-forgets-a-rewind.py` shows it.
-
 ## The cause
 
 `Streams::follow_roster` in crates/proto/src/stream/mod.rs takes each head from `Store::last` at a start, and `Reader::last` in crates/store/src/reader.rs ignores `Chain::rewound_to`. So the core is back at the end of the
 epoch that it withdrew, while its log has told subscribers to drop it. The next opening builds on that head, and is appended with nothing before it. `Reader::tail` and `Shared::visit_chain` ignore the rewind too.
+
+## The fix
+
+The last batch of a chain that has gone back is now the one that it went back to, for the core at its start and for a subscription from now. If that batch is past retention, the node fetches the chain as a new disk would.
+It costs one read at such a start.
+
+`a_reader_finds_nothing_past_a_rewind_before_the_next_batch_comes` in `crates/store/src/tests/damage.rs` shows it.

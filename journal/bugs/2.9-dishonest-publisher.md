@@ -12,7 +12,20 @@ There were three ways, each with its own cause.
 
 **Cost.** Each pong may cost one look in the log. A subscriber of a late node can get orders of a barred member after the `fork` that bars it.
 
-**What is left.** A publisher can sign two orders under one number, have the witnesses confirm one, and give the other to a late node first. That node's subscribers have then seen the number with its other meaning, and get `fork`.
-To show them the confirmed order too would give one number two meanings without an opening between them, which no cursor can express.
+## Two orders under one number
 
-**Tests.** `crates/proto/tests/venue/withdrawals.rs`, which also has the test of the open part, and `what_lies_before_a_gap_is_given_to_peers_if_the_word_says_so` in the store.
+A publisher can sign two orders under one number, have the witnesses confirm one, and give the other to a late node first. That node used to keep its version for good. If the key had been revoked before it met the other, it had no proof either, and said nothing. It even followed a new holder's opening that built on the version which it lacked.
+
+It now opens a *dispute* when a peer's head, or a genuine batch, does not fit its chain. It finds the place where the two part by a bisection with one peer, and asks the witnesses for the batch that follows there. If two thirds have acknowledged the peer's, it goes back as after an appeal. An appeal now works for a barred member too.
+
+| Option | Verdict |
+|---|---|
+| Go back one batch at a time | A branch of a thousand batches would take a thousand rounds, and subscribers would get as many `abandoned` events. |
+| Put each step of the bisection to the witnesses | A false guide can only waste a turn, so one vote at the end is enough. |
+| Go back on what the witnesses hold | A stray can spread to all of them. Only what they have acknowledged counts. |
+
+A barred chain used to become final when an inquiry named no closing, although the witnesses that would have named one might only be down. It is now never final. A node that can take no more of it ignores peers' word on it for a rest, which doubles from 1 s to 300 s.
+
+**What is left.** A cursor holds numbers and no hashes. A subscriber that is away while its node goes back, and whose position the confirmed version has reached too, is told `fork` and not `abandoned`. Hashes in every order's event would mend that, at a cost to all subscribers.
+
+**Tests.** `withdrawals.rs` and `disputes.rs` in `crates/proto/tests/venue`, and `crates/api/tests/rewinds.rs`.

@@ -28,6 +28,10 @@ before it has caught up.
 A publisher solicits a witness with its head whenever their session is new, or the roster draws it. A witness also [reviews](../reviews-and-appeals.md) each chain that it holds and has not acknowledged, after its start and after each change of roster.
 It takes no stance on an opening before it has started.
 
-The cost is one question to each fellow witness for each such chain, at no more than 500 a second. One case stays under the stated condition: members that join together, and are two thirds of a silent publisher's witnesses, find too few who have acknowledged.
+The cost is one question to each fellow witness for each such chain, at no more than 500 a second.
+
+Members that joined together, and were two thirds of a silent publisher's witnesses, still found too few who had acknowledged. An answer now says if its sender has acknowledged none of the chain. Where most say so, a witness counts among the longest run of low ids
+in which two thirds have acknowledged something, since ids rise as members join. That needs no history, so it works without signers. To count among all who claim an acknowledgement was rejected, because colluders among many newcomers would outnumber the founders.
+`members_that_triple_a_venue_defend_a_silent_publishers_orders` in `crates/proto/tests/venue/reviews.rs` shows it. It takes two such elders, so a venue that grows from two members is not covered.
 
 `witnesses_that_have_replaced_their_disks_in_turn_defend_a_silent_publishers_orders` and `witnesses_that_a_new_seed_has_drawn_stand_by_a_silent_publishers_orders` in `crates/proto/tests/venue/withdrawals.rs` show it.

@@ -16,10 +16,21 @@ start, all is well. It showed with the real 0.2.0 binary (OLD=path), and with lo
 0.2.0: if that member has also left before the upgrade, the node that was away never gets the orders that were confirmed under the new key, even with
 the newest roster.
 
-`tests/open_bugs/operator_finds/upgrade-bars-a-member-at-a-node-that-was-away.py` shows it.
-
 ## The cause
 
 `Streams::review_forks` in crates/proto/src/stream/forks.rs judges a proof from a log of format 1 by the roster that the node starts with, which may
 be old, and `bar` at once writes a lasting `Word`. The roster that lifted the bar then changes nothing. For a member that has left, it takes any proof
 of equivocation as holding (`map_or(is_grave, ..)`), whatever key signed it. Bars are not compared between nodes, so nothing shows that they differ.
+
+## The fix
+
+There were two mistakes. One node's judgement on an old roster became a lasting word, and nothing ever compared that word with the venue's.
+
+- A proof in the log that no word bars for now waits until the node has found that the venue holds its roster. Meanwhile the node takes nothing of that chain, and passes the proof to nobody. The proof lapses if its key has ended by then, which covers a member that has left.
+- A node whose bar rests on an ended key asks the member's witnesses, at each start and each change of roster. If over two thirds have no bar, so that no third could give it to a new disk, it lifts its own.
+
+The second alone would not do. In a venue of four, one witness is a third, so the node that was away would have passed its bar to all. The second also mends a sibling that the core tester had noted by reading: a thief that equivocates at a node which lacks the revocation got the new holder barred there for life.
+
+The cost is one question to each witness for each such bar. A subscription at a node that has lifted a bar is still told of the proof, which is true.
+
+`crates/proto/tests/venue/bars.rs` shows both. The tester's script passes, also with the real binary of 0.2.0.

@@ -5,7 +5,7 @@ use evencast_proto::MAX_UNCONFIRMED;
 use evencast_proto::batch::{Batch, Header};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::jumps::Jump;
-use evencast_proto::store::Record;
+use evencast_proto::store::{Record, Refused};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -62,6 +62,24 @@ impl Feed {
             self.jumped_from.remove(&publisher);
             emit(Event::Gap { publisher, from: 0, to });
         }
+    }
+
+    /// The chain has gone back from `refused`, and now ends at `end`. The subscriber may have been away then, or have come
+    /// onto that branch by another feed. True if it is taken back.
+    pub(crate) fn check_refused(
+        &mut self,
+        publisher: NodeId,
+        (refused, end): (Refused, Sequence),
+        emit: impl FnOnce(Event),
+    ) -> bool {
+        let (from, next) = (refused.after.0, Sequence(self.position(publisher)));
+        let is_stranded = next > end && (refused.first..=refused.end).contains(&next);
+        if is_stranded {
+            self.next.insert(publisher, from);
+            self.forget_jumps(publisher, from);
+            emit(Event::Abandoned { publisher, from, to: next.0 });
+        }
+        is_stranded
     }
 
     /// Call it before each record. If a gap lies before it, the gap may hold the opening that gave up the subscriber's
@@ -162,10 +180,11 @@ impl Feed {
         // a position that has followed the lost epoch, and that the surviving chain jumps over, goes back.
         let (next, [lost, survivor]) = (self.position(publisher), fork.receipts().map(|it| it.header));
         let is_stranded = if rewind_to == Some(survivor.previous.end) {
-            // The witnesses have refused the later of the two, so the chain goes back to lower numbers.
+            // The witnesses have refused the branch that this node followed, so the chain goes back to lower numbers.
             // A position that is far past it may be in a later epoch of the true chain, unless this feed led there.
             let has_followed = self.epochs.remove(&publisher).is_some_and(|first| first >= survivor.first.0);
-            next.checked_sub(survivor.end().0).is_some_and(|past| has_followed || past <= MAX_UNCONFIRMED)
+            next >= survivor.first.0
+                && (has_followed || Sequence(next).since(survivor.end()) <= MAX_UNCONFIRMED)
         } else {
             (lost.end()..survivor.first).contains(&Sequence(next))
         };

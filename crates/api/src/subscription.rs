@@ -43,7 +43,7 @@ impl Subscription {
     pub fn open(from: Option<Positions>, context: &Context, wire: &mut Wire) -> Self {
         let log = &context.log;
         let is_from_now = from.is_none();
-        let (cursor, tail) = match from {
+        let (cursor, mut tail) = match from {
             Some(cursor) => {
                 let tail = log.replay(|publisher| Sequence(cursor.get(&publisher).copied().unwrap_or(0)));
                 (cursor, tail)
@@ -60,6 +60,16 @@ impl Subscription {
         for fork in log.forks().into_iter().filter(|fork| fork.kind() == ForkKind::Equivocated) {
             let record = Record::Fork { fork: Box::new(fork), rewind_to: None };
             feed.step(&record, |event| wire.send(&Message::Event(event)));
+        }
+        // The tail was made first, so it has any rewind that this misses.
+        let mut is_behind = false;
+        for (&publisher, (refused, end)) in cursor.keys().filter_map(|it| Some((it, log.refused(*it)?))) {
+            let emit = |event| wire.send(&Message::Event(event));
+            is_behind |= feed.check_refused(publisher, (refused, end), emit) && end > refused.after;
+        }
+        if is_behind {
+            tail = log.replay(|publisher| Sequence(feed.position(publisher)));
+            holders = Holders::at(&feed.positions(), context);
         }
         if is_from_now {
             holders.recap(&cursor).for_each(|event| wire.send(&Message::Event(event)));
@@ -147,6 +157,10 @@ impl Subscription {
                     emit(wire, event);
                 }
             }
+            let rewound = match &record {
+                Record::Fork { fork, rewind_to: Some(_) } => Some(fork.publisher()),
+                _ => None,
+            };
             match record {
                 _ if is_replay => {
                     let mut read = Ok(None);
@@ -167,6 +181,9 @@ impl Subscription {
                     self.encoded.send(wire, batch, arrived, arrival);
                 }
                 _ => self.feed.step(&record, |event| emit(wire, event)),
+            }
+            if let Some((publisher, refused)) = rewound.and_then(|it| Some((it, self.log.refused(it)?))) {
+                self.feed.check_refused(publisher, refused, |event| emit(wire, event));
             }
         }
         if self.tail.is_caught_up() && self.level_at.replace(now).is_none() {

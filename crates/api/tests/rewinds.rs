@@ -34,6 +34,27 @@ fn a_subscriber_is_told_abandoned_and_then_gets_the_orders_that_were_passed_over
 }
 
 #[test]
+fn a_subscriber_that_was_shown_another_meaning_of_a_number_gets_the_confirmed_one() {
+    let common = batch(Place::default(), 10);
+    let other = batch(common.receipt().place(), 11);
+    let mut draft = Draft::default();
+    [1, 2].into_iter().for_each(|id| draft.push(OrderId(id), b"confirmed"));
+    let confirmed = draft.sign::<Production>(*other.header(), &SecretKey::from_bytes([1; 32]), "test");
+    let fork = Box::new(Fork::between(confirmed.receipt(), other.receipt()).unwrap());
+    let record = |batch| Record::Batch { batch, arrived: WallTime::ZERO, arrival: Arrival::Repaired };
+    let rewind = Record::Fork { fork, rewind_to: Some(Sequence(11)) };
+    let (mut feed, mut seen) = (Feed::new(Default::default()), Vec::new());
+    for record in [record(common), record(other), rewind, record(confirmed)] {
+        feed.step(&record, |event| match event {
+            Event::Order(order) => seen.push(("order", order.id.0)),
+            Event::Abandoned { from, .. } => seen.push(("abandoned", from.into())),
+            _ => {}
+        });
+    }
+    assert_eq!(seen, [("order", 10), ("order", 11), ("abandoned", 11), ("order", 1), ("order", 2)]);
+}
+
+#[test]
 fn a_subscriber_that_comes_from_a_later_epoch_of_the_true_chain_is_not_taken_back() {
     let common = batch(Place::default(), 10);
     let [confirmed, refused] = [11, 1 << 40].map(|first| batch(common.receipt().place(), first));

@@ -25,6 +25,8 @@ mod stream;
 
 pub use admission::intake::INTAKE_DATAGRAMS;
 pub use admission::ration::Ration;
+#[cfg(feature = "testbed")]
+pub use confirm::jury::print_of_witnesses;
 pub use confirm::witnesses::MAX_UNCONFIRMED;
 pub use crypto::{Production, SecretKey, Suite};
 pub use engine::{Core, Output, Proven, Setup, Unchecked};

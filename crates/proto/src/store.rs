@@ -70,10 +70,21 @@ pub struct Word {
     pub settled: Sequence,
     /// Peers say that the hole which this node is about to give up holds an opening with this jump.
     pub missed: Jump,
+    pub refused: Refused,
     /// It has had proof that the publisher gave one number two meanings.
     pub bars: bool,
     /// The publisher has left, and its witnesses have agreed that its chain ends with the last batch in this log.
     pub is_final: bool,
+}
+
+/// The last branch of a chain that this node has followed and then left, because the witnesses refused it. A subscriber
+/// that was away may still stand on it. The default is none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Refused {
+    /// The end of the batch that it built on.
+    pub after: Sequence,
+    pub first: Sequence,
+    pub end: Sequence,
 }
 
 impl Record {

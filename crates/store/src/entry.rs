@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, Bytes};
 use evencast_proto::batch::{Batch, Header, MAX_BATCH_BYTES};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
-use evencast_proto::store::{Record, Word};
+use evencast_proto::store::{Record, Refused, Word};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 
 /// The checksum, the length and the kind.
@@ -13,6 +13,8 @@ const PREFIX_BYTES: usize = 9;
 const BATCH_NOTE_BYTES: usize = 17;
 /// The publisher, six sequence numbers and three flags.
 const WORD_BYTES: usize = 53;
+/// What a word that names a refused branch has besides.
+const REFUSED_BYTES: usize = 24;
 pub const MAX_FRAME_BYTES: usize = PREFIX_BYTES + BATCH_NOTE_BYTES + MAX_BATCH_BYTES;
 
 const SIGNED: u8 = 1;
@@ -82,7 +84,8 @@ impl Entry {
                 fork.encode(&mut proof);
                 size_of::<u64>() + proof.len()
             }
-            Record::Word(_) => WORD_BYTES,
+            Record::Word(word) if word.refused == Refused::default() => WORD_BYTES,
+            Record::Word(_) => WORD_BYTES + REFUSED_BYTES,
         };
         PREFIX_BYTES + body_bytes
     }
@@ -120,6 +123,7 @@ impl Entry {
                 whole_from,
                 settled,
                 missed,
+                refused,
                 bars,
                 is_final,
                 keeps_past,
@@ -130,6 +134,9 @@ impl Entry {
                     .iter()
                     .for_each(|it| out.put_u64_le(it.0));
                 out.put_slice(&[*bars, *is_final, *keeps_past].map(u8::from));
+                if *refused != Refused::default() {
+                    [refused.after, refused.first, refused.end].iter().for_each(|it| out.put_u64_le(it.0));
+                }
             }
         }
         let (checksum, covered) = out[start..].split_at_mut(4);
@@ -165,7 +172,7 @@ impl Entry {
                 let fork = Fork::decode(&mut frame).filter(|_| frame.is_empty())?;
                 Record::Fork { fork: Box::new(fork), rewind_to }
             }
-            WORD if frame.len() == WORD_BYTES => Record::Word(Word {
+            WORD if [WORD_BYTES, WORD_BYTES + REFUSED_BYTES].contains(&frame.len()) => Record::Word(Word {
                 publisher: NodeId(frame.get_u16_le()),
                 promised: Sequence(frame.get_u64_le()),
                 acknowledged: Sequence(frame.get_u64_le()),
@@ -175,12 +182,22 @@ impl Entry {
                 bars: flag(frame.get_u8())?,
                 is_final: flag(frame.get_u8())?,
                 keeps_past: flag(frame.get_u8())?,
+                refused: refused(frame)?,
             }),
             _ => return None,
         };
         *bytes = rest;
         Some(Self { position, back, is_mend: kind == MEND, record })
     }
+}
+
+/// The default is written as nothing, and in no other way, since a record's length follows from its content.
+fn refused(mut bytes: &[u8]) -> Option<Refused> {
+    if bytes.is_empty() {
+        return Some(Refused::default());
+    }
+    let [after, first, end] = std::array::from_fn(|_| Sequence(bytes.get_u64_le()));
+    Some(Refused { after, first, end }).filter(|it| *it != Refused::default())
 }
 
 fn flag(byte: u8) -> Option<bool> {

@@ -45,6 +45,11 @@ impl Chain {
         self.last().header().end()
     }
 
+    /// The same, unless the chain has gone back and has had no batch since.
+    pub fn standing_end(&self) -> Sequence {
+        self.rewound_to.unwrap_or(self.end())
+    }
+
     /// The first waypoint past `end`, or the one that is `skipped` farther on.
     pub fn waypoint_after(&self, end: Sequence, skipped: usize) -> Option<Waypoint> {
         self.waypoints.get(self.waypoints.partition_point(|waypoint| waypoint.end <= end) + skipped).copied()

@@ -6,11 +6,12 @@ use std::sync::atomic::Ordering;
 use evencast_proto::batch::Batch;
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
-use evencast_proto::store::{Record, Unreadable, Visit};
+use evencast_proto::store::{Record, Refused, Unreadable, Visit};
 use evencast_types::{NodeId, Sequence};
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Entry;
+use crate::index::Chain;
 use crate::shared::Shared;
 use crate::tail::Tail;
 
@@ -49,8 +50,12 @@ impl Reader {
         self.shared.end.load(Ordering::Acquire)
     }
 
+    /// If the chain has gone back, it is the batch that it went back to, which may have to be read, or be gone.
     pub fn last(&self, publisher: NodeId) -> Option<Batch> {
-        self.shared.state.lock().index.chains.get(&publisher).map(|chain| chain.last().clone())
+        let of = |chain: &Chain| (chain.last().clone(), chain.rewound_to);
+        let (last, rewound_to) = self.shared.state.lock().index.chains.get(&publisher).map(of)?;
+        let Some(end) = rewound_to else { return Some(last) };
+        self.batch_after(publisher, end - 1).ok()?.filter(|batch| batch.header().end() == end)
     }
 
     /// The first retained batch of `publisher`'s chain that ends after `end`, even from before a gap. It may read the disk.
@@ -70,6 +75,17 @@ impl Reader {
     /// The jump in `publisher`'s chain that strands `position`, even if its opening is past retention.
     pub fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
         self.shared.state.lock().index.jumps.over(publisher, position)
+    }
+
+    /// The branch that `publisher`'s chain has last gone back from, and where the chain ends now.
+    pub fn refused(&self, publisher: NodeId) -> Option<(Refused, Sequence)> {
+        let index = &self.shared.state.lock().index;
+        let (Record::Word(word), chain) =
+            (&index.words.get(&publisher)?.record, index.chains.get(&publisher)?)
+        else {
+            return None;
+        };
+        (word.refused != Refused::default()).then(|| (word.refused, chain.standing_end()))
     }
 
     /// The last fork recorded for each publisher.
@@ -104,7 +120,7 @@ impl Reader {
     pub fn tail(&self) -> (Vec<(NodeId, Sequence)>, Tail) {
         let state = self.shared.state.lock();
         let mut ends: Vec<_> =
-            state.index.chains.iter().map(|(&publisher, chain)| (publisher, chain.end())).collect();
+            state.index.chains.iter().map(|(&publisher, chain)| (publisher, chain.standing_end())).collect();
         let born = state.end;
         drop(state);
         ends.sort_unstable();

@@ -148,6 +148,8 @@ pub struct Responder<'a> {
     due: BinaryHeap<Reverse<(Instant, NodeId, Answer)>>,
     /// By id, for the subject's witnesses: when each may next acknowledge.
     next_ack: Vec<Option<Instant>>,
+    /// The print of those witnesses.
+    jury: u32,
     /// When the last piece left, for each batch that an honest peer fetched.
     pub served: FxHashMap<Request, Instant>,
 }
@@ -158,6 +160,7 @@ impl<'a> Responder<'a> {
             peers,
             due: BinaryHeap::new(),
             next_ack: vec![None; peers.sessions.len()],
+            jury: evencast_proto::print_of_witnesses(&peers.cast.roster, peers.cast.subject),
             served: FxHashMap::default(),
         }
     }
@@ -275,7 +278,12 @@ impl<'a> Responder<'a> {
         self.answer(
             now + WITNESS_SYNC,
             peer,
-            &Frame::Ack { end, whole_from: Sequence::ZERO, ration: evencast_proto::Ration::UNLIMITED },
+            &Frame::Ack {
+                end,
+                whole_from: Sequence::ZERO,
+                ration: evencast_proto::Ration::UNLIMITED,
+                jury: self.jury,
+            },
         );
     }
 

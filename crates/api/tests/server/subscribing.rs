@@ -4,7 +4,7 @@ use evencast_client::{
 };
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
-use evencast_proto::store::{Record, Word};
+use evencast_proto::store::{Record, Refused, Word};
 
 use evencast_types::Sequence;
 
@@ -114,6 +114,37 @@ async fn orders_that_a_second_restart_brings_back_are_not_missed() {
     rig.append(handed_over(reopening));
     rig.restart();
     expect(&mut subscriber, [(2, true), (3, false), (4, false)]).await;
+}
+
+#[tokio::test]
+async fn a_subscriber_on_a_refused_branch_goes_back_whenever_it_returns() {
+    // It returns before the rewind, between that and the next batch, or after both.
+    for written_first in [0, 2, 3] {
+        let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+        rig.append(handed_over(chain.open(100, [1], b"x")));
+        let mut lost_run = chain.clone();
+        let (opening, later) = (lost_run.open(1 << 30, [8], b"x"), lost_run.open(1 << 40, [9], b"x"));
+        [&opening, &later].into_iter().for_each(|batch| rig.append(handed_over(batch.clone())));
+        let mut subscriber = subscribe(&rig, Start::Beginning).await;
+        expect(&mut subscriber, [(1, false), (8, false), (9, false)]).await;
+        let saved = Cursor::load(&subscriber.cursor().save()).unwrap();
+
+        let confirmed = chain.next([2], b"x");
+        let refused = Refused { after: Sequence(101), first: Sequence(1 << 30), end: later.header().end() };
+        let fork = Box::new(Fork::between(confirmed.receipt(), opening.receipt()).unwrap());
+        let word = Word { publisher: NodeId(1), refused, ..Word::default() };
+        let rewind = Record::Fork { fork, rewind_to: Some(refused.after) };
+        let mut records = [Record::Word(word), rewind, handed_over(confirmed)].into_iter();
+        records.by_ref().take(written_first).for_each(|record| rig.append(record));
+        let mut subscriber = subscribe(&rig, Start::At(saved)).await;
+        records.for_each(|record| rig.append(record));
+        let abandoned = |event| match event {
+            Event::Abandoned { from, to, .. } => Some(from..to),
+            _ => None,
+        };
+        assert_eq!(next_where(&mut subscriber, abandoned).await, 101..refused.end.0);
+        expect(&mut subscriber, [(2, false)]).await;
+    }
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, Sequence};
 use rustc_hash::FxHashMap;
 
+use crate::confirm::jury::{print_of, witnesses_of};
 use crate::confirm::witnesses::{OPENING_JUMP, number_at};
 use crate::context::Context;
 use crate::store::{Mark, Store, Unreadable, Word};
@@ -29,6 +30,8 @@ struct Watch {
     solicited: Sequence,
     /// Its last proposal and the head that it named, until they are answered.
     proposal: Option<(Sequence, Sequence)>,
+    /// What acknowledgements say of its witnesses, once that has been worked out for this roster.
+    jury: Option<u32>,
 }
 
 enum Answer {
@@ -74,6 +77,10 @@ impl Attester {
     /// What is fetched next is no longer known to be what the running process builds on.
     pub fn handle_rewind(&mut self, publisher: NodeId) {
         self.watches.remove(&publisher);
+    }
+
+    pub fn follow_roster(&mut self) {
+        self.watches.values_mut().for_each(|watch| watch.jury = None);
     }
 
     fn owe(&mut self, now: Instant, publisher: NodeId) {
@@ -144,7 +151,12 @@ impl Attester {
             for (publisher, answer) in self.syncing.drain(..) {
                 let frame = match answer {
                     Answer::Ack { end, whole_from } => {
-                        Frame::Ack { end, whole_from, ration: context.rationer.ration(publisher) }
+                        let jury =
+                            *self.watches.entry(publisher).or_default().jury.get_or_insert_with(|| {
+                                let witnesses = witnesses_of(&context.roster, publisher);
+                                if witnesses.contains(&context.me) { print_of(&witnesses) } else { 0 }
+                            });
+                        Frame::Ack { end, whole_from, ration: context.rationer.ration(publisher), jury }
                     }
                     Answer::Promise(answer) => Frame::Recovered { answer },
                 };

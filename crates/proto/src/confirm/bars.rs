@@ -1,7 +1,9 @@
-//! Learning of a bar whose proof was signed by a key that has since ended.
+//! Bars whose proof was signed by a key that has since ended.
 //!
-//! A thief of that key could make such a proof up, so it takes the word of a third of the member's witnesses.
+//! A thief of that key could make such a proof up, so the bar rests on the word of a third of the member's witnesses.
+//! A node that lacks the bar takes it from so many. One that has it lifts it if so many cannot be found.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Sequence};
@@ -10,10 +12,13 @@ use rustc_hash::FxHashMap;
 use crate::confirm::jury::{believable, witnesses_of};
 use crate::context::Context;
 use crate::crypto::Suite;
+use crate::store::Store;
+use crate::stream::Streams;
 use crate::wire::fork::Fork;
 use crate::wire::{Frame, Question};
 
 const ASK_EVERY: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct Case {
@@ -55,5 +60,70 @@ impl Hearsay {
         let holds =
             |fork: &Fork| fork.receipts().iter().all(|it| it.is_signed_by::<S>(roster.name(), keys()));
         Some(proofs.into_iter().map(|(_, fork)| fork).find(holds).unwrap_or_else(|| fork.clone()))
+    }
+}
+
+/// One round of questions about a bar of this node's.
+#[derive(Default)]
+struct Check {
+    unanswered: Vec<NodeId>,
+    /// How many more must bar the member for the bar to stand, and how many more must not for it to be lifted.
+    short_of_standing: usize,
+    short_of_lifting: usize,
+    pause: Duration,
+    due: Instant,
+}
+
+/// A node may have met the proof while it lacked the roster that ended the key.
+#[derive(Default)]
+pub(crate) struct BarChecks(BTreeMap<NodeId, Check>);
+
+impl BarChecks {
+    pub fn follow_roster<S: Suite, L: Store>(&mut self, context: &Context, streams: &Streams<L>) {
+        let is_doubtful = |(id, fork): &(&NodeId, &Fork)| {
+            streams.word(**id).bars && context.has_chain(**id) && !fork.is_signed::<S>(&context.roster)
+        };
+        self.0 = streams.forks().iter().filter(is_doubtful).map(|(&id, _)| (id, Check::default())).collect();
+    }
+
+    pub fn timeout(&self) -> Instant {
+        self.0.values().map(|check| check.due).fold(Instant::NEVER, Instant::min)
+    }
+
+    pub fn handle_timeout(&mut self, now: Instant, context: &mut Context) {
+        for (&publisher, check) in self.0.iter_mut().filter(|(_, check)| check.due <= now) {
+            let mut unanswered = witnesses_of(&context.roster, publisher);
+            let (all, needed) = (unanswered.len(), believable(unanswered.len()).max(1));
+            unanswered.retain(|&witness| witness != context.me);
+            let pause = (2 * check.pause).clamp(ASK_EVERY, LONGEST_PAUSE);
+            context.send_to_all(unanswered.iter().copied(), &Frame::AskBar { publisher });
+            *check = Check {
+                short_of_standing: needed,
+                short_of_lifting: all + 1 - needed,
+                unanswered,
+                pause,
+                due: now + pause,
+            };
+        }
+    }
+
+    pub fn handle_answer<L: Store>(
+        &mut self,
+        streams: &mut Streams<L>,
+        from: NodeId,
+        publisher: NodeId,
+        bars: bool,
+    ) {
+        let Some(check) = self.0.get_mut(&publisher) else { return };
+        let Some(seat) = check.unanswered.iter().position(|&witness| witness == from) else { return };
+        check.unanswered.swap_remove(seat);
+        let short = if bars { &mut check.short_of_standing } else { &mut check.short_of_lifting };
+        *short -= 1;
+        if *short == 0 {
+            self.0.remove(&publisher);
+            if !bars {
+                streams.lift_bar(publisher);
+            }
+        }
     }
 }

@@ -128,9 +128,6 @@ impl Inquiry {
     /// None if the witnesses have been asked again.
     pub fn conclude(&mut self, now: Instant, context: &mut Context) -> Option<Finding> {
         let finding = self.conclude_with_this_jury(now, context)?;
-        if self.jury == Jury::OfBarred && matches!(finding, Finding::Unclosed) {
-            return Some(Finding::Final);
-        }
         if self.jury != Jury::Elders || matches!(finding, Finding::Closed(_)) {
             return Some(finding);
         }

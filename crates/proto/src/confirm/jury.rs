@@ -2,6 +2,8 @@
 
 use evencast_types::{NodeId, Roster};
 
+use crate::session::seal::first_word;
+
 const MOST_WITNESSES: usize = 128;
 
 /// In order of id. A member that has left has witnesses too, for the orders that it left behind.
@@ -12,6 +14,18 @@ pub(crate) fn witnesses_of(roster: &Roster, publisher: NodeId) -> Vec<NodeId> {
     ids.truncate(count);
     ids.sort_unstable();
     ids
+}
+
+/// For a test rig that plays witnesses.
+#[cfg(feature = "testbed")]
+pub fn print_of_witnesses(roster: &Roster, publisher: NodeId) -> u32 {
+    print_of(&witnesses_of(roster, publisher))
+}
+
+/// What an acknowledgement says of the roster under which it was given. It is never zero.
+pub(crate) fn print_of(witnesses: &[NodeId]) -> u32 {
+    let ids: Vec<_> = witnesses.iter().flat_map(|id| id.0.to_le_bytes()).collect();
+    (first_word(&blake3::hash(&ids)) as u32).max(1)
 }
 
 /// Members who joined after `leaver` had left hold its orders only once they have been told of them. Where they are

@@ -5,6 +5,7 @@ pub(crate) mod attendance;
 pub(crate) mod attest;
 pub(crate) mod bars;
 pub(crate) mod contest;
+pub(crate) mod dispute;
 pub(crate) mod inquiry;
 pub(crate) mod jury;
 pub(crate) mod review;

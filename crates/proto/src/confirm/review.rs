@@ -1,12 +1,13 @@
 //! A witness asks the others how much of a chain they have acknowledged, and keeps what it learns in its word.
 //!
 //! What over a third have acknowledged, no honest opening passes over. So a witness that got a chain by catching up
-//! stands by that much too, though the publisher never asks it to.
+//! stands by that much too, though the publisher never asks it to. If it has promised a later number, it may be one of the
+//! quorum that let an opening pass over them, and others of that quorum may have left. It then takes two thirds.
 //!
 //! What a decisive number have acknowledged is *settled*: no opening in it withdrew a confirmed order. The witness
 //! can then say so to a peer that holds a stray, however many of the others have since stopped or left.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,11 +15,10 @@ use evencast_types::{Instant, NodeId, Roster, Sequence};
 
 use crate::admission::pace::Pace;
 use crate::confirm::jury::{blocking, decisive, witnesses_of};
-use crate::context::Context;
+use crate::context::{Context, quorum};
 use crate::store::{Store, Unreadable, Word};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
-use crate::wire::batch::Place;
 use crate::wire::{Canvassed, Frame};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -28,6 +28,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// When many publishers start at once, their reviews keep to 500 questions a second.
 const QUESTION_COST: Duration = Duration::from_millis(2);
 const QUESTION_BURST: Duration = Duration::from_millis(500);
+/// Long enough to look at every chain, and to ask a few times.
+const FIRST_REVIEW: Duration = Duration::from_secs(2);
 /// An honest publisher asks once for each start.
 const REQUEST_COST: Duration = Duration::from_secs(10);
 const REQUEST_BURST: Duration = Duration::from_secs(60);
@@ -40,13 +42,23 @@ struct Review {
     juries: Vec<Vec<NodeId>>,
     /// How far each has acknowledged the chain as it is here.
     reached: BTreeMap<NodeId, Sequence>,
+    /// Those that have acknowledged none of it.
+    newcomers: BTreeSet<NodeId>,
     pause: Duration,
     due: Instant,
 }
 
 impl Review {
     fn new(until: Sequence, must_settle: bool, juries: Vec<Vec<NodeId>>, due: Instant) -> Self {
-        Self { until, must_settle, juries, reached: BTreeMap::new(), pause: FIRST_PAUSE, due }
+        Self {
+            until,
+            must_settle,
+            juries,
+            reached: BTreeMap::new(),
+            newcomers: BTreeSet::new(),
+            pause: FIRST_PAUSE,
+            due,
+        }
     }
 
     fn reached_by(&self, jury: &[NodeId], count: usize) -> Sequence {
@@ -55,11 +67,30 @@ impl Review {
         ends.get(count.saturating_sub(1)).copied().unwrap_or_default()
     }
 
+    /// Where most witnesses are newcomers, the others are too few to be over a third. Ids rise as members join, so those
+    /// who were there before are the longest run of low ids in which two thirds have acknowledged something.
+    fn elders(&self, me: NodeId) -> &[NodeId] {
+        let jury = &self.juries[0][..];
+        if 2 * jury.iter().filter(|&id| *id == me || self.newcomers.contains(id)).count() <= jury.len() {
+            return &[];
+        }
+        let has_acknowledged = |id: &&NodeId| **id != me && self.reached.contains_key(id);
+        let runs = (1..jury.len()).rev().map(|length| &jury[..length]);
+        runs.into_iter()
+            .find(|run| run.iter().filter(has_acknowledged).count() >= quorum(run.len()))
+            .unwrap_or(&[])
+    }
+
     /// Puts what is known so far in this node's word. True if nothing more is needed.
     fn conclude<L: Store>(&mut self, me: NodeId, streams: &mut Streams<L>, publisher: NodeId) -> bool {
         let word = streams.word(publisher);
         // Where members have left, one witness of two may be the holder of a stray.
-        let stood_by = self.juries.iter().map(|jury| self.reached_by(jury, blocking(jury.len()).max(2)));
+        let reached =
+            |jury: &[NodeId], count: fn(usize) -> usize| self.reached_by(jury, count(jury.len()).max(2));
+        let juries = || self.juries.iter().map(Vec::as_slice);
+        let by_a_third = juries().chain([self.elders(me)]).map(|jury| reached(jury, blocking));
+        let stood_by =
+            by_a_third.filter(|&end| end >= word.promised).chain(juries().map(|it| reached(it, quorum)));
         let acknowledged = stood_by.fold(word.acknowledged, Sequence::max);
         self.reached.insert(me, acknowledged.min(self.until));
         let settled = word.settled.max(self.reached_by(&self.juries[0], decisive(self.juries[0].len())));
@@ -77,9 +108,23 @@ pub(crate) struct Reviews {
     requests: BTreeMap<NodeId, Pace>,
     questions: Pace,
     next: Instant,
+    /// The log was empty at the start. What an earlier disk had settled must be settled again.
+    is_new_disk: bool,
+    began: Option<Instant>,
 }
 
 impl Reviews {
+    pub fn new(is_new_disk: bool) -> Self {
+        Self { is_new_disk, ..Self::default() }
+    }
+
+    /// A promise makes it harder to stand by a chain, so a witness that has just come by one does not give it at once.
+    pub fn holds_up_promise(&self, now: Instant, word: Word, head: Sequence) -> bool {
+        (word.acknowledged, word.promised) == (Sequence::ZERO, Sequence::ZERO)
+            && head > Sequence::ZERO
+            && self.began.is_none_or(|began| now < began + FIRST_REVIEW)
+    }
+
     pub fn follow_roster(&mut self, now: Instant, context: &Context, former: Option<Arc<Roster>>) {
         self.all.retain(|&publisher, review| {
             review.juries[0] = witnesses_of(&context.roster, publisher);
@@ -124,7 +169,9 @@ impl Reviews {
         if now < self.next {
             return;
         }
+        self.began.get_or_insert(now);
         self.look_at_a_chain(now, context, streams);
+        self.is_new_disk &= !self.unseen.is_empty();
         self.all.retain(|&publisher, review| {
             if now < review.due {
                 return true;
@@ -154,13 +201,18 @@ impl Reviews {
     }
 
     fn look_at_a_chain<L: Store>(&mut self, now: Instant, context: &Context, streams: &Streams<L>) {
-        let is_undefended =
-            |&id: &NodeId| id != context.me && streams.head(id).end > streams.word(id).acknowledged;
+        let known = |word: Word| if self.is_new_disk { word.settled } else { word.acknowledged };
+        let is_undefended = |&id: &NodeId| id != context.me && streams.head(id).end > known(streams.word(id));
         let Some(publisher) = std::iter::from_fn(|| self.unseen.pop()).find(is_undefended) else { return };
         let mut juries = vec![witnesses_of(&context.roster, publisher)];
         if juries[0].contains(&context.me) {
             juries.extend(self.former.iter().map(|roster| witnesses_of(roster, publisher)));
-            self.all.entry(publisher).or_insert(Review::new(streams.head(publisher).end, false, juries, now));
+            self.all.entry(publisher).or_insert(Review::new(
+                streams.head(publisher).end,
+                self.is_new_disk,
+                juries,
+                now,
+            ));
         }
     }
 
@@ -169,17 +221,21 @@ impl Reviews {
         me: NodeId,
         streams: &mut Streams<L>,
         from: NodeId,
-        Canvassed { publisher, place }: Canvassed,
+        Canvassed { publisher, place, is_new }: Canvassed,
     ) {
-        let Some(review) = self.all.get_mut(&publisher) else { return };
-        let is_news = review.juries.iter().any(|jury| jury.contains(&from))
-            && review.reached.get(&from).copied().unwrap_or_default() < place.end
-            && place.end <= review.until;
-        if is_news && streams.is_in_chain(publisher, place) == Ok(true) {
-            review.reached.insert(from, place.end);
-            if review.conclude(me, streams, publisher) {
-                self.all.remove(&publisher);
-            }
+        let is_asked = |review: &&mut Review| review.juries.iter().any(|jury| jury.contains(&from));
+        let Some(review) = self.all.get_mut(&publisher).filter(is_asked) else { return };
+        let is_news = if is_new {
+            review.newcomers.insert(from)
+        } else {
+            let is_farther = review.reached.get(&from).is_none_or(|&end| end < place.end)
+                && place.end <= review.until
+                && streams.is_in_chain(publisher, place) == Ok(true);
+            review.reached.extend(is_farther.then_some((from, place.end)));
+            is_farther
+        };
+        if is_news && review.conclude(me, streams, publisher) {
+            self.all.remove(&publisher);
         }
     }
 }
@@ -192,7 +248,9 @@ pub(crate) fn answer<L: Store>(
     to: NodeId,
     publisher: NodeId,
     until: Sequence,
-) -> Result<Place, Unreadable> {
+) -> Result<Canvassed, Unreadable> {
     let released = streams.released(now, publisher, embargo_for(context.rtt(to)));
-    streams.place_by(publisher, until.min(released).min(streams.word(publisher).acknowledged))
+    let acknowledged = streams.word(publisher).acknowledged;
+    let place = streams.place_by(publisher, until.min(released).min(acknowledged))?;
+    Ok(Canvassed { publisher, place, is_new: acknowledged == Sequence::ZERO })
 }

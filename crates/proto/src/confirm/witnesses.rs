@@ -8,7 +8,7 @@ use rand::Rng;
 
 use crate::ID_MEMORY;
 use crate::confirm::attendance::Attendance;
-use crate::confirm::jury::witnesses_of;
+use crate::confirm::jury::{print_of, witnesses_of};
 use crate::context::{Context, quorum};
 use crate::wire::{Frame, Recovered};
 
@@ -41,6 +41,8 @@ struct Witness {
     /// The part of the chain that it has taken without a hole.
     acked: Range<Sequence>,
     acked_at: Instant,
+    /// The print of this node's witnesses by its roster then.
+    jury: u32,
     answer: Option<Recovered>,
 }
 
@@ -54,6 +56,9 @@ struct Recovery {
 pub(crate) struct Witnesses {
     /// In order of id.
     all: Vec<Witness>,
+    /// The prints of these witnesses, and of all that this node has had since its start. A witness that names any other
+    /// may have a newer roster, under which the next start would ask others.
+    juries: Vec<u32>,
     recovery: Option<Recovery>,
     /// Acknowledgements count from here on. A lower one may be of a tail that this epoch passed over.
     opening: Sequence,
@@ -78,6 +83,7 @@ impl Witnesses {
         let recovery = Some(Recovery { proposal: Sequence::ZERO, since: now, quorum_since: None });
         Self {
             all: Vec::new(),
+            juries: Vec::new(),
             recovery,
             opening: Sequence::MAX,
             inherited: Sequence::ZERO,
@@ -95,6 +101,9 @@ impl Witnesses {
     pub fn follow_roster(&mut self, now: Instant, context: &mut Context, head: Sequence) {
         let ids = witnesses_of(&context.roster, context.me);
         self.attendance.follow_roster();
+        let jury = print_of(&ids);
+        self.juries.retain(|&earlier| earlier != jury);
+        self.juries.insert(0, jury);
         let solicit = Frame::Solicit { end: self.current(head) };
         self.all.retain(|witness| ids.binary_search(&witness.id).is_ok());
         for (place, id) in ids.into_iter().enumerate() {
@@ -203,7 +212,8 @@ impl Witnesses {
             let is_due = waited >= Some((SOLICIT_AFTER + allowance).min(STALLED_AFTER));
             let is_behind = |it: &Witness| it.acked.end < head || now.mono >= it.acked_at + RENEW_AFTER;
             let behind = self.all.iter().filter(|witness| is_due && is_behind(witness));
-            return context.send_to_all(behind.map(|witness| witness.id), &Frame::Solicit { end: head });
+            let solicit = Frame::Solicit { end: self.current(head) };
+            return context.send_to_all(behind.map(|witness| witness.id), &solicit);
         };
         self.next_request = now.mono + RECOVER_EVERY;
 
@@ -263,7 +273,7 @@ impl Witnesses {
         &mut self,
         now: Instant,
         from: NodeId,
-        acked: Range<Sequence>,
+        (acked, jury): (Range<Sequence>, u32),
         head: Sequence,
         sent: Sequence,
     ) {
@@ -271,7 +281,7 @@ impl Witnesses {
         let counts = (self.opening..=sent).contains(&end);
         let is_news = |it: &Witness| end >= it.acked.end || now >= it.acked_at + ACK_LIFE;
         if let Some(witness) = self.get_mut(from).filter(|witness| counts && is_news(witness)) {
-            (witness.acked, witness.acked_at) = (acked, now);
+            (witness.acked, witness.acked_at, witness.jury) = (acked, now, jury);
             self.tally(now, head, end > self.confirmed);
         }
     }
@@ -293,6 +303,7 @@ impl Witnesses {
             it.acked.end > self.confirmed
                 && (it.acked.start <= next || self.excuses_holes)
                 && now < it.acked_at + ACK_LIFE
+                && self.juries.contains(&it.jury)
         };
         let ahead = || self.all.iter().filter(counts).map(|witness| witness.acked.end);
         if recount && needed > 0 && ahead().count() >= needed {

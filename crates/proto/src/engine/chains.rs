@@ -9,7 +9,8 @@ use super::Core;
 use crate::admission::cost;
 use crate::admission::intake::Source;
 use crate::confirm::attest::objects_to;
-use crate::confirm::{inquiry, review};
+use crate::confirm::jury::witnesses_of;
+use crate::confirm::{dispute, inquiry, review};
 use crate::crypto::Suite;
 use crate::repair::Grounds;
 use crate::repair::anti_entropy::{page_ids, print};
@@ -28,9 +29,9 @@ impl<S: Suite, L: Store> Core<S, L> {
     /// Whether this node follows `publisher`'s chain from what others send. Once it publishes, it leads its own.
     /// The chain of a member that has left is followed too, to its end.
     pub(super) fn follows(&self, publisher: NodeId) -> bool {
+        let leads = publisher == self.context.me && self.publisher.is_open();
         self.context.has_chain(publisher)
-            && !self.streams.has_ended(publisher)
-            && !(publisher == self.context.me && self.publisher.is_open())
+            && !(leads || self.streams.has_ended(publisher) || self.streams.is_suspended(publisher))
     }
 
     /// `from` has given a fetched batch that no listed key has signed.
@@ -59,7 +60,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         // Word of a batch can overtake it in the intake. If it is lost after all, the next shows the hole.
         let is_unread =
             grounds != Grounds::Start && self.context.intake.takes_turns(Source::Timed(head.publisher));
-        if self.follows(head.publisher) && head.end > self.streams.head(head.publisher).end && !is_unread {
+        let is_heeded = self.follows(head.publisher) && !self.streams.is_resting(due, head.publisher);
+        if is_heeded && head.end > self.streams.head(head.publisher).end && !is_unread {
             self.repair.claim(due, head, from, grounds);
         }
     }
@@ -78,8 +80,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         };
         // Each takes a look in the log, so only one is tried.
         let lower: Vec<_> = heads.iter().filter(is_lower).collect();
-        if let Some(&PrintedHead { publisher, end, .. }) = lower.into_iter().choose(&mut self.context.rng) {
-            self.appeals.handle_lower_head(now, &mut self.context, &self.streams, Head { publisher, end });
+        if let Some(&theirs) = lower.into_iter().choose(&mut self.context.rng) {
+            self.handle_lower_head(now, from, theirs, ping.salt);
         }
         let mut has_sent_receipt = false;
         for &PrintedHead { publisher, end, print: theirs } in heads {
@@ -90,6 +92,9 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.handle_claim(now, from, Head { publisher, end }, grounds);
             let head = self.streams.head(publisher);
             let differs = head.end == end && theirs != 0 && theirs != print(&head.hash, ping.salt);
+            if differs && self.follows(publisher) {
+                self.disputes.open(now, &mut self.context, &self.streams, publisher, from);
+            }
             if differs
                 && !has_sent_receipt
                 && !self.streams.is_barred(publisher)
@@ -99,6 +104,48 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.context.send(from, &Frame::Receipt { receipt: Box::new(receipt) });
                 has_sent_receipt = true;
             }
+        }
+    }
+
+    /// `from` may only be behind. Or its head may be one that the chain here has passed over, or has in another version.
+    fn handle_lower_head(&mut self, now: Instant, from: NodeId, theirs: PrintedHead, salt: u8) {
+        let PrintedHead { publisher, end, .. } = theirs;
+        let Some(next) = self.streams.batch_after(publisher, end) else { return };
+        let previous = next.header().previous;
+        let differs = previous.end < end
+            || (previous.end == end && theirs.print != 0 && theirs.print != print(&previous.hash, salt));
+        if next.header().passes_over(end) {
+            self.appeals.handle_lower_head(now, &mut self.context, &self.streams, Head { publisher, end });
+        } else if differs && self.follows(publisher) {
+            self.disputes.open(now, &mut self.context, &self.streams, publisher, from);
+        }
+    }
+
+    pub(super) fn handle_compare(&mut self, now: Instant, from: NodeId, publisher: NodeId, after: Sequence) {
+        self.neighbours.name_due(now, &mut self.streams);
+        dispute::answer(now, &mut self.context, &self.streams, from, publisher, after);
+    }
+
+    pub(super) fn handle_compared(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        after: Sequence,
+        theirs: Receipt,
+        is_acknowledged: bool,
+    ) {
+        let publisher = theirs.header.publisher;
+        if self.follows(publisher)
+            && let Self { disputes, context, streams, .. } = self
+            && let Some(fork) =
+                disputes.handle_answer(now, context, streams, from, after, (theirs, is_acknowledged))
+        {
+            if fork.kind() == ForkKind::Equivocated && fork.is_signed::<S>(&context.roster) {
+                streams.record_fork(now, context, &fork);
+            }
+            streams.rewind(fork, theirs.header.previous);
+            self.attester.handle_rewind(publisher);
+            self.follow_changes(now);
         }
     }
 
@@ -137,8 +184,11 @@ impl<S: Suite, L: Store> Core<S, L> {
     ) {
         self.context.peers[publisher.index()].witnessed = true;
         // This node may have acknowledged what it now lacks, but that does not matter if the publisher has it.
-        let known = self.streams.head(publisher).end.max(after);
-        if self.has_started && !self.repair.is_behind(publisher, known) {
+        let head = self.streams.head(publisher).end;
+        if self.has_started
+            && !self.repair.is_behind(publisher, head.max(after))
+            && !self.reviews.holds_up_promise(now.mono, self.streams.word(publisher), head)
+        {
             self.streams.untime_waiting(publisher);
             self.attester.handle_recover(now.mono, publisher, proposal, after);
         }
@@ -175,8 +225,8 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn handle_canvass(&mut self, now: Instant, from: NodeId, publisher: NodeId, until: Sequence) {
         self.neighbours.name_due(now, &mut self.streams);
-        if let Ok(place) = review::answer(now, &self.context, &self.streams, from, publisher, until) {
-            self.context.send(from, &Frame::Canvassed { answer: Canvassed { publisher, place } });
+        if let Ok(answer) = review::answer(now, &self.context, &self.streams, from, publisher, until) {
+            self.context.send(from, &Frame::Canvassed { answer });
         }
     }
 
@@ -248,6 +298,14 @@ impl<S: Suite, L: Store> Core<S, L> {
                     );
                 }
                 Change::Contested { publisher } => self.contests.open(now, publisher),
+                Change::Diverged { .. } if self.disputes.is_busy(now) => {}
+                Change::Diverged { publisher } => {
+                    let witnesses = witnesses_of(&context.roster, publisher);
+                    let guides = witnesses.into_iter().filter(|&id| context.is_up(id)).collect::<Vec<_>>();
+                    if let Some(guide) = guides.into_iter().choose(&mut context.rng) {
+                        self.disputes.open(now, context, streams, publisher, guide);
+                    }
+                }
                 Change::Forked { publisher } => {
                     if streams.is_barred(publisher) {
                         self.wanted = streams.appended;

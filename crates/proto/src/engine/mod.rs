@@ -30,8 +30,9 @@ use rand::Rng;
 
 use crate::confirm::appeal::Appeals;
 use crate::confirm::attest::Attester;
-use crate::confirm::bars::Hearsay;
+use crate::confirm::bars::{BarChecks, Hearsay};
 use crate::confirm::contest::Contests;
+use crate::confirm::dispute::Disputes;
 use crate::confirm::review::Reviews;
 use crate::confirm::witnesses::Witnesses;
 use crate::context::Context;
@@ -129,6 +130,8 @@ pub struct Core<S: Suite, L> {
     appeals: Appeals,
     reviews: Reviews,
     hearsay: Hearsay,
+    bar_checks: BarChecks,
+    disputes: Disputes,
     witnesses: Witnesses,
     publisher: Publisher,
     fleet: Fleet<S>,
@@ -189,8 +192,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             attester: Attester::default(),
             contests: Contests::default(),
             appeals: Appeals::default(),
-            reviews: Reviews::default(),
+            reviews: Reviews::new(is_blank),
             hearsay: Hearsay::default(),
+            bar_checks: BarChecks::default(),
+            disputes: Disputes::default(),
             witnesses: Witnesses::new(now.mono),
             supplies: Supplies::default(),
             spares: Spares::default(),
@@ -241,10 +246,12 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.listed = context.roster.member(context.me).is_some_and(|me| me.keys.contains(&self.public));
         self.sessions.follow_roster(now, context, old);
         self.streams.follow_roster::<S>(context, old);
+        self.bar_checks.follow_roster::<S, L>(context, &self.streams);
         if let Some(before) = old.map(Roster::rules).filter(|&before| before != context.roster.rules()) {
             self.streams.follow_rules(now, before);
             self.publisher.forgive_rate();
         }
+        self.attester.follow_roster();
         self.witnesses.follow_roster(now, context, self.streams.head(context.me).end);
         self.anti_entropy.follow_roster(context, self.has_started);
     }
@@ -305,7 +312,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             self.borrower.timeout(),
             self.shares_timeout(),
             if self.has_started {
-                self.attester.timeout().min(self.reviews.timeout())
+                self.attester.timeout().min(self.reviews.timeout()).min(self.bar_checks.timeout())
             } else {
                 Instant::NEVER
             },
@@ -338,6 +345,9 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.server.handle_timeout(now.mono, context, streams);
         self.locality.handle_timeout(now.mono, context);
         self.anti_entropy.handle_timeout(now.mono, self.backlog.wait(now.mono), context, streams);
+        if context.roster_print.is_sure {
+            streams.enforce_inherited_proofs();
+        }
         let head = streams.head(context.me).end;
         let holds_after =
             |end| streams.batch_after(context.me, end).is_some_and(|it| it.header().previous.end <= end);
@@ -356,6 +366,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         }
         if self.has_started {
             self.reviews.handle_timeout(now.mono, &mut self.context, &mut self.streams);
+            self.bar_checks.handle_timeout(now.mono, &mut self.context);
             self.witnesses.call_the_roll(now.mono, &mut self.context, self.anti_entropy.has_doubts());
         }
         self.try_to_open(now);

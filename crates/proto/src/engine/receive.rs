@@ -169,12 +169,18 @@ impl<S: Suite, L: Store> Core<S, L> {
                 }
                 self.handle_solicit(now, from, end);
             }
-            Frame::Ack { end, whole_from, ration } if self.witnesses.contains(from) => {
+            Frame::Ack { end, whole_from, ration, jury } if self.witnesses.contains(from) => {
                 #[cfg(feature = "testbed")]
                 let ration = self.ration_heeded(ration);
                 self.publisher.throttle.handle_ration(now, from, ration, self.witnesses.count());
                 let head = self.streams.head(self.context.me).end;
-                self.witnesses.handle_ack(now, from, whole_from..end, head, self.publisher.accepted());
+                self.witnesses.handle_ack(
+                    now,
+                    from,
+                    (whole_from..end, jury),
+                    head,
+                    self.publisher.accepted(),
+                );
                 self.witnesses.ask_to_settle(now, &mut self.context);
             }
             Frame::Inquire { question } => self.handle_inquire(now, from, question),
@@ -195,6 +201,18 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.handle_canvass(now, from, publisher, until)
             }
             Frame::Canvassed { answer } => self.handle_canvassed(from, answer),
+            Frame::AskBar { publisher } if self.has_started && self.context.has_chain(publisher) => {
+                self.context.send(from, &Frame::Bar { publisher, bars: self.streams.is_barred(publisher) })
+            }
+            Frame::Bar { publisher, bars } => {
+                self.bar_checks.handle_answer(&mut self.streams, from, publisher, bars)
+            }
+            Frame::Compare { publisher, after } if self.context.has_chain(publisher) => {
+                self.handle_compare(now, from, publisher, after)
+            }
+            Frame::Compared { after, receipt, is_acknowledged } => {
+                self.handle_compared(now, from, after, *receipt, is_acknowledged)
+            }
             Frame::Recover { proposal, head } => self.handle_recover(arrived, from, proposal, head),
             Frame::Recovered { answer } if self.witnesses.handle_recovered(from, answer) => {
                 self.handle_claim(

@@ -56,7 +56,10 @@ impl Want {
                 streams.make_final(publisher);
                 return None;
             }
-            Finding::Unclosed => streams.forget_walk(publisher),
+            Finding::Unclosed => {
+                streams.forget_walk(publisher);
+                streams.rest_if_barred(now, publisher);
+            }
             Finding::Unanswered => {}
         }
         self.retention.is_unprovable = true;

@@ -16,6 +16,8 @@ use crate::wire::fork::{Fork, ForkKind};
 /// each lost disk. Anti-entropy brings the latest of any that are passed over.
 const ABANDONMENT_COST: Duration = Duration::from_secs(2);
 const ABANDONMENT_BURST: Duration = Duration::from_secs(6);
+const SHORTEST_REST: Duration = Duration::from_secs(1);
+const LONGEST_REST: Duration = Duration::from_secs(300);
 
 impl<L: Store> Streams<L> {
     pub fn forks(&self) -> &BTreeMap<NodeId, Fork> {
@@ -23,21 +25,58 @@ impl<L: Store> Streams<L> {
     }
 
     /// A bar is the member's, and outlasts its keys. A proof of abandonment lapses with the key that signed it,
-    /// since no peer could check it. So does a bar that an earlier release has lifted.
+    /// since no peer could check it. So does an inherited proof, because a new key lifted a bar in earlier releases.
     pub(super) fn review_forks<S: Suite>(&mut self, roster: &Roster, old: Option<&Roster>) {
+        self.inherited.retain(|_, fork| fork.is_signed::<S>(roster));
         let mut forks = std::mem::take(&mut self.forks);
         forks.retain(|&id, fork| {
-            let is_grave = fork.kind() == ForkKind::Equivocated;
-            let holds = self.word(id).bars
-                || roster.member(id).map_or(is_grave, |member| {
-                    old.and_then(|old| old.member(id)) == Some(member) || fork.is_signed::<S>(roster)
-                });
-            if holds && is_grave && id.index() < self.streams.len() {
+            let bars = self.word(id).bars;
+            if bars && id.index() < self.streams.len() {
                 self.bar(id);
             }
-            holds
+            bars || roster.member(id).is_some_and(|member| {
+                old.and_then(|old| old.member(id)) == Some(member) || fork.is_signed::<S>(roster)
+            })
         });
         self.forks = forks;
+    }
+
+    /// Whether it is not yet known if `publisher` is barred.
+    pub fn is_suspended(&self, publisher: NodeId) -> bool {
+        self.inherited.contains_key(&publisher)
+    }
+
+    /// The roster is the venue's, so the inherited proofs that are left are under present keys.
+    pub fn enforce_inherited_proofs(&mut self) {
+        while let Some((publisher, fork)) = self.inherited.pop_first() {
+            self.forks.insert(publisher, fork);
+            self.bar(publisher);
+        }
+    }
+
+    /// The key in the proof has ended, and the venue did not bar the member while it held.
+    pub fn lift_bar(&mut self, publisher: NodeId) {
+        let stream = &mut self.streams[publisher.index()];
+        (stream.barred, stream.is_final) = (false, false);
+        self.forks.remove(&publisher);
+        self.give_word(Word { bars: false, is_final: false, ..self.word(publisher) });
+    }
+
+    /// Nothing more of the chain could be taken. A barred member's may stay split for good, so it is tried ever more rarely.
+    pub fn rest_if_barred(&mut self, now: Instant, publisher: NodeId) {
+        if !self.is_barred(publisher) {
+            return;
+        }
+        self.forget_waiting(publisher);
+        let (rest, until) = self.rests.entry(publisher).or_default();
+        if now >= *until {
+            *rest = (2 * *rest).clamp(SHORTEST_REST, LONGEST_REST);
+            *until = now + *rest;
+        }
+    }
+
+    pub fn is_resting(&self, now: Instant, publisher: NodeId) -> bool {
+        self.is_barred(publisher) && self.rests.get(&publisher).is_some_and(|&(_, until)| now < until)
     }
 
     fn bar(&mut self, publisher: NodeId) {

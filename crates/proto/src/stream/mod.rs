@@ -24,7 +24,7 @@ use crate::hooks::defence::{Defence, Defences};
 use crate::store::{Mark, Record, Store, Unreadable, Word};
 use crate::stream::embargo::{Embargo, Naming};
 use crate::wire::batch::{Batch, Place, Receipt};
-use crate::wire::fork::Fork;
+use crate::wire::fork::{Fork, ForkKind};
 
 use closing::Walk;
 pub(crate) use waiting::Checked;
@@ -48,10 +48,23 @@ struct Stream {
 
 /// What the rest of the core must hear of.
 pub(crate) enum Change {
-    Advanced { publisher: NodeId, timed: bool },
-    Stalled { publisher: NodeId },
-    Contested { publisher: NodeId },
-    Forked { publisher: NodeId },
+    Advanced {
+        publisher: NodeId,
+        timed: bool,
+    },
+    Stalled {
+        publisher: NodeId,
+    },
+    Contested {
+        publisher: NodeId,
+    },
+    Forked {
+        publisher: NodeId,
+    },
+    /// A genuine batch builds on another version of the chain than this node's.
+    Diverged {
+        publisher: NodeId,
+    },
 }
 
 pub(crate) struct Streams<L> {
@@ -73,6 +86,10 @@ pub(crate) struct Streams<L> {
     /// Openings that would withdraw orders. They wait for their witnesses' consent.
     contested: FxHashMap<NodeId, Checked>,
     forks: BTreeMap<NodeId, Fork>,
+    /// Proofs of equivocation from the log that no word bars for. They wait until the roster is known to be the venue's.
+    inherited: BTreeMap<NodeId, Fork>,
+    /// For how long, and until when, peers' word on a barred member's chain is ignored.
+    rests: FxHashMap<NodeId, (Duration, Instant)>,
     abandonments: FxHashMap<NodeId, Pace>,
     words: FxHashMap<NodeId, Word>,
     /// The rules before the last change, and until when their rates still hold.
@@ -81,9 +98,15 @@ pub(crate) struct Streams<L> {
 
 impl<L: Store> Streams<L> {
     pub fn new(store: L) -> Self {
+        let words: FxHashMap<_, _> = store.words().into_iter().map(|word| (word.publisher, word)).collect();
+        let (inherited, forks) =
+            store.forks().into_iter().map(|it| (it.publisher(), it)).partition(|(id, fork)| {
+                fork.kind() == ForkKind::Equivocated && !words.get(id).is_some_and(|word| word.bars)
+            });
         Self {
-            forks: store.forks().into_iter().map(|fork| (fork.publisher(), fork)).collect(),
-            words: store.words().into_iter().map(|word| (word.publisher, word)).collect(),
+            forks,
+            inherited,
+            words,
             store,
             appended: Mark::default(),
             changes: Vec::new(),
@@ -96,6 +119,7 @@ impl<L: Store> Streams<L> {
             walks: FxHashMap::default(),
             closings: FxHashMap::default(),
             contested: FxHashMap::default(),
+            rests: FxHashMap::default(),
             abandonments: FxHashMap::default(),
             former_rules: None,
         }
@@ -112,7 +136,10 @@ impl<L: Store> Streams<L> {
         if old.is_none() && self.words.is_empty() {
             self.stand_by_all_that_is_held();
         }
-        self.closings.retain(|&id, _| old.is_some_and(|old| old.member(id) == context.roster.member(id)));
+        let is_unchanged = |id| old.is_some_and(|old| old.member(id) == context.roster.member(id));
+        self.closings.retain(|&id, _| is_unchanged(id));
+        // A thief's refused opening would keep a lower one of the new holder's out. A true one is fetched again.
+        self.contested.retain(|&id, _| is_unchanged(id));
         self.review_final_chains(&context.roster);
         self.review_forks::<S>(&context.roster, old);
     }
@@ -258,7 +285,7 @@ impl<L: Store> Streams<L> {
         Ok(place.end == Sequence::ZERO
             || self
                 .try_batch_after(publisher, place.end - 1)?
-                .is_some_and(|it| it.receipt().place() == place))
+                .is_some_and(|it| it.receipt().place() == place || it.header().previous == place))
     }
 
     pub fn head_receipt(&self, publisher: NodeId) -> Option<Receipt> {

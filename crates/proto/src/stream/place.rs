@@ -7,7 +7,7 @@ use evencast_types::{Arrival, LATE_AFTER, NodeId, Now, Sequence};
 use super::{Change, Checked, Stream, Streams};
 use crate::context::Context;
 use crate::crypto::Suite;
-use crate::store::{Record, Store, Word};
+use crate::store::{Record, Refused, Store, Word};
 use crate::wire::Jump;
 use crate::wire::batch::{Header, Place, Receipt};
 use crate::wire::fork::{Fork, ForkKind};
@@ -91,9 +91,6 @@ impl<L: Store> Streams<L> {
             } else {
                 self.waiting.insert_behind_hole(checked)
             };
-        } else if header.previous != head && barred {
-            // This node took the other version, and a number cannot be given a second meaning.
-            self.make_final(header.publisher);
         } else if header.previous != head {
             self.handle_rival::<S>(now, context, checked);
         } else if header.is_opening() && self.is_known_to_abandon(&header) {
@@ -118,12 +115,26 @@ impl<L: Store> Streams<L> {
         if let Some(fork) = self.fork_with(&checked).filter(|fork| fork.is_signed::<S>(&context.roster)) {
             self.record_fork(now.mono, context, &fork);
             if fork.kind() == ForkKind::Equivocated {
-                return;
+                self.rest_if_barred(now.mono, header.publisher);
+                return self.changes.push(Change::Diverged { publisher: header.publisher });
             }
         }
-        if header.first > self.head(header.publisher).end {
+        if header.first > self.head(header.publisher).end && !self.has_other_version(&header) {
             self.contest(checked);
+        } else {
+            self.rest_if_barred(now.mono, header.publisher);
+            self.changes.push(Change::Diverged { publisher: header.publisher });
         }
+    }
+
+    /// Whether the numbers just before `rival` have another meaning here than in the batch that it builds on.
+    fn has_other_version(&self, rival: &Header) -> bool {
+        let end = rival.previous.end;
+        self.batch_after(rival.publisher, end - 1).is_some_and(|own| {
+            own.header().previous.end < end
+                && !own.header().passes_over(end)
+                && own.receipt().place() != rival.previous
+        })
     }
 
     fn fork_with(&self, rival: &Checked) -> Option<Fork> {
@@ -185,7 +196,13 @@ impl<L: Store> Streams<L> {
 
     fn withdraw(&mut self, fork: Fork, head: Place) {
         let publisher = fork.publisher();
+        // The log keeps only a publisher's last proof, and that of a bar must stay.
+        let hides_bar = self.is_barred(publisher) && fork.kind() != ForkKind::Equivocated;
         self.append(Record::Fork { fork: Box::new(fork), rewind_to: Some(head.end) });
+        if hides_bar {
+            self.append(Record::Fork { fork: Box::new(self.forks[&publisher].clone()), rewind_to: None });
+        }
+        self.rests.remove(&publisher);
         let (stream, word) = (&mut self.streams[publisher.index()], self.words.get(&publisher).copied());
         (stream.head, stream.named) = (head, stream.named.min(head.end));
         self.closings.remove(&publisher);
@@ -196,14 +213,20 @@ impl<L: Store> Streams<L> {
         }
     }
 
-    /// Goes back to `head`, on which the opening in `fork` builds, since the witnesses have refused that opening.
+    /// Goes back to `head`, on which both branches of `fork` build, since the witnesses have refused the one that is here.
     pub fn rewind(&mut self, fork: Fork, head: Place) {
         let publisher = fork.publisher();
-        if !self.has_ended(publisher) && !self.is_barred(publisher) {
-            self.forget_rivals(publisher);
+        if self.has_ended(publisher) {
+            return;
+        }
+        self.forget_rivals(publisher);
+        let first = self.batch_after(publisher, head.end).map_or(head.end, |batch| batch.header().first);
+        let refused = Refused { after: head.end, first, end: self.head(publisher).end };
+        self.give_word(Word { refused, ..self.word(publisher) });
+        self.withdraw(fork.clone(), head);
+        if fork.kind() != ForkKind::Equivocated && !self.is_barred(publisher) {
             // The proof keeps the opening from being followed unasked when it comes again.
-            self.forks.insert(publisher, fork.clone());
-            self.withdraw(fork, head);
+            self.forks.insert(publisher, fork);
         }
     }
 
@@ -222,6 +245,7 @@ impl<L: Store> Streams<L> {
             Arrival::Repaired => &mut counters.orders_repaired,
             Arrival::Replayed => &mut counters.orders_replayed,
         } += u64::from(header.count);
+        self.mark_first_word(context.me);
         let head = &mut self.streams[publisher.index()].head;
         assert!(header.first >= head.end, "a sequence number is handed over once");
         *head = checked.place();

@@ -18,7 +18,7 @@ impl<L: Store> Streams<L> {
         }
     }
 
-    /// The chain of a member that has left, or is barred, ends at the head.
+    /// The chain of a member that has left ends at the head.
     pub fn make_final(&mut self, publisher: NodeId) {
         self.streams[publisher.index()].is_final = true;
         self.give_word(Word { is_final: true, ..self.word(publisher) });
@@ -35,6 +35,14 @@ impl<L: Store> Streams<L> {
                 .into_iter()
                 .for_each(|stream| stream.is_final = is_final);
             self.give_word(Word { is_final, ..word });
+        }
+    }
+
+    /// Call it before a batch is written. Batches without any word would pass for a log of format 1 at the next start.
+    pub(super) fn mark_first_word(&mut self, me: NodeId) {
+        if self.words.is_empty() {
+            self.words.insert(me, self.word(me));
+            self.append(Record::Word(self.word(me)));
         }
     }
 

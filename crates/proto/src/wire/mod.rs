@@ -410,7 +410,12 @@ record! {
 
 record! {
     /// The last batch of `publisher`'s that a witness has acknowledged, of those that it was asked about.
-    Canvassed { publisher: NodeId, place: Place }
+    Canvassed {
+        publisher: NodeId,
+        place: Place,
+        /// It has acknowledged none of the chain.
+        is_new: bool,
+    }
 }
 
 record! {
@@ -500,7 +505,8 @@ frames! {
     /// Asks the receiver to be a witness for the sender, whose chain has reached `end`.
     16 Solicit { end: Sequence }
     /// The receiver's chain is on the sender's disk from `whole_from` to `end`, and the sender can take this much more of it.
-    17 Ack { end: Sequence, whole_from: Sequence, ration: Ration }
+    /// `jury` is a print of the receiver's witnesses by the sender's roster, or zero if the sender is not among them.
+    17 Ack { end: Sequence, whole_from: Sequence, ration: Ration, jury: u32 }
     /// The sender has started, and proposes to number its orders from `proposal`.
     18 Recover { proposal: Sequence, head: Sequence }
     19 Recovered { answer: Recovered }
@@ -522,6 +528,12 @@ frames! {
     /// Asks a fellow witness how much of this chain it has acknowledged, up to `until`.
     37 Canvass { publisher: NodeId, until: Sequence }
     38 Canvassed { answer: Canvassed }
+    /// Asks a witness whether it bars this member.
+    51 AskBar { publisher: NodeId }
+    52 Bar { publisher: NodeId, bars: bool }
+    /// Asks for the batch that follows `after` in this chain, or else for its last.
+    53 Compare { publisher: NodeId, after: Sequence }
+    54 Compared { after: Sequence, receipt: Box<Receipt>, is_acknowledged: bool }
     /// As `Relay`, but to be passed on only if too few of the shards with these prints come, or to a peer that has sent a `Need`.
     30 Spare { group: Vec<NodeId>, watch: Watch, prints: Vec<u16>, shard: Shard<'a> }
     /// The sender is short of this publisher's shards, and asks for spares for the next few seconds.

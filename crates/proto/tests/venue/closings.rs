@@ -140,7 +140,7 @@ fn a_new_disks_neighbours_cannot_spoil_the_signatures_of_a_listed_key() {
     assert_eq!(batches(&net, 8, 0), batches(&net, 2, 0));
 }
 
-fn two_versions(net: &Net) -> [Batch; 2] {
+pub fn two_versions(net: &Net) -> [Batch; 2] {
     [b"buy", b"not"].map(|order| {
         let mut draft = Draft::default();
         draft.push(OrderId(1), order);
@@ -150,12 +150,12 @@ fn two_versions(net: &Net) -> [Batch; 2] {
     })
 }
 
-fn tell_of(net: &mut Net, versions: &[Batch; 2], from: usize, to: usize) {
+pub fn tell_of(net: &mut Net, versions: &[Batch; 2], from: usize, to: usize) {
     let fork = Box::new(Fork::between(versions[0].receipt(), versions[1].receipt()).unwrap());
     net.send_frames(from, to, &Frame::Fork { fork }.to_bytes());
 }
 
-fn barring(net: &mut Net) -> usize {
+pub fn barring(net: &mut Net) -> usize {
     (0..net.nodes.len()).filter(|&node| net.core(node).peer(id(0)).unwrap().barred).count()
 }
 

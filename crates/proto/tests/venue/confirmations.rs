@@ -111,3 +111,36 @@ fn orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good
     let (order, _) = net.publish(0, 1, 10, ms(2000))[0];
     assert!(net.core(0).confirmed() > order);
 }
+
+#[test]
+fn a_publisher_that_has_missed_a_change_of_its_witnesses_confirms_nothing_until_it_has_the_roster() {
+    // Three members join, or one takes the place of another that goes on running.
+    for members in [&[0, 1, 2, 3, 4, 5, 6][..], &[0, 1, 3, 4]] {
+        let mut net = Net::new(7, 8);
+        net.roster = roster((0..4).map(member).collect(), Rules::default());
+        (0..4).for_each(|node| net.start(node));
+        net.wait_until_open();
+        split(&mut net, &[&[0, 1, 2]]);
+        net.roster = roster(members.iter().copied().map(member).collect(), Rules::default());
+        for node in 1..4 {
+            let (now, new) = (net.clock(node), net.roster.clone());
+            net.core(node).set_roster(now, new);
+        }
+        let (order, _) = net.publish(0, 1, 10, ms(3000))[0];
+        assert!(net.core(0).confirmed() <= order && !net.core(0).health().confirming);
+        heal(&mut net);
+        members.iter().filter(|&&node| node > 3).for_each(|&node| net.start(node));
+        net.set_roster(net.roster.clone());
+        net.run(ms(5000));
+        assert!(net.core(0).confirmed() > order);
+    }
+}
+
+#[test]
+fn witnesses_that_have_yet_to_take_the_publishers_roster_still_confirm() {
+    let mut net = Net::new(5, 9).started();
+    let now = net.clock(0);
+    net.core(0).set_roster(now, roster((0..4).map(member).collect(), Rules::default()));
+    let (order, _) = net.publish(0, 1, 10, ms(500))[0];
+    assert!(net.core(0).confirmed() > order);
+}

@@ -66,6 +66,8 @@ pub struct Net {
     /// Without it no reads are seen, and sessions are as in production.
     pub is_tapped: bool,
     pub sync_time: Duration,
+    /// One node whose syncs take this long instead.
+    pub slow_disk: Option<(usize, Duration)>,
     /// What nodes are told of their links. The wires are no slower for it.
     pub link_mbit_s: u32,
     /// How much of the way to each peer earns no credit.
@@ -106,6 +108,7 @@ impl Net {
             route: RoutePolicy::Auto,
             is_tapped: true,
             sync_time: ms(1) / 2,
+            slow_disk: None,
             link_mbit_s: 25_000,
             uncredited: Duration::ZERO,
             loss: 0.0,
@@ -326,7 +329,10 @@ impl Net {
                         Event::Sent(burst.id),
                     );
                 }
-                Output::Sync(mark) => self.schedule(self.now + self.sync_time, node, Event::Durable(mark)),
+                Output::Sync(mark) => {
+                    let takes = self.slow_disk.filter(|it| it.0 == node).map_or(self.sync_time, |it| it.1);
+                    self.schedule(self.now + takes, node, Event::Durable(mark))
+                }
                 Output::Probe(_) | Output::Accepted(_) | Output::Confirmed(_) | Output::Health(_) => {}
             }
         }

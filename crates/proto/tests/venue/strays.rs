@@ -1,11 +1,14 @@
 //! Unconfirmed orders that few nodes hold when their publisher loses its disk.
 
+use evencast_proto::batch::Place;
 use evencast_proto::wire::{Frame, Stance};
 use evencast_proto::{Conduct, Output, Production, Record, Store};
 use evencast_types::{Now, Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
+use crate::keys::revoke;
 use crate::net::{Net, id, member, ms, roster};
+use crate::withdrawals::{batch, send_copy};
 
 #[test]
 fn a_first_order_that_is_lost_with_its_disk_is_settled_though_no_other_follows() {
@@ -22,7 +25,7 @@ fn a_first_order_that_is_lost_with_its_disk_is_settled_though_no_other_follows()
 }
 
 /// Nodes 1 to `holders` hold a stray, and are away while node 0 confirms the order that is returned.
-fn confirm_past_a_stray(nodes: usize, holders: usize) -> (Net, (Sequence, u128)) {
+pub fn confirm_past_a_stray(nodes: usize, holders: usize) -> (Net, (Sequence, u128)) {
     let mut net = Net::new(nodes, 2).started();
     net.publish(0, 1, 10, ms(500));
     let (near, far): (Vec<_>, Vec<_>) = (0..nodes).partition(|&node| node <= holders);
@@ -36,7 +39,7 @@ fn confirm_past_a_stray(nodes: usize, holders: usize) -> (Net, (Sequence, u128))
     (net, order)
 }
 
-fn assert_all_follow(mut net: Net, order: (Sequence, u128), running: usize) {
+pub fn assert_all_follow(mut net: Net, order: (Sequence, u128), running: usize) {
     heal(&mut net);
     net.run(ms(5000));
     assert!((0..running).all(|node| net.handed_over(node, 0).last() == Some(&order)));
@@ -61,7 +64,7 @@ fn the_holders_of_a_stray_follow_though_witnesses_that_consented_have_left() {
 }
 
 /// What it sends is lost, if that begins with such a frame.
-struct Losing(fn(&Frame<'_>) -> bool);
+pub struct Losing(pub fn(&Frame<'_>) -> bool);
 
 impl Conduct<Production> for Losing {
     fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
@@ -190,4 +193,68 @@ fn a_new_disk_does_not_stand_by_a_stray_on_the_word_of_its_one_fellow_witness() 
     net.run(ms(4000));
     net.core(0).set_conduct(Box::new(Losing(|_| false)));
     assert_all_follow(net, order, 3);
+}
+
+#[test]
+fn a_thiefs_refused_opening_does_not_keep_out_the_new_holders() {
+    let mut net = Net::new(7, 5).started();
+    let (confirmed, _) = net.publish(0, 1, 10, ms(500))[0];
+    split(&mut net, &[&[0, 1]]);
+    net.publish(0, 1, 10, ms(300));
+    let stolen = batch(&net, Place::default(), confirmed + (1 << 40), b"stolen");
+    send_copy(&mut net, 1, &stolen);
+    net.run(ms(300));
+    split(&mut net, &[&[0, 2, 3, 4, 5, 6]]);
+    revoke(&mut net);
+    replace_disk(&mut net, 0);
+    net.run(ms(5000));
+    let order = net.publish(0, 1, 10, ms(500))[0];
+    assert_all_follow(net, order, 7);
+}
+
+#[test]
+fn an_opening_on_disk_outlives_a_stray_though_what_both_build_on_has_been_retired() {
+    let mut net = Net::new(7, 6).started();
+    net.publish(0, 1, 10, ms(500));
+    split(&mut net, &[&[0, 1]]);
+    let stray = net.publish(0, 1, 10, ms(300))[0];
+    split(&mut net, &[&[0, 2, 3, 4, 5, 6]]);
+    replace_disk(&mut net, 0);
+    while net.core(0).health().refusal.is_some() {
+        net.run(ms(1) / 4);
+    }
+    split(&mut net, &[]);
+    let order = net.publish(0, 1, 10, ms(10))[0];
+    assert!(net.core(0).accepted() > order.0);
+    net.kill(0);
+    split(&mut net, &[&[0, 1]]);
+    net.start(0);
+    net.run(ms(4000));
+    assert_eq!(net.handed_over(0, 0).last(), Some(&stray));
+    net.core(0).store_mut().retain_last(1);
+    heal(&mut net);
+    net.wait_until_open();
+    assert_all_follow(net, order, 7);
+}
+
+#[test]
+fn a_new_roster_while_an_opening_waits_for_the_disk_binds_no_witness_to_a_stray() {
+    let mut net = Net::new(5, 7).started();
+    net.publish(0, 1, 10, ms(500));
+    split(&mut net, &[&[0, 1]]);
+    net.publish(0, 1, 10, ms(300));
+    split(&mut net, &[&[0, 2, 3, 4]]);
+    replace_disk(&mut net, 0);
+    net.slow_disk = Some((0, ms(6000)));
+    while net.core(0).health().refusal.is_some() {
+        net.run(ms(1) / 4);
+    }
+    heal(&mut net);
+    net.run(ms(2000));
+    assert!((1..5).all(|node| net.handed_over(node, 0).len() == 2));
+    net.set_roster(net.roster.clone());
+    net.slow_disk = None;
+    net.run(ms(8000));
+    let order = net.publish(0, 1, 10, ms(500))[0];
+    assert_all_follow(net, order, 5);
 }

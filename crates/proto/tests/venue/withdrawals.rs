@@ -11,23 +11,23 @@ use crate::keys::revoke;
 use crate::net::{Net, id, key, member, ms, roster};
 
 /// Under node 0's first key.
-fn batch(net: &Net, previous: Place, first: Sequence, order: &[u8]) -> Batch {
+pub fn batch(net: &Net, previous: Place, first: Sequence, order: &[u8]) -> Batch {
     let mut draft = Draft::default();
     draft.push(OrderId(1), order);
     let header = Header { publisher: id(0), previous, first, count: 0, instant: net.clock(0).wall };
     draft.sign::<Production>(header, &key(0), "test")
 }
 
-fn send_copy(net: &mut Net, to: usize, batch: &Batch) {
+pub fn send_copy(net: &mut Net, to: usize, batch: &Batch) {
     Piece::cut(batch).for_each(|piece| net.send_frames(0, to, &Frame::Copy { piece }.to_bytes()));
 }
 
-fn head(net: &mut Net, node: usize) -> Place {
+pub fn head(net: &mut Net, node: usize) -> Place {
     net.core(node).store().last(id(0)).unwrap().receipt().place()
 }
 
 /// Node 0 comes back only to pass over all that it has published.
-fn assert_withdrawal_fails(net: &mut Net, orders: &[(Sequence, u128)]) {
+pub fn assert_withdrawal_fails(net: &mut Net, orders: &[(Sequence, u128)]) {
     let withdrawal = batch(net, Place::default(), orders[0].0 + 100, b"other");
     let nodes = net.nodes.len();
     net.start(0);
@@ -91,6 +91,9 @@ fn a_late_node_that_was_given_a_false_opening_first_goes_back_for_the_confirmed_
     net.run(ms(10_000));
     assert_eq!(net.handed_over(6, 0), [orders[0], (withdrawal.header().first, 1), orders[1], orders[2]]);
     assert!((1..6).all(|node| net.handed_over(node, 0) == orders));
+    let Header { first, .. } = *withdrawal.header();
+    let refused = evencast_proto::store::Refused { after: previous.end, first, end: first + 1 };
+    assert!(net.core(6).store().words().iter().any(|word| word.refused == refused));
 }
 
 #[test]
@@ -169,25 +172,6 @@ fn a_gap_that_a_publisher_makes_in_its_chain_hides_no_earlier_order_from_a_late_
     net.run(ms(10_000));
     orders.push((missing.end, 1));
     net.assert_everyone_has(0, &orders);
-}
-
-#[test]
-#[should_panic(expected = "open bug 2.9")]
-fn a_late_node_that_was_given_another_order_of_the_same_number_gets_the_confirmed_one() {
-    let mut net = Net::new(7, 7).started();
-    net.publish(0, 1, 10, ms(500));
-    split(&mut net, &[&[0, 1, 2, 3, 4, 5]]);
-    let order = net.publish(0, 1, 10, ms(500))[0];
-    assert!(net.core(0).confirmed() > order.0);
-    let previous = head(&mut net, 6);
-    let other = batch(&net, previous, previous.end, b"other");
-    heal(&mut net);
-    send_copy(&mut net, 6, &other);
-    net.run(ms(1));
-    net.kill(0);
-    net.run(ms(10_000));
-    assert!(net.core(6).peer(id(0)).unwrap().barred);
-    assert!(net.handed_over(6, 0).contains(&order), "open bug 2.9");
 }
 
 #[test]

@@ -239,6 +239,10 @@ fn a_reader_finds_nothing_past_a_rewind_before_the_next_batch_comes() {
     log.append(Record::Fork { fork, rewind_to: Some(head) });
     assert_eq!(log.reader().batch_after(NodeId(1), head), Ok(None));
     assert_eq!(log.reader().batch_after(NodeId(1), head - 1), Ok(Some(chain[0].clone())));
+    drop(log);
+    let log = open(dir.path(), RETENTION_BYTES);
+    assert_eq!(log.last(NodeId(1)), Some(chain[0].clone()));
+    assert_eq!(log.reader().tail().0, [(NodeId(1), head)]);
 }
 
 #[test]

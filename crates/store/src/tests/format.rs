@@ -57,6 +57,7 @@ fn a_word_has_the_bytes_that_the_manual_gives() {
         whole_from: Sequence(5),
         settled: Sequence(6),
         missed: evencast_proto::jumps::Jump { from: Sequence(7), to: Sequence(8) },
+        refused: Default::default(),
         bars: true,
         is_final: false,
         keeps_past: true,
@@ -65,6 +66,12 @@ fn a_word_has_the_bytes_that_the_manual_gives() {
     Entry::new(0, None, Record::Word(word)).encode(Salt(0), &mut frame);
     let numbers = [3u64, 4, 5, 6, 7, 8].map(u64::to_le_bytes);
     assert_eq!(frame[4..], [&[62, 0, 0, 0, 4, 2, 1], numbers.as_flattened(), &[1, 0, 1]].concat());
+
+    let refused =
+        evencast_proto::store::Refused { after: Sequence(9), first: Sequence(10), end: Sequence(11) };
+    let mut longer = Vec::new();
+    Entry::new(0, None, Record::Word(Word { refused, ..word })).encode(Salt(0), &mut longer);
+    assert_eq!(longer[8..], [&frame[8..], [9u64, 10, 11].map(u64::to_le_bytes).as_flattened()].concat());
 }
 
 fn refusal(options: Options) -> String {

@@ -59,6 +59,8 @@ pub struct Script {
     unsent: Vec<Batch>,
     forks: BTreeMap<NodeId, Fork>,
     words: BTreeMap<NodeId, Word>,
+    /// Where each chain has gone back to, until its next batch.
+    rewinds: BTreeMap<NodeId, Sequence>,
 }
 
 impl Script {
@@ -93,7 +95,9 @@ impl Script {
             self.words
         );
         for publisher in (0..PUBLISHERS).map(NodeId) {
-            assert_eq!(log.last(publisher).as_ref(), self.chain(publisher).last());
+            let end = self.rewinds.get(&publisher).copied().unwrap_or(Sequence::MAX);
+            let last = self.chain(publisher).iter().rfind(|batch| batch.header().end() <= end);
+            assert_eq!(log.last(publisher).as_ref(), last);
         }
     }
 
@@ -147,6 +151,10 @@ impl Script {
                     whole_from,
                     settled,
                     missed: Default::default(),
+                    refused: evencast_proto::store::Refused {
+                        end: Sequence(serial % 2),
+                        ..Default::default()
+                    },
                     bars,
                     is_final,
                     keeps_past: false,
@@ -178,10 +186,14 @@ impl Script {
     fn apply(&mut self, record: Record) {
         match &record {
             Record::Signed(batch) => self.unsent.push(batch.clone()),
-            Record::Fork { fork, .. } => drop(self.forks.insert(fork.publisher(), Fork::clone(fork))),
+            Record::Fork { fork, rewind_to } => {
+                self.forks.insert(fork.publisher(), Fork::clone(fork));
+                self.rewinds.extend(rewind_to.map(|end| (fork.publisher(), end)));
+            }
             Record::Word(word) => drop(self.words.insert(word.publisher, *word)),
             Record::Batch { batch, .. } => {
                 let header = batch.header();
+                self.rewinds.remove(&header.publisher);
                 let chain = self.chains.entry(header.publisher).or_default();
                 chain.truncate(chain.partition_point(|old| old.header().end() <= header.previous.end));
                 if chain.last().is_some_and(|last| last.header().end() != header.previous.end) {

@@ -106,11 +106,11 @@ fn frames_in(mut bytes: &[u8]) -> impl Iterator<Item = Frame<'_>> {
 
 fn cry_overload<S: Suite>(output: Output<S>) -> Output<S> {
     if let Output::Frames { to, frames } = &output
-        && let Some(Frame::Ack { end, whole_from, .. }) = frames_in(frames).next()
+        && let Some(Frame::Ack { end, whole_from, jury, .. }) = frames_in(frames).next()
     {
         return Output::Frames {
             to: *to,
-            frames: Frame::Ack { end, whole_from, ration: evencast_proto::Ration(0) }.to_bytes(),
+            frames: Frame::Ack { end, whole_from, ration: evencast_proto::Ration(0), jury }.to_bytes(),
         };
     }
     output

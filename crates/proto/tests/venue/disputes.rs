@@ -1,0 +1,140 @@
+//! One number is given two meanings, and a node gets the one that the witnesses have not confirmed.
+
+use evencast_proto::batch::{Batch, Place};
+use evencast_proto::wire::Frame;
+use evencast_proto::{Conduct, Output, Production, Record, Store};
+use evencast_types::{Now, Sequence};
+
+use crate::closings::{tell_of, two_versions};
+use crate::faults::{heal, split};
+use crate::keys::revoke;
+use crate::net::{Net, id, ms};
+use crate::withdrawals::{batch, head, send_copy};
+
+type Orders = Vec<(Sequence, u128)>;
+
+/// The orders in the chain as it now is.
+fn standing(net: &mut Net, node: usize) -> Orders {
+    let mut orders = Vec::new();
+    let mut visit = |batch: Batch| {
+        orders.extend(batch.orders().map(|order| (order.sequence, order.id.0)));
+        std::ops::ControlFlow::Continue(())
+    };
+    net.core(node).store().read(id(0), Sequence::ZERO, &mut visit).unwrap();
+    orders
+}
+
+fn rewinds(net: &Net, node: usize) -> usize {
+    net.records(node).iter().filter(|it| matches!(it, Record::Fork { rewind_to: Some(_), .. })).count()
+}
+
+/// Gives `nodes` so many batches after `previous`, of which the first jumps by `jump`.
+fn branch(net: &mut Net, nodes: &[usize], mut previous: Place, mut jump: u64, count: usize, order: &[u8]) {
+    for _ in 0..count {
+        let other = batch(net, previous, previous.end + std::mem::take(&mut jump), order);
+        nodes.iter().for_each(|&node| send_copy(net, node, &other));
+        previous = other.receipt().place();
+        net.run(ms(1));
+    }
+    net.run(ms(200));
+}
+
+/// Node 6 is cut off with another version, while the others confirm the orders that are returned.
+fn mislead_node_6(confirmed: usize, others: usize, jump: u64) -> (Net, Orders) {
+    let mut net = Net::new(7, 7).started();
+    let mut orders = net.publish(0, 30, 10, ms(20));
+    net.run(ms(500));
+    split(&mut net, &[&[0, 1, 2, 3, 4, 5]]);
+    orders.extend(net.publish(0, confirmed, 10, ms(20)));
+    net.run(ms(500));
+    assert!(net.core(0).confirmed() > orders[orders.len() - 1].0);
+    net.passes = Box::new(|from, to| (from, to) == (0, 6));
+    let previous = head(&mut net, 6);
+    branch(&mut net, &[6], previous, jump, others, b"other");
+    assert_eq!(standing(&mut net, 6).len(), 30 + others);
+    net.kill(0);
+    (net, orders)
+}
+
+const SHAPES: [(usize, usize, u64); 6] =
+    [(1, 1, 0), (1, 40, 0), (40, 1, 0), (40, 25, 0), (40, 10, 5), (8, 10, 5)];
+
+#[test]
+fn a_late_node_that_was_given_another_order_of_the_same_number_gets_the_confirmed_one() {
+    for (confirmed, others, jump) in SHAPES {
+        let (mut net, orders) = mislead_node_6(confirmed, others, jump);
+        heal(&mut net);
+        net.run(ms(10_000));
+        assert!((1..7).all(|node| standing(&mut net, node) == orders), "{confirmed}, {others}, {jump}");
+        assert_eq!((1..7).map(|node| rewinds(&net, node)).collect::<Vec<_>>(), [0, 0, 0, 0, 0, 1]);
+        net.nodes[6].disk = net.core(6).store().records.clone();
+        let was_barred = net.core(6).peer(id(0)).unwrap().barred;
+        net.kill(6);
+        net.start(6);
+        assert!(net.core(6).peer(id(0)).unwrap().barred == was_barred && (was_barred || jump > 0));
+    }
+}
+
+#[test]
+fn a_thiefs_version_gives_way_to_the_confirmed_one_after_the_revocation() {
+    for (confirmed, others, jump) in SHAPES {
+        let (mut net, mut orders) = mislead_node_6(confirmed, others, jump);
+        split(&mut net, &[&[0, 1, 2, 3, 4, 5]]);
+        revoke(&mut net);
+        net.start(0);
+        net.run(ms(4000));
+        orders.extend(net.publish(0, 1, 10, ms(500)));
+        heal(&mut net);
+        net.run(ms(15_000));
+        orders.extend(net.publish(0, 1, 10, ms(500)));
+        assert!((0..7).all(|node| standing(&mut net, node) == orders), "{confirmed}, {others}, {jump}");
+    }
+}
+
+/// Says that it has acknowledged whatever it holds.
+struct Boasting;
+
+impl Conduct<Production> for Boasting {
+    fn filter(&mut self, _: Now, mut output: Output<Production>, out: &mut Vec<Output<Production>>) {
+        if let Output::Frames { frames, .. } = &mut output
+            && let Some(Frame::Compared { after, receipt, .. }) = Frame::decode(&mut &frames[..])
+        {
+            *frames = Frame::Compared { after, receipt, is_acknowledged: true }.to_bytes().repeat(4).into();
+        }
+        out.push(output);
+    }
+}
+
+#[test]
+fn nobody_goes_back_while_neither_version_has_two_thirds_and_the_fetches_die_down() {
+    let mut net = Net::new(7, 8).started();
+    net.publish(0, 3, 10, ms(300));
+    net.passes = Box::new(|from, _| from == 0);
+    let previous = head(&mut net, 1);
+    branch(&mut net, &[1, 2, 3], previous, 0, 5, b"buy");
+    branch(&mut net, &[4, 5, 6], previous, 0, 2, b"not");
+    net.kill(0);
+    (1..7).for_each(|node| net.core(node).set_conduct(Box::new(Boasting)));
+    heal(&mut net);
+    net.run(ms(70_000));
+    let before = net.core(4).counters().fetches_sent;
+    net.run(ms(50_000));
+    assert!(net.core(4).counters().fetches_sent - before < 30);
+    assert!((1..7).all(|node| rewinds(&net, node) == 0));
+}
+
+#[test]
+fn a_barred_members_confirmed_order_is_fetched_once_enough_of_its_witnesses_are_back() {
+    let mut net = Net::new(7, 9).started();
+    split(&mut net, &[&[0, 1, 2, 3, 4]]);
+    let orders = net.publish(0, 1, 10, ms(600));
+    assert!(net.core(0).confirmed() > orders[0].0);
+    split(&mut net, &[&[1, 2, 3, 5, 6]]);
+    let versions = two_versions(&net);
+    [5, 6].into_iter().for_each(|node| tell_of(&mut net, &versions, 1, node));
+    net.kill(0);
+    net.run(ms(5000));
+    heal(&mut net);
+    net.run(ms(20_000));
+    net.assert_everyone_has(0, &orders);
+}
