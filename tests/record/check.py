@@ -30,6 +30,7 @@ def judge(record):
         return [it for it in faults if it[1] == kind]
 
     members, wraps = rows("members")[0][2], int(rows("options")[0][2]["mib"]) < 1024
+    has_keeper = rows("options")[0][2].get("keeper", "0") != "0"
     disks = collections.defaultdict(list)
     for t, _, n, _ in rows("disk"):
         disks[n].append(t)
@@ -163,6 +164,8 @@ def judge(record):
                     "C9", row[1] < row[2] and (is_library or row[1] == position.get(row[0], 0)), name, t, row
                 )
                 gaps[row[0]].append((row[1], row[2], t))
+                if has_keeper and name.rstrip("0123456789") == "reader-library-":
+                    check("D11", False, name, t, row, "one peer holds every order")
                 position[row[0]] = row[2]
             elif kind == "abandoned":
                 p, first, last = row
@@ -280,6 +283,24 @@ def judge(record):
                 if said and said[-1][2] != "catching_up":
                     check("D13", said[-1][5], name, t, said[-1])
 
+    # No order is sent and confirmed while its node hears under two thirds of its witnesses.
+    for (t, _, pairs, _), after in zip(nets, nets[1:], strict=False):
+        since = min(it[0] for it in rows("net-done") if it[0] >= t)
+        venue = {*range(1, int(rows("options")[0][2]["nodes"]) + 1)}
+        venue |= {it[2] for it in rows("join") if it[0] < t}
+        venue -= {it[2] for it in rows("leave") if it[0] < t}
+        is_changing = any(since - 5 < it[0] < after[0] for it in rows("leave") + rows("join"))
+        if is_changing or len(venue) > 49:  # a larger venue draws its witnesses
+            continue
+        heard = {n: sum([m, n] not in pairs for m in venue - {n}) for n in venue}
+        short = {n for n in venue if 3 * heard[n] < 2 * (len(venue) - 1)}
+        for key, (at, _) in confirmed.items() if short else ():
+            if key[0] in short and since < sent[key][0] < after[0]:
+                check("D16", at >= after[0], key, at, "confirmed by too few")
+    for name, lines in record.items():
+        for it in lines:
+            if it[1] == "refused" and it[-1] == "barred":
+                check("D12", it[2] in rekeyed or it[2] not in members, name, it)
     check("D15", rows("recovered")[0][2], "not every node took orders again")
     for _, _, n, it in rows("health"):
         check(

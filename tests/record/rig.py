@@ -94,8 +94,8 @@ def block(pairs=(), loss=0, more=""):
     """Drops UDP from a to b for each (a, b), and `loss` percent of the rest. It replaces the rules
     before, at once."""
     listed = ", ".join(f"127.0.1.{a} . 127.0.1.{b}" for a, b in {tuple(it) for it in pairs})
-    rules = [f"ip saddr . ip daddr {{ {listed} }} udp dport 7400 drop"] if listed else []
-    rules += [f"udp dport 7400 numgen random mod 100 < {loss} drop"] if loss else []
+    rules = [f"ip saddr . ip daddr {{ {listed} }} udp dport 7400-7499 drop"] if listed else []
+    rules += [f"udp dport 7400-7499 numgen random mod 100 < {loss} drop"] if loss else []
     text = (
         "flush ruleset\ntable ip f {\n chain i {\n type filter hook input priority 0;\n"
         + "\n".join([*rules, more])
@@ -332,7 +332,7 @@ def delay_links(one_way_s):
             Path(f"/proc/sys/net/ipv4/conf/{name}/{key}").write_text(value)
     sh("ip link set slow txqueuelen 20000 up && ip route add default dev slow table 7")
     sh("ip rule add pref 20 lookup local")
-    sh("ip rule add pref 10 iif lo ipproto udp dport 7400 lookup 7 && ip rule del pref 0")
+    sh("ip rule add pref 10 iif lo ipproto udp dport 7400-7499 lookup 7 && ip rule del pref 0")
     if os.fork():
         return
     held = []

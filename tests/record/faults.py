@@ -1,0 +1,315 @@
+"""The faults of load.py. They keep to docs/guarantees.md: at most one node at a time is without its disk."""
+
+import contextlib
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from clients import serve
+from rig import (
+    apart,
+    block,
+    ec,
+    host,
+    is_ready,
+    kill,
+    nodes,
+    one_way,
+    pause,
+    ready,
+    resume,
+    say,
+    start,
+    wipe,
+)
+from run import IS_SIGNED, KEEPER, OPTIONS, N, now, recorder, rng
+
+log, members, bare, backups, absent = recorder("faults", 1), list(range(1, N + 1)), set(), set(), {}
+
+
+def fault(*row):
+    log(*row), say(*row)
+
+
+def nap(low, high):
+    time.sleep(rng.uniform(low, high))
+
+
+def pick():
+    return rng.choice([it for it in members[:3] * 2 + members if it != KEEPER])
+
+
+def rest(*some):
+    return [it for it in members if it not in some]
+
+
+def down(*some, how=signal.SIGKILL):
+    look(), fault("down", some), kill(*some, how=how), [nodes.pop(n) for n in some]
+
+
+def up(*some):
+    (
+        [
+            start(n, **host(n), **({"LAG_MS": OPTIONS["lag"]} if "lag" in OPTIONS and n <= 3 else {}))
+            for n in some
+        ],
+        fault("up", some),
+    )
+
+
+def net(pairs=(), loss=0):
+    log("net", pairs, loss), block(pairs, loss), log("net-done")
+
+
+def come_back(by):
+    for n in [n for n, at in absent.items() if at < by]:
+        absent.pop(n), members.append(n), members.sort(), IS_SIGNED or hand_out(n), up(n)
+
+
+def look():
+    for n in [n for n, it in nodes.items() if it.poll() is not None]:
+        fault("died", n, nodes[n].returncode), up(n)
+
+
+def may_lose(n):
+    bare.difference_update([it for it in bare if it not in members or is_ready(it)])
+    return bare <= {n}
+
+
+def lose(n, old=False):
+    hand_out(n), wipe(n), bare.add(n), fault("disk", n, "old" if old else "empty")
+    if old:
+        shutil.copytree(f"backup{n}", f"data{n}")
+
+
+def admit(n, how):
+    how("add", f"n{n}", f"127.0.1.{n}:7400", ec("keygen", f"{n}.key"))
+    config = f'version = 1\nkey_file = "{n}.key"\nvenue_file = "venue{n}.toml"\ndata_dir = "data{n}"\n'
+    mib = 1024 if n == KEEPER else OPTIONS["mib"]
+    config += f'[api]\nlisten = ["unix:/run/w/{n}.sock"]\n[log]\nretention_mib = {mib}\n'
+    Path(f"{n}.toml").write_text(
+        config + (f"[sender]\nlink_mbit_s = {OPTIONS['link']}\n" if "link" in OPTIONS else "")
+    )
+
+
+def hand_out(*some):
+    for n in some:
+        shutil.copy("venue.toml", "next.toml"), os.rename("next.toml", f"venue{n}.toml")
+
+
+def enact(*words):
+    (
+        ec("venue", "propose", *words),
+        ec("venue", "sign", "--provider-asked", "--accept-late"),
+        ec("venue", "submit"),
+    )
+
+
+def change(*words, but=None, away=None):
+    """A signed roster goes to one member, which passes it on. Otherwise every member that is not `away` gets
+    the file."""
+    if IS_SIGNED:
+        enact(*words), hand_out(rng.choice(rest(but, away)))
+    else:
+        ec("venue", *words), hand_out(*{*nodes, *members} - {away})
+
+
+def next_id():
+    return max(int(it[:-4]) for it in os.listdir() if it[0].isdigit() and it.endswith(".key")) + 1
+
+
+def join(n, away=None):
+    admit(n, lambda *words: change(*words, away=away)), hand_out(n)
+    members.append(n), bare.add(n), fault("join", n), up(n), serve(n, 0.005)
+
+
+def remove(n, away=None):
+    members.remove(n), fault("leave", n), os.remove(f"member{n}"), change("remove", f"n{n}", away=away)
+
+
+def retire(n):
+    down(n), Path(f"left{n}").touch()
+
+
+def go_stale(n):
+    """A publisher is paused or cut off while members join, or replace others, one at a time. It returns among
+    two thirds of its old witnesses, and then gets a new disk among two thirds of its new ones."""
+    quorum = -(-2 * len(old := rest(n)) // 3)
+    side = sorted(rng.sample(old, quorum), reverse=True)
+    may_grow = 3 * quorum - len(old) <= 3 and len(members) <= N
+    if may_grow and rng.random() < 0.5:
+        turns = [None] * (3 * quorum - len(old))
+    else:
+        turns = [it for it in side if it > 2 and it != KEEPER][: 2 * quorum - len(old)]
+    if is_paused := rng.random() < 0.5:
+        fault("pause", [n]), pause(n)
+    else:
+        net(apart([n], range(1, next_id() + len(turns))))
+    gone = []
+    for leaver in turns:
+        join(joiner := next_id(), away=n)
+        if not ready(joiner, limit=20):
+            break
+        if leaver:
+            remove(leaver, away=n), gone.append(leaver), time.sleep(2.5)
+    net(apart([n, *side], rest(n, *side)))
+    is_paused and (resume(n), fault("resume", [n]))
+    nap(0.5, 2)
+    if may_lose(n):
+        down(n), lose(n), net(apart(side, rest(*side))), up(n), ready(n, limit=10), nap(0, 1)
+    hand_out(n), net(), [retire(it) for it in gone]
+
+
+def play(kind):
+    n = pick()
+    few = list({n, *rng.sample(members, rng.randint(0, len(members) // 2))} - {KEEPER})
+    fault("play", kind)
+    if kind == "kill":
+        down(*few), nap(0, 3), up(*few)
+    elif kind == "term":
+        down(n, how=signal.SIGTERM), nap(0, 1), up(n)
+    elif kind == "blackout":
+        down(*members), [(up(it), nap(0, 0.4)) for it in rng.sample(members, len(members))]
+    elif kind == "rolling":
+        [(down(it), up(it), ready(it, limit=3)) for it in rest(n)[:4]]
+    elif kind == "pause":
+        fault("pause", few), pause(*few), nap(0.2, 5), resume(*few), fault("resume", few)
+    elif kind == "isolate":
+        net(apart([n], members)), nap(1.5, 4), net()
+    elif kind == "split":
+        net(apart(few, rest(*few))), nap(0.5, 3), rng.random() < 0.5 and (down(n), up(n), nap(0, 3)), net()
+    elif kind == "oneway":
+        (
+            net(
+                rng.choice(
+                    (
+                        one_way(few, rest(*few)),
+                        one_way(rest(*few), few),
+                        rng.sample(one_way(members, members), 2 * len(members)),
+                    )
+                )
+            ),
+            nap(1, 4),
+            net(),
+        )
+    elif kind == "loss":
+        net(loss=rng.choice((2, 10, 30))), nap(1, 3), down(n), up(n), nap(1, 3), net()
+    elif kind == "clock":
+        fault("clock", n, off := rng.choice((0, 0, 0.3, -0.3, 8, -8, 200, -200))), host(n, clock=off)
+    elif kind in ("disk", "unreadable"):
+        state = kind if kind == "unreadable" else rng.choice(("full", "torn", "unsynced", "slow", "hung"))
+        fault("ailing", few, state), [host(it, disk=state) for it in few], nap(0.2, 4)
+        is_killed = rng.random() < 0.4
+        (
+            is_killed and down(n),
+            [host(it, disk="sound") for it in few],
+            fault("mended", few),
+            is_killed and up(n),
+        )
+    elif kind == "damage":  # a stretch of a segment that has ended turns to zeros
+        for segment in rng.sample(ended := sorted(Path(f"data{n}/log").glob("*.log"))[:-2], len(ended[:1])):
+            with contextlib.suppress(FileNotFoundError), segment.open("r+b") as file:
+                size = file.seek(0, os.SEEK_END)
+                file.write(bytes(min(size - file.seek(rng.randint(0, size)), rng.choice((1, 4096, 1 << 20)))))
+        rng.random() < 0.5 and (down(n), up(n))
+    elif (
+        kind == "hot-backup" and n not in bare
+    ):  # in order of name, so the checkpoint is newer than the segments
+        shutil.rmtree(f"backup{n}", ignore_errors=True), os.makedirs(f"backup{n}/log")
+        for file in sorted(it for it in Path(f"data{n}").rglob("*") if it.is_file()):
+            file.name == "checkpoint" and nap(0.5, 3)
+            with contextlib.suppress(FileNotFoundError):
+                shutil.copy(file, f"backup{n}" / file.relative_to(f"data{n}"))
+        backups.add(n)
+    elif kind == "long-split":  # neither side can confirm, for longer than a small log retains
+        net(apart(side := rng.sample(members, len(members) // 2), rest(*side))), nap(95, 110), net()
+    elif kind == "power-cut":  # what they had not synced is lost
+        some = rng.choice((few, members))
+        (
+            [host(it, disk="hung") for it in some],
+            nap(0.02, 0.3),
+            down(*some),
+            [host(it, disk="sound") for it in some],
+            up(*some),
+        )
+    elif kind == "starve":  # they run for one part in five, so they are behind, and ration
+        fault("pause", few)
+        for _ in range(rng.randint(20, 60)):
+            pause(*few), time.sleep(0.06), resume(*few), time.sleep(0.015)
+        fault("resume", few)
+    elif kind == "move":
+        fault("move", n), change("move", f"n{n}", f"127.0.1.{n}:{rng.randint(7401, 7499)}", but=n)
+        nap(0, 4), down(n), hand_out(n), up(n), nap(0, 3)
+    elif kind == "reseed":
+        change("reseed")
+    elif kind == "wipe" and may_lose(n):
+        down(n), lose(n), up(n)
+    elif kind == "strand" and may_lose(
+        n
+    ):  # its last orders reach one peer, which is away while it starts on another disk
+        for _ in range(rng.choice((1, 1, 2, 3))):
+            side = [n, rng.choice(rest(n))]
+            (
+                net(apart(side, rest(*side))),
+                nap(0.2, 0.6),
+                down(n),
+                lose(n, n in backups and rng.random() < 0.4),
+            )
+            net(apart(side[1:], members)), up(n), ready(n, limit=8), nap(0, 0.5)
+        net()
+    elif kind == "revive" and may_lose(
+        n
+    ):  # the same, but each opening is stranded too, so a later start can build on an earlier stray
+        for _ in range(rng.choice((2, 2, 3, 4))):
+            side = [n, *rng.sample(rest(n), rng.choice((0, 1, 1)))]
+            net(apart(side, rest(*side))), nap(0.4, 0.8), down(n)
+            if rng.random() < 0.8:
+                lose(n, n in backups and rng.random() < 0.4)
+            net(apart([rng.choice(side[1:] * 3 + rest(n))], members)), up(n), nap(0.4, 0.8)
+        net()
+    elif kind == "away" and not absent and n > 2 and may_lose(0):  # for longer than a small log retains
+        down(n), members.remove(n), absent.update({n: now() + rng.uniform(95, 120)})
+    elif kind == "hidden-key":  # a key changes while its holder's last orders are on one side of a partition
+        net(apart(few, rest(*few))), play("revoke" if IS_SIGNED else rng.choice(("rotate", "revoke"))), net()
+    elif kind == "backup" and n not in bare:
+        (
+            fault("pause", [n]),
+            pause(n),
+            time.sleep(0.05),
+            shutil.rmtree(f"backup{n}", ignore_errors=True),
+            shutil.copytree(f"data{n}", f"backup{n}"),
+        )
+        resume(n), fault("resume", [n]), backups.add(n)
+    elif kind == "restore" and (old := sorted(backups & set(members))) and may_lose(n := rng.choice(old)):
+        down(n), lose(n, True), up(n)
+    elif kind == "rotate" and IS_SIGNED:
+        rekey = ("venue", "rekey", "--config", f"{n}.toml")
+        (
+            fault("key", n, kind),
+            hand_out(n),
+            ec(*rekey),
+            change("requests", f"n{n}-rekey.request"),
+            hand_out(*members),
+            time.sleep(2.5),
+        )
+        (
+            ec(*rekey, "--finish"),
+            down(n),
+            up(n),
+            ready(n, limit=10),
+            change("requests", f"n{n}-rekey-finish.request"),
+        )
+        [it.unlink() for it in Path().glob("*.request")]
+    elif kind in ("rotate", "revoke"):
+        fault("key", n, kind), change(kind, f"n{n}", ec("keygen", "new.key"), but=n), time.sleep(2.5)
+        down(n), hand_out(n), os.rename("new.key", f"{n}.key"), up(n)
+        if kind == "rotate":
+            ready(n, limit=10), change("rotate", f"n{n}", "--finish")
+    elif kind == "join" and may_lose(n := next_id()) and len(members) < N + 2:
+        join(n)
+    elif kind == "leave" and len(members) > N and may_lose(0):
+        remove(n := rng.choice([it for it in members[2:] if it != KEEPER])), time.sleep(2.5), retire(n)
+    elif kind == "stale" and not absent and may_lose(0):
+        go_stale(rng.choice([it for it in members[:2] if it != KEEPER]))
