@@ -90,6 +90,12 @@ pub(super) fn holds(key: &PublicKey, message: &[u8], signature: &Signature) -> b
     look_up(key).holds(key, message, signature)
 }
 
+/// With a table of its own, since other tests' keys can empty the shared memo at any moment.
+#[cfg(test)]
+pub(super) fn holds_by_table(key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
+    Known::default().table(key).is_some_and(|table| holds_by(table, key, message, signature))
+}
+
 fn holds_by(table: &Multiples, key: &PublicKey, message: &[u8], signature: &Signature) -> bool {
     let [r, s] = signature.as_chunks::<32>().0 else { return false };
     let Some(s) = Scalar::from_canonical_bytes(*s).into_option() else { return false };

@@ -15,7 +15,7 @@ fn judge(key: [u8; 32], message: &[u8], signature: &Signature) -> (bool, bool) {
     let key = &PublicKey(key);
     let verdicts = [(); 4].map(|()| verify(key, message, signature));
     assert_eq!(verdicts, [verdicts[0]; 4]);
-    (verdicts[0], comb::holds(key, message, signature))
+    (verdicts[0], comb::holds_by_table(key, message, signature))
 }
 
 #[test]
