@@ -7,7 +7,8 @@ use evencast_types::{NodeId, Sequence};
 use smallvec::SmallVec;
 
 use crate::repair::claims::Claims;
-use crate::wire::{Fetch, PIECE_BYTES};
+use crate::wire::batch::Batch;
+use crate::wire::{Fetch, Fetched, PIECE_BYTES};
 
 /// The widest window for a near source.
 pub(super) const NEAR_WINDOW_BYTES: u32 = 4 << 20;
@@ -29,12 +30,23 @@ const FIRST_WINDOW_BYTES: u32 = 8 << 10;
 const WINDOW_GROWTH: u32 = 8;
 /// The most holes that are asked for in one round.
 const MAX_HOLES: usize = 128;
-/// Only a guess, by which a window is shared among holes.
+/// The first guess, and the least, by which a window is shared among holes.
 const ORDER_BYTES: u64 = 256;
 /// Later holes are worth asking for only while sources give.
 const DRY_AFTER_STALLS: u32 = 4;
 /// Then the chain stops holding up the start, though the node still will not attest to it.
 const STUCK_AFTER_STALLS: u32 = 6;
+
+/// One source's pace is too little after a long absence from a venue near its rate.
+#[derive(Clone, Copy)]
+enum SecondSource {
+    Unwanted,
+    /// This answer filled a wide window, and all of it came.
+    Wanted(Fetch, Fetched),
+    Asked,
+    /// Datagrams were lost while two sources sent, so this node's link may not take both.
+    TooMuch,
+}
 
 pub(super) struct CatchUp {
     pub window_bytes: u32,
@@ -46,11 +58,22 @@ pub(super) struct CatchUp {
     torn: u32,
     /// How far apart sources are asked to send their datagrams.
     pub gap_us: u16,
+    second: SecondSource,
+    /// A guess that is too low would spend the source's time on later holes, which may have no room to wait.
+    order_bytes: u64,
 }
 
 impl Default for CatchUp {
     fn default() -> Self {
-        Self { window_bytes: FIRST_WINDOW_BYTES, source: None, stalls: 0, torn: 0, gap_us: 0 }
+        Self {
+            window_bytes: FIRST_WINDOW_BYTES,
+            source: None,
+            stalls: 0,
+            torn: 0,
+            gap_us: 0,
+            second: SecondSource::Unwanted,
+            order_bytes: ORDER_BYTES,
+        }
     }
 }
 
@@ -88,6 +111,38 @@ impl CatchUp {
         pieces.map_or(self.window_bytes, |pieces| self.window_bytes.min(pieces * PIECE_BYTES as u32))
     }
 
+    /// A round has ended with `fetch`. There is an `answer` if all that it sent has come.
+    pub fn judge_second(&mut self, fetch: Fetch, answer: Option<Fetched>) {
+        let is_filled =
+            |it: Fetched| it.sent < it.head.min(fetch.until) && fetch.limit_bytes >= NEAR_WINDOW_BYTES / 2;
+        self.second = match (self.second, answer) {
+            (SecondSource::TooMuch, _) | (SecondSource::Asked, None) => SecondSource::TooMuch,
+            (_, Some(answer)) if is_filled(answer) => SecondSource::Wanted(fetch, answer),
+            _ => SecondSource::Unwanted,
+        };
+    }
+
+    /// A batch of the chain, as a sample of its orders' size.
+    pub fn sample(&mut self, batch: &Batch) {
+        if self.is_under_way() {
+            self.order_bytes =
+                ORDER_BYTES.max(batch.bytes().len() as u64 / u64::from(batch.header().count.max(1)));
+        }
+    }
+
+    /// What a second source should bring while the first answers `fetch`. It is less, so that it has come by the round's end.
+    pub fn second_fetch(&mut self, fetch: Fetch) -> Option<Fetch> {
+        let (SecondSource::Wanted(before, answer), 0) = (self.second, self.gap_us) else { return None };
+        let orders = answer.sent.since(answer.after).checked_mul(fetch.limit_bytes.into())?
+            / u64::from(before.limit_bytes);
+        // The two overlap a little, since a hole between them would cost a round.
+        let after = fetch.after + (orders - orders / 32);
+        (orders < fetch.until.min(answer.head).since(after)).then(|| {
+            self.second = SecondSource::Asked;
+            Fetch { after, limit_bytes: fetch.limit_bytes / 4 * 3, ..fetch }
+        })
+    }
+
     /// The start of an answer came, and not its end. A port that drops bursts would tear the same batch for ever.
     pub fn slow_down(&mut self) {
         let [least, most] = GAPS_US;
@@ -120,7 +175,7 @@ pub(super) fn plan_fetches(
     holes: impl Iterator<Item = Range<Sequence>>,
     claims: &Claims,
     mut window_bytes: u32,
-    gap_us: u16,
+    &CatchUp { gap_us, order_bytes, .. }: &CatchUp,
     is_first_only: bool,
 ) -> (SmallVec<[Fetch; 1]>, bool) {
     let mut fetches = SmallVec::new();
@@ -139,7 +194,7 @@ pub(super) fn plan_fetches(
             gap_us,
         });
         window_bytes -=
-            hole.end.since(hole.start).saturating_mul(ORDER_BYTES).min(window_bytes.into()) as u32;
+            hole.end.since(hole.start).saturating_mul(order_bytes).min(window_bytes.into()) as u32;
         if is_first_only {
             break;
         }

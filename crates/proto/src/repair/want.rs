@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use crate::admission::intake::Source;
 use crate::context::{Context, quorum};
-use crate::repair::catch_up::{CatchUp, NEAR_WINDOW_BYTES, plan_fetches};
+use crate::repair::catch_up::{CatchUp, NEAR_WINDOW_BYTES, SLICE_BYTES, plan_fetches};
 use crate::repair::claims::{Claims, Grounds, Trust};
 use crate::repair::ended_keys::EndedKeys;
 use crate::repair::famine::{self, Famine};
@@ -210,6 +210,7 @@ impl Want {
         let has_helped =
             has_walked || head > before && answer.map_or(is_long, |answer| answer.sent > answer.after);
         self.live.record(has_helped);
+        self.catch_up.judge_second(last, answer.filter(|it| it.sent <= head));
         self.retention.record(has_helped, answer);
         self.catch_up.source = (has_helped && answer.is_some_and(|it| it.head > head)).then_some(peer);
         let is_spaced = self.catch_up.gap_us > 0;
@@ -282,9 +283,10 @@ impl Want {
             Room::Window { others_bytes } => (self.catch_up.round_bytes(), others_bytes),
             Room::OneBatch => (1, 0),
         };
+        streams.first_waiting(publisher).into_iter().for_each(|batch| self.catch_up.sample(batch));
         let is_first_only = self.retention.is_met || self.catch_up.is_dry();
         let plan = |holes: &mut dyn Iterator<Item = Range<Sequence>>, window_bytes| {
-            plan_fetches(publisher, holes, &self.claims, window_bytes, self.catch_up.gap_us, is_first_only)
+            plan_fetches(publisher, holes, &self.claims, window_bytes, &self.catch_up, is_first_only)
         };
         let (fetches, is_cut_short) = match frontier {
             Some(frontier) => plan(&mut streams.holes_before(publisher, frontier), window_bytes),
@@ -319,6 +321,14 @@ impl Want {
         hedges.into_iter().for_each(|peer| self.send(context, peer, &hedged));
         self.send(context, peer, &frames.into());
         fetches[1..].iter().for_each(|&fetch| self.send(context, peer, &frame(fetch).to_bytes()));
+        // Several chains at once have several sources already.
+        if !goes_back
+            && others_bytes < SLICE_BYTES
+            && let Some(fetch) = self.catch_up.second_fetch(last)
+            && let Some(second) = self.choose_second_source(context, neighbours, peer)
+        {
+            self.send(context, second, &frame(fetch).to_bytes());
+        }
 
         self.in_flight_bytes = self.catch_up.slice_bytes().min(window_bytes);
         let take_in = |bytes: u32| Duration::from_nanos(u64::from(bytes) * TAKE_IN_NS_PER_BYTE);
@@ -364,6 +374,20 @@ impl Want {
         let choices: SmallVec<[NodeId; 16]> =
             sources.iter().enumerate().filter(distinct).map(|(_, peer)| *peer).collect();
         choices.get((self.turn as usize).checked_rem(choices.len())?).copied()
+    }
+
+    /// Any peer about as near as `first`. If it gives nothing, the round is no slower for that.
+    fn choose_second_source(
+        &self,
+        context: &mut Context,
+        neighbours: &Neighbours,
+        first: NodeId,
+    ) -> Option<NodeId> {
+        let reach = context.rtt(first) * 5 / 4 + ANSWER_TIME;
+        let fits = |&peer: &NodeId| peer != first && context.is_up(peer) && context.rtt(peer) <= reach;
+        let peers: SmallVec<[NodeId; 16]> =
+            neighbours.near().take(6).chain(self.claims.peers()).filter(fits).collect();
+        peers.into_iter().choose(&mut context.rng)
     }
 
     fn send(&mut self, context: &mut Context, peer: NodeId, fetch: &Bytes) {

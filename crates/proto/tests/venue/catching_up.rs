@@ -132,3 +132,36 @@ fn orders_missed_in_a_partition_come_within_three_seconds_however_high_ids_go() 
         assert_eq!(lacks(&mut net), 0);
     }
 }
+
+/// On links of 1 Gbit/s, with a flow of 15 MB/s.
+fn time_to_catch_up(one_way_ms: u64, away_s: u64) -> Duration {
+    let mut net = Net::new(4, 1);
+    (net.places_us, net.is_tapped, net.link_mbit_s) = (vec![0, 0, 0, one_way_ms * 1000], false, 1000);
+    let mut net = net.started();
+    net.kill(LATE);
+    flow(&mut net, 37, 4096, away_s);
+    net.start(LATE);
+    let began = net.now;
+    while lacks(&mut net) > 1000 && net.now < began + ms(12_000) {
+        net.publish(PUBLISHER, 37, 4096, Duration::ZERO);
+        net.run(ms(10));
+    }
+    net.now - began
+}
+
+#[test]
+fn a_near_node_catches_up_on_the_venues_full_rate_in_a_quarter_of_its_absence() {
+    assert!(time_to_catch_up(0, 8) <= ms(2000));
+}
+
+#[test]
+fn a_far_node_goes_on_gaining_when_no_more_live_copies_can_wait() {
+    assert!(time_to_catch_up(140, 16) <= ms(8000));
+}
+
+#[test]
+#[ignore = "it takes gigabytes of memory"]
+#[should_panic(expected = "open bug 2.18")]
+fn a_far_node_catches_up_on_30_s_of_the_venues_full_rate_in_10_s() {
+    assert!(time_to_catch_up(140, 30) <= ms(10_000), "open bug 2.18");
+}
