@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Bug 7.6: when just a third of the members are slow, the others refuse orders.
+"""Bug 7.6: when just a third of the members cannot keep up, the others refuse orders.
 
-Two of six nodes take 60 ms for each read of their socket. Node 1 is offered 500 orders of 500 bytes a
+Two of six nodes take 240 ms for each read of their socket. Node 1 is offered 500 orders of 500 bytes a
 second. CONTROL=1 adds a seventh member. It needs cc.
 
 Not in CI: it times real daemons, so it needs cores to spare.
@@ -19,7 +19,7 @@ SHIM = """
 #include <unistd.h>
 int recvmmsg(int fd, void *all, unsigned most, int flags, void *wait) {
     int count = syscall(SYS_recvmmsg, fd, all, most, flags, wait);
-    if (count > 0 && !access("slow", F_OK)) usleep(60000);
+    if (count > 0 && !access("slow", F_OK)) usleep(240000);
     return count;
 }
 """

@@ -255,6 +255,7 @@ impl Publisher {
         {
             return Err(Refusal::Overloaded);
         }
+        self.throttle.handle_progress(now, sequence, confirmed.max(self.opening));
         let Some(turn) = self.throttle.turn(now, signing.context.lag) else {
             signing.context.counters.orders_over_ration += 1;
             return Err(Refusal::Overloaded);

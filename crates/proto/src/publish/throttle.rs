@@ -2,16 +2,19 @@
 //!
 //! It takes more than a third of them to set a ration. So neither colluders nor a slow minority can make
 //! this node refuse an order, and whenever confirmations are slow for overload, there are enough who say so.
+//! This node is a member too, so while confirmations keep up, it takes more than a third of them and it together.
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::admission::cost;
 use crate::admission::ration::Ration;
 
 /// A witness's word lasts this long, so a node that has been refusing tries again.
 const RATION_LIFE: Duration = Duration::from_secs(2);
+/// Longer than a confirmation takes from the farthest witness that is slow but keeps up.
+const LATE_CONFIRMATION: Duration = Duration::from_secs(2);
 /// An order waits this long at most for its batch's turn, and others join it meanwhile. Otherwise it is refused.
 const LONGEST_WAIT: Duration = Duration::from_millis(100);
 /// A node that has sent little may send this many small batches at once.
@@ -39,8 +42,11 @@ const FADES_IN: Duration = Duration::from_millis(125);
 pub(crate) struct Throttle {
     /// The witnesses whose last word was a limit, and until when it holds.
     limits: Vec<(Ration, NodeId, Instant)>,
-    /// How many of them it takes.
-    needed: usize,
+    witnesses: usize,
+    /// The end of the orders that had been taken at some time, and that time, until they are confirmed.
+    awaited: (Sequence, Instant),
+    /// Until then, confirmations count as falling behind.
+    late_until: Instant,
     /// The ration that they set, and when to work it out again.
     set: Option<f32>,
     review_at: Instant,
@@ -60,7 +66,16 @@ impl Throttle {
         if ration != Ration::UNLIMITED || !self.limits.is_empty() {
             self.limits.retain(|&(_, id, until)| id != from && now < until);
             self.limits.extend((ration != Ration::UNLIMITED).then_some((ration, from, now + RATION_LIFE)));
-            (self.needed, self.review_at) = (witnesses / 3 + 1, Instant::ZERO);
+            (self.witnesses, self.review_at) = (witnesses, Instant::ZERO);
+        }
+    }
+
+    /// Orders have been `taken` up to there, and `confirmed` up to there.
+    pub fn handle_progress(&mut self, now: Instant, taken: Sequence, confirmed: Sequence) {
+        if confirmed >= self.awaited.0 {
+            self.awaited = (taken, now);
+        } else if now > self.awaited.1 + LATE_CONFIRMATION {
+            self.late_until = now + RATION_LIFE;
         }
     }
 
@@ -98,7 +113,8 @@ impl Throttle {
         if now >= self.review_at {
             self.limits.retain(|&(.., until)| now < until);
             self.limits.sort_unstable();
-            self.set = self.limits.get(..self.needed).and_then(mean_of_slowest);
+            let needed = (self.witnesses + usize::from(now >= self.late_until)) / 3 + 1;
+            self.set = self.limits.get(..needed).and_then(mean_of_slowest);
             self.review_at = self.limits.iter().map(|&(.., until)| until).min().unwrap_or(Instant::NEVER);
         }
         self.ration = match (self.ration, self.set) {
@@ -157,6 +173,23 @@ mod tests {
     fn it_takes_more_than_a_third_of_the_witnesses_to_set_a_ration_and_their_word_expires() {
         let taken = |limiting, from_ms| taken(&mut rationed(0, limiting), from_ms..from_ms + 1000);
         assert_eq!([taken(16, 0), taken(17, 0), taken(48, 0), taken(48, 2000)], [1000, 106, 106, 1000]);
+    }
+
+    #[test]
+    fn two_slow_members_of_six_set_a_ration_only_while_confirmations_fall_behind() {
+        for (confirmed_after_ms, is_rationed) in [(900, false), (4000, true)] {
+            let mut throttle = Throttle::default();
+            let taken_in = |second: u64| {
+                let now = Instant::from_nanos(second * 1_000_000_000);
+                let ms = 1000 * second;
+                throttle.handle_progress(now, Sequence(ms), Sequence(ms) - confirmed_after_ms);
+                (0..2).for_each(|id| {
+                    throttle.handle_ration(now, NodeId(id), Ration(BATCH.as_micros() as u32), 5)
+                });
+                taken(&mut throttle, ms..ms + 1000)
+            };
+            assert_eq!((0..8).map(taken_in).any(|it| it < 1000), is_rationed);
+        }
     }
 
     #[test]
