@@ -220,8 +220,37 @@ fn a_gap_within_retention() {
 fn a_gap_over_a_young_order_that_its_publisher_still_holds() {
     let gap = Sight::Gap { publisher: PUBLISHER, from: 103, to: 104 };
     let mut story = Story::new();
-    story.note(Note::ShortRetention).strand().see(&[0, 2], gap).breaks(&[Promise::Retention]);
-    story.lose_disk().breaks(&[]);
+    story.note(Note::ShortRetention).strand().see(&[0, 2], gap.clone()).breaks(&[Promise::Retention]);
+    story.lose_disk().breaks(&[Promise::Retention]);
+    Story::new().note(Note::ShortRetention).strand().lose_disk().see(&[0, 2], gap).breaks(&[]);
+}
+
+#[test]
+fn a_second_withdrawal_needs_its_own_proof() {
+    let mut story = Story::new();
+    story.lose_disk().see(&ALL, Sight::Fork { publisher: PUBLISHER, equivocated: false });
+    story.strand().lose_disk().abandon(&[]).breaks(&[Promise::Proof]);
+}
+
+#[test]
+fn a_later_reconnection_excuses_no_missing_proof() {
+    let mut story = Story::new();
+    story.strand().lose_disk().abandon(&[]).see(&[1], Sight::Disconnected).breaks(&[Promise::Proof]);
+    Story::new().strand().lose_disk().see(&[1], Sight::Disconnected).abandon(&[]).breaks(&[]);
+}
+
+#[test]
+fn a_silent_jump_before_an_abandonment() {
+    let mut story = Story::new();
+    story.trade(ticket(3), &[Step::Submitted]).see(&[1], order(ticket(3), 104));
+    story.lose_disk().abandon(&ALL).breaks(&[Promise::InSequence]);
+}
+
+#[test]
+fn a_publisher_must_recover_until_it_is_removed() {
+    let mut story = Story::new();
+    story.note(Note::Settled).trade(ticket(3), &[Step::Submitted, Step::Refused(Refusal::CatchingUp)]);
+    story.note(Note::Removed(PUBLISHER)).breaks(&[Promise::Recovery]);
 }
 
 #[test]
@@ -323,12 +352,12 @@ fn a_change_of_key_excuses_only_what_happens_meanwhile() {
 }
 
 #[test]
-fn a_subscriber_whose_node_is_removed_is_owed_all_but_its_last_round() {
-    for (later_ms, broken) in [(44_000, &[][..]), (46_000, &[Promise::Confirmed])] {
-        let mut story = Story::new();
-        story.confirm(3, 103).see(&[0, 1], order(ticket(3), 103));
-        story.add(later_ms, Fact::Note(Note::Removed(NodeId(2)))).breaks(broken);
-    }
+fn a_subscriber_whose_node_is_removed_is_owed_everything() {
+    let mut story = Story::new();
+    story.confirm(3, 103).see(&[0, 1], order(ticket(3), 103));
+    story.note(Note::Removed(NodeId(2))).breaks(&[Promise::Confirmed]);
+    story.see(&[2], Sight::Subscribed { node: NodeId(1), cursor: [].into() });
+    story.see(&[2], order(ticket(3), 103)).breaks(&[]);
 }
 
 #[test]

@@ -49,6 +49,9 @@ pub enum Check {
         /// First have a publisher lose two disks, and build on orders that it had passed over
         #[arg(long, conflicts_with = "gaps")]
         revival: bool,
+        /// Use the product's estimator, so that a node with a new disk must survey again
+        #[arg(long)]
+        surveys: bool,
         /// Have members join and leave, and rotate and revoke their keys
         #[arg(long, conflicts_with = "revival")]
         rosters: bool,
@@ -166,13 +169,27 @@ impl Command {
         let Self::Check(check) = self;
         let is_clean = match check {
             Check::Record { file } => report(&record::read(&file)?, &[], None)?,
-            Check::Sim { seeds, seed, nodes, rate, attack, gaps, revival, rosters, rounds, ways, out } => {
+            Check::Sim {
+                seeds,
+                seed,
+                nodes,
+                rate,
+                attack,
+                gaps,
+                revival,
+                rosters,
+                surveys,
+                rounds,
+                ways,
+                out,
+            } => {
                 let setup = virtual_time::Setup {
                     nodes: nodes.map(usize::from),
                     rate_per_s: rate.map(f64::from),
                     attack,
                     has_gaps: gaps,
                     has_revival: revival,
+                    has_surveys: surveys,
                     has_roster_changes: rosters,
                     earlier_rounds: rounds - 1,
                     has_relays: ways.relays,

@@ -45,6 +45,7 @@ struct Recorder {
     start: Instant,
     entries: Mutex<Vec<Entry>>,
     is_ending: AtomicBool,
+    removed: Mutex<Vec<NodeId>>,
 }
 
 impl Recorder {
@@ -65,6 +66,10 @@ impl Recorder {
     fn take_if(&self, is_done: impl FnOnce(&[Entry]) -> bool) -> Option<Vec<Entry>> {
         let mut entries = self.entries();
         is_done(&entries).then(|| std::mem::take(&mut *entries))
+    }
+
+    fn removed(&self) -> MutexGuard<'_, Vec<NodeId>> {
+        self.removed.lock().expect("no client has panicked")
     }
 
     fn is_quiet(&self) -> bool {
@@ -96,21 +101,25 @@ impl Clients {
             .worker_threads(1 + setup.interfaces.len())
             .enable_all()
             .build()?;
-        let recorder =
-            Arc::new(Recorder { start: Instant::now(), entries: Mutex::default(), is_ending: false.into() });
+        let recorder = Arc::new(Recorder {
+            start: Instant::now(),
+            entries: Mutex::default(),
+            is_ending: false.into(),
+            removed: Mutex::default(),
+        });
         let (entrances, first_cursor, load) = runtime.block_on(async {
             let (mut entrances, mut first_cursor) = (Vec::new(), Positions::new());
             for target in &setup.subscribers {
-                for entrance in open(target, &setup.interfaces).await? {
-                    let number = entrances.len() as u32;
-                    let reader = subscribe(&recorder, number, &entrance, Start::Now).await?;
-                    first_cursor = reader.first_positions();
-                    tokio::spawn(stay(recorder.clone(), number, reader));
-                    entrances.push(entrance);
-                }
+                entrances.extend(open(target, &setup.interfaces).await?);
+            }
+            let all = Arc::<[Entrance]>::from(entrances.as_slice());
+            for (entrance, number) in entrances.iter().zip(0..) {
+                let reader = subscribe(&recorder, number, entrance, Start::Now).await?;
+                first_cursor = reader.first_positions();
+                tokio::spawn(stay_until_removed(recorder.clone(), number, reader, all.clone()));
             }
             if setup.has_visitors {
-                tokio::spawn(roam(recorder.clone(), entrances.clone(), first_cursor.clone().into()));
+                tokio::spawn(roam(recorder.clone(), all.len() as u32, all, first_cursor.clone().into()));
             }
             let load = Load::connect(&setup, recorder.clone()).await?;
             anyhow::Ok((entrances, first_cursor, tokio::spawn(load.run(setup.rate_per_s))))
@@ -120,6 +129,9 @@ impl Clients {
 
     pub fn note(&self, note: Note) {
         self.recorder.add(Fact::Note(note));
+        if let Note::Removed(node) = note {
+            self.recorder.removed().push(node);
+        }
     }
 
     /// Call it when every fault has been put right. It stops the load, waits for every outcome, has
@@ -185,8 +197,28 @@ async fn stay(recorder: Arc<Recorder>, number: u32, mut reader: Reader) {
     read(&recorder, number, &mut reader).await;
 }
 
-async fn roam(recorder: Arc<Recorder>, entrances: Vec<Entrance>, mut cursor: Cursor) {
-    let number = entrances.len() as u32;
+/// It then takes its cursor to other nodes, which owe it all that it lacks.
+async fn stay_until_removed(
+    recorder: Arc<Recorder>,
+    number: u32,
+    mut reader: Reader,
+    entrances: Arc<[Entrance]>,
+) {
+    let removal = async {
+        while !recorder.removed().contains(&entrances[number as usize].0) {
+            sleep(ROAM_EVERY).await;
+        }
+    };
+    tokio::select! {
+        () = read(&recorder, number, &mut reader) => return,
+        () = removal => {}
+    }
+    let cursor = reader.stop(|event| recorder.see(number, event)).await;
+    recorder.add(Fact::Subscriber(number, Sight::Disconnected));
+    roam(recorder, number, entrances, cursor).await;
+}
+
+async fn roam(recorder: Arc<Recorder>, number: u32, entrances: Arc<[Entrance]>, mut cursor: Cursor) {
     loop {
         let Some(entrance) = entrances.choose(&mut rand::rng()) else { return };
         let Ok(mut reader) = subscribe(&recorder, number, entrance, Start::At(cursor.clone())).await else {

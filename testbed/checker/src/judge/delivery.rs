@@ -5,8 +5,8 @@ use std::ops::Range;
 use evencast_types::NodeId;
 
 use super::orders::{Answer, Confirmations, Orders};
-use super::readers::{Reader, Readers, Shown, Stream};
-use super::{At, Notes};
+use super::readers::{Readers, Shown, Stream};
+use super::{At, Notes, REKEYING_US};
 use crate::record::{Note, Ticket};
 use crate::verdict::{Promise, Verdict};
 
@@ -32,7 +32,7 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
                 .any(|loss| notes.has(loss(ticket.publisher), tried_us..=until_us))
         };
         if promise == Promise::Confirmed || !fate.accepted.is_some_and(may_be_lost) {
-            for (number, why) in lacking(readers, ticket, answer.sequence, answer.at_us) {
+            for (number, why) in lacking(readers, ticket, answer.sequence) {
                 let (sequence, when) = (answer.sequence, At(answer.at_us));
                 let detail =
                     format_args!("subscriber {number} {why} {ticket}, answered as {sequence} {when}");
@@ -56,19 +56,29 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
                     Note::Removed(publisher),
                     ..shown.at_us.min(fate.map_or(0, |it| it.last_step_us)) + UNSETTLED_US,
                 );
+                if shown.lacks_proof
+                    && shown
+                        .abandoned_us
+                        .is_some_and(|at_us| !has_no_proof(notes, orders, shown.ticket, at_us))
+                {
+                    let detail = format_args!(
+                        "node {} withdrew {} from subscriber {number} with no proof",
+                        shown.node, shown.ticket
+                    );
+                    verdict.blame(Promise::Proof, detail);
+                }
                 match shown.abandoned_us {
                     // That case has been judged above.
                     None if confirmed_so.is_some() => {}
-                    // Too few may hold an unconfirmed order of a member that has left, and a subscriber that
-                    // ended with its node cannot be told of an abandonment.
-                    None if !is_owed(reader, shown.at_us) || is_leaving => {}
+                    // Too few may hold an unconfirmed order of a member that has left.
+                    None if is_leaving => {}
                     // A proof needs two signatures under keys that are in the roster.
-                    Some(abandoned_us) if has_no_proof(notes, orders, shown.ticket, abandoned_us) => {}
+                    Some(at_us) if has_no_proof(notes, orders, shown.ticket, at_us + REKEYING_US) => {}
                     None => check_agreement(readers, number, shown, verdict),
                     Some(_) if shown.node != publisher && reader.steady_since_us < shown.at_us => {
                         check_proof(readers, number, shown, verdict);
                     }
-                    // The batch itself may be gone with a node's disk, and the proof with it.
+                    // The batch itself may be gone with a node's disk, so other nodes may never see the proof.
                     Some(_) => {}
                 }
             }
@@ -94,46 +104,32 @@ fn check_revival(
     }
 }
 
-fn is_owed(reader: &Reader, at_us: u64) -> bool {
-    reader.left_us.is_none_or(|left_us| at_us + UNSETTLED_US < left_us)
-}
-
-fn has_no_proof(notes: &Notes, orders: &Orders, ticket: Ticket, abandoned_us: u64) -> bool {
+fn has_no_proof(notes: &Notes, orders: &Orders, ticket: Ticket, told_us: u64) -> bool {
     let submitted_us = orders.get(&ticket).map_or(0, |fate| fate.submitted_us);
-    let told_us = abandoned_us + super::REKEYING_US;
     notes.is_rekeyed(ticket.publisher, submitted_us, told_us)
         || notes.has(Note::Removed(ticket.publisher), ..told_us)
 }
 
 /// The subscribers at which the order does not stand under this number, and that got no gap over it.
-fn lacking(
-    readers: &Readers,
-    ticket: Ticket,
-    sequence: u64,
-    at_us: u64,
-) -> impl Iterator<Item = (u32, &'static str)> {
-    readers.by_number.iter().filter(move |(_, reader)| is_owed(reader, at_us)).filter_map(
-        move |(&number, reader)| {
-            let stream = reader.streams.get(&ticket.publisher);
-            match stream.and_then(|stream| stream.find(ticket.id)) {
-                Some(shown) if shown.ticket != ticket => Some((number, "has other bytes for")),
-                Some(shown) if shown.abandoned_us.is_none() => {
-                    (shown.sequence != sequence).then_some((number, "has another number for"))
-                }
-                _ if stream
-                    .is_some_and(|stream| stream.gaps.iter().any(|(gap, _)| gap.contains(&sequence))) =>
-                {
-                    None
-                }
-                Some(_) => Some((number, "was left with an abandonment of")),
-                None => Some((number, "never got")),
+fn lacking(readers: &Readers, ticket: Ticket, sequence: u64) -> impl Iterator<Item = (u32, &'static str)> {
+    readers.by_number.iter().filter_map(move |(&number, reader)| {
+        let stream = reader.streams.get(&ticket.publisher);
+        match stream.and_then(|stream| stream.find(ticket.id)) {
+            Some(shown) if shown.ticket != ticket => Some((number, "has other bytes for")),
+            Some(shown) if shown.abandoned_us.is_none() => {
+                (shown.sequence != sequence).then_some((number, "has another number for"))
             }
-        },
-    )
+            _ if stream.is_some_and(|stream| stream.gaps.iter().any(|(gap, _)| gap.contains(&sequence))) => {
+                None
+            }
+            Some(_) => Some((number, "was left with an abandonment of")),
+            None => Some((number, "never got")),
+        }
+    })
 }
 
 fn check_agreement(readers: &Readers, number: u32, shown: &Shown, verdict: &mut Verdict) {
-    for (other, why) in lacking(readers, shown.ticket, shown.sequence, shown.at_us) {
+    for (other, why) in lacking(readers, shown.ticket, shown.sequence) {
         let Shown { ticket, sequence, at_us, .. } = *shown;
         let when = At(at_us);
         let detail =
@@ -146,12 +142,8 @@ fn check_agreement(readers: &Readers, number: u32, shown: &Shown, verdict: &mut 
 /// who stayed connected must hear of a fork.
 fn check_proof(readers: &Readers, number: u32, shown: &Shown, verdict: &mut Verdict) {
     let ticket = shown.ticket;
-    for (other, reader) in readers
-        .by_number
-        .iter()
-        .filter(|(_, other)| other.steady_since_us < shown.at_us && is_owed(other, shown.at_us))
-    {
-        if reader.streams.get(&ticket.publisher).is_none_or(|stream| stream.forks == 0) {
+    for (other, reader) in readers.by_number.iter().filter(|(_, other)| other.steady_since_us < shown.at_us) {
+        if reader.streams.get(&ticket.publisher).is_none_or(|stream| stream.last_fork.is_none()) {
             let detail = format_args!("subscriber {number} saw {ticket} abandoned, and {other} got no proof");
             verdict.blame(Promise::Proof, detail);
         }
@@ -172,7 +164,7 @@ fn check_gaps(
         let is_recent = |ticket: &&Ticket| {
             orders.get(ticket).is_some_and(|fate| {
                 let is_kept = fate.accepted.is_some()
-                    && !notes.has(Note::DiskLost(publisher), fate.submitted_us..)
+                    && !notes.has(Note::DiskLost(publisher), fate.submitted_us..=*at_us)
                     && !notes.has(Note::Removed(publisher), ..=*at_us);
                 (fate.confirmed.is_some() || is_kept) && *at_us < fate.submitted_us + SURELY_RETAINED_US
             })

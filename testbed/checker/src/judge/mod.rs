@@ -17,7 +17,8 @@ use crate::verdict::Verdict;
 const REKEYING_US: u64 = 5_000_000;
 
 /// The record must hold every order that the venue was given while it was made, and must end with
-/// every member up, and with time enough for each subscriber to have read everything.
+/// every member up, and with time enough for each subscriber to have read everything. A subscriber whose
+/// node is removed must move to a member.
 pub fn judge(record: &[Entry]) -> Verdict {
     let mut verdict = Verdict::default();
     let notes = Notes::gather(record);
@@ -26,10 +27,7 @@ pub fn judge(record: &[Entry]) -> Verdict {
         verdict.tally.roster_changes += u64::from(matches!(note, Note::Removed(_) | Note::KeyChanged(_)));
     }
     let orders = orders::gather(record, &notes, &mut verdict);
-    let mut readers = readers::follow(record, &notes, &orders, &mut verdict);
-    for reader in readers.by_number.values_mut() {
-        reader.left_us = reader.node.and_then(|node| notes.first(Note::Removed(node)));
-    }
+    let readers = readers::follow(record, &notes, &orders, &mut verdict);
     delivery::check(&notes, &orders, &readers, &mut verdict);
     timing::check(record, &notes, &orders, &readers, &mut verdict);
     distances::check(record, &notes, &orders, &mut verdict);

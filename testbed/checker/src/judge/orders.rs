@@ -121,7 +121,7 @@ pub fn gather(record: &[Entry], notes: &Notes, verdict: &mut Verdict) -> Orders 
         if fate.submitted_us >= settled_us
             && !is_confirmed
             && !fate.is_reuse
-            && !notes.has(Note::Removed(ticket.publisher), ..)
+            && !notes.has(Note::Removed(ticket.publisher), ..=fate.last_step_us)
         {
             verdict.blame(
                 Promise::Recovery,

@@ -17,7 +17,11 @@ pub struct Shown {
     pub ticket: Ticket,
     pub sequence: u64,
     pub node: NodeId,
+    /// Which of the subscriber's connections brought it.
+    connection: u64,
     pub abandoned_us: Option<u64>,
+    /// The connection that brought it also withdrew it, and had brought no `fork` since the order was submitted.
+    pub lacks_proof: bool,
 }
 
 /// One publisher, as one subscriber saw it.
@@ -32,7 +36,8 @@ pub struct Stream {
     pub gaps: Vec<(Range<u64>, u64)>,
     /// Numbers that were passed over with no event.
     pub skipped: Vec<Range<u64>>,
-    pub forks: u64,
+    /// On which connection the last `fork` came, and when.
+    pub last_fork: Option<(u64, u64)>,
 }
 
 impl Stream {
@@ -57,8 +62,8 @@ pub struct Reader {
     pub streams: BTreeMap<NodeId, Stream>,
     /// The last that it was told.
     pub health: Option<Health>,
-    /// When the node at which it ended was removed.
-    pub left_us: Option<u64>,
+    /// It rises whenever a connection begins or ends.
+    connection: u64,
 }
 
 pub struct Readers {
@@ -118,16 +123,27 @@ impl Follower<'_> {
                     self.verdict.tally.resumptions += 1;
                 }
                 reader.steady_since_us = at_us;
+                reader.connection += 1;
             }
             Sight::Disconnected => {
                 self.verdict.tally.resumptions += 1;
                 reader.steady_since_us = u64::MAX;
+                reader.connection += 1;
             }
             Sight::Order { ticket, sequence, instant, repeat } => {
                 self.learn(at_us, ticket, sequence, Some(instant));
                 let node = reader.node.unwrap_or(ticket.publisher);
-                let shown = Shown { at_us, ticket, sequence, node, abandoned_us: None };
-                self.see_order(who, reader.streams.entry(ticket.publisher).or_default(), shown, repeat);
+                let stream = reader.streams.entry(ticket.publisher).or_default();
+                let shown = Shown {
+                    at_us,
+                    ticket,
+                    sequence,
+                    node,
+                    connection: reader.connection,
+                    abandoned_us: None,
+                    lacks_proof: false,
+                };
+                self.see_order(who, stream, shown, repeat);
             }
             Sight::Gap { publisher, from, to } => {
                 if !self.notes.has(Note::ShortRetention, ..) {
@@ -160,7 +176,8 @@ impl Follower<'_> {
                         format_args!("{who} saw node {publisher} abandon orders, with its disk intact");
                     self.verdict.blame(Promise::Accepted, detail);
                 }
-                self.see_abandoned(who, at_us, reader.streams.entry(publisher).or_default(), from..to);
+                let stream = reader.streams.entry(publisher).or_default();
+                self.see_abandoned(who, at_us, reader.connection, stream, from..to);
             }
             Sight::Fork { publisher, equivocated } => {
                 if equivocated || !self.notes.has(Note::DiskLost(publisher), ..=at_us) {
@@ -169,7 +186,7 @@ impl Follower<'_> {
                     self.verdict.blame(Promise::Innocence, detail);
                 }
                 self.verdict.tally.forks += 1;
-                reader.streams.entry(publisher).or_default().forks += 1;
+                reader.streams.entry(publisher).or_default().last_fork = Some((reader.connection, at_us));
             }
             Sight::Health(health) => {
                 // Every connection begins with this.
@@ -218,6 +235,7 @@ impl Follower<'_> {
         &mut self,
         who: std::fmt::Arguments,
         at_us: u64,
+        connection: u64,
         stream: &mut Stream,
         numbers: Range<u64>,
     ) {
@@ -232,6 +250,8 @@ impl Follower<'_> {
             self.verdict.tally.abandoned += 1;
             let fate = self.orders.get(&shown.ticket);
             let since_us = fate.map_or(0, |fate| fate.submitted_us);
+            shown.lacks_proof =
+                shown.connection == connection && stream.last_fork < Some((connection, since_us));
             if !self.notes.has(Note::DiskLost(shown.ticket.publisher), since_us..=at_us) {
                 let detail = format_args!("{who} saw {} abandoned, with no disk lost since", shown.ticket);
                 self.verdict.blame(Promise::Accepted, detail);
@@ -245,7 +265,6 @@ impl Follower<'_> {
         // After two lost disks, a library may go back further than `numbers`, to what an earlier
         // restart passed over. It may never go back over an order that still stands.
         stream.next = resume_at;
-        stream.skipped.retain(|skipped| skipped.start < numbers.start);
         stream.rewound_to = Some(numbers.start);
     }
 }

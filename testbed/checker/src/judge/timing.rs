@@ -39,7 +39,7 @@ pub fn check(record: &[Entry], notes: &Notes, orders: &Orders, readers: &Readers
 
 /// Health describes the present, so no trace of a fault may be left in it at the end.
 fn check_last_health(readers: &Readers, verdict: &mut Verdict) {
-    for (number, reader) in readers.by_number.iter().filter(|(_, reader)| reader.left_us.is_none()) {
+    for (number, reader) in &readers.by_number {
         if let Some(health) =
             reader.health.filter(|&it| it != Health { fairness: it.fairness, ..Health::GOOD })
         {

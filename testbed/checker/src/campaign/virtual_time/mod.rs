@@ -6,12 +6,13 @@ mod revival;
 mod subscriber;
 mod trader;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Mutex;
 
 use evencast_baselines::EstimatorKind;
 use evencast_measure::Variant;
+use evencast_netmodel::Change;
 use evencast_proto::{ID_MEMORY, RoutePolicy};
 use evencast_sim::{Config, News, Simulation, StandIn};
 use evencast_types::{NodeId, Roster};
@@ -33,7 +34,13 @@ use trader::Trader;
 const STEP_MS: u64 = 5;
 const LOAD_UNTIL_MS: u64 = CALM_FROM_MS + 2_000;
 const SETTLED_MS: u64 = CALM_FROM_MS + 20_000;
-const END_MS: u64 = SETTLED_MS + 5_000;
+const LAST_ORDERS_MS: u64 = 5_000;
+/// What a node with a new disk may need on top, to survey its peers with the product's estimator.
+const SURVEY_MS: u64 = 60_000;
+/// A node has a second to say that it is cut off, and its subscribers a step to hear of it.
+const ISOLATION_MS: u64 = 1_000 + 2 * STEP_MS;
+/// Open bug 14.1: a node does not count silence for so long after its start.
+const GREETING_MS: u64 = 1_200;
 const PAST_RETENTION_MS: u64 = ID_MEMORY.as_millis() as u64 + 10_000;
 /// Subscribers that carry their cursors from node to node.
 const ROAMERS: usize = 2;
@@ -64,6 +71,8 @@ pub struct Setup {
     pub has_relays: bool,
     /// In each round the nodes also restart one at a time, between two starts of a publisher whose clock goes back.
     pub is_rolling: bool,
+    /// Nodes use the product's estimator, so one that loses its disk takes no order until it has surveyed again.
+    pub has_surveys: bool,
     /// Each of the busiest publishers has posts in this many metros, which fail too.
     pub posts: u8,
     /// So many rounds come before the last. With any, logs keep the least that they may.
@@ -106,7 +115,7 @@ pub fn faults(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Cue>> {
 pub fn run(seed: u64, setup: &Setup) -> anyhow::Result<Vec<Entry>> {
     let mut run = Run::new(seed, setup)?;
     let origin_ns = run.simulation.now_ns();
-    for now_ms in (0..=run.round_ms + END_MS).step_by(STEP_MS as usize) {
+    for now_ms in (0..=run.settled_ms + LAST_ORDERS_MS).step_by(STEP_MS as usize) {
         let now_ns = origin_ns + now_ms * 1_000_000;
         if let Some(cues) = run.revival.as_mut().and_then(|it| it.watch(&mut run.simulation, now_ms, now_ns))
         {
@@ -146,11 +155,15 @@ struct Run {
     rate_per_s: f64,
     /// When the last round of faults begins.
     round_ms: u64,
+    /// From here on every order must be confirmed.
+    settled_ms: u64,
     workload: Workload,
     cues: VecDeque<Cue>,
     revival: Option<Revival>,
     registrar: Registrar,
     courier: Courier,
+    /// When each node was last started again.
+    started_ms: BTreeMap<NodeId, u64>,
     traders: Vec<Trader>,
     subscribers: Vec<Subscriber>,
     /// So many of those keep to one node.
@@ -192,8 +205,8 @@ impl Run {
         plan::weave_posts(&mut cues, &venue, rounds);
         // A wiped node has to survey again, which with the production estimator would keep it from
         // publishing for most of so short a run.
-        let mut config =
-            Config { estimator: EstimatorKind::DirectPing, keeps_records: true, ..Config::new(&venue) };
+        let estimator = if setup.has_surveys { EstimatorKind::Anchor } else { EstimatorKind::DirectPing };
+        let mut config = Config { estimator, keeps_records: true, ..Config::new(&venue) };
         if setup.has_relays {
             config.route = RoutePolicy::Relayed;
         }
@@ -223,7 +236,10 @@ impl Run {
             |(home, number): (Option<_>, _)| (Subscriber::new(number, home.unwrap_or(nodes[0])), home);
         let restarters = homes.into_iter().zip(FIRST_RESTARTER..).map(restarter).collect();
         let mut simulation = Simulation::new(venue, coalition, config);
-        anyhow::ensure!(simulation.warm_up(60, |_, _| ()).all_fair_s.is_some(), "seed {seed} never started");
+        anyhow::ensure!(
+            simulation.warm_up(if setup.has_surveys { 300 } else { 60 }, |_, _| ()).all_fair_s.is_some(),
+            "seed {seed} never started"
+        );
 
         let homes = nodes.iter().chain(&nodes[..ROAMERS]);
         Ok(Self {
@@ -236,12 +252,14 @@ impl Run {
             revival,
             registrar: Registrar::new(Roster::clone(simulation.roster())),
             courier: Courier::new(seed),
+            started_ms: BTreeMap::new(),
             log,
             simulation,
             rng,
             nodes,
             rate_per_s,
             round_ms,
+            settled_ms: round_ms + SETTLED_MS + if setup.has_surveys { SURVEY_MS } else { 0 },
             cues: cues.into(),
         })
     }
@@ -276,7 +294,11 @@ impl Run {
                 if let Action::Restart { node, disk: Disk::Wiped | Disk::RolledBack { .. } } = action {
                     self.courier.handle_lost_disk(self.log.now_ms, &mut self.simulation, node);
                 }
+                if let Action::Restart { node, .. } = action {
+                    self.started_ms.insert(node, self.log.now_ms);
+                }
                 self.simulation.apply(&action);
+                self.note_isolation(&action);
             }
             Move::Roster(node, change) => {
                 let (roster, secret) = self.registrar.apply(node, change);
@@ -285,6 +307,34 @@ impl Run {
             }
             Move::BackUp(_) => {}
             Move::Say(note) => self.log.add(Fact::Note(note)),
+        }
+    }
+
+    /// Holds to CutOff every running node that a partition leaves alone for long enough, in the midst of other faults.
+    fn note_isolation(&mut self, action: &Action) {
+        let Action::Network(Change::Partition { side, .. }) = action else { return };
+        let now_ms = self.log.now_ms;
+        // A revival draws its faults as it goes.
+        if self.revival.is_some() && now_ms < REVIVAL_MS {
+            return;
+        }
+        let is_inside = |node: NodeId| side.contains(&node.into());
+        for &node in &self.nodes {
+            let is_alone = self.simulation.nodes().all(|it| it == node || is_inside(it) != is_inside(node));
+            let mut coming = self.cues.iter().take_while(|cue| cue.at_ms <= now_ms + ISOLATION_MS);
+            let is_cut_short = coming.any(|cue| match cue.what {
+                Move::Do(Action::Network(Change::Partition { .. } | Change::Heal)) => true,
+                Move::Do(Action::Kill(it) | Action::Pause(it) | Action::Restart { node: it, .. }) => {
+                    it == node
+                }
+                // The plan notes this one itself.
+                Move::Say(Note::Isolated(it)) => it == node,
+                _ => false,
+            });
+            let is_greeting = self.started_ms.get(&node).is_some_and(|&it| now_ms < it + GREETING_MS);
+            if is_alone && !is_cut_short && !is_greeting && self.simulation.is_running(node) {
+                self.log.add(Fact::Note(Note::Isolated(node)));
+            }
         }
     }
 
@@ -318,15 +368,11 @@ impl Run {
                 }
             }
         }
-        if now_ms == self.round_ms + SETTLED_MS {
+        if now_ms == self.settled_ms {
             self.log.add(Fact::Note(Note::Settled));
             self.nodes.retain(|&node| self.simulation.roster().member(node).is_some());
-            let visitors = self
-                .subscribers
-                .iter_mut()
-                .skip(self.homes)
-                .chain(self.restarters.iter_mut().map(|it| &mut it.0));
-            visitors.filter(|it| !self.nodes.contains(&it.node)).for_each(|it| it.move_to(self.nodes[0]));
+            let all = self.subscribers.iter_mut().chain(self.restarters.iter_mut().map(|it| &mut it.0));
+            all.filter(|it| !self.nodes.contains(&it.node)).for_each(|it| it.move_to(self.nodes[0]));
             for &node in &self.nodes {
                 self.traders[node.index()].submit(self.workload.draw_for(node), now_ms);
                 self.subscribers.push(Subscriber::new(self.subscribers.len() as u32, node));
