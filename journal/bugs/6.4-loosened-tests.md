@@ -7,6 +7,7 @@
 ## Restored
 | Id | Now |
 |---|---|
+| E38, in part | A pair with no read is a fault in every trial of real routers. It was one already, but not in a trial in which some member had no start |
 | E32 | False alarms may add a tenth to the probes, as at first |
 
 ## Partly restored
@@ -34,7 +35,7 @@
 | E31 | Three venues are still missing from `closed_holes_stay_closed` | Not known |
 | E33 | Some defences are shown to matter only with others off | None |
 | E35 | No test has nine tenths of a city withholding | 5.10 |
-| E38, E40 | The judge of real routers takes a pair's tenth percentile, skips a pair with no read, and forgives an unvouched last link | 5.8 |
+| E38, E40 | The judge of real routers takes a pair's tenth percentile, and forgives an unvouched last link | 5.8 |
 | E42, E45 | The limit of 100 probes a second is held only on `clean`. The test of seven cities ignores the load that its name speaks of | 5.12 |
 | E43 | A credit may be 10 ms too high, and two routed blocks are expected to fool the survey | 5.7 |
 | E46 | The simulator's head start is held at p90 | 5.13 |
@@ -49,10 +50,31 @@ A publisher restarts while its uplink holds an outward queue of 30 ms, and the q
 ## Tests that changed since 0.3.0's commit
 | Test | Verdict |
 |---|---|
-| `the_venue_takes_its_capacity_and_little_more` | **Weaker.** One seed had to hold, and now 9 of 25 must. The product is no worse: of 100 simulated seeds, 62 held before the change and 61 after, so the old seed held by luck. The other 16 could do anything, so the age is now held on every seed, and the refusals of all 25 together to 2% at the capacity and 5% past it. The 1% on every run is not restored |
+| `the_venue_takes_its_capacity_and_little_more` | **Weaker.** One seed had to hold, and now 9 of 25 must. The product is no worse: of 100 simulated seeds, 62 held before the change and 61 after, so the old seed held by luck. The other 16 could do anything, so the age is now held on every seed, and the refusals of all 25 together to 2% at the capacity and 5% past it. The limits on every run are now held by `the_venue_takes_its_capacity_on_every_run`, which is expected to fail. Of 25 simulated seeds, 11 refused 1% or more at the capacity of 160 orders/s, and the worst 3.6%. One still did at 150 and at 140, and none at 130, so no one rate is the edge of every seed |
 | `the_surveys_of_seven_cities_fit_the_limits_of_their_core` | It runs without a defence, but its twin keeps the defence and fails on any miss but `steep` lateness. Together, over eight dice, they are stricter in all but that lateness, which is [5.14](5.14-steep-members.md). It is now judged 4 s after `fair`, and not at once. Judged at once, it passed too |
 | The fuzzer of the log | **Weaker.** Any unreadable record ends its replay, and passes |
-| `nothing_is_sent_to_another_node_at_the_same_address` | **Weaker**, slightly. It no longer sees the order that is in doubt end as unknown |
+| `nothing_is_sent_to_another_node_at_the_same_address` | It no longer saw the order that is in doubt end as unknown. **Restored** by `an_order_in_doubt_ends_as_unknown_if_another_node_takes_the_address` |
 | The Python client's `take` | It passed over every repeat. It now does so only where a disk is lost |
 | The test of a signature's table | As strict about the arithmetic. It no longer goes through the shared memo, which every other test of signatures does |
 | The store's tests of damage and format, the cursors' tests, the test of a dropped member, the member that lacks a roster, the key's mode, and the holes that are listed | As strict, or stricter |
+
+## Tests that changed from 66cc63e to 82b66d5
+A model that wrote none of these changes read them.
+
+| Test | Verdict |
+|---|---|
+| Two of Python's tests of `evencast publish` | **They follow a change of behaviour.** Their piped input now ends its last line, since the command refuses a last line with no end ([3.6](3.6-exit-1-for-a-published-order.md)). A new test holds that refusal. A program that pipes in such a line worked on 0.2.0, and now fails |
+| `a_spaced_order_is_not_taken_on_while_a_backlog_is_leaving` | As strict. The wait has moved from `submit` to its caller, and an order's timeout is now held too |
+| The tests of a stepped clock, in both libraries | Stricter. The step must be followed after one question, where it had two minutes |
+| `what_lay_in_the_socket_is_not_fresh` | Deleted with its mechanism. The tests of a backlog and of a slow link hold the promise |
+| The test of a node that may lack rosters | Stricter. It now plays three starts, in one of which the node must not wait |
+| `a_publisher_whose_opening_is_refused_stops_taking_orders_and_goes_back_at_its_next_start` | As strict. Its publisher is now cut off, since it no longer opens while it hears others, and a new test holds that |
+| `the_signers_enact_only_a_rotation_that_the_member_has_asked_for` | As strict, of a new rule for venues of 0.2.0. The old rule still holds in a signed founding, where the fixtures of evidence test it |
+| The store's tests of a lost or damaged checkpoint | As strict. They delete the new spare, so they reach the same code, and a new test damages each copy in turn |
+| The store's model, and the core's stand-in for it | As strict. They follow the log in keeping a rewind and in leaving out strays |
+| The two expected failures of 2.9 and 4.1 | Stricter, since they now must pass. The rest of 4.1 has a new expected failure |
+| The script of 5.4 | It shapes a later link, since the host's own is now measured. It shows only what is still open |
+| The script of 7.6 | Its slow nodes take 240 ms a read, where they took 60. It shows only what is still open, and a new test of the throttle holds the rest |
+| The script of 2.18 | **Weaker.** It had real daemons and 30 s of absence. Two tests in virtual time replace it, with 8 and 16 s. The case of 30 s is an expected failure that runs only if it is asked for, since it takes gigabytes |
+| The test of published signatures | As strict. It builds a table of its own, and still goes through `verify` |
+| The test of `venue export`, the rehearsal's dice, and the fuzzer of connections | As strict |

@@ -123,7 +123,8 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         let idle = honest.iter().filter(|id| !publishers.contains(id));
         let names: String = idle.map(|&id| format!(" {}", world.plan[world.members[id].host].name)).collect();
         faults.insert(0, format!("no start in {START_LIMIT:?}{names}"));
-    } else if pairs.len() < honest.len() * (world.members.len() - 1) {
+    }
+    if pairs.len() < publishers.len() * (world.members.len() - 1) {
         faults.insert(0, "some members read nothing from some publishers".into());
     }
     drop(daemons);

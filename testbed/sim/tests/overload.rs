@@ -9,6 +9,7 @@ const NODES: usize = 30;
 const SLOWDOWN: u32 = 150;
 /// In orders a second. The first test holds it to its definition.
 const CAPACITY: f64 = 160.0;
+const RUNS: u64 = 25;
 
 /// Its length in seconds, its load as a multiple of the capacity, and any event.
 type Phase = (f64, f64, &'static str);
@@ -68,21 +69,32 @@ fn assert_recovers_from(load: f64, event: &'static str) {
     assert!(before > 0.99 && after >= 0.95 * before);
 }
 
+/// The orders refused for each one taken, at the capacity and a fifth past it.
+fn refusals(run: u64) -> [f64; 2] {
+    let report = play(&[(5.0, 1.0, ""), (5.0, 1.2, "")], (100, SLOWDOWN), |options| options.seed += run);
+    assert!(age_ms(&report.phases[0]).0 < 100.0, "run {run}");
+    [0, 1].map(|phase| report.phases[phase].refused as f64 / report.phases[phase].orders as f64)
+}
+
+fn is_within_limits([at, past]: [f64; 2]) -> bool {
+    at < 0.01 && past > 0.05
+}
+
+#[test]
+#[should_panic(expected = "open bug 6.4")]
+fn the_venue_takes_its_capacity_on_every_run() {
+    assert!((0..RUNS).map(refusals).all(is_within_limits), "open bug 6.4");
+}
+
 /// At its capacity the venue is on an edge, where about half of all seeds keep to the limits on refusals. One seed would
 /// be a toss. The totals bound the seeds that miss.
 #[test]
 fn the_venue_takes_its_capacity_and_little_more() {
-    const RUNS: u64 = 25;
-    let refusals = |run: u64| {
-        let report = play(&[(5.0, 1.0, ""), (5.0, 1.2, "")], (100, SLOWDOWN), |options| options.seed += run);
-        assert!(age_ms(&report.phases[0]).0 < 100.0, "run {run}");
-        [0, 1].map(|phase| report.phases[phase].refused as f64 / report.phases[phase].orders as f64)
-    };
     let shares: Vec<_> = std::thread::scope(|scope| {
         let runs: Vec<_> = (0..RUNS).map(|run| scope.spawn(move || refusals(run))).collect();
         runs.into_iter().map(|run| run.join().unwrap()).collect()
     });
-    let held = shares.iter().filter(|&&[at, past]| at < 0.01 && past > 0.05).count() as u64;
+    let held = shares.iter().filter(|&&it| is_within_limits(it)).count() as u64;
     assert!(3 * held > RUNS, "{held} of {RUNS} runs held");
     let [at, past] = [0, 1].map(|phase| shares.iter().map(|it| it[phase]).sum::<f64>() / RUNS as f64);
     assert!(at < 0.02 && past > 0.05, "{shares:?}");

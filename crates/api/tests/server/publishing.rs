@@ -180,6 +180,20 @@ async fn nothing_is_sent_to_another_node_at_the_same_address_while_an_order_is_i
 }
 
 #[tokio::test]
+async fn an_order_in_doubt_ends_as_unknown_if_another_node_takes_the_address() {
+    let mut rig = Rig::unix();
+    rig.core().confirms = false;
+    let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
+    let mut sent = publisher.submit(order(1).with_timeout(Duration::from_secs(10))).await;
+    sent.accepted().await.unwrap();
+
+    rig.settings.node = NodeId(99);
+    rig.restart();
+    assert_eq!(sent.confirmed().await, Err(PublishError::Unknown { id: OrderId(1), last_refusal: None }));
+    assert_eq!(rig.core().submissions, 1);
+}
+
+#[tokio::test]
 async fn one_id_submitted_twice_at_once_is_one_order() {
     let rig = Rig::unix();
     let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
