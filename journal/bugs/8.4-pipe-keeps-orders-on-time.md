@@ -24,3 +24,7 @@ holds 64 KiB, or about 300 orders. It does not look whether the reader has taken
 It is mended in part. An order that goes behind a line which has been unread for 5 ms is `late`, which leaves 1 of the script's 20 orders. That one
 goes into an empty pipe, and a writer can neither see whether its reader is busy nor change a line that it has written. The script stays, for that
 part.
+
+One way to see the reader was tried: write the line's first byte, wait up to 5 ms for it to be taken, and judge the order only then. The script passed, with 0 of 20. But a line was no longer
+written in one piece, so with two commands on one pipe, 414 of 2,006 lines came mixed up, against none before. A container's processes share such a pipe, and a garbled order is worse than a
+stale flag, so it was dropped. Taking a stale line back out of the pipe would reorder the other writer's lines in the same way.
