@@ -18,4 +18,7 @@ which root edits these files, is not affected.
 `replace` in crates/config/src/file.rs sets the owner and the group in one `fchown`, and passes over its failure. A user may not give a file away, so
 the group is not set either, although that alone would be allowed.
 
-`tests/open_bugs/operator_finds/edit-by-an-operator-locks-the-node-out.py` shows it.
+## The fix
+
+The group and the owner are set one at a time. If the file is not for all to read, and the group that reads it cannot be kept, the edit fails and changes nothing.
+`crates/config/tests/owners.rs` shows it, when it runs as root.

@@ -166,16 +166,25 @@ pub fn replace(path: &Path, text: &str) -> Result<(), FileError> {
         let old = fs::metadata(&target).ok();
         file.as_file()
             .set_permissions(old.as_ref().map_or(Permissions::from_mode(0o644), Metadata::permissions))?;
-        if let Some(old) = old {
-            // Root's edit must leave the file readable by the node's user. Others may not be allowed to.
-            drop(fchown(&file, Some(old.uid()), Some(old.gid())));
-        }
+        old.map_or(Ok(()), |old| keep_readers(file.as_file(), &old))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(&target)?;
         sync_directory_of(&target)
     };
     write().map_err(|error| FileError::new(path, error))
+}
+
+/// An edit must leave the file readable by the node's user. Only root may give a file away, and only a member may give
+/// it to a group.
+fn keep_readers(new: &File, old: &Metadata) -> io::Result<()> {
+    let has_group = fchown(new, None, Some(old.gid())).is_ok();
+    let has_owner = fchown(new, Some(old.uid()), None).is_ok();
+    let [group_reads, all_read] = [0o040, 0o004].map(|bit| old.mode() & bit != 0);
+    if all_read || if group_reads { has_group } else { has_owner } {
+        return Ok(());
+    }
+    Err(io::Error::other("left unchanged: this user cannot keep its owner and group, so run this as root"))
 }
 
 pub(crate) fn directory_of(path: &Path) -> &Path {

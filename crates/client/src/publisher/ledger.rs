@@ -252,7 +252,8 @@ impl Ledger {
 
     fn handle_refusal(&mut self, now: Instant, id: OrderId, told: Refusal) {
         use Refusal::{
-            CatchingUp, CutOff, Expired, IdReused, OldId, OutOfTurn, Overloaded, Surveying, TooLarge,
+            CatchingUp, CutOff, Expired, IdReused, OldId, OutOfTurn, OverRate, Overloaded, Surveying,
+            TooLarge,
         };
         let cause = *self.run.ended_by.get_or_insert(told);
         let Some(&turn) = self.turns.get(&id) else { return };
@@ -269,6 +270,8 @@ impl Ledger {
             OldId => true,
             Expired => entry.take_by() <= now,
             CatchingUp | Surveying | CutOff | Overloaded if self.is_patient => false,
+            // Spaced orders bunch in the socket while the node or the link stalls.
+            OverRate if self.is_patient && !entry.submission.spacing.is_zero() => false,
             // These speak of the node just now, which may not even remember an earlier attempt yet.
             _ => !entry.is_in_doubt,
         };

@@ -203,3 +203,15 @@ fn a_spaced_order_with_too_little_time_left_for_an_answer_is_not_sent() {
     desk.pass(SECOND / 10);
     assert_eq!(stale.try_recv(), Ok(Err(PublishError::NotSent)));
 }
+
+#[test]
+fn a_patient_publisher_sends_a_spaced_order_again_that_was_over_the_rate() {
+    for (spacing, again) in [(SECOND / 100, 1), (Duration::ZERO, 0)] {
+        let mut desk = Desk::new(true);
+        desk.add(Submission::new("buy").with_id(OrderId(0)).with_spacing(spacing), Duration::ZERO);
+        desk.sent();
+        desk.refuse(0, Refusal::OverRate);
+        desk.pass(SECOND / 10);
+        assert_eq!(desk.sent().len(), again);
+    }
+}
