@@ -13,8 +13,6 @@ A node restarts, its opening reaches only one peer, and it loses its disk. At th
 `abandoned`, and then a `gap` over the 262,144 numbers before it. They had every order there, and nothing is missing. A node of 0.2.0 tells
 them no gap, and nor does today's library get one.
 
-The script is `tests/open_bugs/client_finds/old-client-gets-a-false-gap.py`.
-
 ## The cause
 
 `abandon` in crates/api/src/feed.rs, from the fix of 3.1, sends the gap on the ground that a client which remembers the jump subscribes
@@ -27,5 +25,8 @@ A subscription remembers where its subscriber stood at each restart that it has 
 epoch builds, the lost epoch passed over nothing that stands again, and no gap is sent.
 `a_lost_epoch_is_a_gap_only_if_it_passed_over_orders_that_stand_again` in crates/api/tests/server/feed.rs shows it.
 
-A client of 0.2.0 that reconnects between the lost restart and the abandonment still gets the gap, because its positions look like bare
-ones, which may really have missed orders. The script now shows that case.
+That left a client that reconnects between the lost restart and the abandonment. The API's thread now notes each publisher's last 16 restarts, including lost ones, and a new subscription
+learns from them which ones led to its positions. `a_node_that_saw_a_lost_epoch_begin_tells_bare_positions_in_it_no_false_gap` in crates/api/tests/server shows it.
+
+A node that never saw the lost restart, or has itself restarted since, still tells the gap. The client's positions are then the same as those of one that has really missed orders (see 3.1), so
+the node errs towards telling. The test after that one shows it.

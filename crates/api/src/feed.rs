@@ -9,6 +9,8 @@ use evencast_proto::store::{Record, Refused};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::restarts::Restarts;
+
 /// The node's side of one subscription. The client's [`Cursor`](evencast_client::Cursor) reaches the
 /// same positions from the events alone.
 #[derive(Clone, Debug, Default)]
@@ -25,6 +27,13 @@ pub struct Feed {
 impl Feed {
     pub fn new(positions: Positions) -> Self {
         Self { next: positions.into_iter().collect(), ..Self::default() }
+    }
+
+    /// For a subscriber that an earlier feed has led to its positions.
+    pub(crate) fn recall_restarts(&mut self, restarts: &Restarts) {
+        let way =
+            |(&id, &next): (&NodeId, &u64)| (id, Vec::from_iter(restarts.on_the_way_to(id, Sequence(next))));
+        self.jumped_from = self.next.iter().map(way).filter(|(_, starts)| !starts.is_empty()).collect();
     }
 
     pub fn position(&self, publisher: NodeId) -> u64 {

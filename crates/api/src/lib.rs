@@ -16,6 +16,7 @@ mod link;
 mod mail;
 mod old_orders;
 mod pages;
+mod restarts;
 mod room;
 mod server;
 mod settings;

@@ -10,6 +10,8 @@ use evencast_sys::host::clock;
 use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
+use crate::restarts::Restarts;
+
 /// Random arrivals leave a pause of this many mean pauses about once in nine million.
 const USUAL_PAUSES: u32 = 16;
 const SHORTEST_SILENCE: Duration = Duration::from_secs(1);
@@ -24,6 +26,7 @@ pub struct Listener {
     tail: Tail,
     records: Vec<Record>,
     pub habits: Habits,
+    pub restarts: Restarts,
 }
 
 impl Listener {
@@ -33,7 +36,7 @@ impl Listener {
             log.last(*publisher).is_some_and(|it| it.header().count > 0)
         };
         ends.into_iter().filter(has_orders).for_each(|(publisher, end)| habits.skip_to(publisher, end, now));
-        Self { log, tail, records: Vec::new(), habits }
+        Self { log, tail, records: Vec::new(), habits, restarts: Restarts::default() }
     }
 
     pub fn listen(&mut self, now: Instant, is_tick: bool) {
@@ -48,10 +51,12 @@ impl Listener {
             }
             let wall = clock::wall();
             for record in self.records.drain(..) {
-                if let Record::Batch { batch, arrived, .. } = record
-                    && let header = batch.header()
-                    && header.count > 0
-                {
+                let Record::Batch { batch, arrived, .. } = record else { continue };
+                let header = batch.header();
+                if header.is_opening() {
+                    self.restarts.handle_opening(header);
+                }
+                if header.count > 0 {
                     // It was appended since the last tick, whatever the clock has done.
                     let heard = now.checked_sub((wall - arrived).min(crate::server::TICK)).unwrap_or(now);
                     self.habits.hear(header.publisher, header.end(), heard);

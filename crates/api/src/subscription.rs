@@ -54,6 +54,7 @@ impl Subscription {
             }
         };
         let mut feed = Feed::new(cursor.clone());
+        feed.recall_restarts(&context.silences.restarts);
         let mut holders = Holders::at(&cursor, context);
         wire.send(&Message::Subscribed { cursor: cursor.clone() });
         // No batch follows an equivocation, so no cursor can say whether the subscriber has heard of it.

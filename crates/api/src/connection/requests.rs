@@ -270,6 +270,7 @@ impl Connection {
 
     pub(super) fn open_subscription(&mut self, context: &mut Context) {
         if let Some(from) = self.wanted_start.take_if(|_| !context.may_lack_rosters) {
+            context.silences.listen(context.now, true);
             self.subscription = Some(Subscription::open(from, context, &mut self.wire));
             context.subscribers_changed = true;
         }

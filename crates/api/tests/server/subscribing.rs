@@ -292,6 +292,36 @@ async fn only_bare_positions_get_a_gap_where_orders_may_have_been_revived() {
     }
 }
 
+/// Whether bare positions in a lost epoch, which passed over nothing, are told a gap.
+async fn is_told_a_false_gap(has_seen_the_lost_epoch: bool, resumes_before_the_loss: bool) -> bool {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+    rig.append(handed_over(chain.open(100, [1], b"x")));
+    if has_seen_the_lost_epoch {
+        rig.append(handed_over(chain.clone().open(5_000_000, [2], b"x")));
+    }
+    let mut survivor = Some(handed_over(chain.open(9_000_000, [3], b"x")));
+    survivor.take_if(|_| !resumes_before_the_loss).into_iter().for_each(|it| rig.append(it));
+    let mut subscriber = subscribe(&rig, Start::At(Positions::from([(NodeId(1), 5_000_001)]).into())).await;
+    survivor.into_iter().for_each(|it| rig.append(it));
+    next_where(&mut subscriber, |event| match event {
+        Event::Gap { .. } => Some(true),
+        Event::Order(_) => Some(false),
+        _ => None,
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_node_that_saw_a_lost_epoch_begin_tells_bare_positions_in_it_no_false_gap() {
+    assert!(!is_told_a_false_gap(true, true).await && !is_told_a_false_gap(true, false).await);
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug 8.24")]
+async fn nor_does_a_node_that_never_saw_it() {
+    assert!(!is_told_a_false_gap(false, false).await, "open bug 8.24");
+}
+
 #[tokio::test]
 async fn a_gap_does_not_hide_an_abandonment() {
     for has_followed_a_lost_epoch in [false, true] {
