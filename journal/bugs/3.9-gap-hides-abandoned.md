@@ -16,18 +16,20 @@ Only the opening itself told of an abandonment, and retention took it.
 A log keeps the last 64 jumps of each chain in its checkpoint. Before a gap, the feed asks whether one of them strands the subscriber's position, and
 tells `abandoned` first.
 
-A node that was itself away holds the strays and never saw the opening. Its peers name the jump when they say that the hole is past retention. If over
-half of the random poll name the same one, the node writes it in a word, and its log keeps it like any other.
+A node that was itself away, or has a new disk, never saw the opening. When its peers say that a hole is past retention, they name every jump that they know past
+its head. It writes each one that over half of the random poll name into a word, and its log keeps it like any other.
 
-## Options, the cost, and what is left
+At first they named only a jump over the asker's own head. A subscriber that had seen the stray elsewhere was then not told, and new disks soon outvoted the nodes
+that knew ([11.8](11.8-new-disks-outvote-a-jump.md)).
+
+## Options, and the cost
 
 A proof of a fork would not do, since it is recorded before the witnesses consent. A third of the poll would not do either: with 15% colluders, 4 of
 12 are false 9% of the time (computed), and could have confirmed orders abandoned.
 
-A word and the answer to a fetch each grow by 16 bytes.
+A word grows by 16 bytes. An answer that tells of retention grows by 16 bytes for each jump, so by about 1 KiB at most, and a gap takes one more word for each.
 
-A node knows nothing of a jump in a gap of its own, unless it lay over its own head. Nor does it know of those that release 0.2.0 retired. A
-subscriber that moves to such a node gets only the gap. `a_node_learns_of_a_jump_in_its_own_gap` shows that, and is expected to fail.
+No node can know of the jumps that release 0.2.0 retired, or of more than a publisher's last 64.
 
 ## Tests
 

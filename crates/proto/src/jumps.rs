@@ -9,7 +9,7 @@ use crate::store::Record;
 pub use crate::wire::Jump;
 
 /// For each publisher. Each of its starts makes one.
-const JUMPS_KEPT: usize = 64;
+pub(crate) const JUMPS_KEPT: usize = 64;
 
 impl Jump {
     /// Whether whoever has read up to `position` has read orders that were given up.
@@ -36,6 +36,10 @@ impl Jumps {
             }
             _ => {}
         }
+    }
+
+    pub fn of(&self, publisher: NodeId) -> Vec<Jump> {
+        self.0.get(&publisher).into_iter().flatten().copied().collect()
     }
 
     pub fn over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {

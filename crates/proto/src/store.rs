@@ -151,8 +151,13 @@ pub trait Store: Send {
     /// batch that peers do have, or else to the hole's start.
     fn give_up(&mut self, hole: Hole, rest: Option<Place>);
 
-    /// The jump in `publisher`'s chain that strands `position`. The latest jumps are kept past retention.
-    fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump>;
+    /// The latest jumps in `publisher`'s chain, in order. They are kept past retention.
+    fn jumps(&self, publisher: NodeId) -> Vec<Jump>;
+
+    /// The one that strands `position`.
+    fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
+        self.jumps(publisher).into_iter().rfind(|jump| jump.strands(position))
+    }
 
     /// The last batch of `publisher`'s chain.
     fn last(&self, publisher: NodeId) -> Option<Batch>;

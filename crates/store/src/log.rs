@@ -241,8 +241,8 @@ impl Store for Log {
         self.shared().change_damage(&mut self.shared().state.lock(), |damage| damage.give_up(hole, rest));
     }
 
-    fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
-        self.reader.jump_over(publisher, position)
+    fn jumps(&self, publisher: NodeId) -> Vec<Jump> {
+        self.reader.shared.state.lock().index.jumps.of(publisher)
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

@@ -306,10 +306,10 @@ impl Store for Disk {
     }
 
     /// A disk that keeps no records knows of none.
-    fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
+    fn jumps(&self, publisher: NodeId) -> Vec<Jump> {
         let mut jumps = Jumps::default();
         self.records().iter().for_each(|record| jumps.apply(record));
-        jumps.over(publisher, position)
+        jumps.of(publisher)
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

@@ -141,6 +141,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 self.server.handle_fetch(now, &mut self.context, &self.streams, asker, fetch, way);
             }
             Frame::Fetched { fetched } => self.repair.handle_fetched(now, from, fetched),
+            Frame::Jumps { publisher, after, jumps } => {
+                self.repair.handle_jumps(from, publisher, after, jumps)
+            }
             Frame::Ping { ping } => {
                 self.neighbours.name_due(now, &mut self.streams);
                 answer_ping(now, &mut self.context, &self.streams, from, ping, self.locality.name());

@@ -34,7 +34,7 @@ use crate::crypto::Suite;
 use crate::repair::neighbours::Neighbours;
 use crate::store::Store;
 use crate::stream::Streams;
-use crate::wire::{Closing, Fetched, Head};
+use crate::wire::{Closing, Fetched, Head, Jump};
 
 pub(crate) use claims::Grounds;
 use claims::Trust;
@@ -187,6 +187,12 @@ impl Repair {
         }
     }
 
+    pub fn handle_jumps(&mut self, from: NodeId, publisher: NodeId, after: Sequence, jumps: Vec<Jump>) {
+        if let Some(want) = self.wants.get_mut(&publisher) {
+            want.retention.handle_jumps(from, after, jumps);
+        }
+    }
+
     fn next_want(&self) -> Instant {
         self.timers.peek().map_or(Instant::NEVER, |Reverse((due, _))| *due)
     }
@@ -248,7 +254,7 @@ impl Repair {
                 })
         };
         if waiting_after.is_some_and(&mut is_gone) {
-            streams.skip_hole::<S>(now, context, publisher, want.retention.missed_jump());
+            streams.skip_hole::<S>(now, context, publisher, want.retention.missed_jumps());
             want.start_afresh();
         } else {
             while streams.frontier(publisher).is_some_and(&mut is_gone) {

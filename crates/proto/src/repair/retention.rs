@@ -2,6 +2,7 @@
 //! gap, so it takes most of a random draw. Even then, the publisher and its witnesses are asked, and any of them that
 //! holds some of the hole is tried first.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::confirm::jury::witnesses_of;
 use crate::context::{Context, quorum};
+use crate::jumps::JUMPS_KEPT;
 use crate::wire::{Fetch, Fetched, Frame, Jump};
 
 const POLL_SIZE: usize = 12;
@@ -30,6 +32,8 @@ struct Poll {
     members: u32,
     /// Each with its last answer. A peer whose disk is slow tells of its retention only in a later one.
     drawn: Vec<(NodeId, Option<Fetched>)>,
+    /// The jumps past `after` that each has named.
+    jumps: BTreeMap<NodeId, Vec<Jump>>,
     /// Where retention begins at the publisher, if it no longer has the hole either.
     publishers_floor: Option<Sequence>,
     /// How often this hole has been asked about, and when that is due again.
@@ -144,9 +148,14 @@ impl Retention {
             return;
         }
         let calls = last.map_or(0, |poll| poll.calls) + 1;
-        let (drawn, publishers_floor) = match last.filter(|it| it.members == members && !it.is_spent()) {
-            Some(poll) => (poll.drawn.clone(), poll.publishers_floor),
-            None => (context.sample(POLL_SIZE).into_iter().map(|peer| (peer, None)).collect(), None),
+        let (drawn, jumps, publishers_floor) = match last.filter(|it| it.members == members && !it.is_spent())
+        {
+            Some(poll) => (poll.drawn.clone(), poll.jumps.clone(), poll.publishers_floor),
+            None => (
+                context.sample(POLL_SIZE).into_iter().map(|peer| (peer, None)).collect(),
+                BTreeMap::new(),
+                None,
+            ),
         };
         let peers = || drawn.iter().map(|&(peer, _)| peer);
         // A node that has just started reaches too few, and a poll that must fail would hold up the next.
@@ -161,6 +170,7 @@ impl Retention {
             after: fetch.after,
             members,
             drawn,
+            jumps,
             publishers_floor,
             calls,
             until: now + POLL_LIFE,
@@ -181,11 +191,27 @@ impl Retention {
         }
     }
 
-    /// The jump over this node's head, if most of the poll name it. The head is then of orders that were given up.
-    pub fn missed_jump(&self) -> Option<Jump> {
-        let poll = self.poll.as_ref()?;
-        let jumps = || poll.answers().map(|answer| answer.jump).filter(|jump| jump.strands(poll.after));
-        jumps().find(|jump| 2 * jumps().filter(|it| it == jump).count() > poll.drawn.len())
+    pub fn handle_jumps(&mut self, from: NodeId, after: Sequence, mut jumps: Vec<Jump>) {
+        if let Some(poll) = self
+            .poll
+            .as_mut()
+            .filter(|it| it.after == after && it.drawn.iter().any(|&(peer, _)| peer == from))
+        {
+            jumps.truncate(JUMPS_KEPT);
+            jumps.retain(|jump| after < jump.to && jump.from < jump.to);
+            jumps.sort_unstable_by_key(|jump| jump.to);
+            jumps.dedup_by_key(|jump| jump.to);
+            poll.jumps.insert(from, jumps);
+        }
+    }
+
+    /// The jumps past this node's head that most of the poll name, in order.
+    pub fn missed_jumps(&self) -> Vec<Jump> {
+        let Some(poll) = &self.poll else { return Vec::new() };
+        let drawn = poll.drawn.len();
+        let mut named: Vec<_> = poll.jumps.values().flatten().copied().collect();
+        named.sort_unstable_by_key(|jump| (jump.to, jump.from));
+        named.chunk_by(|a, b| a == b).filter(|votes| 2 * votes.len() > drawn).map(|votes| votes[0]).collect()
     }
 
     /// Whether most peers have nothing past `head` either. What too few witnesses hold to prove it, two thirds of them

@@ -21,7 +21,7 @@ use crate::store::{Mark, Reach, Store};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
 use crate::wire::batch::{Batch, Header};
-use crate::wire::{Fetch, Fetched, Frame, Head, Jump, MAX_FRAMES_BYTES, Piece, RosterPrint};
+use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece, RosterPrint};
 
 /// While a few peers catch up, answers take one part in this many of the core thread: about 500 Mbit/s.
 const QUICK_PARTS: u32 = 3;
@@ -73,8 +73,8 @@ impl Answer {
         head: Sequence,
         asker: Asker,
     ) -> Self {
-        let (jump, roster) = (Jump::default(), RosterPrint::NONE);
-        let fetched = Fetched { publisher, after, sent: after, head, floor: after, jump, roster };
+        let roster = RosterPrint::NONE;
+        let fetched = Fetched { publisher, after, sent: after, head, floor: after, roster };
         Self {
             until,
             back_from: None,
@@ -318,8 +318,6 @@ impl Server {
         };
         if let Some(oldest) = oldest.filter(|it| it.end() <= head) {
             fetched.floor = oldest.previous.end.max(after);
-            let jump = fetched.is_trimmed().then(|| streams.store.jump_over(publisher, after));
-            fetched.jump = jump.flatten().unwrap_or_default();
         }
         if read == Ok(Reach::MoreSoon) && bytes < left_bytes {
             (has_more, work) = (true, work.max(DISK_POLL));
@@ -328,6 +326,11 @@ impl Server {
         // hole is past retention, it is answered again.
         let awaits_floor = read == Ok(Reach::MoreSoon) && left_bytes == 0 && first.is_none();
         if !has_more && (!answer.is_half_told || fetched.is_trimmed()) {
+            let mut jumps = if fetched.is_trimmed() { streams.store.jumps(publisher) } else { Vec::new() };
+            jumps.retain(|jump| after < jump.to && jump.to <= head);
+            if !jumps.is_empty() {
+                pack(Frame::Jumps { publisher, after, jumps });
+            }
             pack(Frame::Fetched { fetched: *fetched });
         }
         if has_more {

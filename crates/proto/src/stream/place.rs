@@ -42,21 +42,22 @@ impl<L: Store> Streams<L> {
     }
 
     /// Gives up on the hole before the first waiting batch. Subscribers see it as a gap, after an abandonment if the hole
-    /// holds a `missed` jump over the head.
+    /// holds a `missed` jump over their place.
     pub fn skip_hole<S: Suite>(
         &mut self,
         now: Now,
         context: &mut Context,
         publisher: NodeId,
-        missed: Option<Jump>,
+        missed: Vec<Jump>,
     ) {
         let Some(first) = self.first_waiting(publisher).map(|batch| *batch.header()) else { return };
         assert!(first.previous.end > self.head(publisher).end, "there is no hole");
         let checked = self.waiting.remove(publisher, first.end()).expect("it is waiting");
         context.counters.gaps += 1;
         let word = Word { whole_from: first.previous.end, keeps_past: true, ..self.word(publisher) };
-        let missed = missed.filter(|it| it.to <= first.previous.end).unwrap_or_default();
-        self.give_word(Word { missed, ..word });
+        for missed in missed.into_iter().filter(|it| it.to <= first.previous.end) {
+            self.give_word(Word { missed, ..word });
+        }
         self.give_word(word);
         self.hand_over(now, context, checked);
         self.drain::<S>(now, context, publisher);

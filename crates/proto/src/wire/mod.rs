@@ -295,8 +295,6 @@ record! {
         head: Sequence,
         /// Where the batches that are kept here begin, or `after` if they reach back to it.
         floor: Sequence,
-        /// The jump over `after` in the chain here, if its opening is past retention.
-        jump: Jump,
         /// A hole is given up only on the word of peers that hold the same roster.
         roster: RosterPrint,
     }
@@ -497,6 +495,8 @@ frames! {
     9 Fetch { fetch: Fetch }
     10 Repair { piece: Piece<'a> }
     11 Fetched { fetched: Fetched }
+    /// It goes before a `Fetched` that tells of retention, and names the jumps in this chain that end past `after`.
+    56 Jumps { publisher: NodeId, after: Sequence, jumps: Vec<Jump> }
     12 Ping { ping: Ping }
     13 Pong { ping: Ping, locality: NodeId, heads: Vec<PrintedHead> }
     /// The sender's head, where its print differs from the receiver's.

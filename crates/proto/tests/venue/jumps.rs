@@ -33,7 +33,6 @@ fn the_holder_of_a_stray_learns_of_its_abandonment_after_the_opening_has_gone() 
 
 /// A subscriber that was shown a stray elsewhere, and then moves to this node, needs it to know.
 #[test]
-#[should_panic(expected = "open bug 3.9")]
 fn a_node_learns_of_a_jump_in_its_own_gap() {
     let mut net = Net::new(5, 1).started();
     let (last, _) = net.publish(0, 1, 10, ms(500))[0];
@@ -42,7 +41,32 @@ fn a_node_learns_of_a_jump_in_its_own_gap() {
     net.run(ms(4000));
     return_after_retention(&mut net);
     assert!(net.core(2).store_mut().jump_over(id(0), last + 2).is_some());
-    assert!(net.core(1).store_mut().jump_over(id(0), last + 2).is_some(), "open bug 3.9");
+    assert!(net.core(1).store_mut().jump_over(id(0), last + 2).is_some());
+}
+
+#[test]
+fn new_disks_learn_the_jumps_in_their_gaps_and_pass_them_on() {
+    let mut net = Net::new(5, 1).started();
+    net.publish(0, 1, 10, ms(500));
+    split(&mut net, &[&[0, 1], &[2, 3, 4]]);
+    let (stray, _) = net.publish(0, 1, 10, ms(300))[0];
+    split(&mut net, &[&[0, 2, 3, 4]]);
+    for _ in 0..3 {
+        replace_disk(&mut net, 0);
+        net.run(ms(4000));
+    }
+    net.publish(0, 10, 10, ms(100));
+    net.run(ms(1000));
+    [0, 2, 3, 4].into_iter().for_each(|node| net.core(node).store_mut().retain_last(2));
+    for node in [3, 4] {
+        replace_disk(&mut net, node);
+        net.run(ms(15_000));
+    }
+    heal(&mut net);
+    net.run(ms(15_000));
+    let jumps = net.core(2).store().jumps(id(0));
+    assert_eq!((jumps.len(), jumps[1].from), (4, stray));
+    assert!((1..5).all(|node| net.core(node).store().jumps(id(0)) == jumps));
 }
 
 /// Says that whatever the asker holds was given up.
@@ -52,12 +76,13 @@ impl Conduct<Production> for Denying {
     fn filter(&mut self, _: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
         let Output::Frames { to, frames } = &output else { return out.push(output) };
         let mut unread = &frames[..];
-        let told = std::iter::from_fn(|| Frame::decode(&mut unread)).map(|frame| match frame {
-            Frame::Fetched { fetched } => {
-                let jump = Jump { from: Sequence::ZERO, to: fetched.after + 1 };
-                Frame::Fetched { fetched: Fetched { jump, ..fetched } }
+        let told = std::iter::from_fn(|| Frame::decode(&mut unread)).flat_map(|frame| match frame {
+            Frame::Fetched { fetched: Fetched { publisher, after, .. } } => {
+                let jumps = vec![Jump { from: Sequence::ZERO, to: after + 1 }; 3];
+                let lie = Frame::Jumps { publisher, after, jumps };
+                vec![lie.clone(), lie, frame]
             }
-            frame => frame,
+            frame => vec![frame],
         });
         out.extend(told.map(|frame| Output::Frames { to: *to, frames: frame.to_bytes() }));
     }

@@ -178,8 +178,8 @@ impl Store for MemoryStore {
         self.records.iter().filter_map(word).collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
-    fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
-        self.jumps.over(publisher, position)
+    fn jumps(&self, publisher: NodeId) -> Vec<Jump> {
+        self.jumps.of(publisher)
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {
