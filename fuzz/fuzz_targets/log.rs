@@ -6,10 +6,13 @@ use std::ops::ControlFlow;
 
 use arbitrary::Arbitrary;
 use evencast_proto::Store;
+use evencast_proto::store::Unreadable;
 use evencast_store::{Halt, Log, Options};
 use evencast_types::{NodeId, Sequence};
 
 const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../crates/store/fixtures/version-1");
+/// Far more than the fixture has batches.
+const MOST_STOPS: u32 = 200;
 
 #[derive(Arbitrary, Debug)]
 struct Damage {
@@ -33,6 +36,15 @@ fn mend_segment(salt: u32, mut position: u64, mut bytes: &mut [u8]) -> Option<()
         *sum = checksum(salt, position, covered);
         position += u64::from(length);
     }
+}
+
+fn read_chain(log: &Log, publisher: NodeId) -> Result<(), Unreadable> {
+    let mut reached = None;
+    log.read(publisher, Sequence::ZERO, &mut |batch| {
+        assert!(reached.is_none_or(|end| end == batch.header().previous.end));
+        reached = Some(batch.header().end());
+        ControlFlow::Continue(())
+    })
 }
 
 libfuzzer_sys::fuzz_target!(|damage: Damage| {
@@ -67,21 +79,26 @@ libfuzzer_sys::fuzz_target!(|damage: Damage| {
         node: NodeId(0),
         retention_bytes: 1 << 20,
     };
-    let Ok(log) = Log::open(options, |_| ()) else { return };
+    let Ok(mut log) = Log::open(options, |_| ()) else { return };
+    // A read may stop only at damage that the log asks peers about, and goes on once they turn out to have nothing.
+    let mut stops = 0;
+    let mut give_up_holes = |log: &mut Log| {
+        stops += 1;
+        assert!(!damage.changes.is_empty() && stops < MOST_STOPS, "a read makes no progress");
+        log.holes().into_iter().for_each(|hole| log.give_up(hole, None));
+    };
     for (publisher, _) in log.reader().tail().0 {
-        let mut reached = None;
-        let _ = log.read(publisher, Sequence::ZERO, &mut |batch| {
-            assert!(reached.is_none_or(|end| end == batch.header().previous.end));
-            reached = Some(batch.header().end());
-            ControlFlow::Continue(())
-        });
+        while read_chain(&log, publisher).is_err() {
+            give_up_holes(&mut log);
+        }
     }
     let mut tail = log.reader().replay(|_| Sequence::ZERO);
-    // A checkpoint that claims a far position retires every segment, and the replay lapses.
     while !tail.is_caught_up() {
-        if let Err(halt) = tail.read(&mut Vec::new()) {
-            assert!(is_far || halt == Halt::Unreadable);
-            break;
+        match tail.read(&mut Vec::new()) {
+            Ok(()) => {}
+            Err(Halt::Unreadable) => give_up_holes(&mut log),
+            // A checkpoint that claims a far position retires every segment.
+            Err(Halt::Lapsed) => return assert!(is_far),
         }
     }
 });

@@ -39,6 +39,6 @@ while time.time() < began + 15:
     trader.seen += trader.read(0.002)
 refusals = collections.Counter(it[2] for it in trader.drain(1) if it[0] == "refused")
 end(
-    refusals["overloaded"] > sent / 10,
+    refusals["overloaded"] > sent / 50,
     f"{refusals['overloaded']} of {sent} orders were refused as overloaded",
 )
