@@ -35,6 +35,8 @@ pub struct Progress {
     pub confirmed: Sequence,
     /// How far retention has come.
     pub start: u64,
+    /// No own batch that is unconfirmed lies before this position.
+    pub own_from: u64,
 }
 
 pub struct Ages {
@@ -77,18 +79,21 @@ impl Ages {
             out.put_u64_le(sample.position);
             out.put_u64_le(sample.age(now).min(self.span).as_millis() as u64);
         }
-        out.resize(FILE_BYTES - size_of::<u32>(), 0);
+        out.resize(FILE_BYTES - size_of::<u64>() - size_of::<u32>(), 0);
+        out.put_u64_le(progress.own_from);
         out.put_u32_le(salt.checksum(0, &out));
         out
     }
 
     pub fn decode(now: Instant, salt: Salt, patience: Patience, bytes: &[u8]) -> Option<(Self, Progress)> {
-        let (mut bytes, checksum) = bytes.split_last_chunk()?;
+        let (bytes, checksum) = bytes.split_last_chunk()?;
         if u32::from_le_bytes(*checksum) != salt.checksum(0, bytes) {
             return None;
         }
+        let (mut bytes, own_from) = bytes.split_last_chunk()?;
+        let own_from = u64::from_le_bytes(*own_from);
         let confirmed = Sequence(bytes.try_get_u64_le().ok()?);
-        let progress = Progress { confirmed, start: bytes.try_get_u64_le().ok()? };
+        let progress = Progress { confirmed, start: bytes.try_get_u64_le().ok()?, own_from };
         let sample = || {
             let position = bytes.try_get_u64_le().ok().filter(|&position| position > 0)?;
             Some(Sample { position, age: Duration::from_millis(bytes.try_get_u64_le().ok()?), taken: now })

@@ -19,6 +19,8 @@ use crate::segment::{Fault, Segment, Skip};
 
 /// How far back from a file's end its last commit can have begun.
 const LAST_COMMIT_BYTES: u64 = MAX_COMMIT_BYTES + MAX_FRAME_BYTES as u64;
+/// What may be on no other disk is waited for this many times as long: a minute, which a service manager allows a start.
+const SOLE_COPY_TIMES: u32 = 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct Recovered {
@@ -66,17 +68,21 @@ impl Ending {
 /// Decides whether a read error is damage.
 struct Retries<'a> {
     directory: &'a Directory,
-    left: Duration,
+    patience: Duration,
+    waited: Duration,
 }
 
 impl Retries<'_> {
     /// True, after a pause, while the error may yet pass. A disk that reads nothing at all stops the start.
-    fn allow_another(&mut self) -> io::Result<bool> {
-        if self.left.is_zero() {
+    fn allow_another(&mut self, may_be_sole_copy: bool) -> io::Result<bool> {
+        if self.waited >= self.patience * if may_be_sole_copy { SOLE_COPY_TIMES } else { 1 } {
             return self.directory.check_readable().map(|()| false);
         }
+        if self.waited.is_zero() {
+            tracing::warn!("part of the log cannot be read; trying again for up to a minute");
+        }
         std::thread::sleep(RETRY_INTERVAL);
-        self.left = self.left.saturating_sub(RETRY_INTERVAL);
+        self.waited += RETRY_INTERVAL;
         Ok(true)
     }
 }
@@ -86,7 +92,8 @@ impl Retries<'_> {
 pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Result<Recovered> {
     let read_ages = |bytes: Vec<u8>| Ages::decode(Instant::now(), directory.salt, patience, &bytes);
     let (ages, progress) = directory.read_ages().ok().and_then(read_ages).unzip();
-    let (mut ages, confirmed) = (ages.unwrap_or(Ages::new(patience)), progress.unwrap_or_default().confirmed);
+    let mut ages = ages.unwrap_or(Ages::new(patience));
+    let Progress { confirmed, own_from, .. } = progress.unwrap_or_default();
     let mut segments = directory.segments()?;
     // An empty file stands for first segments that retention did not take. If the note is stale, retention soon takes it.
     if let Some(Progress { start, .. }) =
@@ -102,11 +109,11 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
         ages = Ages::new(patience);
     }
 
-    let mut retries = Retries { directory, left: patience.reading };
+    let mut retries = Retries { directory, patience: patience.reading, waited: Duration::ZERO };
     let checkpoint = loop {
         match directory.read_checkpoint(Index::new(me, confirmed)) {
             Ok(checkpoint) => break checkpoint,
-            Err(_) if retries.allow_another()? => {}
+            Err(_) if retries.allow_another(true)? => {}
             Err(error) => {
                 tracing::warn!(%error, "the log's checkpoint cannot be read, and will be made again");
                 break None;
@@ -128,7 +135,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
     while let Err(Skip { to, fault }) = advance(&mut state, &segments, file_end) {
         let from = state.position;
         match fault {
-            Fault::Failed(_) if retries.allow_another()? => continue,
+            Fault::Failed(_) if retries.allow_another(to > own_from)? => continue,
             Fault::Damaged if from >= torn_from.max(ages.end()) && damaged_to != Some(from) => break,
             _ => skipped.push(from..to),
         }
@@ -165,4 +172,24 @@ pub fn advance(state: &mut Checkpoint, segments: &[Segment], until: u64) -> Resu
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_may_be_on_no_other_disk_is_waited_for_far_longer() {
+        let dir = tempfile::tempdir().unwrap();
+        let directory = &Directory::open(dir.path(), "venue", NodeId(0)).unwrap();
+        directory.claim().unwrap();
+        let allows = |waited_s, may_be_sole_copy| {
+            let (patience, waited) = (Patience::USUAL.reading, Duration::from_secs(waited_s));
+            Retries { directory, patience, waited }.allow_another(may_be_sole_copy).unwrap()
+        };
+        assert_eq!(
+            [allows(2, false), allows(3, false), allows(59, true), allows(60, true)],
+            [true, false, true, false]
+        );
+    }
 }

@@ -149,7 +149,8 @@ impl Retention {
         state.overdue_before = self.ages.older_than(now, least / OVERDUE_PARTS);
         state.aged_before = self.ages.older_than(now, self.patience.ids);
         let before = std::mem::replace(&mut self.progress, progress(&state));
-        self.saved.1 |= had_young && !least.is_zero() || self.progress != before;
+        let has_moved = (self.progress.confirmed, self.progress.start) != (before.confirmed, before.start);
+        self.saved.1 |= had_young && !least.is_zero() || has_moved;
         let own = &mut state.index.own;
         if own.last_lingering() != self.lingering.0 {
             self.lingering = (own.last_lingering(), now);
@@ -194,7 +195,10 @@ impl Retention {
 }
 
 fn progress(state: &State) -> Progress {
-    Progress { confirmed: state.index.own.confirmed, start: state.start() }
+    let own = &state.index.own;
+    let firsts = own.after(own.me, own.confirmed).take(1).chain(state.index.unsent.first());
+    let own_from = firsts.map(|entry| entry.position).fold(state.durable_end, u64::min);
+    Progress { confirmed: own.confirmed, start: state.start(), own_from }
 }
 
 /// How large a log grows. It leaves a ninth of the room that it has, if that is known.

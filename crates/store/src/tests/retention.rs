@@ -114,12 +114,40 @@ fn only_the_time_for_which_a_node_has_run_counts_towards_an_age() {
     let at = |seconds| began + Duration::from_secs(seconds);
     let mut ages = Ages::new(Patience::USUAL);
     (0..4000).for_each(|tick| ages.note(at(tick / 10), 1 + tick / 10));
-    let progress = Progress { confirmed: Sequence(7), start: 8 };
+    let progress = Progress { confirmed: Sequence(7), start: 8, own_from: 9 };
     let saved = ages.encode(at(400), Salt(1), progress);
     let (ages, read) = Ages::decode(at(5000), Salt(1), Patience::USUAL, &saved).unwrap();
     assert_eq!(read, progress);
     assert_eq!([5000, 5030].map(|now| ages.older_than(at(now), least)), [311, 341]);
     assert_eq!(ages.older_than(at(5000), Patience::USUAL.ids), 241);
+}
+
+#[test]
+fn the_ages_file_says_where_unconfirmed_own_batches_begin() {
+    let dir = tempfile::tempdir().unwrap();
+    let open = || Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap();
+    let own_from = || {
+        let directory = crate::directory::Directory::open(dir.path(), "test venue", ME).unwrap();
+        Ages::decode(Instant::now(), directory.salt, YOUNG, &directory.read_ages().unwrap())
+            .unwrap()
+            .1
+            .own_from
+    };
+    let (mut log, mut script) = (open(), Script::default());
+    publish(&mut script, &mut log, 2);
+    log.confirm(script.chain(ME)[1].header().end());
+    let signed_at = log.reader().end();
+    script.play(&mut log, Step::Sign);
+    script.extend(&mut log, 1, 100, 5);
+    drop(log);
+    assert_eq!(own_from(), signed_at);
+
+    let mut log = open();
+    script.play(&mut log, Step::Send);
+    log.confirm(script.chain(ME)[2].header().end());
+    let end = log.reader().end();
+    drop(log);
+    assert_eq!(own_from(), end);
 }
 
 #[test]
