@@ -20,5 +20,6 @@ No fix was tried for these.
   `four_colluders_get_no_more_history_than_thirty` in `crates/proto/tests/venue/admission.rs` shows it, and is expected to fail. The rest have no such test.
 - A volley of datagrams overflows a node's socket, and timed copies are lost. Only a filter before the socket could stop that.
 - Many members that each publish within their rations look like honest busy ones, and an honest publisher that sends as much is rationed with them.
-- Colluding witnesses can object falsely to an opening, and stall it at nodes that hold its stray, if the two groups together are over a third of the witnesses.
+- Colluding witnesses can object falsely to an opening, and stall it at nodes that hold its stray, if the two groups together are over a third of the witnesses. The holder cannot tell that from a confirmed order,
+  and the [options are those of bug 2.6](2.6-stray-holder-stuck.md). `crates/proto/tests/venue/stalemates.rs` has a test of it that is expected to fail.
 - A peer that names a locality of its own gets whole bodies, which costs the publisher bandwidth.

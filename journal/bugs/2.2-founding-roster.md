@@ -22,6 +22,15 @@ signers and an empty log listens for 5 s, which is longer than the pause between
 **Cost.** The first start of a signed venue takes 5 s, and a stranger who forges datagrams can prolong that one start. A node whose members differ from its peers' takes no order until they agree.
 
 **What cannot be fixed.** If every founder has lost its disk and none can hear a later member, their files and all that they receive are those of the venue's first start.
+A program that is given the same must do the same, so a rule that refuses here founds no venue. Only a further input could tell them apart:
+
+| Option | Verdict |
+|---|---|
+| A mark beside the key, outside the data directory | The packaged service can write nowhere else, and a lost host loses the mark too. |
+| A flag for the first start | Programs that follow the released docs would no longer start, and a flag that is left in a unit file protects nobody. |
+| A founding that lapses after some days | It rests on the clock, and a venue that was never amended could then not start from empty disks. |
+
+None was built. `founders_with_new_disks_that_hear_no_later_member_take_no_order` in `crates/proto/tests/venue/stalemates.rs` shows it, and is expected to fail.
 
 **Tests.** `crates/proto/tests/venue/old_rosters.rs`. `a_member_that_lacks_the_newest_roster_says_so_and_then_gets_the_joiners_orders` had waited for such a member to take orders,
 which was this bug. It now asserts that the member refuses them.

@@ -14,6 +14,15 @@ nothing more. In a venue of ten, three holders were stuck for good once two othe
 **A wrong guess.** At first a publisher asked for this whenever a witness had not answered before it opened. At a crowded start that is nearly always so, and in the simulator none of 25 slow venues then took its capacity.
 It now asks only about witnesses that have neither answered nor acknowledged 50 ms after the opening is confirmed. Witnesses also keep to 500 such questions a second, and put them off while they are behind.
 
-**What is left.** A witness that stops within about 50 ms and a round trip of the opening's confirmation has not been counted. The holder then waits until it is back or removed.
+**What is left.** A witness may stop between its promise and the moment that the others have counted it, which is up to half a second. If it and the holders are over a third of the witnesses, the holders wait until it is back or removed,
+and the publisher confirms nothing meanwhile. To a holder that looks just like a confirmed order which one false witness denies, so it needs evidence of what the stopped witness said. These ways were worked on paper, and none was built:
+
+| Option | Verdict |
+|---|---|
+| Tell no confirmation until the opening is settled | The wait is the same, and every start during which a witness is down would confirm later. |
+| Have witnesses sign their acknowledgements of an opening | Such a signature never lapses. A dishonest publisher could collect them for a false opening from each new disk in turn, and in the end withdraw a confirmed order. That trades a wait for a loss. |
+| Have them sign promises that bind them to acknowledge nothing lower | It covers the whole half second, but a new disk forgets that it is bound, so the signatures can be collected in the same way. |
+
+`crates/proto/tests/venue/stalemates.rs` has a test of it that is expected to fail.
 
 **Tests.** `the_holder_of_a_stray_follows_though_a_witness_has_stopped_and_the_others_have_restarted` and `the_holders_of_a_stray_follow_though_witnesses_that_consented_have_left` in `crates/proto/tests/venue/strays.rs`.

@@ -29,7 +29,7 @@ The way through was to count why each vote was wrong, and not only how each run 
 | Test | Cause | Mend |
 |---|---|---|
 | `review::true_facts_pass…` | The rig stalled for a third of a second, and the review took 31 answers of 48 for an anchor's rate limit. A brief outage would do the same to a signer | It tries for up to three seconds |
-| `signers::a_member_that_has_moved…` | Its peers took the roster that moved a member, and ended their sessions with it, before it had polled them. It then never took that roster | A move now waits 1.4 s, as a removal does, and the test waits until its nodes have met. The race showed once, and has no deterministic test |
+| `signers::a_member_that_has_moved…` | Its peers took the roster that moved a member, and ended their sessions with it, before it had polled them. It then never took that roster | A move now waits 1.4 s, as a removal does, and the test waits until its nodes have met. The race showed once. `a_member_that_is_moved_or_removed_has_time_to_hear_of_it` in the node now shows the wait |
 | `drawn::a_listed_venue_with_slower_branches…` | Once, beside CI's other jobs, the wires were behind on 5% of frames, and an honest member read 1.8 ms early. It then passed 8 runs of 8 | The tests on real routers now run before the others, and alone. That was a wrong guess, since the rehearsal fails as often with no loss. [The causes](#unequal-branches) are below |
 | `comb::tests::a_table_passes…` | Other tests' keys emptied the shared memo between two checks | The test has its own entry |
 | Any property test | Each run drew new cases | CI seeds them from the tree's hash, so one tree always gets the same |

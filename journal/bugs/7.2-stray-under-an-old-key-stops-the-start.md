@@ -13,7 +13,7 @@ In a venue of five, node 5 is down. Node 1's last order reaches only node 2, and
 its four witnesses answer, and all three hold its last confirmed order. It still refuses orders as `catching_up` for as long as node 5 stays down (60
 s were tried), while it says `caught_up`. With the same key it starts in a second.
 
-`tests/open_bugs/core_finds/stray-under-an-old-key-stops-the-start.py` shows it.
+`a_new_key_on_a_new_disk_starts_though_one_witness_holds_a_stray_and_another_is_down` in `crates/proto/tests/venue/stalemates.rs` shows it, and is expected to fail.
 
 ## The cause
 
@@ -30,3 +30,12 @@ No rule is safe here. Of four witnesses, A and B hold nothing more, H offers one
 - H is false, and has the stolen key. To take the order would publish a forgery under the new holder's chain.
 
 With its old key or its old disk the node can check the order itself, and so it starts. Without either, it has to wait until C is back or is removed. The conditions in docs/guarantees.md now say so.
+
+Both ways were then tried in code, against tests of those two cases in the same file.
+
+| Attempt | The node starts | What broke |
+|---|---|---|
+| Believe one witness about the closing of the node's own chain | Yes | It built on the forged order. |
+| Count the holder towards the quorum, and pass over its order | Yes | It passed over the confirmed order. |
+
+The two tests stay, to guard against either.

@@ -1,6 +1,6 @@
 # 7.25: Once a member has left, a new disk stands by a stray, and its publisher never confirms again
 
-Found by the second core tester, a model. Its grade is Loss, and it is fixed. It was shown before 7.20 was fixed, and by reading that fix does not reach it.
+Found by the second core tester, a model. Its grade is Loss, and it is fixed within the stated conditions. It was shown before 7.20 was fixed, and by reading that fix does not reach it.
 
 ## The promise
 
@@ -23,6 +23,17 @@ it for good. Node 3 does not ask the publisher, and does not heed the later open
 
 The fix for bug 7.1 had brought this in. A witness now stands by a batch only on the word of at least two others. In a venue of three, a new disk therefore defends a chain only once its publisher has solicited it.
 
-A larger venue can still shrink until the holders of a stray are over a third of the witnesses, and a new disk can then side with them. That is outside the stated conditions, since over a third have left or lost their disks.
+[Bug 11.1](11.1-one-leaver-withdraws-accepted-orders.md) was a way round it. A new disk now also settles each chain again. Before that, witnesses that replaced their disks in turn lost the word on which the holder of a stray follows.
 
+## What is left
+
+A venue can shrink until the holders of a stray are over a third of the witnesses. If disks are then replaced until under a third know that the opening is settled, the holders never follow it, and the publisher confirms nothing.
+The smallest case found is a venue of seven, in which two members leave and a third loses its disk while two holders are away. That is outside the stated conditions.
+
+Which side the new disk takes does not matter. The holders hear one witness of four call the opening settled, which is also what they would hear if that one were false and the order confirmed. So no rule on the witnesses' word is safe,
+and signed evidence has [the fault that bug 2.6 tells of](2.6-stray-holder-stuck.md). By reading, the way out is to give the holders new disks. `crates/proto/tests/venue/stalemates.rs` has a test of it that is expected to fail, and one of three venues that recover.
+
+## Tests
+
+`a_settled_opening_stays_so_while_the_witnesses_replace_their_disks_in_turn` is in `crates/proto/tests/venue/reviews.rs`.
 `a_new_disk_does_not_stand_by_a_stray_on_the_word_of_its_one_fellow_witness` in `crates/proto/tests/venue/strays.rs` shows it.

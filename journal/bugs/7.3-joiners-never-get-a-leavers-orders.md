@@ -1,6 +1,6 @@
 # 7.3: Members that are admitted together never get the confirmed orders of one that has left
 
-Found by the core tester, a model. Its grade is Loss, and it is partly fixed.
+Found by the core tester, a model. Its grade is Loss, and it is fixed.
 
 ## The promise
 
@@ -14,8 +14,6 @@ In a venue of four, node 1 confirms an order and later leaves. Seven members are
 and their replays lack the order, with no `gap` or other event. The three founders then replace their disks, one at a time, each catching up first.
 The order is then on no node. If the seven are admitted one at a time, all ten nodes keep it.
 
-`tests/open_bugs/core_finds/joiners-never-get-a-leavers-orders.py` shows it.
-
 ## The cause
 
 `witnesses_of` in crates/proto/src/confirm/jury.rs draws a leaver's witnesses from the present roster, and not from the one that it left. So its three
@@ -28,11 +26,14 @@ stand. A leaver signs no later batch to walk back from.
 A signed roster says who was a member when the leaver left. If those are at most half of the venue now, a late node first asks them for the closing, and believes a third of their original number. It does not call the chain final while that many of them have
 not said so. That costs one more round of questions. `members_that_are_admitted_together_get_the_orders_of_one_that_left_before` in `crates/proto/tests/venue/old_rosters.rs` shows it.
 
-## What is left
+## With no signers
 
 A venue with no signers keeps no history, so a joiner cannot tell who was there. Two ways round that were rejected:
 
 - To count only the witnesses that say they were there would let a few colluders among the joiners outvote the founders, with the leaver's key.
 - To believe the members with the lowest ids would let one false founder of three forge any leaver's orders, however large the venue had been.
 
-The script above uses such a venue, and so still shows the bug.
+No rule among the nodes can do it. Three honest founders of ten look to a joiner just as three colluders with the leaver's key would. Only the venue file, which every node trusts, can tell them apart. So `venue remove` now writes the highest id
+of that moment in the file's `departures`, and ids only rise. A venue with signers asks its founders about a member that left before the founding.
+
+A file of an earlier release, or one that is edited by hand, has no such entry. Its keeper can add one for each retired id. `joiners_get_a_leavers_orders_in_a_venue_with_no_signers` shows the fix.

@@ -111,6 +111,14 @@ impl VenueEdit {
         self.members().retain(|table| !has_id(table, id));
         let retired = self.document.entry("retired_ids").or_insert(Array::new().into());
         retired.as_array_mut().expect("the file was valid").push(i64::from(id.0));
+        let last_id = self.roster.ids().last().copied().unwrap_or(id);
+        let departure = InlineTable::from_iter(
+            [("id", id), ("last_id", last_id)].map(|(key, it)| (key, i64::from(it.0))),
+        );
+        match self.document.entry("departures").or_insert(Array::new().into()) {
+            Item::ArrayOfTables(tables) => tables.push(departure.into_table()),
+            list => list.as_array_mut().expect("the file was valid").push(departure),
+        }
         self.save()
     }
 

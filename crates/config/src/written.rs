@@ -9,7 +9,7 @@ use evencast_roster::{
     Amendment, Fact, Founding, Key, ListedAnchor, Listing, Rotation, Signers, SiteFault, Terms, site_faults,
     typed_date,
 };
-use evencast_types::{Date, Member, NodeId, PrefixNote, PublicKey, Roster, RosterError, Rules};
+use evencast_types::{Date, Departure, Member, NodeId, PrefixNote, PublicKey, Roster, RosterError, Rules};
 use hex::FromHex;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,7 @@ fn text_of(roster: &Roster, signers: Option<WrittenSigners>) -> String {
         name: unplaced(roster.name().to_owned()),
         seed: unplaced(hex::encode(roster.seed())),
         retired_ids: roster.retired_ids().to_vec(),
+        departures: roster.departures().to_vec(),
         rules: WrittenRules {
             max_delay_ms: Some(unplaced(rules.max_delay.as_millis() as u32)),
             max_last_link_us: Some(unplaced(rules.max_last_link.as_micros() as u32)),
@@ -68,6 +69,8 @@ pub(crate) struct WrittenVenue {
     /// An id names a stream of orders for ever, so a new member must not take an old one's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     retired_ids: Vec<NodeId>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    departures: Vec<Departure>,
     #[serde(default)]
     rules: WrittenRules,
     pub signers: Option<Spanned<WrittenSigners>>,
@@ -201,7 +204,10 @@ impl WrittenVenue {
         let roster =
             Roster::new(name, seed, rules, members, prefixes).map_err(|error| self.blame(source, error))?;
         site_faults(&roster).into_iter().try_for_each(|fault| self.blame_site(source, fault))?;
-        Ok(roster.with_former_keys(former_keys).with_retired_ids(self.retired_ids))
+        Ok(roster
+            .with_former_keys(former_keys)
+            .with_retired_ids(self.retired_ids)
+            .with_departures(self.departures))
     }
 
     fn check_members(&self, source: Source) -> Result<Vec<Member>, FileError> {

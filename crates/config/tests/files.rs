@@ -290,6 +290,7 @@ fn edits_keep_comments_and_never_use_an_id_again() {
     assert!(text.contains("# The founder.") && text.contains("] # since the start"), "{text}");
     assert_eq!(roster.ids(), [NodeId(1), NodeId(3)]);
     assert_eq!(roster.retired_ids(), [leaving]);
+    assert_eq!(roster.departures(), [evencast_types::Departure { id: leaving, last_id: NodeId(2) }]);
     assert_eq!(edit().find("1").unwrap().keys, [key(1), key(4)]);
     assert!(roster.former_keys(NodeId(1)).eq([&key(6)]));
     assert_ne!(roster.seed(), &[0xab; 32]);

@@ -133,3 +133,50 @@ impl Succession {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::net::{Ipv4Addr, SocketAddrV4};
+
+    use evencast_proto::SecretKey;
+    use evencast_roster::{Amendment, Founding, Signers, Terms};
+    use evencast_types::{Member, Rules};
+
+    use super::*;
+
+    fn address(id: u16) -> SocketAddrV4 {
+        SocketAddrV4::new(Ipv4Addr::LOCALHOST, 7400 + id)
+    }
+
+    /// A node of a venue of three, which has just been given a roster with this change.
+    fn given(change: Change) -> Succession {
+        let member = |id: u16| Member {
+            id: NodeId(id),
+            name: format!("n{id}"),
+            keys: vec![SecretKey::from_bytes([id as u8; 32]).public()],
+            address: address(id),
+            gateway: None,
+        };
+        let roster =
+            Roster::new("v".into(), [1; 32], Rules::default(), (1..4).map(member).collect(), Vec::new());
+        let signer = SecretKey::from_bytes([9; 32]);
+        let signers = Signers { threshold: 1, keys: vec![signer.public().into()] };
+        let chain = Chain::found(Terms::new(&roster.unwrap(), signers, Founding::Unsigned));
+        let mut amendment =
+            Amendment { number: 1, previous: chain.digest(), change: vec![change], signed: Vec::new() };
+        amendment.sign(&signer);
+        let mut succession = Succession::new(Instant::ZERO, chain, Path::new("unused"));
+        succession.gossip.adopt(&[amendment]).unwrap();
+        succession
+    }
+
+    #[test]
+    fn a_member_that_is_moved_or_removed_has_time_to_hear_of_it() {
+        for change in [Change::Move { id: 3, address: address(4), gateway: None }, Change::Remove { id: 3 }] {
+            let mut succession = given(change);
+            let is_taken = [Duration::ZERO, FAREWELL / 2, FAREWELL]
+                .map(|after| succession.take_news(Instant::ZERO + after).is_some());
+            assert_eq!(is_taken, [false, false, true]);
+        }
+    }
+}

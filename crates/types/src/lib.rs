@@ -9,7 +9,7 @@ mod time;
 
 pub use key_span::{Ending, KeyEnd, KeySpan};
 pub use order::{Arrival, LATE_AFTER, MAX_ORDER_BYTES, OrderId, Refusal};
-pub use roster::{Member, NodeId, PublicKey, Replacement, Roster, RosterError, Rules};
+pub use roster::{Departure, Member, NodeId, PublicKey, Replacement, Roster, RosterError, Rules};
 pub use sequence::Sequence;
 pub use site::{Anchor, Date, PrefixNote};
 pub use time::{Instant, Now, WallTime};

@@ -66,6 +66,15 @@ pub struct Replacement {
     pub keys: Vec<PublicKey>,
 }
 
+/// Who was there when a member left a venue with no signers, which keeps no other history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Departure {
+    pub id: NodeId,
+    /// The highest id among the members then. Later members have higher ones.
+    pub last_id: NodeId,
+}
+
 /// In a venue of up to this many, the share that is listed says too little.
 const FEW_MEMBERS: usize = 32;
 
@@ -122,6 +131,7 @@ pub struct Roster {
     lists_most: bool,
     former_keys: Vec<(NodeId, PublicKey)>,
     retired_ids: Vec<NodeId>,
+    departures: Vec<Departure>,
     replacements: Vec<Replacement>,
     /// None if the venue has no signers.
     number: Option<u32>,
@@ -183,6 +193,7 @@ impl Roster {
             notes,
             former_keys: Vec::new(),
             retired_ids: Vec::new(),
+            departures: Vec::new(),
             replacements: Vec::new(),
             number: None,
             key_spans: Vec::new(),
@@ -224,6 +235,16 @@ impl Roster {
         let limit = retired_ids.iter().map(|id| id.index() + 1).fold(self.by_id.len(), usize::max);
         self.by_id.resize(limit, None);
         Self { retired_ids, ..self }
+    }
+
+    /// The earliest comes first.
+    #[must_use]
+    pub fn with_departures(self, departures: Vec<Departure>) -> Self {
+        Self { departures, ..self }
+    }
+
+    pub fn departures(&self) -> &[Departure] {
+        &self.departures
     }
 
     #[must_use]

@@ -81,6 +81,9 @@ impl Contests {
             context.counters.openings_refused += u64::from(is_refused && contest.pause == ASK_EVERY);
             contest.pause = if is_refused { (contest.pause * 2).min(LONGEST_PAUSE) } else { ASK_EVERY };
             let witnesses = witnesses_of(&context.roster, publisher);
+            if !is_new && contest.pending.len() - consenting >= believable(witnesses.len()) {
+                streams.doubt_contested(publisher);
+            }
             let has_left = contest.pending.keys().any(|id| witnesses.binary_search(id).is_err());
             // Those that have consented are asked again now and then, since they may have settled it since.
             contest.rounds += 1;

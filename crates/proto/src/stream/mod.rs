@@ -15,7 +15,7 @@ use std::ops::{ControlFlow, Range};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Roster, Rules, Sequence};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::admission::pace::{Allowance, Pace};
 use crate::context::Context;
@@ -85,6 +85,8 @@ pub(crate) struct Streams<L> {
     closings: FxHashMap<NodeId, Sequence>,
     /// Openings that would withdraw orders. They wait for their witnesses' consent.
     contested: FxHashMap<NodeId, Checked>,
+    /// The publishers to whose contested opening a third of the witnesses have objected.
+    doubted: FxHashSet<NodeId>,
     forks: BTreeMap<NodeId, Fork>,
     /// Proofs of equivocation from the log that no word bars for. They wait until the roster is known to be the venue's.
     inherited: BTreeMap<NodeId, Fork>,
@@ -119,6 +121,7 @@ impl<L: Store> Streams<L> {
             walks: FxHashMap::default(),
             closings: FxHashMap::default(),
             contested: FxHashMap::default(),
+            doubted: FxHashSet::default(),
             rests: FxHashMap::default(),
             abandonments: FxHashMap::default(),
             former_rules: None,
@@ -136,10 +139,7 @@ impl<L: Store> Streams<L> {
         if old.is_none() && self.words.is_empty() {
             self.stand_by_all_that_is_held();
         }
-        let is_unchanged = |id| old.is_some_and(|old| old.member(id) == context.roster.member(id));
-        self.closings.retain(|&id, _| is_unchanged(id));
-        // A thief's refused opening would keep a lower one of the new holder's out. A true one is fetched again.
-        self.contested.retain(|&id, _| is_unchanged(id));
+        self.closings.retain(|&id, _| old.is_some_and(|old| old.member(id) == context.roster.member(id)));
         self.review_final_chains(&context.roster);
         self.review_forks::<S>(&context.roster, old);
     }

@@ -142,14 +142,23 @@ impl<L: Store> Streams<L> {
         Fork::between(self.head_receipt(rival.batch.header().publisher)?, rival.batch.receipt())
     }
 
-    /// Of two openings, the later is its publisher's last word.
+    /// Of two openings, the later is its publisher's last word. But it may be refused for good, so once a third of the
+    /// witnesses object any other takes its place. If it is the true one, it is fetched again.
     fn contest(&mut self, opening: Checked) {
-        let header = *opening.batch.header();
-        if self.contested.get(&header.publisher).is_none_or(|known| known.batch.header().end() < header.end())
-        {
-            self.contested.insert(header.publisher, opening);
-            self.changes.push(Change::Contested { publisher: header.publisher });
+        let (publisher, end) = (opening.batch.header().publisher, opening.batch.header().end());
+        let gives_way = |known: &Checked| {
+            known.batch.header().end() < end
+                || (known.hash != opening.hash && self.doubted.contains(&publisher))
+        };
+        if self.contested.get(&publisher).is_none_or(gives_way) {
+            self.contested.insert(publisher, opening);
+            self.doubted.remove(&publisher);
+            self.changes.push(Change::Contested { publisher });
         }
+    }
+
+    pub fn doubt_contested(&mut self, publisher: NodeId) {
+        self.doubted.insert(publisher);
     }
 
     /// The opening that waits for the witnesses' consent, unless the chain has gone past it.

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use evencast_proto::Store;
-use evencast_types::{Ending, KeyEnd, KeySpan, Member, Refusal, Roster, Rules};
+use evencast_types::{Departure, Ending, KeyEnd, KeySpan, Member, Refusal, Roster, Rules};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::net::{Net, id, key, member, ms, roster};
 
-fn signed(number: u32, members: usize) -> Arc<Roster> {
+pub fn signed(number: u32, members: usize) -> Arc<Roster> {
     let spans = (0..members).map(|node| KeySpan::open(id(node), key(node).public(), 0)).collect();
     let unsigned = roster((0..members).map(member).collect(), Rules::default());
     Arc::new(Roster::clone(&unsigned).with_history(number, spans))
 }
 
-fn grown_to_seven(seed: u64) -> Net {
+pub fn grown_to_seven(seed: u64) -> Net {
     let mut net = Net::new(7, seed);
     net.roster = signed(1, 7);
     net.started()
@@ -138,8 +138,25 @@ fn members_that_are_admitted_together_get_the_orders_of_one_that_left_before() {
         let present = Roster::clone(&roster((1..members).map(member).collect(), Rules::default()));
         Arc::new(present.with_retired_ids(vec![id(0)]).with_history(number, (0..members).map(span).collect()))
     };
+    assert_joiners_get_a_leavers_orders(signed(0, 4), history);
+}
+
+#[test]
+fn joiners_get_a_leavers_orders_in_a_venue_with_no_signers() {
+    assert_joiners_get_a_leavers_orders(
+        roster((0..4).map(member).collect(), Rules::default()),
+        |_, members| {
+            let present = Roster::clone(&roster((1..members).map(member).collect(), Rules::default()));
+            let departures = vec![Departure { id: id(0), last_id: id(3) }];
+            Arc::new(present.with_retired_ids(vec![id(0)]).with_departures(departures))
+        },
+    );
+}
+
+/// `history` gives the roster with a number, and with the members from 1 up to a bound.
+fn assert_joiners_get_a_leavers_orders(founding: Arc<Roster>, history: impl Fn(u32, usize) -> Arc<Roster>) {
     let mut net = Net::new(11, 6);
-    net.roster = signed(0, 4);
+    net.roster = founding;
     (0..4).for_each(|node| net.start(node));
     net.wait_until_open();
     let orders = net.publish(0, 3, 10, ms(500));

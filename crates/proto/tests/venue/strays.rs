@@ -212,20 +212,24 @@ fn a_new_disk_does_not_stand_by_a_stray_on_the_word_of_its_one_fellow_witness() 
 }
 
 #[test]
-fn a_thiefs_refused_opening_does_not_keep_out_the_new_holders() {
-    let mut net = Net::new(7, 5).started();
-    let (confirmed, _) = net.publish(0, 1, 10, ms(500))[0];
-    split(&mut net, &[&[0, 1]]);
-    net.publish(0, 1, 10, ms(300));
-    let stolen = batch(&net, Place::default(), confirmed + (1 << 40), b"stolen");
-    send_copy(&mut net, 1, &stolen);
-    net.run(ms(300));
-    split(&mut net, &[&[0, 2, 3, 4, 5, 6]]);
-    revoke(&mut net);
-    replace_disk(&mut net, 0);
-    net.run(ms(5000));
-    let order = net.publish(0, 1, 10, ms(500))[0];
-    assert_all_follow(net, order, 7);
+fn a_refused_opening_does_not_keep_out_a_lower_one_that_is_true() {
+    for is_revoked in [false, true] {
+        let mut net = Net::new(7, 5).started();
+        let (confirmed, _) = net.publish(0, 1, 10, ms(500))[0];
+        split(&mut net, &[&[0, 1]]);
+        net.publish(0, 1, 10, ms(300));
+        let stolen = batch(&net, Place::default(), confirmed + (1 << 40), b"stolen");
+        send_copy(&mut net, 1, &stolen);
+        net.run(ms(300));
+        split(&mut net, &[&[0, 2, 3, 4, 5, 6]]);
+        if is_revoked {
+            revoke(&mut net);
+        }
+        replace_disk(&mut net, 0);
+        net.run(ms(5000));
+        let order = net.publish(0, 1, 10, ms(500))[0];
+        assert_all_follow(net, order, 7);
+    }
 }
 
 #[test]
