@@ -19,6 +19,7 @@ number with the one in the status of the running node, as `running_status` would
 
 ## The fix
 
-Every command that reads the roster first asks the running node for its number, and fails if the files end sooner. That costs one request to the node.
+Every command that reads the roster first asks the running node for its number, and fails if the files end sooner. That costs one request to the node. The third tester of the operator's tools, a model,
+saw that `validate` and `posts borrow` had been left out, and they now ask too. A node that does not answer cannot be asked.
 
 `no_command_goes_by_an_older_roster_than_its_node_runs_on` in tests/operate/proposals.rs fails without it, and the tester's script passes.

@@ -143,7 +143,11 @@ fn no_command_goes_by_an_older_roster_than_its_node_runs_on() {
     wait_until(|| venue.status("a")["roster_number"] == 2);
     venue.ok("venue --config a.toml list");
     venue.shell("cp founding.toml a-venue.toml && rm a/rosters.toml");
-    assert!(venue.fails("venue --config a.toml list").contains("the node runs on roster 2"));
+    for command in
+        ["venue --config a.toml list", "validate --config a.toml", "posts borrow b c --config a.toml"]
+    {
+        assert!(venue.fails(command).contains("the node runs on roster 2"), "{command}");
+    }
 }
 
 #[test]

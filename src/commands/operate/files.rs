@@ -58,6 +58,10 @@ impl VenueArgs {
 }
 
 impl VenueFiles {
+    pub fn of(node: NodeConfig) -> Self {
+        Self { venue: node.venue_file.clone(), node: Some(node) }
+    }
+
     /// The node that reads this venue file.
     pub fn reader(&self) -> Option<&NodeConfig> {
         self.node.as_ref().filter(|node| is_same_file(&node.venue_file, &self.venue))

@@ -12,6 +12,7 @@ use evencast_node::status::Status;
 use evencast_roster::Chain;
 use evencast_types::{Member, NodeId, Roster};
 
+use super::files::VenueFiles;
 use super::list::summary;
 use super::text::print;
 
@@ -209,7 +210,11 @@ impl Validate {
     pub fn run(self) -> anyhow::Result<()> {
         let found = match self.venue {
             Some(venue) => summary(&read_venue_file(&venue)?),
-            None => NodeFiles::read(&self.node.config)?.summary(),
+            None => {
+                let files = NodeFiles::read(&self.node.config)?;
+                // The fingerprint must not be of an older roster than the node runs on.
+                VenueFiles::of(files.config.clone()).newest().map(|_| files.summary())?
+            }
         };
         print(&format!("valid: {found}"))?;
         Ok(())

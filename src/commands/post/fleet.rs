@@ -4,15 +4,14 @@ use std::net::SocketAddrV4;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use evencast_config::{
-    NodeConfig, add_post, day_of, lend_posts, read_newest_venue, renew_posts, revoke_post, set_lenders,
-};
+use evencast_config::{NodeConfig, add_post, day_of, lend_posts, renew_posts, revoke_post, set_lenders};
 use evencast_proto::post::{
     Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
 };
 use evencast_sys::host::clock;
 use evencast_types::{PublicKey, WallTime};
 
+use crate::commands::operate::files::VenueFiles;
 use crate::commands::operate::setup::ConfigArg;
 use crate::commands::operate::text::{counted, millis, plain, print, table};
 use crate::commands::operate::{fetch, status};
@@ -145,7 +144,7 @@ impl Args {
 }
 
 fn borrow(config: &NodeConfig, lenders: &[String]) -> anyhow::Result<String> {
-    let roster = read_newest_venue(&config.venue_file, &config.data_dir)?.roster;
+    let roster = VenueFiles::of(config.clone()).newest()?.roster;
     if let Some(name) = lenders.iter().find(|name| roster.members().all(|member| member.name != **name)) {
         anyhow::bail!("no member is called {name:?}");
     }
