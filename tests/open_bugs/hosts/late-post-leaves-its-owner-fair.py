@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
-"""Bug 15.3: a post whose link is slower than its owner's sends every batch late, while the owner says `fair`.
+"""Bug 15.3: a post whose link is slower than its owner's sends every batch late, while the owner says
+`fair`.
 
-The post's link has 10 Mbit/s, and its setting says so. The orders have 4 KB, and use a quarter of that link.
-CONTROL=1 has no slow link. STALLS=1 has none either, but stops the post for 30 ms in every 50, as a starved host does.
+The post's link has 10 Mbit/s, and its setting says so. The orders have 4 KB, and use a quarter of that
+link. CONTROL=1 has no slow link. STALLS=1 has none either, but stops the post for 30 ms in every 50, as a
+starved host does.
 
 Not in CI: its set-up has not had 20 runs.
 """
@@ -40,5 +42,5 @@ _, fair = rig.publish_watched(1, "order", 300, 4000, 19)
 late = statistics.median(rig.leads(3, 2, "order"))
 rig.end(
     int(late > 2 and fair > 0.5),
-    f"the post's peer read {late:.1f} ms after the owner's, and the owner said fair for {fair:.0%} of the time",
+    f"the post's peer read {late:.1f} ms late, and the owner said fair for {fair:.0%} of the time",
 )

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Bug 15.2: a steady flow of orders hides a slow link on the node's own host, so the node never learns its rate.
+"""Bug 15.2: a steady flow of orders hides a slow link on the node's own host, so the node never learns its
+rate.
 
-The host's link has 10 Mbit/s, and the setting is the default. The node is offered 1,500 orders/s of 300 bytes.
-CONTROL=1 gives the node the true rate.
+The host's link has 10 Mbit/s, and the setting is the default. The node is offered 1,500 orders/s of 300
+bytes. CONTROL=1 gives the node the true rate.
 
 Not in CI: its set-up has not had 20 runs.
 """

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Bug 15.1: after an upload has shared its link, a node takes that link for one of 1 Mbit/s, and refuses orders.
+"""Bug 15.1: after an upload has shared its link, a node takes that link for one of 1 Mbit/s, and refuses
+orders.
 
-The link has 100 Mbit/s, and the node's setting says so. One TCP flow fills it for 6 s. Ten seconds after that has
-ended, the node is offered 1,000 orders/s of 1 KB, which it took before. CONTROL=1 has no upload.
+The link has 100 Mbit/s, and the node's setting says so. One TCP flow fills it for 6 s. Ten seconds after
+that has ended, the node is offered 1,000 orders/s of 1 KB, which it took before. CONTROL=1 has no upload.
 
 Not in CI: its set-up has not had 20 runs.
 """

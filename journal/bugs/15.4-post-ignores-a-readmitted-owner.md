@@ -1,0 +1,18 @@
+# 15.4: A running post ignores an owner that was admitted again
+
+The tester of the operator's tools saw it once, and the tester of senders and posts repeated it. Both are models. Its grade is Stuck.
+
+## The promise
+
+docs/guarantees.md says that a venue recovers once its faults end, and that a barred member comes back by being removed and admitted again. docs/posts.md says that a post needs nothing done when its owner changes its key or moves.
+
+## How it shows
+
+A member is removed, and admitted again under its old name. Its post names it as an owner and has the new roster, but the owner calls the post `silent` until the post is restarted. The post's peers are late meanwhile.
+
+tests/open_bugs/hosts/post-ignores-a-readmitted-owner.py shows it.
+
+## The cause
+
+`run` in crates/node/src/post/mod.rs turns the owners' names into ids once, at the start. `Post::set_roster` in crates/proto/src/post/host.rs makes no service for a name that has a new id.
+By the code, the same befalls an owner that is not yet in the roster with which a shared post starts.

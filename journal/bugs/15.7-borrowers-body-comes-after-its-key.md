@@ -1,0 +1,19 @@
+# 15.7: In a burst, a borrower's bodies come after their key
+
+The tester of senders and posts, a model, found it. Its grade is Promise.
+
+## The promise
+
+docs/posts.md says that a borrower's peers get the sealed batch at once, and that the lenders' shares open it at the instant.
+
+## How it shows
+
+A borrower has a link of 100 Mbit/s, and its setting says so. It gets 100 orders of 1 KB at once. Two peers read 21 ms apart, and 6 ms apart with 40 orders. The borrower says `fair` at first, and then `degraded`, for the false reason that its host needs cores of its own.
+If it does not borrow, they read 0.3 ms apart.
+
+tests/open_bugs/hosts/borrowers-body-comes-after-its-key.py shows it.
+
+## The cause
+
+`Booking::book_at_once` in crates/proto/src/publish/booking.rs books a body for each peer in turn, and never moves the instant, as `book_body` and `book_timed` do.
+`Planner::lead` allows nothing for the time that the bodies take on the link. The shares then wait behind the bodies in `feed::book`, which does not move the instant either.
