@@ -76,6 +76,20 @@ def test_unread_lines_are_taken_back_from_any_pipe(node: StandIn, tmp_path: Path
     assert json.loads(path.read_text())["cursor"] == {"7": 1}
 
 
+def test_a_line_that_is_longer_than_the_pipe_is_finished(node: StandIn, tmp_path: Path) -> None:
+    command = subscribe_from(node, path := tmp_path / "cursor.json")
+    node.feed = [(1, frame(0x31, order(0, 0)[5:-100] + b"\1" * 4096))]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0, pipesize=4096) as process:
+        try:
+            assert process.stdout.read(1)
+            stop_at_once(process)
+            assert process.wait(PATIENCE_S) == 0
+            assert process.stdout.read().endswith(rb"\u{1}" * 4096 + b"\n")
+        finally:
+            process.kill()
+    assert json.loads(path.read_text())["cursor"] == {"7": 1}
+
+
 def test_two_signals_leave_the_cursor_where_a_quick_reader_ends(node: StandIn, tmp_path: Path) -> None:
     for run in range(20):
         command = subscribe_from(node, path := tmp_path / f"{run}.json")

@@ -21,7 +21,7 @@ use place::{Place, Printed};
 
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
 const LAST_WRITE: Duration = Duration::from_secs(2);
-/// For a reader that is still reading what cannot be taken back.
+/// For a reader that is still reading, since not every output lets lines be taken back.
 const LAST_READ: Duration = Duration::from_millis(200);
 const LAST_POLL_PERIOD: Duration = Duration::from_millis(2);
 
@@ -227,14 +227,10 @@ async fn keep(
 /// Brings the cursor to the last line that the reader will ever get, since one that was given up on may yet read on.
 async fn settle(place: &mut Place, out: &Output) -> io::Result<()> {
     let began = Instant::now();
-    loop {
-        place.advance(out.taken_bytes());
-        if out.has_lost_its_reader() {
-            return Ok(());
-        }
-        match place.take_back(out) {
-            Err(_) if began.elapsed() < LAST_READ => sleep(LAST_READ / 4).await,
-            outcome => return outcome,
-        }
+    while out.taken_bytes() < out.written_bytes() && !out.has_lost_its_reader() && began.elapsed() < LAST_READ
+    {
+        sleep(LAST_POLL_PERIOD).await;
     }
+    place.advance(out.taken_bytes());
+    if out.has_lost_its_reader() { Ok(()) } else { place.take_back(out) }
 }

@@ -69,6 +69,14 @@ impl Output {
         Ok(unread)
     }
 
+    /// Into an empty pipe, which may be smaller than a line.
+    pub fn write_last(&self, bytes: &[u8]) -> io::Result<()> {
+        if fcntl(&self.file, FcntlArg::F_GETPIPE_SZ).is_ok_and(|room| (room as usize) < bytes.len()) {
+            fcntl(&self.file, FcntlArg::F_SETPIPE_SZ(bytes.len() as i32))?;
+        }
+        (&self.file).write_all(bytes)
+    }
+
     pub fn has_lost_its_reader(&self) -> bool {
         queues::is_unread_for_good(&self.file)
     }

@@ -55,7 +55,7 @@ impl Place {
         };
         // The reader gets the rest of a line that it has begun.
         if let Some(first) = self.untaken.front().filter(|_| begun_bytes > 0) {
-            (&out.file).write_all(&first.line[begun_bytes..])?;
+            out.write_last(&first.line[begun_bytes..])?;
             self.advance(first.end_bytes);
         }
         Ok(())
