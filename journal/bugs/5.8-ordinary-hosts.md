@@ -41,9 +41,13 @@ The test is `a_probe_takes_the_gateway_that_a_rule_gives_to_the_nodes_port`.
 Three things are left, by the code, and have no script. An echo has no ports, so under a hash it may still take another uplink than a peer's copies, and an anchor is not timed once for each uplink.
 A node that sends on the link ignores the rule, but falls back on its UDP socket for a peer with no usable next hop, and that peer's probes do not follow. An uplink that a firewall's mark picks is not looked up.
 
-## Open: a firewall that rewrites IP ids
-A far peer reads 27 ms late, and `doctor` finds nothing. Half of a UDP probe's secret tag is its IP id, which the firewall replaces.
-A fix needs another place for that half: the checksum alone has 16 bits, which a member could guess. None was tried. tests/open_bugs/hosts/rewritten-ip-id.py shows it.
+## A firewall rewrites IP ids
+A far peer read 27 ms late. Half of a UDP probe's secret tag is its IP id, which the firewall replaces, so no error matched its probe.
+A probe's padding now repeats that half. Once a prober has seen an error with the right checksum and target and another id, it pads every datagram. The tester's script then had peers 0.1 ms apart.
+
+Matching by the checksum alone was not built, since a member could guess 16 bits. Padding every probe from the start would have changed the branch by which each reply comes back, on every host, for the sake of a few.
+Routers that quote only 28 bytes still seem silent to such a host, so the members behind them are late, and `doctor` still does not name the firewall.
+The test is `a_firewall_that_replaces_ip_ids_costs_one_probe_and_half_a_tag_ends_none`.
 
 AF_XDP on real drivers was not run again.
 

@@ -122,6 +122,8 @@ pub struct Prober<P> {
     ready: VecDeque<Probe>,
     /// A router has reported a probe as expired, so no firewall here drops that.
     pub hears_routers: bool,
+    /// A datagram seems to have been quoted with another IP id, so each now has room for its own in its padding.
+    spares_ids: bool,
 }
 
 impl<P> Prober<P> {
@@ -136,6 +138,7 @@ impl<P> Prober<P> {
             rested_at: Instant::ZERO,
             ready: VecDeque::new(),
             hears_routers: false,
+            spares_ids: false,
         }
     }
 
@@ -187,7 +190,8 @@ impl<P> Prober<P> {
             let packet = if echo {
                 packet::echo_probe_on(*self.source.ip(), *to.ip(), ttl, tag, repeat)
             } else {
-                packet::padded_udp_probe(self.source, to, ttl, tag, repeat)
+                let padding = repeat.saturating_add(2 * u8::from(self.spares_ids));
+                packet::padded_udp_probe(self.source, to, ttl, tag, padding)
             };
             self.ready.push_back(Probe { id: ProbeId(tag.0.into()), packet });
             self.deadlines.push(Reverse((now + flight.patience, tag.0)));
@@ -204,13 +208,23 @@ impl<P> Prober<P> {
     /// The first reply to a probe ends it, so a doubled or late one is dropped.
     pub fn handle_icmp(&mut self, arrived: Instant, packet: &[u8]) -> Option<Answer<P>> {
         let reply = packet::parse_reply(packet)?;
-        let flight = self.flying.get(&reply.tag)?;
+        let Some((&tag, flight)) =
+            [reply.tag].into_iter().chain(reply.spare_tag).find_map(|tag| self.flying.get_key_value(&tag))
+        else {
+            // Half a tag could be guessed, so it ends no probe.
+            let is_half = |(tag, it): (&Tag, &Flight<P>)| {
+                !it.query.echo && (tag.checksum(), *it.query.to.ip()) == (reply.tag.checksum(), reply.target)
+            };
+            self.spares_ids =
+                self.spares_ids || (reply.quoted_ttl.is_some() && self.flying.iter().any(is_half));
+            return None;
+        };
         let fits =
             reply.target == *flight.query.to.ip() && (flight.query.echo || reply.kind != ReplyKind::Echo);
         if !fits || arrived < flight.left || arrived - flight.left > flight.patience {
             return None;
         }
-        let Flight { purpose, query, left, .. } = self.flying.remove(&reply.tag)?;
+        let Flight { purpose, query, left, .. } = self.flying.remove(&tag)?;
         self.forget_ended();
         let heard = Heard {
             from: reply.from,
@@ -249,5 +263,35 @@ impl<P> Prober<P> {
 
     pub fn poll_probe(&mut self) -> Option<Probe> {
         self.ready.pop_front()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a datagram's expiry is matched to it, if its IP id is replaced and the router quotes this much.
+    fn is_matched(prober: &mut Prober<()>, repeat: u8, quoted: usize) -> bool {
+        let (router, to) = (Ipv4Addr::new(203, 0, 113, 1), Ipv4Addr::new(198, 51, 100, 2));
+        prober.send(Instant::ZERO, Query::closed_port(to, 0).repeated(repeat), Duration::from_secs(1), ());
+        let mut probe = prober.poll_probe().unwrap().packet;
+        let udp = etherparse::UdpSlice::from_slice(&probe[20..]).unwrap();
+        let sum =
+            udp.to_header().calc_checksum_ipv4_raw(prober.source.ip().octets(), to.octets(), udp.payload());
+        assert_eq!(sum, Ok(udp.checksum()));
+        probe[4] ^= 0x55;
+        probe.truncate(quoted);
+        let header = &packet::echo_probe(router, *prober.source.ip(), 60, Tag(1))[..20];
+        prober.handle_icmp(Instant::ZERO, &[header, &[11, 0, 0, 0, 0, 0, 0, 0], &probe].concat()).is_some()
+    }
+
+    #[test]
+    fn a_firewall_that_replaces_ip_ids_costs_one_probe_and_half_a_tag_ends_none() {
+        let mut prober = Prober::new("192.0.2.2:7400".parse().unwrap(), &[7; 32]);
+        assert!(!is_matched(&mut prober, 0, 576));
+        for repeat in [0, 1, 2, 63, 255] {
+            assert!(is_matched(&mut prober, repeat, 576), "{repeat}");
+            assert!(!is_matched(&mut prober, repeat, 28), "{repeat}");
+        }
     }
 }

@@ -27,6 +27,11 @@ impl Tag {
         self.halves().iter().all(|half| ![[0; 2], [0xff; 2]].contains(half))
     }
 
+    /// The half that a datagram carries in its checksum.
+    pub(super) fn checksum(self) -> [u8; 2] {
+        self.halves()[1]
+    }
+
     fn halves(self) -> [[u8; 2]; 2] {
         let [a, b, c, d] = self.0.to_be_bytes();
         [[a, b], [c, d]]
@@ -48,6 +53,8 @@ pub struct Reply {
     /// Where the probe was going.
     pub target: Ipv4Addr,
     pub tag: Tag,
+    /// The same by a datagram's padding and not its IP id, if that much is quoted.
+    pub spare_tag: Option<Tag>,
     /// What was left of the reply's own TTL.
     pub ttl: u8,
     /// Its own IP id.
@@ -68,10 +75,12 @@ pub fn udp_probe(from: SocketAddrV4, to: SocketAddrV4, ttl: u8, tag: Tag) -> Vec
     padded_udp_probe(from, to, ttl, tag, 0)
 }
 
-/// Padding changes the checksum of the reply, and so perhaps the branch that it comes back by.
+/// Padding changes the checksum of the reply, and so perhaps the branch that it comes back by. It repeats the IP id,
+/// which some firewalls replace.
 pub fn padded_udp_probe(from: SocketAddrV4, to: SocketAddrV4, ttl: u8, tag: Tag, padding: u8) -> Vec<u8> {
     let udp_bytes = 10 + u16::from(padding);
-    let [_, checksum] = tag.halves();
+    let [id, checksum] = tag.halves();
+    let padding: Vec<_> = id.into_iter().cycle().take(padding.into()).collect();
     let header = [from.port().to_be_bytes(), to.port().to_be_bytes(), udp_bytes.to_be_bytes(), checksum];
     // The payload is whatever makes the chosen checksum a true one.
     let payload = Sum16BitWords::new()
@@ -80,6 +89,7 @@ pub fn padded_udp_probe(from: SocketAddrV4, to: SocketAddrV4, ttl: u8, tag: Tag,
         .add_2bytes([0, IpNumber::UDP.0])
         .add_2bytes(udp_bytes.to_be_bytes())
         .add_slice(header.as_flattened())
+        .add_slice(&padding)
         .ones_complement();
     ipv4(
         *from.ip(),
@@ -87,7 +97,7 @@ pub fn padded_udp_probe(from: SocketAddrV4, to: SocketAddrV4, ttl: u8, tag: Tag,
         ttl,
         tag,
         IpNumber::UDP,
-        &[header.as_flattened(), &payload.to_ne_bytes(), &vec![0; padding.into()]].concat(),
+        &[header.as_flattened(), &payload.to_ne_bytes(), &padding].concat(),
     )
 }
 
@@ -128,7 +138,7 @@ fn ipv4(from: Ipv4Addr, to: Ipv4Addr, ttl: u8, tag: Tag, protocol: IpNumber, bod
 
 /// Reads an ICMP packet from its IPv4 header on. `None` if it cannot be a reply to a probe.
 ///
-/// Only the first 28 quoted bytes are read, and their lengths and checksum are not: routers mangle
+/// Only the first 28 quoted bytes are needed, and their lengths and checksum are not: routers mangle
 /// those, and whatever extensions follow.
 pub fn parse_reply(packet: &[u8]) -> Option<Reply> {
     let (outer, icmp, body) = split(packet)?;
@@ -139,22 +149,35 @@ pub fn parse_reply(packet: &[u8]) -> Option<Reply> {
     let kind = match *icmp {
         [ECHO_REPLY, 0, _, _, tag @ ..] => {
             let tag = Tag(u32::from_be_bytes(tag));
-            return Some(Reply { from, kind: ReplyKind::Echo, target: from, tag, ttl, id, quoted_ttl: None });
+            return Some(Reply {
+                from,
+                kind: ReplyKind::Echo,
+                target: from,
+                tag,
+                spare_tag: None,
+                ttl,
+                id,
+                quoted_ttl: None,
+            });
         }
         // Code 1 is a host giving up on reassembly.
         [TIME_EXCEEDED, 0, ..] => ReplyKind::Expired,
         [UNREACHABLE, code, ..] if code != FRAGMENTATION_NEEDED => ReplyKind::Unreachable(code),
         _ => return None,
     };
-    let (quoted, transport, _) = split(body)?;
+    let (quoted, transport, payload) = split(body)?;
     let [id_high, id_low] = quoted.identification().to_be_bytes();
     let tag = match (quoted.protocol(), *transport) {
         (IpNumber::UDP, [.., high, low]) => [id_high, id_low, high, low],
         (IpNumber::ICMP, [ECHO_REQUEST, _, _, _, tag @ ..]) => tag,
         _ => return None,
     };
+    let spare_tag = match (quoted.protocol(), payload) {
+        (IpNumber::UDP, &[_, _, high, low, ..]) => Some(Tag(u32::from_be_bytes([high, low, tag[2], tag[3]]))),
+        _ => None,
+    };
     let (target, tag) = (quoted.destination_addr(), Tag(u32::from_be_bytes(tag)));
-    Some(Reply { from, kind, target, tag, ttl, id, quoted_ttl: Some(quoted.ttl()) })
+    Some(Reply { from, kind, target, tag, spare_tag, ttl, id, quoted_ttl: Some(quoted.ttl()) })
 }
 
 /// The IPv4 header, the eight bytes after it, and the rest.
