@@ -56,7 +56,7 @@ The aim was that no venue has a new gain or early read, and that was not shown.
 
 | Venue | Before | After |
 |---|---|---|
-| 7019, 20 members | Gains of 0.4, 1.6 and 9.4 ms | 8.1, 23.1 and 23.1 ms. One sender was that early for several peers, with credits under half their round trips, so its margin is the likely cause. It was not traced |
+| 7019, 20 members | Gains of 0.4, 1.6 and 9.4 ms | 8.1, 23.1 and 23.1 ms. One sender was that early for several peers, with credits under half their round trips, so its margin is the likely cause. See [10.6](bugs/10.6-far-router-is-taken-for-the-border.md#it-needed-no-change-of-route) |
 | 7007, 8 members | A member was 15 ms late in three runs of four, and 1 ms early in the fourth | It is never late, and someone is 1 to 2 ms early in all four. The venue has a slow border router and unequal branches |
 | 7021, 7020 and 7017, 20 members | None | A gain of 2.2 ms, and early reads of 1.0 and 0.5 ms, in one run each with the wires behind |
 

@@ -13,7 +13,7 @@ member's block passes. Above 32 members voters only sample their checks, skipped
 A sampled survey in which every hop answers and none is backed goes on as a thorough one. In the rehearsal the members' credit rose from nothing to 5.3 ms of the 10.5 ms that they are due (simulated).
 
 ## What is left
-The hops inside the member's own site are still not believed, in a venue of any size, and it is told `unbacked`. A host on a wide link can answer ARP for any free address there and play the next router, so I know of no safe rule. Listing the site mends it.
+The hops inside the member's own site are still not believed, in a venue of any size, and it is told `unbacked`. A host on a wide link can answer ARP for any free address there and play the next router, and a real router on such a link draws the same replies as a host that has the member's subnet routed to it. Believing those hops would pay every routed block its whole lie, so no other rule was built. Listing the site mends it.
 
 ## Tests
 In the rehearsal's `one_lan`, `a_venue_of_over_32_credits_the_shared_routers_where_links_are_as_wide_as_lans` fails without the fix, and `wide_links_cost_a_member_no_credit` is expected to fail.

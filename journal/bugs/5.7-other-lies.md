@@ -22,12 +22,28 @@ The work on 0.3.0 closed most of those forms for a venue that [lists its sites](
 
 The check costs each surveyed hop one echo, and a Linux router three more and an error. Half of the rehearsed open venues started within 75 s, as before.
 
+## The gains on real routers, traced
+Seeds 7019 and 7007 were run again on real routers, with 16 fresh venues (seeds 8101 to 8108), and 400 were rehearsed (seeds 7001 to 7100, open and pinned).
+
+| Seen | Cause | Outcome |
+|---|---|---|
+| 7019: one far city is up to 43 ms early | A false border | [Fixed](10.6-far-router-is-taken-for-the-border.md) |
+| Rehearsed 7055: 10.6 ms | A beacon through the other provider stood in, and the liar slowed its gateway | [Fixed](10.7-late-error-lifts-the-cap.md#the-same-mistake-elsewhere) in a venue of up to 32 |
+| Rehearsed 7057: 15.3 ms, on one build's dice | A sender surveyed alone. The broadcast address of a rented address's LAN took a branch with a hop more, so it seemed to pass the last router | Fixed: such a probe is followed one hop on. `a_rented_address_is_found_in_its_lan_behind_branches_of_unequal_length` holds it |
+| Rehearsed 7014 and 7022: 4.1 and 2.3 ms | The sender's trace met a slow spine, which the panel had not | Partly fixed. A prompt spine on the orders' own flow now caps the credit. The senders that paid went from 3 to 1 in 7014, and from 2 to none in 7022 (to 1 when pinned). `track::tests::slowness` holds it |
+| 7007: an honest member is 1 ms early | The trace took the slower of two cables, and its router was then pinged over that cable. A slow gateway did not cap it | Open. It read 1,047 us early before and after, so the orders' flow does not cap it |
+| Rehearsed 7013 and 7074: 1.1 and 1.4 ms | Three slow routers in a row, and a slow router where rises are common | Open. [No probe can tell](../slow-routers.md#nothing-tells-it-from-a-long-link) |
+| 8106 with 20 members: 11.6 ms | A routed block | Open, as below |
+| 8105 with 8 members: an honest member is 27 ms early | The sender's margin for its own 28 ms uplink. The judge allows for that only if most peers are credited, and a flood had left one | The judge's doing. It allows nothing for a border's uplink either, so its count of gains is too high |
+
+Capping a traced anchor by any beacon at its depth was tried first. It mended neither spine, and made a route that lengthens late for over 15 s.
+
 ## What is left
 | Lie | Why it stays |
 |---|---|
 | Sitting behind a slow router and loading one's own, for 1 to 4 ms. Most of the rehearsed gains that are left look like this | I weighed having each sender measure the rise on its own way. But for a sender in the same site the hop before is its own router, and a long uplink of its own then looks the same. Every sender in a remote site would make its city late |
 | Playing routers from a routed prefix, or behind a router that forwards broadcasts, in an open venue. Replaying a router that is not Linux | The liar then draws the very replies that an honest site would. Only a listed gateway tells them apart |
-| Choosing a port, in an open venue | Only listed senders race their ports. Giving that to the survey is a new feature |
+| Choosing a port, in an open venue | Only listed senders race their ports. Giving that to the survey was weighed and not built. Crediting the whole of a slow branch instead would pay a liar whose port is quick on the way out and slow on the way back |
 | Moving an address along its subnet's own way, in a listed venue too | [No probe can show it](../../docs/threat-model.md#what-still-pays) |
 | A sudden queue or a shorter route, until it is seen. A queue above the last link, or behind a false fact | They are bounded by the routers' budget of probes, or look like a longer link |
 

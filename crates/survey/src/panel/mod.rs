@@ -241,6 +241,10 @@ impl Panels {
         if self.draw.is_tiny() { self.duties.is_surveying() } else { self.open.len() * 8 > self.blocks }
     }
 
+    pub fn is_surveying(&self) -> bool {
+        self.duties.is_surveying()
+    }
+
     /// So many members lie behind silent routers that the node cannot say that it is fair until their panels have done.
     pub fn are_hunting(&self) -> bool {
         self.hunted.len() * 200 > self.roster.ids().len()

@@ -20,7 +20,7 @@ use crate::defence::Defence;
 pub(super) const WIDEST_LEN: u8 = 22;
 pub(super) const WIDEST_LAN: u8 = 16;
 /// Two ECMP branches are taken to differ by at most this many hops.
-const MOST_SKEW: u8 = 2;
+pub(super) const MOST_SKEW: u8 = 2;
 /// How many addresses are tried, so that one of them takes the target's branch.
 const BRANCH_TRIES: u32 = 8;
 

@@ -4,11 +4,11 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
-use evencast_distance::Ttl;
-use evencast_distance::probe::Query;
+use evencast_distance::probe::{Heard, Query};
+use evencast_distance::{Micros, NOTICEABLE, Ttl};
 
 use super::Inquiry;
-use super::cut::{Candidate, Role, WIDEST_LAN, WIDEST_LEN, around, offset};
+use super::cut::{Candidate, MOST_SKEW, Role, WIDEST_LAN, WIDEST_LEN, around, offset};
 use super::evidence::{Known, all};
 use crate::defence::Defence;
 
@@ -151,6 +151,21 @@ impl Inquiry {
         }
     }
 
+    /// The TTL with which `flow` gets as far as the target's hop at `level`. On a longer branch it meets the hop before
+    /// that one late, and by another address.
+    fn level_on_branch(&mut self, flow: Query, level: Ttl) -> Known<Ttl> {
+        let [Some(before), Some(hop)] = [level - 1, level].map(|it| self.round_trip(it)) else {
+            return Ok(level);
+        };
+        let is_before =
+            |it: Heard| it.expired() && (it.rtt - before).abs() < Micros::NOISE && it.rtt + NOTICEABLE < hop;
+        let mut ttl = level;
+        while ttl < level + MOST_SKEW && self.evidence.glance(flow.at(ttl))?.is_some_and(is_before) {
+            ttl = ttl + 1;
+        }
+        Ok(ttl)
+    }
+
     /// The depth of a router before `depth` that may serve a LAN which holds `address`.
     fn lan_router(&mut self, address: Ipv4Addr, lens: Vec<u8>, depth: Ttl) -> Known<Option<Ttl>> {
         let broadcasts = lens.into_iter().map(|len| around(address, len).broadcast());
@@ -164,8 +179,9 @@ impl Inquiry {
         let mut level = depth - 1;
         for candidate in candidates {
             self.hop(level)?;
-            let stop = self.stop(candidate, self.flow_to(candidate).at(level))?;
-            if stop.reach() > level {
+            let ttl = self.level_on_branch(self.flow_to(candidate), level)?;
+            let stop = self.stop(candidate, self.flow_to(candidate).at(ttl))?;
+            if stop.reach() > ttl {
                 continue;
             }
             let beside = self.beside(candidate, address).at(stop.reach());

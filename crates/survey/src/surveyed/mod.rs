@@ -164,6 +164,7 @@ impl Surveyed {
     /// Ends every input that may have changed something.
     fn settle(&mut self, now: Instant) {
         self.pass_on_events(now);
+        self.tracker.comparisons.yields_to_surveys = self.panels.as_ref().is_some_and(Panels::is_surveying);
         let review_at = self.review_readiness(now);
         let next_turn = Some(self.tracker.poll_timeout()).filter(|_| !self.prober.is_backed_up());
         let wakes = [

@@ -37,6 +37,7 @@ impl Surveyed {
         let share = |progress| standings.count(progress) as f64 / peers.max(1) as f64;
         let [waiting, unsounded, unproven, tunnelled] =
             [Progress::Waiting, Progress::Unsounded, Progress::Unproven, Progress::Tunnelled].map(share);
+        let beyond_reach = tunnelled + share(Progress::Parted);
         let is_contradicted = standings.count(Progress::Contradicted) > 0;
         let unsettled_until = standings.unsettled_until(peers).filter(|&until| until > now);
 
@@ -63,7 +64,7 @@ impl Surveyed {
         }
         let standings = &self.tracker.standings;
         // Only then can the count change the verdict, and it takes a walk.
-        let newcomers = match self.budget.fair && waiting + unproven + tunnelled > FAIR_DESPITE {
+        let newcomers = match self.budget.fair && waiting + unproven + beyond_reach > FAIR_DESPITE {
             true => standings.count_newcomers() as f64 / peers as f64,
             false => 0.0,
         };
@@ -72,8 +73,11 @@ impl Surveyed {
         let doubts = [
             (is_contradicted, "what is measured contradicts the roster"),
             (tunnelled > FAIR_DESPITE, "tunnels hide the routers on the way to its peers"),
-            (unproven + tunnelled > FAIR_DESPITE, "the distances of too many peers cannot be proven"),
-            (unproven + tunnelled + newcomers > FAIR_DESPITE, "too many of its peers have yet to be timed"),
+            (unproven + beyond_reach > FAIR_DESPITE, "the distances of too many peers cannot be proven"),
+            (
+                unproven + beyond_reach + newcomers > FAIR_DESPITE,
+                "too many of its peers have yet to be timed",
+            ),
             (unsettled_until.is_some(), "routes have just changed"),
             (
                 !self.budget.fair || self.panels.as_ref().is_some_and(Panels::are_hunting),

@@ -2,26 +2,43 @@
 //!
 //! That member can hold a queue in the router's uplink, so the checks must reach past it. The member's panel has named
 //! the hop at the far end of that link. Seen from outside it comes before the member's gateway, and from here just after.
+//! So does many a router in another city, so the ways to other members must be seen to pass it.
 
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
-use evencast_distance::Ttl;
 use evencast_distance::probe::{Heard, Query};
+use evencast_distance::{Micros, Ttl};
 use evencast_types::Instant;
+use rand::seq::IteratorRandom;
 
-use super::{SubnetId, Task, Tracker};
+use super::scouts::NEWS;
+use super::volley::Aim;
+use super::{SubnetId, Tracker};
 
 /// No site is taken to be more routers deep.
 const DEEPEST_BORDER: Ttl = Ttl(8);
-const MOST_ASKS: u8 = 3;
+/// The ways that are tried at once. Linux makes six errors in a burst.
+const WAYS: usize = 5;
+/// The wait before a subnet is looked at again. It doubles each time, up to this many times.
+const REST: (Duration, u8) = (Duration::from_secs(2), 5);
+/// A hop that is this near may be in this node's own site.
+const IN_SITE: Micros = Micros(2000);
 
 /// A router on this node's way out, past its own, that has a member.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct Border {
     tenant: SubnetId,
     pub depth: Ttl,
     /// The far end of its uplink.
     pub parent: Ipv4Addr,
+}
+
+/// How often a subnet has been tried for a tenant, and when it may be again.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Looks {
+    count: u8,
+    next: Instant,
 }
 
 impl Tracker {
@@ -30,26 +47,51 @@ impl Tracker {
         let subnet = self.subnets.get(&tenant).filter(|_| self.is_surveyed_itself())?;
         let is_proven = subnet.finding.blind().is_some() && !subnet.finding.hints.has_gap;
         let parent = subnet.finding.hints.parent.filter(|it| is_proven && !it.is_private())?;
+        let border = Border { tenant, depth: subnet.depth, parent };
         let is_farther = subnet.depth > self.uplink.exit_depth() && subnet.depth <= DEEPEST_BORDER;
-        is_farther.then_some(Border { tenant, depth: subnet.depth, parent })
+        (is_farther || self.uplink.border == Some(border)).then_some(border)
     }
 
     /// The subnet's gateway has answered.
-    pub(super) fn look_for_border(&mut self, id: SubnetId) {
-        let Some(Border { depth, parent, .. }) = self.as_border(id) else { return };
+    pub(super) fn look_for_border(&mut self, now: Instant, id: SubnetId) {
+        let Some(border @ Border { depth, parent, .. }) = self.as_border(id) else { return };
         // Most parents are timed anyway, and so need no probe.
         let may_be_past = self.anchors_at(parent).all(|it| self.anchors[&it].depth == depth + 1);
-        if may_be_past && self.subnets[&id].parent_asks < MOST_ASKS {
-            self.subnet_mut(id).parent_asks += 1;
-            self.send(Query::echo(parent), Task::Parent(id));
+        let Looks { count, next } = self.subnets[&id].looks;
+        if !may_be_past || now < next {
+            return;
         }
+        self.subnet_mut(id).looks = Looks { count: REST.1.min(count + 1), next: now + REST.0 * (1 << count) };
+        let others = self
+            .roster
+            .ids()
+            .iter()
+            .filter(|&&it| self.me != Some(it) && self.peers[it.index()].subnet != Some(id));
+        let members = others.filter_map(|&it| self.roster.member(it)).choose_multiple(&mut self.rng, WAYS);
+        let ways: Vec<_> = members.into_iter().map(|it| Query::udp(it.address).at(depth + 1)).collect();
+        self.send_volley(Aim::Border(border), [Query::echo(parent)].into_iter().chain(ways));
     }
 
-    pub(super) fn handle_parent(&mut self, now: Instant, id: SubnetId, heard: Heard) {
-        let Some(border) = self.as_border(id) else { return };
-        self.subnet_mut(id).parent_asks = MOST_ASKS;
-        if heard.from == border.parent && heard.place() == border.depth + 1 {
-            self.set_border(now, Some(border));
+    /// The parent's echo, and the hops at its depth on the ways to other members. They have all met the same queue.
+    pub(super) fn handle_ways_out(
+        &mut self,
+        now: Instant,
+        border: Border,
+        replies: &[(Query, Option<Heard>)],
+    ) {
+        let is_current = self.as_border(border.tenant) == Some(border);
+        let Some(parent) = replies[0].1.filter(|it| it.arrived() && is_current) else { return };
+        let is_beside = |hop: &Heard| (hop.rtt - parent.rtt).abs() <= NEWS + self.census.widest(parent.rtt);
+        let hops = || replies[1..].iter().filter_map(|it| it.1);
+        let passing = hops().filter(|it| it.expired() && is_beside(it)).count();
+        let elsewhere = hops().filter(|it| !is_beside(it) && it.rtt > IN_SITE).count();
+        let silent = replies.len() - 1 - hops().count();
+        let is_past = parent.place() == border.depth + 1;
+        match self.uplink.border == Some(border) {
+            // Silence ends nothing, since the tenant can flood that hop.
+            true if !is_past || elsewhere > 2 * passing => self.set_border(now, None),
+            false if is_past && passing > 2 * elsewhere + silent => self.set_border(now, Some(border)),
+            _ => {}
         }
     }
 
@@ -57,7 +99,7 @@ impl Tracker {
     pub(super) fn review_border(&mut self, now: Instant) {
         let is_gone = |it: Border| self.subnets.get(&it.tenant).is_none_or(|subnet| subnet.depth != it.depth);
         if self.uplink.border.is_some_and(is_gone) {
-            self.subnets.values_mut().for_each(|subnet| subnet.parent_asks = 0);
+            self.subnets.values_mut().for_each(|subnet| subnet.looks = Looks::default());
             self.set_border(now, None);
         }
     }

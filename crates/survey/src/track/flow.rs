@@ -13,6 +13,9 @@ pub(super) struct Flow {
     /// Probes that did not expire at the anchor.
     pub strays: u8,
     pub misses: u8,
+    /// The round trip to another router at the anchor's depth that answers plainly sooner, and whether the next hop
+    /// has been asked since.
+    pub prompter: Option<(Micros, bool)>,
 }
 
 impl Flow {
@@ -20,9 +23,15 @@ impl Flow {
     pub const MOST_STRAYS: u8 = 3;
 
     pub fn sample(&mut self, rtt: Micros) {
+        self.prompter = None;
         self.has_varied |= self.least.is_some_and(|least| (least - rtt).abs() > Micros::NOISE);
         self.least = Some(self.least.map_or(rtt, |least| least.min(rtt)));
         self.samples = self.samples.saturating_add(1);
+    }
+
+    /// The orders pass a prompt spine beside the anchor, and not the anchor itself, which may only be slow.
+    pub fn cap(&self) -> Option<Micros> {
+        self.prompter.filter(|it| it.1).map(|it| it.0)
     }
 
     fn is_resolved(&self, anchor: &Gauge) -> bool {

@@ -4,6 +4,7 @@
 //! node traces its own way to the subnet's blind address, and the subnet moves to the anchor found there.
 
 mod border;
+mod course;
 mod flow;
 mod lopsided;
 mod replies;
@@ -16,6 +17,7 @@ mod tests;
 mod trace;
 mod turns;
 mod uplink;
+mod volley;
 mod walk;
 mod way;
 
@@ -41,7 +43,7 @@ use turns::{Job, Turns};
 use crate::defence::Defences;
 use crate::finding::Finding;
 use crate::note::Note;
-use crate::{Door, Proof};
+use crate::{PANEL_SIZE, Proof};
 
 /// Ids are never used again, since probes may still be in flight for what has gone.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -128,8 +130,7 @@ struct Subnet {
     awaits_expiry: bool,
     /// The gateway's, or zero.
     depth: Ttl,
-    /// How often the hop that its panel met before its gateway has been asked how deep it lies from here.
-    parent_asks: u8,
+    looks: border::Looks,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -140,8 +141,9 @@ struct Peer {
     own: Option<Micros>,
     greetings: u8,
     least_own: Option<Micros>,
-    /// The round trip to the deepest hop of its own way, if that does not pass the beacon that stands in for it.
+    /// The round trip to the last sure hop of its own way, if that does not pass the beacon that stands in for it.
     parted_at: Option<Micros>,
+    course: course::Course,
     /// It has answered sooner than its anchor then did, so it speaks for no other member.
     outruns: bool,
 }
@@ -162,7 +164,10 @@ enum Task {
     Greet(NodeId),
     Uplink(Instant),
     ThirdHop,
-    Parent(SubnetId),
+    /// A member with no blind address is traced at its beacon's depth alone.
+    Glance(SubnetId, NodeId),
+    /// Its number, and the probe's place in it.
+    Volley(u32, usize),
     Outrun(AnchorId),
 }
 
@@ -183,6 +188,8 @@ pub(crate) struct Tracker {
     scouts: Scouts,
     /// Traces that are due out of turn, each with the depth to start from.
     retraces: BTreeSet<(Instant, SubnetId, Ttl)>,
+    pub comparisons: course::Comparisons,
+    volleys: FxHashMap<u32, volley::Volley>,
     rng: ChaCha8Rng,
     pub turns: Turns,
     pub standings: Standings,
@@ -223,6 +230,8 @@ impl Tracker {
             uplink: uplink::Uplink::default(),
             scouts: Scouts::new(now),
             retraces: BTreeSet::new(),
+            comparisons: Default::default(),
+            volleys: FxHashMap::default(),
             rng,
             turns: Turns::default(),
             standings: Standings::new(now),
@@ -289,11 +298,16 @@ impl Tracker {
             };
             self.steep_members = self.steep_members + steep(subnet) - steep(old);
             let proof = |id: Option<SubnetId>| id.map(|it| self.subnets[&it].finding.proof);
-            // It says nothing of a beacon that a hunt has found since.
+            // A hunt may have found a beacon that the way does pass. With no blind address, a comparison must show that.
             let beacons = |id: Option<SubnetId>| id.map(|it| &self.subnets[&it].finding.beacons);
-            let parted_at = self.peers[id.index()].parted_at.filter(|_| beacons(old) == beacons(subnet));
+            let Peer { parted_at, mut course, .. } = self.peers[id.index()];
+            let is_blind = proof(subnet).is_none_or(|it| !matches!(it, Proof::Upstream(_)));
+            let parted_at = parted_at.filter(|_| !is_blind || beacons(old) == beacons(subnet));
+            if beacons(old) != beacons(subnet) {
+                course.doubt();
+            }
             let kept = if proof(old) == proof(subnet) { self.peers[id.index()] } else { Peer::default() };
-            self.peers[id.index()] = Peer { subnet, flow: Flow::default(), parted_at, ..kept };
+            self.peers[id.index()] = Peer { subnet, flow: Flow::default(), parted_at, course, ..kept };
             subnet.into_iter().for_each(|subnet| self.subnet_mut(subnet).peers.push(id));
             old.into_iter().for_each(|old| self.leave(old, id));
         }
@@ -314,6 +328,11 @@ impl Tracker {
     /// There is budget for probes that a large venue sends only where they are known to matter.
     fn is_small(&self) -> bool {
         self.roster.ids().len() <= 256
+    }
+
+    /// Every way can be traced within seconds.
+    fn is_tiny(&self) -> bool {
+        self.roster.ids().len() <= PANEL_SIZE
     }
 
     pub fn is_surveyed_itself(&self) -> bool {
@@ -356,8 +375,6 @@ impl Tracker {
         let beacons: SmallVec<_> = finding.beacons.iter().map(beacon).collect();
         beacons.iter().for_each(|&beacon| self.anchor_mut(beacon).subnets.push(id));
         let (peers, way) = (SmallVec::new(), Way::Untraced);
-        // Its gateway's answer would cap a beacon that is not on the way.
-        let is_unchecked = finding.blind().is_none_or(|it| it.door == Door::Swallowed);
         let subnet = Subnet {
             finding,
             peers,
@@ -367,7 +384,7 @@ impl Tracker {
             is_tracing: false,
             gap: None,
             is_open: false,
-            is_unchecked,
+            is_unchecked: true,
             witness: None,
             member_traces: 0,
             was_slower: false,
@@ -376,7 +393,7 @@ impl Tracker {
             gateway: None,
             expiry: None,
             awaits_expiry: false,
-            parent_asks: 0,
+            looks: Default::default(),
             depth: Ttl::ZERO,
         };
         for (station, job) in subnet.jobs(id, None) {

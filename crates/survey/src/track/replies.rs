@@ -9,6 +9,7 @@ use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, NodeId};
 
 use super::flow::Flow;
+use super::scouts::NEWS;
 use super::{AnchorId, Errand, SubnetId, Task, Tracker, Way};
 
 /// A probe that went unanswered, or showed a jump, is repeated within this time. Senders come to that a
@@ -36,10 +37,16 @@ impl Tracker {
             Task::Flow(peer) => self.handle_flow(now, peer, heard),
             Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
             Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
-            Task::Parent(id) => arrival.into_iter().for_each(|heard| self.handle_parent(now, id, heard)),
+            Task::Glance(id, peer) if self.subnets.contains_key(&id) => self.handle_glance(id, peer, heard),
+            Task::Volley(id, place) => self.handle_volley(now, id, place, heard),
             Task::ThirdHop => self.handle_third_hop(now, heard),
             Task::Uplink(sent) => self.handle_check(now, sent, heard),
-            Task::Watch(_) | Task::Rouse(_) | Task::Trace(..) | Task::Climb(..) | Task::Gateway(_) => {}
+            Task::Watch(_)
+            | Task::Rouse(_)
+            | Task::Trace(..)
+            | Task::Climb(..)
+            | Task::Gateway(_)
+            | Task::Glance(..) => {}
         }
         // It may drop an anchor, so it comes when nothing else holds one.
         heard.into_iter().for_each(|heard| self.rejoin(now, heard.from));
@@ -250,8 +257,12 @@ impl Tracker {
     /// The way to the subnet has grown.
     pub(super) fn forget_caps(&mut self, id: SubnetId) {
         (self.subnet_mut(id).gateway, self.subnet_mut(id).expiry) = (None, None);
+        let is_blind = self.subnets[&id].finding.blind().is_some();
         for peer in &self.subnets[&id].peers {
-            (self.peers[peer.index()].own, self.peers[peer.index()].parted_at) = (None, None);
+            let peer = &mut self.peers[peer.index()];
+            peer.own = None;
+            peer.parted_at.take_if(|_| is_blind);
+            peer.course.parts_at = None;
         }
         // The router may only be slow, which their answers would show.
         if self.is_small() {
@@ -280,7 +291,7 @@ impl Tracker {
         if matches!(shift, Some(Shift::From(old)) if old < rtt) {
             self.subnets[&id].peers.iter().for_each(|peer| self.peers[peer.index()].own = None);
         }
-        self.look_for_border(id);
+        self.look_for_border(now, id);
         // Hardly any other sender is as near, so this trace need not wait for its turn.
         let subnet = &self.subnets[&id];
         if subnet.depth <= Ttl(2) && self.awaits_trace(subnet) && !subnet.is_tracing {
@@ -317,6 +328,8 @@ impl Tracker {
         let Some(subnet) = peer.subnet.map(|it| &self.subnets[&it]) else { return };
         let Some(anchor) = subnet.own_anchor().map(|it| &self.anchors[&it]) else { return };
         let flow = &mut peer.flow;
+        let is_prompter = |rtt| anchor.gauge.is_some_and(|it| rtt + NEWS + it.slack(&self.census) < it.floor);
+        flow.prompter.iter_mut().for_each(|it| it.1 = true);
         match heard.filter(Heard::expired) {
             Some(heard) if heard.from == anchor.address => {
                 flow.sample(self.uplink.without_queue(
@@ -324,6 +337,10 @@ impl Tracker {
                     heard.rtt,
                     anchor.gauge.map_or(heard.rtt, |it| it.floor),
                 ));
+            }
+            // On a longer branch the anchor comes next.
+            Some(heard) if flow.strays == 0 && is_prompter(heard.rtt) => {
+                (flow.strays, flow.prompter) = (1, Some((heard.rtt, false)));
             }
             // One hop more could reach the peer, unless this hop's reply came from before the anchor.
             Some(heard) if flow.strays == 0 && heard.hops_back < anchor.hops_back => flow.strays = 1,

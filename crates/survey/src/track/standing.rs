@@ -38,6 +38,8 @@ pub(crate) enum Progress {
     Unsounded,
     /// Nothing could be proven, or its anchor does not answer.
     Unproven,
+    /// Its way does not pass its beacon, and it may lie well past the last hop that is sure.
+    Parted,
     /// No router lies in between, and yet it answers from afar. Waiting would prove no more.
     Tunnelled,
     /// The venue file puts it farther away than it can be.
@@ -179,12 +181,22 @@ impl Tracker {
             && !subnet.beacons.iter().any(|&it| self.stands_in(it, subnet))
     }
 
-    /// A node that is starting waits for this, where there are turns enough. A gateway will soon cap the credit anyway,
-    /// so members that have answered are enough there.
+    /// A node that is starting waits for this, where there are turns enough. With more than a panel of members, or after a
+    /// restart, it does not wait for a way whose gateway and members have answered from where they should.
     pub(super) fn awaits_check(&self, subnet: &Subnet) -> bool {
         let is_mute = |id: &NodeId| self.peers[id.index()].own.is_none() && !self.awaits_greeting(*id);
-        let has_gateway = subnet.finding.blind().is_some_and(|it| it.door != Door::Swallowed);
-        subnet.is_unchecked && self.is_small() && (!has_gateway || subnet.peers.iter().any(is_mute))
+        let is_uncapped = |door| door == Door::Swallowed || subnet.peers.iter().any(is_mute);
+        // No member can change how many hops away its gateway is.
+        let is_past = |it: &AnchorId| (Ttl::FIRST..=self.anchors[it].depth).contains(&subnet.depth);
+        let may_be_off = || self.is_tiny() || subnet.beacons.iter().all(is_past);
+        self.is_small()
+            && match subnet.finding.blind() {
+                Some(it) => {
+                    subnet.is_unchecked
+                        && (is_uncapped(it.door) || (subnet.way == Way::Untraced && may_be_off()))
+                }
+                None => self.has_unchecked_course(subnet),
+            }
     }
 
     /// A beacon in this node's own site may lie beyond the subnet, unless the gateway is deeper.
@@ -252,7 +264,12 @@ impl Tracker {
                 false => Ok((Evidence { anchor, ..Evidence::default() }, Progress::Done)),
             };
         }
-        if self.awaits_trace(subnet) || subnet.awaits_expiry || self.awaits_greeting(id) {
+        // The beacon may be reached by a longer way than the member, who can slow every answer that would show it.
+        let is_untraced = self.is_tiny()
+            && subnet.way == Way::Untraced
+            && subnet.finding.blind().is_some()
+            && subnet.is_unchecked;
+        if is_untraced || self.awaits_trace(subnet) || subnet.awaits_expiry || self.awaits_greeting(id) {
             return Err(Progress::Waiting);
         }
         let mut nearest = None;
@@ -283,7 +300,11 @@ impl Tracker {
         }
         let lost = subnet.own_anchor().filter(|it| self.anchors[it].is_lost());
         let parted_at = lost.and_then(|_| self.nearer_than_beacons(subnet)).or(peer.parted_at);
-        evidence.beyond = evidence.beyond.into_iter().chain(parted_at).min();
+        evidence.beyond = evidence.beyond.into_iter().chain(parted_at).chain(peer.flow.cap()).min();
+        let is_near = |cap| peer.own.is_some_and(|own| own <= cap + NOTICEABLE * 2);
+        if subnet.finding.blind().is_none() && parted_at.is_some_and(|it| !is_near(it)) {
+            progress = Progress::Parted;
+        }
         if self.awaits_climb(subnet) || self.awaits_check(subnet) {
             progress = Progress::Unsounded;
         }
@@ -379,8 +400,9 @@ impl Tracker {
             _ if contradicts_the_file => Some(Cause::FalseLink),
             _ if progress == Progress::Tunnelled => Some(Cause::Hidden),
             _ if progress == Progress::Unsounded => Some(Cause::Waiting),
+            _ if progress == Progress::Parted => subnet.finding.proof.cause(false, None),
             _ if anchor.is_none() => None,
-            _ if evidence.rise > Micros::ZERO => Some(Cause::Steep),
+            _ if evidence.rise > Micros::ZERO || flow.cap().is_some() => Some(Cause::Steep),
             (_, Some(far_end)) => {
                 subnet.finding.proof.cause(false, Some(far_end - (round_trip - evidence.branch)))
             }

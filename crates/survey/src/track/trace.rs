@@ -1,14 +1,13 @@
 //! Follows this node's own way to a subnet, as far as the deepest hop that passes on a probe for its blind address.
 //!
-//! No host sees these probes, so no reply can be forged. A wrong guess of the depth only costs probes. A subnet with no
-//! blind address is traced by a member's own, and that trace can only cap the member's credit.
+//! No host sees these probes, so no reply can be forged. A wrong guess of the depth only costs probes.
 
 use std::net::Ipv4Addr;
 
 use evencast_distance::Ttl;
 use evencast_distance::gauge::Gauge;
 use evencast_distance::probe::{Heard, Query};
-use evencast_types::{Instant, NodeId};
+use evencast_types::Instant;
 use rand::Rng;
 
 use super::scouts::NEWS;
@@ -48,8 +47,6 @@ pub(super) enum Search {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Trace {
     pub walk: Walk,
-    /// Whose address is traced, if the subnet has no blind one.
-    member: Option<(NodeId, Ipv4Addr)>,
     is_retry: bool,
     /// Nothing has cast doubt on the way, so meeting its anchor, or the hop that the panel met, is enough.
     is_routine: bool,
@@ -99,7 +96,7 @@ impl Tracker {
         (subnet.is_tracing, subnet.doubts) = (true, subnet.doubts.saturating_sub(1));
         let subnet = &self.subnets[&id];
         if subnet.finding.blind().is_none() {
-            return self.trace_a_member(id);
+            return self.glance(id);
         }
         match (subnet.way, self.roster.member(subnet.peers[0])) {
             (Way::By(_, depth), _) => self.walk_from(id, depth, trace),
@@ -111,20 +108,6 @@ impl Tracker {
                 );
             }
             (_, None) => self.walk_from(id, BLIND_GUESS, Trace::default()),
-        }
-    }
-
-    /// Each has its turn, since what one of them forges must not touch another's credit.
-    fn trace_a_member(&mut self, id: SubnetId) {
-        let subnet = self.subnet_mut(id);
-        subnet.member_traces += 1;
-        let peer = subnet.peers[subnet.member_traces % subnet.peers.len()];
-        let member = self.roster.member(peer).map(|it| (peer, *it.address.ip()));
-        match self.pinged_for(id).filter(|_| member.is_some()) {
-            Some(beacon) => {
-                self.walk_from(id, self.anchors[&beacon].depth, Trace { member, ..Trace::default() })
-            }
-            None => self.subnet_mut(id).is_tracing = false,
         }
     }
 
@@ -186,11 +169,8 @@ impl Tracker {
         self.subnets[&id].finding.blind().map(|it| it.door)
     }
 
-    fn flow(&self, id: SubnetId, trace: Trace) -> Query {
-        match trace.member {
-            Some((_, address)) => Query::closed_port(address, 0),
-            None => self.subnets[&id].finding.blind().expect("a trace has one or the other").query(0),
-        }
+    fn flow(&self, id: SubnetId) -> Query {
+        self.subnets[&id].finding.blind().expect("only a blind address is traced").query(0)
     }
 
     fn walk_from(&mut self, id: SubnetId, start: Ttl, trace: Trace) {
@@ -200,7 +180,7 @@ impl Tracker {
     }
 
     fn hop(&mut self, id: SubnetId, ttl: Ttl, trace: Trace) {
-        self.send(self.flow(id, trace).at(ttl), Task::Trace(id, Search::Hopping(trace)));
+        self.send(self.flow(id).at(ttl), Task::Trace(id, Search::Hopping(trace)));
     }
 
     /// A router that answers `witness` had an error to spare for the probe that left just before it.
@@ -293,7 +273,7 @@ impl Tracker {
     /// Whether a trace need not, or must not, go on past `hop`.
     fn stops_at(&self, id: SubnetId, trace: Trace, hop: Heard) -> bool {
         let subnet = &self.subnets[&id];
-        let Some(blind) = subnet.finding.blind() else { return self.pinged_past(id, hop).is_none() };
+        let blind = subnet.finding.blind().expect("only a blind address is traced");
         let is_expected = self.expected(id, trace) == Some(hop.from);
         let pin = self.roster.note_on(subnet.peers[0]).filter(|note| note.pinned);
         if blind.door != Door::Swallowed || pin.is_some_and(|it| it.prefix.broadcast() == blind.address) {
@@ -329,7 +309,6 @@ impl Tracker {
             // The last router has passed it on, so a host may play whatever lies behind.
             Some(heard) if heard.expired() && router == Some(heard.from) && router != parent => {
                 trace.walk.arrive(ttl, heard);
-                trace.is_known = trace.member.is_some() && self.stops_at(id, trace, heard);
             }
             Some(heard) if heard.expired() => {
                 let expected = self.expected(id, trace).or(parent);
@@ -406,34 +385,13 @@ impl Tracker {
         if heard.filter(|it| !it.has_no_route()).is_some_and(is_elsewhere) {
             return self.compare(now, id, Trace { partings: trace.partings + 1, ..trace });
         }
-        self.send(self.flow(id, trace).at(ttl + 1), Task::Trace(id, Search::Parting(trace)));
+        self.send(self.flow(id).at(ttl + 1), Task::Trace(id, Search::Parting(trace)));
         self.witness(id, Query::closed_port(beacon, 0).at(ttl + 1));
     }
 
     fn finish(&mut self, now: Instant, id: SubnetId, trace: Trace) {
         (self.subnet_mut(id).is_tracing, self.subnet_mut(id).is_unchecked) = (false, false);
-        match trace.member {
-            Some((peer, _)) => self.end_members_trace(id, peer, trace),
-            None => self.end_trace(now, id, trace),
-        }
+        self.end_trace(now, id, trace);
         self.refresh_subnet(now, id);
-    }
-
-    /// A host can forge hops, but only past the true ones. So it can lift its cap, and no more.
-    fn end_members_trace(&mut self, id: SubnetId, peer: NodeId, trace: Trace) {
-        // A filter may stop these probes anywhere, and let orders pass.
-        let is_whole =
-            trace.walk.is_closed() && trace.walk.end.is_some_and(|it| it.1.arrived() || it.1.expired());
-        let peer = &mut self.peers[peer.index()];
-        match trace.walk.passed.filter(|_| peer.subnet == Some(id)) {
-            _ if trace.is_known => peer.parted_at = None,
-            Some((_, hop)) if trace.has_parted() || is_whole => {
-                let is_news =
-                    peer.parted_at.replace(hop.rtt - self.uplink.standing_queue(Instant::ZERO)).is_none();
-                // Its neighbours have likely moved too.
-                self.subnet_mut(id).doubts |= u8::from(is_news);
-            }
-            _ => {}
-        }
     }
 }

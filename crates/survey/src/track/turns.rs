@@ -209,7 +209,7 @@ impl Tracker {
 
     /// Queues the probes of the next turn that is due. False if none is.
     pub fn take_turn(&mut self, now: Instant) -> bool {
-        if self.poll_uplink(now) || self.scout(now) || self.retrace(now) {
+        if self.poll_uplink(now) || self.scout(now) || self.retrace(now) || self.compare_ways_in_turn(now) {
             return true;
         }
         let Some((address, is_hastened)) = self.turns.sweep.poll(now) else { return false };
@@ -257,7 +257,9 @@ impl Tracker {
             Job::Trace(id) => match &self.subnets[&id] {
                 subnet if subnet.is_tracing => Need::Idle,
                 subnet if subnet.finding.blind().is_none() => match self.pinged_for(id) {
-                    Some(_) if self.awaits_check(subnet) => Need::Blocking,
+                    Some(_) if self.awaits_check(subnet) && !self.comparisons.yields_to_surveys => {
+                        Need::Blocking
+                    }
                     Some(_) if subnet.doubts > 0 || age >= TURNS_TO_RETRACE * station.jobs.len() as u32 => {
                         Need::Wanted
                     }

@@ -9,6 +9,7 @@
 mod dice;
 mod network;
 mod one_lan;
+mod unlisted;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::net::SocketAddrV4;

@@ -1,4 +1,4 @@
-//! A large venue's survey along a chain of /30 links, each at the bottom of a /24.
+//! A survey along a chain of /30 links, each at the bottom of a /24.
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 
@@ -8,7 +8,7 @@ use evencast_distance::{Micros, Ttl};
 use evencast_types::Instant;
 
 use crate::Proof;
-use crate::survey::{Inquiry, Limits, Plan};
+use crate::survey::{Inquiry, Limits, Outcome, Plan};
 
 const TARGET: Ipv4Addr = Ipv4Addr::new(240, 1, 1, 9);
 const LAST_ROUTER: u8 = 7;
@@ -42,12 +42,11 @@ fn answer(query: Query) -> Option<Heard> {
     })
 }
 
-#[test]
-fn a_hop_on_a_link_numbered_1_and_2_is_not_taken_for_a_host() {
+fn survey(is_thorough: bool, answer: fn(Query) -> Option<Heard>) -> Outcome {
     let plan = Plan {
         own_subnet: None,
         target: SocketAddrV4::new(TARGET, 7400),
-        is_thorough: false,
+        is_thorough,
         source: Ipv4Addr::new(241, 0, 0, 9),
         claimed_gateway: None,
         pinned: None,
@@ -59,7 +58,7 @@ fn a_hop_on_a_link_numbered_1_and_2_is_not_taken_for_a_host() {
     };
     let (mut now, mut limits) = (Instant::from_nanos(1 << 40), Limits::default());
     let mut inquiry = Inquiry::new(plan, now);
-    let outcome = loop {
+    loop {
         let mut sent = Vec::new();
         if let Some(outcome) = inquiry.advance(now, &mut limits, |query, _| sent.push(query)) {
             break outcome;
@@ -76,7 +75,50 @@ fn a_hop_on_a_link_numbered_1_and_2_is_not_taken_for_a_host() {
         if flying.is_empty() {
             now = inquiry.poll_timeout().max(now);
         }
-    };
+    }
+}
+
+#[test]
+fn a_hop_on_a_link_numbered_1_and_2_is_not_taken_for_a_host() {
+    let outcome = survey(false, answer);
     assert!(matches!(outcome.claim.proof, Proof::Blind(_)), "{outcome:?}");
     assert_eq!(outcome.claim.beacon, Some(hop(LAST_ROUTER - 1)));
+}
+
+const RENTED: Ipv4Addr = Ipv4Addr::new(243, 1, 0, 170);
+
+/// The target answers for its whole block, and plays a hop by an address that it rents on a second subnet of its router.
+/// Probes for that subnet's other addresses take a branch with one hop more.
+fn answer_with_a_rented_hop(query: Query) -> Option<Heard> {
+    let (to, Ttl(ttl)) = (*query.to.ip(), query.ttl);
+    let arrival = if query.echo { ReplyKind::Echo } else { ReplyKind::Unreachable(PORT_UNREACHABLE) };
+    let like = |depth| answer(Query::udp(SocketAddrV4::new(TARGET, 7400)).at(Ttl(depth)));
+    let reply = |from, kind, depth: u8| {
+        Some(Heard {
+            from,
+            kind,
+            hops_back: depth - 1,
+            depth: Some(Ttl(depth)),
+            ..like(depth.min(LAST_ROUTER))?
+        })
+    };
+    match to.octets() {
+        [240, 1, ..=3, _] | [243, 1, 0, _] if ttl < LAST_ROUTER => like(ttl),
+        [240, 1, ..=3, _] | [243, 1, 0, 170] if ttl == LAST_ROUTER => like(ttl),
+        [240, 1, ..=3, _] if ttl == LAST_ROUTER + 1 => reply(RENTED, ReplyKind::Expired, ttl),
+        [240, 1, ..=3, _] => reply(to, arrival, LAST_ROUTER + 2),
+        [243, 1, 0, 170] => reply(to, arrival, LAST_ROUTER + 1),
+        [243, 1, 0, _] if ttl == LAST_ROUTER => {
+            reply(Ipv4Addr::new(250, 0, 6, 6), ReplyKind::Expired, ttl - 1)
+        }
+        [243, 1, 0, ..=254] if ttl == LAST_ROUTER + 1 => like(LAST_ROUTER),
+        [243, 1, 0, _] => None,
+        _ => answer(query),
+    }
+}
+
+#[test]
+fn a_rented_address_is_found_in_its_lan_behind_branches_of_unequal_length() {
+    let outcome = survey(true, answer_with_a_rented_hop);
+    assert_eq!(outcome.claim.beacon, Some(hop(LAST_ROUTER - 1)), "{outcome:?}");
 }

@@ -1,6 +1,9 @@
 //! One sender's tracker on ways that are written out by hand, in virtual time.
 
+mod border;
+mod forgery;
 mod silence;
+mod slowness;
 
 use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -54,6 +57,16 @@ struct Bench {
     member_hops: Option<u8>,
     /// A queue in the sender's uplink adds this much in three seconds of every six.
     pulse: Micros,
+    /// What the member's host answers to a datagram that has this TTL as it leaves.
+    forge: fn(Ttl) -> Option<Heard>,
+    /// The IP id of a router's reply, from the number of probes that have left.
+    serial: fn(usize) -> Option<u16>,
+    /// Every router is reached by `TRANSIT`, as on another ECMP branch.
+    detours: bool,
+    /// Routers that answer 20 ms late, by nature or under a member's load.
+    slow: Vec<u8>,
+    /// The ways to these addresses, in place of the others.
+    routes: Vec<(Ipv4Addr, Vec<Hop>)>,
 }
 
 impl Bench {
@@ -96,6 +109,11 @@ impl Bench {
             refuses: false,
             member_hops: None,
             pulse: Micros::ZERO,
+            forge: |_| None,
+            serial: |_| None,
+            detours: false,
+            slow: Vec::new(),
+            routes: Vec::new(),
         }
     }
 
@@ -116,9 +134,11 @@ impl Bench {
 
     fn answer(&self, query: Query) -> Option<Heard> {
         let to = *query.to.ip();
-        let is_on_way = to.octets()[0] == 198 || self.way.iter().any(|it| address(it.0) == to);
+        let is_on_way =
+            to.octets()[0] == 198 || (!self.detours && self.way.iter().any(|it| address(it.0) == to));
         let is_full = (self.now.as_nanos() / 3_000_000_000).is_multiple_of(2);
         let way = if is_on_way { &self.way[..] } else { &TRANSIT };
+        let way = self.routes.iter().find(|it| it.0 == to).map_or(way, |it| &it.1);
         for (&(router, ms), depth) in way.iter().zip(1..) {
             let is_own = to == address(router) || (router == LAST && to == GATEWAY.address);
             let kind = match query.echo {
@@ -134,12 +154,16 @@ impl Bench {
             let heard = Heard {
                 from: if is_own { to } else { address(router) },
                 kind,
-                rtt: Micros(ms * 2000 + 50) + self.pulse * i32::from(depth > 1 && is_full),
+                rtt: Micros(ms * 2000 + 50 + 20_000 * i32::from(self.slow.contains(&router)))
+                    + self.pulse * i32::from(depth > 1 && is_full),
                 hops_back: depth - 1,
-                serial: None,
+                serial: (self.serial)(self.sent),
                 depth: (!is_echo).then_some(Ttl(depth)),
             };
             return (!if is_echo { &self.deaf } else { &self.mute }.contains(&router)).then_some(heard);
+        }
+        if to == MEMBER && !query.echo {
+            return (self.forge)(query.ttl);
         }
         let hops_back = self.member_hops.filter(|_| to == MEMBER && query.echo)?;
         Some(Heard {
@@ -186,7 +210,7 @@ impl Bench {
 
     /// A node that is starting takes orders once this has been true.
     fn is_done(&self) -> bool {
-        self.tracker.standings.count(Progress::Done) == 1
+        [Progress::Done, Progress::Parted].iter().any(|&it| self.tracker.standings.count(it) == 1)
     }
 
     /// The peer has this credit after `seconds`, and keeps it for a minute.
