@@ -15,6 +15,7 @@ lifted the cap, and the deepest hop that answered set it. So a host decided both
 A host can play only what lies past its last router, and that router is either mute or another than the beacon's hop at its depth. So the first difference comes before any forgery, and it sets the cap.
 
 - Only a later hop whose IP id lies in the real router's series cancels a difference, and a cap is lifted only by two such comparisons in a row.
+- A cap falls at once, and rises only to the least of eight round trips. With the least of two, the member was still 3 to 5 ms early on an overloaded machine.
 - A depth that has once differed must agree by a reply. Silence there lifts nothing, and neither does a longer route or a new finding by itself.
 - A difference is asked about three more times, on other flows, since a spine may be slow or mute.
 - A capped member that does not answer from near its cap counts against `fair`. That also mends the tester's lead in which such a way grew, and the member was 40 ms late under `fair`. It is still late, and the sender says `degraded`.

@@ -35,6 +35,21 @@ Seeds 7019 and 7007 were run again on real routers, with 16 fresh venues (seeds 
 | Rehearsed 7013 and 7074: 1.1 and 1.4 ms | Three slow routers in a row, and a slow router where rises are common | Open. [No probe can tell](../slow-routers.md#nothing-tells-it-from-a-long-link) |
 | 8106 with 20 members: 11.6 ms | A routed block | Open, as below |
 | 8105 with 8 members: an honest member is 27 ms early | The sender's margin for its own 28 ms uplink. The judge allows for that only if most peers are credited, and a flood had left one | The judge's doing. It allows nothing for a border's uplink either, so its count of gains is too high |
+| 8105 with 20 members: 24 ms | One sender's margin, which matches its border's uplink. Liars read with the honest members outside that site, and the sender's two neighbours are late and are told `uplink` | As designed, and the judge counts it. 8104 looks the same |
+
+These are the judge's figures on real routers with `--busy`, in one run on each side. The machine was overloaded, the second time more so, and the wires were behind on up to 39% of frames, which can hide a gain.
+The later build lacked only the two last mends to `track/course.rs`.
+
+| Venue, 20 members | A liar gains, before and after (ms) | An honest member is early (ms) |
+|---|---|---|
+| 7019 | 33.5 and 0.0 | 43.1 and 0.0 |
+| 8101 | 13.8 and 1.4 | 12.8 and 0.8 |
+| 8102 | 8.5 and 0.9 | 8.3 and 0.6 |
+| 8104 | 5.7 and 14.2 | 23.5 and 17.2 |
+| 8105 | 24.4 and 24.3 | 24.3 and 24.2 |
+| 8107 | 18.5 and 2.5 | 16.8 and 2.2 |
+
+In the eight venues of 8 members no liar gained on either side. What is left in 8101, 8102 and 8107 was not traced.
 
 Capping a traced anchor by any beacon at its depth was tried first. It mended neither spine, and made a route that lengthens late for over 15 s.
 
