@@ -1,0 +1,20 @@
+# 15.9: A node with a wide netmask takes orders before it knows its distances
+
+The tester of senders and posts, a model, found it. Its grade is Promise. The likely origin is the fix of [5.6](5.6-one-lan.md).
+
+## The promise
+
+docs/guarantees.md says under Surveying that a node takes no order until it knows its peers' distances.
+
+## How it shows
+
+A node's interface has a /8, and its router answers ARP for the far parts of it. The node takes orders within about a second of its start, and credits its far peers nothing.
+They read 25 to 32 ms apart for one to three seconds in a listed venue, and for over 12 s in an open one. The node says `degraded` for most of that time, but in a listed venue
+it has said `fair` for a second of it. With a /24 it waits, and no order is skewed.
+
+tests/open_bugs/hosts/wide-netmask-skips-the-survey.py shows it.
+
+## The cause
+
+`settle_own_link` in crates/survey/src/panel/mod.rs takes every member within the interface's mask for proven and on the link, with no look at its round trip.
+`Distances::set_own_subnet` in crates/survey/src/distances.rs accepts a mask of any width.
