@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use evencast_client::{CloseReason, Event, Message, Positions};
-use evencast_proto::fork::ForkKind;
+use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::store::Record;
 use evencast_store::{Halt, Reader, Tail};
 use evencast_sys::host::clock;
@@ -57,8 +57,13 @@ impl Subscription {
         feed.recall_restarts(&context.silences.restarts);
         let mut holders = Holders::at(&cursor, context);
         wire.send(&Message::Subscribed { cursor: cursor.clone() });
-        // No batch follows an equivocation, so no cursor can say whether the subscriber has heard of it.
-        for fork in log.forks().into_iter().filter(|fork| fork.kind() == ForkKind::Equivocated) {
+        // No batch follows an equivocation, so no cursor can say whether the subscriber has heard of it. Nor can it
+        // say so of an opening that would withdraw the subscriber's last orders.
+        let concerns = |fork: &Fork| {
+            let position = Sequence(cursor.get(&fork.publisher()).copied().unwrap_or(0));
+            fork.kind() == ForkKind::Equivocated || fork.receipts()[1].header.passes_over(position)
+        };
+        for fork in log.forks().into_iter().filter(concerns) {
             let record = Record::Fork { fork: Box::new(fork), rewind_to: None };
             feed.step(&record, |event| wire.send(&Message::Event(event)));
         }

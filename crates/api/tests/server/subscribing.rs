@@ -117,6 +117,25 @@ async fn orders_that_a_second_restart_brings_back_are_not_missed() {
 }
 
 #[tokio::test]
+async fn a_subscriber_that_comes_while_an_opening_is_contested_gets_the_proof() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+    rig.append(handed_over(chain.open(100, [1], b"x")));
+    let (stray, opening) = (chain.clone().next([2], b"x"), chain.open(5_000, [3], b"x"));
+    let fork = Box::new(Fork::between(stray.receipt(), opening.receipt()).unwrap());
+    rig.append(handed_over(stray));
+    rig.append(Record::Fork { fork, rewind_to: None });
+    let mut subscriber = subscribe(&rig, Start::Now).await;
+    rig.append(handed_over(opening));
+    let is_proof = |event| match event {
+        Event::Fork { .. } => Some(true),
+        Event::Abandoned { .. } => Some(false),
+        _ => None,
+    };
+    assert!(next_where(&mut subscriber, is_proof).await);
+    assert!(!next_where(&mut subscriber, is_proof).await);
+}
+
+#[tokio::test]
 async fn a_subscriber_on_a_refused_branch_goes_back_whenever_it_returns() {
     // It returns before the rewind, between that and the next batch, or after both.
     for written_first in [0, 2, 3] {

@@ -108,8 +108,11 @@ impl AntiEntropy {
         streams.present_since = streams.present_since.or(Some(now)).filter(|_| !is_away);
         self.rosters.review(now - unread, context);
         let peer = context.random_peer();
-        if (self.is_sweeping() && now < self.greets_until) || context.peer_count() == 0 {
+        if context.peer_count() == 0 {
             self.contact = Contact::default();
+        } else if self.is_sweeping() && now < self.greets_until {
+            self.contact.judge_greeting(now - unread, context);
+            self.contact.handle_ping(now, peer.unwrap_or(context.me));
         } else {
             self.contact.judge(now, now - self.next_ping, unread, context);
             self.contact.handle_ping(now, peer.unwrap_or(context.me));

@@ -53,6 +53,8 @@ pub(crate) struct Contact {
     /// When it sent the last ping that was answered. An acknowledgement would not do, since orders also spread by repair.
     heard_at: Instant,
     next_wide_call: Instant,
+    /// How many sessions had been made when it last looked, while the node greeted its peers.
+    sessions: u64,
     pub has_doubts: bool,
     pub cut_off: bool,
 }
@@ -78,6 +80,14 @@ impl Contact {
             self.calls.clear();
             self.cut_off = false;
         }
+    }
+
+    /// In place of `judge` while a starting node may not have had time to reach most peers. Only total silence counts,
+    /// and a new session breaks it. All that arrived by `read` has been read.
+    pub fn judge_greeting(&mut self, read: Instant, context: &Context) {
+        let is_heard = std::mem::replace(&mut self.sessions, context.counters.sessions) != self.sessions;
+        self.doubts.retain(|doubt| !is_heard && doubt.sent > self.heard_at);
+        self.cut_off = self.doubts.front().is_some_and(|doubt| read - doubt.since > LONGEST_SILENCE);
     }
 
     /// Call it with each ping, which is `late` by so much. Datagrams are waiting `unread` for this long.

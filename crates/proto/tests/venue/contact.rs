@@ -41,14 +41,13 @@ fn a_node_that_starts_in_isolation_says_that_it_is_cut_off() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 14.1")]
 fn a_node_that_is_cut_off_just_after_its_start_says_so_within_a_second() {
     let mut net = Net::new(5, 2).started();
     net.kill(0);
     net.start(0);
     split(&mut net, &[&[1, 2, 3, 4]]);
     net.run(ms(1000));
-    assert!(net.core(0).health().cut_off, "open bug 14.1");
+    assert!(net.core(0).health().cut_off);
 }
 
 #[test]

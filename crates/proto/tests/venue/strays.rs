@@ -63,22 +63,6 @@ fn the_holders_of_a_stray_follow_though_witnesses_that_consented_have_left() {
     assert_all_follow(net, order, 8);
 }
 
-#[test]
-#[should_panic(expected = "open bug 14.2")]
-fn a_subscriber_that_comes_while_an_opening_is_contested_gets_the_proof() {
-    let (mut net, order) = confirm_past_a_stray(7, 1);
-    // Node 1 hears the publisher, but none of the other witnesses.
-    net.passes = Box::new(|from, to| from.min(to) != 1);
-    net.run(ms(5000));
-    let is_fork = |record: &Record| matches!(record, Record::Fork { .. });
-    assert!(net.records(1).iter().any(is_fork) && !net.handed_over(1, 0).contains(&order));
-    let subscribed_at = net.records(1).len();
-    heal(&mut net);
-    net.run(ms(5000));
-    assert!(net.handed_over(1, 0).contains(&order));
-    assert!(net.records(1)[subscribed_at..].iter().any(is_fork), "open bug 14.2");
-}
-
 /// What it sends is lost, if that begins with such a frame.
 pub struct Losing(pub fn(&Frame<'_>) -> bool);
 
