@@ -52,13 +52,13 @@ A publisher restarts while its uplink holds an outward queue of 30 ms, and the q
 |---|---|
 | `the_venue_takes_its_capacity_and_little_more` | **Weaker.** One seed had to hold, and now 9 of 25 must. The product is no worse: of 100 simulated seeds, 62 held before the change and 61 after, so the old seed held by luck. The other 16 could do anything, so the age is now held on every seed, and the refusals of all 25 together to 2% at the capacity and 5% past it. The limits on every run are now held by `the_venue_takes_its_capacity_on_every_run`, which is expected to fail. Of 25 simulated seeds, 11 refused 1% or more at the capacity of 160 orders/s, and the worst 3.6%. One still did at 150 and at 140, and none at 130, so no one rate is the edge of every seed |
 | `the_surveys_of_seven_cities_fit_the_limits_of_their_core` | It runs without a defence, but its twin keeps the defence and fails on any miss but `steep` lateness. Together, over eight dice, they are stricter in all but that lateness, which is [5.14](5.14-steep-members.md). It is now judged 4 s after `fair`, and not at once. Judged at once, it passed too |
-| The fuzzer of the log | **Weaker.** Any unreadable record ends its replay, and passes |
+| The fuzzer of the log | Any unreadable record ended its replay, and passed. **Restored**, as the next table says |
 | `nothing_is_sent_to_another_node_at_the_same_address` | It no longer saw the order that is in doubt end as unknown. **Restored** by `an_order_in_doubt_ends_as_unknown_if_another_node_takes_the_address` |
 | The Python client's `take` | It passed over every repeat. It now does so only where a disk is lost |
 | The test of a signature's table | As strict about the arithmetic. It no longer goes through the shared memo, which every other test of signatures does |
 | The store's tests of damage and format, the cursors' tests, the test of a dropped member, the member that lacks a roster, the key's mode, and the holes that are listed | As strict, or stricter |
 
-## Tests that changed from 66cc63e to 82b66d5
+## Tests that changed from 66cc63e to e453668
 A model that wrote none of these changes read them.
 
 | Test | Verdict |
@@ -77,4 +77,6 @@ A model that wrote none of these changes read them.
 | The script of 7.6 | Its slow nodes take 240 ms a read, where they took 60. It shows only what is still open, and a new test of the throttle holds the rest |
 | The script of 2.18 | **Weaker.** It had real daemons and 30 s of absence. Two tests in virtual time replace it, with 8 and 16 s. The case of 30 s is an expected failure that runs only if it is asked for, since it takes gigabytes |
 | The test of published signatures | As strict. It builds a table of its own, and still goes through `verify` |
+| The fuzzer of the log | Stricter. It gives up each damaged place and reads on, and fails if it makes no progress |
+| The tests of jumps, of a refused opening, of a leaver's orders, and of a command's roster | Stricter. Each keeps its case, and most add others. The expected failure of 3.9 now must pass |
 | The test of `venue export`, the rehearsal's dice, and the fuzzer of connections | As strict |
