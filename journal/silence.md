@@ -63,4 +63,4 @@ The aim was that no venue has a new gain or early read, and that was not shown.
 ## What is left
 - A liar that floods the routers on the way to its beacon, as well as those on its true way, leaves no witness. It keeps the beacon's credit from a sender that has never traced it.
 - In a venue of over 256, a silent hop before a gateway that answers is not searched behind, so the beacon stands in there until a hunt succeeds.
-- A listed site with a mute gateway keeps a hop that has a private address, unless the gateway has one too, since that hop cannot be asked.
+- Listed sites needed more than a witness, as [a later entry](kept-hops.md) tells.

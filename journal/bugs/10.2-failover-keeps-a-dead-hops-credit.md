@@ -1,6 +1,6 @@
 # 10.2: after a failover, a listed site keeps the credit of a dead hop
 
-**Found by** the second fairness tester, a model, on real daemons and Linux routers. **Open.** Its grade is Wrong.
+**Found by** the second fairness tester, a model, on real daemons and Linux routers. **Fixed.** Its grade is Wrong.
 
 ## The promise
 docs/distance.md says that a round trip that falls counts at once, and that a way that has left its hop is traced again. The threat model allows a hidden shorter route only until the next probe.
@@ -11,5 +11,9 @@ Nobody lies, and every fact is true. A site's gateway answers nothing that is se
 ## The cause
 The fix for [5.1](5.1-lying-pays.md) drops a kept hop only if that hop answers (`handle_kept_hop` in crates/distance/src/listed/kept.rs), and a hop behind a failed link never does. `Trace::next` in trace.rs does not look below the kept depth, so the new, shorter way is never met. `handle_miss` in timing.rs keeps the gauge of a traced station however many echoes it misses, and the place stays `Done`.
 
+## The fix
+[A kept hop must be met again](../kept-hops.md). One that neither a thousand probes nor a ping can reach is dropped, and the site is traced afresh. A dead anchor's cap is now lifted behind a mute gateway too,
+once a farther hop answers. The member still reads early for about 20 s, and the sender says `degraded` for all but the first 7 or so (simulated).
+
 ## Tests
-tests/open_bugs/fairness_finds/failover-keeps-a-dead-hops-credit.py shows it.
+`a_dead_hop_loses_its_credit`, `a_short_cut_takes_no_credit_away` and `after_a_long_cut_a_sender_is_not_fair_until_the_credit_is_back`, in `listed::tests` in crates/distance.

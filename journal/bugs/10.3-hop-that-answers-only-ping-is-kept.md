@@ -1,6 +1,6 @@
 # 10.3: a listed site keeps a hop that answers only pings
 
-**Found by** the second fairness tester, a model, on real daemons and Linux routers. **Open.** Its grade is Wrong.
+**Found by** the second fairness tester, a model, on real daemons and Linux routers. **Fixed.** Its grade is Wrong.
 
 ## The promise
 docs/distance.md says that a way that has left its hop or its anchor is found by a trace. The threat model allows that some seconds, or minutes behind a flood.
@@ -11,5 +11,9 @@ Nobody lies or floods. A site's gateway answers nothing that is sent to its own 
 ## The cause
 `send_pair` in crates/distance/src/listed/kept.rs asks the kept hop for its witness by a datagram to a closed port, and `handle_second_look` in trace.rs asks an anchor in the same way. A router that filters those never bears witness, so it is kept and its echoes go on setting the credit. A probe to the hop's address that expires on the way would not need its help. The survey's witness is of that kind, and it followed this change.
 
+## The fix
+[A kept hop must be met again](../kept-hops.md). When a thousand probes have not met it, the way to the gateway is compared with the way to the router that is timed, which needs no help from that router.
+I found three more forms of the fault, and the same change closes them: a new way with as many routers, a flood on the old hop, and a gateway that had once answered and then fell silent, whose hop was never questioned at all.
+
 ## Tests
-tests/open_bugs/fairness_finds/hop-that-answers-only-ping-is-kept.py shows it.
+`a_hop_that_answers_only_pings_loses_its_credit`, `a_flood_on_the_old_way_does_not_hide_a_shorter_one` and `a_gateway_that_falls_silent_does_not_hide_a_shorter_way`, in `listed::tests` in crates/distance.

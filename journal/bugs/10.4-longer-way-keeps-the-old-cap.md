@@ -1,6 +1,6 @@
 # 10.4: after a failover to a longer way, a listed peer is late and is called on time
 
-**Found by** the second fairness tester, a model, on real daemons and Linux routers. **Open.** Its grade is Wrong.
+**Found by** the second fairness tester, a model, on real daemons and Linux routers. **Fixed.** Its grade is Wrong.
 
 ## The promise
 docs/distance.md says that a round trip that rises counts when it has been seen twice, and that `peers` gives the cause for a peer that is late.
@@ -11,5 +11,9 @@ Every router and host answers. A listed site's link of 60 ms fails, and a spare 
 ## The cause
 Only `handle_shift` in crates/distance/src/listed/timing.rs forgets a place's caps, and it runs only when one station's own round trip rises. `time_at` in places.rs moves the place to a new station and keeps `gateway` and `flows`, which are the least of many old samples. `cause` in standing.rs goes by the same old cap, and so sees nothing uncredited. I read this from the code, and did not find why two runs recovered within 20 s.
 
+## The fix
+When a trace moves a site to a hop that is farther than its gateway was, the gateway is asked at once, and its next answer replaces the old ones. The cap is not simply forgotten, since it may be all that exposes a slow hop.
+The site waits, and the node is `degraded`, until the new hop has been timed.
+
 ## Tests
-tests/open_bugs/fairness_finds/longer-way-keeps-the-old-cap.py shows it.
+`a_longer_way_is_not_held_to_the_old_ones_caps`, in `listed::tests` in crates/distance.

@@ -16,7 +16,7 @@ that was no longer on the way went on answering the pings that set the credit. T
 ## What is left
 A route that shortens still pays until each sender has timed or traced it again. That takes seconds in a small venue and a minute or two for an idle sender among 4,000, because routers answer only so many probes.
 
-A second tester found ways past the mend for listed sites, which are [10.2](10.2-failover-keeps-a-dead-hops-credit.md) and [10.3](10.3-hop-that-answers-only-ping-is-kept.md).
+A second tester found ways past the mend for listed sites, which are [10.2](10.2-failover-keeps-a-dead-hops-credit.md) and [10.3](10.3-hop-that-answers-only-ping-is-kept.md). Both are mended.
 
 ## Tests
 `track::tests::silence` in crates/survey, above all `a_member_gains_nothing_by_hiding_or_misstating_its_depth` and `a_way_that_loses_three_hops_is_followed`, and `listed::tests` in crates/distance.

@@ -107,8 +107,12 @@ impl Listed {
         for place in audited.filter_map(|(id, _)| self.peers.get(id.index())?.place) {
             turns.retain(|it| it.0 != place && Some(it.0) != self.places[&place].station);
         }
-        let mut seekers: Vec<_> =
-            self.places.iter().filter(|it| it.1.seeks_rivals()).map(|it| *it.0).collect();
+        let mut seekers: Vec<_> = self
+            .places
+            .iter()
+            .filter(|it| it.1.seeks_rivals() && !it.1.kept.may_be_cut(self.now))
+            .map(|it| *it.0)
+            .collect();
         seekers.shuffle(&mut self.rng);
         for key in seekers {
             let is_its_turn = |it: &(Key, _, bool)| Some(it.0) == self.places[&key].station && !it.2;

@@ -10,6 +10,7 @@ mod credit;
 pub mod direction;
 pub mod exit;
 mod findings;
+mod hearing;
 mod inquiry;
 mod kept;
 pub mod note;
@@ -68,8 +69,10 @@ enum Task {
     Rival(Key),
     BeyondRival(Key),
     SecondLook(Key),
-    KeptHop(Key),
-    KeptHopsPort(Key),
+    /// These three go with the number of the place's inquest.
+    KeptHop(Key, u8),
+    Witness(Key, u8),
+    Siege(Key, u8),
     Hint(Key),
     Outrun(Key),
     Scout(NodeId),
@@ -118,6 +121,10 @@ pub struct Listed {
     escorted: Vec<(Key, Query)>,
     direction: direction::Direction,
     held: Vec<timing::Held>,
+    detour: Option<timing::Detour>,
+    hearing: hearing::Hearing,
+    /// The places whose kept hops are to be tried through silence, in turn.
+    sieges: VecDeque<(Key, u8)>,
     scouts: scouts::Scouts,
     alarms: Alarms,
     reports: reports::Reports,
@@ -182,6 +189,9 @@ impl Listed {
             uplink: Uplink::new(now, Exit::default(), roster.ids().len() / CROWD_SHARE, 1.0),
             direction: Default::default(),
             held: Vec::new(),
+            detour: None,
+            hearing: Default::default(),
+            sieges: VecDeque::new(),
             scouts: Default::default(),
             alarms: Alarms::default(),
             reports: Default::default(),
@@ -305,6 +315,10 @@ impl Listed {
     }
 
     fn handle_answer(&mut self, Answer { purpose, query, heard }: Answer<Task>) {
+        if !matches!(purpose, Task::Uplink(_)) {
+            self.hearing.count(self.now, heard.is_some());
+        }
+        heard.filter(Heard::expired).into_iter().for_each(|heard| self.count_error(heard.from));
         match purpose {
             Task::Station(key) => self.handle_station(key, query, heard),
             Task::StationFlow(key) => self.handle_station_flow(key, query, heard),
@@ -315,9 +329,9 @@ impl Listed {
             Task::Rival(key) => self.handle_rival(key, query, heard),
             Task::BeyondRival(key) => self.handle_beyond_rival(key, query, heard),
             Task::SecondLook(key) => self.handle_second_look(key, query, heard),
-
-            Task::KeptHop(key) => self.handle_kept_hop(key, query, heard),
-            Task::KeptHopsPort(key) => self.handle_kept_hops_port(key, heard),
+            Task::KeptHop(key, round) => self.handle_pair(key, round, false, heard),
+            Task::Witness(key, round) => self.handle_pair(key, round, true, heard),
+            Task::Siege(key, round) => self.handle_siege(key, round, heard),
             Task::Hint(key) => self.handle_hint(key, heard),
             Task::Outrun(key) => {
                 let has_arrived = heard.as_ref().is_some_and(Heard::arrived);
@@ -487,6 +501,7 @@ impl Estimator for Listed {
             self.review_reports();
             self.hasten_stragglers();
             self.sound_branches();
+            self.press_sieges();
             self.direction.review(self.now, self.pace.members);
             self.retime();
         }

@@ -40,10 +40,15 @@ pub(super) struct Facts {
 pub(super) struct Least<const N: u8 = 6> {
     halves: [Option<Micros>; 2],
     samples: u8,
+    /// The way may have grown since, so the next sample replaces them.
+    pub is_outdated: bool,
 }
 
 impl<const N: u8> Least<N> {
     pub fn sample(&mut self, rtt: Micros) {
+        if self.is_outdated {
+            *self = Self::default();
+        }
         if self.samples == N {
             (self.halves, self.samples) = ([None, self.halves[0]], 0);
         }
@@ -92,6 +97,8 @@ pub(super) struct Place {
     pub sieges: u8,
     /// The last one met a router with no route to its gateway.
     pub was_refused: bool,
+    /// The last one ran into a routing loop.
+    pub has_looped: bool,
     /// How often one has ended without reaching its gateway.
     pub short_traces: u8,
     /// Its gateway's silence does not begin the search for a hop afresh until then.
@@ -147,6 +154,8 @@ pub(super) struct Station {
     pub flows: Flows,
     /// It ignores echoes, or has a private address, so it is timed by probes that expire there.
     pub by_expiry: bool,
+    /// Whether it still answers echoes, if it ever has.
+    pub echoes: Option<bool>,
     pub turns: u32,
     pub samples: u32,
     pub turned_at: Instant,
@@ -158,6 +167,10 @@ pub(super) struct Station {
     pub port_misses: u8,
     /// Samples in a row during which this node's uplink changed.
     pub spoilt: u8,
+    /// Its last round trip was shorter than the queue that it should have met.
+    pub has_beaten_queue: bool,
+    /// Its shortest round trip ever, with no queue taken off.
+    pub nearest: Option<Micros>,
     /// The fewest routers that a reply has passed since the route last changed.
     pub hops_back: Option<u8>,
     /// The most that a probe has passed on its way there, by its errors.
@@ -177,6 +190,10 @@ impl Station {
     /// The same, less what a quicker branch may save.
     pub fn round_trip(&self, census: &Census) -> Option<Micros> {
         self.floor().min(self.gauge.map(|gauge| gauge.floor - gauge.doubt(census)))
+    }
+
+    pub fn has_died(&self) -> bool {
+        self.echoes == Some(false)
     }
 
     pub fn forget_samples(&mut self) {
@@ -306,6 +323,7 @@ impl Listed {
             has_left_anchors: false,
             sieges: 0,
             was_refused: false,
+            has_looped: false,
             short_traces: 0,
             afresh_at: Instant::ZERO,
             caps_until: 0,

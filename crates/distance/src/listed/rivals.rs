@@ -59,7 +59,9 @@ impl Listed {
     }
 
     pub(super) fn handle_rival(&mut self, key: Key, query: Query, heard: Option<Heard>) {
-        let Some(place) = self.places.get_mut(&key) else { return };
+        let is_current =
+            |it: &&mut Place| it.anchor().is_none() && it.way.is_some_and(|way| way.depth == query.ttl);
+        let Some(place) = self.places.get_mut(&key).filter(is_current) else { return };
         let floor = place.station.and_then(|station| self.stations[&station].floor());
         let rivals = &mut place.rivals;
         let Some(heard) = heard else { return rivals.misses = rivals.misses.saturating_add(1) };

@@ -100,6 +100,11 @@ impl Listed {
                 + self.census.widest(slowest)
                 + self.uplink.queue(self.now)
         });
+        let is_borne_out = rtt.zip(credit).is_some_and(|(rtt, credit)| rtt <= credit + NEWS * 2);
+        if is_borne_out && place.kept.may_be_cut(self.now) {
+            self.place(key).kept.believe_fall();
+            self.review_place(key);
+        }
         let peer = &mut self.peers[id.index()];
         if rtt.zip(credit).is_some_and(|(rtt, credit)| rtt + NEWS < credit) && peer.strikes < MOST_STRIKES {
             peer.strikes += 1;

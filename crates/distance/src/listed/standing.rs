@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Anchor, Instant, NodeId};
 
 use super::Listed;
 use super::branches::LONGEST_SEARCH;
@@ -10,6 +10,7 @@ use super::credit::{Evidence, TOLERANCE, credit};
 
 use super::places::{Key, Place, Station};
 use super::scouts::NEWS;
+use super::timing::MOST_MISSES;
 use crate::{Cause, Micros, NOTICEABLE, Readiness, Verdict};
 
 /// A credit that moves by less is left as it is, since every change makes the sender plan afresh.
@@ -37,6 +38,8 @@ pub(super) enum Progress {
     #[default]
     Waiting,
     Unproven,
+    /// It is credited, but the way may be cut or its station dead, so the credit may be wrong.
+    Doubted,
     Done,
 }
 
@@ -52,16 +55,19 @@ pub(super) struct Standing {
     pub is_beside: bool,
     /// It is far nearer than its anchor. Its members would gain the difference by answering late.
     is_contradicted: bool,
+    /// Its station cannot be shown to lie on the way. Its members may be reading early.
+    is_unmet: bool,
 }
 
 /// How many peers stand each way, and how many have moved lately.
 #[derive(Default)]
 pub(super) struct Tally {
-    by_progress: [usize; 3],
+    by_progress: [usize; 4],
     next_door: usize,
     /// Those that are reached without passing the link that is checked, and are not next door.
     inside: usize,
     contradicted: usize,
+    unmet: usize,
     /// The members with no site. Any of them may be next door.
     unlisted: usize,
     moved: (usize, Instant),
@@ -197,12 +203,41 @@ impl Listed {
         place.other_anchors().any(|anchor| is_awaited(&self.stations[&anchor.address]))
     }
 
+    /// Why the place's credit may be wrong, if it has been timed.
+    fn doubted(&self, place: &Place) -> Option<Cause> {
+        let is_silent = |station| self.stations[&station].misses >= MOST_MISSES;
+        let has_only_anchors = !place.facts.has_gateway && place.facts.in_line.is_none();
+        let hop = place.way.and_then(|way| way.rtt).filter(|_| place.anchor().is_none());
+        let holds_back = |anchor: &Anchor| {
+            let station = &self.stations[&anchor.address];
+            let cap = station.floor().map(|it| it + Micros::there_and_back(anchor.length));
+            station.has_died() && cap.zip(hop).is_some_and(|(cap, hop)| cap + NEWS < hop)
+        };
+        if place.kept.is_unmet
+            || (place.gateway.is_outdated && place.cap().zip(hop).is_some_and(|(cap, hop)| cap + NEWS < hop))
+            || (has_only_anchors && place.station.is_some_and(is_silent))
+            || place.other_anchors().any(holds_back)
+        {
+            return Some(Cause::AnchorSilent);
+        }
+        (place.anchor().is_none() && place.kept.may_be_cut(self.now)).then_some(Cause::Silent)
+    }
+
+    /// The place has moved to another station, and has `credit` until that has been timed.
+    pub(super) fn reopen(&mut self, key: Key, credit: Option<Micros>) {
+        let Place { standing, members, .. } = self.places.get_mut(&key).expect("the caller has found it");
+        self.tally.by_progress[standing.progress as usize] -= members.len();
+        self.tally.by_progress[Progress::Waiting as usize] += members.len();
+        self.revision += u64::from(standing.credit != credit);
+        (standing.progress, standing.credit) = (Progress::Waiting, credit);
+    }
+
     fn progress(&self, place: &Place) -> Progress {
         let station = place.station.map(|key| &self.stations[&key]);
         match station.map(|station| (station.gauge, station.misses)) {
             _ if place.standing.is_beside => Progress::Done,
             _ if place.is_traced_afresh() => Progress::Waiting,
-            _ if place.standing.progress == Progress::Done => Progress::Done,
+            _ if matches!(place.standing.progress, Progress::Done | Progress::Doubted) => Progress::Done,
             _ if place.facts.in_line.is_some() && self.uplink.has_been_tried() => Progress::Done,
             Some((Some(gauge), misses)) => {
                 let knows_branches = self.census.is_taken() || gauge.is_sounded(&self.census, 2);
@@ -231,6 +266,9 @@ impl Listed {
         let place = &self.places[&key];
         let (old, members, progress) = (place.standing, place.members.len(), self.progress(place));
         let evidence = self.evidence(place, station).filter(|_| progress == Progress::Done);
+        let is_doubted = progress == Progress::Done && self.doubted(place).is_some();
+        let (progress, is_unmet) =
+            (if is_doubted { Progress::Doubted } else { progress }, place.kept.is_unmet);
         let is_gross = |it: Evidence| it.cap.is_some_and(|cap| cap + cap.max(GROSS) < it.router + it.length);
         let is_contradicted =
             place.anchor().is_some() && !place.is_inside() && evidence.is_some_and(is_gross);
@@ -244,9 +282,11 @@ impl Listed {
         self.tally.by_progress[progress as usize] += members;
         self.tally.contradicted =
             self.tally.contradicted + usize::from(is_contradicted) - usize::from(old.is_contradicted);
+        self.tally.unmet = self.tally.unmet + usize::from(is_unmet) - usize::from(old.is_unmet);
         let has_moved = new.zip(old.credit).map_or(new != old.credit, |(new, old)| (new - old).abs() > STEP);
         let standing = &mut self.place(key).standing;
-        (standing.progress, standing.is_contradicted) = (progress, is_contradicted);
+        (standing.progress, standing.is_contradicted, standing.is_unmet) =
+            (progress, is_contradicted, is_unmet);
         if has_moved {
             standing.credit = new;
             self.revision += 1;
@@ -278,13 +318,14 @@ impl Listed {
 
     /// After a change of roster.
     pub(super) fn recount(&mut self) {
-        self.tally.by_progress = [0; 3];
+        self.tally.by_progress = [0; 4];
         self.tally.doubts = self.places.values().map(|place| place.doubts).max().unwrap_or(0);
         for place in self.places.values() {
             self.tally.by_progress[place.standing.progress as usize] += place.members.len();
         }
         self.tally.next_door = self.peers.iter().filter(|peer| peer.is_next_door).count();
         self.tally.contradicted = self.places.values().filter(|it| it.standing.is_contradicted).count();
+        self.tally.unmet = self.places.values().filter(|it| it.standing.is_unmet).count();
         let inside = self.places.values().filter(|place| place.facts.is_inside);
         self.tally.inside = inside.map(|place| place.members.len()).sum();
         let is_unlisted =
@@ -323,7 +364,10 @@ impl Listed {
         let sweep = self.sweeps.stations.period.max(SHORTEST_SWEEP);
         tally.sweeps = (tally.sweeps.0 + (now - tally.sweeps.1).div_duration_f64(sweep), now);
         let stragglers = STRAGGLERS.iter().rfind(|it| tally.sweeps.0 >= it.0).map_or(0.0, |it| it.1);
-        let [waiting, unproven] = [Progress::Waiting, Progress::Unproven].map(|it| tally.share(it));
+        let [waiting, unproven, doubted, done] =
+            [Progress::Waiting, Progress::Unproven, Progress::Doubted, Progress::Done]
+                .map(|it| tally.share(it));
+        let deaf_to = if self.hearing.is_deaf() { waiting + unproven + doubted + done } else { 0.0 };
         let is_unsettled = now < tally.moved.1 && tally.moved.0 as f64 >= UNSETTLED.1 * tally.peers() as f64;
         let has_access = !tally.has_neighbours() || self.places.is_empty() || self.uplink.has_been_tried();
         if !self.has_started && waiting <= stragglers && unproven < BLIND_SHARE && has_access {
@@ -333,9 +377,10 @@ impl Listed {
             self.retime();
         }
         let doubts = [
+            (deaf_to > FAIR_DESPITE, "none of its probes is answered"),
             (is_unsettled, "routes have just changed"),
             (
-                waiting + unproven > FAIR_DESPITE,
+                waiting + unproven + doubted > FAIR_DESPITE,
                 "over a twentieth of its peers have yet to be timed, or cannot be",
             ),
             (self.is_new() && !self.places.is_empty(), "it has only just started"),
@@ -348,9 +393,10 @@ impl Listed {
                 "it is still looking for the quickest ECMP branches",
             ),
             (self.has_grave_audit() || self.tally.doubts >= GRAVE_DOUBTS, "a way is not as the roster says"),
+            (self.tally.unmet > 0, "a way no longer meets the router that is timed for it"),
         ];
         self.tally.trouble = doubts.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble));
-        self.readiness = match self.has_started {
+        self.readiness = match self.has_started && deaf_to < BLIND_SHARE {
             false => Readiness::Surveying,
             true if self.tally.trouble.is_some() => Readiness::Degraded,
             true => Readiness::Fair,
@@ -368,6 +414,9 @@ impl Listed {
             let is_waiting = place.standing.progress == Progress::Waiting;
             return Some(if is_waiting { Cause::Waiting } else { Cause::AnchorSilent });
         };
+        if place.standing.progress == Progress::Waiting && self.has_started {
+            return Some(Cause::Waiting);
+        }
         let station = place.station.and_then(|station| self.station_round_trip(station));
         let vouched = self.evidence(place, station).map(|it| it.router + it.length);
         let queue = self.uplink.queue(self.now);
@@ -377,6 +426,8 @@ impl Listed {
         match uncredited {
             // A traced hop may answer by another way back, which is no fault of the roster's.
             _ if place.has_left_anchors => Some(Cause::AnchorLeft),
+            _ if place.standing.progress == Progress::Doubted => self.doubted(place),
+            _ if self.hearing.is_deaf() => Some(Cause::AnchorSilent),
             _ if place.facts.is_inside && queue > NOTICEABLE => Some(Cause::Uplink),
             _ if is_capped && place.anchor().is_some() => Some(Cause::FalseLink),
             _ if is_short && place.hint.flatten() > place.way.map(|way| way.depth) => Some(Cause::Silent),

@@ -17,7 +17,7 @@ use crate::probe::{Heard, Query, Sweep};
 use crate::{Micros, Ttl};
 
 /// A station that misses this many echoes in a row is given up, and half as many if it never answered.
-const MOST_MISSES: u8 = 6;
+pub(super) const MOST_MISSES: u8 = 6;
 /// One of a station's turns in this many checks that the way to a place still passes it.
 const TURNS_TO_A_CHECK: u32 = 8;
 /// A gateway that has missed this many probes in a row is asked only in every fourth turn.
@@ -31,6 +31,15 @@ pub(super) struct Held {
     station: Key,
     rtt: Micros,
     arrived: Instant,
+}
+
+/// A station past the exit answers sooner than the queue that the checks show. So they take a detour, as when the way
+/// out no longer passes this host's own anchor, and only as much as that station's round trip can be in every other.
+#[derive(Clone, Copy)]
+pub(super) struct Detour {
+    station: Key,
+    queue: Micros,
+    length: Micros,
 }
 
 impl Listed {
@@ -52,8 +61,13 @@ impl Listed {
 
     /// The way on which probes expire at the station, if that is how it is timed.
     pub(super) fn way_to(&self, key: Key) -> Option<Way> {
-        let station = &self.stations[&key];
-        station.places.first().filter(|_| station.by_expiry).and_then(|key| self.places[key].way)
+        self.traced_way(key).filter(|_| self.stations[&key].by_expiry)
+    }
+
+    /// A way that ends at the station. That of a place for which it is an anchor may end anywhere.
+    fn traced_way(&self, key: Key) -> Option<Way> {
+        let mut places = self.stations.get(&key)?.places.iter().map(|key| &self.places[key]);
+        places.find(|place| place.anchor().is_none())?.way
     }
 
     pub(super) fn take_station_turn(&mut self, key: Key, is_hastened: bool) {
@@ -114,16 +128,15 @@ impl Listed {
     }
 
     pub(super) fn is_from_station(&self, key: Key, query: Query, heard: &Heard) -> bool {
-        let Some(station) = self.stations.get(&key) else { return false };
-        let way = station.places.first().and_then(|place| self.places[place].way);
+        let way = self.traced_way(key);
         let is_its_hop = |way: Way| way.hop == heard.from || (is_local(way.hop) && is_local(heard.from));
         if query.ttl == Ttl::FULL { heard.arrived() } else { heard.expired() && way.is_some_and(is_its_hop) }
     }
 
     pub(super) fn handle_station(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let own = heard.filter(|heard| self.is_from_station(key, query, heard));
+        let way = self.traced_way(key);
         let Some(station) = self.stations.get_mut(&key) else { return };
-        let way = station.places.first().and_then(|place| self.places[place].way);
         // Another flow may meet other routers, or none that answers.
         if !query.echo && way.is_none_or(|way| query != way.query.at(way.depth)) {
             station.port_misses = if heard.is_some() { 0 } else { station.port_misses.saturating_add(1) };
@@ -133,9 +146,16 @@ impl Listed {
         }
         let Some(heard) = own else { return self.handle_miss(key) };
         let misses = station.misses;
+        station.by_expiry &= way.is_some();
+        station.nearest = Some(station.nearest.map_or(heard.rtt, |nearest| nearest.min(heard.rtt)));
+        station.echoes = (query.echo && heard.arrived()).then_some(true).or(station.echoes);
         (station.misses, station.lone_misses, station.depth) = (0, 0, station.depth.max(heard.depth));
         for key in &station.places {
-            let is_near = |it: &&mut Place| it.anchor().is_some() || it.way.is_some_and(|way| way.is_last);
+            // A cut would have stopped it short of the distance that the place is credited.
+            let is_past = |it: &Place| it.standing.credit.is_some_and(|credit| credit + NEWS < heard.rtt);
+            let is_near = |it: &&mut Place| {
+                it.anchor().is_some() || it.way.is_some_and(|way| way.is_last) || is_past(it)
+            };
             self.places.get_mut(key).filter(is_near).into_iter().for_each(|place| place.heard_at = self.now);
         }
         station.hops_back = Some(station.hops_back.map_or(heard.hops_back, |it| it.min(heard.hops_back)));
@@ -170,6 +190,10 @@ impl Listed {
 
     /// Samples it, or holds it until the uplink has been checked.
     fn take_reply(&mut self, key: Key, rtt: Micros) {
+        // The checks have begun afresh while it was away, so nothing says what queue it met.
+        if !self.uplink.has_been_tried() {
+            return;
+        }
         let gauge = self.stations[&key].gauge;
         let confirms_a_rise = gauge.is_some_and(|gauge| gauge.suspects_a_rise(&self.census));
         if confirms_a_rise || self.uplink.needs_watching(self.now) {
@@ -190,6 +214,7 @@ impl Listed {
     fn handle_miss(&mut self, key: Key) {
         let station = self.stations.get_mut(&key).expect("the caller has found it");
         station.misses = station.misses.saturating_add(1);
+        station.echoes = station.echoes.map(|echoes| echoes && station.misses < 2);
         let missed_at = std::mem::replace(&mut station.missed_at, self.now);
         let is_alone = station.capped.iter().any(|place| self.places[place].heard_at > missed_at);
         station.lone_misses = station.lone_misses.saturating_add(is_alone.into());
@@ -198,6 +223,9 @@ impl Listed {
         let traced = places.first().map(|place| &self.places[place]).filter(|place| place.anchor().is_none());
         if let Some(rtt) = traced.and_then(|place| place.way?.rtt).filter(|_| misses >= 2) {
             station.gauge.get_or_insert(Gauge::new(rtt - self.uplink.queue(self.now)));
+        }
+        if misses == 2 && self.has_started {
+            places.iter().for_each(|&key| self.question_kept_hop(key, self.places[&key].misses == 0));
         }
         self.review_station(key);
         let station = self.stations.get_mut(&key).expect("a review closes no station");
@@ -227,8 +255,12 @@ impl Listed {
     pub(super) fn release_held(&mut self) {
         for held in std::mem::take(&mut self.held) {
             let Held { station: key, rtt, arrived } = held;
+            let during = match self.uplink.during(arrived - rtt.whole(), arrived) {
+                During::Steady(queue) => During::Steady(self.without_detour(key, rtt, queue)),
+                during => during,
+            };
             let Some(station) = self.stations.get_mut(&key) else { continue };
-            match self.uplink.during(arrived - rtt.whole(), arrived) {
+            match during {
                 // A probe can slip between two pulses, or be away while a queue turns from the way in to the way out.
                 // So a fall that rests on its having met the queue must be seen twice.
                 During::Steady(queue)
@@ -260,6 +292,23 @@ impl Listed {
         }
     }
 
+    /// What is taken off a round trip to the station, during which the checks have shown `queue`.
+    fn without_detour(&mut self, key: Key, rtt: Micros, queue: Micros) -> Micros {
+        let Some(station) = self.stations.get_mut(&key) else { return queue };
+        let is_inside = station.places.iter().chain(&station.capped).any(|it| self.places[it].is_inside());
+        // One that has not grown at all may lie before the queue, or past another uplink.
+        let has_grown =
+            station.nearest.is_some_and(|nearest| rtt > nearest + NEWS + self.census.widest(nearest));
+        let is_shorter = rtt + Micros::NOISE < queue && has_grown && !is_inside;
+        // One probe can slip between two pulses.
+        let is_sure = std::mem::replace(&mut station.has_beaten_queue, is_shorter) && is_shorter;
+        self.detour.take_if(|it| it.station == key || queue + NEWS < it.queue);
+        if is_sure && self.detour.is_none_or(|it| it.length < queue - rtt) {
+            self.detour = Some(Detour { station: key, queue, length: queue - rtt });
+        }
+        queue - self.detour.map_or(Micros::ZERO, |it| it.length)
+    }
+
     /// A router past the exit has answered.
     pub(super) fn offer_to_uplink(&mut self, query: Query, heard: Heard) {
         if self.uplink.handle_router(query, heard) {
@@ -270,7 +319,20 @@ impl Listed {
     /// The uplink now goes by another router. The queue that the last one showed was taken out of every sample.
     pub(super) fn forget_false_queue(&mut self) {
         self.stations.values_mut().for_each(Station::forget_samples);
+        for key in self.places.keys().copied().filter(|_| self.has_started).collect::<Vec<_>>() {
+            self.place(key).rivals = Default::default();
+            self.renew_caps(key);
+            self.trace_soon(key);
+        }
         self.distrust_samples();
+    }
+
+    /// The place's way may have grown, and caps from before would hold its members late. But its gateway may also be
+    /// all that exposes a slow hop, so that cap stays until it has been asked again.
+    pub(super) fn renew_caps(&mut self, key: Key) {
+        let place = self.place(key);
+        (place.flows, place.gateway.is_outdated) = (Flows::default(), true);
+        self.hasten_gateway(key, self.pace.joiner_spread());
     }
 
     /// A queue has been found in the uplink. What it has added to earlier samples would pass for ECMP.
@@ -340,9 +402,14 @@ impl Listed {
         let Some(place) = self.places.get_mut(&key) else { return };
         place.is_hastened &= !is_hastened;
         place.turns = place.turns.wrapping_add(1);
-        if place.misses < DEAF_AFTER || place.turns % 4 == 0 {
+        let (is_mute, is_asked) = (place.misses > 1, place.misses < DEAF_AFTER || place.turns % 4 == 0);
+        if is_asked {
             let query = probe_of(key, place.by_echo, self.rng.random());
             self.send(query, Task::Gateway(key));
+        }
+        // Only a trace can then show that the subnet has moved.
+        if is_mute && self.has_started && (self.pace.is_tiny() || (self.pace.is_small() && is_asked)) {
+            self.begin_trace(key);
         }
         self.screen_place(key);
     }
@@ -351,6 +418,9 @@ impl Listed {
         let Some(place) = self.places.get_mut(&key) else { return };
         let Some(heard) = heard.filter(Heard::arrived) else {
             place.misses = place.misses.saturating_add(1);
+            if place.gateway.is_outdated && place.misses > 2 {
+                place.gateway = Least::default();
+            }
             // A member's closed port would tell nothing that its echo does not.
             let is_telling = query.echo == place.by_echo && (place.depth.is_none() || place.misses > 1);
             place.by_echo ^= place.facts.has_gateway && is_telling;

@@ -8,6 +8,7 @@ use std::time::Duration;
 use evencast_types::Instant;
 use rand::Rng;
 use rand::seq::IndexedRandom;
+use smallvec::SmallVec;
 
 use super::places::{Key, Place};
 use super::reports::Claim;
@@ -37,6 +38,9 @@ const SPARE_WAIT: Duration = Duration::from_millis(100);
 /// Linux makes one error a second for each prober.
 const SECOND_LOOK_GAP: Duration = Duration::from_secs(1);
 
+/// A way can pass one address twice, through a firewall or where private ones are used again. This often it is a loop.
+const LAPS: usize = 3;
+
 /// A member can silence its gateway at will, so that buys it a new search only this often.
 const AFRESH_GAP: Duration = Duration::from_secs(300);
 
@@ -62,6 +66,8 @@ pub(super) struct Trace {
     /// A bit for each depth.
     tried: u64,
     deepest: Option<Way>,
+    /// The routers that it has met.
+    met: SmallVec<[Ipv4Addr; 4]>,
     arrives: Option<Ttl>,
     /// It has ended at a router that had no route, as one has for a missing gateway and also during a cut.
     is_refused: bool,
@@ -96,6 +102,7 @@ impl Trace {
         self.tried |= 1 << ttl.0;
         match heard {
             Some(heard) if heard.expired() => {
+                self.met.extend(self.deepest.is_none_or(|way| way.depth != ttl).then_some(heard.from));
                 self.deepest = Some(Way {
                     hop: heard.from,
                     depth: ttl,
@@ -107,6 +114,10 @@ impl Trace {
             Some(heard) => self.arrives = Some(heard.depth.map_or(ttl, |depth| depth.min(ttl))),
             None => {}
         }
+    }
+
+    fn is_in_a_loop(&self) -> bool {
+        self.met.iter().filter(|&it| Some(it) == self.met.last()).count() >= LAPS
     }
 
     fn conclude(&self, known: Option<Way>) -> Option<Way> {
@@ -178,6 +189,8 @@ impl Listed {
             .depth
             .map(|depth| depth + 2 * SILENT_HOPS)
             .or(anchor_depth.map(|depth| depth + 1))
+            // The way went farther before, perhaps past a silent router.
+            .or(place.kept.may_be_cut(self.now).then_some(start))
             .unwrap_or_default();
         let query = probe_of(key, place.answered_echo.unwrap_or(place.by_echo), 0);
         let start = self
@@ -193,6 +206,7 @@ impl Listed {
             reach,
             tried: 0,
             deepest: None,
+            met: SmallVec::new(),
             arrives: None,
             is_refused: false,
             tries: None,
@@ -216,7 +230,10 @@ impl Listed {
         };
         trace.handle(query.ttl, heard);
         trace.is_refused |= heard.is_some_and(|heard| heard.has_no_route());
-        if trace.is_refused && place.depth.is_some() {
+        // Neither shows anything of the way that copies will take once they get through again.
+        let is_in_a_loop = trace.is_in_a_loop() && self.has_started;
+        if (trace.is_refused && place.depth.is_some()) || is_in_a_loop {
+            place.has_looped = is_in_a_loop;
             return place.trace = None;
         }
         if let Some(heard) = heard.filter(Heard::arrived) {
@@ -232,13 +249,18 @@ impl Listed {
             return;
         }
         let place = self.place(key);
+        // The loop may have ended while this trace was in it.
+        if std::mem::take(&mut place.has_looped) {
+            place.trace = None;
+            return self.begin_trace(key);
+        }
         let (trace, is_anchored) =
             (place.trace.take().expect("it has just been answered"), place.anchor().is_some());
         let (way, is_beside) =
             (trace.conclude(place.way), trace.arrives == Some(Ttl::FIRST) && !trace.is_refused);
         place.was_refused = trace.is_refused;
         let is_fresh = trace.deepest.is_some();
-        let is_mute = place.depth.is_none() && trace.arrives.is_none();
+        let has_reached_gateway = trace.arrives.is_some() && !trace.is_refused;
         let old = std::mem::replace(&mut place.way, way);
         // Other probes may have spent a router's errors, so a trace that ends short of a live gateway is tried again.
         let is_short = !is_anchored && !is_beside && trace.reach > Ttl::ZERO && trace.arrives.is_none();
@@ -257,10 +279,14 @@ impl Listed {
             self.check_anchor(key, way, is_fresh);
         } else {
             self.check_hop(key, old);
-            self.time_way(key);
+            self.follow_way(key, old);
+            if is_fresh || way.is_none() {
+                self.meet_hop(key);
+            }
         }
-        if is_mute && !is_fresh {
-            self.question_kept_hop(key);
+        self.review_fall(key, has_reached_gateway);
+        if !is_fresh {
+            self.question_kept_hop(key, has_reached_gateway);
         }
         self.review_place(key);
     }
@@ -309,7 +335,7 @@ impl Listed {
         self.trace_soon(key);
     }
 
-    fn trace_soon(&mut self, key: Key) {
+    pub(super) fn trace_soon(&mut self, key: Key) {
         let spread = self.pace.joiner_spread().mul_f64(self.rng.random());
         self.sweeps.traces.out_of_turn.insert((self.now + spread, key));
     }
@@ -392,8 +418,27 @@ impl Listed {
         }
     }
 
+    /// A trace has ended, and `old` is what the last one found. What another router earned does not carry over.
+    fn follow_way(&mut self, key: Key, old: Option<Way>) {
+        let station = self.places[&key].station;
+        self.time_way(key);
+        let place = &self.places[&key];
+        if place.station == station && station.is_some() {
+            return;
+        }
+        // An echo and a datagram may meet one router by two cables.
+        let is_other_flow = old.zip(place.way).is_some_and(|(old, new)| old.query != new.query);
+        let branch = old.and_then(|old| old.rtt).filter(|_| is_other_flow).map(|rtt| Micros(rtt.0 / 5));
+        let is_outgrown =
+            place.cap().zip(place.way.and_then(|way| way.rtt)).is_some_and(|it| it.0 + NEWS < it.1);
+        if is_outgrown {
+            self.renew_caps(key);
+        }
+        self.time_afresh(key, branch.unwrap_or_default());
+    }
+
     /// Times the place at the deepest hop that is known.
-    fn time_way(&mut self, key: Key) {
+    pub(super) fn time_way(&mut self, key: Key) {
         let way = self.places[&key].way;
         // Private addresses are used again at every site, so such a hop goes by the first place that was found behind it.
         let is_behind = |way: Way, other: &Place| {
@@ -411,6 +456,27 @@ impl Listed {
         if let Some(station) = station.filter(|_| way.is_some_and(|way| is_local(way.hop))) {
             self.stations.get_mut(&station).expect("it has just been opened").by_expiry = true;
         }
+    }
+
+    /// If the place's new hop is at another distance, it waits again, and is credited no more than that hop has shown.
+    pub(super) fn time_afresh(&mut self, key: Key, branch: Micros) {
+        let place = &self.places[&key];
+        let (old, station) = (place.standing.credit, place.station);
+        let new = place.way.and_then(|way| way.rtt).map(|rtt| rtt + place.length());
+        let is_same =
+            |(old, new): (Micros, Micros)| (old - new).abs() <= NEWS + branch.max(self.census.widest(old));
+        if !self.has_started
+            || old.zip(new).is_some_and(is_same)
+            || place.standing.is_beside
+            || place.facts.in_line.is_some()
+        {
+            return;
+        }
+        if place.was_refused || !place.way.is_some_and(|way| way.is_last) {
+            self.note_fall(key);
+        }
+        self.reopen(key, old.min(new));
+        station.into_iter().for_each(|station| self.hasten_station(station, self.pace.joiner_spread()));
     }
 
     pub(super) fn set_doubts(&mut self, key: Key, doubts: u8) {
@@ -438,7 +504,8 @@ impl Listed {
         let falls_short = way.is_none_or(|way| way.rtt.is_some_and(|rtt| rtt < nearest));
         if !falls_short || self.turns_early(place).is_some() || place.standing.is_beside {
             if is_fresh && !falls_short {
-                self.place(key).caps_until = u32::MAX;
+                (self.place(key).caps_until, self.place(key).kept.has_passed_anchor) = (u32::MAX, true);
+                self.meet_hop(key);
             }
             self.set_doubts(key, 0);
             return self.conclude_check(key, false);
@@ -458,6 +525,9 @@ impl Listed {
         let Some(place) = self.places.get(&key).filter(|place| place.anchor().is_some()) else { return };
         let hop = place.way.and_then(|way| way.rtt).unwrap_or_default();
         if !heard.is_some_and(|heard| heard.arrived() && heard.rtt > hop + NEWS) {
+            if heard.is_none() && !query.echo {
+                self.question_anchor(key);
+            }
             self.set_doubts(key, 0);
             return self.conclude_check(key, false);
         };
@@ -474,12 +544,16 @@ impl Listed {
     }
 
     /// From now on the place is timed as one with no anchor.
-    fn leave_anchors(&mut self, key: Key) {
+    pub(super) fn leave_anchors(&mut self, key: Key) {
+        if self.places[&key].misses > 0 {
+            self.note_fall(key);
+        }
         self.set_doubts(key, 0);
         self.place(key).has_left_anchors = true;
         self.findings.has_any_left = true;
         self.use_anchor(key, Place::LEFT);
         self.time_way(key);
+        self.time_afresh(key, Micros::ZERO);
         // What its anchor earned it cannot stand while the hop is being timed.
         let place = self.place(key);
         place.standing.credit = place.way.and_then(|way| way.rtt).min(place.standing.credit);

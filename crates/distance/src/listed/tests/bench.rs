@@ -1,0 +1,162 @@
+//! One sender and its peers' listed sites, on ways that are written out by hand.
+
+use std::collections::BTreeMap;
+
+use etherparse::{IpNumber, Ipv4Header};
+use evencast_types::{Member, PublicKey, Rules};
+
+use crate::listed::*;
+
+/// Each router is a number, with its one-way delay from the sender in milliseconds. A site's last router follows.
+pub type Hop = (u8, u64);
+pub const TRANSIT: [Hop; 8] = [(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (6, 60), (7, 60), (8, 60)];
+const OTHER: [Hop; 7] = [(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (30, 12), (31, 12)];
+
+fn address(router: u8) -> Ipv4Addr {
+    Ipv4Addr::new(203, 0, 113, router)
+}
+
+/// The gateway is 1, and the member 2.
+fn in_site(site: u8, host: u8) -> Ipv4Addr {
+    Ipv4Addr::new(198, 51, 100 + site, host)
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Shape {
+    /// The far site's is router 8, the other's 31, and the sender's own 3.
+    pub has_anchors: bool,
+    /// There is a second peer, whose gateway answers, and the sender's own site is listed.
+    pub has_others: bool,
+}
+
+pub struct Bench {
+    pub listed: Listed,
+    now: Instant,
+    replies: BTreeMap<(Instant, u64), Vec<u8>>,
+    luck: ChaCha8Rng,
+    /// To the far peer's site.
+    pub way: &'static [Hop],
+    pub gateway_answers: bool,
+    pub member_answers: bool,
+    /// These make no errors, but for `leak` of them. If they are `policed`, the same goes for echoes.
+    pub flooded: &'static [u8],
+    pub leak: f64,
+    pub are_policed: bool,
+    /// These drop datagrams that are sent to their own addresses.
+    pub filtering: &'static [u8],
+    /// Nothing gets to these, or past them.
+    pub cut: &'static [u8],
+    /// In microseconds, what is added to the round trip to a router.
+    pub added: fn(u8) -> u64,
+}
+
+impl Bench {
+    pub fn new(Shape { has_anchors, has_others }: Shape, seed: u8) -> Self {
+        let member = |id: u8| Member {
+            id: NodeId(id.into()),
+            name: id.to_string(),
+            keys: vec![PublicKey([id; 32])],
+            address: SocketAddrV4::new(in_site(id, 2), 7400),
+            gateway: None,
+        };
+        let site = |id: u8| PrefixNote {
+            pinned: true,
+            gateway: Some(in_site(id, 1)),
+            anchors: Vec::from_iter(
+                has_anchors.then(|| Anchor::beside(address([3, 8, 31][usize::from(id)]))),
+            ),
+            ..PrefixNote::on(format!("{}/24", in_site(id, 0)).parse().unwrap())
+        };
+        let (members, sites) = if has_others { (0..3, 0..3) } else { (0..2, 1..2) };
+        let (members, sites) = (members.map(member).collect(), sites.map(site).collect());
+        let roster = Roster::new("test".into(), [7; 32], Rules::default(), members, sites).unwrap();
+        let now = Instant::from_nanos(1 << 40);
+        Self {
+            listed: Listed::new(NodeId(0), Arc::new(roster), [seed; 32], now),
+            now,
+            replies: BTreeMap::new(),
+            luck: ChaCha8Rng::from_seed([seed; 32]),
+            way: &TRANSIT,
+            gateway_answers: false,
+            member_answers: false,
+            flooded: &[],
+            leak: 0.0,
+            are_policed: false,
+            filtering: &[],
+            cut: &[],
+            added: |_| 0,
+        }
+    }
+
+    fn answer(&mut self, probe: &[u8]) -> Option<(Vec<u8>, Duration)> {
+        let (header, body) = Ipv4Header::from_slice(probe).unwrap();
+        let (to, is_echo) = (Ipv4Addr::from(header.destination), header.protocol == IpNumber::ICMP);
+        let (way, answers): (&[Hop], _) = match to.octets() {
+            [198, 51, 100, host] => (&[], host == 1),
+            [198, 51, 101, 1] => (self.way, self.gateway_answers),
+            [198, 51, 101, host] => (self.way, self.member_answers && host == 2),
+            [198, 51, 102, host] => (&OTHER, host == 1),
+            [.., router] => (
+                [&TRANSIT[..], &OTHER, self.way].into_iter().find(|it| it.iter().any(|it| it.0 == router))?,
+                false,
+            ),
+        };
+        let hops = way.iter().map(|&(router, ms)| (router, address(router), ms));
+        let end = way.last().map_or((0, to, 0), |last| (100 + last.0, to, last.1));
+        let reached = hops.chain(answers.then_some(end)).take_while(|it| !self.cut.contains(&it.0));
+        let ((router, from, ms), depth) =
+            reached.zip(1..).find(|(hop, depth)| hop.1 == to || *depth == header.time_to_live)?;
+        let is_lost = self.flooded.contains(&router) && !self.luck.random_bool(self.leak);
+        let mut quote = probe.to_vec();
+        quote[8] -= depth - 1;
+        let icmp = match from == to {
+            true if is_echo && !(is_lost && self.are_policed) => [&[0, 0], &body[2..]].concat(),
+            _ if is_lost => return None,
+            true if self.filtering.contains(&router) => return None,
+            true => [&[3, 3, 0, 0, 0, 0, 0, 0], &quote[..]].concat(),
+            false => [&[11, 0, 0, 0, 0, 0, 0, 0], &quote[..]].concat(),
+        };
+        let (from, length) = (from.octets(), icmp.len() as u16);
+        let header = Ipv4Header::new(length, 65 - depth, IpNumber::ICMP, from, header.source).unwrap();
+        let after = Duration::from_micros(ms * 2000 + 50 + (self.added)(router));
+        Some(([&header.to_bytes()[..], &icmp].concat(), after))
+    }
+
+    /// Every value that `watch` has had in that time.
+    pub fn watch<T: PartialEq>(&mut self, seconds: u64, watch: impl Fn(&Listed) -> T) -> Vec<T> {
+        let (end, mut values) = (self.now + Duration::from_secs(seconds), Vec::new());
+        while self.now < end {
+            self.listed.handle_timeout(self.now);
+            while let Some(output) = self.listed.poll_output() {
+                let Output::Probe(probe) = output else { continue };
+                let reply = self.answer(&probe.packet);
+                self.replies.extend(reply.map(|(reply, after)| ((self.now + after, probe.id.0), reply)));
+            }
+            self.now = self.listed.poll_timeout().unwrap_or(end).min(end);
+            if let Some(next) = self.replies.first_entry().filter(|next| next.key().0 <= self.now) {
+                self.now = next.key().0;
+                self.listed.handle_icmp(self.now, &next.remove());
+            }
+            values.push(watch(&self.listed));
+        }
+        values.dedup();
+        values
+    }
+
+    /// Every credit that the far peer has had in that time.
+    pub fn run(&mut self, seconds: u64) -> Vec<Option<u128>> {
+        self.watch(seconds, credit_ms)
+    }
+
+    /// Those that it has had while the sender said `fair`.
+    pub fn run_fairly(&mut self, seconds: u64) -> Vec<Option<u128>> {
+        let fair = self.watch(seconds, |it| (it.readiness() == Readiness::Fair).then(|| credit_ms(it)));
+        let mut credits: Vec<_> = fair.into_iter().flatten().collect();
+        credits.dedup();
+        credits
+    }
+}
+
+fn credit_ms(listed: &Listed) -> Option<u128> {
+    listed.one_way(NodeId(1)).map(|it| it.as_millis())
+}

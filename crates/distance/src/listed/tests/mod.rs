@@ -1,0 +1,237 @@
+//! What becomes of a listed site's credit when its way changes or falls silent.
+
+mod bench;
+
+use super::*;
+use crate::Cause;
+use bench::{Bench, Hop, Shape, TRANSIT};
+
+const PEERING: [Hop; 6] = [(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (20, 5)];
+/// It has as many routers as `TRANSIT`.
+const BESIDE: [Hop; 8] = [(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (20, 5), (21, 5), (22, 5)];
+const DETOUR: [Hop; 6] = [(1, 0), (2, 0), (3, 0), (4, 1), (5, 1), (25, 100)];
+const LOOP: [Hop; 40] = {
+    let (mut way, mut depth) = ([(5, 1); 40], 0);
+    while depth < way.len() {
+        way[depth] = if depth < 5 { TRANSIT[depth] } else { ([5, 30][depth % 2], 30 * depth as u64 - 120) };
+        depth += 1;
+    }
+    way
+};
+
+fn started_as(has_others: bool, set_up: fn(&mut Bench)) -> impl Iterator<Item = Bench> {
+    (0..16).map(move |seed| {
+        let mut bench = Bench::new(Shape { has_anchors: seed % 2 == 0, has_others }, seed);
+        set_up(&mut bench);
+        assert_eq!(bench.run(90).last(), Some(&Some(60)));
+        assert_eq!(bench.listed.readiness(), Readiness::Fair);
+        bench
+    })
+}
+
+/// The gateway answers nothing.
+fn started() -> impl Iterator<Item = Bench> {
+    started_as(false, |_| ())
+}
+
+fn among_others() -> impl Iterator<Item = Bench> {
+    started_as(true, |_| ())
+}
+
+/// After a change, the sender is soon either right or not fair, and in the end it is both right and fair.
+fn assert_follows(bench: &mut Bench, notice_s: u64, credit_ms: u128) {
+    bench.run(notice_s);
+    let fair = bench.run_fairly(30);
+    assert!(fair.iter().all(|&it| it == Some(credit_ms)), "{fair:?}");
+    assert_eq!(bench.run(150), [Some(credit_ms)]);
+    assert_eq!(bench.listed.readiness(), Readiness::Fair);
+}
+
+#[test]
+fn a_way_that_loses_two_hops_is_followed() {
+    for mut bench in started() {
+        bench.way = &PEERING;
+        bench.run(30);
+        assert_eq!(bench.run(60), [Some(5)]);
+    }
+}
+
+#[test]
+fn a_flood_on_the_last_hops_takes_no_credit_away() {
+    for mut bench in started() {
+        bench.flooded = &[6, 7, 8];
+        assert_eq!(bench.run(120), [Some(60)]);
+    }
+}
+
+#[test]
+fn a_flood_that_stops_most_echoes_too_takes_no_credit_away() {
+    for mut bench in among_others() {
+        (bench.flooded, bench.leak, bench.are_policed) = (&[6, 7, 8], 0.01, true);
+        assert_eq!(bench.run(600), [Some(60)]);
+    }
+}
+
+#[test]
+fn a_sender_that_cannot_tell_a_flood_from_a_new_way_says_so_until_it_can() {
+    for mut bench in among_others() {
+        bench.flooded = &[6, 7, 8];
+        bench.run(40);
+        assert_eq!(bench.run_fairly(200), []);
+        assert_eq!(bench.listed.verdict(NodeId(1)).cause, Some(Cause::AnchorSilent));
+        bench.flooded = &[];
+        assert_follows(&mut bench, 0, 60);
+    }
+}
+
+#[test]
+fn a_deaf_sender_refuses_orders_until_it_hears_again() {
+    for mut bench in started_as(true, |it| it.gateway_answers = true) {
+        bench.cut = &[1];
+        bench.run(7);
+        assert_eq!(bench.watch(120, Listed::readiness), [Readiness::Surveying]);
+        bench.cut = &[];
+        assert_eq!(bench.run(10), [Some(60)]);
+        assert_eq!(bench.listed.readiness(), Readiness::Fair);
+    }
+}
+
+#[test]
+fn a_dead_hop_loses_its_credit() {
+    for (way, credit_ms) in [(&PEERING, 5), (&DETOUR, 100)] {
+        for mut bench in among_others() {
+            (bench.way, bench.cut) = (way, &[6]);
+            assert_follows(&mut bench, 15, credit_ms);
+        }
+    }
+}
+
+#[test]
+fn a_hop_that_answers_only_pings_loses_its_credit() {
+    for way in [&PEERING[..], &BESIDE] {
+        for mut bench in started_as(true, |it| it.filtering = &[6, 7, 8]) {
+            bench.way = way;
+            assert_follows(&mut bench, 30, 5);
+        }
+    }
+}
+
+#[test]
+fn a_flood_on_the_old_way_does_not_hide_a_shorter_one() {
+    for mut bench in among_others() {
+        (bench.way, bench.flooded) = (&PEERING, &[8]);
+        assert_follows(&mut bench, 30, 5);
+    }
+}
+
+#[test]
+fn a_gateway_that_falls_silent_does_not_hide_a_shorter_way() {
+    for mut bench in started_as(true, |it| it.gateway_answers = true) {
+        (bench.way, bench.gateway_answers) = (&PEERING, false);
+        bench.run(60);
+        assert_eq!(bench.run(60), [Some(5)]);
+    }
+}
+
+#[test]
+fn a_longer_way_is_not_held_to_the_old_ones_caps() {
+    for mut bench in started_as(true, |it| it.gateway_answers = true) {
+        (bench.way, bench.cut) = (&DETOUR, &[6]);
+        bench.run(20);
+        assert_eq!(bench.run_fairly(60), [Some(100)]);
+    }
+}
+
+#[test]
+fn a_routing_loop_takes_no_credit_away() {
+    for mut bench in among_others() {
+        bench.way = &LOOP;
+        assert_eq!(bench.run(40), [Some(60)]);
+        bench.way = &TRANSIT;
+        assert_eq!(bench.run_fairly(60), [Some(60)]);
+    }
+}
+
+#[test]
+fn a_loop_too_short_to_be_seen_leaves_no_wrong_credit_called_fair() {
+    for mut bench in among_others() {
+        for _ in 0..8 {
+            bench.way = &LOOP;
+            let during = bench.run_fairly(1);
+            bench.way = &TRANSIT;
+            let fair = [during, bench.run_fairly(40)].concat();
+            assert!(fair.iter().all(|&it| it == Some(60)) && !fair.is_empty(), "{fair:?}");
+        }
+    }
+}
+
+#[test]
+fn a_short_cut_takes_no_credit_away() {
+    for mut bench in among_others().chain(started_as(true, |it| it.gateway_answers = true)) {
+        bench.cut = &[6];
+        assert_eq!(bench.run(12), [Some(60)]);
+        bench.cut = &[];
+        assert_eq!(bench.run(60), [Some(60)]);
+    }
+}
+
+#[test]
+fn after_a_long_cut_a_sender_is_not_fair_until_the_credit_is_back() {
+    const TO_THE_CORE: &[Hop] = TRANSIT.split_at(5).0;
+    for (way, cut) in [(&TRANSIT[..], &[6][..]), (TO_THE_CORE, &[])] {
+        for answers in [false, true] {
+            for mut bench in started_as(true, if answers { |it| it.gateway_answers = true } else { |_| () }) {
+                (bench.way, bench.cut, bench.gateway_answers) = (way, cut, false);
+                bench.run(80);
+                (bench.way, bench.cut, bench.gateway_answers) = (&TRANSIT, &[], answers);
+                assert_eq!(bench.run_fairly(20), [Some(60)]);
+                assert_eq!(bench.listed.verdict(NodeId(1)).cause, None);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_members_prompt_answer_shows_that_its_shorter_way_is_no_cut() {
+    for mut bench in started_as(true, |it| it.member_answers = true) {
+        (bench.way, bench.cut) = (&PEERING, &[6]);
+        bench.run(45);
+        assert_eq!(bench.run_fairly(1), [Some(5)]);
+    }
+}
+
+#[test]
+fn a_spare_uplink_moves_every_credit_alike() {
+    for mut bench in started_as(true, |it| it.gateway_answers = true) {
+        bench.added = |router| [0, 0, 100_000, 100_000].get(usize::from(router)).copied().unwrap_or(60_000);
+        bench.run(10);
+        assert_eq!(bench.watch(120, gap_ms), [Some(48)]);
+    }
+}
+
+#[test]
+fn an_own_anchor_that_answers_only_by_the_spare_uplink_leaves_no_old_cap() {
+    let hide_anchor = |it: &mut Bench| (it.gateway_answers, it.flooded, it.are_policed) = (true, &[3], true);
+    for mut bench in started_as(true, hide_anchor) {
+        bench.flooded = &[];
+        bench.added = |router| [0, 0, 80_000, 50_000].get(usize::from(router)).copied().unwrap_or(60_000);
+        let fair = |it: &Listed| gap_ms(it).filter(|_| it.readiness() == Readiness::Fair);
+        bench.run(10);
+        let gaps = bench.watch(200, fair);
+        assert!(gaps.iter().flatten().all(|&ms| ms == 48) && gaps.ends_with(&[Some(48)]), "{gaps:?}");
+    }
+}
+
+#[test]
+fn a_station_that_a_queue_spares_does_not_disprove_it() {
+    for mut bench in started_as(true, |it| it.gateway_answers = true) {
+        bench.added = |router| if [0, 1, 30, 31, 131].contains(&router) { 0 } else { 50_000 };
+        bench.run(10);
+        assert_eq!(bench.run(60), [Some(60)]);
+    }
+}
+
+/// By how much the far peer is credited more than the other.
+fn gap_ms(listed: &Listed) -> Option<u128> {
+    Some((listed.one_way(NodeId(1))?.checked_sub(listed.one_way(NodeId(2))?)?).as_millis())
+}
