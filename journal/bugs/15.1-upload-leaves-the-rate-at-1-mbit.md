@@ -12,6 +12,7 @@ A node has a link of 100 Mbit/s, and its setting says so. It takes 1,000 orders/
 while the node publishes 20 orders/s. The node now plans for 1 Mbit/s. Ten seconds after the upload has ended it confirms under a tenth of the same load, and says `fair`.
 By the code, the rate doubles every ten minutes, so it is back after 70 minutes, or after 140 on a link of 10 Gbit/s. A restart mends it. Peers that catch up from the node are held to half of that rate too.
 In one run on a link of 1 Gbit/s with the default setting, it planned for 8 Mbit/s, and confirmed 1,221 of 3,000 orders.
+No other program is needed. In one run a remote subscriber replayed 21 MB three times over the TCP API, and the node then planned for 3 of its 100 Mbit/s, and confirmed 602 of 3,000 orders.
 
 tests/open_bugs/hosts/upload-leaves-the-rate-at-1-mbit.py shows it.
 
