@@ -32,4 +32,14 @@ did spread, and only their acknowledgements were lost. Once they have waited for
 
 The cost is that such an order is told `confirmed` when fewer than two thirds of the present witnesses ever had it.
 
+A rule with no exception was looked for again, on paper, and none was built:
+
+| Option | Verdict |
+|---|---|
+| Have the witness fetch the hole as it mends damage | Replays wait at a hole that is being mended, and `disk_ok` is false meanwhile. A dishonest publisher could make a gap in its own chain, and hold up every replay at its witnesses by filling it slowly. |
+| Have the witness go back to the hole's start | It would drop later orders that it has acknowledged, on the word of their publisher alone. |
+| Count the witnesses of the roster under which the order was sent | It does not help if those have new disks. |
+| Confirm nothing until the publisher is restarted | Its next opening confirms all before it, so the end is the same, and an operator has to act. |
+| Give up no hole until its orders are known to be confirmed | A new node would not catch up while any busy publisher was down. |
+
 `orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good` in `crates/proto/tests/venue/confirmations.rs` shows it. The test of bug 1.1 beside it now waits two minutes, and its lost orders stay unconfirmed.

@@ -47,6 +47,7 @@ use want::{Room, Want};
 /// buffer, so that catching up does not push out timed copies.
 const IN_FLIGHT_BYTES: u32 = 1 << 20;
 const DRAIN_EVERY: Duration = Duration::from_micros(200);
+const MOST_GAPS_AT_ONCE: usize = 128;
 const QUEUE_RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -255,6 +256,17 @@ impl Repair {
         };
         if waiting_after.is_some_and(&mut is_gone) {
             streams.skip_hole::<S>(now, context, publisher, want.retention.missed_jumps());
+            // Loss leaves many holes, and with a poll for each they would age faster than they are given up.
+            for _ in 1..MOST_GAPS_AT_ONCE {
+                let head = streams.head(publisher).end;
+                let end = streams.first_waiting(publisher).map_or(head, |batch| batch.header().previous.end);
+                if end <= head || !want.retention.is_gone_too(end) {
+                    break;
+                }
+                let mut missed = want.retention.missed_jumps();
+                missed.retain(|jump| jump.to > head);
+                streams.skip_hole::<S>(now, context, publisher, missed);
+            }
             want.start_afresh();
         } else {
             while streams.frontier(publisher).is_some_and(&mut is_gone) {

@@ -295,6 +295,13 @@ impl Retention {
             && search.unanswered.iter().all(|peer| excused.silent.contains(peer))
     }
 
+    /// Call it when a hole has just been found gone. Whether the same answers show that of a later one, up to `end`.
+    pub fn is_gone_too(&self, end: Sequence) -> bool {
+        let is_voted = |poll: &Poll| poll.answers().filter(|it| it.floor >= end).count() >= poll.needed();
+        // A holder that has failed to give one hole may yet give another.
+        self.poll.as_ref().is_some_and(is_voted) && self.search.holders.iter().all(|it| it.kept.start >= end)
+    }
+
     /// Whether most peers say that all of `hole` is gone. Its end matters as much as its start: what lies
     /// between the peers' retention and a live copy can still be fetched.
     fn is_voted_gone(&self, context: &Context, publisher: NodeId, hole: &Range<Sequence>) -> bool {

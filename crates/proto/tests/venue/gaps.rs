@@ -70,3 +70,18 @@ fn a_witness_that_only_says_it_holds_them_delays_the_gap_by_seconds() {
     net.run(ms(10_000));
     assert_eq!(net.handed_over(AWAY, 0), orders[18..]);
 }
+
+#[test]
+fn many_holes_past_retention_are_given_up_together_and_those_that_one_peer_holds_are_not() {
+    let mut net = Net::new(NODES, 7).started();
+    let mut orders = Vec::new();
+    for serial in 0..200 {
+        net.passes = Box::new(move |from, to| from != AWAY && (to != AWAY || (from == 0 && serial % 2 == 1)));
+        orders.extend(net.publish(0, 1, 10, ms(250)));
+    }
+    (0..AWAY).for_each(|node| net.core(node).store_mut().retain_last(if node == 3 { 20 } else { 2 }));
+    heal(&mut net);
+    net.run(ms(8000));
+    let kept = orders.iter().enumerate().filter(|(serial, _)| serial % 2 == 1 || *serial >= 180);
+    assert_eq!(net.handed_over(AWAY, 0), kept.map(|(_, order)| *order).collect::<Vec<_>>());
+}
