@@ -1,4 +1,4 @@
-//! A node's log in the simulator. It can crash, be wiped, be rolled back and fill up.
+//! A node's log in the simulator. It can crash, be wiped, be rolled back, fill up and be damaged.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,9 +10,11 @@ use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 
 use crate::archive::{BatchId, Desk};
+use crate::damage::{Damage, ReadFault};
 
 /// The kernel writes back by itself once this many records are waiting.
 const MOST_UNSYNCED: usize = 4096;
+const MOST_DAMAGED: usize = 8;
 
 /// How to take one record back.
 enum Undo {
@@ -59,6 +61,7 @@ pub struct Disk {
     records: Option<Vec<Record>>,
     appended: Mark,
     durable: Mark,
+    damage: Damage,
     pub(crate) full: bool,
     pub(crate) handed: Vec<Handed>,
     /// Orders that were handed over again with no crash or fork to explain it.
@@ -84,6 +87,7 @@ impl Disk {
             records: keeps_records.then(Vec::new),
             appended: Mark(0),
             durable: Mark(0),
+            damage: Damage::default(),
             full: false,
             handed: Vec::new(),
             duplicates: 0,
@@ -93,6 +97,36 @@ impl Disk {
     /// Every record that is in the log, oldest first, whatever the retention.
     pub fn records(&self) -> &[Record] {
         self.records.as_deref().unwrap_or_default()
+    }
+
+    /// Whether the core has given this batch up after damage.
+    pub fn has_lost(&self, batch: &Batch) -> bool {
+        self.damage.is_lost(batch)
+    }
+
+    /// How many damaged batches peers have given back.
+    pub fn mended(&self) -> u64 {
+        self.damage.mended
+    }
+
+    pub(crate) fn suffer(&mut self, fault: ReadFault) {
+        let luck = match fault {
+            ReadFault::Failing(is_failing) => return self.damage.is_failing = is_failing,
+            ReadFault::Damage { luck } => luck as usize,
+        };
+        for publisher in (0..self.tips.len()).map(|id| NodeId(id as u16)) {
+            let chain = self.retained(publisher, Sequence::ZERO);
+            let run = chain.iter().skip(luck % chain.len().max(1)).take(1 + (luck >> 32) % MOST_DAMAGED);
+            let run: Vec<_> = run.map(|&id| self.batch(id)).filter(|it| !self.is_in_memory(it)).collect();
+            run.into_iter().for_each(|batch| self.damage.add(batch));
+        }
+    }
+
+    /// A log keeps there the last batch of each chain, and its own unconfirmed ones.
+    fn is_in_memory(&self, batch: &Batch) -> bool {
+        let (publisher, end) = (batch.header().publisher, batch.header().end());
+        end == self.end(publisher)
+            || publisher == self.me && self.unconfirmed.front().is_some_and(|it| it.0 <= end)
     }
 
     fn unsynced(&self) -> usize {
@@ -144,7 +178,10 @@ impl Disk {
                 self.words.remove(&word.publisher);
             }
             Undo::Word(word) => self.words.extend([(word.publisher, word)]),
-            Undo::Batch { publisher, tip } => self.tips[publisher.index()] = tip,
+            Undo::Batch { publisher, tip } => {
+                self.tips[publisher.index()] = tip;
+                self.damage.forget_after(publisher, self.end(publisher) - 1);
+            }
             Undo::Afresh { publisher, tip, start } => {
                 self.tips[publisher.index()] = tip;
                 self.starts.insert(publisher, start);
@@ -205,6 +242,7 @@ impl Disk {
         let mut undo = Undo::Batch { publisher, tip };
         let follows = parent == tip && (tip.is_some() || header.previous.end == Sequence::ZERO);
         if !follows {
+            self.damage.forget_after(publisher, header.previous.end);
             let (start, end) = (self.start(publisher), self.end(publisher));
             if header.end() <= end && !self.forks.iter().any(|fork| fork.publisher() == publisher) {
                 self.duplicates += u64::from(header.count);
@@ -259,15 +297,17 @@ impl Store for Disk {
     }
 
     fn read(&self, publisher: NodeId, after: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
-        let _ =
-            self.retained(publisher, after).into_iter().rev().map(|id| self.batch(id)).try_for_each(visit);
-        Ok(())
+        let batches = self.retained(publisher, after).into_iter().rev().map(|id| self.batch(id));
+        self.damage.show(batches, |batch| self.is_in_memory(batch), visit)
     }
 
     fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
         let batches = self.retained(publisher, Sequence::ZERO).into_iter().map(|id| self.batch(id));
-        let _ = batches.filter(|batch| batch.header().end() <= end).try_for_each(visit);
-        Ok(())
+        self.damage.show(
+            batches.filter(|batch| batch.header().end() <= end),
+            |it| self.is_in_memory(it),
+            visit,
+        )
     }
 
     fn aged(&self, _: NodeId) -> Sequence {
@@ -290,19 +330,19 @@ impl Store for Disk {
     }
 
     fn is_whole(&self) -> bool {
-        true
+        self.damage.is_whole()
     }
 
     fn holes(&self) -> Vec<Hole> {
-        Vec::new()
+        self.damage.holes()
     }
 
-    fn mend(&mut self, _: Batch, _: WallTime) {
-        unreachable!("this disk has no holes");
+    fn mend(&mut self, batch: Batch, _: WallTime) {
+        self.damage.mend(&batch);
     }
 
-    fn give_up(&mut self, _: Hole, _: Option<Place>) {
-        unreachable!("this disk has no holes");
+    fn give_up(&mut self, hole: Hole, rest: Option<Place>) {
+        self.damage.give_up(hole, rest);
     }
 
     /// A disk that keeps no records knows of none.

@@ -10,6 +10,7 @@ use evencast_proto::{Core, Setup};
 use evencast_types::{NodeId, Roster};
 use evencast_world::{Action, Disk, PostFault, Venue};
 
+use crate::damage::ReadFault;
 use crate::host::{Host, State};
 use crate::options::Config;
 use crate::outbox::Step;
@@ -120,14 +121,14 @@ impl<S: Suite> Host<S> {
         }
     }
 
-    fn set_disk_full(&mut self, full: bool) {
+    fn change_disk(&mut self, change: impl FnOnce(&mut crate::Disk)) {
         let now_ns = self.machine.now_ns;
         match &mut self.state {
             State::Running(process) | State::Paused { process, .. } => {
-                process.core.store_mut().full = full;
+                change(process.core.store_mut());
                 process.poke(now_ns);
             }
-            State::Down { disk, .. } => disk.full = full,
+            State::Down { disk, .. } => change(disk),
             State::Changing => {}
         }
     }
@@ -185,7 +186,9 @@ impl<S: Suite> Simulation<S> {
                 Action::Restart { node, disk } => self.restart(node, disk),
                 Action::Pause(node) => self.change_host(node, |host, _| host.pause()),
                 Action::Resume(node) => self.change_host(node, Host::resume),
-                Action::DiskFull { node, full } => self.change_host(node, |host, _| host.set_disk_full(full)),
+                Action::DiskFull { node, full } => {
+                    self.change_host(node, |host, _| host.change_disk(|disk| disk.full = full))
+                }
                 Action::ClockStep { node, by_ns } => {
                     self.change_host(node, |host, _| host.machine.clock.step_wall(by_ns, host.machine.now_ns))
                 }
@@ -205,6 +208,10 @@ impl<S: Suite> Simulation<S> {
             host.swap_disk(disk);
             starter.start(host);
         });
+    }
+
+    pub fn spoil_reads(&mut self, node: NodeId, fault: ReadFault) {
+        self.change_host(node, |host, _| host.change_disk(|disk| disk.suffer(fault)));
     }
 
     /// The node holds this key from its next start.

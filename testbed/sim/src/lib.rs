@@ -7,6 +7,7 @@ mod archive;
 mod cell;
 mod clock;
 mod costs;
+mod damage;
 mod disk;
 mod faults;
 mod host;
@@ -37,6 +38,7 @@ mod warm_up;
 mod world;
 
 pub use costs::{Costs, Stall};
+pub use damage::ReadFault;
 pub use disk::Disk;
 pub use machine::Usage;
 pub use options::{Cipher, Config, Route, SimOptions};

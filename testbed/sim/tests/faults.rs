@@ -2,7 +2,7 @@
 
 use evencast_baselines::EstimatorKind;
 use evencast_proto::Record;
-use evencast_sim::{Config, News, Simulation, StandIn};
+use evencast_sim::{Config, News, ReadFault, Simulation, StandIn};
 use evencast_types::{NodeId, OrderId, Refusal};
 use evencast_world::{Action, Disk, RunOptions, Venue};
 
@@ -82,4 +82,14 @@ fn a_full_disk_refuses_orders_until_it_has_room() {
     simulation.apply(&Action::DiskFull { node: PUBLISHER, full: false });
     publish(&mut simulation, 1);
     assert_eq!(logged(&simulation, PEER), [1]);
+}
+
+#[test]
+fn a_damaged_batch_is_fetched_again() {
+    let mut simulation = venue();
+    (1..5).for_each(|id| _ = publish(&mut simulation, id));
+    simulation.spoil_reads(PEER, ReadFault::Damage { luck: 2 });
+    assert!(!simulation.core(PEER).unwrap().health().disk_ok);
+    wait(&mut simulation, 2);
+    assert!(simulation.core(PEER).unwrap().health().disk_ok && simulation.disk(PEER).mended() == 1);
 }

@@ -49,6 +49,9 @@ pub enum Check {
         /// First have a publisher lose two disks, and build on orders that it had passed over
         #[arg(long, conflicts_with = "gaps")]
         revival: bool,
+        /// Have reads of logs fail for a while, and batches in them damaged
+        #[arg(long)]
+        damage: bool,
         /// Use the product's estimator, so that a node with a new disk must survey again
         #[arg(long)]
         surveys: bool,
@@ -177,6 +180,7 @@ impl Command {
                 attack,
                 gaps,
                 revival,
+                damage,
                 rosters,
                 surveys,
                 rounds,
@@ -189,6 +193,7 @@ impl Command {
                     attack,
                     has_gaps: gaps,
                     has_revival: revival,
+                    has_damage: damage,
                     has_surveys: surveys,
                     has_roster_changes: rosters,
                     earlier_rounds: rounds - 1,

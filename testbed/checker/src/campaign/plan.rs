@@ -1,6 +1,7 @@
 //! Draws the faults of a campaign from a seed. The simulator and the lab play the same plans.
 
 use evencast_netmodel::{Change, Weather};
+use evencast_sim::ReadFault;
 use evencast_types::NodeId;
 use evencast_world::{Action, Disk, PostFault, Venue};
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -24,6 +25,8 @@ pub enum Move {
     BackUp(NodeId),
     Say(Note),
     Roster(NodeId, RosterChange),
+    /// Only the simulator plays it.
+    Reads(NodeId, ReadFault),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,6 +98,26 @@ pub fn weave_posts(cues: &mut Vec<Cue>, venue: &Venue, rounds: u64) {
         let times_ms = [at_ms, rng.random_range(at_ms..CALM_FROM_MS)].map(|it| round * ROUND_MS + it);
         let cue = |(at_ms, fault)| Cue { at_ms, what: Move::Do(Action::Post { post, fault }) };
         cues.extend(times_ms.into_iter().zip(faults).map(cue));
+    }
+    cues.sort_by_key(|cue| cue.at_ms);
+}
+
+/// In each round, some nodes' reads fail for a while, and one node's log is damaged a few times.
+pub fn weave_read_faults(cues: &mut Vec<Cue>, seed: u64, nodes: &[NodeId], rounds: u64) {
+    let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 0x7265_6164);
+    for start_ms in (0..rounds).map(|round| round * ROUND_MS) {
+        let damaged = *nodes.choose(rng).expect("a venue has nodes");
+        for &node in nodes.choose_multiple(rng, 3) {
+            let [failed_ms, damaged_ms] = [(); 2].map(|()| rng.random_range(STORM_FROM_MS..STORM_TO_MS));
+            let faults = [
+                (failed_ms, node, ReadFault::Failing(true)),
+                (failed_ms + rng.random_range(100..6_000), node, ReadFault::Failing(false)),
+                (damaged_ms, damaged, ReadFault::Damage { luck: rng.random() }),
+            ];
+            cues.extend(
+                faults.map(|(ms, node, fault)| Cue { at_ms: start_ms + ms, what: Move::Reads(node, fault) }),
+            );
+        }
     }
     cues.sort_by_key(|cue| cue.at_ms);
 }

@@ -65,6 +65,8 @@ pub struct Setup {
     pub has_gaps: bool,
     /// A publisher first loses two disks in a row, and builds on orders that its first restart passed over.
     pub has_revival: bool,
+    /// Reads of logs fail for a while, and batches in them are damaged.
+    pub has_damage: bool,
     /// Members join, leave, and have their keys rotated and revoked.
     pub has_roster_changes: bool,
     /// Half of the venue is in one city, and every body goes through relays, as a large venue's do.
@@ -203,6 +205,9 @@ impl Run {
         let rounds = 1 + u64::from(setup.earlier_rounds);
         let mut cues = plan::draw(&venue, &spared, turnover.nodes().count(), rounds, setup.is_rolling);
         plan::weave_posts(&mut cues, &venue, rounds);
+        if setup.has_damage {
+            plan::weave_read_faults(&mut cues, seed, &nodes, rounds);
+        }
         // A wiped node has to survey again, which with the production estimator would keep it from
         // publishing for most of so short a run.
         let estimator = if setup.has_surveys { EstimatorKind::Anchor } else { EstimatorKind::DirectPing };
@@ -305,6 +310,7 @@ impl Run {
                 secret.into_iter().for_each(|secret| self.simulation.set_secret(node, secret));
                 self.courier.hand_out(self.log.now_ms, &mut self.simulation, roster);
             }
+            Move::Reads(node, fault) => self.simulation.spoil_reads(node, fault),
             Move::BackUp(_) => {}
             Move::Say(note) => self.log.add(Fact::Note(note)),
         }

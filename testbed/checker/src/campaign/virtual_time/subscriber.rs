@@ -13,6 +13,7 @@ use crate::record::{Fact, Sight};
 struct Connection {
     feed: Feed,
     records_read: usize,
+    has_replayed: bool,
     health: Option<Health>,
 }
 
@@ -56,10 +57,10 @@ impl Subscriber {
             see(Sight::Subscribed { node: *node, cursor: cursor.positions() });
         }
         let Some(core) = nodes.core(*node).filter(|_| nodes.is_running(*node)) else { return };
-        let is_replay = connection.is_none();
         let open = connection.get_or_insert_with(|| Connection {
             feed: Feed::new(cursor.positions()),
             records_read: 0,
+            has_replayed: false,
             health: None,
         });
         let health = client_health(core.health());
@@ -67,6 +68,11 @@ impl Subscriber {
             see(Sight::Health(health));
         }
         let disk = nodes.disk(*node);
+        // A replay waits at what cannot be read. Live records are in memory.
+        if !open.has_replayed && !disk.is_whole() {
+            return;
+        }
+        let is_replay = !std::mem::replace(&mut open.has_replayed, true);
         // As a log's reader has it, a chain that has gone back ends there until its next batch comes.
         let rewound_to = |publisher| {
             let mut latest = disk.records().iter().rev();
@@ -93,6 +99,9 @@ impl Subscriber {
         let records = disk.records();
         let mut must_resubscribe = false;
         for record in &records[std::mem::replace(&mut open.records_read, records.len())..] {
+            if matches!(record, Record::Batch { batch, .. } if disk.has_lost(batch)) {
+                continue;
+            }
             let mut show = |mut event| {
                 if !must_resubscribe && cursor.admit(&mut event) {
                     let is_promised = |sight: &Sight| !sight.publisher().is_some_and(|it| nodes.colludes(it));
