@@ -124,6 +124,21 @@ pub trait Store: Send {
     /// Visits the retained batches of `publisher`'s chain that end at `end` or before it, the latest first.
     fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable>;
 
+    /// As `read_back`, in the way of `read_promptly`.
+    fn read_back_promptly(
+        &self,
+        publisher: NodeId,
+        end: Sequence,
+        visit: Visit<'_>,
+    ) -> Result<Reach, Unreadable> {
+        self.read_back(publisher, end, visit).map(|()| Reach::All)
+    }
+
+    /// False if finding the batch that follows `after` may take a search of the disk.
+    fn is_in_memory(&self, _publisher: NodeId, _after: Sequence) -> bool {
+        true
+    }
+
     /// The batches of `publisher`'s chain up to this end are known to be over [`crate::RETRY_MEMORY`] old.
     fn aged(&self, publisher: NodeId) -> Sequence;
 

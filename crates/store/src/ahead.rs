@@ -38,10 +38,47 @@ enum Length {
     Long,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Way {
+    Forward,
+    Back,
+}
+
+/// Where a read begins: after that end, or at it and backwards.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Start {
+    pub publisher: NodeId,
+    pub way: Way,
+    pub at: Sequence,
+}
+
+impl Start {
+    /// Where the read goes on once it has shown `batch`.
+    fn past(self, batch: &Batch) -> Self {
+        let header = batch.header();
+        Self { at: if self.way == Way::Forward { header.end() } else { header.previous.end }, ..self }
+    }
+
+    fn leads_to(self, other: Self) -> bool {
+        let is_earlier = if self.way == Way::Forward { self.at <= other.at } else { self.at >= other.at };
+        (self.publisher, self.way) == (other.publisher, other.way) && is_earlier
+    }
+
+    fn shows(self, batch: &Batch) -> bool {
+        (batch.header().end() > self.at) == (self.way == Way::Forward)
+    }
+
+    fn visit(self, shared: &Shared, visit: Visit<'_>) -> Result<(), Unreadable> {
+        match self.way {
+            Way::Forward => shared.visit_chain(self.publisher, self.at, visit),
+            Way::Back => shared.visit_standing_back(self.publisher, self.at, visit),
+        }
+    }
+}
+
 /// Some of a chain, as a thread reads it.
 struct Run {
-    publisher: NodeId,
-    after: Sequence,
+    start: Start,
     length: Length,
     asked_at: Instant,
     read: OnceLock<Read>,
@@ -56,14 +93,13 @@ struct Read {
 }
 
 impl Run {
-    fn covers(&self, publisher: NodeId, after: Sequence) -> bool {
-        let end = self.read.get().and_then(|read| read.batches.last()).map(|last| last.header().end());
-        self.publisher == publisher && (after == self.after || self.after < after && Some(after) < end)
+    fn covers(&self, start: Start) -> bool {
+        let last = self.read.get().and_then(|read| read.batches.last());
+        start == self.start || self.start.leads_to(start) && last.is_some_and(|last| start.shows(last))
     }
 
-    fn may_cover(&self, publisher: NodeId, after: Sequence) -> bool {
-        let is_coming = self.publisher == publisher && self.after <= after && self.read.get().is_none();
-        is_coming || self.covers(publisher, after)
+    fn may_cover(&self, start: Start) -> bool {
+        self.start.leads_to(start) && self.read.get().is_none() || self.covers(start)
     }
 
     fn is_older_than(&self, age: Duration) -> bool {
@@ -73,7 +109,7 @@ impl Run {
     fn fill(&self, shared: &Shared) {
         let (began, mut batches, mut bytes) = (Instant::now(), Vec::new(), 0);
         let most_bytes = if self.length == Length::Long { RUN_BYTES } else { 1 };
-        let outcome = shared.visit_chain(self.publisher, self.after, &mut |batch| {
+        let outcome = self.start.visit(shared, &mut |batch| {
             bytes += batch.bytes().len();
             batches.push(batch);
             if bytes < most_bytes { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -108,28 +144,29 @@ impl Ahead {
         Ok(Self { requests: [start_thread()?, start_thread()?], shared, runs: Mutex::default() })
     }
 
-    pub fn read(&self, publisher: NodeId, after: Sequence, visit: Visit<'_>) -> Result<Reach, Unreadable> {
+    pub fn read(&self, start: Start, visit: Visit<'_>) -> Result<Reach, Unreadable> {
+        let is_in_memory = || start.way == Way::Forward && self.is_in_memory(start.publisher, start.at);
         let runs = &mut *self.runs.lock();
-        if runs.doubt == 0 || self.is_in_memory(publisher, after) {
+        if runs.doubt == 0 || is_in_memory() {
             let began = Instant::now();
-            let outcome = self.shared.visit_chain(publisher, after, visit);
-            if began.elapsed() > SLOW_SLICE && !self.is_in_memory(publisher, after) {
+            let outcome = start.visit(&self.shared, visit);
+            if began.elapsed() > SLOW_SLICE && !is_in_memory() {
                 runs.doubt = QUICK_RUNS;
             }
             return outcome.map(|()| Reach::All);
         }
         let life = RUN_LIFE[usize::from(runs.all.len() < MOST_RUNS)];
         runs.all.retain(|run| !run.is_older_than(life));
-        let covering = || runs.all.iter().filter(|run| run.covers(publisher, after));
+        let covering = || runs.all.iter().filter(|run| run.covers(start));
         let ready = covering().filter(|run| run.read.get().is_some());
         let Some(run) = ready.max_by_key(|run| run.length == Length::Long).cloned() else {
             if covering().all(|run| run.length == Length::Long && run.asked_at.elapsed() > LONGEST_WAIT) {
-                self.request(runs, publisher, after, Length::OneBatch);
+                self.request(runs, start, Length::OneBatch);
             }
             return Ok(Reach::MoreSoon);
         };
         let read = run.read.get().expect("it is ready");
-        let first = read.batches.partition_point(|batch| batch.header().end() <= after);
+        let first = read.batches.partition_point(|batch| !start.shows(batch));
         if read.batches[first..].iter().cloned().try_for_each(visit).is_break() {
             return Ok(Reach::All);
         }
@@ -141,16 +178,16 @@ impl Ahead {
         if run.length == Length::Long {
             runs.doubt = if read.was_slow { QUICK_RUNS } else { runs.doubt - 1 };
         }
-        if let Some(end) = last.map(|last| last.header().end())
-            && !runs.all.iter().any(|other| other.length == Length::Long && other.may_cover(publisher, end))
+        if let Some(next) = last.map(|last| start.past(last))
+            && !runs.all.iter().any(|other| other.length == Length::Long && other.may_cover(next))
         {
-            self.request(runs, publisher, end, Length::Long);
+            self.request(runs, next, Length::Long);
         }
         read.outcome
     }
 
-    fn request(&self, runs: &mut Runs, publisher: NodeId, after: Sequence, length: Length) {
-        let run = Arc::new(Run { publisher, after, length, asked_at: Instant::now(), read: OnceLock::new() });
+    fn request(&self, runs: &mut Runs, start: Start, length: Length) {
+        let run = Arc::new(Run { start, length, asked_at: Instant::now(), read: OnceLock::new() });
         if runs.all.iter().filter(|run| run.length == length).count() < MOST_RUNS
             && self.requests[length as usize].send(run.clone()).is_ok()
         {
@@ -159,7 +196,7 @@ impl Ahead {
     }
 
     /// Whether all of the chain past `after` is known to be. A copy that has just been lost must not wait in the queue.
-    fn is_in_memory(&self, publisher: NodeId, after: Sequence) -> bool {
+    pub fn is_in_memory(&self, publisher: NodeId, after: Sequence) -> bool {
         let state = self.shared.state.lock();
         let Some(chain) = state.index.chains.get(&publisher) else { return true };
         let recent_start = state.recent_start();

@@ -1,5 +1,7 @@
 //! Reading one publisher's chain. A batch is found, gone or unreadable, and only retention makes it gone.
 
+use std::ops::ControlFlow;
+
 use evencast_proto::batch::Place;
 use evencast_proto::store::{Hole, Record, Unreadable, Visit};
 use evencast_types::{Arrival, NodeId, Sequence};
@@ -83,6 +85,24 @@ impl Shared {
         }
         let before_gap = is_in_gap.then(|| self.state.lock().index.chains[&publisher].known_end_before(end));
         before_gap.flatten().map_or(Ok(()), |end| self.visit_chain_back(publisher, end, visit))
+    }
+
+    /// The same, over just the batches that `visit_chain` shows.
+    pub fn visit_standing_back(
+        &self,
+        publisher: NodeId,
+        end: Sequence,
+        visit: Visit<'_>,
+    ) -> Result<(), Unreadable> {
+        let (floor, mut from) = (self.floor(publisher), Some(end));
+        while let Some(end) = from.take().filter(|&end| end > floor) {
+            self.visit_chain_back(publisher, end, &mut |batch| {
+                let end = batch.header().end();
+                from = self.state.lock().index.missed_jump(publisher, end).map(|jump| jump.from);
+                if from.is_some() || end <= floor { ControlFlow::Break(()) } else { visit(batch) }
+            })?;
+        }
+        Ok(())
     }
 
     /// The first few retained batches that end after `after`, in order.

@@ -1,6 +1,5 @@
 //! The core's end of the log.
 
-use std::ops::ControlFlow;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,7 +14,7 @@ use evencast_proto::{ID_MEMORY, RETRY_MEMORY};
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 use parking_lot::MutexGuard;
 
-use crate::ahead::Ahead;
+use crate::ahead::{Ahead, Start, Way};
 use crate::directory::{Directory, OpenError};
 use crate::disk::{Disk, RealDisk};
 use crate::entry::Entry;
@@ -178,19 +177,24 @@ impl Store for Log {
         after: Sequence,
         visit: Visit<'_>,
     ) -> Result<Reach, Unreadable> {
-        self.ahead.read(publisher, after, visit)
+        self.ahead.read(Start { publisher, way: Way::Forward, at: after }, visit)
     }
 
     fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
-        let (floor, mut from) = (self.shared().floor(publisher), Some(end));
-        while let Some(end) = from.take().filter(|&end| end > floor) {
-            self.reader.read_back(publisher, end, &mut |batch| {
-                let end = batch.header().end();
-                from = self.shared().state.lock().index.missed_jump(publisher, end).map(|jump| jump.from);
-                if from.is_some() || end <= floor { ControlFlow::Break(()) } else { visit(batch) }
-            })?;
-        }
-        Ok(())
+        self.shared().visit_standing_back(publisher, end, visit)
+    }
+
+    fn read_back_promptly(
+        &self,
+        publisher: NodeId,
+        end: Sequence,
+        visit: Visit<'_>,
+    ) -> Result<Reach, Unreadable> {
+        self.ahead.read(Start { publisher, way: Way::Back, at: end }, visit)
+    }
+
+    fn is_in_memory(&self, publisher: NodeId, after: Sequence) -> bool {
+        self.ahead.is_in_memory(publisher, after)
     }
 
     fn aged(&self, publisher: NodeId) -> Sequence {

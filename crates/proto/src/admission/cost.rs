@@ -85,8 +85,10 @@ pub(crate) const fn of_batch_bytes(bytes: usize) -> Duration {
 
 /// Finding a batch that is this many orders behind its chain's head. An old one is on the disk.
 pub(crate) fn of_seeking(behind: u64) -> Cost {
-    Account::Requests.pays(if behind > RECENT_ORDERS { 30_000 } else { 0 })
+    if behind > RECENT_ORDERS { DISK_SEARCH } else { Account::Requests.pays(0) }
 }
+
+pub(crate) const DISK_SEARCH: Cost = Account::Requests.pays(30_000);
 
 /// Reading a batch that has been found, and hashing it.
 pub(crate) fn of_reading(batch_bytes: usize) -> Cost {

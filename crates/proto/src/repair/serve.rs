@@ -270,10 +270,12 @@ impl Server {
         fetched.head = fetched.head.max(self.released(now, context, streams, to, fetched.publisher));
         fetched.roster = context.roster_print;
         let (mut datagram, mut bytes, mut has_more) = (Vec::new(), 0, false);
-        let (mut work, waiting) = (
-            cost::of_seeking(fetched.head.since(back_from.unwrap_or(fetched.sent))).work,
-            context.outbox.len(),
-        );
+        // The last few orders of a quiet publisher are on the disk too.
+        let sought = back_from.unwrap_or(fetched.sent);
+        let is_at_hand = sought >= fetched.head || streams.store.is_in_memory(fetched.publisher, sought);
+        let seeking =
+            if is_at_hand { cost::of_seeking(fetched.head.since(sought)) } else { cost::DISK_SEARCH };
+        let (mut work, waiting) = (seeking.work, context.outbox.len());
         let mut pack = |frame: Frame<'_>| {
             let start = datagram.len();
             frame.encode(&mut datagram);
@@ -302,16 +304,21 @@ impl Server {
             *back_from = back_from.and(Some(header.previous.end));
             ControlFlow::Continue(())
         };
-        let read = match top {
-            Some(top) => streams.store.read_back(publisher, top, &mut visit).map(|()| Reach::All),
+        let mut read = match top {
+            Some(top) => streams.store.read_back_promptly(publisher, top, &mut visit),
             None => streams.store.read_promptly(publisher, from, &mut visit),
         };
         // An answer that goes back tells of retention only if that is why it is empty. What cannot be read is not
         // past retention: the answer then stops short, and the peer asks again.
         let oldest = match top {
             _ if has_begun => None,
-            Some(_) if first.is_none_or(|it| it.end() <= after) && read.is_ok() => {
-                streams.batch_after(publisher, after).map(|batch| *batch.header())
+            Some(_) if first.is_none_or(|it| it.end() <= after) && read == Ok(Reach::All) => {
+                let mut oldest = None;
+                read = streams.store.read_promptly(publisher, after, &mut |batch| {
+                    oldest = Some(*batch.header());
+                    ControlFlow::Break(())
+                });
+                oldest
             }
             Some(_) => None,
             None => first,
@@ -334,7 +341,7 @@ impl Server {
             pack(Frame::Fetched { fetched: *fetched });
         }
         if has_more {
-            let has_begun = has_begun || first.is_some();
+            let has_begun = has_begun || bytes > 0;
             self.answers.push(to, Answer { left_bytes: left_bytes - bytes, has_begun, ..answer });
         } else if awaits_floor && after < head {
             work = work.max(DISK_POLL);

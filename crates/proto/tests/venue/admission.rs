@@ -253,3 +253,26 @@ fn a_question_about_the_head_does_not_end_the_answer_that_is_under_way() {
             .has_sent(HONEST, |frame| matches!(frame, Frame::Repair { piece } if piece.end == Sequence(250)))
     );
 }
+
+#[test]
+fn searches_of_the_disk_for_a_quiet_publishers_batches_keep_to_the_total() {
+    let (mut arena, mut previous) = (arena(), Place::default());
+    for _ in 0..10 {
+        let batch = batch(&arena, PUBLISHER, PUBLISHER, previous, 10);
+        previous = batch.receipt().place();
+        send_copy(&mut arena, &batch);
+    }
+    arena.run(ms(1000));
+    arena.core.store_mut().is_cold = true;
+    let ask = |arena: &mut Arena, colluder| {
+        for until in (1..9).map(Sequence) {
+            let fetch =
+                Fetch { publisher: id(PUBLISHER), after: Sequence::ZERO, until, limit_bytes: 0, gap_us: 0 };
+            arena.send(colluder, &Frame::Fetch { fetch }.to_bytes());
+        }
+    };
+    besiege(&mut arena, ask, |_| {});
+    // At 30 us each, that is under a fifth of the thread.
+    let searches = arena.core.store().reads.take().len() as u64 / SECONDS;
+    assert!((1000..6500).contains(&searches), "{searches}");
+}

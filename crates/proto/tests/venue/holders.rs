@@ -235,3 +235,18 @@ fn a_batch_that_is_lost_on_its_way_is_not_taken_for_one_that_peers_lack() {
         assert_eq!(net.core(0).store().given_up.first(), Some(&(orders[5].0..orders[6].0)), "seed {seed}");
     }
 }
+
+#[test]
+fn answers_that_go_back_wait_for_a_slow_disk() {
+    let mut net = Net::new(NODES, 1).started();
+    let orders = change_key(&mut net, 50);
+    (0..NODES).for_each(|node| net.core(node).store_mut().retain_last(40));
+    replace_disk(&mut net, LATE);
+    for _ in 0..500 {
+        for (is_slow, span) in [(true, ms(50)), (false, ms(1))] {
+            (0..NODES).for_each(|node| net.core(node).store_mut().is_slow = is_slow);
+            net.run(span);
+        }
+    }
+    assert_eq!(net.handed_over(LATE, 0), orders[31..]);
+}

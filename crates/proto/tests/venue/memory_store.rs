@@ -20,6 +20,8 @@ pub struct MemoryStore {
     pub damaged: BTreeSet<(NodeId, Sequence)>,
     /// Nothing is read for a peer yet.
     pub is_slow: bool,
+    /// Every search goes to the disk.
+    pub is_cold: bool,
     /// One batch at a time is read for a peer.
     pub is_sluggish: bool,
     /// The parts of holes that were given up while the rest was not.
@@ -122,6 +124,23 @@ impl Store for MemoryStore {
     fn read_back(&self, publisher: NodeId, end: Sequence, visit: Visit<'_>) -> Result<(), Unreadable> {
         let chain = self.chains.get(&publisher).map_or(&[][..], Vec::as_slice);
         self.show(chain[..chain.partition_point(|it| it.header().end() <= end)].iter().rev(), visit)
+    }
+
+    fn read_back_promptly(
+        &self,
+        publisher: NodeId,
+        end: Sequence,
+        visit: Visit<'_>,
+    ) -> Result<Reach, Unreadable> {
+        if self.is_slow {
+            Ok(Reach::MoreSoon)
+        } else {
+            self.read_back(publisher, end, visit).map(|()| Reach::All)
+        }
+    }
+
+    fn is_in_memory(&self, _: NodeId, _: Sequence) -> bool {
+        !self.is_cold
     }
 
     fn aged(&self, _: NodeId) -> Sequence {

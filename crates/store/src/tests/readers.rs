@@ -128,6 +128,30 @@ fn a_slow_disk_gives_the_first_batch_alone_to_a_fetch_and_to_a_question() {
 }
 
 #[test]
+fn a_slow_disk_is_read_backwards_on_another_thread_too() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut script = Script::default();
+    script.extend(&mut open(dir.path(), AMPLE_BYTES), 1, 1000, 600);
+    let (log, mut batches) = (open(dir.path(), AMPLE_BYTES), Vec::<Batch>::new());
+    assert!(!log.is_in_memory(NodeId(1), script.chain(NodeId(1))[597].header().end()));
+    let mut read = |pause| {
+        let end = batches.last().map_or(Sequence::MAX, |last| last.header().previous.end);
+        let outcome = log.read_back_promptly(NodeId(1), end, &mut |batch| {
+            std::thread::sleep(pause);
+            batches.push(batch);
+            if pause.is_zero() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        (outcome, batches.len())
+    };
+    assert_eq!(
+        [Duration::from_millis(3), Duration::ZERO].map(&mut read),
+        [(Ok(Reach::All), 1), (Ok(Reach::MoreSoon), 1)]
+    );
+    wait_until(|| read(Duration::ZERO).0 == Ok(Reach::All));
+    assert!(batches.iter().rev().eq(script.chain(NodeId(1))));
+}
+
+#[test]
 fn an_own_batch_is_hidden_until_it_is_handed_over() {
     let dir = tempfile::tempdir().unwrap();
     let (mut log, mut script) = (open(dir.path(), AMPLE_BYTES), Script::default());
