@@ -19,7 +19,9 @@ With 2 ms added to each read of one node's disk, and a peer fetching 120,000 ord
 
 **A slip.** An answer that had filled its window just as a run ended was queued again, with a window below zero. The lab's campaign found that, as a panic in a debug build.
 
-**What is left.** Fetches that go backwards, and a witness's look at an old batch, still read the disk on the core's thread. They are rare, and each is at most one slice.
+**What is left.** A witness's look at an old batch still reads the disk on the core's thread. It is rare, and finds one batch. Fetches that go backwards did too, and now use the other thread.
+The start's 5.9 s stay: a node that took orders before it knew those ids could publish a retry twice.
 
 **Tests.** `a_start_reads_no_more_old_ids_than_a_running_node_keeps` and `an_answer_waits_for_a_slow_disk_and_tells_of_no_retention` in `crates/proto/tests/venue/disks.rs`.
-`a_replay_reads_little_before_it_lets_others_have_a_turn` in `crates/store/src/tests/damage.rs`, and `a_slow_disk_is_read_for_peers_on_another_thread` in `readers.rs` beside it.
+`a_replay_reads_little_before_it_lets_others_have_a_turn` in `crates/store/src/tests/damage.rs`, and `a_slow_disk_is_read_for_peers_on_another_thread` and
+`a_slow_disk_is_read_backwards_on_another_thread_too` in `readers.rs` beside it.

@@ -10,6 +10,7 @@
 | Colluders who sent more shares kept a steady borrower out | `no_crowd_keeps_out_a_borrower_that_keeps_to_its_sure_places_or_swells_the_ticks_without_end` |
 | A member's empty bodies made a peer late | `no_flood_of_bodies_or_shares_from_one_member_makes_a_peer_late` |
 | A request for rosters cost far more than it was charged | `a_want_draws_one_window_of_pieces_at_most` |
+| A fetch of a quiet publisher's old batch was charged as if it were in memory. In the pure core 30 colluders got all of the 24,000 searches a second that they asked for, and now get under 6,500 | `searches_of_the_disk_for_a_quiet_publishers_batches_keep_to_the_total` |
 | Members that published without regard for others delayed everyone's orders | `colluders_that_cry_overload_and_stuff_make_no_honest_publisher_refuse` |
 
 ## Open
@@ -17,6 +18,7 @@
 No fix was tried for these.
 
 - Four colluders can spend the reserve for catching up, and take a third of the core thread for 15 s in every 200. A source cannot tell them from four honest nodes that were away.
+  A smaller part would break the promise on [catching up](2.18-slow-catch-up.md). A reserve for each peer would let many colluders take that third in turn for ever, and refusing repeats would stop none that walk a long log.
   `four_colluders_get_no_more_history_than_thirty` in `crates/proto/tests/venue/admission.rs` shows it, and is expected to fail. The rest have no such test.
 - A volley of datagrams overflows a node's socket, and timed copies are lost. Only a filter before the socket could stop that.
 - Many members that each publish within their rations look like honest busy ones, and an honest publisher that sends as much is rationed with them.
