@@ -29,3 +29,6 @@ The same mistake made a passing read error in that batch look like more of the g
 **Cost.** Damage that lies before a chain's first batch after a gap makes its subscribers wait for the peers, for 1 to 5 s, even if it took none of that chain. No hash names that last batch, so over a third of the peers asked must still hold it.
 
 **Tests.** `damage_to_the_last_batch_before_a_gap_is_mended` in `crates/store/src/tests/damage.rs`, and `peers_with_a_gap_in_place_of_a_damaged_batch_give_the_damaged_one_before_it` in `crates/proto/tests/venue/holders.rs`.
+
+**A slip.** Where peers held more of the gap than this log could keep, the mending stopped at the log's start, and readers then waited at the same damage for good. I found that by reading the fix again.
+The rest of such a hole now counts as given up, which `a_hole_that_is_mended_back_to_the_logs_start_stays_closed` shows.

@@ -93,8 +93,11 @@ impl Damage {
         let wound = self.wounds.get_mut(&header.publisher).filter(|it| it.hole.last.end == header.end())?;
         let position = wound.position.saturating_sub(mend.frame_bytes() as u64);
         (wound.hole.last, wound.position) = (header.previous, position);
-        if header.previous.end <= wound.hole.after || would_be_retired(position, start) {
+        let hole = wound.hole;
+        if header.previous.end <= hole.after {
             self.wounds.remove(&header.publisher);
+        } else if would_be_retired(position, start) {
+            self.give_up(hole, None);
         }
         Some(position)
     }
@@ -132,11 +135,12 @@ impl Shared {
         let wounds: Vec<_> = state.damage.wounds.values().copied().collect();
         drop(state);
         for Wound { hole, position, failed_at, .. } in wounds {
-            let has_passed = would_be_retired(position, start)
-                || failed_at.is_some_and(|position| self.entry(position).is_ok())
-                || self.is_passed_over(hole);
+            let has_passed =
+                failed_at.is_some_and(|position| self.entry(position).is_ok()) || self.is_passed_over(hole);
             self.change_damage(&mut self.state.lock(), |damage| {
-                if has_passed {
+                if would_be_retired(position, start) {
+                    damage.give_up(hole, None);
+                } else if has_passed {
                     damage.wounds.remove(&hole.publisher);
                 } else {
                     damage.wounds.entry(hole.publisher).and_modify(|it| it.is_lasting |= reads_elsewhere);

@@ -340,6 +340,29 @@ fn damage_to_the_last_batch_before_a_gap_is_mended() {
 }
 
 #[test]
+fn a_hole_that_is_mended_back_to_the_logs_start_stays_closed() {
+    let (whole, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let mut peers = Script::default();
+    peers.extend(&mut open(whole.path(), AMPLE_BYTES), 1, 4000, 200);
+    let (mut log, mut script) = (open(dir.path(), 128 << 10), Script::default());
+    script.extend(&mut log, 2, 4000, 100);
+    [0, 1, 199].into_iter().for_each(|it| log.append(peers.records[it].clone()));
+    drop(log);
+    let mut log = open(dir.path(), AMPLE_BYTES);
+    let (position, segments) = {
+        let shared = log.reader().shared;
+        let state = shared.state.lock();
+        (state.index.chains[&NodeId(1)].waypoints[0].position, state.segments.clone())
+    };
+    let (segment, _) = crate::segment::locate(&segments, position).unwrap();
+    flip(&segment.path, position - segment.start + 20);
+    let after = peers.chain(NodeId(1))[0].header().end();
+    assert_eq!(log.reader().batch_after(NodeId(1), after), Err(Unreadable));
+    answer_holes(&mut log, &peers);
+    assert!(log.reader().batch_after(NodeId(1), after).is_ok());
+}
+
+#[test]
 fn what_peers_have_of_a_hole_is_mended_though_its_last_batch_is_lost() {
     let dir = tempfile::tempdir().unwrap();
     let script = noted(dir.path(), &[Step::Extend { publisher: 1, order_bytes: 10 }; 6]);
