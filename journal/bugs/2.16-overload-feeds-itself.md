@@ -12,5 +12,14 @@
 
 **Tests.** `testbed/sim/tests/overload.rs` plays a spike, a pause, a partition and twice the capacity.
 
+**The tester's cases, run again.** Two were played in the simulator, once each, and neither lost an order.
+
+| Case | Result |
+|---|---|
+| 516 nodes, 45% of them 20 times slower, and three times the load for 3 s | 39% of the spike was refused. In the next 5 s 96% of the orders were timely, and then all. The tester's patch gave the other nodes slower cores too, which the simulator's options cannot |
+| 300 nodes that burst together from 10,000 to 150,000 orders/s for 0.6 s | 1% was refused, and 99% were timely in the next second. During the burst the head start was 391 ms at p99, since copies were lost and repaired |
+
+The case of 50 real daemons on one core needs a quiet machine, and had none. It missed its limit in one run and met it in another, and in both the daemons were starved before the spike began.
+
 **What is not shown.** The runs that first showed it have not been repeated with the present rules: 4,000 daemons on too few machines, a start of 560 daemons on eight cores, and a restart of 512.
 The causes of the last two were never found. They need many quiet machines, so no test plays them, and they may still fail.
