@@ -15,13 +15,19 @@ Only the last was built.
 | Watch what the kernel charges the sending sockets | It sees just this node's packets, whatever holds them |
 
 ## The rule
-At most every 50 ms, the first sending thread checks that its sockets are empty just before it sends. It then looks every 250 us until they are empty again. A socket that is still charged shows that the link has carried less than
-the process has handed over meanwhile, which bounds the rate from above. The charge is in the kernel's own measure, so only its being zero, or falling, is used.
+At most every 50 ms, the first sending thread follows a group of copies, by a look every 250 us until its sockets are empty. The charge is in the kernel's own measure, which is up to eight times a packet's size.
 
-The danger is a rate that is too low. A driver may free its packets on a timer, and ARP holds them for three seconds, and either would make a small burst look like a link of 1 Mbit/s. Both free everything at once, so a queue counts only if it
-shrinks at two looks with nothing added, and outlasts the last packet by 1 ms. The quickest of three such queues sets the rate, at three quarters of its bound.
+The danger is a rate that is too low. A driver may free its packets on a timer, and ARP holds them for three seconds, and either would make a small burst look like a link of 1 Mbit/s. Both free everything at once, so a burst counts only if it
+shrinks at two looks with nothing added, and outlasts the last packet by 1 ms. A steady flow counts if a charge worth 40 ms stands for 250 ms, and no neighbour is unresolved.
+The rate is three quarters of what the host's interfaces carried meanwhile, by the quickest of three such queues.
 
-A link that is kept to its rate shows no queue, so nothing would ever raise it. It doubles every ten minutes, which costs three skewed bursts each time on a link that has not changed. Catching up takes half of the measured rate too.
+A link that is kept to its rate shows no queue, so nothing would ever raise it. It doubles each minute, which costs three skewed bursts and five seconds of `degraded` each time, until the setting is mended. Catching up takes half of the measured rate too.
+
+## What failed
+The first version divided the node's own bytes by the time for which they waited, and kept the result for ten minutes a doubling. I had thought of other programs' traffic, and had told myself that the node's share was the right figure.
+It is not, since a quiet node's share is whatever it happens to send. [An upload of six seconds](bugs/15.1-upload-leaves-the-rate-at-1-mbit.md) left a node at 1 Mbit/s for an hour, which was worse than the bug. That version also needed an empty socket to begin, so it
+[never saw the worst queues](bugs/15.2-steady-flow-hides-a-slow-link.md). A tester found both within twenty minutes.
 
 ## Not known
-This has run only behind `tbf` on a virtual link. No physical network card was at hand, so the guard against late drivers is tested only on made-up readings.
+This has run only behind `tbf` on a virtual link. No physical network card was at hand, so the guard against late drivers is tested only on made-up readings. A driver that updates its counters once a second gives no reading,
+and traffic on a second interface makes the link seem quicker. Either can leave a slow link unmeasured.

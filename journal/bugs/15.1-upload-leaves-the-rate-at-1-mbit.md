@@ -14,10 +14,15 @@ By the code, the rate doubles every ten minutes, so it is back after 70 minutes,
 In one run on a link of 1 Gbit/s with the default setting, it planned for 8 Mbit/s, and confirmed 1,221 of 3,000 orders.
 No other program is needed. In one run a remote subscriber replayed 21 MB three times over the TCP API, and the node then planned for 3 of its 100 Mbit/s, and confirmed 602 of 3,000 orders.
 
-tests/open_bugs/hosts/upload-leaves-the-rate-at-1-mbit.py shows it.
+A remote subscriber's replay did the same, with no other program.
 
 ## The cause
 
 `Drain::conclude` in crates/node/src/sender/drain.rs divides this process's bytes by the time for which they waited. Behind another program's packets, that time says nothing
 of the link's rate, and the fewer orders the node has, the slower the link seems. The node's packets lie between the other flow's, so they leave one by one, and pass the guard against late drivers.
 `Drain::mbit_s` then keeps the result, though the link shows no queue and orders are being refused.
+
+## The fix
+
+The lead, a model, who had written the fault, now takes the rate from what all of the host's interfaces carry while copies wait. A link that measures about as quick as its setting keeps that setting, and a measured rate doubles each minute.
+The tester's script then confirmed 3,000 of 3,000 orders at 100 Mbit/s, in two runs. The test is `a_wait_behind_another_programs_packets_does_not_make_the_link_slow`.

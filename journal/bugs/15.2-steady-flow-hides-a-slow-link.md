@@ -12,10 +12,13 @@ The host's link has 10 Mbit/s, and the setting is the default. The node is offer
 while the node says `fair` for most of the time, counts one queue or none, and goes on planning for 10,000 Mbit/s. In a longer run it learnt 12 Mbit/s, which is
 too much. Under 1,000 orders/s of 1 KB it then said `fair` while the peers read up to 1.9 s apart.
 
-tests/open_bugs/hosts/steady-flow-hides-a-slow-link.py shows it.
-
 ## The cause
 
 `Drain::handle` in crates/node/src/sender/drain.rs begins a spell only when the sockets are empty. A link that is overloaded never empties them, so after the first 250 ms no spell begins
 again, and three are needed for a rate. A queue also counts only after 1 ms in which the process has handed over nothing, which a busy node may never have.
 So the worse the queue is, the less it is seen.
+
+## The fix
+
+A spell now begins on any socket, and a charge that stands for all of it counts as a queue. In two runs of the tester's script the node planned for 7 Mbit/s, and the median order was read 0.5 and 0.8 ms apart.
+The node said `degraded` for most of those ten seconds. The test is `a_steady_flow_that_never_lets_the_queue_empty_sets_the_rate`.

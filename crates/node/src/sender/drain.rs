@@ -1,7 +1,7 @@
-//! Finds out whether copies queue below the system call, and how fast that queue drains.
+//! Finds out whether copies queue below the system call, and how fast the link is meanwhile.
 //!
-//! The kernel charges a packet to its socket until the link has taken it. So a socket that was empty, and is not yet
-//! empty again, shows that the link has carried less than was handed over meanwhile.
+//! The kernel charges a packet to its socket until the link has taken it. While copies are seen to wait, the link is
+//! busy, and what the host's interfaces carry in that time is its rate.
 
 use std::time::Duration;
 
@@ -10,32 +10,40 @@ use evencast_types::Instant;
 /// Between two looks at a queue, and between two spells of looking.
 const LOOK_GAP: Duration = Duration::from_micros(250);
 const REST: Duration = Duration::from_millis(50);
-/// A queue counts if it outlasts the last packet by this long, and shrinks meanwhile at so many looks. A driver that
-/// frees its packets late frees them together, and so does ARP.
+const LONGEST_SPELL: Duration = Duration::from_millis(250);
+/// A burst has queued if it outlasts the last packet by this long, and shrinks meanwhile at so many looks. A driver
+/// that frees its packets late frees them together.
 const NOTICEABLE: Duration = Duration::from_millis(1);
 const FEWEST_FALLS: u8 = 2;
-const LONGEST_SPELL: Duration = Duration::from_millis(250);
+/// A steady flow has queued if its least charge would fill the link for this long. A small packet is charged eight times its size.
+const STANDING: Duration = Duration::from_millis(40);
 /// The quickest of so many queues sets the rate, since a stall makes one look slow.
 const QUEUES_TO_A_RATE: u8 = 3;
 /// A link that is kept to its rate shows no queue, so a quicker one is found only by trying.
-const DOUBLES_AFTER: Duration = Duration::from_secs(600);
+const DOUBLES_AFTER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy)]
 pub struct Look {
     pub at: Instant,
     /// What the sockets are charged, in the kernel's own measure.
     pub queued: u64,
-    /// All bytes so far.
+    /// How many datagrams this process has sent so far.
     pub handed: u64,
 }
 
+/// All the bytes that the host had sent by a time.
+type Reading = (Instant, u64);
+
 struct Spell {
-    first: Look,
+    began: Instant,
     last: Look,
+    least: u64,
     /// Since nothing more was handed over.
     quiet_since: Instant,
     falls: u8,
-    is_queue: bool,
+    has_outlasted: bool,
+    /// The first and the last. They are dear, so they wait for a sign of a queue.
+    readings: Option<[Reading; 2]>,
 }
 
 #[derive(Default)]
@@ -49,12 +57,23 @@ pub struct Drain {
 }
 
 impl Drain {
-    /// Whether to look just before copies are sent.
-    pub fn is_rested(&self, now: Instant) -> bool {
-        self.spell.is_none() && now >= self.rest_until
+    pub fn note_sent(&mut self, now: Instant) {
+        if self.spell.is_none() && now >= self.rest_until {
+            let last = Look { at: now, queued: 0, handed: 0 };
+            let (falls, has_outlasted, readings) = Default::default();
+            self.spell = Some(Spell {
+                began: now,
+                last,
+                least: u64::MAX,
+                quiet_since: now,
+                falls,
+                has_outlasted,
+                readings,
+            });
+        }
     }
 
-    /// When to look again, after they have been.
+    /// When to look.
     pub fn due(&self) -> Instant {
         self.spell.as_ref().map_or(Instant::NEVER, |spell| spell.last.at + LOOK_GAP)
     }
@@ -67,33 +86,42 @@ impl Drain {
         })
     }
 
-    pub fn handle(&mut self, look: Look) {
+    /// `carried` reads how many bytes the host has sent, and `awaits_arp` whether packets may be held for that.
+    pub fn handle(&mut self, look: Look, carried: impl Fn() -> Option<u64>, awaits_arp: impl Fn() -> bool) {
         self.rest_until = look.at + REST;
-        let Some(spell) = &mut self.spell else {
-            let spell = Spell { first: look, last: look, quiet_since: look.at, falls: 0, is_queue: false };
-            return self.spell = (look.queued == 0).then_some(spell);
-        };
-        if look.queued == 0 || look.at > spell.first.at + LONGEST_SPELL {
-            return self.spell.take().filter(|it| it.is_queue).into_iter().for_each(|it| self.conclude(&it));
+        let Some(spell) = &mut self.spell else { return };
+        let is_full = look.at >= spell.began + LONGEST_SPELL;
+        if look.queued > 0 {
+            if look.handed != spell.last.handed {
+                (spell.quiet_since, spell.falls) = (look.at, 0);
+            } else if look.queued < spell.last.queued {
+                spell.falls = spell.falls.saturating_add(1);
+            }
+            spell.has_outlasted |= spell.falls >= FEWEST_FALLS && look.at >= spell.quiet_since + NOTICEABLE;
+            let has_fallen =
+                spell.falls > 0 && look.queued < spell.last.queued && look.at > spell.quiet_since + LOOK_GAP;
+            let has_stood = is_full || (spell.readings.is_none() && look.at >= spell.began + REST);
+            if let Some(reading) = (has_fallen || has_stood).then(carried).flatten().map(|it| (look.at, it)) {
+                spell.readings.get_or_insert([reading; 2])[1] = reading;
+            }
+            spell.least = spell.least.min(if spell.readings.is_some() { look.queued } else { u64::MAX });
+            spell.last = look;
         }
-        if look.handed != spell.last.handed {
-            (spell.quiet_since, spell.falls) = (look.at, 0);
-        } else if look.queued < spell.last.queued {
-            spell.falls = spell.falls.saturating_add(1);
+        let Some(spell) = self.spell.take_if(|_| look.queued == 0 || is_full) else { return };
+        let Some([first, last]) = spell.readings.filter(|it| it[1].1 > it[0].1) else { return };
+        let (bytes, span_us) = (last.1 - first.1, (last.0 - first.0).as_micros() as u64);
+        let stands = look.queued > 0 && spell.least * span_us >= bytes * STANDING.as_micros() as u64;
+        if spell.has_outlasted || (stands && !awaits_arp()) {
+            // A few packets give a rough figure, and the link has more than copies to carry.
+            self.count_queue(look.at, u32::try_from(bytes * 8 * 3 / 4 / span_us).unwrap_or(u32::MAX).max(1));
         }
-        spell.is_queue |= spell.falls >= FEWEST_FALLS && look.at >= spell.quiet_since + NOTICEABLE;
-        spell.last = look;
     }
 
-    fn conclude(&mut self, Spell { first, last, .. }: &Spell) {
-        let bound = (last.handed - first.handed) * 8 / (last.at - first.at).as_micros() as u64;
-        // The bound counts what was still queued, and what a shaper lets through at once.
-        let rate = u32::try_from(bound * 3 / 4).unwrap_or(u32::MAX).max(1);
+    fn count_queue(&mut self, now: Instant, mbit_s: u32) {
         self.queues += 1;
-        self.pending = (self.pending.0 + 1, self.pending.1.max(rate));
+        self.pending = (self.pending.0 + 1, self.pending.1.max(mbit_s));
         if self.pending.0 == QUEUES_TO_A_RATE {
-            let quickest = std::mem::take(&mut self.pending).1;
-            self.learnt = Some((quickest.min(self.mbit_s(last.at)), last.at));
+            self.learnt = Some((std::mem::take(&mut self.pending).1, now));
         }
     }
 }
@@ -104,46 +132,57 @@ mod tests {
 
     const PACKET_BYTES: u64 = 1_250;
 
-    /// Hands over a burst each second. `leave` says how long after it each of its packets is freed.
-    fn after_bursts(leave: &[&[u64]]) -> (Drain, Instant) {
-        let (mut drain, mut handed, mut sent) = (Drain::default(), 0, Instant::ZERO);
-        for freed_us in leave {
-            sent += Duration::from_secs(1);
-            assert!(drain.is_rested(sent));
-            drain.handle(Look { at: sent, queued: 0, handed });
-            handed += PACKET_BYTES * freed_us.len() as u64;
+    /// Each packet is handed over and freed at these microseconds into a spell.
+    type Packets = Vec<(u64, u64)>;
+
+    fn burst(gap_us: u64) -> Packets {
+        (1..=8).map(|nth| (0, nth * gap_us)).collect()
+    }
+
+    /// Plays a spell each second, while other programs send `others_mbit_s`.
+    fn after(spells: &[Packets], others_mbit_s: u64, awaits_arp: bool) -> (u64, u32) {
+        let (mut drain, mut began) = (Drain::default(), Instant::ZERO);
+        for packets in spells {
+            began += Duration::from_secs(1);
+            drain.note_sent(began);
             while drain.due() != Instant::NEVER {
-                let at = drain.due();
-                let left = freed_us.iter().filter(|&&us| sent + Duration::from_micros(us) > at).count();
-                drain.handle(Look { at, queued: 2 * PACKET_BYTES * left as u64, handed });
+                let (at, us) = (drain.due(), (drain.due() - began).as_micros() as u64);
+                let handed = packets.iter().filter(|it| it.0 <= us).count() as u64;
+                let freed = packets.iter().filter(|it| it.1 <= us).count() as u64;
+                let look = Look { at, queued: 2 * PACKET_BYTES * (handed - freed), handed };
+                drain.handle(look, || Some(PACKET_BYTES * freed + others_mbit_s * us / 8), || awaits_arp);
             }
         }
-        (drain, sent)
-    }
-
-    const AT_10_MBIT_S: &[u64] = &[1_000, 2_000, 3_000, 4_000, 5_000, 6_000, 7_000, 8_000];
-    const AT_40_MBIT_S: &[u64] = &[250, 500, 750, 1_000, 1_250, 1_500, 1_750, 2_000];
-
-    #[test]
-    fn three_queues_set_a_rate_below_the_links_until_a_quicker_one_is_tried() {
-        let (drain, now) = after_bursts(&[AT_10_MBIT_S; 2]);
-        assert_eq!((drain.queues, drain.mbit_s(now)), (2, u32::MAX));
-        let (drain, now) = after_bursts(&[AT_10_MBIT_S; 3]);
-        let rates = [0, 1, 2, 99].map(|nth| drain.mbit_s(now + DOUBLES_AFTER * nth + Duration::from_secs(1)));
-        assert_eq!(rates, [7, 14, 28, u32::MAX]);
+        let later = [0, 1, 99].map(|nth| drain.mbit_s(began + DOUBLES_AFTER * nth + Duration::from_secs(1)));
+        assert_eq!(later[1..], [later[0].saturating_mul(2), u32::MAX]);
+        (drain.queues, later[0])
     }
 
     #[test]
-    fn stalls_do_not_lower_the_rate() {
-        let (drain, now) = after_bursts(&[AT_10_MBIT_S, AT_40_MBIT_S, AT_10_MBIT_S]);
-        assert_eq!(drain.mbit_s(now), 33);
+    fn the_quickest_of_three_queues_sets_a_rate_below_the_links() {
+        assert_eq!(after(&vec![burst(1_000); 2], 0, false), (2, u32::MAX));
+        assert_eq!(after(&vec![burst(1_000); 3], 0, false), (3, 7));
+        assert_eq!(after(&[burst(1_000), burst(250), burst(1_000)], 0, false), (3, 30));
+    }
+
+    #[test]
+    fn a_wait_behind_another_programs_packets_does_not_make_the_link_slow() {
+        assert_eq!(after(&vec![burst(1_000); 3], 90, false), (3, 75));
+    }
+
+    #[test]
+    fn a_steady_flow_that_never_lets_the_queue_empty_sets_the_rate() {
+        let flow: Packets = (0..2_000).map(|nth| (nth * 200, (nth + 1) * 1_000)).collect();
+        assert_eq!(after(&vec![flow; 3], 0, false), (3, 7));
     }
 
     #[test]
     fn packets_that_are_freed_late_or_wait_for_arp_are_no_queue() {
-        for freed_us in [&[4_000; 8][..], &[0, 0, 3_000_000], &[100, 300, 600, 900]] {
-            let (drain, now) = after_bursts(&[freed_us; 9]);
-            assert_eq!((drain.queues, drain.mbit_s(now)), (0, u32::MAX), "{freed_us:?}");
+        let steady = || (0..2_000).map(|nth| (nth * 200, nth * 200 + 900));
+        let held = steady().chain([(0, 3_000_000); 200]).collect();
+        for (packets, awaits_arp) in [(vec![(0, 4_000); 8], false), (steady().collect(), false), (held, true)]
+        {
+            assert_eq!(after(&vec![packets; 3], 0, awaits_arp), (0, u32::MAX));
         }
     }
 }

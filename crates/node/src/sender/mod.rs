@@ -123,7 +123,9 @@ impl<C: Copies> Sender<C> {
         let copy_ns = measured().sum::<u64>().checked_div(measured().count() as u64);
         let copy_ns = copy_ns.map(|ns| ns.min(DEAREST_COPY_NS) as u32);
         let copy_ns = copy_ns.filter(|ns| ns.abs_diff(old.copy_ns) > old.copy_ns / 10).unwrap_or(old.copy_ns);
-        let link_mbit_s = self.hands[0].post.tally.most_mbit_s().unwrap_or(u32::MAX).min(self.stated_mbit_s);
+        // A link that is as quick as its setting measures three quarters of it.
+        let measured = self.hands[0].post.tally.most_mbit_s().filter(|&it| it < self.stated_mbit_s * 2 / 3);
+        let link_mbit_s = measured.unwrap_or(self.stated_mbit_s);
         let new =
             Some(WireCosts { copy_ns, link_mbit_s, ..old }).filter(|&new| self.plan.learns && new != old)?;
         if link_mbit_s < old.link_mbit_s {

@@ -10,7 +10,7 @@ use std::sync::mpsc::{Receiver, TryRecvError};
 use std::time::Duration;
 
 use evencast_proto::BurstId;
-use evencast_sys::host::{clock, queues};
+use evencast_sys::host::{clock, queues, unresolved_neighbours};
 use evencast_types::Instant;
 
 use super::copies::Copies;
@@ -209,13 +209,13 @@ impl<C: Copies> Worker<C> {
         if room == GROUP {
             return false;
         }
-        if self.role.rank == 0 && self.drain.is_rested(now) {
-            self.look_at_queue();
-        }
         let tally = &self.post.tally;
         let flushed = self.outlet.flush();
         let left = clock::mono();
         tally.note_flush(&flushed);
+        if self.role.rank == 0 {
+            self.drain.note_sent(left);
+        }
         let mut fates = flushed.fates.into_iter();
         if room == 0 && self.claims.len() == 1 {
             tally.note_cost((left - now) / GROUP as u32, self.role.copy_ns);
@@ -240,9 +240,10 @@ impl<C: Copies> Worker<C> {
     }
 
     fn look_at_queue(&mut self) {
-        // In this order, a stall between the readings makes the link seem quicker, and never slower.
         let (at, queued) = (clock::mono(), self.outlet.unsent());
-        self.drain.handle(Look { at, queued, handed: queues::handed_bytes() });
+        let awaits_arp = || !unresolved_neighbours().is_ok_and(|it| it.is_empty());
+        let look = Look { at, queued, handed: queues::handed() };
+        self.drain.handle(look, || queues::carried_bytes().ok(), awaits_arp);
         self.post.tally.note_link(self.drain.queues, self.drain.mbit_s(at));
     }
 

@@ -11,16 +11,25 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 
 use super::option;
 
-static HANDED_BYTES: AtomicU64 = AtomicU64::new(0);
+static HANDED: AtomicU64 = AtomicU64::new(0);
 
-/// About how many bytes of the link this process's datagrams have asked for so far.
-pub fn handed_bytes() -> u64 {
-    HANDED_BYTES.load(Ordering::Relaxed)
+/// How many datagrams this process has given to sockets so far.
+pub fn handed() -> u64 {
+    HANDED.load(Ordering::Relaxed)
 }
 
-pub(super) fn note_handed(datagrams: usize, bytes: usize) {
-    const FRAMING_BYTES: usize = 66;
-    HANDED_BYTES.fetch_add((bytes + datagrams * FRAMING_BYTES) as u64, Ordering::Relaxed);
+pub(super) fn note_handed(datagrams: usize) {
+    HANDED.fetch_add(datagrams as u64, Ordering::Relaxed);
+}
+
+/// How many bytes all programs have sent by this host's interfaces, but for loopback.
+pub fn carried_bytes() -> io::Result<u64> {
+    Ok(carried_in(&std::fs::read_to_string("/proc/thread-self/net/dev")?))
+}
+
+fn carried_in(table: &str) -> u64 {
+    let interfaces = table.lines().filter_map(|line| line.split_once(':')).filter(|it| it.0.trim() != "lo");
+    interfaces.filter_map(|it| it.1.split_whitespace().nth(8)?.parse::<u64>().ok()).sum()
 }
 
 /// What the kernel charges a socket for all that it has sent and no link has yet taken. That is more than its bytes.
@@ -63,4 +72,16 @@ pub fn unanswered_for(socket: &impl AsFd) -> io::Result<Duration> {
     let info: libc::tcp_info = unsafe { option::get(socket, libc::IPPROTO_TCP, libc::TCP_INFO)? };
     let is_pressed = info.tcpi_retransmits > 1 || info.tcpi_probes > 1;
     Ok(Duration::from_millis(if is_pressed { info.tcpi_last_ack_recv.into() } else { 0 }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bytes_that_were_sent_count_on_every_interface_but_loopback() {
+        let table = " face |bytes packets errs drop fifo frame compressed multicast|bytes packets\n    \
+                     lo: 900 9 0 0 0 0 0 0 900 9\n  eth0: 5 1 0 0 0 0 0 0 70 2\n  eth1: 6 1 0 0 0 0 0 0 4 1\n";
+        assert_eq!(carried_in(table), 74);
+    }
 }

@@ -149,7 +149,7 @@ pub(super) fn send_each_noting<'a, Name: Copy>(
     let mut parts = [const { MaybeUninit::<(Name, libc::iovec)>::uninit() }; GROUP];
     let mut headers = [const { MaybeUninit::<libc::mmsghdr>::uninit() }; GROUP];
     loop {
-        let (mut count, mut total_bytes) = (0, 0);
+        let mut count = 0;
         for ((part, header), (name, bytes)) in parts.iter_mut().zip(&mut headers).zip(&mut messages) {
             let vector = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };
             let (name, vector) = part.write((name, vector));
@@ -159,10 +159,10 @@ pub(super) fn send_each_noting<'a, Name: Copy>(
             header.msg_namelen = size_of::<Name>() as _;
             header.msg_iov = vector;
             header.msg_iovlen = 1;
-            (count, total_bytes) = (count + 1, total_bytes + bytes.len());
+            count += 1;
         }
         if count > 0 {
-            super::queues::note_handed(count, total_bytes);
+            super::queues::note_handed(count);
         }
         let mut next = 0;
         while next < count {

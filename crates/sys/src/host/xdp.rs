@@ -97,8 +97,6 @@ pub struct XdpSocket {
     /// The frames that the kernel does not hold. The last freed is used first, being still in cache.
     free: Vec<u64>,
     is_stuck: bool,
-    /// Since the last flush.
-    pushed_bytes: usize,
 }
 
 impl XdpSocket {
@@ -130,7 +128,7 @@ impl XdpSocket {
             return Err(io::Error::last_os_error());
         }
         let free = (0..FRAMES).map(|frame| (frame * FRAME_BYTES) as u64).collect();
-        Ok(Self { socket, link, frames, transmit, completed, free, is_stuck: false, pushed_bytes: 0 })
+        Ok(Self { socket, link, frames, transmit, completed, free, is_stuck: false })
     }
 
     pub fn link(&self) -> u32 {
@@ -164,7 +162,6 @@ impl XdpSocket {
             self.transmit.entry(position).write(libc::xdp_desc { addr, len: length as u32, options: 0 })
         };
         self.transmit.producer().store(position.wrapping_add(1), Ordering::Release);
-        self.pushed_bytes += packet.len();
         true
     }
 
@@ -172,7 +169,6 @@ impl XdpSocket {
     pub fn flush(&mut self, mut note_refused: impl FnMut(usize)) {
         let first = self.transmit.consumer().load(Ordering::Acquire);
         let queued = self.transmit.producer().load(Ordering::Relaxed).wrapping_sub(first) as usize;
-        super::queues::note_handed(queued, std::mem::take(&mut self.pushed_bytes));
         let (mut taken, mut give_up) = (0, None);
         while taken < queued && !self.is_stuck {
             let (before, error) = (taken, self.kick());
