@@ -21,7 +21,7 @@ Most were added when a campaign failed and its failure was taken for a limit. Th
 | E3 | No gap may cover an order under 90 s old, if it was confirmed, or accepted by a publisher that kept its disk. It was 80 s, and confirmed orders only | A gap over an older order that some peer still holds | No open bug. The record does not say what peers hold, so only the core's tests show [2.4](2.4-gap-despite-a-holder.md) |
 | E4, E5 | A removal or a lost disk excuses only the 45 s before it, and no accepted order that a later confirmation covers | Unconfirmed orders of those 45 s | The stated exceptions to Accepted and Agreement |
 | E6 | A connection that shows an order and then withdraws it must have brought a `fork` since the order was submitted. That holds at the publisher's own node, and whatever the subscriber does later | A change of key or a removal, and a withdrawal of what an earlier connection showed | The first is a stated exception. In the second, the record does not say whether the node withdrew anything, so [11.4](11.4-withdrawal-without-a-proof.md) and [14.2](14.2-proof-comes-before-the-subscriber.md) can pass there |
-| E11 | The simulator judges CutOff for every partition that leaves a running node alone for a second | A cut in a node's first 1.2 s. The lab judges one cut in each round | [14.1](14.1-starting-node-says-cut-off-late.md). A subscriber that leaves within the second is owed no warning |
+| E11 | The simulator judges CutOff for every partition that leaves a running node alone for a second | The lab judges one cut in each round | A subscriber that leaves within the second is owed no warning |
 | E15 | An announcement may not come twice, or before an old holder's confirmed order | A false `next`, and orders submitted within 2 s of the replacement | 8.10 |
 | E16 | A publisher must recover until it is removed | Refusals before the calm, and `barred` within 5 s of a change of key | Neither is promised against. A node whose key is not in the roster is meant to say `barred` |
 
@@ -50,7 +50,7 @@ A model that wrote none of them read the changes for E1, E3, E7 and E8 against t
 That model then made the changes to E1, E6, E11, E16 and E17, and the two above. Nobody else has checked those.
 
 ## What the stricter judge found
-- Judging every isolation broke CutOff in 2 to 4 of each 24 simulated seeds. That is [14.1](14.1-starting-node-says-cut-off-late.md), and no seed has failed since its case was left out.
+- Judging every isolation broke CutOff in 2 to 4 of each 24 simulated seeds. That is [14.1](14.1-starting-node-says-cut-off-late.md), which has since been fixed.
 - A first form of E6 asked for a `fork` between the order and its withdrawal. One seed in 144 had the proof before the order, which the promise allows. Reading why led to [14.2](14.2-proof-comes-before-the-subscriber.md).
 
 ## The second checker

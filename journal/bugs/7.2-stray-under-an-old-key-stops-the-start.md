@@ -39,3 +39,6 @@ Both ways were then tried in code, against tests of those two cases in the same 
 | Count the holder towards the quorum, and pass over its order | Yes | It passed over the confirmed order. |
 
 The two tests stay, to guard against either.
+
+A simulated campaign with withholding met a relative of this in one seed of 22. In a venue of four, the one colluder of three witnesses named a closing and withheld its batches, so the new holder never started. That is outside the conditions.
+None of 66 seeds with ten members broke a promise.

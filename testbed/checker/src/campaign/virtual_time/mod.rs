@@ -6,7 +6,7 @@ mod revival;
 mod subscriber;
 mod trader;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Mutex;
 
@@ -39,8 +39,6 @@ const LAST_ORDERS_MS: u64 = 5_000;
 const SURVEY_MS: u64 = 60_000;
 /// A node has a second to say that it is cut off, and its subscribers a step to hear of it.
 const ISOLATION_MS: u64 = 1_000 + 2 * STEP_MS;
-/// Open bug 14.1: a node does not count silence for so long after its start.
-const GREETING_MS: u64 = 1_200;
 const PAST_RETENTION_MS: u64 = ID_MEMORY.as_millis() as u64 + 10_000;
 /// Subscribers that carry their cursors from node to node.
 const ROAMERS: usize = 2;
@@ -164,8 +162,6 @@ struct Run {
     revival: Option<Revival>,
     registrar: Registrar,
     courier: Courier,
-    /// When each node was last started again.
-    started_ms: BTreeMap<NodeId, u64>,
     traders: Vec<Trader>,
     subscribers: Vec<Subscriber>,
     /// So many of those keep to one node.
@@ -257,7 +253,6 @@ impl Run {
             revival,
             registrar: Registrar::new(Roster::clone(simulation.roster())),
             courier: Courier::new(seed),
-            started_ms: BTreeMap::new(),
             log,
             simulation,
             rng,
@@ -299,9 +294,6 @@ impl Run {
                 if let Action::Restart { node, disk: Disk::Wiped | Disk::RolledBack { .. } } = action {
                     self.courier.handle_lost_disk(self.log.now_ms, &mut self.simulation, node);
                 }
-                if let Action::Restart { node, .. } = action {
-                    self.started_ms.insert(node, self.log.now_ms);
-                }
                 self.simulation.apply(&action);
                 self.note_isolation(&action);
             }
@@ -337,8 +329,7 @@ impl Run {
                 Move::Say(Note::Isolated(it)) => it == node,
                 _ => false,
             });
-            let is_greeting = self.started_ms.get(&node).is_some_and(|&it| now_ms < it + GREETING_MS);
-            if is_alone && !is_cut_short && !is_greeting && self.simulation.is_running(node) {
+            if is_alone && !is_cut_short && self.simulation.is_running(node) {
                 self.log.add(Fact::Note(Note::Isolated(node)));
             }
         }
