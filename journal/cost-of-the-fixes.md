@@ -41,3 +41,17 @@ It was worse in one of the three later runs too, at 4.0 ms.
 In those, an ordinary node's own orders waited about 0.3 ms longer at the median. Everything else lies within the spread of the runs.
 
 The benchmark uses the Rust client. Python's `submit` now hands each order to the publisher's thread, so that no signal can tear it. That took its median from about 50 us to 150, and one thread's burst from over 50,000 orders a second to 11,000, on a busy machine.
+
+## The second set of fixes
+These put the witnesses' print in each acknowledgement, and have the first sending thread [watch its sockets](learning-the-link.md). Four rounds by the same method compared 66cc63e with 4af28f9. No run refused, lost or altered an order.
+
+| | Before | After |
+|---|---|---|
+| Ordinary: hand-over, p99, us | 795, 746, 846, 707 | 953, 708, 796, 1,249 |
+| Ordinary: added delay, worst of 32, ms | 5.0, 4.2, 5.0, 3.8 | 5.3, 7.3, 6.5, 7.2 |
+| Busiest: hand-over, p99, us | 1,030, 1,288, 1,037, 1,281 | 2,103, 3,948, 1,952, 1,034 |
+| Busiest: departure error, p99, us | 279, 255, 364, 305 | 505, 477, 468, 355 |
+| Busiest: cores | 7.96, 7.95, 7.97, 8.09 | 7.98, 8.55, 8.13, 8.06 |
+
+The busiest node's departure error at p99 rose by about 150 us, and its hand-over was worse in three runs of four. In the worst, the cores waited 1.9 s for their host. The slowest of an ordinary node's own orders was slower in every pair.
+Which change costs this was not traced. Fixes that came after 4af28f9 were not timed.
