@@ -30,7 +30,7 @@ It takes no stance on an opening before it has started.
 
 The cost is one question to each fellow witness for each such chain, at no more than 500 a second.
 
-Members that joined together, and were two thirds of a silent publisher's witnesses, still found too few who had acknowledged. An answer now says if its sender has acknowledged none of the chain. Where most say so, a witness counts among the longest run of low ids
+Members that joined together, and were two thirds of a silent publisher's witnesses, still found too few who had acknowledged. An answer now says if its sender has given the publisher neither an acknowledgement nor a promise. Where most say so, a witness counts among the longest run of low ids
 in which two thirds have acknowledged something, since ids rise as members join. That needs no history, so it works without signers. To count among all who claim an acknowledgement was rejected, because colluders among many newcomers would outnumber the founders.
 `members_that_triple_a_venue_defend_a_silent_publishers_orders` in `crates/proto/tests/venue/reviews.rs` shows it. It takes two such elders, so a venue that grows from two members is not covered.
 

@@ -42,7 +42,7 @@ struct Review {
     juries: Vec<Vec<NodeId>>,
     /// How far each has acknowledged the chain as it is here.
     reached: BTreeMap<NodeId, Sequence>,
-    /// Those that have acknowledged none of it.
+    /// Those that have given its publisher neither an acknowledgement nor a promise.
     newcomers: BTreeSet<NodeId>,
     pause: Duration,
     due: Instant,
@@ -74,7 +74,8 @@ impl Review {
         if 2 * jury.iter().filter(|&id| *id == me || self.newcomers.contains(id)).count() <= jury.len() {
             return &[];
         }
-        let has_acknowledged = |id: &&NodeId| **id != me && self.reached.contains_key(id);
+        let has_acknowledged =
+            |id: &&NodeId| **id != me && self.reached.get(id).is_some_and(|&end| end > Sequence::ZERO);
         let runs = (1..jury.len()).rev().map(|length| &jury[..length]);
         runs.into_iter()
             .find(|run| run.iter().filter(has_acknowledged).count() >= quorum(run.len()))
@@ -250,7 +251,7 @@ pub(crate) fn answer<L: Store>(
     until: Sequence,
 ) -> Result<Canvassed, Unreadable> {
     let released = streams.released(now, publisher, embargo_for(context.rtt(to)));
-    let acknowledged = streams.word(publisher).acknowledged;
+    let Word { acknowledged, promised, .. } = streams.word(publisher);
     let place = streams.place_by(publisher, until.min(released).min(acknowledged))?;
-    Ok(Canvassed { publisher, place, is_new: acknowledged == Sequence::ZERO })
+    Ok(Canvassed { publisher, place, is_new: acknowledged.max(promised) == Sequence::ZERO })
 }

@@ -411,7 +411,7 @@ record! {
     Canvassed {
         publisher: NodeId,
         place: Place,
-        /// It has acknowledged none of the chain.
+        /// It has given the publisher neither an acknowledgement nor a promise.
         is_new: bool,
     }
 }

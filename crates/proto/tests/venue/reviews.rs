@@ -112,3 +112,25 @@ fn a_new_disk_that_restarts_before_its_first_word_does_not_stand_by_a_stray() {
     net.run(ms(3000));
     assert_eq!(acknowledged(&mut net, 2), Sequence::ZERO);
 }
+
+#[test]
+fn the_holders_of_a_publishers_first_stray_do_not_pass_for_the_elders() {
+    let mut net = Net::new(8, 4);
+    net.roster = first(7);
+    (0..7).for_each(|node| net.start(node));
+    net.wait_until_open();
+    split(&mut net, &[&[0, 1, 2], &[3, 4, 5, 6]]);
+    net.publish(0, 1, 10, ms(500));
+    split(&mut net, &[&[0, 3, 4, 5, 6]]);
+    replace_disk(&mut net, 0);
+    while net.core(0).health().refusal.is_some() {
+        net.run(ms(1) / 4);
+    }
+    split(&mut net, &[&[1, 2, 3, 4, 5, 6, 7]]);
+    let order = net.publish(0, 1, 10, ms(500))[0];
+    net.set_roster(first(8));
+    net.start(7);
+    net.run(ms(5000));
+    assert_eq!((net.handed_over(7, 0).len(), acknowledged(&mut net, 7)), (1, Sequence::ZERO));
+    assert_all_follow(net, order, 8);
+}
