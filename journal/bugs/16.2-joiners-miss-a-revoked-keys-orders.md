@@ -18,3 +18,8 @@ They still lack it after node 1 is removed. The three founders then replace thei
 
 This is by reading. `elders_of` in crates/proto/src/confirm/jury.rs gives no elders for a publisher that is still a member, though its key has ended. So the three holders are short of the four of ten witnesses that `Inquiry` needs for a closing.
 After the removal, `fellows_of` goes by who was there when the member left, and not when its key ended, so the joiners count as elders too. A venue with signers takes the last of the key's ends, and should fare the same.
+
+## Why it is still open
+
+No fix was built. To ask the elders about any ended key, as about a leaver's, is not safe by itself. A walk takes any signature, so one false founder of three could then forge orders of a member that is still trading, however large the venue had become.
+A fix must also hold the closing to the ended key's signature, and to a chain that the new key has not yet built on. With no signers, the venue file would have to say who was there when the key ended.
