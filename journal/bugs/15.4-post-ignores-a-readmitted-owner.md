@@ -10,9 +10,15 @@ docs/guarantees.md says that a venue recovers once its faults end, and that a ba
 
 A member is removed, and admitted again under its old name. Its post names it as an owner and has the new roster, but the owner calls the post `silent` until the post is restarted. The post's peers are late meanwhile.
 
-tests/open_bugs/hosts/post-ignores-a-readmitted-owner.py shows it.
-
-## The cause
+## The cause, before the fix
 
 `run` in crates/node/src/post/mod.rs turns the owners' names into ids once, at the start. `Post::set_roster` in crates/proto/src/post/host.rs makes no service for a name that has a new id.
 By the code, the same befalls an owner that is not yet in the roster with which a shared post starts.
+
+## The fix
+
+At each new roster the daemon looks its owners' names up again, and `Post::add_owner` starts a service for each id that has none. The old id's service stays, and is idle.
+
+A post that takes signed rosters hears of them only from its owners. By the code, one whose only owner has been removed must still be given the roster that admits that owner again.
+
+The test is `a_running_post_takes_on_a_new_owner`, which covers the state machine and not the daemon's look-up. On real daemons, in one run, the owner called its post `fit`.

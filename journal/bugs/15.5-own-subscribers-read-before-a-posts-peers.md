@@ -11,9 +11,16 @@ docs/how-it-works.md says that the publisher's own subscribers see an order once
 Both peers are behind last links of 10 ms that nothing vouches for, and a post serves both. The owner's own subscriber has each order 9 ms before any peer, while the owner says `fair`.
 With no post, it has each order 1 ms after the first peer.
 
-tests/open_bugs/hosts/own-subscribers-read-before-a-posts-peers.py shows it.
-
-## The cause
+## The cause, before the fix
 
 `Audience::first_landing` in crates/proto/src/publish/audience.rs looks only at the peers that the owner serves itself. If there are none, `Publisher::handle_booked` in publisher.rs
 releases the batch at its instant and the guard, and does not use `first_landing` at all.
+
+## The fix
+
+For each peer that a post serves, the owner now notes how much of the post's way to it earns no credit. That way is half of the post's echo from the peer. Where there is no echo, it is what the owner's own way to the peer has over its way to the post.
+If the owner serves nobody itself, its subscribers wait for the least of those. A liar can slow only its own answer, and `max_delay` caps the wait.
+
+Without echoes the figure is too low for a peer that does not lie beyond its post, and own subscribers can then still read first.
+
+The test is `own_subscribers_wait_for_the_first_copy_though_posts_serve_every_peer`. On real daemons, in one run, the own subscriber read 0.6 ms after the first peer.

@@ -12,9 +12,25 @@ A publisher has a link of 20 Mbit/s, and its setting says so. Its orders take ab
 read 30 to 63% of the live orders over 10 ms apart, and up to 83 ms, while the publisher says `fair` for about half of the time. With no absence, none is that far apart.
 In one run at 50 Mbit/s they read up to 621 ms apart, the publisher counted no queue, and it refused orders for a moment as cut off.
 
-tests/open_bugs/hosts/catch-up-overfills-a-busy-link.py shows it.
-
-## The cause
+## The cause, before the fix
 
 `Server` in crates/proto/src/repair/serve.rs paces answers to half of the link by `LINK_PARTS`, whatever the calendar has booked, and the calendar may book all of it.
 Together they ask for more than the link has. The queue then stands, so [the node does not see it](15.2-steady-flow-hides-a-slow-link.md).
+
+## The fix
+
+There were two causes. The second was that a peer within its share of the thread's time got the first slice of each answer at once, whatever the link's pace. In a small venue on a slow link, that was the whole catch-up.
+
+Answers now take what the node's own batches have lately left of nine tenths of the link, and between 5% and half of it. A peer gets a slice at once only if its own earlier answers have cleared that pace. A question about a head never waits.
+A slice fills the link for about a millisecond, or is one batch.
+
+| In the core's test, on a link that carries 1.25 MB in half a second | The most sent in that time |
+|---|---|
+| With the first cause mended alone | 2.10 MB |
+| With both | 1.16 MB |
+
+Giving answers half of what is left was tried first. It broke the promised time of a catch-up on a link of 1 Gbit/s.
+
+A catch-up from a busy publisher is slower. Shards that a node relays for others are still not counted, and many peers can each get a first slice at the same moment.
+
+The test is `a_catch_up_and_live_orders_together_fit_the_link`.

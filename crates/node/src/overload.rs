@@ -93,9 +93,13 @@ impl Overload {
             && sum(|it| it.stalled) * LATE_ONE_IN >= sum(|it| it.all)
     }
 
+    /// Copies leave this host later than they were booked for.
+    pub fn is_late(&self) -> bool {
+        self.sends_late || self.keeps_stalling() || self.link_queues.1.is_some()
+    }
+
     pub fn apply(&self, health: Health) -> Health {
-        let is_late = self.sends_late || self.keeps_stalling() || self.link_queues.1.is_some();
-        let is_degraded = is_late && health.fairness == Readiness::Fair;
+        let is_degraded = self.is_late() && health.fairness == Readiness::Fair;
         Health {
             caught_up: health.caught_up && !self.reads_late,
             fairness: if is_degraded { Readiness::Degraded } else { health.fairness },

@@ -14,6 +14,7 @@ use crate::admission::cost::Cost;
 use crate::admission::intake::{Intake, Source};
 use crate::admission::ration::Rationer;
 use crate::admission::{Admission, Payer};
+use crate::publish::link_use::LinkUse;
 use crate::repair::patience::Patience;
 use crate::session::seal::first_word;
 use crate::status::Counters;
@@ -40,6 +41,8 @@ pub(crate) struct Peer {
     pub witnessed: bool,
     pub locality: Option<NodeId>,
     pub guest: Guest,
+    /// How long after the instant its copies land, if one of this node's posts serves it.
+    pub post_landing_us: Option<u32>,
     /// Timed to the peer itself, so a liar can stretch it. It picks neighbours and timeouts, never a hold.
     rtt_us: Option<std::num::NonZeroU32>,
 }
@@ -68,6 +71,10 @@ pub(crate) struct Context {
     pub peers_revision: u64,
     /// By id: the most that this host credits, or none if another serves the peer. Empty without posts.
     most_credit_us: Vec<Option<u32>>,
+    /// How many of this node's posts must each get every batch.
+    pub serving_posts: u32,
+    /// As of the last booking.
+    pub link_use: LinkUse,
     /// Members that have just left the roster, and until when their keys hold for their last batches.
     pub leavers: Vec<(Member, Instant)>,
     pub outbox: VecDeque<(NodeId, Bytes)>,
@@ -92,6 +99,8 @@ impl Context {
             patience: Patience::default(),
             peers_revision: 0,
             most_credit_us: Vec::new(),
+            serving_posts: 0,
+            link_use: LinkUse::default(),
             leavers: Vec::new(),
             outbox: VecDeque::new(),
         }

@@ -199,6 +199,7 @@ fn describe(fleet: &FleetStatus) -> Vec<String> {
             fleet.late_for_a_queue,
             "their post's link holds a queue; give the post a router with no other tenant",
         ),
+        (fleet.late_for_a_slow_post, "their post sends late; give it a quicker link or cores of its own"),
         (fleet.late_as_unlisted, "no post is near, and the venue file does not pin their subnets"),
         (fleet.late_as_unreached, "they do not hear their post; a firewall may drop its address"),
         (fleet.late_as_lopsided, "their way back is a detour; a post at their provider would mend it"),

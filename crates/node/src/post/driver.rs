@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
+use evencast_config::PostConfig;
 use evencast_proto::post::{Post, PostOutput};
 use evencast_proto::{Burst, MAX_DATAGRAM_BYTES, Production};
 use evencast_sys::host::{Inbox, clock};
 use evencast_types::Instant;
 
+use super::estimator;
 use super::status::{Board, Status, Totals};
 use super::time_source::TimeSource;
 use crate::driver::{read_clocks, stepped};
+use crate::overload::Overload;
 use crate::parts::OnBurst;
 use crate::probing::Probing;
 use crate::reporter::{Embargo, HOLD_MARGIN};
@@ -25,6 +28,8 @@ const ROUND: Duration = Duration::from_millis(50);
 
 pub struct Driver {
     pub post: Post<Production>,
+    pub config: PostConfig,
+    pub overload: Overload,
     /// The venue's longest delay.
     pub longest_hold: Duration,
     pub wall_step_ns: Option<Arc<AtomicI64>>,
@@ -59,7 +64,10 @@ impl Driver {
             if let Some(roster) = shared.take_roster() {
                 self.longest_hold = roster.rules().max_delay;
                 self.status.is_listed = roster.site_at(*self.status.address.ip()).is_some();
-                self.post.set_roster(now, roster);
+                self.post.set_roster(now, Arc::clone(&roster));
+                for owner in self.config.owners_in(&roster).unwrap_or_default() {
+                    self.post.add_owner(owner.id, || estimator(&self.config, &roster, now.mono));
+                }
             }
             shared
                 .roster_notes_out
@@ -118,6 +126,8 @@ impl Driver {
 
     fn report(&mut self, now: Instant, counters: &SocketCounters, totals: &mut Embargo<Totals>) {
         let (sender, lateness) = self.sender.counters();
+        self.overload.judge(now, || (sender.clone(), lateness.clone()));
+        self.post.set_late(self.overload.is_late());
         let dropped = self.shared.wire.socket.dropped().unwrap_or(0).into();
         let sockets = SocketCounters { datagrams_dropped_by_kernel: dropped, ..counters.clone() };
         let sample = Totals { owners: self.post.status(now), sender, lateness, sockets };

@@ -35,6 +35,7 @@ impl Page {
             ("fault", fleet.late_for_a_fault),
             ("clock", fleet.late_for_a_clock),
             ("queue", fleet.late_for_a_queue),
+            ("slow_post", fleet.late_for_a_slow_post),
             ("unlisted", fleet.late_as_unlisted),
             ("unreached", fleet.late_as_unreached),
             ("lopsided", fleet.late_as_lopsided),

@@ -19,7 +19,7 @@ use evencast_distance::Estimator;
 use evencast_proto::post::{ClockState, Post, PostSetup};
 use evencast_survey::Distances;
 use evencast_sys::host::{Signals, clock};
-use evencast_types::{PublicKey, Roster};
+use evencast_types::{Instant, PublicKey, Roster};
 
 use self::driver::Driver;
 use self::status::Board;
@@ -29,6 +29,7 @@ pub use self::time_source::clock_error_now;
 use crate::chores::Chores;
 use crate::driver::read_clocks;
 use crate::network::Network;
+use crate::overload::Overload;
 use crate::parts::Parts;
 use crate::sender::Sender;
 use crate::shared::Shared;
@@ -57,9 +58,6 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
     let board = serve_status(config)?;
 
     let now = read_clocks(&parts.wall_step_ns);
-    let estimator = || -> Box<dyn Estimator> {
-        Box::new(Distances::for_post(config.address, Arc::clone(&roster), rand::random(), now.mono))
-    };
     let status = blank_status(config, &roster, secret.public());
     let names: Vec<_> = owners.iter().map(|owner| &owner.name).collect();
     tracing::info!(
@@ -71,7 +69,7 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
     let setup = PostSetup {
         secret,
         address: config.address,
-        owners: owners.iter().map(|owner| (owner.id, estimator())).collect(),
+        owners: owners.iter().map(|owner| (owner.id, estimator(config, &roster, now.mono))).collect(),
         roster: Arc::clone(&roster),
         seed: rand::random(),
         costs: plan.costs,
@@ -79,6 +77,8 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
     };
     let driver = Driver {
         post: Post::new(setup, now),
+        config: config.clone(),
+        overload: Overload::default(),
         longest_hold: roster.rules().max_delay,
         wall_step_ns: parts.wall_step_ns,
         on_burst: parts.on_burst,
@@ -90,6 +90,10 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
         board,
     };
     crate::supervise(&mut Chores { shared, signals, venue, links, node: None }, || driver.run())
+}
+
+fn estimator(config: &PostConfig, roster: &Arc<Roster>, now: Instant) -> Box<dyn Estimator> {
+    Box::new(Distances::for_post(config.address, Arc::clone(roster), rand::random(), now))
 }
 
 fn blank_status(config: &PostConfig, roster: &Roster, key: PublicKey) -> Status {

@@ -39,6 +39,8 @@ impl Status {
             Some("Nothing comes from its owners.".into())
         } else if let Some((owner, standing)) = unfit {
             Some(format!("Node {owner} does not use it: {standing}."))
+        } else if owners.iter().any(|it| it.is_late) {
+            Some("It sends late. It needs a quicker link, or cores of its own.".into())
         } else {
             (u128::from(queue_us) > MOST_QUEUE.as_micros())
                 .then(|| format!("A queue of {queue_us} us in its link makes its peers late."))

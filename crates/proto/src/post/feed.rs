@@ -48,6 +48,7 @@ pub(crate) fn book<S: Suite>(
     };
     feedings.sort_by_key(|feeding| feeding.at);
     let departures: Vec<_> = feedings.into_iter().map(departure).collect();
+    planner.link_use.add(now, Duration::from_nanos(load.link_ns.into()) * departures.len() as u32);
     (!departures.is_empty()).then(|| Burst {
         departures,
         payloads,

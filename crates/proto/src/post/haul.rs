@@ -5,6 +5,7 @@ use bytes::Bytes;
 use evencast_types::{Instant, NodeId, WallTime};
 
 use crate::crypto::Suite;
+use crate::session::seal::sealed_bytes;
 use crate::stream::assembly::Assembly;
 use crate::wire::batch::Batch;
 use crate::wire::body::{Shape, body_name, seal_shards};
@@ -12,12 +13,24 @@ use crate::wire::{BodyKey, Field, Shard};
 
 /// One spare shard, and another for each this many.
 const SHARDS_PER_SPARE: usize = 6;
+/// At most, beside its shard.
+const PART_HEADER_BYTES: usize = 64;
+
+fn shape(batch_bytes: usize) -> Shape {
+    let mut shape = Shape::of(batch_bytes).expect("a batch is never empty or oversized");
+    shape.total = shape.needed + 1 + shape.needed / SHARDS_PER_SPARE;
+    shape
+}
+
+/// How many datagrams each post gets, and about how long each is.
+pub(crate) fn size(batch_bytes: usize) -> (u32, usize) {
+    let shape = shape(batch_bytes);
+    (shape.total as u32, sealed_bytes(PART_HEADER_BYTES + batch_bytes.div_ceil(shape.needed)))
+}
 
 /// The contents of one datagram each.
 pub(crate) fn load<S: Suite>(batch: &Batch, instant: WallTime, key: u128) -> Vec<Bytes> {
     let bytes = batch.bytes();
-    let mut shape = Shape::of(bytes.len()).expect("a batch is never empty or oversized");
-    shape.total = shape.needed + 1 + shape.needed / SHARDS_PER_SPARE;
     let named = BodyKey {
         body: body_name(bytes, key),
         key,
@@ -25,14 +38,14 @@ pub(crate) fn load<S: Suite>(batch: &Batch, instant: WallTime, key: u128) -> Vec
         batch_bytes: bytes.len() as u16,
     };
     let part = |(sealed, index): (Vec<u8>, u8)| {
-        let mut out = Vec::with_capacity(sealed.len() + 64);
+        let mut out = Vec::with_capacity(sealed.len() + PART_HEADER_BYTES);
         instant.as_nanos().put(&mut out);
         named.put(&mut out);
         index.put(&mut out);
         out.extend(sealed);
         out.into()
     };
-    seal_shards::<S>(bytes, shape, key).into_iter().zip(0..).map(part).collect()
+    seal_shards::<S>(bytes, shape(bytes.len()), key).into_iter().zip(0..).map(part).collect()
 }
 
 /// Returns `owner`'s batch and its instant, with the part that completes it.

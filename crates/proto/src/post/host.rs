@@ -47,6 +47,11 @@ pub enum PostOutput<S: Suite> {
 
 pub struct Post<S: Suite> {
     secret: SecretKey,
+    address: SocketAddrV4,
+    roster: Arc<Roster>,
+    costs: WireCosts,
+    route: RoutePolicy,
+    rng: ChaCha8Rng,
     services: Vec<Service<S>>,
     /// All owners' bursts share one wire.
     calendar: Calendar,
@@ -58,24 +63,40 @@ pub struct Post<S: Suite> {
 impl<S: Suite> Post<S> {
     pub fn new(setup: PostSetup, now: Now) -> Self {
         let PostSetup { secret, address, roster, owners, seed, costs, route } = setup;
-        let mut rng = ChaCha8Rng::from_seed(seed);
-        let service = |(owner, estimator)| {
-            let context = Context::new(owner, Arc::clone(&roster), rng.random());
-            let mut planner = Planner::new(costs, route, rng.random());
-            planner.is_post = true;
-            Service::new((&secret, address), context, estimator, planner)
-        };
-        let services = owners.into_iter().map(service).collect();
-        Self {
+        let mut post = Self {
             secret,
-            services,
+            address,
+            roster,
+            costs,
+            route,
+            rng: ChaCha8Rng::from_seed(seed),
+            services: Vec::new(),
             calendar: Calendar::default(),
             clock: ClockWatch::new(now),
             probing: VecDeque::new(),
+        };
+        owners.into_iter().for_each(|(owner, estimator)| post.add_owner(owner, || estimator));
+        post
+    }
+
+    /// Serves `owner` too, unless it does already. A member that is admitted again has a new id.
+    pub fn add_owner(&mut self, owner: NodeId, estimator: impl FnOnce() -> Box<dyn Estimator>) {
+        if self.services.iter().any(|service| service.context.me == owner) {
+            return;
         }
+        let context = Context::new(owner, Arc::clone(&self.roster), self.rng.random());
+        let mut planner = Planner::new(self.costs, self.route, self.rng.random());
+        planner.is_post = true;
+        self.services.push(Service::new((&self.secret, self.address), context, estimator(), planner));
+    }
+
+    /// Whether copies leave later than they were booked for, which only the driver can see. The owners are told.
+    pub fn set_late(&mut self, is_late: bool) {
+        self.services.iter_mut().for_each(|service| service.is_host_late = is_late);
     }
 
     pub fn set_costs(&mut self, costs: WireCosts) {
+        self.costs = costs;
         self.services.iter_mut().for_each(|service| service.planner.costs = costs);
     }
 
@@ -83,6 +104,7 @@ impl<S: Suite> Post<S> {
         self.services
             .iter_mut()
             .for_each(|service| service.set_roster(now.mono, &self.secret, Arc::clone(&roster)));
+        self.roster = roster;
     }
 
     /// The time source's bound on the wall clock's error. The post sends that much late, or with none nothing.

@@ -54,6 +54,8 @@ pub(crate) struct Pulse {
     pub clock: ClockState,
     /// The queue that it sees in its own link.
     pub queue_us: u32,
+    /// It has lately sent batches late, for want of time, of link or of cores.
+    pub is_late: bool,
     /// It has lately had to leave out borrowers' shares.
     pub is_crowded: bool,
     /// A sibling's number, and how many microseconds its hail took.

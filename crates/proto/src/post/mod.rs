@@ -12,7 +12,7 @@ mod drift;
 mod feed;
 pub(crate) mod fleet;
 pub(crate) mod handshake;
-mod haul;
+pub(crate) mod haul;
 mod host;
 pub(crate) mod lease;
 mod message;

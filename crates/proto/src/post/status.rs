@@ -86,6 +86,9 @@ pub struct FleetStatus {
     pub late_for_a_clock: usize,
     /// Peers that are late because of a queue in their post's link.
     pub late_for_a_queue: usize,
+    /// Peers that are late because their post does not get its batches out on time.
+    #[serde(default)]
+    pub late_for_a_slow_post: usize,
     /// Peers that are late because the venue file does not list them, and no post is near.
     pub late_as_unlisted: usize,
     /// Peers that are late because they have not said that they hear their post.
@@ -179,6 +182,9 @@ pub struct ServiceStatus {
     pub clock: ClockState,
     /// The queue that the post sees in its own link.
     pub queue_us: u32,
+    /// It has lately sent batches late.
+    #[serde(default)]
+    pub is_late: bool,
     pub peers_served: usize,
     pub peers_timed: usize,
     pub counters: PostCounters,

@@ -86,7 +86,7 @@ impl Audience {
     }
 
     /// How long after the instant the first copy lands, where no peer is credited its whole way. It goes by the peers'
-    /// own answers. Each can only slow its own, and the soonest counts.
+    /// own answers. Each can only slow its own, and the soonest counts. If posts serve them all, their legs count.
     pub fn first_landing(&self, context: &Context) -> Duration {
         let mut soonest = None;
         for &id in self.peers.iter().rev() {
@@ -97,7 +97,12 @@ impl Audience {
             }
             soonest = Some(landing.min(soonest.unwrap_or(context.roster.rules().max_delay)));
         }
-        soonest.unwrap_or_default()
+        let by_posts = || {
+            let soonest_us =
+                context.peers.iter().filter(|peer| peer.up).filter_map(|it| it.post_landing_us).min()?;
+            Some(Duration::from_micros(soonest_us.into()).min(context.roster.rules().max_delay))
+        };
+        soonest.or_else(|| (context.serving_posts > 0).then(by_posts)?).unwrap_or_default()
     }
 
     /// `load` is what one peer's copy costs.

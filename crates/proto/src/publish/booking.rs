@@ -8,6 +8,7 @@ use rand::seq::SliceRandom;
 use rand_chacha::ChaCha8Rng;
 
 use crate::crypto::Suite;
+use crate::post::split::TICK;
 use crate::publish::audience::{Audience, Layout};
 use crate::publish::burst::{Burst, Departure, Payload};
 use crate::publish::calendar::{Calendar, Load, SLOT_NS, WireCosts, slot_at_or_after, slot_start};
@@ -49,8 +50,16 @@ pub(crate) struct Timed {
     /// Of all the payloads, once.
     pub load: Load,
     pub repeats: u32,
-    /// With none they are sealed, and leave at once.
-    pub layout: Option<Arc<Layout>>,
+    pub leaving: Leaving,
+}
+
+#[derive(Clone)]
+pub(crate) enum Leaving {
+    InWaves(Arc<Layout>),
+    /// They are sealed. The shares of their key follow them on the link, and must leave `lead` before the instant.
+    AtOnce {
+        lead: Duration,
+    },
 }
 
 /// A burst whose departures are yet to be worked out.
@@ -86,9 +95,9 @@ impl<S: Suite> Booking<S> {
         if let Some(body) = self.body.take() {
             self.book_body(&body);
         }
-        match self.timed.layout.take() {
-            Some(layout) => self.book_timed(&layout),
-            None => self.book_at_once(),
+        match self.timed.leaving.clone() {
+            Leaving::InWaves(layout) => self.book_timed(&layout),
+            Leaving::AtOnce { lead } => self.book_at_once(lead),
         }
         let Self { mut burst, booked, .. } = self;
         sort_by_slot(&mut burst.departures);
@@ -127,16 +136,23 @@ impl<S: Suite> Booking<S> {
         burst.instant += Duration::from_nanos(filling.moved * SLOT_NS);
     }
 
-    fn book_at_once(&mut self) {
+    fn book_at_once(&mut self, lead: Duration) {
         let Self { burst, audience, booked, timed: Timed { payloads, load, .. }, .. } = self;
         burst.payloads.append(payloads);
         booked.timed_load = load.times(audience.peers.len() as u32);
         let mut slot = slot_at_or_after(booked.laid_out + MARGIN);
+        let (datagrams, slots) = (burst.payloads.len() as u64, u64::from(load.body_slots()));
+        let (farthest, mut needed) = (audience.nearly_farthest(), burst.instant);
         for &peer in &audience.peers {
             slot = booked.calendar.book_body(slot, *load);
-            let copy = |payload| Departure { at: slot_start(slot), peer, payload, timed: false };
-            burst.departures.extend((0..burst.payloads.len() as u16).map(copy));
+            let at = |payload| slot_start(slot + u64::from(payload) * slots / datagrams);
+            let copy = |payload| Departure { at: at(payload), peer, payload, timed: false };
+            burst.departures.extend((0..datagrams as u16).map(copy));
+            needed = needed.max(slot_start(slot + slots) + lead.max(audience.delay(peer).min(farthest)));
         }
+        // Shares open a batch only at a tick.
+        let moved_ns = ((needed - burst.instant).as_nanos() as u64).next_multiple_of(TICK.as_nanos() as u64);
+        burst.instant += Duration::from_nanos(moved_ns);
     }
 
     fn book_timed(&mut self, layout: &Layout) {

@@ -5,6 +5,7 @@ pub(crate) mod booking;
 pub(crate) mod burst;
 pub(crate) mod calendar;
 pub(crate) mod filling;
+pub(crate) mod link_use;
 pub(crate) mod order_ids;
 mod past;
 pub(crate) mod planner;

@@ -12,11 +12,13 @@ use serde::{Deserialize, Serialize};
 use crate::admission::pace::Pace;
 use crate::context::Context;
 use crate::crypto::Suite;
+use crate::post::haul;
 use crate::post::split::{self, TICK, shamir};
 use crate::publish::audience::Audience;
-use crate::publish::booking::{Body, Booked, Booking, Timed, margin};
+use crate::publish::booking::{Body, Booked, Booking, Leaving, Timed, margin};
 use crate::publish::burst::{Burst, BurstId, Links, Payload};
 use crate::publish::calendar::{Calendar, Load, WireCosts};
+use crate::publish::link_use::LinkUse;
 use crate::relay::deal::{BODY_LEAD, Dealer};
 use crate::relay::groups::Groups;
 use crate::session::seal::sealed_bytes;
@@ -53,6 +55,8 @@ const TWICE_UP_TO: usize = 128;
 const BODY_DETOUR: Duration = Duration::from_millis(8);
 /// The same against a share's way alone, for a borrower that has yet to time its peers.
 const UNKNOWN_BODY_DETOUR: Duration = Duration::from_millis(12);
+/// What a post needs may leave this much later than planned, which its slack allows for.
+const HARMLESS_OVERRUN: Duration = Duration::from_micros(500);
 const COPY_FRAME_BYTES: usize = 16;
 const KEY_FRAME_BYTES: usize = 35;
 const SHARD_FRAME_BYTES: usize = 30;
@@ -98,6 +102,9 @@ pub(crate) struct Planner {
     rated_copy_ns: u32,
     /// How long the publisher's posts need, between a batch's booking and its instant.
     pub posts_lead: Duration,
+    /// How long the batch that is being booked may take to leave for all of them.
+    pub haul_time: Duration,
+    pub link_use: LinkUse,
     pub is_post: bool,
     /// How far this node's wall clock may be ahead, if it sends through posts.
     pub clock_lateness: Duration,
@@ -131,6 +138,8 @@ impl Planner {
             costs,
             rated_copy_ns: costs.copy_ns,
             posts_lead: Duration::ZERO,
+            haul_time: Duration::ZERO,
+            link_use: LinkUse::default(),
             is_post: false,
             clock_lateness: Duration::ZERO,
             spacing: BATCH_EVERY,
@@ -305,9 +314,10 @@ impl Planner {
         } else {
             self.forecast(now, route)
         };
+        let instant = instant.max(self.wait_for_haul(now, context.serving_posts, batch.bytes().len(), route));
         let burst = Burst::empty(BurstId(batch.header().end()), instant, context.me, links);
         if let Some(borrowing) = self.borrowing.filter(|_| route == Route::Split) {
-            let timed = self.prepare_split::<S>(batch, borrowing.lenders);
+            let timed = self.prepare_split::<S>(batch, borrowing);
             return self.booking(now, burst, None, timed);
         }
         let body = (route == Route::Relayed).then(|| self.prepare_body(now, context, batch));
@@ -317,6 +327,21 @@ impl Planner {
         };
         let timed = self.prepare_timed(&frames);
         self.booking(now, burst, body, timed)
+    }
+
+    /// The soonest instant by which `posts` can have a batch, which shares the link with this host's own copies of it
+    /// and with the batches before it.
+    fn wait_for_haul(&mut self, now: Instant, posts: u32, batch_bytes: usize, route: Route) -> Instant {
+        if posts == 0 {
+            self.haul_time = Duration::ZERO;
+            return Instant::ZERO;
+        }
+        let (datagrams, bytes) = haul::size(batch_bytes);
+        let hauls = Duration::from_nanos(self.costs.load(bytes).link_ns.into()) * datagrams * posts;
+        let repeats =
+            if route == Route::Direct { self.repeats(batch_bytes.div_ceil(PIECE_BYTES)) } else { 1 };
+        self.haul_time = hauls + self.least_on_link(batch_bytes, route) * repeats;
+        self.link_use.free_at.max(now) + self.haul_time + self.posts_lead - HARMLESS_OVERRUN
     }
 
     /// Books borrowers' shares. They are none of this publisher's batches, and do not change its pace.
@@ -330,10 +355,11 @@ impl Planner {
     ) -> Burst<S> {
         let (payloads, load) = payloads(frames, Lane::Share, &mut self.share_counter, self.costs);
         let repeats = self.repeats(1);
-        let layout = Some(Arc::make_mut(&mut self.audience).layout(load));
+        let leaving = Leaving::InWaves(Arc::make_mut(&mut self.audience).layout(load));
         let burst = Burst::empty(BurstId::SHARES, instant, context.me, links);
         self.rng.set_stream(self.rng.get_stream() + 1);
-        let (burst, booked) = self.booking(now, burst, None, Timed { payloads, load, repeats, layout }).run();
+        let (burst, booked) =
+            self.booking(now, burst, None, Timed { payloads, load, repeats, leaving }).run();
         (self.calendar, self.dealer) = (booked.calendar, booked.dealer);
         burst
     }
@@ -357,6 +383,7 @@ impl Planner {
     ) {
         (self.calendar, self.dealer, self.laid_out) = (calendar, dealer, laid_out);
         let whole = body_load.plus(timed_load);
+        self.link_use.add(began, Duration::from_nanos(whole.link_ns.into()));
         let [on_wire, on_threads] = [whole.span_ns(), whole.cpu_ns].map(|ns| Duration::from_nanos(ns.into()));
         let spacing =
             (on_wire * 100 / SENDING_WIRE_PERCENT).max(on_threads * self.costs.threads / SENDING_CORES);
@@ -393,10 +420,16 @@ impl Planner {
     fn prepare_timed(&mut self, frames: &[Frame<'_>]) -> Timed {
         let (payloads, load) = payloads(frames, Lane::Timed, &mut self.timed_counter, self.costs);
         let repeats = self.repeats(frames.len());
-        Timed { payloads, load, repeats, layout: Some(Arc::make_mut(&mut self.audience).layout(load)) }
+        Timed {
+            payloads,
+            load,
+            repeats,
+            leaving: Leaving::InWaves(Arc::make_mut(&mut self.audience).layout(load)),
+        }
     }
 
-    fn prepare_split<S: Suite>(&mut self, batch: &Batch, lenders: usize) -> Timed {
+    fn prepare_split<S: Suite>(&mut self, batch: &Batch, borrowing: Borrowing) -> Timed {
+        let lenders = borrowing.lenders;
         let (bytes, key) = (batch.bytes(), self.rng.random());
         let shares = shamir::split(key, split::needed(lenders), lenders, &mut self.rng);
         let mut shape = Shape::of(bytes.len()).expect("a batch is never empty or oversized");
@@ -413,7 +446,8 @@ impl Planner {
         let frames: Vec<_> = sealed[..sent].iter().map(Vec::as_slice).zip(0..).map(frame).collect();
         let (payloads, load) = payloads(&frames, Lane::Timed, &mut self.timed_counter, self.costs);
         self.shares = Some(shares);
-        Timed { payloads, load, repeats: 1, layout: None }
+        let lead = borrowing.lead.saturating_sub(HARMLESS_OVERRUN);
+        Timed { payloads, load, repeats: 1, leaving: Leaving::AtOnce { lead } }
     }
 }
 

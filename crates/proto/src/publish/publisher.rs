@@ -382,6 +382,7 @@ impl Publisher {
         sessions: &mut Sessions<S>,
     ) -> Booking<S> {
         self.first_landing = self.planner.audience.first_landing(context);
+        context.link_use = self.planner.link_use;
         let Syncing { batch, route, instant, .. } = self.booking.insert(signed);
         self.planner.prepare(now, context, sessions.links(context), batch, *route, *instant)
     }
@@ -391,7 +392,8 @@ impl Publisher {
         let Syncing { batch, hash, route, .. } = self.booking.take().expect("a booking is out");
         let instant = booked.instant;
         // With nobody to send to from here there is no burst to wait for, though posts may have theirs.
-        let release_at = if booked.is_empty { instant + RELEASE_GUARD } else { Instant::NEVER };
+        let release_at =
+            if booked.is_empty { instant + self.first_landing.max(RELEASE_GUARD) } else { Instant::NEVER };
         self.planner.finish(booked);
         self.flying.push_back(Flying { batch: batch.clone(), hash, route, instant, release_at });
         (batch, instant)

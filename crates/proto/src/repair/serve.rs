@@ -37,12 +37,17 @@ const FLOW_WINDOW: Duration = Duration::from_millis(250);
 const BURST: Duration = Duration::from_micros(300);
 /// Little enough that a timed copy is not kept waiting.
 const TURN_BYTES: u32 = SLICE_BYTES / 4;
+/// On a slow link a turn is shorter, and fills it for about a millisecond.
+const TURN_BYTES_PER_MBIT_S: u32 = 125;
 /// Followers come here for all that they lack, so their answers count for this much less.
 const FOLLOWER_WEIGHT: u32 = 32;
 /// An answer that waits for the disk counts as this much work, which spaces its tries.
 const DISK_POLL: Duration = Duration::from_micros(100);
-/// Answers take one part in this many of the link, and run no farther ahead of that, since timed copies queue behind them.
-const LINK_PARTS: u32 = 2;
+/// Answers take what this node's own batches leave of this share of the link, since timed copies queue behind them.
+const USABLE_LINK: f64 = 0.9;
+/// Their share is kept between these, so that they never stop.
+const LINK_SHARES: (f64, f64) = (0.05, 0.5);
+/// They run no farther ahead of it than this.
 const LINK_BURST: Duration = Duration::from_millis(1);
 const MAX_EARLY_EACH: usize = 128;
 
@@ -92,6 +97,8 @@ impl Answer {
 pub(crate) struct Server {
     pace: Pace,
     link: Pace,
+    /// Each peer's part in that, since the link was last free.
+    link_by_peer: BTreeMap<NodeId, Pace>,
     pub link_mbit_s: u32,
     reserve: Pace,
     is_quick: bool,
@@ -195,7 +202,10 @@ impl Server {
         self.answers.retain(to, is_other);
         self.spacer.retain(to, is_other);
         let (payer, account) = (answer.asker.payer, Account::Requests);
-        if context.admission.is_within_share(now, payer, account) {
+        // Shares are of the thread's time. On a slow link, one peer's would be more than all of the link.
+        let has_link =
+            answer.left_bytes == 0 || self.link_by_peer.get(&to).is_none_or(|it| it.allows(now, LINK_BURST));
+        if has_link && context.admission.is_within_share(now, payer, account) {
             let work = self.send_slice(now, context, streams, answer);
             context.admission.charge(now, payer, Cost { account, work });
         } else if self.answers.would_lead(to)
@@ -287,6 +297,7 @@ impl Server {
         let (publisher, after, head) = (fetched.publisher, fetched.after, fetched.head);
         let (from, top) = (fetched.sent, back_from.map(|end| end.min(head)));
         let mut first = None;
+        let turn_bytes = TURN_BYTES.min(self.link_mbit_s.max(1).saturating_mul(TURN_BYTES_PER_MBIT_S));
         let mut visit = |batch: Batch| {
             let header = *batch.header();
             work += cost::of_reading(batch.bytes().len()).work;
@@ -295,7 +306,7 @@ impl Server {
                 && header.end() <= head
                 && header.previous.end < until
                 && bytes < left_bytes;
-            if !has_more || bytes >= TURN_BYTES {
+            if !has_more || bytes >= turn_bytes {
                 return ControlFlow::Break(());
             }
             Piece::cut(&batch).for_each(|piece| pack(Frame::Repair { piece }));
@@ -350,7 +361,7 @@ impl Server {
         context.outbox.extend((!datagram.is_empty()).then(|| (to, datagram.into())));
         let sent = context.outbox.range(waiting..).map(|(_, frames)| sealed_bytes(frames.len()));
         let on_link_ns: u64 = sent.map(|bytes| u64::from(link_ns(bytes, self.link_mbit_s))).sum();
-        self.link.charge(now, Duration::from_nanos(on_link_ns) * LINK_PARTS);
+        self.charge_link(now, context, to, Duration::from_nanos(on_link_ns));
         let datagrams = (context.outbox.len() - waiting) as u32;
         if gap.is_zero() {
             return work + cost::SEND * datagrams;
@@ -359,6 +370,16 @@ impl Server {
         self.release_spaced(now, context);
         // Each of them wakes the thread too.
         work + 2 * cost::SEND * datagrams
+    }
+
+    fn charge_link(&mut self, now: Instant, context: &Context, to: NodeId, on_link: Duration) {
+        if self.link.allows(now, Duration::ZERO) {
+            self.link_by_peer.clear();
+        }
+        let share = (USABLE_LINK - context.link_use.share(now)).clamp(LINK_SHARES.0, LINK_SHARES.1);
+        for pace in [&mut self.link, self.link_by_peer.entry(to).or_default()] {
+            pace.charge(now, on_link.div_f64(share));
+        }
     }
 
     fn release_spaced(&mut self, now: Instant, context: &mut Context) {

@@ -31,6 +31,26 @@ fn a_peer_that_catches_up_takes_about_half_of_a_slow_link() {
 }
 
 #[test]
+fn a_catch_up_and_live_orders_together_fit_the_link() {
+    let mut net = on_one_lan(4, 20);
+    net.kill(3);
+    let mut orders = net.publish(0, 2500, 1000, ms(2));
+    net.passes = Box::new(|from, to| to != 3 || from == 0);
+    net.start(3);
+    let mut most_bytes = 0;
+    for _ in 0..20 {
+        net.recording = Some(Vec::new());
+        orders.extend(net.publish(0, 250, 1000, ms(2)));
+        let sent = net.recording.iter().flatten().filter(|(_, datagram)| datagram[2..4] == [0, 0]);
+        most_bytes = most_bytes.max(sent.map(|(_, datagram)| datagram.len() + 66).sum());
+    }
+    net.run(ms(10_000));
+    net.assert_everyone_has(0, &orders);
+    // The link carries this much in half a second, with the framing.
+    assert!(most_bytes < 1_250_000, "{most_bytes} bytes");
+}
+
+#[test]
 fn of_one_burst_that_would_fill_the_link_for_a_second_only_the_start_is_taken() {
     let mut net = on_one_lan(8, 100);
     let (began, order) = (net.now, [0; 4096]);

@@ -25,7 +25,7 @@ pub const SPARE_POST: usize = 8;
 pub const NEAR_POST: usize = 9;
 pub const FAR_PEERS: [usize; 2] = [4, 5];
 const PLACES_MS: [u32; 10] = [0, 0, 40, 40, 100, 100, 40, 100, 100, 0];
-const COSTS: WireCosts = WireCosts { copy_ns: 1000, threads: 1, link_mbit_s: 25_000 };
+pub const COSTS: WireCosts = WireCosts { copy_ns: 1000, threads: 1, link_mbit_s: 25_000 };
 const EPOCH_NS: u64 = 1_800_000_000_000_000_000;
 const TICK: Duration = Duration::from_micros(100);
 
@@ -105,6 +105,8 @@ pub struct Line {
     pub slow_haul: Duration,
     /// So is every way out of the owner, and its estimator does not see that.
     pub slow_way_out: Duration,
+    /// The way into and out of every other node is this much longer, and no estimator sees that.
+    pub last_link: Duration,
     /// By true time, over all reads so far.
     pub soonest_after_instant_ns: i64,
     pub passes: Filter,
@@ -152,6 +154,7 @@ impl Line {
             hidden: None,
             slow_haul: Duration::ZERO,
             slow_way_out: Duration::ZERO,
+            last_link: Duration::ZERO,
             soonest_after_instant_ns: i64::MAX,
             owners: 2,
             is_rough: false,
@@ -194,7 +197,7 @@ impl Line {
         }
     }
 
-    fn estimator(&self, me: usize) -> Box<dyn Estimator> {
+    pub fn estimator(&self, me: usize) -> Box<dyn Estimator> {
         let hidden = self.hidden.filter(|_| me == FAR_POST).map(id);
         let is_rough = self.is_rough && me == FAR_POST;
         let queue = self.queue * u32::from(me == FAR_POST);
@@ -266,6 +269,8 @@ impl Line {
                 if !has_left && is_up(from) && (self.passes)(from, to, &bytes) {
                     let extra = if (from, to) == (OWNER, FAR_POST) { self.slow_haul } else { Duration::ZERO };
                     let extra = extra + if from == OWNER { self.slow_way_out } else { Duration::ZERO };
+                    let last_links = [from, to].into_iter().filter(|host| (1..NODES).contains(host));
+                    let extra = extra + self.last_link * last_links.count() as u32;
                     self.flights.insert((at + delay(from, to) + extra, number), (true, from, to, bytes));
                 } else if has_left && self.paused == Some(to) {
                     self.flights.insert((self.now + ms(10), number), (true, from, to, bytes));

@@ -35,7 +35,7 @@ impl<S: Suite> Fleet<S> {
             haul::load::<S>(batch, named, self.rng.random()).into_iter().map(payload).collect();
         for post in self.posts.iter_mut().filter(|post| post.serves()) {
             // A post books batches as they come, so they must keep their order when its haul changes.
-            post.fed_at = post.fed_at.max(feed::time(instant, post.lead()));
+            post.fed_at = post.fed_at.max(feed::time(instant, post.lead() + planner.haul_time));
         }
 
         // What a sibling passes on is marked for one post, and a burst has one mark.

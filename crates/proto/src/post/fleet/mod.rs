@@ -118,7 +118,7 @@ pub(crate) struct Fleet<S: Suite> {
     is_dense: bool,
     /// It is dense, and its hosts have timed most of the venue.
     pub serves_most: bool,
-    /// A host is out, or makes its peers late by its clock or a queue.
+    /// A host is out, or makes its peers late by its clock, a queue or its own slowness.
     has_fault: bool,
     probes_per_s: f64,
     /// The other members that have told this node of a fleet.
@@ -321,6 +321,7 @@ impl<S: Suite> Fleet<S> {
         }
         self.review_some(now.mono, context, estimator);
         self.end_broken_detours();
+        context.serving_posts = self.serving_posts() as u32;
         for post in &mut self.posts {
             let Some(channel) = &mut post.channel else { continue };
             channel.flush(now.mono);

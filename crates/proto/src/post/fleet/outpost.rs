@@ -146,6 +146,10 @@ impl<S: Suite> Outpost<S> {
         Some(Duration::from_micros(self.pulse?.queue_us.into())).filter(|&queue| queue > MOST_QUEUE)
     }
 
+    pub fn sends_late(&self) -> bool {
+        self.pulse.is_some_and(|pulse| pulse.is_late)
+    }
+
     pub fn serves(&self) -> bool {
         self.standing == Fitness::Fit && self.peers > 0
     }

@@ -160,6 +160,19 @@ impl<S: Suite> Fleet<S> {
             }
         }
         context.set_most_credit(peer, placing.server.is_none().then_some(placing.most_credit_us));
+        context.peers[peer.index()].post_landing_us = self.landing_us(context, peer);
+    }
+
+    /// The part of a post's way to `peer` that it does not credit. Without an echo, that way is taken to be what the
+    /// owner's own way to the peer has over its way to the post.
+    fn landing_us(&self, context: &Context, peer: NodeId) -> Option<u32> {
+        let ward = &self.wards[peer.index()];
+        let (post, Placing { leg_us, most_credit_us, .. }) = (self.post(ward.placing.server?)?, ward.placing);
+        let beyond_us = || {
+            Some(micros(context.peers[peer.index()].rtt()? / 2).saturating_sub(post.prospect().distance_us?))
+        };
+        let way_us = ward.search.echo_us(post.number).or_else(beyond_us)?;
+        Some(way_us.max(leg_us) - leg_us.min(most_credit_us))
     }
 
     fn tell(&mut self, now: Instant, context: &mut Context, peer: NodeId) {

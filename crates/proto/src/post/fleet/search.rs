@@ -128,6 +128,10 @@ impl Search {
         last_us.filter(|&us| is_current || us <= METRO_US).or(echo_us.filter(|&us| us <= CLOSE_ECHO_US))
     }
 
+    pub fn echo_us(&self, post: PostNumber) -> Option<u32> {
+        self.sighting(post).echo_us
+    }
+
     pub fn last_us(&self, post: PostNumber) -> Option<u32> {
         self.sighting(post).last_us
     }

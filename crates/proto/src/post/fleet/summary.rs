@@ -25,7 +25,7 @@ impl<S: Suite> Fleet<S> {
             fit.filter_map(|post| self.geometry.between_us(post.number, out.number)).any(|us| us <= METRO_US)
         };
         let is_at_fault = |post: &Outpost<S>| match post.serves() {
-            true => post.has_loose_clock() || post.queue().is_some(),
+            true => post.has_loose_clock() || post.queue().is_some() || post.sends_late(),
             false => post.is_out(now) && !has_spare(post),
         };
         self.posts.iter().any(is_at_fault) || (self.has_posts() && !self.clock.state().is_tight())
@@ -95,6 +95,7 @@ impl<S: Suite> Fleet<S> {
             late_for_a_clock: served_by(Outpost::has_loose_clock)
                 + if self.has_posts() && !self.clock.state().is_tight() { own_peers } else { 0 },
             late_for_a_queue: served_by(|post| post.queue().is_some()),
+            late_for_a_slow_post: served_by(Outpost::sends_late),
             late_for_a_fault: self.late[Lateness::Fault as usize],
             late_as_unlisted: self.late[Lateness::Unlisted as usize],
             late_as_unreached: self.late[Lateness::Unreached as usize],

@@ -2,6 +2,7 @@
 
 mod echoes;
 mod lending;
+mod punctuality;
 mod timing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,6 +15,7 @@ use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 use rand::Rng;
 
 use self::echoes::Echoes;
+use self::punctuality::Punctuality;
 use super::BEAT;
 use super::channel::{Channel, Heard};
 use super::clock::{ClockState, micros};
@@ -93,6 +95,9 @@ pub(super) struct Service<S: Suite> {
     unbooked: VecDeque<(Batch, WallTime)>,
     /// How long before its instant the latest batch came.
     held: Option<Duration>,
+    punctuality: Punctuality,
+    /// Copies leave this host later than they were booked for.
+    pub is_host_late: bool,
     pulse_at: Instant,
     pulses: usize,
     desk: Desk,
@@ -139,6 +144,8 @@ impl<S: Suite> Service<S> {
             assembly: Assembly::new(),
             unbooked: VecDeque::new(),
             held: None,
+            punctuality: Punctuality::default(),
+            is_host_late: false,
             pulse_at: Instant::NEVER,
             pulses: 0,
             desk: Desk::default(),
@@ -320,7 +327,7 @@ impl<S: Suite> Service<S> {
     }
 
     fn pulse(&mut self, now: Now, clock: ClockState) {
-        let queue_us = micros(self.queue());
+        let (queue_us, is_late) = (micros(self.queue()), self.is_late(now.mono));
         let Some((number, channel)) = &mut self.channel else { return };
         // A post that hears no beats gets no batches either, and must not seem to be well.
         let Some(haul_ns) = self.timings.longest_ns(now.mono) else { return self.standing = None };
@@ -339,6 +346,7 @@ impl<S: Suite> Service<S> {
             held_us: self.held.map(micros),
             clock,
             queue_us,
+            is_late,
             is_crowded: self.desk.is_crowded(now.mono),
         });
         self.tell_news(now.mono);
@@ -404,6 +412,7 @@ impl<S: Suite> Service<S> {
         let refused = if lateness.is_none() {
             &mut counters.dropped_clock_in_doubt
         } else if instant + STALE_AFTER <= now.wall {
+            self.punctuality.add(now.mono, true);
             &mut counters.dropped_past_instant
         } else if batch.header().publisher != self.context.me
             || instant - now.wall > 2 * roster.rules().max_delay + Duration::from_secs(1)
@@ -418,11 +427,18 @@ impl<S: Suite> Service<S> {
             assert!(burst.instant >= wanted, "a post is never early");
             self.held = Some(wanted - now.mono);
             self.counters.batches_sent += 1;
-            self.counters.batches_moved += u64::from(burst.instant > wanted + MOVED_AFTER);
+            // `wanted` is never in the past, so a batch that came after its instant is later than it shows.
+            let is_moved = (burst.instant - wanted) + (now.wall - instant) > MOVED_AFTER;
+            self.counters.batches_moved += u64::from(is_moved);
+            self.punctuality.add(now.mono, is_moved);
             return Some(Burst { post: Some(number), ..burst });
         };
         *refused += 1;
         None
+    }
+
+    fn is_late(&self, now: Instant) -> bool {
+        self.is_host_late || self.punctuality.is_late(now)
     }
 
     fn links(&mut self) -> Links<S> {
@@ -445,6 +461,7 @@ impl<S: Suite> Service<S> {
             standing: self.standing,
             clock: clock.seen_ahead(self.ahead_us),
             queue_us: micros(self.queue()),
+            is_late: self.is_late(now),
             peers_served: self.charges.values().filter(|charge| charge.duty.serve.is_some()).count(),
             peers_timed: self.timed.len(),
             counters: self.counters,

@@ -1,0 +1,82 @@
+//! What owners, borrowers and posts owe to the speed of their links, and to the part of each way that earns no credit.
+
+use evencast_distance::Readiness;
+use evencast_proto::WireCosts;
+use evencast_proto::post::Fitness;
+use evencast_types::OrderId;
+
+use crate::loans::borrowing;
+use crate::net::{id, ms};
+use crate::posts::{BOTH, assert_fair, fleet};
+use crate::posts_net::*;
+
+/// 200 KB of orders at once, on a link of 100 Mbit/s.
+fn spread_of_a_burst_us(mut line: Line) -> (i64, i64) {
+    line.nodes[OWNER].set_costs(WireCosts { link_mbit_s: 100, ..COSTS });
+    let (now, orders) = (line.clock(OWNER), Vec::from_iter(0..200));
+    for &order in &orders {
+        line.nodes[OWNER].submit(now, OrderId(order), &[1; 1000]).unwrap();
+    }
+    line.spread_us(OWNER, &orders)
+}
+
+#[test]
+fn an_instant_waits_until_the_posts_can_have_the_batch() {
+    assert_fair(spread_of_a_burst_us(fleet(&BOTH)));
+}
+
+#[test]
+fn a_borrowers_instant_waits_for_its_bodies() {
+    assert_fair(spread_of_a_burst_us(borrowing()));
+}
+
+#[test]
+fn own_subscribers_wait_for_the_first_copy_though_posts_serve_every_peer() {
+    let mut line = Line::new(plan(&[NEAR_POST, MIDDLE_POST, FAR_POST]), true);
+    line.last_link = ms(10);
+    let mut line = line.started();
+    assert_eq!(line.nodes[OWNER].fleet().own_peers, 0);
+    let orders = line.trade(OWNER, ms(20));
+    let (own, first) = (line.soonest_read(&[OWNER], &orders), line.soonest_read(&[1, 2, 3, 4, 5], &orders));
+    assert!(own.abs_diff(first) < ms(1), "{own:?} against {first:?}");
+}
+
+#[test]
+fn an_owner_is_degraded_while_its_post_sends_late() {
+    let faults: [fn(&mut Line, bool); 2] = [
+        |line, is_on| {
+            let costs = if is_on { WireCosts { link_mbit_s: 2, ..COSTS } } else { COSTS };
+            line.posts.get_mut(&FAR_POST).unwrap().set_costs(costs);
+        },
+        |line, is_on| line.posts.get_mut(&FAR_POST).unwrap().set_late(is_on),
+    ];
+    let mut line = fleet(&BOTH);
+    for fault in faults {
+        for (is_on, span, fairness, late) in
+            [(true, ms(600), Readiness::Degraded, FAR_PEERS.len()), (false, ms(4000), Readiness::Fair, 0)]
+        {
+            fault(&mut line, is_on);
+            line.trade(OWNER, span);
+            let owner = &line.nodes[OWNER];
+            assert_eq!((owner.health().fairness, owner.fleet().late_for_a_slow_post), (fairness, late));
+        }
+    }
+}
+
+#[test]
+fn a_running_post_takes_on_a_new_owner() {
+    let mut line = Line::new(plan(&BOTH), true);
+    line.owners = 1;
+    let mut line = line.started();
+    line.set_fleet(1, plan(&BOTH));
+    line.run(ms(2000));
+    assert_eq!(line.nodes[1].fleet().posts[0].standing, Fitness::Silent);
+    for (post, owner) in BOTH.into_iter().flat_map(|post| [(post, OWNER), (post, 1)]) {
+        let estimator = line.estimator(post);
+        line.posts.get_mut(&post).unwrap().add_owner(id(owner), || estimator);
+    }
+    assert_eq!(line.posts[&FAR_POST].status(line.now).len(), 2);
+    line.run(ms(6000));
+    assert_fair(line.try_out(1));
+    assert_fair(line.try_out(OWNER));
+}
