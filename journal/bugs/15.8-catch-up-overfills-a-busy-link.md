@@ -34,3 +34,6 @@ Giving answers half of what is left was tried first. It broke the promised time 
 A catch-up from a busy publisher is slower. Shards that a node relays for others are still not counted, and many peers can each get a first slice at the same moment.
 
 The test is `a_catch_up_and_live_orders_together_fit_the_link`.
+
+On real daemons on a fairly quiet machine, in one run each, two peers read up to 63 ms apart before the fix and up to 9 ms after it. The script's limit of 5% of the orders over 10 ms was not passed in either run.
+On an overloaded machine, one run after the fix had every order over 10 ms apart, and the publisher said `degraded` throughout.

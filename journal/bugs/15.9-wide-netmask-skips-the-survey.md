@@ -12,9 +12,16 @@ A node's interface has a /8, and its router answers ARP for the far parts of it.
 They read 25 to 32 ms apart for one to three seconds in a listed venue, and for over 12 s in an open one. The node says `degraded` for most of that time, but in a listed venue
 it has said `fair` for a second of it. With a /24 it waits, and no order is skewed.
 
-tests/open_bugs/hosts/wide-netmask-skips-the-survey.py shows it.
-
-## The cause
+## The cause, before the fix
 
 `settle_own_link` in crates/survey/src/panel/mod.rs takes every member within the interface's mask for proven and on the link, with no look at its round trip.
 `Distances::set_own_subnet` in crates/survey/src/distances.rs accepts a mask of any width.
+
+## The fix
+
+A node does not start while only its netmask speaks for a member outside its own /24, and that member's panel is still at work. The panel's finding then replaces the guess, or its time runs out and the guess stands.
+
+A venue on a LAN that is wider than a /24, behind a firewall that lets no probe in, now takes over 30 s to start, and longer if it has over 32 members.
+A far member inside the node's own /24, or one that joins a running venue, is still credited nothing until its panel has spoken.
+
+The test is `a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time`.

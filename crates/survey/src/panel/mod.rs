@@ -205,6 +205,23 @@ impl Panels {
         }
     }
 
+    /// Only the netmask says that some member of another block is on this host's link, and its panel may yet say otherwise.
+    /// A router may answer ARP for the far parts of a wide subnet.
+    pub fn doubt_own_link(&self) -> bool {
+        let Some((subnet, me)) = self.own_subnet.zip(self.roster.member(self.me)) else { return false };
+        if subnet.prefix_len() >= 24 {
+            return false;
+        }
+        let is_guessed = |id| {
+            self.finding(id).is_some_and(|(held, status)| {
+                status == Status::Proven && held.is_own && held.proof == Proof::OnLink
+            })
+        };
+        let open = self.open.iter().filter(|it| subnet.contains(&it.0.first()));
+        open.filter(|it| *it.0 != Block::of(*me.address.ip()))
+            .any(|(&block, _)| self.members_of(block).iter().any(|it| is_guessed(it.1)))
+    }
+
     fn members_in(&self, first: Ipv4Addr, last: Ipv4Addr) -> std::ops::Range<usize> {
         let place = |test: &dyn Fn(Ipv4Addr) -> bool| self.by_address.partition_point(|entry| test(entry.0));
         place(&|address| address < first)..place(&|address| address <= last)

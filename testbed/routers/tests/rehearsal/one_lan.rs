@@ -83,6 +83,21 @@ fn a_node_is_fair_though_its_neighbours_are_off_or_answer_no_ping() {
     assert_eq!(node.one_way(NodeId(3)), Some(Duration::ZERO));
 }
 
+#[test]
+fn a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time() {
+    let (world, began) = (sites(&[2, 1, 1]), Instant::from_nanos(1 << 40));
+    let (mut now, mut node) =
+        (began, Distances::new(NodeId(0), roster(&world, Mode::Open), [0; 32], None, began));
+    node.set_own_subnet(now, "240.0.0.0/8".parse().unwrap());
+    while node.readiness() == Readiness::Surveying {
+        now = node.poll_timeout().expect("it has a timer");
+        node.handle_timeout(now);
+        while node.poll_output().is_some() {}
+    }
+    assert!((30..40).contains(&(now - began).as_secs()), "{:?}", now - began);
+    assert_eq!(node.readiness(), Readiness::Fair);
+}
+
 fn least_remote_credit_across_links_of(prefix_len: u8) -> Option<Duration> {
     let world = sites_with_links_of(prefix_len, &[30, 1, 1, 1, 1]);
     let take = Take { overtime: Duration::from_secs(90), ..Take::default() };
