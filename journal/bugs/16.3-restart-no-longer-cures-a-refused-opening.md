@@ -19,3 +19,8 @@ When the cut heals, node 1 refuses orders as `catching_up`. Two restarts do not 
 This is by reading. The new disk has lost its promise, so it stands by the stray that two of five have acknowledged. Three witnesses then object, which leaves too few to consent.
 `Appeals::handle_objection` in crates/proto/src/confirm/appeal.rs stops the publisher at over a third of objections, but takes it back only at two thirds.
 The other witnesses used to join the objectors in their next review. Since they have promised, `Review::conclude` in confirm/review.rs now has them wait for two thirds too, so nobody moves. Bug 16.1 ends in the same state.
+
+## Why it is still open
+
+No fix was built. The fix for 11.1 stays, since without it a restart ends the wait only by withdrawing an accepted order, and one leaver alone is enough for that.
+A new disk could demand two thirds when over a third of the witnesses say that they have promised past the batch without acknowledging it. That has not been tried, and false witnesses could use it to weaken the defence of a confirmed order.
