@@ -2,7 +2,8 @@
 """Bug 17.1: a late retry is published twice if its first attempt lies before a gap in the node's own chain.
 
 Node 4 confirms an order under a trader's own id. It then loses both copies of an unconfirmed batch, so its
-chain has a gap. After 5,000 more orders, 175 s and a restart, the order is retried. CONTROL=1 damages nothing.
+chain has a gap. After 5,000 more orders, 175 s and a restart, the order is retried.
+CONTROL=1 damages nothing.
 
 Not in CI: its set-up has not had 20 runs.
 """

@@ -1,0 +1,19 @@
+# 17.3: While one peer is down, damage to one chain stalls a replay at a later gap in another
+
+The fourth tester of the log, a model, found it. Its grade is Stuck. The fix of 13.7 caused it.
+
+## The promise
+
+Damage that peers can give back is mended while a subscriber waits. The entry for 13.7 gives the cost of its fix as a wait of 1 to 5 s.
+
+## How it shows
+
+In a venue of four, one publisher's chain has a gap. At one node, a bit flips in an earlier order of another publisher. That node restarts while one of its peers is down. A replay there
+then takes 91 s, and the node says `disk_ok: false` meanwhile. Before the fix of 13.7 it took under a second. With all peers up it takes 1 s.
+
+It also shows at a later restart, after the bit has been mended with all peers up.
+
+## The cause
+
+`Shared::check_before_gap` in crates/store/src/chain.rs opens a hole over the whole gap for any skipped span before it, whoever's batch that held. No peer can fill that hole, and
+`Mending::is_hopeless` in crates/proto/src/repair/mend.rs gives it up early only if every peer of the round has answered. Otherwise it takes 90 s and two thirds of them. The log does not remember what it has given up.
