@@ -11,7 +11,7 @@ Damage that peers can give back is mended while a subscriber waits. The entry fo
 In a venue of four, one publisher's chain has a gap. At one node, a bit flips in an earlier order of another publisher. That node restarts while one of its peers is down. A replay there
 then takes 91 s, and the node says `disk_ok: false` meanwhile. Before the fix of 13.7 it took under a second. With all peers up it takes 1 s.
 
-It also shows at a later restart, after the bit has been mended with all peers up.
+It also shows at a later restart, after the bit has been mended with all peers up. With two of the three peers down, the replay had not ended after 150 s, where it used to take 1 s.
 
 ## The cause
 

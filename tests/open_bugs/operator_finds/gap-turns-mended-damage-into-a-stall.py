@@ -51,7 +51,4 @@ need(until(lambda: status(1), 20), "node 1 starts")
 began = time.time()
 until(lambda: {"other-1", "later"} <= set(texts(replay(1))), 20)
 took = time.time() - began
-end(
-    took < 20,
-    f"after {took:.0f} s node 1 replays {texts(replay(1)) if took < 20 else 'nothing whole'}: {status(1)['health']}",
-)
+end(took < 20, f"the replay was given {took:.0f} s: {status(1).get('health')}")
