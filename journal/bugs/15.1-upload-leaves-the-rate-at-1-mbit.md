@@ -24,5 +24,4 @@ of the link's rate, and the fewer orders the node has, the slower the link seems
 
 ## The fix
 
-The lead, a model, who had written the fault, now takes the rate from what all of the host's interfaces carry while copies wait. A link that measures about as quick as its setting keeps that setting, and a measured rate doubles each minute.
-The tester's script then confirmed 3,000 of 3,000 orders at 100 Mbit/s, in two runs. The test is `a_wait_behind_another_programs_packets_does_not_make_the_link_slow`.
+A second way of measuring passed the tester's script, and failed others. The node [no longer learns a rate](../learning-the-link.md#what-failed), so the code at fault is gone.

@@ -20,5 +20,5 @@ So the worse the queue is, the less it is seen.
 
 ## The fix
 
-A spell now begins on any socket, and a charge that stands for all of it counts as a queue. In two runs of the tester's script the node planned for 7 Mbit/s, and the median order was read 0.5 and 0.8 ms apart.
-The node said `degraded` for most of those ten seconds. The test is `a_steady_flow_that_never_lets_the_queue_empty_sets_the_rate`.
+A spell now begins on any socket, and a charge that stands for all of it counts as a queue. The node then says `degraded`. The peers still read apart, as [5.4](5.4-own-queueing.md) says.
+The test is `a_steady_flow_that_outruns_the_link_has_queued`.

@@ -21,8 +21,9 @@ The test is `datagrams_for_unresolved_addresses_leave_by_another_socket_until_th
 
 ## A link that is slower than its setting
 Behind a shaper of 10 Mbit/s, with the default setting, two peers read 6.4 ms apart while the publisher said `fair`. Copies queued below the system call, where the node did not look.
-With `sender.link_mbit_s = 10` they read 0.2 ms apart, so the calendar was right once it knew the rate. The node now [measures it](../learning-the-link.md), and in six runs the median order was read 0.0 to 0.9 ms apart.
-The first three bursts that queue are still skewed, and the node says `degraded` for five seconds after each. The tests are in the sender's `drain`, with `a_queue_for_the_link_degrades_the_node_for_five_seconds`.
+With `sender.link_mbit_s = 10` they read 0.2 ms apart, so the calendar was right once it knew the rate. The node now sees the queue, and says `degraded`.
+**The skew is still open.** [Two attempts to learn the rate](../learning-the-link.md) cured it, and each made a node refuse orders on a healthy link, so they were undone. The tests of the verdict are in the sender's `drain`,
+with `a_queue_for_the_link_degrades_the_node_for_five_seconds`.
 
 ## Open: a slow link past this host
 A queue in the provider's router shows on no socket of this host, and tests/open_bugs/hosts/slow-link.py shows that. Nor does one in a virtual machine's host, or a copy that a queue drops, which counts as sent.

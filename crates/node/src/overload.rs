@@ -68,6 +68,11 @@ impl Overload {
 
         let (counters, mut lateness) = totals();
         if counters.link_queues > self.link_queues.0 {
+            if self.link_queues.1.is_none() {
+                tracing::warn!(
+                    "copies queue for this host's link: check `sender.link_mbit_s`, and what else it sends"
+                );
+            }
             self.link_queues = (counters.link_queues, Some(now + AFTER_A_QUEUE));
         }
         self.link_queues.1.take_if(|until| now >= *until);

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Bug 5.4: at a link past this host that is slower than `sender.link_mbit_s`, copies queue unseen.
+"""Bug 5.4: on a link that is slower than `sender.link_mbit_s`, copies queue unseen.
 
 Two peers read orders of 4 KB through a shaper of 10 Mbit/s. CONTROL=1 has no shaper.
 
@@ -13,7 +13,7 @@ venue("10.8.0.2:7400", "10.16.0.2:7400", "10.24.0.2:7400")
 for n in (1, 2, 3):
     sh(f"$E venue vouch 10.{8 * n}.0.0/24 --last-link-us 0")
 if not CONTROL:
-    sh("tc qdisc add dev to-r1c root tbf rate 10mbit burst 1600 limit 1000000", "r1d")
+    sh("tc qdisc add dev to-r1d root tbf rate 10mbit burst 1600 limit 1000000", "h1")
 for n in (1, 2, 3):
     start(n)
 wait_for_orders((1, 2, 3))

@@ -57,7 +57,6 @@ struct Hand<C> {
 /// Dropping it waits until the bursts that it has taken are out.
 pub struct Sender<C> {
     plan: Plan,
-    stated_mbit_s: u32,
     wire: Arc<Wire>,
     on_sent: OnSent,
     crew: Crew,
@@ -72,9 +71,7 @@ impl<C: Copies> Sender<C> {
         on_sent: impl Fn(BurstId) + Send + Sync + 'static,
     ) -> io::Result<Self> {
         let crew = Crew::new(plan.costs.threads.max(1) as usize, plan.costs.copy_ns);
-        let stated_mbit_s = plan.costs.link_mbit_s;
-        let mut sender =
-            Self { plan, stated_mbit_s, wire, on_sent: Arc::new(on_sent), crew, hands: Vec::new() };
+        let mut sender = Self { plan, wire, on_sent: Arc::new(on_sent), crew, hands: Vec::new() };
         (0..plan.costs.threads.clamp(1, 2)).try_for_each(|_| sender.hire())?;
         Ok(sender)
     }
@@ -116,27 +113,17 @@ impl<C: Copies> Sender<C> {
         Ok(())
     }
 
-    /// New costs for the calendar, if copies have lately cost a tenth more or less than it thinks, or the link's rate differs.
+    /// New costs for the calendar, if copies have lately cost a tenth more or less than it thinks.
     pub fn revise_costs(&mut self) -> Option<WireCosts> {
-        let old = self.plan.costs;
         let measured = || self.hands.iter().filter_map(|hand| hand.post.tally.copy_ns());
-        let copy_ns = measured().sum::<u64>().checked_div(measured().count() as u64);
-        let copy_ns = copy_ns.map(|ns| ns.min(DEAREST_COPY_NS) as u32);
-        let copy_ns = copy_ns.filter(|ns| ns.abs_diff(old.copy_ns) > old.copy_ns / 10).unwrap_or(old.copy_ns);
-        // A link that is as quick as its setting measures three quarters of it.
-        let measured = self.hands[0].post.tally.most_mbit_s().filter(|&it| it < self.stated_mbit_s * 2 / 3);
-        let link_mbit_s = measured.unwrap_or(self.stated_mbit_s);
-        let new =
-            Some(WireCosts { copy_ns, link_mbit_s, ..old }).filter(|&new| self.plan.learns && new != old)?;
-        if link_mbit_s < old.link_mbit_s {
-            tracing::warn!(
-                "copies queue for the link, so they are now planned for {link_mbit_s} Mbit/s: set `sender.link_mbit_s` \
-                 to its real rate"
-            );
-        }
-        self.plan.costs = new;
-        self.crew.set_cost(copy_ns);
-        Some(new)
+        let copy_ns =
+            measured().sum::<u64>().checked_div(measured().count() as u64)?.min(DEAREST_COPY_NS) as u32;
+        let costs = &mut self.plan.costs;
+        (self.plan.learns && copy_ns.abs_diff(costs.copy_ns) > costs.copy_ns / 10).then(|| {
+            costs.copy_ns = copy_ns;
+            self.crew.set_cost(copy_ns);
+            *costs
+        })
     }
 
     /// Stops or starts the first thread's spinning, which is a third of its work where few copies are due together.

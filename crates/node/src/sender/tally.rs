@@ -1,6 +1,6 @@
 //! What the sending threads have done.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -56,8 +56,6 @@ pub struct Tally {
     /// A running median of what a copy has cost in full groups. Zero until there has been one.
     copy_ns: AtomicU64,
     link_queues: AtomicU64,
-    /// Zero until it has looked.
-    link_mbit_s: AtomicU32,
 }
 
 fn add(counter: &AtomicU64, amount: usize) {
@@ -96,13 +94,8 @@ impl Tally {
         Some(self.copy_ns.load(Ordering::Relaxed)).filter(|&ns| ns > 0)
     }
 
-    pub fn note_link(&self, queues: u64, most_mbit_s: u32) {
-        self.link_queues.store(queues, Ordering::Relaxed);
-        self.link_mbit_s.store(most_mbit_s, Ordering::Relaxed);
-    }
-
-    pub fn most_mbit_s(&self) -> Option<u32> {
-        Some(self.link_mbit_s.load(Ordering::Relaxed)).filter(|&rate| rate > 0)
+    pub fn note_link_queue(&self) {
+        add(&self.link_queues, 1);
     }
 
     pub fn note_burst(&self, worst_late: Duration, is_postponed: bool) {

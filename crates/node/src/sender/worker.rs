@@ -243,8 +243,9 @@ impl<C: Copies> Worker<C> {
         let (at, queued) = (clock::mono(), self.outlet.unsent());
         let awaits_arp = || !unresolved_neighbours().is_ok_and(|it| it.is_empty());
         let look = Look { at, queued, handed: queues::handed() };
-        self.drain.handle(look, || queues::carried_bytes().ok(), awaits_arp);
-        self.post.tally.note_link(self.drain.queues, self.drain.mbit_s(at));
+        if self.drain.handle(look, || queues::carried_bytes().ok(), awaits_arp) {
+            self.post.tally.note_link_queue();
+        }
     }
 
     /// Seals one block, if it is time to. Says whether it was.

@@ -224,7 +224,6 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub fn set_costs(&mut self, costs: WireCosts) {
         self.publisher.planner.costs = costs;
-        self.server.link_mbit_s = costs.link_mbit_s;
     }
 
     /// Passes the roster on to the estimator too.

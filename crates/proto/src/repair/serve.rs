@@ -99,7 +99,7 @@ pub(crate) struct Server {
     link: Pace,
     /// Each peer's part in that, since the link was last free.
     link_by_peer: BTreeMap<NodeId, Pace>,
-    pub link_mbit_s: u32,
+    link_mbit_s: u32,
     reserve: Pace,
     is_quick: bool,
     /// When the flow was last looked at, how many records there were, and the parts that it added.
