@@ -20,5 +20,6 @@ the group is not set either, although that alone would be allowed.
 
 ## The fix
 
-The group and the owner are set one at a time. If the file is not for all to read, and the group that reads it cannot be kept, the edit fails and changes nothing.
+The group and the owner are set one at a time. If the file is not for all to read, and neither its owner nor the group that reads it can be kept, the edit fails and changes nothing.
+At first the group alone decided, which kept a node from replacing its own files (17.2). So an owner who is outside the file's group can still edit that group away.
 `crates/config/tests/owners.rs` shows it, when it runs as root.

@@ -181,7 +181,7 @@ fn keep_readers(new: &File, old: &Metadata) -> io::Result<()> {
     let has_group = fchown(new, None, Some(old.gid())).is_ok();
     let has_owner = fchown(new, Some(old.uid()), None).is_ok();
     let [group_reads, all_read] = [0o040, 0o004].map(|bit| old.mode() & bit != 0);
-    if all_read || if group_reads { has_group } else { has_owner } {
+    if all_read || has_owner || group_reads && has_group {
         return Ok(());
     }
     Err(io::Error::other("left unchanged: this user cannot keep its owner and group, so run this as root"))
