@@ -16,3 +16,7 @@ By reading, the node's file `members` and the cursor of `subscribe --cursor` go 
 ## The cause
 
 `keep_readers` in crates/config/src/file.rs fails if the group may read the file and cannot be kept, even when the writer is the file's owner and its only reader.
+
+## The fix
+
+A writer that keeps the file's owner may always replace it. The last case in `crates/config/tests/owners.rs` shows that, and the tester's script passed.
