@@ -8,7 +8,7 @@ Lying about one's distance must not pay. The fix of 10.7 says that the first dif
 
 ## How it shows
 
-The venue lists no sites, and a member's last router makes no ICMP. One router on the way to its beacon falls silent, and the member's route shortens so that its last router lies at that router's depth. Its host answers probes with `time exceeded`, from its own address and 110 ms late. It reads 55 ms early while the publisher says `fair`. It needs no flood, no forged address and no IP id. It showed in 2 runs of 2. In one of them the credit fell to nothing after about 50 s, probably by a new survey. The control, with no such answers, is capped and `degraded`.
+The venue lists no sites, and a member's last router makes no ICMP. One router on the way to its beacon falls silent, and the member's route shortens so that its last router lies at that router's depth. Its host answers probes with `time exceeded`, from its own address and 110 ms late. It reads 55 ms early while the publisher says `fair`. It needs no flood, no forged address and no IP id. It showed in 2 runs of 2. In one of them the credit fell to nothing after about 50 s, and in a third run, which looked only after 130 s, it was gone too. So in this network the gain lasts about a minute, probably until a new survey. The control, with no such answers, is capped and `degraded`.
 
 tests/open_bugs/fairness_finds/silent-hop-lets-a-host-play-the-beacon.py shows it.
 
