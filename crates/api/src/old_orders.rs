@@ -97,22 +97,64 @@ impl OldOrders {
         };
         let (mut read_bytes, mut has_more) = (0, false);
         let read = self.log.read_back(self.me, *end, &mut |batch| {
+            // What lies before a gap may have been abandoned in it.
+            let stands = || self.log.jump_over(self.me, batch.header().end()).is_none();
             for order in batch.orders() {
-                if let Some(&bytes) = sought.get(&order.id).filter(|it| **it == blake3::hash(order.bytes)) {
+                if let Some(&bytes) =
+                    sought.get(&order.id).filter(|it| **it == blake3::hash(order.bytes) && stands())
+                {
                     tell(order.id, bytes, Finding::Published(order.sequence));
                     sought.remove(&order.id);
                 }
             }
             (*end, read_bytes) = (batch.header().previous.end, read_bytes + batch.bytes().len());
-            has_more = read_bytes >= BYTES_PER_TURN && *end > Sequence::ZERO;
-            if has_more { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+            // A gap ends a visit too, so the log's start is known only by a visit that shows nothing.
+            has_more = *end > Sequence::ZERO;
+            if read_bytes >= BYTES_PER_TURN { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         });
         // What cannot be read may hold the order, so the search waits there.
         if !sought.is_empty() && (has_more || read.is_err()) {
-            return has_more;
+            return has_more && read.is_ok();
         }
         sought.iter().for_each(|(&id, &bytes)| tell(id, bytes, Finding::Absent));
         self.search = None;
         self.is_search_wanted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_proto::batch::{Draft, Header, Place};
+    use evencast_proto::jumps::Jump;
+    use evencast_proto::{Production, Record, SecretKey, Store, Word};
+    use evencast_store::{Log, Options};
+    use evencast_types::{Arrival, WallTime};
+
+    use super::*;
+
+    #[test]
+    fn a_search_goes_on_past_a_gap_and_takes_no_abandoned_order_for_published() {
+        let (dir, me, now) = (tempfile::tempdir().unwrap(), NodeId(0), Instant::now());
+        let options =
+            Options { dir: dir.path().into(), venue: "venue".into(), node: me, retention_bytes: 1 << 30 };
+        let mut log = Log::open(options, |_| ()).unwrap();
+        for number in [0, 1, 100] {
+            if number == 100 {
+                let missed = Jump { from: Sequence(1), to: Sequence(50) };
+                log.append(Record::Word(Word { publisher: me, missed, ..Word::default() }));
+            }
+            let (mut draft, first) = (Draft::default(), Sequence(number));
+            draft.push(OrderId(number.into()), b"order");
+            let previous = Place { end: first, ..Place::default() };
+            let header = Header { publisher: me, previous, first, count: 0, instant: WallTime::ZERO };
+            let batch = draft.sign::<Production>(header, &SecretKey::from_bytes([1; 32]), "venue");
+            log.append(Record::Batch { batch, arrived: WallTime::ZERO, arrival: Arrival::OnTime });
+        }
+        let mut old = OldOrders::new(log.reader(), me);
+        let look_up = |old: &mut OldOrders| [0, 1, 7].map(|id| old.look_up(now, true, OrderId(id), b"order"));
+        look_up(&mut old);
+        old.is_search_wanted = true;
+        while old.take_turn(now) {}
+        assert_eq!(look_up(&mut old), [Finding::Published(Sequence(0)), Finding::Absent, Finding::Absent]);
     }
 }

@@ -75,9 +75,14 @@ impl Past {
 /// Where the ids begin that a node would still know had it not stopped. Damage to the old ones does not hold it up.
 fn first_needed<L: Store>(me: NodeId, store: &L, end: Sequence) -> Sequence {
     let (mut after, mut orders) = (store.aged(me).min(end), 0);
-    let _ = store.read_back(me, after, &mut |batch| {
-        (after, orders) = (batch.header().previous.end, orders + usize::from(batch.header().count));
-        if orders < IDS_KEPT { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    });
+    // A gap ends a visit.
+    let mut before = Sequence::MAX;
+    while orders < IDS_KEPT && after < before {
+        before = after;
+        let _ = store.read_back(me, before, &mut |batch| {
+            (after, orders) = (batch.header().previous.end, orders + usize::from(batch.header().count));
+            if orders < IDS_KEPT { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+    }
     after
 }
