@@ -159,6 +159,11 @@ pub trait Store: Send {
     /// At most one for each publisher.
     fn holes(&self) -> Vec<Hole>;
 
+    /// Whether this log never had the hole's last batch, and asks only for what may have been damaged before it.
+    fn ends_in_gap(&self, _hole: Hole) -> bool {
+        false
+    }
+
     /// Takes back the last batch of a hole. It is no new record, so no mark counts it.
     fn mend(&mut self, batch: Batch, now: WallTime);
 

@@ -128,7 +128,7 @@ impl Shared {
     /// No batch names the last one before a gap, so damage there would pass for more of the gap. If there may be any
     /// between `after` and `next`, peers are asked for all of it, and name what they have.
     fn check_before_gap(&self, after: Sequence, next: &Entry) -> Result<(), Unreadable> {
-        let (publisher, last, state) = (next.publisher(), next.header().previous, self.state.lock());
+        let (publisher, last, mut state) = (next.publisher(), next.header().previous, self.state.lock());
         let chain = &state.index.chains[&publisher];
         if state.damage.is_lost(publisher, last.end) {
             return Ok(());
@@ -136,6 +136,11 @@ impl Shared {
         let skipped = chain.waypoint_after(after, 0).filter(|it| it.end <= last.end);
         let sound = chain.last_waypoint(|it| it.end <= after).map_or(0, |it| it.position);
         let span = state.damage.last_span_in(sound.max(state.start())..next.position);
+        if (skipped.is_some() || span.is_some())
+            && state.damage.lasting_holes().all(|it| it.publisher != publisher)
+        {
+            state.damage.gaps.insert(publisher, last.end);
+        }
         drop(state);
         let link = |position| Link { position, is_exact: true };
         match (skipped.map(|it| (it, self.find(publisher, it.end, link(it.position)))), span) {

@@ -38,6 +38,8 @@ pub struct Damage {
     spans: BTreeMap<u64, Span>,
     /// The numbers that no peer could give back. That says nothing of earlier ones.
     lost: FxHashMap<NodeId, Vec<Range<Sequence>>>,
+    /// The end of the last gap in each chain that a hole was opened over.
+    pub gaps: FxHashMap<NodeId, Sequence>,
 }
 
 /// Whether a batch that was at about `position` would have gone by now, in a log that begins at `start`.

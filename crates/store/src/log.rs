@@ -228,6 +228,10 @@ impl Store for Log {
         self.shared().state.lock().damage.lasting_holes().collect()
     }
 
+    fn ends_in_gap(&self, hole: Hole) -> bool {
+        self.shared().state.lock().damage.gaps.get(&hole.publisher) == Some(&hole.last.end)
+    }
+
     fn mend(&mut self, batch: Batch, now: WallTime) {
         let mut state = self.shared().state.lock();
         let record = Record::Batch { batch, arrived: now, arrival: Arrival::Replayed };

@@ -114,7 +114,7 @@ impl Mender {
             self.holes.values_mut().filter(|it| it.due <= now && store.has_room()).collect();
         due.sort_by_key(|mending| mending.due);
         for mending in due.into_iter().take(MOST_FETCHES - under_way) {
-            if mending.is_hopeless(now, context) {
+            if mending.is_hopeless(now, context, store.ends_in_gap(mending.hole)) {
                 store.give_up(mending.hole, mending.round.agreed_offer());
             } else {
                 mending.ask_next(now, context);
@@ -154,13 +154,15 @@ impl Mending {
     }
 
     /// A whole round has brought nothing. It takes longer if some peers are silent, or cannot read the batch either.
-    fn is_hopeless(&self, now: Instant, context: &Context) -> bool {
+    fn is_hopeless(&self, now: Instant, context: &Context, ends_in_gap: bool) -> bool {
         let Round { size, ref left, empty, trimmed, behind, .. } = self.round;
         let waited = now - self.progress_at;
         let is_over = left.is_empty() && (size > 0 || context.peer_count() == 0);
         let has_waited = waited >= ID_MEMORY && empty >= quorum(size);
         let do_all_lack = waited >= SPREAD_TIME && trimmed + behind == size;
-        is_over && waited >= REST && (trimmed == size || do_all_lack || has_waited)
+        // What precedes a gap takes an agreed offer, which the rest are then too few to make.
+        let enough = if ends_in_gap { quorum(size) } else { size };
+        is_over && waited >= REST && (trimmed >= enough || do_all_lack || has_waited)
     }
 
     fn ask_next(&mut self, now: Instant, context: &mut Context) {

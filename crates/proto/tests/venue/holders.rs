@@ -250,3 +250,16 @@ fn answers_that_go_back_wait_for_a_slow_disk() {
     }
     assert_eq!(net.handed_over(LATE, 0), orders[31..]);
 }
+
+#[test]
+fn a_hole_over_a_gap_does_not_wait_for_too_few_peers_to_name_a_batch() {
+    let mut net = Net::new(4, 4).started();
+    let orders = net.publish(0, 10, 0, ms(100));
+    net.run(ms(500));
+    [0, 2].into_iter().for_each(|node| net.core(node).store_mut().retain_last(2));
+    net.kill(3);
+    net.core(1).store_mut().holes_end_in_gaps = true;
+    net.core(1).store_mut().damaged.insert((id(0), orders[3].0 + 1));
+    net.run(ms(5000));
+    assert!(net.core(1).store().is_whole());
+}

@@ -20,6 +20,7 @@ pub struct MemoryStore {
     pub damaged: BTreeSet<(NodeId, Sequence)>,
     /// Nothing is read for a peer yet.
     pub is_slow: bool,
+    pub holes_end_in_gaps: bool,
     /// Every search goes to the disk.
     pub is_cold: bool,
     /// One batch at a time is read for a peer.
@@ -173,6 +174,10 @@ impl Store for MemoryStore {
             Some(Hole { publisher, after, last: last.receipt().place() })
         };
         self.chains.iter().filter_map(hole).collect()
+    }
+
+    fn ends_in_gap(&self, _: Hole) -> bool {
+        self.holes_end_in_gaps
     }
 
     fn mend(&mut self, batch: Batch, _: WallTime) {
