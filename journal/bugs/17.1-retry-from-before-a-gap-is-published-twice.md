@@ -15,3 +15,9 @@ It is confirmed under a new number, and subscribers see it twice, although the n
 
 `OldOrders::take_turn` in crates/api/src/old_orders.rs takes the end of `Reader::read_back` for the start of the log, and says `Absent`. But a gap ends that visit too, in
 `Shared::visit_chain_back`. By reading, the same holds for a gap that a new disk takes in its own chain. `first_needed` in crates/proto/src/publish/past.rs also stops at a gap, so a start may read fewer than the last 4,096 ids.
+
+## The fix
+
+Both searches read again from where a visit ended, until one shows nothing. An order that a known jump has abandoned does not count as published.
+
+`a_search_goes_on_past_a_gap_and_takes_no_abandoned_order_for_published` in `crates/api/src/old_orders.rs` shows it. The like change to a start's reading of ids has no test of its own.

@@ -17,3 +17,10 @@ It also shows at a later restart, after the bit has been mended with all peers u
 
 `Shared::check_before_gap` in crates/store/src/chain.rs opens a hole over the whole gap for any skipped span before it, whoever's batch that held. No peer can fill that hole, and
 `Mending::is_hopeless` in crates/proto/src/repair/mend.rs gives it up early only if every peer of the round has answered. Otherwise it takes 90 s and two thirds of them. The log does not remember what it has given up.
+
+## The fix
+
+It takes over a third of the peers asked to name a batch before a gap. So such a hole is given up once two thirds say that they have nothing there, whatever the rest might say.
+With over a third of them down it still waits, as for any damage, since they may hold a batch that was lost.
+
+`a_hole_over_a_gap_does_not_wait_for_too_few_peers_to_name_a_batch` in `crates/proto/tests/venue/holders.rs` shows it.
