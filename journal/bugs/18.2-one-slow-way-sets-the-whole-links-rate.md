@@ -10,8 +10,12 @@ docs/running-a-node.md says that a node goes by the rate that it has measured fo
 
 A node's link has 100 Mbit/s, and its host shapes what goes to one of four peers to 1 Mbit/s. The node takes the whole link for one of 1 Mbit/s, and confirms under 250 of 3,000 orders that come at 300 a second. It showed in 2 runs of 2, and a third run at a higher load had not recovered after 100 s. In the control that peer is cut off, and every order is confirmed.
 
-tests/open_bugs/hosts/one-slow-way-sets-the-whole-links-rate.py shows it.
+A script on real daemons showed it.
 
 ## The cause
 
 `Drain::handle` in crates/node/src/sender/drain.rs takes any charge on the sockets as proof that the link is busy. Here only one peer's packets wait, so what the host carries meanwhile is the offered load and not the link's rate. Each rate that is learnt lowers that load, and so the next rate. I read this from the code.
+
+## The outcome
+
+The node [no longer learns a rate](../learning-the-link.md#what-failed), so the code at fault is gone. It only says `degraded` while its copies queue.
