@@ -29,6 +29,7 @@ The rehearsal and 250 seeds of each new test found these before they landed.
 - **A doubt after 200 tries made flooded venues flicker,** and five more of 400 took over 30 s to be fair. It now takes 500, and no siege is laid while both the gateway and the timed router answer.
 - **Echoes and datagrams meet one router by different cables,** so a mute gateway's site waited again every few seconds. A difference of a fifth between two flows is now no change.
 - **A loop that ended during a trace left its router as the hop,** which only the real routers showed, since the test's loop had no length. The trace after a loop is now void too, and any new hop short of the gateway must bear its distance out.
+- **A queue in the sender's uplink made a nearer hop seem as far as the anchor that its site had left,** so the anchor could be taken up again. Only a timed hop now counts for that.
 - **An anchor that had also been a traced hop was timed by probes that expired elsewhere,** after a long cut, and its site was credited 1 ms of 60. That fault was older, but a cut had never moved the hop before.
 
 ## What it costs

@@ -13,7 +13,7 @@ The fix for [5.1](5.1-lying-pays.md) drops a kept hop only if that hop answers (
 
 ## The fix
 [A kept hop must be met again](../kept-hops.md). One that neither a thousand probes nor a ping can reach is dropped, and the site is traced afresh. A dead anchor's cap is now lifted behind a mute gateway too,
-once a farther hop answers. The member still reads early for about 20 s, and the sender says `degraded` for all but the first 7 or so (simulated).
+once a farther hop answers. A member that ignores pings still reads early for about 20 s, and the sender says `degraded` for all but the first 7 or so (simulated). One that answers them is capped by its own answer within 5 s.
 
 ## Tests
 `a_dead_hop_loses_its_credit`, `a_short_cut_takes_no_credit_away` and `after_a_long_cut_a_sender_is_not_fair_until_the_credit_is_back`, in `listed::tests` in crates/distance.

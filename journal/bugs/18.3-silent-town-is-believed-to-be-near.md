@@ -1,17 +1,16 @@
-# 18.3: A listed site whose routers fall silent loses its credit, and is then called on time
+# 18.3: a town that stops answering is believed to be near
 
-The third fairness tester, a model, found it on real daemons and Linux routers. Its grade is Wrong. It came with the fix of 10.2: at 66cc63e the member reads within 0.2 ms throughout.
+**Found by** the third fairness tester, a model, on real daemons and Linux routers. **Fixed.** Its grade is Wrong, and the fix for [10.2](10.2-failover-keeps-a-dead-hops-credit.md) caused it.
 
-## The promise
-
-docs/distance.md says that a node is `degraded` while over a twentieth of its peers cannot be timed, and that `peers` gives the cause for a peer that is late.
-
-## How it shows
-
-No route changes, and nobody lies. A listed site's gateway answers nothing that is sent to its own address, and the routers of its town stop making ICMP. After 20 s its credit falls from 61 ms to 1, and its member reads 60 ms late. Two minutes later the publisher says `fair` again, and `peers` says `on time`, though the member answers every ping from 61 ms away. It lasts until the routers answer again. A failover to a longer way whose routers are silent ended alike, with the member 100 ms late. In the control, the town's first router goes on answering.
-
-tests/open_bugs/fairness_finds/silent-town-is-believed-to-be-near.py shows it.
+## How it showed
+A listed site's gateway answers nothing, and the routers of its town stop making ICMP. Its credit fell from 61 ms to 1. Two minutes later the sender said `fair` and `on time`, while the member read 60 ms late.
 
 ## The cause
+A way that ended sooner than before, at a gateway that had never answered, was believed after two minutes, though nothing had shown it to be true.
 
-`bury_hop` in crates/distance/src/listed/kept.rs drops the silent hop, and `note_fall` believes the shorter way after `FALL_SETTLES`, whatever the member's echoes say. `handle_scout` in scouts.rs uses an echo only to believe a fall sooner. `drop_hop` also wipes the hint, so `cause` in standing.rs has nothing left to call the way short by.
+## The fix
+Time alone no longer ends that doubt. The member is still late, since a silent town cannot be told from a shorter way, but it is told so and its senders are `degraded`.
+The cost is that a way that has truly shortened stays in doubt until a restart, if no member behind it answers pings.
+
+## Tests
+`a_town_that_stops_answering_is_never_believed_to_be_near`, in `listed::tests` in crates/distance.

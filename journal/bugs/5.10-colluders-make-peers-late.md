@@ -16,6 +16,7 @@ The work on 0.3.0 ended the harm of floods and votes in a listed venue, and cut 
 | Harm | Why it stays |
 |---|---|
 | A queue that has always stood in a publisher's uplink, or that pulses, makes its neighbours late by its depth | Round trips do not show which way it points. If the sender guessed inward, a neighbour with an outward queue would read early, which is worse |
+| A flood hides the nearer of a listed sender's two ways out, so it holds its neighbours back | [The one mend that was tried](5.7-other-lies.md#where-liars-gain-in-listed-venues) did more harm on real routers |
 | Nine tenths of a city withhold their shards, and the rest read late in the first second | The publisher cannot know before it has heard. Sending every body whole is what relays exist to avoid |
 | In an open venue, floods delay the start by minutes, and one that lets nothing through leaves its victims late | A router's address is learnt only from an error. A listed anchor needs none |
 | One member whose site contradicts the roster keeps every sender `degraded` | Not tried. The roster is then wrong, and that member could gain |

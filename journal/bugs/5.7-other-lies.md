@@ -53,6 +53,23 @@ In the eight venues of 8 members no liar gained on either side. What is left in 
 
 Capping a traced anchor by any beacon at its depth was tried first. It mended neither spine, and made a route that lengthens late for over 15 s.
 
+## Where liars gain in listed venues
+The published run had a gain in 6 of 64 listed venues on real routers, of up to 72 ms. Its 32 venues of 8 members were run again with the code from before these mends, and a liar gained in one, by 1.7 ms. Honest members were early in that one and two more.
+The rehearsal showed the same three faults, within 0.2 ms. It showed no gain in the 32 venues of 20 members, and on real routers those did not start on an overloaded machine. So five of the six gains, and the 72 ms, were not seen again.
+The wires had been behind in 17 of that run's 21 unfair venues, which is their likely cause.
+
+In 528 rehearsed listed venues (seeds 3001-3032 and 9001-9100), the gains and early reads that I traced had these causes.
+
+| Cause | Size | Now |
+|---|---|---|
+| A flood hides the nearer of a sender's two ways out, so the longer one passes for a queue | 2 to 14 ms | Open. Trying the silent ways 1,000 times more ended it in the rehearsal. On real routers that build left honest members 20 and 26 ms late in two flooded venues, probably by taking the errors that traces need, so it was not kept |
+| A transit customer's way enters a silent border from inside, and is credited its long haul | 17 to 26 ms | Mended for honest members, whose own answers now cap them behind a mute gateway. On real routers an early read of 17.2 ms ended. A liar in that seat keeps the gain |
+| A flooded hop is met on the slower of two cables, or the router behind it is flooded | Up to 1.8 ms | Open. Searching for rivals three times as long ended the gain in one venue within a minute, and not in three others. It was in the same build, and was not kept |
+| The hop past a sender's exit is slow, and the review has not listed that | 1 to 4 ms | Open. It looks just like a standing queue |
+
+I also tried capping a border by any lower site at the same distance. It did not mend the silent border, and made honest members up to 12 ms late in three venues.
+Searching for rivals wherever a gateway makes no errors ended no gain. Neither was kept.
+
 ## What is left
 | Lie | Why it stays |
 |---|---|
@@ -66,7 +83,8 @@ I did not look into a joiner's choice of panel, nor run 4,000 nodes again.
 
 ## Tests
 `a_routed_block_gains_nothing_by_replaying_the_real_routers_behind_its_own` in the rehearsal, which had allowed that gain in an open venue, and `track::tests::silence`.
-Three lies that still pay are expected failures in tests/attacks/open_bugs.rs, and `a_hidden_address_still_pays` holds the fourth.
+Three lies that still pay are expected failures in tests/attacks/open_bugs.rs, and `a_hidden_address_still_pays` holds the fourth. The slower cable and the flooded way out are expected failures in the rehearsal, where
+`a_member_of_a_silent_border_is_credited_no_more_than_its_own_answer` shows the listed mend.
 
 ## The check of ids broke honest routers again
 As first restored, it ignored the id of any reply whose TTL began above 64. So a router that reports expiries with a TTL of 255, and closed ports with 64, was taken for forged, and the members behind it earned no credit.

@@ -110,7 +110,7 @@ impl Listed {
         let mut seekers: Vec<_> = self
             .places
             .iter()
-            .filter(|it| it.1.seeks_rivals() && !it.1.kept.may_be_cut(self.now))
+            .filter(|it| it.1.seeks_rivals() && !it.1.kept.may_be_cut())
             .map(|it| *it.0)
             .collect();
         seekers.shuffle(&mut self.rng);

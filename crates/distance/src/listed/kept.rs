@@ -32,8 +32,6 @@ const REST: Duration = Duration::from_secs(30);
 const REST_FOR_EACH_MEMBER: Duration = Duration::from_millis(100);
 /// An anchor that has never made an error is left for this many such rests.
 const RESTS_IF_MUTE: u32 = 10;
-/// A way that ends short of where it did, at a gateway that has never answered, is believed after this long.
-const FALL_SETTLES: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Step {
@@ -72,18 +70,18 @@ pub(super) struct Kept {
     pub is_unmet: bool,
     /// The depth of a hop that the way has left. The next trace starts there.
     pub left_at: Option<Ttl>,
-    /// The credit that it had before its way fell silent, and until when that may be a cut and not a shorter way.
-    fallen: Option<(Micros, Instant)>,
+    /// The credit that it had before its way fell silent, and whether that may still be a cut and not a shorter way.
+    fallen: Option<(Micros, bool)>,
 }
 
 impl Kept {
-    pub fn may_be_cut(&self, now: Instant) -> bool {
-        self.fallen.is_some_and(|it| now < it.1)
+    pub fn may_be_cut(&self) -> bool {
+        self.fallen.is_some_and(|it| it.1)
     }
 
-    /// A member has answered as soon as its credit says, which it cannot do from farther off.
+    /// The gateway has answered, or a member has as soon as its credit says, which it cannot do from farther off.
     pub fn believe_fall(&mut self) {
-        self.fallen.iter_mut().for_each(|it| it.1 = Instant::ZERO);
+        self.fallen.iter_mut().for_each(|it| it.1 = false);
     }
 }
 
@@ -303,11 +301,10 @@ impl Listed {
 
     /// The place's credit is about to change, though no trace has shown where its gateway now is.
     pub(super) fn note_fall(&mut self, key: Key) {
-        let (now, place) = (self.now, self.place(key));
-        let until = if place.depth.is_some() { Instant::NEVER } else { now + FALL_SETTLES };
-        let before = place.kept.fallen.filter(|it| now < it.1).map(|it| it.0);
+        let place = self.place(key);
+        let before = place.kept.fallen.filter(|it| it.1).map(|it| it.0);
         let credit = before.max(place.standing.credit).filter(|_| place.facts.in_line.is_none());
-        place.kept.fallen = credit.map(|credit| (credit, until));
+        place.kept.fallen = credit.map(|credit| (credit, true));
     }
 
     /// A trace has ended. If the way is as long as before it fell silent, it was only cut. Its anchors are good again
@@ -315,16 +312,18 @@ impl Listed {
     pub(super) fn review_fall(&mut self, key: Key, has_reached_gateway: bool) {
         let place = &self.places[&key];
         let Some((credit, _)) = place.kept.fallen else { return };
-        // A probe that expires may have gone round a loop first, so the hop's own round trip must bear that out.
+        // A probe that expires may have gone round a loop or met a queue, so the hop's own round trip must bear that out.
         let floor = place.station.and_then(|station| self.stations[&station].floor());
-        let hop = place.way.and_then(|way| way.rtt).filter(|_| floor.is_some() || has_reached_gateway);
-        let hop = hop.map(|rtt| floor.map_or(rtt, |floor| rtt.min(floor)));
+        let hop = place.way.and_then(|way| way.rtt).min(floor);
         let goes_to = |rtt: Micros| hop.is_some_and(|hop| hop + NEWS + self.census.widest(rtt) >= rtt);
         let longest = place.facts.anchors.iter().map(|it| Micros::there_and_back(it.length)).max();
         let is_back = goes_to(credit - longest.unwrap_or_default().max(place.facts.last_link));
         let anchor = place.facts.anchors.first().and_then(|it| self.stations[&it.address].floor());
         let (passes_anchor, place) = (anchor.is_some_and(goes_to), self.place(key));
-        place.kept.fallen.take_if(|_| is_back || has_reached_gateway);
+        place.kept.fallen.take_if(|_| is_back || (has_reached_gateway && floor.is_some()));
+        if has_reached_gateway {
+            place.kept.believe_fall();
+        }
         if passes_anchor && std::mem::take(&mut place.has_left_anchors) {
             self.use_anchor(key, 0);
         }

@@ -76,6 +76,7 @@ enum Task {
     Hint(Key),
     Outrun(Key),
     Scout(NodeId),
+    Member(NodeId),
     Uplink(Errand),
     /// With when the audit began.
     Audit(NodeId, ways::Target, Instant),
@@ -88,6 +89,8 @@ struct Peer {
     /// By a post.
     is_followed: bool,
     strikes: u8,
+    /// Its own last round trip, while its gateway answers nothing. It caps only its own credit.
+    own: Option<Micros>,
     /// It should be near, and its last answer came later than its site explains.
     is_suspect: bool,
     /// Its way has since been seen to be its subnet's.
@@ -338,6 +341,7 @@ impl Listed {
                 self.stations.get_mut(&key).into_iter().for_each(|it| it.is_lopsided = Some(has_arrived));
             }
             Task::Audit(member, target, began) => self.handle_audit((member, target, began), query, heard),
+            Task::Member(id) => self.handle_member(id, heard),
             Task::Scout(id) => self.handle_scout(id, heard),
             Task::Uplink(Errand::Depth) => self.uplink.handle_depth(self.now, heard.filter(Heard::arrived)),
             Task::Uplink(Errand::OtherWay) => {
@@ -527,7 +531,8 @@ impl Estimator for Listed {
             return Some(self.published.1.one_way());
         }
         let place = &self.places[&known.place?];
-        Some(self.findings.leaves(peer, place.standing.credit?, place.facts.last_link).one_way())
+        let credit = self.findings.leaves(peer, place.standing.credit?, place.facts.last_link);
+        Some(known.own.filter(|&own| own + scouts::NEWS < credit).unwrap_or(credit).one_way())
     }
 
     fn margin(&self, peer: NodeId) -> Duration {

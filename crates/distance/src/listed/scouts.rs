@@ -1,4 +1,4 @@
-//! Echoes to members, which cost no router anything, and only ever prompt a probe.
+//! Echoes to members, which cost no router anything, and never add to a credit.
 //!
 //! A router can answer an idle sender only once in a minute or two, and a route that shortens in between makes copies
 //! early. A member that answers sooner than its credit is the first sign of that. Its gateway must then bear it out.
@@ -101,7 +101,7 @@ impl Listed {
                 + self.uplink.queue(self.now)
         });
         let is_borne_out = rtt.zip(credit).is_some_and(|(rtt, credit)| rtt <= credit + NEWS * 2);
-        if is_borne_out && place.kept.may_be_cut(self.now) {
+        if is_borne_out && place.kept.may_be_cut() {
             self.place(key).kept.believe_fall();
             self.review_place(key);
         }
@@ -112,6 +112,26 @@ impl Listed {
         } else if slowest.is_some_and(|slowest| rtt.is_none_or(|rtt| rtt > slowest)) {
             self.screen_suspect(id, rtt.is_some());
         }
+    }
+
+    /// A gateway that answers nothing caps nothing, so its members are asked in its place. That stops no liar, but an
+    /// honest member does not read early by a fact that is wrong for this sender.
+    pub(super) fn ask_members(&mut self, key: Key, is_mute: bool) {
+        for id in self.places[&key].members.clone() {
+            match self.roster.member(id).filter(|_| is_mute) {
+                Some(member) => self.send(Query::echo(*member.address.ip()), Task::Member(id)),
+                None => self.handle_member(id, None),
+            }
+        }
+    }
+
+    pub(super) fn handle_member(&mut self, id: NodeId, heard: Option<Heard>) {
+        let own = heard.filter(Heard::arrived).map(|heard| heard.rtt);
+        let old = std::mem::replace(&mut self.peers[id.index()].own, own);
+        let caps = |own: Option<Micros>| {
+            own.zip(self.credit_of(id)).is_some_and(|(own, credit)| own + NEWS < credit)
+        };
+        self.revision += u64::from(caps(old) || caps(own));
     }
 
     /// How long this node and the others that share its routes need to send one router a probe each.

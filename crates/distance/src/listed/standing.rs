@@ -220,7 +220,7 @@ impl Listed {
         {
             return Some(Cause::AnchorSilent);
         }
-        (place.anchor().is_none() && place.kept.may_be_cut(self.now)).then_some(Cause::Silent)
+        (place.anchor().is_none() && place.kept.may_be_cut()).then_some(Cause::Silent)
     }
 
     /// The place has moved to another station, and has `credit` until that has been timed.

@@ -321,8 +321,10 @@ impl Listed {
         self.stations.values_mut().for_each(Station::forget_samples);
         for key in self.places.keys().copied().filter(|_| self.has_started).collect::<Vec<_>>() {
             self.place(key).rivals = Default::default();
+            self.reopen(key, self.places[&key].standing.credit);
             self.renew_caps(key);
             self.trace_soon(key);
+            self.review_place(key);
         }
         self.distrust_samples();
     }
@@ -386,6 +388,7 @@ impl Listed {
             place.members.iter().for_each(|id| self.peers[id.index()].race.reopen());
             moved += place.members.len();
             if new > old {
+                place.members.iter().for_each(|id| self.peers[id.index()].own = None);
                 // Caps from before the route grew would hold its members late.
                 (place.gateway, place.depth) = (Least::default(), None);
                 (place.flows, place.rivals) = Default::default();
@@ -407,6 +410,7 @@ impl Listed {
             let query = probe_of(key, place.by_echo, self.rng.random());
             self.send(query, Task::Gateway(key));
         }
+        self.ask_members(key, is_mute && self.places[&key].facts.has_gateway);
         // Only a trace can then show that the subnet has moved.
         if is_mute && self.has_started && (self.pace.is_tiny() || (self.pace.is_small() && is_asked)) {
             self.begin_trace(key);

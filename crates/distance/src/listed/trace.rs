@@ -190,7 +190,7 @@ impl Listed {
             .map(|depth| depth + 2 * SILENT_HOPS)
             .or(anchor_depth.map(|depth| depth + 1))
             // The way went farther before, perhaps past a silent router.
-            .or(place.kept.may_be_cut(self.now).then_some(start))
+            .or(place.kept.may_be_cut().then_some(start))
             .unwrap_or_default();
         let query = probe_of(key, place.answered_echo.unwrap_or(place.by_echo), 0);
         let start = self

@@ -479,6 +479,27 @@ fn a_transit_customer_does_not_credit_a_silent_border_its_long_haul() {
     assert_none_is_early(2029, 20, &UNCUT);
 }
 
+#[test]
+fn a_member_of_a_silent_border_is_credited_no_more_than_its_own_answer() {
+    assert_none_is_early(3031, 20, &UNCUT);
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.10")]
+fn a_flood_on_the_nearer_of_two_ways_out_is_not_taken_for_a_queue() {
+    let mut early = misses(9051, 20, Mode::Listed).0;
+    early.retain(|it| it.starts_with("early"));
+    assert!(early.is_empty(), "open bug 5.10: {early:#?}");
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.7")]
+fn a_liar_that_floods_its_own_router_gains_nothing_by_a_slower_cable() {
+    let mut gains = misses(9085, 20, Mode::Unequal).0;
+    gains.retain(|it| it.starts_with("gain"));
+    assert!(gains.is_empty(), "open bug 5.7: {gains:#?}");
+}
+
 /// Lateness is left out, since each of these venues has other shapes too.
 fn unfairness(seed: u64, members: usize, mode: Mode) -> Vec<String> {
     let mut misses = misses(seed, members, mode).0;

@@ -38,12 +38,14 @@ fn among_others() -> impl Iterator<Item = Bench> {
     started_as(true, |_| ())
 }
 
-/// After a change, the sender is soon either right or not fair, and in the end it is both right and fair.
+/// After a change, the sender is soon either right or not fair, and in the end it is right. It is fair once the member answers.
 fn assert_follows(bench: &mut Bench, notice_s: u64, credit_ms: u128) {
     bench.run(notice_s);
     let fair = bench.run_fairly(30);
     assert!(fair.iter().all(|&it| it == Some(credit_ms)), "{fair:?}");
     assert_eq!(bench.run(150), [Some(credit_ms)]);
+    bench.member_answers = true;
+    assert_eq!(bench.run(30), [Some(credit_ms)]);
     assert_eq!(bench.listed.readiness(), Readiness::Fair);
 }
 
@@ -192,11 +194,32 @@ fn after_a_long_cut_a_sender_is_not_fair_until_the_credit_is_back() {
 }
 
 #[test]
+fn a_town_that_stops_answering_is_never_believed_to_be_near() {
+    for member_answers in [false, true] {
+        for mut bench in among_others() {
+            (bench.flooded, bench.are_policed, bench.member_answers) = (&[6, 7, 8], true, member_answers);
+            bench.run(30);
+            assert_eq!(bench.run_fairly(400), []);
+            assert_eq!(bench.listed.verdict(NodeId(1)).cause, Some(Cause::Silent));
+        }
+    }
+}
+
+#[test]
 fn a_members_prompt_answer_shows_that_its_shorter_way_is_no_cut() {
     for mut bench in started_as(true, |it| it.member_answers = true) {
         (bench.way, bench.cut) = (&PEERING, &[6]);
         bench.run(45);
         assert_eq!(bench.run_fairly(1), [Some(5)]);
+    }
+}
+
+#[test]
+fn behind_a_mute_gateway_a_member_is_credited_no_more_than_its_own_answer() {
+    for mut bench in started_as(true, |it| it.member_answers = true) {
+        (bench.way, bench.cut) = (&PEERING, &[6]);
+        bench.run(5);
+        assert_eq!(bench.run(10), [Some(5)]);
     }
 }
 
