@@ -27,6 +27,8 @@ The checks take that queue for the link, and each anchor then falls only in its 
 and the orders that are booked as it ends cannot be called back. A sender that knows of the queue does worse by that measure, since it keeps its margin for a minute.
 With a queue of 30 ms and seven neighbours, copies were 29.9 ms early for all 10 s that were watched with no restart, and only in the first 2 s after one (simulated).
 Lowering every anchor as soon as the link's round trip falls would shorten those 2 s. It was not built, since it would lower twice an anchor that has fallen already. `a_queue_that_outlasts_the_start_makes_no_copy_early` in testbed/sim is expected to fail.
+The script in which a sender's gateway fails over to a longer uplink had passed, but it depends on chance. It failed in 1 of 6 runs at 66cc63e, and in 2 of 6 with the later fixes. Most peers stay 10 ms late with the cause `last_link`, which does not
+count against `fair`. The lead, a model, did not trace it. tests/open_bugs/hosts/gateway-fails-over.py shows it.
 Two older reports, of a node short of cores and of one joiner under churn, were of an earlier estimator, and I did not try them again.
 
 ## Tests
