@@ -26,5 +26,5 @@ With `sender.link_mbit_s = 10` they read 0.2 ms apart, so the calendar was right
 with `a_queue_for_the_link_degrades_the_node_for_five_seconds`.
 
 ## Open: a slow link past this host
-A queue in the provider's router shows on no socket of this host, and tests/open_bugs/hosts/slow-link.py shows that. Nor does one in a virtual machine's host, or a copy that a queue drops, which counts as sent.
+A queue in the provider's router shows on no socket of this host, and tests/open_bugs/hosts/slow-link.py shows that with `PAST=1`. Nor does one in a virtual machine's host, or a copy that a queue drops, which counts as sent.
 Only the peers could tell, and any of them can lie about it.

@@ -47,7 +47,7 @@ A model that wrote none of them read the changes for E1, E3, E7 and E8 against t
 | E7 | Right |
 | E8 | Right, but an `abandoned` also wiped out any silent jump that had come among the abandoned numbers. That is now a breach |
 
-That model then made the changes to E1, E6, E11, E16 and E17, and the two above. Nobody else has checked those.
+That model then made the changes to E1, E6, E11, E16 and E17, and the two above. [A second reader](6.4-loosened-tests.md) found one of them weaker in one way.
 
 ## What the stricter judge found
 - Judging every isolation broke CutOff in 2 to 4 of each 24 simulated seeds. That is [14.1](14.1-starting-node-says-cut-off-late.md), which has since been fixed.

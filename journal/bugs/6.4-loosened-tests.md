@@ -73,10 +73,19 @@ A model that wrote none of these changes read them.
 | The store's tests of a lost or damaged checkpoint | As strict. They delete the new spare, so they reach the same code, and a new test damages each copy in turn |
 | The store's model, and the core's stand-in for it | As strict. They follow the log in keeping a rewind and in leaving out strays |
 | The two expected failures of 2.9 and 4.1 | Stricter, since they now must pass. The rest of 4.1 has a new expected failure |
-| The script of 5.4 | It shapes a later link, since the host's own is now measured. It shows only what is still open |
+| The script of 5.4 | It shapes the host's own link as before, or a later one |
 | The script of 7.6 | Its slow nodes take 240 ms a read, where they took 60. It shows only what is still open, and a new test of the throttle holds the rest |
 | The script of 2.18 | **Weaker.** It had real daemons and 30 s of absence. Two tests in virtual time replace it, with 8 and 16 s. The case of 30 s is an expected failure that runs only if it is asked for, since it takes gigabytes |
 | The test of published signatures | As strict. It builds a table of its own, and still goes through `verify` |
 | The fuzzer of the log | Stricter. It gives up each damaged place and reads on, and fails if it makes no progress |
 | The tests of jumps, of a refused opening, of a leaver's orders, and of a command's roster | Stricter. Each keeps its case, and most add others. The expected failure of 3.9 now must pass |
 | The test of `venue export`, the rehearsal's dice, and the fuzzer of connections | As strict |
+
+Another model that wrote none of them then read the later changes, and those that the first reader had made. No test of working behaviour had become an expected failure.
+
+| Test | Verdict |
+|---|---|
+| The judge of real routers | It had stopped faulting an honest member that started and then refused orders. That is restored |
+| The subscriber of a removed node (E1) | **Weaker in one way, and open.** Its new node makes up for any stall at the old one, which had owed all but the last 45 s. Its move also exempts it from one check of proofs |
+| The test of 14.2 | **Weaker.** It runs on a log written by hand, and no longer sees the real core log the proof |
+| The survey's `is_done` | **Weaker**, slightly. It also takes a peer whose way has parted from its beacon's |

@@ -124,7 +124,8 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
         let names: String = idle.map(|&id| format!(" {}", world.plan[world.members[id].host].name)).collect();
         faults.insert(0, format!("no start in {START_LIMIT:?}{names}"));
     }
-    if pairs.len() < publishers.len() * (world.members.len() - 1) {
+    let owing = if start.is_some_and(|start| start <= START_LIMIT) { honest.len() } else { publishers.len() };
+    if pairs.len() < owing * (world.members.len() - 1) {
         faults.insert(0, "some members read nothing from some publishers".into());
     }
     drop(daemons);
