@@ -1,0 +1,23 @@
+# 21.4: Joiners never get a leaver's confirmed orders, if they were listed before it was removed
+
+The fifth tester of the operator's tools, a model, found it. Its grade is Loss. It is a way round the fix of [7.3](7.3-joiners-never-get-a-leavers-orders.md), with signers and without.
+
+## The promise
+
+A confirmed order reaches every subscriber, even if its publisher leaves, and only what is past retention is missing, as a `gap`. docs/guarantees.md says that members who join after
+one has left ask those who were there. It also asks that under a third of the witnesses have just joined, which seven of ten are not. But as in 7.3, the order was on every disk before they were listed, and the
+loss comes after they have caught up.
+
+## How it shows
+
+In a venue of four, node 1 confirms an order and stops. Seven members are added, and member 1 is then removed. The seven start afterwards, as firms do some time after their admission. They say
+`caught_up`, and their replays lack the order, with no `gap`. The three founders then replace their disks in turn, and the order is on no node. If member 1 is removed before the seven are added, all
+ten nodes keep it.
+
+`tests/open_bugs/operator_finds/leaver-removed-after-the-joiners-were-added.py` shows it, and with `SIGNED=1` it shows the same with signers.
+
+## The cause
+
+`fellows_of` in crates/proto/src/confirm/jury.rs takes whoever was listed when the leaver left for one that holds its orders, though it may never have run. So `elders_of` finds that the elders
+are the whole venue, and gives none, and the three holders are short of the four that `Inquiry` needs. With no signers, `VenueEdit::remove` in crates/config/src/edit.rs writes the highest id in the file, even if
+no node has yet been given that file. By reading, joiners whose ids were chosen by hand below `last_id` go the same way.
