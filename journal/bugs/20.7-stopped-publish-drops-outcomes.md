@@ -1,0 +1,18 @@
+# 20.7: a stopped `publish` leaves published orders unnamed, and exits with 1
+
+The fifth clients tester, a model, found it. Its grade is Wrong. It is a way round the fix of 3.6.
+
+## The promise
+
+Exit status 1 means that what was not told `confirmed` was refused or not sent, and never will be published. Anything else is unknown, with status 3.
+
+## How it shows
+
+A program writes 1,500 lines to the command, which are all confirmed. It sends SIGTERM, waits for the command, and reads its output to the end. That names 896 orders, and the status is 1, with `error: interrupted`.
+A program that sends the other 604 again publishes them twice. If it reads before it waits, all are named.
+
+`tests/open_bugs/client_finds/stopped-publish-drops-outcomes.py` shows it.
+
+## The cause
+
+`Args::report` in src/commands/trade/publish.rs returns 3 if it gives up on its reader while it queues a line, but ignores the result of the last `unless_stalled`, for the 1,024 lines that are already queued.
