@@ -1,0 +1,18 @@
+# 19.1: A node that has gone back after a dispute tells every replay of a false gap
+
+The fifth core tester, a model, found it. Its grade is Wrong, and it is open. It came with the fix for 2.9.
+
+## The promise
+
+Orders that are past retention are reported as a `gap`, and no other orders are (D11).
+
+## How it shows
+
+Two processes with one key sign orders under the same numbers. One node is given the version that opens lower, and the witnesses confirm the other. That node goes back, as it should.
+From then on, each replay there from before the fork is told a `gap`, although no log has wrapped. It is then shown the last orders of the false version, and is told `abandoned` of them.
+If the two versions change places, the replay has no gap. `tests/open_bugs/core_finds/replay-after-a-dispute-tells-a-false-gap.py` shows it.
+
+## The cause
+
+`Feed::replay` in crates/api/src/feed.rs leaves out the batches of an epoch that was given up, but only while their ends lie in a jump of the present chain. A false version runs on into numbers
+that the true one uses. Its first such batch is taken for part of the chain, and `read_batch` reports all that was left out before it as a gap.
