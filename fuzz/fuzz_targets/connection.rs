@@ -23,8 +23,13 @@ static SERVER: LazyLock<Mutex<(Link, Log, TempDir)>> = LazyLock::new(|| {
         Options { dir: dir.path().join("log"), venue: venue.clone(), node, retention_bytes: 1 << 20 };
     let log = Log::open(options, |_| ()).unwrap();
     let roster = Roster::new(venue, [0; 32], Rules::default(), Vec::new(), Vec::new()).unwrap().into();
-    let settings =
-        Settings { listen: vec![Endpoint::Unix(dir.path().join("api"))], credential: None, node, roster };
+    let settings = Settings {
+        listen: vec![Endpoint::Unix(dir.path().join("api"))],
+        credential: None,
+        credential_on_socket: false,
+        node,
+        roster,
+    };
     Mutex::new((evencast_api::start(settings, log.reader(), || ()).unwrap(), log, dir))
 });
 

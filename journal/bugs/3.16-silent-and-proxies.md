@@ -15,18 +15,22 @@ Each connection learned publishers' habits by itself. A Unix listener knew nothi
 
 The API's thread follows the log and keeps the habits for all. After a start, a publisher whose habit is not known is silent after 60 s.
 
-On the Unix socket, a credential that is shown is checked, and one is demanded of a request that names a host or has a proxy's header.
+On the Unix socket, a credential that is shown is checked, and one is demanded of a request that names a host or has a proxy's header. That left a proxy which only passes bytes on.
+So a node now asks every client of the socket, if its config says `credential_on_socket`. `join` and `config --credential-file` write that line.
 
 ## What it costs, and what is left
 
 The API's thread wakes twice a second even with no clients, and reads each record once.
 
-A proxy that leaves no trace cannot be told from a local client, which needs no credential. To ask every client on the socket would
-shut out programs that follow the manual of release 0.2.0. The API is still not encrypted, which would be a new
-feature.
+Under such a config, local programs need the credential too.
+
+A config that lacks the line still lets a traceless proxy through, and must. Release 0.2.0 promised that a client of the socket needs no credential, and a proxy that relays such a client is a local
+process of the same group which sends the same bytes. A node that refused the one would refuse the other.
+
+The API is still not encrypted. Clients of protocol 1 send the credential in their first frame, before the node has said anything, so no change to a node can hide it. TLS beside that protocol would be a new feature.
 
 ## Tests
 
 `a_publisher_that_stopped_before_the_subscriber_came_is_reported` and
 `a_proxy_in_front_of_the_unix_socket_needs_the_credential_and_a_local_client_does_not`, in crates/api.
-The last two tests in its guards.rs show the open parts.
+In its guards.rs, `a_proxy_that_leaves_no_trace_is_asked_for_the_credential` shows the fix, and the two expected failures show what is left.

@@ -16,8 +16,14 @@ with no signers, a node refuses an older file that brings a revoked key back.
 I considered letting rosters travel outside sessions, so that any member could submit. That would let strangers spend a node's time on signatures, which
 [an earlier change](../rekey-by-request.md) had just ended.
 
-Orders that witnesses took from a thief before the revocation still stand. They were confirmed, and nothing tells them from the member's own. To withdraw them, a revocation would have to
-name a place in the chain, and signers could then undo any member's confirmed orders. That would break a stronger promise.
+**What is left.** Orders that witnesses took from a thief before the revocation still stand, and no rule can withdraw them. Take two histories.
+
+1. A member publishes an order, which is confirmed. It then loses its disk and its key, and the signers revoke that key. The promise Confirmed says in so many words that the order stands.
+2. A thief with a copy of the key publishes the same order from the same address, while the member is down. The signers revoke the key.
+
+Every other node has received the same datagrams and the same rosters in both, so it does the same in both. To withdraw the order in the second is to withdraw it in the first.
+Nor does it help if the revocation names the place where the theft began. Nobody can check that claim, so a member who regrets a confirmed order could report a theft, and take back an order on which
+others have traded. What can be known is told: `key_replaced` marks where the new holder begins, and `verify` exits with 3 for the old key's batches.
 
 **Tests.** `tests/operate/proposals.rs`, `a_stopped_node_is_not_left_alone_with_the_roster_that_changes_its_key` in `tests/operate/files.rs`, and
 `an_older_file_does_not_bring_a_revoked_key_back` in `crates/config/tests/in_force.rs`. The sync was checked with strace, and has no test.

@@ -13,9 +13,19 @@ That was not enough. Release 0.3.0 called a false link unsettled whenever the si
 suspect, which fails the review. That finding arose for none of 180 true sites in each of three simulated profiles.
 It did arise on real routers, for a true fact and a signer whose own router hangs below the applicant's. That one case is still called unsettled.
 
-A venue still has no signers unless its founders name them, and probes still cannot prove a fact. The manual founds every real venue with signers, by `join --signer`. A node could refuse
-all others, but the venue files of both releases must still open, and most have none. The config's `signed_only` does that for an operator who wants it.
+The manual founds every real venue with signers, and `join` writes `signed_only`, so such a node runs no unsigned file. `evencast config` did not write it, so a node that was set up
+that way, and had lost its disk, would run a file from which the signers had been cut. It now writes the line whenever its venue file is signed.
+
+**What is left.** A venue whose founders name no signers trusts whoever hands out its file. No node can mend that and still open the venues of both releases:
+
+- An unsigned file with a config of version 1 and an empty `data_dir` is what a member of a released venue has after a lost disk, and it must start. A venue that is made by hand today is the same
+  bytes. So a node cannot refuse the one and run the other.
+- In such a venue, the documented `venue revoke NAME KEY` replaces a lost key, so it can bear no signature of the old one. A keeper who steals a member's seat runs the same command, and writes the
+  same file. So a node cannot take the one and refuse the other.
+
+Probes also still cannot prove a fact, as [the admission's limits](../../docs/admission.md) say.
 
 **Tests.** `facts_that_a_member_gets_by_a_rule_or_from_a_wider_prefix_are_asked_about` in `tests/operate/proposals.rs`, and
 `a_long_last_link_that_a_signer_nearby_does_not_pass_stands_against_signing` in `testbed/world/tests/admission.rs`.
-`in_a_new_venue_whoever_edits_the_file_cannot_replace_a_members_key` in `crates/config/tests/in_force.rs` shows the open part.
+`in_a_new_venue_whoever_edits_the_file_cannot_replace_a_members_key` in `crates/config/tests/in_force.rs` shows what is left, and
+`the_commands_write_configs_that_are_safe_from_a_proxy_and_from_an_unsigned_file` in `tests/operate/founding.rs` shows the configs.

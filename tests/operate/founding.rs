@@ -182,3 +182,23 @@ fn joining_for_the_service_leaves_a_key_that_only_its_user_can_read() {
     firms.0.shell("[ $(stat -c %a /etc/evencast/node.key.after-*) = 600 ]");
     firms.ends(0, 1, "validate --config /etc/evencast/node.toml");
 }
+
+#[test]
+fn the_commands_write_configs_that_are_safe_from_a_proxy_and_from_an_unsigned_file() {
+    let venue = Venue::new(&[]);
+    venue.shell("mv venue.toml unsigned.toml");
+    for n in 1..=3 {
+        venue.ok(&format!("join test f{n} --address 192.0.2.{n} --signer --config f{n}/node.toml"));
+        venue.shell(&format!(r#"mv signer.key {n}.key && echo 'subnet = "192.0.2.0/24"' >> f{n}.request"#));
+    }
+    let proposed = venue.ok("venue propose requests --no-probes f1.request f2.request f3.request");
+    assert!(proposed.contains("any 3 of") && proposed.contains("one lost key"), "{proposed}");
+    (1..=3).for_each(|n| drop(venue.ok(&format!("venue sign --provider-asked --key {n}.key"))));
+    venue.ok("venue submit");
+    venue.ok("config own.toml --key-file f1/node.key --credential-file word");
+    for config in
+        ["f1/node.toml", "own.toml"].map(|it| evencast_config::NodeConfig::read(&venue.path(it)).unwrap())
+    {
+        assert!(config.signed_only && config.api.credential_on_socket);
+    }
+}

@@ -22,17 +22,17 @@ const PROXY_HEADERS: [&str; 6] =
 pub struct Gate {
     /// The hash of the node's credential, if it has one. Hashes compare in constant time.
     wanted: Option<blake3::Hash>,
-    /// Its file's permissions guard a Unix socket, so a client on this host need show nothing there.
-    is_unix: bool,
+    /// Only its file's permissions guard this Unix socket, so a client on this host need show nothing there.
+    trusts_locals: bool,
 }
 
 impl Gate {
-    pub fn new(credential: Option<&str>, is_unix: bool) -> Self {
-        Self { wanted: credential.map(|credential| blake3::hash(credential.as_bytes())), is_unix }
+    pub fn new(credential: Option<&str>, trusts_locals: bool) -> Self {
+        Self { wanted: credential.map(|credential| blake3::hash(credential.as_bytes())), trusts_locals }
     }
 
     pub fn admits(self, credential: &str) -> bool {
-        (self.is_unix && credential.is_empty())
+        (self.trusts_locals && credential.is_empty())
             || self.wanted.is_none_or(|wanted| wanted == blake3::hash(credential.as_bytes()))
     }
 }
@@ -100,7 +100,7 @@ fn decide(request: &httparse::Request, gate: Gate) -> Route {
         .map(|(_, credential)| credential);
     // A proxy's permissions say nothing of its clients.
     let is_proxied = is_named || PROXY_HEADERS.into_iter().any(|name| header(name).is_some());
-    let gate = Gate { is_unix: gate.is_unix && !is_proxied, ..gate };
+    let gate = Gate { trusts_locals: gate.trusts_locals && !is_proxied, ..gate };
     if !gate.admits(credential.unwrap_or_default().trim()) {
         return Route::Denied(
             "401 Unauthorized",

@@ -54,7 +54,8 @@ impl Server {
         let poll = Poll::new()?;
         let mut listeners = Vec::new();
         for endpoint in settings.listen {
-            let gate = Gate::new(settings.credential.as_deref(), matches!(endpoint, Endpoint::Unix(_)));
+            let trusts_locals = matches!(endpoint, Endpoint::Unix(_)) && !settings.credential_on_socket;
+            let gate = Gate::new(settings.credential.as_deref(), trusts_locals);
             let mut listener =
                 Listener::bind(&endpoint).map_err(|error| StartError::Listen(endpoint, error))?;
             poll.registry().register(listener.source(), LISTENER, Interest::READABLE)?;

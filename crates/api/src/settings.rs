@@ -9,8 +9,9 @@ use evencast_types::{NodeId, Roster};
 #[derive(Clone)]
 pub struct Settings {
     pub listen: Vec<Endpoint>,
-    /// Asked of every TCP client. A Unix socket is guarded by its file's permissions, so there only a proxy is asked.
     pub credential: Option<String>,
+    /// If not, a Unix socket is guarded by its file's permissions, and only what looks like a proxy is asked there.
+    pub credential_on_socket: bool,
     pub node: NodeId,
     /// The one in force at the start. A client may subscribe before the core has begun to run.
     pub roster: Arc<Roster>,

@@ -7,6 +7,7 @@ use std::ops::{Range, RangeInclusive};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
+use nix::unistd::{Group, User};
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use toml::Spanned;
@@ -181,10 +182,19 @@ fn keep_readers(new: &File, old: &Metadata) -> io::Result<()> {
     let has_group = fchown(new, None, Some(old.gid())).is_ok();
     let has_owner = fchown(new, Some(old.uid()), None).is_ok();
     let [group_reads, all_read] = [0o040, 0o004].map(|bit| old.mode() & bit != 0);
-    if all_read || has_owner || group_reads && has_group {
+    if all_read || has_owner || group_reads && has_group && is_in_its_group(old) {
         return Ok(());
     }
     Err(io::Error::other("left unchanged: this user cannot keep its owner and group, so run this as root"))
+}
+
+/// Whether the file's owner could read it by its group alone. Nothing is known of a user who has no account.
+fn is_in_its_group(file: &Metadata) -> bool {
+    let Ok(Some(owner)) = User::from_uid(file.uid().into()) else { return true };
+    let group = Group::from_gid(file.gid().into()).ok().flatten();
+    owner.uid.is_root()
+        || owner.gid.as_raw() == file.gid()
+        || group.is_some_and(|it| it.mem.contains(&owner.name))
 }
 
 pub(crate) fn directory_of(path: &Path) -> &Path {

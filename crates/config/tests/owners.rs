@@ -7,7 +7,9 @@ use nix::unistd::{setfsgid, setfsuid};
 
 #[test]
 fn an_edit_keeps_the_group_that_reads_the_file_or_changes_nothing() {
-    for (owner, editors_group, text) in [(990, 990, "new"), (990, 1001, "old"), (1001, 1001, "new")] {
+    // The user `nobody` is not in the file's group, so it reads the file only as its owner.
+    let cases = [(990, 990, "new"), (990, 1001, "old"), (1001, 1001, "new"), (65534, 990, "old")];
+    for (owner, editors_group, text) in cases {
         let directory = tempfile::tempdir_in("/tmp").unwrap();
         let path = directory.path().join("posts.toml");
         fs::write(&path, "old").unwrap();

@@ -50,6 +50,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     let settings = evencast_api::Settings {
         listen: config.api.listen.clone(),
         credential: config.api.credential()?,
+        credential_on_socket: config.api.credential_on_socket,
         node: me,
         roster: Arc::clone(&roster),
     };

@@ -25,9 +25,25 @@ pub struct Signers {
 
 impl Signers {
     /// Any two sets that can sign then share two signers, so one who signs twice cannot fork the venue. Under four
-    /// signers that would take them all, and one could freeze it, so there it is just over half.
+    /// signers that takes them all.
     pub fn usual_threshold(count: usize) -> u8 {
-        u8::try_from(if count < 4 { count / 2 + 1 } else { count.div_ceil(2) + 1 }).unwrap_or(u8::MAX)
+        u8::try_from(count.min(count.div_ceil(2) + 1)).unwrap_or(u8::MAX)
+    }
+
+    /// What one signer could do alone, for those who are asked to agree to it.
+    pub fn weakness(&self) -> Option<String> {
+        let (threshold, count) = (usize::from(self.threshold), self.keys.len());
+        let harm = match count {
+            0 | 1 => return None,
+            _ if self.threshold < Self::usual_threshold(count) => {
+                "one signer who signs two rosters can split the venue"
+            }
+            _ if threshold == count => "one lost key or one refusal stops every change, even a revocation",
+            _ => return None,
+        };
+        Some(format!(
+            "with {threshold} of {count} signers, {harm}; 3 of 4 is the least that is safe from any one signer"
+        ))
     }
 
     pub fn check(&self) -> Result<(), String> {

@@ -25,7 +25,7 @@ pub enum Proposed {
     Requests {
         #[arg(value_name = "FILE", required = true)]
         files: Vec<PathBuf>,
-        /// For a founding, how many of the signers must sign each later change [default: 2 of 3, 3 of 4, 4 of 5 or 6, and so on]
+        /// For a founding, how many of the signers must sign each later change [default: 3 of 3 or 4, 4 of 5 or 6, and so on]
         #[arg(long, value_name = "COUNT")]
         threshold: Option<u8>,
         /// Do not probe for the anchors and routers that the requests leave out

@@ -74,7 +74,7 @@ pub struct Config {
     /// Where clients connect: ADDRESS:PORT or unix:PATH. It may be repeated
     #[arg(long, value_name = "ENDPOINT", default_values_t = [Endpoint::default()])]
     listen: Vec<Endpoint>,
-    /// What clients must present; needed off loopback. If the file is missing, a new credential is put in it
+    /// What every client must present; needed off loopback. If the file is missing, a new credential is put in it
     #[arg(long, value_name = "FILE")]
     credential_file: Option<PathBuf>,
 }
@@ -97,6 +97,10 @@ impl Config {
         );
         config.bind = self.bind;
         config.api.credential_file = self.credential_file.as_deref().map(place).transpose()?;
+        config.api.credential_on_socket = self.credential_file.is_some();
+        // Otherwise a node with a new disk would run a file from which somebody has cut the signers.
+        config.signed_only = read_venue_file(&home.join(&config.venue_file))
+            .is_ok_and(|it| it.is_draft() || it.roster.number() > 0);
         let place_endpoint = |endpoint| match endpoint {
             Endpoint::Unix(path) => place(&path).map(Endpoint::Unix),
             other => Ok(other),

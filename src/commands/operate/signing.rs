@@ -219,6 +219,8 @@ pub fn describe(chain: &Chain, amendment: &Amendment) -> String {
             .filter(|key| !proven.contains(key))
             .map(|key| format!("the new signer {key} has yet to sign")),
     );
+    let terms = chain.preview(amendment).ok().filter(|it| chain.is_draft() || it.signers() != signers);
+    lines.extend(terms.and_then(|it| it.signers().weakness()));
     lines.extend(chain.suspicions(amendment).iter().map(|it| format!("WARNING: {it}")));
     lines.join("\n")
 }

@@ -202,12 +202,24 @@ async fn whoever_is_on_the_path_cannot_read_the_credential() {
     assert!(!seen.windows(CREDENTIAL.len()).any(|it| it == CREDENTIAL.as_bytes()), "open bug 3.16");
 }
 
-/// A proxy that only passes bytes on looks like this client.
+/// Whether a client of the Unix socket gets in without the credential, and with it. A proxy that only passes bytes on
+/// looks like that client.
+async fn socket_admits(credential_on_socket: bool) -> [bool; 2] {
+    let mut rig = Rig::unix();
+    (rig.settings.credential, rig.settings.credential_on_socket) =
+        (Some(CREDENTIAL.into()), credential_on_socket);
+    rig.restart();
+    let knowing = Target { credential: Some(CREDENTIAL.into()), ..rig.target.clone() };
+    [Connection::open(&rig.target).await.is_ok(), Connection::open(&knowing).await.is_ok()]
+}
+
+#[tokio::test]
+async fn a_proxy_that_leaves_no_trace_is_asked_for_the_credential() {
+    assert_eq!(socket_admits(true).await, [false, true]);
+}
+
 #[tokio::test]
 #[should_panic(expected = "open bug 3.16")]
-async fn a_proxy_that_leaves_no_trace_is_asked_for_the_credential() {
-    let mut rig = Rig::unix();
-    rig.settings.credential = Some(CREDENTIAL.into());
-    rig.restart();
-    assert!(Connection::open(&rig.target).await.is_err(), "open bug 3.16");
+async fn so_is_one_under_a_config_of_an_earlier_release() {
+    assert!(!socket_admits(false).await[0], "open bug 3.16");
 }

@@ -64,7 +64,13 @@ impl Rig {
                 .unwrap();
         let credential = credential.map(String::from);
         let roster = Arc::new(Roster::new(venue, [0; 32], Rules::default(), Vec::new(), Vec::new()).unwrap());
-        let settings = Settings { listen: vec![endpoint(directory.path())], credential, node: ME, roster };
+        let settings = Settings {
+            listen: vec![endpoint(directory.path())],
+            credential,
+            credential_on_socket: false,
+            node: ME,
+            roster,
+        };
         let link = evencast_api::start(settings.clone(), log.reader(), || {}).unwrap();
         let target = Target {
             endpoint: link.endpoints()[0].clone(),

@@ -196,7 +196,7 @@ fn by_default_no_one_of_four_or_more_signers_can_fork_or_freeze_the_venue() {
         let threshold = usize::from(Signers::usual_threshold(count));
         assert!(2 * threshold - count >= 2 && threshold < count, "{threshold} of {count}");
     }
-    assert_eq!([1, 2, 3].map(Signers::usual_threshold), [1, 2, 2]);
+    assert_eq!([1, 2, 3].map(Signers::usual_threshold), [1, 2, 3]);
 }
 
 #[test]

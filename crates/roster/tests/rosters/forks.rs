@@ -1,6 +1,6 @@
 //! Two nodes whose notes reach each other at once.
 
-use evencast_roster::{Chain, Change, Gossip, Refusal};
+use evencast_roster::{Chain, Change, Gossip, Refusal, Signers};
 use evencast_types::{Instant, NodeId};
 
 use crate::venue::*;
@@ -47,11 +47,23 @@ fn a_roster_is_passed_on_only_once_a_member_holds_it() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 4.6")]
-fn one_of_three_signers_cannot_fork_the_roster() {
+fn by_default_one_of_three_signers_cannot_fork_the_roster() {
     let is_enacted = |id, honest| {
         let mut chain = founded(2);
-        assert_eq!(chain.terms().signers().threshold, evencast_roster::Signers::usual_threshold(3));
+        let signers = Signers { threshold: Signers::usual_threshold(3), ..signers(SIGNERS) };
+        amend(&mut chain, vec![Change::SetSigners { signers }]);
+        chain.amend(&next(&chain, vec![admit(id)], &[SIGNERS[0], honest])).is_ok()
+    };
+    assert!(!(is_enacted(5, SIGNERS[1]) && is_enacted(6, SIGNERS[2])));
+}
+
+/// Release 0.2.0 founded such venues, and founders can still ask for one.
+#[test]
+#[should_panic(expected = "open bug 4.6")]
+fn nor_can_one_where_two_of_three_are_enough() {
+    let is_enacted = |id, honest| {
+        let mut chain = founded(2);
+        assert!(chain.terms().signers().weakness().is_some_and(|it| it.contains("can split the venue")));
         chain.amend(&next(&chain, vec![admit(id)], &[SIGNERS[0], honest])).is_ok()
     };
     assert!(!(is_enacted(5, SIGNERS[1]) && is_enacted(6, SIGNERS[2])), "open bug 4.6");
