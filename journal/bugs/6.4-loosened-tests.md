@@ -86,6 +86,6 @@ Another model that wrote none of them then read the later changes, and those tha
 | Test | Verdict |
 |---|---|
 | The judge of real routers | It had stopped faulting an honest member that started and then refused orders. That is restored |
-| The subscriber of a removed node (E1) | **Weaker in one way, and open.** Its new node makes up for any stall at the old one, which had owed all but the last 45 s. Its move also exempts it from one check of proofs |
-| The test of 14.2 | **Weaker.** It runs on a log written by hand, and no longer sees the real core log the proof |
+| The subscriber of a removed node (E1) | It was weaker, since its new node made up for any stall at the old one. **Restored:** the old node owes all but the last 45 s again, as `a_stall_at_a_node_that_is_removed_later` shows. Its move still exempts it from the check that every steady subscriber hears of a fork |
+| The test of 14.2 | It ran only on a log written by hand. **Restored:** `the_proof_is_logged_while_an_opening_is_still_contested` sees the real core log the proof |
 | The survey's `is_done` | **Weaker**, slightly. It also takes a peer whose way has parted from its beacon's |

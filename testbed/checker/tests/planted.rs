@@ -361,6 +361,15 @@ fn a_subscriber_whose_node_is_removed_is_owed_everything() {
 }
 
 #[test]
+fn a_stall_at_a_node_that_is_removed_later() {
+    let mut story = Story::new();
+    story.confirm(3, 103).see(&[0, 1], order(ticket(3), 103));
+    story.add(46_000, Fact::Note(Note::Removed(NodeId(2))));
+    story.see(&[2], Sight::Subscribed { node: NodeId(1), cursor: [].into() });
+    story.see(&[2], order(ticket(3), 103)).breaks(&[Promise::Confirmed]);
+}
+
+#[test]
 fn a_new_holder_that_is_not_announced_or_not_new() {
     let told = || Sight::KeyReplaced { publisher: PUBLISHER, roster: None };
     for (subscribers, broken) in [(&ALL[..], &[][..]), (&[0, 1], &[Promise::NewHolder])] {

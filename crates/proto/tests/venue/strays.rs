@@ -63,6 +63,19 @@ fn the_holders_of_a_stray_follow_though_witnesses_that_consented_have_left() {
     assert_all_follow(net, order, 8);
 }
 
+#[test]
+fn the_proof_is_logged_while_an_opening_is_still_contested() {
+    let (mut net, order) = confirm_past_a_stray(7, 1);
+    // Node 1 hears the publisher, but none of the other witnesses.
+    net.passes = Box::new(|from, to| from.min(to) != 1);
+    net.run(ms(5000));
+    assert!(net.records(1).iter().any(|record| matches!(record, Record::Fork { .. })));
+    assert!(!net.handed_over(1, 0).contains(&order));
+    heal(&mut net);
+    net.run(ms(5000));
+    assert!(net.handed_over(1, 0).contains(&order));
+}
+
 /// What it sends is lost, if that begins with such a frame.
 pub struct Losing(pub fn(&Frame<'_>) -> bool);
 

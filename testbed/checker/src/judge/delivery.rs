@@ -38,6 +38,7 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
                     format_args!("subscriber {number} {why} {ticket}, answered as {sequence} {when}");
                 verdict.blame(promise, detail);
             }
+            check_stalls(readers, ticket, answer, promise, verdict);
         }
     }
     for (&number, reader) in &readers.by_number {
@@ -82,6 +83,20 @@ pub fn check(notes: &Notes, orders: &Orders, readers: &Readers, verdict: &mut Ve
                     Some(_) => {}
                 }
             }
+        }
+    }
+}
+
+/// A subscriber's next node must not make up for an order that its removed one had owed it for a whole round.
+fn check_stalls(readers: &Readers, ticket: Ticket, answer: Answer, promise: Promise, verdict: &mut Verdict) {
+    for (number, reader) in &readers.by_number {
+        let shown = reader.streams.get(&ticket.publisher).and_then(|stream| stream.find(ticket.id));
+        if let Some((shown, left_us)) = shown.zip(reader.stayed_until_us)
+            && answer.at_us + UNSETTLED_US < left_us
+            && left_us < shown.at_us
+        {
+            let detail = format_args!("subscriber {number} lacked {ticket} when its node was removed");
+            verdict.blame(promise, detail);
         }
     }
 }

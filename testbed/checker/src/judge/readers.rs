@@ -62,6 +62,9 @@ pub struct Reader {
     pub streams: BTreeMap<NodeId, Stream>,
     /// The last that it was told.
     pub health: Option<Health>,
+    /// When the node at which it began was removed, if it stayed there until then.
+    pub stayed_until_us: Option<u64>,
+    has_moved: bool,
     /// It rises whenever a connection begins or ends.
     connection: u64,
 }
@@ -115,6 +118,10 @@ impl Follower<'_> {
         let who = format_args!("subscriber {number} {}", At(at_us));
         match *sight {
             Sight::Subscribed { node, ref cursor } => {
+                if let Some(left) = reader.node.filter(|&left| left != node && !reader.has_moved) {
+                    reader.has_moved = true;
+                    reader.stayed_until_us = self.notes.first(Note::Removed(left)).filter(|&us| us <= at_us);
+                }
                 if reader.node.replace(node).is_none() {
                     let start = |(&publisher, &next)| (publisher, Stream { next, ..Stream::default() });
                     reader.streams = cursor.iter().map(start).collect();
