@@ -32,6 +32,7 @@ The way through was to count why each vote was wrong, and not only how each run 
 | `signers::a_member_that_has_moved…` | Its peers took the roster that moved a member, and ended their sessions with it, before it had polled them. It then never took that roster | A move now waits 1.4 s, as a removal does, and the test waits until its nodes have met. The race showed once. `a_member_that_is_moved_or_removed_has_time_to_hear_of_it` in the node now shows the wait |
 | `drawn::a_listed_venue_with_slower_branches…` | Once, beside CI's other jobs, the wires were behind on 5% of frames, and an honest member read 1.8 ms early. It then passed 8 runs of 8 | The tests on real routers now run before the others, and alone. That was a wrong guess, since the rehearsal fails as often with no loss. [The causes](#unequal-branches) are below |
 | `comb::tests::a_table_passes…` | Other tests' keys emptied the shared memo between two checks | The test has its own entry |
+| `relays_carry_every_order…` | It wanted over 40 relayed batches for its 160 orders, and a starved publisher puts those into fewer batches | It wants over a quarter of the batches, which is the same when each order has its own. It passed 20 runs of 20, at loads of 36 to 200 on 32 cores |
 | Any property test | Each run drew new cases | CI seeds them from the tree's hash, so one tree always gets the same |
 | The Python tests | Ports were let go before they were used | Each venue has its own loopback address |
 | `a_borrower_names_the_lenders…` | [Probably a disk that the release build stalled](../unsure-tests.md) | Besides the earlier mend, CI's compilers now end before real daemons start |
@@ -52,6 +53,7 @@ It is now unfair with 7 of 3,000 dice, and with 10 under loss. `a_listed_venue_w
 ## What can still fail
 - That venue, about once in 400 starts. The search for the quickest branch ends after 22 s, complete or not, and six of seven auditors can name one router by chance.
 - On a machine with several times more work than cores, the rig loses replies, and the lab's tests of relays repair more orders than they allow.
+- At a load of 400 on 32 cores, `a_borrower_names_the_lenders…` failed in one run of two. It waits for the honest lenders to be on time, which [they rightly are not](../unsure-tests.md#what-can-still-fail) on a starved machine. That is the likely cause, and it was not traced.
 - In a listed venue, a cut of one second just after the start held one node for 31 s, in one rehearsal of 20. Its trace was silent, while its probes to a gateway that ignores ping took that router's errors.
   A stalled rig did that once to `liars::a_queue_in_a_posts_subnet…`, which allows 30 s and usually needs 5.
 - The simulated attacks replay exactly, but some lie near their limits, so any change to the estimator's dice can tip one.

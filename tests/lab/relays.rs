@@ -33,7 +33,10 @@ fn counters_under(attack: &str, colluders: usize) -> Value {
     assert_all_delivered(&report);
     assert_eq!(report["extra"]["promises"]["broken"], serde_json::json!({}));
     let counters = report["extra"]["nodes_own_totals"]["protocol"].take();
-    assert!(counters["batches_relayed"].as_u64() > Some(40), "{counters}");
+    // A share, since a busy machine puts the 160 orders into fewer batches.
+    let [relayed, direct] =
+        ["batches_relayed", "batches_direct"].map(|name| counters[name].as_u64().unwrap());
+    assert!(4 * relayed > relayed + direct, "{counters}");
     counters
 }
 
