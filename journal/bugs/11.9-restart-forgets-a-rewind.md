@@ -19,7 +19,6 @@ epoch that it withdrew, while its log has told subscribers to drop it. The next 
 
 ## The fix
 
-The last batch of a chain that has gone back is now the one that it went back to, for the core at its start and for a subscription from now. If that batch is past retention, the node fetches the chain as a new disk would.
-It costs one read at such a start.
+The last batch of a chain that has gone back is now the one that it went back to, for the core at its start and for a subscription from now. [Bug 1.15](1.15-withdrawn-batches-are-still-read.md) has what that fix left out.
 
 `a_reader_finds_nothing_past_a_rewind_before_the_next_batch_comes` in `crates/store/src/tests/damage.rs` shows it.

@@ -58,7 +58,7 @@ impl OldOrders {
     /// Until the node `has_opened` its epoch, its chain may still be fetched or cut back.
     pub fn look_up(&mut self, now: Instant, has_opened: bool, id: OrderId, order: &[u8]) -> Finding {
         if !has_opened {
-            return if self.log.last(self.me).is_none() { Finding::Absent } else { Finding::Pending };
+            return if self.log.has_chain(self.me) { Finding::Pending } else { Finding::Absent };
         }
         let bytes = blake3::hash(order);
         match self.retries.get(&id) {

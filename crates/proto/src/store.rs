@@ -47,7 +47,7 @@ pub enum Record {
     /// that end after its `previous.end` drop out of `read`. If the chain does not reach
     /// `previous.end`, the batches between are past every peer's retention, and the chain starts afresh.
     Batch { batch: Batch, arrived: WallTime, arrival: Arrival },
-    /// If `rewind_to` is set, the publisher's next batch here follows that end.
+    /// If `rewind_to` is set, the batches past that end drop out of `read`, and the publisher's next one here follows it.
     Fork { fork: Box<Fork>, rewind_to: Option<Sequence> },
     /// It replaces the last word on its publisher. No subscriber is shown it.
     Word(Word),
@@ -71,6 +71,8 @@ pub struct Word {
     /// Peers say that the hole which this node is about to give up holds an opening with this jump.
     pub missed: Jump,
     pub refused: Refused,
+    /// Where the chain last went back to. That batch may be unreadable at the next start, or past retention.
+    pub rewound_to: Place,
     /// It has had proof that the publisher gave one number two meanings.
     pub bars: bool,
     /// The publisher has left, and its witnesses have agreed that its chain ends with the last batch in this log.
@@ -179,8 +181,13 @@ pub trait Store: Send {
         self.jumps(publisher).into_iter().rfind(|jump| jump.strands(position))
     }
 
-    /// The last batch of `publisher`'s chain.
+    /// The last batch of `publisher`'s chain. If the chain has gone back, that may be gone or unreadable.
     fn last(&self, publisher: NodeId) -> Option<Batch>;
+
+    /// Where `publisher`'s chain ends, even then.
+    fn head(&self, publisher: NodeId) -> Place {
+        self.last(publisher).map_or(Place::default(), |batch| batch.receipt().place())
+    }
 
     /// The `Signed` batches that no `Batch` of this node has reached yet, in order.
     /// They are kept past retention. Asked once, at the start.

@@ -8,6 +8,7 @@ use evencast_types::{Arrival, NodeId, Sequence};
 
 use crate::damage::{Wound, would_be_retired};
 use crate::entry::Entry;
+use crate::index::Chain;
 use crate::segment::Fault;
 use crate::shared::Shared;
 
@@ -34,6 +35,11 @@ impl Shared {
         self.state.lock().index.chains.get(&publisher).map_or(Sequence::ZERO, |chain| chain.floor)
     }
 
+    /// Until the chain's next batch comes, those past this end are still linked, but they have been withdrawn.
+    fn rewound_to(&self, publisher: NodeId) -> Sequence {
+        self.state.lock().index.chains.get(&publisher).and_then(Chain::rewound_to).unwrap_or(Sequence::MAX)
+    }
+
     /// Each batch visited follows the one before. A gap ends the visit; a visit that starts at the gap
     /// shows it, as a first batch whose `previous.end` is beyond `after`. Strays before a gap are left out.
     pub fn visit_chain(
@@ -46,7 +52,7 @@ impl Shared {
         let missed = self.state.lock().index.missed_jump(publisher, after + 1);
         let after = missed.map_or(after, |jump| jump.to - 1);
         loop {
-            let mut stretch = self.stretch(publisher, reached.unwrap_or(after))?;
+            let mut stretch = self.standing_stretch(publisher, reached.unwrap_or(after))?;
             let state = self.state.lock();
             stretch.retain(|entry| state.index.missed_jump(publisher, entry.header().end()).is_none());
             drop(state);
@@ -70,6 +76,7 @@ impl Shared {
         visit: Visit<'_>,
     ) -> Result<(), Unreadable> {
         let Some(head) = self.head(publisher) else { return Ok(()) };
+        let end = end.min(self.rewound_to(publisher));
         let sought = end.min(head.header().end()) - 1;
         let top = match self.at_hand(publisher, sought)?.into_iter().next() {
             Some(near) if near.header().previous.end <= sought => near,
@@ -103,6 +110,14 @@ impl Shared {
             })?;
         }
         Ok(())
+    }
+
+    /// As `stretch`, without the batches that the chain has gone back from.
+    pub fn standing_stretch(&self, publisher: NodeId, after: Sequence) -> Result<Vec<Entry>, Unreadable> {
+        let until = self.rewound_to(publisher);
+        let mut stretch = if after < until { self.stretch(publisher, after)? } else { Vec::new() };
+        stretch.retain(|entry| entry.header().end() <= until);
+        Ok(stretch)
     }
 
     /// The first few retained batches that end after `after`, in order.

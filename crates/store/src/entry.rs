@@ -1,7 +1,7 @@
 //! A record in its place in the log, and its frame on disk.
 
 use bytes::{Buf, BufMut, Bytes};
-use evencast_proto::batch::{Batch, Header, MAX_BATCH_BYTES};
+use evencast_proto::batch::{Batch, Header, MAX_BATCH_BYTES, Place};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Record, Refused, Word};
@@ -15,6 +15,8 @@ const BATCH_NOTE_BYTES: usize = 17;
 const WORD_BYTES: usize = 53;
 /// What a word that names a refused branch has besides.
 const REFUSED_BYTES: usize = 24;
+/// And one whose chain has gone back.
+const PLACE_BYTES: usize = 40;
 pub const MAX_FRAME_BYTES: usize = PREFIX_BYTES + BATCH_NOTE_BYTES + MAX_BATCH_BYTES;
 
 const SIGNED: u8 = 1;
@@ -84,8 +86,11 @@ impl Entry {
                 fork.encode(&mut proof);
                 size_of::<u64>() + proof.len()
             }
-            Record::Word(word) if word.refused == Refused::default() => WORD_BYTES,
-            Record::Word(_) => WORD_BYTES + REFUSED_BYTES,
+            Record::Word(word) => {
+                WORD_BYTES
+                    + REFUSED_BYTES * usize::from(word.refused != Refused::default())
+                    + PLACE_BYTES * usize::from(word.rewound_to != Place::default())
+            }
         };
         PREFIX_BYTES + body_bytes
     }
@@ -124,6 +129,7 @@ impl Entry {
                 settled,
                 missed,
                 refused,
+                rewound_to,
                 bars,
                 is_final,
                 keeps_past,
@@ -136,6 +142,10 @@ impl Entry {
                 out.put_slice(&[*bars, *is_final, *keeps_past].map(u8::from));
                 if *refused != Refused::default() {
                     [refused.after, refused.first, refused.end].iter().for_each(|it| out.put_u64_le(it.0));
+                }
+                if *rewound_to != Place::default() {
+                    out.put_u64_le(rewound_to.end.0);
+                    out.put_slice(&rewound_to.hash);
                 }
             }
         }
@@ -172,7 +182,7 @@ impl Entry {
                 let fork = Fork::decode(&mut frame).filter(|_| frame.is_empty())?;
                 Record::Fork { fork: Box::new(fork), rewind_to }
             }
-            WORD if [WORD_BYTES, WORD_BYTES + REFUSED_BYTES].contains(&frame.len()) => Record::Word(Word {
+            WORD if frame.len() >= WORD_BYTES => Record::Word(Word {
                 publisher: NodeId(frame.get_u16_le()),
                 promised: Sequence(frame.get_u64_le()),
                 acknowledged: Sequence(frame.get_u64_le()),
@@ -182,7 +192,8 @@ impl Entry {
                 bars: flag(frame.get_u8())?,
                 is_final: flag(frame.get_u8())?,
                 keeps_past: flag(frame.get_u8())?,
-                refused: refused(frame)?,
+                refused: refused(&mut frame)?,
+                rewound_to: place(frame)?,
             }),
             _ => return None,
         };
@@ -192,12 +203,20 @@ impl Entry {
 }
 
 /// The default is written as nothing, and in no other way, since a record's length follows from its content.
-fn refused(mut bytes: &[u8]) -> Option<Refused> {
-    if bytes.is_empty() {
+fn refused(bytes: &mut &[u8]) -> Option<Refused> {
+    if bytes.len() % PLACE_BYTES != REFUSED_BYTES {
         return Some(Refused::default());
     }
     let [after, first, end] = std::array::from_fn(|_| Sequence(bytes.get_u64_le()));
     Some(Refused { after, first, end }).filter(|it| *it != Refused::default())
+}
+
+fn place(mut bytes: &[u8]) -> Option<Place> {
+    if bytes.is_empty() {
+        return Some(Place::default());
+    }
+    let end = Sequence(bytes.try_get_u64_le().ok()?);
+    Some(Place { end, hash: bytes.try_into().ok()? }).filter(|it| *it != Place::default())
 }
 
 fn flag(byte: u8) -> Option<bool> {

@@ -30,8 +30,8 @@ pub struct Chain {
     pub bytes_since_waypoint: u32,
     /// Where the chain last started afresh. The log may hold batches from before that gap too.
     pub floor: Sequence,
-    /// The chain has gone back to here, and its next batch has yet to come.
-    pub rewound_to: Option<Sequence>,
+    /// The fork that has taken the chain back, while its next batch has yet to come.
+    pub rewind: Option<Box<Entry>>,
     /// The positions of the batches that peers gave back, or of their signed copies, by their ends.
     pub mends: BTreeMap<Sequence, u64>,
 }
@@ -47,7 +47,12 @@ impl Chain {
 
     /// The same, unless the chain has gone back and has had no batch since.
     pub fn standing_end(&self) -> Sequence {
-        self.rewound_to.unwrap_or(self.end())
+        self.rewound_to().unwrap_or(self.end())
+    }
+
+    pub fn rewound_to(&self) -> Option<Sequence> {
+        let Record::Fork { rewind_to, .. } = self.rewind.as_ref()?.record else { return None };
+        rewind_to
     }
 
     /// The first waypoint past `end`, or the one that is `skipped` farther on.
@@ -77,8 +82,18 @@ impl Chain {
         self.mends.retain(|_, at| *at >= position);
     }
 
+    /// A start that could not read an opening has kept the ways to the batches that it withdrew.
+    fn mend(&mut self, header: &Header, position: u64) {
+        if header.is_opening() {
+            let stands = |end| end <= header.previous.end || end >= header.end();
+            self.waypoints.retain(|waypoint| stands(waypoint.end));
+            self.mends.retain(|&end, _| stands(end));
+        }
+        self.mends.insert(header.end(), position);
+    }
+
     fn extend(&mut self, head: Entry, header: &Header, keeps_past: bool) {
-        self.rewound_to = None;
+        self.rewind = None;
         let before = Waypoint { end: self.end(), position: self.head.position };
         if before.end < header.previous.end {
             // No link leads back over a gap, or through damage.
@@ -141,16 +156,18 @@ impl Index {
         match &entry.record {
             Record::Signed(_) => self.unsent.push(entry),
             &Record::Fork { rewind_to, .. } => {
-                let chain = self.chains.get_mut(&entry.publisher());
-                chain.into_iter().for_each(|chain| chain.rewound_to = rewind_to.or(chain.rewound_to));
+                // Damage may have left the chain shorter than that.
+                if let Some(chain) = self.chains.get_mut(&entry.publisher())
+                    && rewind_to.is_some_and(|end| end < chain.standing_end())
+                {
+                    chain.rewind = Some(Box::new(entry.clone()));
+                }
                 self.forks.insert(entry.publisher(), entry);
             }
             Record::Word(word) => drop(self.words.insert(word.publisher, entry)),
             Record::Batch { batch, .. } if entry.is_mend => {
                 let chain = self.chains.get_mut(&batch.header().publisher);
-                chain
-                    .into_iter()
-                    .for_each(|chain| chain.mends.extend([(batch.header().end(), entry.position)]));
+                chain.into_iter().for_each(|chain| chain.mend(batch.header(), entry.position));
             }
             Record::Batch { batch, .. } => {
                 let header = *batch.header();
@@ -170,7 +187,7 @@ impl Index {
                     waypoints: VecDeque::new(),
                     bytes_since_waypoint: 0,
                     floor: Sequence::ZERO,
-                    rewound_to: None,
+                    rewind: None,
                     mends: BTreeMap::new(),
                 };
                 let word = self.words.get(&header.publisher).map(|word| &word.record);
@@ -226,12 +243,14 @@ impl Index {
     /// The records that outlive retention, in no order.
     pub fn kept(&self) -> impl Iterator<Item = &Entry> {
         let own_head = self.chains.get(&self.own.me).map(|chain| chain.head.position);
+        let rewinds = self.chains.values().filter_map(|chain| chain.rewind.as_deref());
         self.chains
             .values()
             .map(|chain| &chain.head)
             .chain(self.own.iter().filter(move |entry| Some(entry.position) != own_head))
             .chain(&self.unsent)
             .chain(self.forks.values())
+            .chain(rewinds.filter(|rewind| self.forks[&rewind.publisher()].position != rewind.position))
             .chain(self.words.values())
     }
 }

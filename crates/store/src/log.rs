@@ -18,6 +18,7 @@ use crate::ahead::{Ahead, Start, Way};
 use crate::directory::{Directory, OpenError};
 use crate::disk::{Disk, RealDisk};
 use crate::entry::Entry;
+use crate::index::Chain;
 use crate::reader::Reader;
 use crate::recover::{Recovered, recover};
 use crate::retention::Retention;
@@ -255,6 +256,18 @@ impl Store for Log {
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {
         self.reader.last(publisher)
+    }
+
+    fn head(&self, publisher: NodeId) -> Place {
+        let state = self.shared().state.lock();
+        let rewound_to = state.index.chains.get(&publisher).and_then(Chain::rewound_to);
+        if let Some(Record::Word(word)) = state.index.words.get(&publisher).map(|entry| &entry.record)
+            && rewound_to == Some(word.rewound_to.end)
+        {
+            return word.rewound_to;
+        }
+        drop(state);
+        self.last(publisher).map_or(Place::default(), |batch| batch.receipt().place())
     }
 
     fn unsent(&self) -> Vec<Batch> {

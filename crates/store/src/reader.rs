@@ -52,19 +52,20 @@ impl Reader {
 
     /// If the chain has gone back, it is the batch that it went back to, which may have to be read, or be gone.
     pub fn last(&self, publisher: NodeId) -> Option<Batch> {
-        let of = |chain: &Chain| (chain.last().clone(), chain.rewound_to);
+        let of = |chain: &Chain| (chain.last().clone(), chain.rewound_to());
         let (last, rewound_to) = self.shared.state.lock().index.chains.get(&publisher).map(of)?;
         let Some(end) = rewound_to else { return Some(last) };
         self.batch_after(publisher, end - 1).ok()?.filter(|batch| batch.header().end() == end)
     }
 
+    /// Whether the log has ever had a batch of `publisher`'s. It reads nothing.
+    pub fn has_chain(&self, publisher: NodeId) -> bool {
+        self.shared.state.lock().index.chains.contains_key(&publisher)
+    }
+
     /// The first retained batch of `publisher`'s chain that ends after `end`, even from before a gap. It may read the disk.
     pub fn batch_after(&self, publisher: NodeId, end: Sequence) -> Result<Option<Batch>, Unreadable> {
-        let rewound_to = self.shared.state.lock().index.chains.get(&publisher).and_then(|it| it.rewound_to);
-        if rewound_to.is_some_and(|head| end >= head) {
-            return Ok(None);
-        }
-        Ok(self.shared.stretch(publisher, end)?.first().and_then(Entry::batch).cloned())
+        Ok(self.shared.standing_stretch(publisher, end)?.first().and_then(Entry::batch).cloned())
     }
 
     /// Visits the retained batches of `publisher`'s chain that end by `end`, the latest first. It may read the disk.

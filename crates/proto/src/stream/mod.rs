@@ -131,8 +131,7 @@ impl<L: Store> Streams<L> {
     pub fn follow_roster<S: Suite>(&mut self, context: &Context, old: Option<&Roster>) {
         S::follow_roster(&context.roster);
         let restore = |id| {
-            let head =
-                self.store.last(NodeId(id as u16)).map_or(Place::default(), |batch| batch.receipt().place());
+            let head = self.store.head(NodeId(id as u16));
             Stream { head, named: head.end, ..Stream::default() }
         };
         self.streams.extend((self.streams.len()..context.peers.len()).map(restore));

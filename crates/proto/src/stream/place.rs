@@ -208,6 +208,7 @@ impl<L: Store> Streams<L> {
         let publisher = fork.publisher();
         // The log keeps only a publisher's last proof, and that of a bar must stay.
         let hides_bar = self.is_barred(publisher) && fork.kind() != ForkKind::Equivocated;
+        self.give_word(Word { rewound_to: head, ..self.word(publisher) });
         self.append(Record::Fork { fork: Box::new(fork), rewind_to: Some(head.end) });
         if hides_bar {
             self.append(Record::Fork { fork: Box::new(self.forks[&publisher].clone()), rewind_to: None });

@@ -76,6 +76,9 @@ impl Store for MemoryStore {
         if let Record::Word(word) = &record {
             self.keeps_past.insert(word.publisher, word.keeps_past);
         }
+        if let Record::Fork { fork, rewind_to: Some(end) } = &record {
+            self.chains.entry(fork.publisher()).or_default().retain(|it| it.header().end() <= *end);
+        }
         if let Record::Batch { batch, .. } = &record {
             let chain = self.chains.entry(batch.header().publisher).or_default();
             chain.truncate(chain.partition_point(|it| it.header().end() <= batch.header().previous.end));

@@ -101,7 +101,11 @@ proptest! {
                 prop_assert!(visit.windows(2).all(|pair| pair[0].receipt().place() == pair[1].header().previous));
                 reached = Some(visit.last().expect("the head is always readable").clone());
             }
-            prop_assert_eq!(batches_of(&replayed, publisher).pop(), log.last(publisher));
+            // The replay ends there too, but for batches that a fork in it then withdraws.
+            let standing = Script::of(&replayed).chain(publisher).last().cloned();
+            let end = log.reader().tail().0.into_iter().find(|it| it.0 == publisher).map(|it| it.1);
+            let is_rewound = batches_of(&replayed, publisher).pop() != standing;
+            prop_assert_eq!(standing.filter(|it| !is_rewound || Some(it.header().end()) == end), log.last(publisher));
         }
     }
 }

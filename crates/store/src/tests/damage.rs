@@ -24,14 +24,14 @@ fn written(dir: &Path) -> Script {
     script
 }
 
-fn flip(path: &Path, offset: u64) {
+pub fn flip(path: &Path, offset: u64) {
     let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ 1], offset).unwrap();
 }
 
 /// Reads of one segment give an error until the returned function is called.
-fn fail_reads(log: &Log, segment: usize) -> impl FnOnce() + use<> {
+pub fn fail_reads(log: &Log, segment: usize) -> impl FnOnce() + use<> {
     let shared = log.reader().shared;
     let mut state = shared.state.lock();
     let write_only = File::options().write(true).open(&state.segments[segment].path).unwrap();
@@ -47,7 +47,7 @@ fn assert_replays_all(log: &mut Log, script: &Script) {
     }
 }
 
-fn settle(log: &mut Log, peers: &Script) {
+pub fn settle(log: &mut Log, peers: &Script) {
     wait_until(|| {
         answer_holes(log, peers);
         log.is_whole()
@@ -259,7 +259,7 @@ fn a_replay_reads_little_before_it_lets_others_have_a_turn() {
 }
 
 /// Flips a bit in the frame of each of these records. They lie in the only segment, which the log has noted as durable.
-fn damage_records(dir: &Path, script: &Script, victims: &[usize]) {
+pub fn damage_records(dir: &Path, script: &Script, victims: &[usize]) {
     let size = |record: &Record| Entry::new(0, None, record.clone()).frame_bytes() as u64;
     for &victim in victims {
         flip(&segment_files(dir)[0], script.records[..victim].iter().map(size).sum::<u64>() + 20);
@@ -267,7 +267,7 @@ fn damage_records(dir: &Path, script: &Script, victims: &[usize]) {
 }
 
 /// Its `ages` covers all that it holds, so that no damage passes for a torn write.
-fn noted(dir: &Path, steps: &[Step]) -> Script {
+pub fn noted(dir: &Path, steps: &[Step]) -> Script {
     let (mut log, mut script) = (open(dir, AMPLE_BYTES), Script::default());
     steps.iter().for_each(|&step| script.play(&mut log, step));
     drop(log);

@@ -58,6 +58,7 @@ fn a_word_has_the_bytes_that_the_manual_gives() {
         settled: Sequence(6),
         missed: evencast_proto::jumps::Jump { from: Sequence(7), to: Sequence(8) },
         refused: Default::default(),
+        rewound_to: Default::default(),
         bars: true,
         is_final: false,
         keeps_past: true,
@@ -72,6 +73,11 @@ fn a_word_has_the_bytes_that_the_manual_gives() {
     let mut longer = Vec::new();
     Entry::new(0, None, Record::Word(Word { refused, ..word })).encode(Salt(0), &mut longer);
     assert_eq!(longer[8..], [&frame[8..], [9u64, 10, 11].map(u64::to_le_bytes).as_flattened()].concat());
+
+    let rewound_to = evencast_proto::batch::Place { end: Sequence(12), hash: [13; 32] };
+    let mut longest = Vec::new();
+    Entry::new(0, None, Record::Word(Word { refused, rewound_to, ..word })).encode(Salt(0), &mut longest);
+    assert_eq!(longest[8..], [&longer[8..], &12u64.to_le_bytes(), &[13; 32]].concat());
 }
 
 fn refusal(options: Options) -> String {

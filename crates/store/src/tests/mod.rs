@@ -7,6 +7,7 @@ mod format;
 mod model;
 mod readers;
 mod retention;
+mod rewinds;
 mod script;
 
 use std::fs;
@@ -84,8 +85,9 @@ fn answer_holes(log: &mut Log, peers: &script::Script) {
         match peers.chain(hole.publisher).iter().find(|batch| batch.receipt().place() == hole.last) {
             Some(batch) => log.mend(batch.clone(), WallTime::ZERO),
             None => {
-                let head = peers.chain(hole.publisher).last().map(|batch| batch.receipt().place());
-                log.give_up(hole, head.filter(|head| hole.after < head.end && head.end < hole.last.end));
+                let is_inside = |it: &&Batch| (hole.after + 1..hole.last.end).contains(&it.header().end());
+                let offer = peers.chain(hole.publisher).iter().rfind(is_inside);
+                log.give_up(hole, offer.map(|batch| batch.receipt().place()));
             }
         }
     }

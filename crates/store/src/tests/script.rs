@@ -59,8 +59,6 @@ pub struct Script {
     unsent: Vec<Batch>,
     forks: BTreeMap<NodeId, Fork>,
     words: BTreeMap<NodeId, Word>,
-    /// Where each chain has gone back to, until its next batch.
-    rewinds: BTreeMap<NodeId, Sequence>,
 }
 
 impl Script {
@@ -95,14 +93,16 @@ impl Script {
             self.words
         );
         for publisher in (0..PUBLISHERS).map(NodeId) {
-            let end = self.rewinds.get(&publisher).copied().unwrap_or(Sequence::MAX);
-            let last = self.chain(publisher).iter().rfind(|batch| batch.header().end() <= end);
-            assert_eq!(log.last(publisher).as_ref(), last);
+            assert_eq!(log.last(publisher).as_ref(), self.chain(publisher).last());
         }
     }
 
     pub fn assert_whole(&self, log: &Log) {
         self.assert_kept(log);
+        self.assert_chains(log);
+    }
+
+    pub fn assert_chains(&self, log: &Log) {
         for publisher in (0..PUBLISHERS).map(NodeId) {
             let whole = self.chain(publisher);
             assert_eq!(chain(log, publisher, Sequence::ZERO), whole);
@@ -155,6 +155,7 @@ impl Script {
                         end: Sequence(serial % 2),
                         ..Default::default()
                     },
+                    rewound_to: Place { end: Sequence(serial % 5), hash: [(serial % 5) as u8; 32] },
                     bars,
                     is_final,
                     keeps_past: false,
@@ -188,12 +189,12 @@ impl Script {
             Record::Signed(batch) => self.unsent.push(batch.clone()),
             Record::Fork { fork, rewind_to } => {
                 self.forks.insert(fork.publisher(), Fork::clone(fork));
-                self.rewinds.extend(rewind_to.map(|end| (fork.publisher(), end)));
+                let stands = |batch: &Batch| rewind_to.is_none_or(|end| batch.header().end() <= end);
+                self.chains.entry(fork.publisher()).or_default().retain(stands);
             }
             Record::Word(word) => drop(self.words.insert(word.publisher, *word)),
             Record::Batch { batch, .. } => {
                 let header = batch.header();
-                self.rewinds.remove(&header.publisher);
                 let chain = self.chains.entry(header.publisher).or_default();
                 chain.truncate(chain.partition_point(|old| old.header().end() <= header.previous.end));
                 if chain.last().is_some_and(|last| last.header().end() != header.previous.end) {
