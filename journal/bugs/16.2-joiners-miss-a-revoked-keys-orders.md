@@ -1,6 +1,6 @@
 # 16.2: Members that are admitted together never get the confirmed orders of a revoked key
 
-Found by the fourth core tester, a model. Its grade is Loss, and it is open. It is a way round the fix for 7.3, and 66cc63e has it too.
+Found by the fourth core tester, a model. Its grade is Loss, and it is fixed. It is a way round the fix for 7.3, and 66cc63e has it too.
 
 ## The promise
 
@@ -12,14 +12,30 @@ docs/guarantees.md asks that under a third of the witnesses have just joined. As
 In a venue of four with no signers, node 1 confirms an order and stops. Its key is revoked, and it does not start under the new one. Seven members are then admitted at once. They say `caught_up`, and their replays lack the order.
 They still lack it after node 1 is removed. The three founders then replace their disks in turn, and the order is on no node, with no `gap`. Without the revocation, all ten nodes keep it.
 
-`tests/open_bugs/core_finds/joiners-miss-a-revoked-keys-orders.py` shows it.
-
 ## The cause
 
-This is by reading. `elders_of` in crates/proto/src/confirm/jury.rs gives no elders for a publisher that is still a member, though its key has ended. So the three holders are short of the four of ten witnesses that `Inquiry` needs for a closing.
-After the removal, `fellows_of` goes by who was there when the member left, and not when its key ended, so the joiners count as elders too. A venue with signers takes the last of the key's ends, and should fare the same.
+Joiners asked the elders only about a member that had left, and not about one whose key had ended. So the three holders were short of the four of ten witnesses that `Inquiry` needs for a closing.
+After the removal, the elders were those who were there when the member left, and not when its key ended, so the joiners counted too. A venue with signers fared the same.
 
-## Why it is still open
+## The fix
 
-No fix was built. To ask the elders about any ended key, as about a leaver's, is not safe by itself. A walk takes any signature, so one false founder of three could then forge orders of a member that is still trading, however large the venue had become.
-A fix must also hold the closing to the ended key's signature, and to a chain that the new key has not yet built on. With no signers, the venue file would have to say who was there when the key ended.
+Each end of a key now has its own elders, in crates/proto/src/confirm/elders.rs. Signed rosters say who they are. With no signers, `venue revoke` and `venue rotate` write the key and the highest id in `departures`.
+
+To ask them as about a leaver would let one false founder of three forge orders of a member that still trades, however large the venue had become. So there are four guards:
+
+- The present witnesses are asked first, and the elders only if those name no closing.
+- The batch that the elders name must bear the signature of a key that had ended by then. The answer to an inquiry now carries that signature.
+- They are not asked if a third of the witnesses say that a listed key has built on the chain.
+- They are not asked if a later key signed the asker's own head.
+
+To forge an order thus takes the stolen key and a third of the venue as it was when the key ended, which is what it took then.
+
+A key that an editor or an earlier release revoked is in no file. [Bug 7.3](7.3-joiners-never-get-a-leavers-orders.md) says what a node does then.
+
+## Cost
+
+An answer to an inquiry is 66 bytes longer. In a venue that has doubled, an inquiry that finds nothing takes one more round for each set of elders.
+
+## Tests
+
+`crates/proto/tests/venue/elders.rs` has the case with and without signers, and a false founder with and without the key.

@@ -14,10 +14,17 @@ In a venue of four, node 1 confirms an order and stops. Seven members are added,
 `caught_up`, and their replays lack the order, with no `gap`. The three founders then replace their disks in turn, and the order is on no node. If member 1 is removed before the seven are added, all
 ten nodes keep it.
 
-`tests/open_bugs/operator_finds/leaver-removed-after-the-joiners-were-added.py` shows it, and with `SIGNED=1` it shows the same with signers.
-
 ## The cause
 
-`fellows_of` in crates/proto/src/confirm/jury.rs takes whoever was listed when the leaver left for one that holds its orders, though it may never have run. So `elders_of` finds that the elders
+The core took whoever was listed when the leaver left for one that holds its orders, though it may never have run. So `elders_of` finds that the elders
 are the whole venue, and gives none, and the three holders are short of the four that `Inquiry` needs. With no signers, `VenueEdit::remove` in crates/config/src/edit.rs writes the highest id in the file, even if
 no node has yet been given that file. By reading, joiners whose ids were chosen by hand below `last_id` go the same way.
+
+## The fix
+
+With signers, a node whose witnesses mostly never knew the publisher also asks the members of earlier rosters: the last with half as many members, the last with half of that, and so on. Their closing must bear the signature
+of a key that such a roster listed. To forge an order takes the stolen key, a third of some real roster, and a publisher that under a third of the witnesses know.
+
+With no signers, nothing says which of the listed members ran, and [no rule is safe](7.3-joiners-never-get-a-leavers-orders.md#with-no-entry). The joiners then do not say `caught_up`, and their logs name the publisher, until `last_id` is corrected.
+
+`crates/proto/tests/venue/elders.rs` shows both.

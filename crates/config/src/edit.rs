@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 
 use evencast_roster::{Founding, Signers};
-use evencast_types::{Anchor, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
+use evencast_types::{Anchor, Departure, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
 use ipnet::Ipv4Net;
 use toml_edit::{Array, ArrayOfTables, DocumentMut, InlineTable, Item, Table, Value};
 use unicode_normalization::UnicodeNormalization;
@@ -13,7 +13,7 @@ use crate::file::{self, FileError, Source};
 use crate::lock::{DirectoryLock, lock_directory_of};
 use crate::site::Site;
 use crate::venue::{marked_whole, parse_file, parse_venue};
-use crate::written::{WrittenMember, WrittenSigners, venue_text};
+use crate::written::{WrittenDeparture, WrittenMember, WrittenSigners, venue_text};
 
 /// One change to a venue file. Nothing is written unless the result is a valid file.
 pub struct VenueEdit {
@@ -88,6 +88,10 @@ impl VenueEdit {
         let id = u16::try_from(used.max().unwrap_or(0) + 1)
             .map(NodeId)
             .map_err(|_| FileError::new(&self.path, "the venue has used every id"))?;
+        // Those that an earlier release or an editor took out have left before this one joins, at least.
+        let mut unnoted = self.roster.retired_ids().to_vec();
+        unnoted.retain(|&id| !self.roster.departures().iter().any(|it| it.id == id && it.key.is_none()));
+        unnoted.into_iter().for_each(|id| self.note_departure(id, None));
         let member = Member { id, name: name.to_owned(), keys: vec![key], address, gateway };
         self.members().push(table_of(&WrittenMember::from(&member)));
         self.set_site(address, &site)?;
@@ -111,15 +115,18 @@ impl VenueEdit {
         self.members().retain(|table| !has_id(table, id));
         let retired = self.document.entry("retired_ids").or_insert(Array::new().into());
         retired.as_array_mut().expect("the file was valid").push(i64::from(id.0));
-        let last_id = self.roster.ids().last().copied().unwrap_or(id);
-        let departure = InlineTable::from_iter(
-            [("id", id), ("last_id", last_id)].map(|(key, it)| (key, i64::from(it.0))),
-        );
-        match self.document.entry("departures").or_insert(Array::new().into()) {
-            Item::ArrayOfTables(tables) => tables.push(departure.into_table()),
-            list => list.as_array_mut().expect("the file was valid").push(departure),
-        }
+        self.note_departure(id, None);
         self.save()
+    }
+
+    /// Notes who is here as the member, or this key of its, leaves.
+    fn note_departure(&mut self, id: NodeId, key: Option<PublicKey>) {
+        let last_id = self.roster.ids().last().copied().unwrap_or(id);
+        let departure = table_of(&WrittenDeparture::from(&Departure { id, last_id, key }));
+        match self.document.entry("departures").or_insert(Array::new().into()) {
+            Item::ArrayOfTables(tables) => tables.push(departure),
+            list => list.as_array_mut().expect("the file was valid").push(departure.into_inline_table()),
+        }
     }
 
     /// `former` joins the member's former keys.
@@ -135,6 +142,10 @@ impl VenueEdit {
                 let listed = table.entry("former_keys").or_insert(Array::new().into());
                 listed.as_array_mut().expect("the file was valid").push(former.to_string());
             }
+        }
+        let before = self.roster.member(id).map(|member| member.keys.clone()).unwrap_or_default();
+        for ended in before.into_iter().filter(|key| !keys.contains(key)) {
+            self.note_departure(id, Some(ended));
         }
         self.save()
     }

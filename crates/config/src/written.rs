@@ -39,7 +39,7 @@ fn text_of(roster: &Roster, signers: Option<WrittenSigners>) -> String {
         name: unplaced(roster.name().to_owned()),
         seed: unplaced(hex::encode(roster.seed())),
         retired_ids: roster.retired_ids().to_vec(),
-        departures: roster.departures().to_vec(),
+        departures: roster.departures().iter().map(WrittenDeparture::from).collect(),
         rules: WrittenRules {
             max_delay_ms: Some(unplaced(rules.max_delay.as_millis() as u32)),
             max_last_link_us: Some(unplaced(rules.max_last_link.as_micros() as u32)),
@@ -70,7 +70,7 @@ pub(crate) struct WrittenVenue {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     retired_ids: Vec<NodeId>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    departures: Vec<Departure>,
+    departures: Vec<WrittenDeparture>,
     #[serde(default)]
     rules: WrittenRules,
     pub signers: Option<Spanned<WrittenSigners>>,
@@ -82,6 +82,26 @@ pub(crate) struct WrittenVenue {
     pub amendment: Vec<Amendment>,
     #[serde(default, skip_serializing)]
     pub rotation: Vec<Rotation>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct WrittenDeparture {
+    id: NodeId,
+    last_id: NodeId,
+    key: Option<Key>,
+}
+
+impl From<&Departure> for WrittenDeparture {
+    fn from(&Departure { id, last_id, key }: &Departure) -> Self {
+        Self { id, last_id, key: key.map(Key::from) }
+    }
+}
+
+impl From<WrittenDeparture> for Departure {
+    fn from(WrittenDeparture { id, last_id, key }: WrittenDeparture) -> Self {
+        Self { id, last_id, key: key.map(PublicKey::from) }
+    }
 }
 
 #[derive(Clone, Deserialize, Serialize)]
@@ -207,7 +227,7 @@ impl WrittenVenue {
         Ok(roster
             .with_former_keys(former_keys)
             .with_retired_ids(self.retired_ids)
-            .with_departures(self.departures))
+            .with_departures(self.departures.into_iter().map(Departure::from).collect()))
     }
 
     fn check_members(&self, source: Source) -> Result<Vec<Member>, FileError> {

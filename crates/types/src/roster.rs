@@ -66,13 +66,14 @@ pub struct Replacement {
     pub keys: Vec<PublicKey>,
 }
 
-/// Who was there when a member left a venue with no signers, which keeps no other history.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+/// Who was there when a member or a key left a venue with no signers, which keeps no other history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Departure {
     pub id: NodeId,
     /// The highest id among the members then. Later members have higher ones.
     pub last_id: NodeId,
+    /// The key that ended, if the member stayed.
+    pub key: Option<PublicKey>,
 }
 
 /// In a venue of up to this many, the share that is listed says too little.

@@ -2,15 +2,17 @@
 //!
 //! A thief of that key could make such a proof up, so the bar rests on the word of a third of the member's witnesses.
 //! A node that lacks the bar takes it from so many. One that has it lifts it if so many cannot be found.
+//! Members that joined later cannot know, so two thirds of the [elders](super::elders) do as well.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Sequence};
+use evencast_types::{Instant, NodeId, PublicKey, Roster, Sequence};
 use rustc_hash::FxHashMap;
 
+use crate::confirm::elders::{Elders, elders_of, keys_of};
 use crate::confirm::jury::{believable, witnesses_of};
-use crate::context::Context;
+use crate::context::{Context, quorum};
 use crate::crypto::Suite;
 use crate::store::Store;
 use crate::stream::Streams;
@@ -40,36 +42,41 @@ impl Hearsay {
         fork: &Fork,
     ) -> Option<Fork> {
         let publisher = context.roster.member(fork.publisher())?.id;
-        let (witnesses, case) =
-            (witnesses_of(&context.roster, publisher), self.0.entry(publisher).or_default());
+        let (roster, case) = (&context.roster, self.0.entry(publisher).or_default());
+        let juries = juries_of(roster, publisher);
         case.proofs.retain(|(other, _)| *other != from);
         case.proofs.push((from, fork.clone()));
-        case.proofs.retain(|(other, _)| witnesses.binary_search(other).is_ok());
-        if case.proofs.len() < believable(witnesses.len()).max(1) {
-            if now >= case.next_question {
-                case.next_question = now + ASK_EVERY;
-                // A witness that bars the publisher sends its proof with any answer.
-                let question = Question { publisher, after: Sequence::MAX, until: Sequence::ZERO, keys: 0 };
-                context.send_to_all(witnesses, &Frame::Inquire { question });
-            }
-            return None;
-        }
+        case.proofs.retain(|(other, _)| juries.iter().any(|jury| jury.ids.contains(other)));
+        let holds = |fork: &Fork, keys: &[PublicKey]| {
+            fork.receipts().iter().all(|it| it.is_signed_by::<S>(roster.name(), keys.iter()))
+        };
         // One of them is honest. Its proof can be told from the others' if the roster still names the key.
-        let (roster, proofs) = (&context.roster, self.0.remove(&publisher)?.proofs);
-        let keys = || roster.key_spans(publisher).iter().map(|span| &span.key);
-        let holds =
-            |fork: &Fork| fork.receipts().iter().all(|it| it.is_signed_by::<S>(roster.name(), keys()));
-        Some(proofs.into_iter().map(|(_, fork)| fork).find(holds).unwrap_or_else(|| fork.clone()))
+        let proof_by = |Elders { ids, needed, keys }: &Elders| {
+            let proofs = || case.proofs.iter().filter(|(from, _)| ids.contains(from)).map(|(_, fork)| fork);
+            proofs().nth(needed - 1)?;
+            let named: Vec<_> = keys_of(roster, publisher).collect();
+            let proof = proofs().find(|it| holds(it, keys.as_ref().unwrap_or(&named)));
+            proof.or(keys.is_none().then_some(fork)).cloned()
+        };
+        let proof = juries.iter().find_map(proof_by);
+        if proof.is_some() {
+            self.0.remove(&publisher);
+        } else if now >= case.next_question {
+            case.next_question = now + ASK_EVERY;
+            // A witness that bars the publisher sends its proof with any answer.
+            let question = Question { publisher, after: Sequence::MAX, until: Sequence::ZERO, keys: 0 };
+            context.send_to_all(members_of(&juries), &Frame::Inquire { question });
+        }
+        proof
     }
 }
 
 /// One round of questions about a bar of this node's.
 #[derive(Default)]
 struct Check {
-    unanswered: Vec<NodeId>,
-    /// How many more must bar the member for the bar to stand, and how many more must not for it to be lifted.
-    short_of_standing: usize,
-    short_of_lifting: usize,
+    juries: Vec<Elders>,
+    /// Whether each that has answered bars the member.
+    answers: BTreeMap<NodeId, bool>,
     pause: Duration,
     due: Instant,
 }
@@ -92,18 +99,10 @@ impl BarChecks {
 
     pub fn handle_timeout(&mut self, now: Instant, context: &mut Context) {
         for (&publisher, check) in self.0.iter_mut().filter(|(_, check)| check.due <= now) {
-            let mut unanswered = witnesses_of(&context.roster, publisher);
-            let (all, needed) = (unanswered.len(), believable(unanswered.len()).max(1));
-            unanswered.retain(|&witness| witness != context.me);
+            let juries = juries_of(&context.roster, publisher);
             let pause = (2 * check.pause).clamp(ASK_EVERY, LONGEST_PAUSE);
-            context.send_to_all(unanswered.iter().copied(), &Frame::AskBar { publisher });
-            *check = Check {
-                short_of_standing: needed,
-                short_of_lifting: all + 1 - needed,
-                unanswered,
-                pause,
-                due: now + pause,
-            };
+            context.send_to_all(members_of(&juries), &Frame::AskBar { publisher });
+            *check = Check { juries, answers: BTreeMap::new(), pause, due: now + pause };
         }
     }
 
@@ -114,16 +113,31 @@ impl BarChecks {
         publisher: NodeId,
         bars: bool,
     ) {
-        let Some(check) = self.0.get_mut(&publisher) else { return };
-        let Some(seat) = check.unanswered.iter().position(|&witness| witness == from) else { return };
-        check.unanswered.swap_remove(seat);
-        let short = if bars { &mut check.short_of_standing } else { &mut check.short_of_lifting };
-        *short -= 1;
-        if *short == 0 {
+        let Some(Check { juries, answers, .. }) = self.0.get_mut(&publisher) else { return };
+        if !juries.iter().any(|jury| jury.ids.contains(&from)) {
+            return;
+        }
+        answers.entry(from).or_insert(bars);
+        let saying =
+            |jury: &Elders, bars| jury.ids.iter().filter(|id| answers.get(id) == Some(&bars)).count();
+        if juries.iter().any(|jury| saying(jury, true) >= jury.needed) {
             self.0.remove(&publisher);
-            if !bars {
-                streams.lift_bar(publisher);
-            }
+        } else if juries.iter().all(|jury| saying(jury, false) + jury.needed > jury.ids.len()) {
+            self.0.remove(&publisher);
+            streams.lift_bar(publisher);
         }
     }
+}
+
+/// Each of these can bar `publisher`: its witnesses, and the elders of its ended keys.
+fn juries_of(roster: &Roster, publisher: NodeId) -> Vec<Elders> {
+    let ids = witnesses_of(roster, publisher);
+    let present = Elders { needed: believable(ids.len()).max(1), ids, keys: None };
+    // Every honest member hears of a true bar, so more can be asked of the elders than for an order.
+    let elders = elders_of(roster, publisher).into_iter();
+    elders.map(|it| Elders { needed: quorum(it.ids.len()).max(it.needed), ..it }).chain([present]).collect()
+}
+
+fn members_of(juries: &[Elders]) -> BTreeSet<NodeId> {
+    juries.iter().flat_map(|jury| jury.ids.iter().copied()).collect()
 }

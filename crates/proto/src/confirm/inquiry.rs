@@ -1,24 +1,26 @@
 //! Asks a publisher's witnesses where its ended keys closed.
 //!
 //! An honest node holds only what was signed in good time. So a batch that a third of the witnesses name is
-//! genuine, and so is all before it. A confirmed order is on the disks of that many honest ones.
+//! genuine, and so is all before it. A confirmed order is on the disks of that many honest ones, or else of that many
+//! of the [elders](super::elders).
 //!
 //! The chain of a member that has left is final once two thirds of them hold nothing more. The node notes that in its
 //! log, and never asks again. A member that stays needs no such note, because two thirds agree to its next opening.
 
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Sequence};
+use evencast_types::{Instant, NodeId, PublicKey, Roster, Sequence};
 use rand::seq::IndexedRandom;
 
-use crate::confirm::jury::{believable, decisive, elders_of, witnesses_of};
+use crate::confirm::elders::{Elders, earlier_elders_of, elders_of, keys_of};
+use crate::confirm::jury::{MOST_WITNESSES, believable, decisive, witnesses_of};
 use crate::context::{Context, quorum};
 use crate::crypto::Suite;
 use crate::session::seal::first_word;
 use crate::store::{Store, Unreadable};
 use crate::stream::Streams;
 use crate::stream::embargo::embargo_for;
-use crate::wire::batch::Place;
+use crate::wire::batch::{Place, Receipt};
 use crate::wire::{Closing, Frame, Question};
 
 /// Longer than the farthest round trip.
@@ -30,35 +32,75 @@ pub(crate) struct Inquiry {
     publisher: NodeId,
     /// This node's head. Only a later place is of use.
     after: Sequence,
-    until: Sequence,
-    questions: u8,
-    unanswered: Vec<NodeId>,
-    needed: usize,
-    places: Vec<Place>,
-    /// How many more must say that the chain is final.
-    short_of_final: usize,
-    jury: Jury,
+    round: Round,
+    /// Who is asked next, the last first, if these name no closing.
+    juries: Vec<Jury>,
+    /// What the present witnesses found, once others are being asked.
+    finding: Option<Finding>,
     /// When to call [`Self::conclude`].
     pub due: Instant,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone)]
 enum Jury {
-    /// A leaver's fellow members, who are asked first where later ones are most of the venue.
-    Elders,
-    /// The chain cannot be final while enough elders to name a closing have not said that it is.
-    Present { may_be_final: bool },
+    Present,
     /// A barred member's chain has two versions, so it takes enough witnesses to rule the other out.
     OfBarred,
+    Elders(Elders),
+    /// The lowest ids, where the roster does not say who the elders are. They are not believed.
+    Earliest,
 }
 
+/// One question to one jury.
+struct Round {
+    jury: Jury,
+    until: Sequence,
+    questions: u8,
+    unanswered: Vec<NodeId>,
+    needed: usize,
+    answers: Vec<(NodeId, Closing)>,
+    /// How many more must say that the chain is final.
+    short_of_final: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Finding {
     Closed(Place),
     /// The witnesses stand behind nothing past the head.
     Unclosed,
     /// Nor will they ever.
     Final,
+    /// Most never knew the publisher. This member and others of the earliest hold more, but the roster does not say that
+    /// they were once all.
+    Unvouched(NodeId),
     Unanswered,
+}
+
+impl Round {
+    fn ask(context: &mut Context, jury: Jury, publisher: NodeId, after: Sequence, until: Sequence) -> Self {
+        let (mut unanswered, needed, short_of_final) = match &jury {
+            // The chain cannot be final while enough to name a closing have not said that it is.
+            Jury::Elders(Elders { ids, needed, .. }) => {
+                let others = ids.iter().filter(|&&elder| elder != context.me).count();
+                (ids.clone(), *needed, (others + 1).saturating_sub(*needed))
+            }
+            Jury::Earliest => (earliest(context, publisher).collect(), usize::MAX, usize::MAX),
+            Jury::Present | Jury::OfBarred => {
+                let witnesses = witnesses_of(&context.roster, publisher);
+                let (count, needed) =
+                    (witnesses.len(), if matches!(jury, Jury::OfBarred) { decisive } else { believable });
+                (witnesses, needed(count).max(1), quorum(count).max(1))
+            }
+        };
+        unanswered.retain(|&witness| witness != context.me);
+        let question = Question { publisher, after, until, keys: print_of_keys(context, publisher) };
+        context.send_to_all(unanswered.iter().copied(), &Frame::Inquire { question });
+        Self { jury, until, questions: 1, unanswered, needed, answers: Vec::new(), short_of_final }
+    }
+
+    fn count(&self, says: impl Fn(&Closing) -> bool) -> usize {
+        self.answers.iter().filter(|(_, answer)| says(answer)).count()
+    }
 }
 
 impl Inquiry {
@@ -68,101 +110,129 @@ impl Inquiry {
         streams: &Streams<L>,
         publisher: NodeId,
     ) -> Self {
-        let jury = if streams.is_barred(publisher) { Jury::OfBarred } else { Jury::Elders };
-        Self::ask(now, context, jury, publisher, streams.head(publisher).end, Sequence::MAX)
-    }
-
-    fn ask(
-        now: Instant,
-        context: &mut Context,
-        jury: Jury,
-        publisher: NodeId,
-        after: Sequence,
-        until: Sequence,
-    ) -> Self {
-        let elders = if jury == Jury::Elders { elders_of(&context.roster, publisher) } else { None };
-        let (jury, needed, short_of_final, mut unanswered) = if let Some((elders, needed)) = elders {
-            let others = elders.iter().filter(|&&elder| elder != context.me).count();
-            (jury, needed, (others + 1).saturating_sub(needed), elders)
-        } else {
-            let jury = if jury == Jury::Elders { Jury::Present { may_be_final: true } } else { jury };
-            let witnesses = witnesses_of(&context.roster, publisher);
-            let needed = if jury == Jury::OfBarred { decisive } else { believable };
-            (jury, needed(witnesses.len()).max(1), quorum(witnesses.len()).max(1), witnesses)
-        };
-        unanswered.retain(|&witness| witness != context.me);
-        let question = Question { publisher, after, until, keys: print_of_keys(context, publisher) };
-        context.send_to_all(unanswered.iter().copied(), &Frame::Inquire { question });
-        Self {
-            publisher,
-            after,
-            until,
-            questions: 1,
-            unanswered,
-            needed,
-            places: Vec::new(),
-            short_of_final,
-            jury,
-            due: now + PATIENCE,
-        }
+        let jury = if streams.is_barred(publisher) { Jury::OfBarred } else { Jury::Present };
+        let after = streams.head(publisher).end;
+        let round = Round::ask(context, jury, publisher, after, Sequence::MAX);
+        Self { publisher, after, round, juries: Vec::new(), finding: None, due: now + PATIENCE }
     }
 
     /// True if there is no more to wait for.
     pub fn handle_closing(&mut self, context: &Context, from: NodeId, closing: Closing) -> bool {
-        let Closing { until, place, roster: theirs, is_final, .. } = closing;
-        let seat = self.unanswered.iter().position(|&witness| witness == from);
-        let Some(seat) = seat.filter(|_| until == self.until && place.end <= until) else { return false };
-        self.unanswered.swap_remove(seat);
-        self.short_of_final = self.short_of_final.saturating_sub(is_final.into());
+        let (Closing { until, place, roster: theirs, is_final, .. }, round) = (closing, &mut self.round);
+        let seat = round.unanswered.iter().position(|&witness| witness == from);
+        let Some(seat) = seat.filter(|_| until == round.until && place.end <= until) else { return false };
+        round.unanswered.swap_remove(seat);
+        round.short_of_final = round.short_of_final.saturating_sub(is_final.into());
         // The batch may be a new holder's, and subscribers can be told so only once this node knows its key.
         if theirs <= newest_roster(context, self.publisher) {
-            self.places.push(place);
+            round.answers.push((from, closing));
         }
-        self.unanswered.is_empty() || self.is_agreed(place)
+        // What elders say may yet fail for its signature, and a false one must not end the wait for the true.
+        let is_checked = matches!(round.jury, Jury::Elders(Elders { keys: Some(_), .. }));
+        self.round.unanswered.is_empty() || (!is_checked && self.is_agreed(place))
     }
 
     fn is_agreed(&self, place: Place) -> bool {
-        place.end > self.after && self.places.iter().filter(|&&other| other == place).count() >= self.needed
+        place.end > self.after && self.round.count(|it| it.place == place) >= self.round.needed
     }
 
-    /// None if the witnesses have been asked again.
-    pub fn conclude(&mut self, now: Instant, context: &mut Context) -> Option<Finding> {
-        let finding = self.conclude_with_this_jury(now, context)?;
-        if self.jury != Jury::Elders || matches!(finding, Finding::Closed(_)) {
-            return Some(finding);
+    /// None if another question has been asked.
+    pub fn conclude<S: Suite, L: Store>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        streams: &Streams<L>,
+    ) -> Option<Finding> {
+        self.due = now + PATIENCE;
+        if matches!(self.round.jury, Jury::Present) && self.round.questions == 1 {
+            self.juries = self.other_juries::<S>(&context.roster, streams.head_receipt(self.publisher));
         }
-        let jury = Jury::Present { may_be_final: self.short_of_final == 0 };
-        *self = Self::ask(now, context, jury, self.publisher, self.after, Sequence::MAX);
+        let found = self.conclude_with_this_jury::<S>(context)?;
+        let finding = match (self.finding, found) {
+            (None, _) | (_, Finding::Closed(_) | Finding::Unvouched(_)) => found,
+            (Some(Finding::Final), Finding::Unclosed | Finding::Unanswered) => Finding::Unclosed,
+            (Some(finding), _) => finding,
+        };
+        let Some(jury) = self.juries.pop().filter(|_| !matches!(finding, Finding::Closed(_))) else {
+            return Some(finding);
+        };
+        self.finding = Some(finding);
+        self.round = Round::ask(context, jury, self.publisher, self.after, Sequence::MAX);
         None
     }
 
-    fn conclude_with_this_jury(&mut self, now: Instant, context: &mut Context) -> Option<Finding> {
-        self.places.sort_unstable_by_key(|place| std::cmp::Reverse(place.end));
-        if let Some(&closing) = self.places.iter().find(|&&place| self.is_agreed(place)) {
-            return Some(Finding::Closed(closing));
+    /// Whom to ask if the present witnesses, who have just answered, name no closing.
+    fn other_juries<S: Suite>(&self, roster: &Roster, head: Option<Receipt>) -> Vec<Jury> {
+        let (publisher, round) = (self.publisher, &self.round);
+        if round.count(|it| it.goes_on) >= round.needed {
+            return Vec::new();
         }
-        if self.short_of_final == 0
-            && self.jury == (Jury::Present { may_be_final: true })
-            && has_left(context, self.publisher)
-        {
+        let is_unknown =
+            round.count(|it| it.is_new) >= round.needed && round.count(|it| !it.is_new) < round.needed;
+        let mut elders = elders_of(roster, publisher);
+        if is_unknown {
+            elders.extend(earlier_elders_of(roster, publisher));
+        }
+        // An ended key signs nothing after a later one.
+        let is_past = |keys: &Vec<PublicKey>| {
+            let later: Vec<_> = keys_of(roster, publisher).filter(|key| !keys.contains(key)).collect();
+            head.is_some_and(|head| head.is_signed_by::<S>(roster.name(), later.iter()))
+        };
+        elders.retain(|it| !it.keys.as_ref().is_some_and(is_past));
+        let has_history =
+            roster.has_signers() && roster.key_spans(publisher).iter().any(|it| it.end.is_some());
+        let is_in_doubt = is_unknown && !has_history;
+        elders.into_iter().map(Jury::Elders).chain(is_in_doubt.then_some(Jury::Earliest)).rev().collect()
+    }
+
+    fn conclude_with_this_jury<S: Suite>(&mut self, context: &mut Context) -> Option<Finding> {
+        if matches!(self.round.jury, Jury::Earliest) {
+            return Some(self.earliest_holder(context).map_or(Finding::Unclosed, Finding::Unvouched));
+        }
+        self.round.answers.sort_unstable_by_key(|(_, answer)| std::cmp::Reverse(answer.place.end));
+        let Round { jury, answers, needed, questions, until, short_of_final, .. } = &self.round;
+        let is_signed = |Closing { place, signature, .. }: &Closing| match jury {
+            Jury::Elders(Elders { keys: Some(keys), .. }) => {
+                keys.iter().any(|key| S::verify(key, &place.digest(context.roster.name()), signature))
+            }
+            _ => true,
+        };
+        if let Some((_, closing)) = answers.iter().find(|(_, it)| self.is_agreed(it.place) && is_signed(it)) {
+            return Some(Finding::Closed(closing.place));
+        }
+        if *short_of_final == 0 && !matches!(jury, Jury::OfBarred) && has_left(context, self.publisher) {
             return Some(Finding::Final);
         }
-        let Some(reached) = self.places.get(self.needed - 1..).filter(|it| !it.is_empty()) else {
+        let Some(reached) = answers.get(needed - 1..).filter(|it| !it.is_empty()) else {
             return Some(Finding::Unanswered);
         };
         // Enough have come as far as each of these. The farthest is right unless chains have branched or witnesses lie.
-        let reached = &reached[..reached.partition_point(|place| place.end > self.after)];
-        let next = if self.questions == 1 { reached.first() } else { reached.choose(&mut context.rng) };
-        let Some(next) = next.filter(|_| self.questions < MOST_QUESTIONS) else {
+        let reached = &reached[..reached.partition_point(|(_, it)| it.place.end > self.after)];
+        let next = if *questions == 1 { reached.first() } else { reached.choose(&mut context.rng) };
+        let Some((_, next)) = next.filter(|_| *questions < MOST_QUESTIONS) else {
             return Some(Finding::Unclosed);
         };
-        let until = next.end.min(self.until - 1);
-        *self = Self {
-            questions: self.questions + 1,
-            ..Self::ask(now, context, self.jury, self.publisher, self.after, until)
+        let until = next.place.end.min(*until - 1);
+        self.round = Round {
+            questions: questions + 1,
+            ..Round::ask(context, jury.clone(), self.publisher, self.after, until)
         };
         None
     }
+
+    /// Ids rise as members join, so the elders are some run of the lowest that reaches the publisher's own.
+    fn earliest_holder(&self, context: &Context) -> Option<NodeId> {
+        let holds = |id| self.round.answers.iter().any(|(from, it)| *from == id && it.place.end > self.after);
+        let ids: Vec<_> = earliest(context, self.publisher).collect();
+        let shortest = ids.partition_point(|&id| id < self.publisher).max(1);
+        let holders: Vec<_> = ids.iter().copied().filter(|&id| holds(id)).collect();
+        let is_held = |run: usize| holders.partition_point(|&id| id <= ids[run - 1]) >= quorum(run);
+        holders.first().copied().filter(|_| (shortest..=ids.len()).any(is_held))
+    }
+}
+
+fn earliest(context: &Context, publisher: NodeId) -> impl Iterator<Item = NodeId> {
+    context.roster.ids().iter().copied().filter(move |&id| id != publisher).take(MOST_WITNESSES)
 }
 
 /// The number of the last signed roster that this node knows of. It is zero in a venue with no signers.
@@ -190,15 +260,24 @@ pub(crate) fn answer<S: Suite, L: Store>(
     is_level: bool,
 ) -> Result<Closing, Unreadable> {
     let released = streams.released(now, publisher, embargo_for(context.rtt(to)));
+    // If one of the two lacks the newest roster, or the member is barred, the asker may be able to trust no signature.
+    let has_same_keys = keys == print_of_keys(context, publisher) && !streams.is_barred(publisher);
     let end = if after >= released {
         Sequence::ZERO
-    } else if keys == print_of_keys(context, publisher) && !streams.is_barred(publisher) {
+    } else if has_same_keys {
         streams.closing::<S>(&context.roster, publisher, after)?
     } else {
-        // One of the two lacks the newest roster, or the member is barred. So the asker may be able to trust no signature.
         released
     };
-    let place = streams.place_by(publisher, end.min(until).min(released))?;
-    let is_final = is_level && has_left(context, publisher) && streams.head(publisher).end <= after;
-    Ok(Closing { publisher, until, place, roster: newest_roster(context, publisher), is_final })
+    let receipt = streams.receipt_by(publisher, end.min(until).min(released))?;
+    Ok(Closing {
+        publisher,
+        until,
+        place: receipt.map(|it| it.place()).unwrap_or_default(),
+        signature: receipt.map_or([0; 64], |it| it.signature),
+        roster: newest_roster(context, publisher),
+        is_final: is_level && has_left(context, publisher) && streams.head(publisher).end <= after,
+        goes_on: after.max(end) < released,
+        is_new: released.max(streams.word(publisher).promised) == Sequence::ZERO,
+    })
 }

@@ -6,6 +6,7 @@ pub(crate) mod attest;
 pub(crate) mod bars;
 pub(crate) mod contest;
 pub(crate) mod dispute;
+pub(crate) mod elders;
 pub(crate) mod inquiry;
 pub(crate) mod jury;
 pub(crate) mod review;

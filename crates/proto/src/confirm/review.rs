@@ -252,6 +252,7 @@ pub(crate) fn answer<L: Store>(
 ) -> Result<Canvassed, Unreadable> {
     let released = streams.released(now, publisher, embargo_for(context.rtt(to)));
     let Word { acknowledged, promised, .. } = streams.word(publisher);
-    let place = streams.place_by(publisher, until.min(released).min(acknowledged))?;
+    let receipt = streams.receipt_by(publisher, until.min(released).min(acknowledged))?;
+    let place = receipt.map(|it| it.place()).unwrap_or_default();
     Ok(Canvassed { publisher, place, is_new: acknowledged.max(promised) == Sequence::ZERO })
 }

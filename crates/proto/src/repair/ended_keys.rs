@@ -3,13 +3,15 @@
 //! The witnesses are asked for the closing. If they know of none, it may be that the key ended with orders that only
 //! their publisher had. Its next batch under the new key then names the closing.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::admission::cost;
 use crate::confirm::inquiry::{Finding, Inquiry};
 use crate::context::Context;
+use crate::crypto::Suite;
 use crate::repair::want::Want;
 use crate::store::Store;
 use crate::stream::Streams;
@@ -29,17 +31,35 @@ pub(super) struct EndedKeys {
     pub trusted_at: Instant,
 }
 
+/// The chains of which this node may lack orders that it has no way to prove, each with its head then, and a holder.
+#[derive(Default)]
+pub(crate) struct Unvouched(BTreeMap<NodeId, (Sequence, NodeId)>);
+
+impl Unvouched {
+    pub fn publishers(&self) -> impl Iterator<Item = NodeId> {
+        self.0.keys().copied()
+    }
+
+    /// A publisher that runs proves its own past.
+    pub fn review<L: Store>(&mut self, context: &Context, streams: &Streams<L>) {
+        self.0.retain(|&id, (head, holder)| {
+            streams.head(id).end == *head && !context.is_up(id) && context.roster.member(*holder).is_some()
+        });
+    }
+}
+
 impl Want {
     /// Acts on the witnesses' answers. Returns when more are due, if they have been asked again.
-    pub fn conclude_inquiry<L: Store>(
+    pub fn conclude_inquiry<S: Suite, L: Store>(
         &mut self,
         now: Instant,
         context: &mut Context,
         streams: &mut Streams<L>,
         publisher: NodeId,
+        unvouched: &mut Unvouched,
     ) -> Option<Instant> {
         let inquiry = self.ended_keys.inquiry.as_mut()?;
-        let Some(finding) = inquiry.conclude(now, context) else { return Some(inquiry.due) };
+        let Some(finding) = inquiry.conclude::<S, L>(now, context, streams) else { return Some(inquiry.due) };
         (self.ended_keys.inquiry, self.ended_keys.trusted_at) = (None, now);
         let source = self.ended_keys.suspects.first().copied();
         match finding {
@@ -55,6 +75,10 @@ impl Want {
             Finding::Final => {
                 streams.make_final(publisher);
                 return None;
+            }
+            Finding::Unvouched(holder) => {
+                unvouched.0.insert(publisher, (streams.head(publisher).end, holder));
+                streams.forget_walk(publisher);
             }
             Finding::Unclosed => {
                 streams.forget_walk(publisher);

@@ -38,6 +38,7 @@ use crate::wire::{Closing, Fetched, Head, Jump};
 
 pub(crate) use claims::Grounds;
 use claims::Trust;
+use ended_keys::Unvouched;
 use lag::Lag;
 use mend::Mender;
 pub(crate) use serve::{Server, Way};
@@ -60,6 +61,7 @@ pub(crate) struct Repair {
     trust: Trust,
     lag: Lag,
     pub mender: Mender,
+    pub unvouched: Unvouched,
 }
 
 impl Repair {
@@ -218,7 +220,8 @@ impl Repair {
                 continue;
             }
             self.in_flight_bytes -= std::mem::take(&mut want.in_flight_bytes);
-            let inquiry = want.conclude_inquiry(now.mono, context, streams, publisher);
+            let inquiry =
+                want.conclude_inquiry::<S, L>(now.mono, context, streams, publisher, &mut self.unvouched);
             match inquiry.or_else(|| self.advance::<S, L>(now, context, streams, neighbours, publisher)) {
                 Some(due) => self.wake(due, publisher),
                 None => {
@@ -227,6 +230,7 @@ impl Repair {
                 }
             }
         }
+        self.unvouched.review(context, streams);
         self.mender.handle_timeout(now.mono, context, &mut streams.store);
         if self.lag.due <= now.mono {
             let wanted = self.wants.iter().map(|(&publisher, want)| (publisher, want.since));

@@ -12,7 +12,7 @@ use super::{Checked, Streams};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::{Store, Unreadable};
-use crate::wire::batch::{Batch, Header, Place};
+use crate::wire::batch::{Batch, Header, Place, Receipt};
 
 const MILESTONE_EVERY_BYTES: usize = 2 << 20;
 /// The most batches that are proven in one go, so that a filled hole does not hold up other publishers.
@@ -82,14 +82,14 @@ impl<L: Store> Streams<L> {
         Ok(low)
     }
 
-    /// The place after the last retained batch that ends by `end`, or the default place.
-    pub fn place_by(&self, publisher: NodeId, end: Sequence) -> Result<Place, Unreadable> {
-        let mut place = Place::default();
+    /// Of the last retained batch that ends by `end`.
+    pub fn receipt_by(&self, publisher: NodeId, end: Sequence) -> Result<Option<Receipt>, Unreadable> {
+        let mut receipt = None;
         self.store.read_back(publisher, end, &mut |batch| {
-            place = batch.receipt().place();
+            receipt = Some(batch.receipt());
             ControlFlow::Break(())
         })?;
-        Ok(place)
+        Ok(receipt)
     }
 
     /// `closing` is known to be in the chain. False if the walk is from there already.

@@ -19,6 +19,13 @@ pub struct Place {
     pub hash: Hash,
 }
 
+impl Place {
+    /// What the signature of the batch that ends here covers. It names the venue, so that a batch means nothing in another.
+    pub fn digest(&self, venue: &str) -> Hash {
+        blake3::keyed_hash(&self.hash, venue.as_bytes()).into()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub publisher: NodeId,
@@ -96,9 +103,9 @@ impl Receipt {
         Place { end: self.header.end(), hash: self.hash() }
     }
 
-    /// What the signature covers. It names the venue, so that a batch means nothing in another.
+    /// What the signature covers.
     pub fn digest(&self, venue: &str) -> Hash {
-        blake3::keyed_hash(&self.hash(), venue.as_bytes()).into()
+        self.place().digest(venue)
     }
 
     pub fn is_signed<S: Suite>(&self, roster: &Roster) -> bool {

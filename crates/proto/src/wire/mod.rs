@@ -9,7 +9,7 @@ use bytes::{Buf, BufMut, Bytes};
 use evencast_types::{NodeId, Sequence};
 
 use crate::admission::ration::Ration;
-use crate::crypto::TAG_BYTES;
+use crate::crypto::{Signature, TAG_BYTES};
 use crate::wire::batch::{MAX_BATCH_BYTES, Place, Receipt, take};
 use crate::wire::fork::Fork;
 use crate::wire::hello::{HELLO_KIND, Hello};
@@ -162,6 +162,15 @@ impl<'a, T: Field<'a>> Field<'a> for Vec<T> {
             items.push(T::get(bytes)?);
         }
         Some(items)
+    }
+}
+
+impl Field<'_> for Signature {
+    fn put(&self, out: &mut Vec<u8>) {
+        out.put_slice(self);
+    }
+    fn get(bytes: &mut &[u8]) -> Option<Self> {
+        take(bytes)
     }
 }
 
@@ -434,10 +443,15 @@ record! {
         until: Sequence,
         /// The default place if it has no such batch.
         place: Place,
+        signature: Signature,
         /// The number of its roster.
         roster: u32,
         /// The publisher has left, and the witness holds nothing after the asker's head and will take no more by signature.
         is_final: bool,
+        /// Past the asker's head, a listed key has built on the chain.
+        goes_on: bool,
+        /// The witness holds none of the chain, and has never given the publisher a promise.
+        is_new: bool,
     }
 }
 

@@ -147,7 +147,7 @@ fn joiners_get_a_leavers_orders_in_a_venue_with_no_signers() {
         roster((0..4).map(member).collect(), Rules::default()),
         |_, members| {
             let present = Roster::clone(&roster((1..members).map(member).collect(), Rules::default()));
-            let departures = vec![Departure { id: id(0), last_id: id(3) }];
+            let departures = vec![Departure { id: id(0), last_id: id(3), key: None }];
             Arc::new(present.with_retired_ids(vec![id(0)]).with_departures(departures))
         },
     );

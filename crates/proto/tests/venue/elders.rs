@@ -1,0 +1,189 @@
+//! A key of node 0 ends in a venue of four, and seven members then start at once.
+
+use std::sync::Arc;
+
+use evencast_proto::batch::Batch;
+use evencast_proto::wire::{Closing, Frame, Piece};
+use evencast_proto::{Conduct, Output, Production, Record};
+use evencast_types::{Arrival, Departure, Ending, KeyEnd, KeySpan, Now, Roster, Rules, Sequence};
+
+use crate::closings::{barring, tell_of, two_versions};
+use crate::faults::replace_disk;
+use crate::keys::NEW_KEY;
+use crate::net::{Net, id, key, member, ms, roster};
+use crate::withdrawals::{batch, head};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Revoke,
+    Admit,
+    Remove,
+}
+use Step::{Admit, Remove, Revoke};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Keeper {
+    Signers,
+    Commands,
+    Hand,
+}
+
+fn after(steps: &[Step], keeper: Keeper) -> Arc<Roster> {
+    let (mut members, mut departures): (Vec<_>, _) = ((0..4).map(member).collect(), Vec::new());
+    let mut spans: Vec<_> = (0..4).map(|node| KeySpan::open(id(node), key(node).public(), 0)).collect();
+    for (&step, number) in steps.iter().zip(1..) {
+        if step == Admit {
+            members.extend((4..11).map(member));
+            spans.extend((4..11).map(|node| KeySpan::open(id(node), key(node).public(), number)));
+            continue;
+        }
+        let cause = if step == Revoke { Ending::Replaced } else { Ending::Removed };
+        spans.iter_mut().rfind(|it| it.member == id(0)).unwrap().end = Some(KeyEnd { roster: number, cause });
+        let ended = (step == Revoke).then_some(members[0].keys[0]);
+        departures.push(Departure { id: id(0), last_id: members.last().unwrap().id, key: ended });
+        if step == Revoke {
+            members[0].keys = vec![key(NEW_KEY).public()];
+            spans.push(KeySpan::open(id(0), key(NEW_KEY).public(), number));
+        } else {
+            members.remove(0);
+        }
+    }
+    let plain = Roster::clone(&roster(members, Rules::default()))
+        .with_retired_ids(Vec::from_iter(steps.contains(&Remove).then_some(id(0))));
+    Arc::new(match keeper {
+        Keeper::Signers => plain.with_history(steps.len() as u32, spans),
+        Keeper::Commands => plain.with_departures(departures),
+        Keeper::Hand => plain,
+    })
+}
+
+fn founded(keeper: Keeper) -> (Net, Vec<(Sequence, u128)>) {
+    let mut net = Net::new(11, 6);
+    net.roster = after(&[], keeper);
+    (0..4).for_each(|node| net.start(node));
+    net.wait_until_open();
+    let orders = net.publish(0, 3, 10, ms(500));
+    (net, orders)
+}
+
+/// The joiners start only after the last step.
+fn grow(net: &mut Net, steps: &[Step], keeper: Keeper) {
+    net.kill(0);
+    for made in 1..=steps.len() {
+        net.set_roster(after(&steps[..made], keeper));
+        net.run(ms(4000));
+    }
+    (4..11).for_each(|node| net.start(node));
+    net.run(ms(10_000));
+}
+
+fn are_caught_up(net: &mut Net) -> Vec<bool> {
+    (4..11).map(|node| net.core(node).health().caught_up).collect()
+}
+
+#[test]
+fn joiners_get_the_orders_of_a_revoked_key_whose_member_never_starts_again() {
+    for keeper in [Keeper::Signers, Keeper::Commands] {
+        for steps in [&[Revoke, Admit][..], &[Revoke, Admit, Remove], &[Revoke, Remove, Admit]] {
+            let (mut net, orders) = founded(keeper);
+            grow(&mut net, steps, keeper);
+            net.assert_everyone_has(0, &orders);
+            assert_eq!(are_caught_up(&mut net), [true; 7], "{steps:?} by {keeper:?}");
+        }
+    }
+}
+
+#[test]
+fn joiners_that_were_signed_in_before_the_key_ended_get_its_orders() {
+    for steps in [[Admit, Revoke], [Admit, Remove]] {
+        let (mut net, orders) = founded(Keeper::Signers);
+        grow(&mut net, &steps, Keeper::Signers);
+        net.assert_everyone_has(0, &orders);
+    }
+}
+
+#[test]
+fn joiners_are_not_caught_up_until_the_venue_file_says_who_was_there() {
+    for end in [Revoke, Remove] {
+        for (steps, keeper) in [([end, Admit], Keeper::Hand), ([Admit, end], Keeper::Commands)] {
+            let (mut net, orders) = founded(keeper);
+            grow(&mut net, &steps, keeper);
+            replace_disk(&mut net, 1);
+            net.run(ms(10_000));
+            assert_eq!(are_caught_up(&mut net), [false; 7], "{steps:?} by {keeper:?}");
+            assert!(net.core(1).unvouched().eq([id(0)]) && net.handed_over(1, 0).is_empty());
+            net.set_roster(after(&[end, Admit], Keeper::Commands));
+            net.run(ms(10_000));
+            net.assert_everyone_has(0, &orders);
+            assert_eq!(are_caught_up(&mut net), [true; 7]);
+        }
+    }
+}
+
+/// Names this batch as the closing, and gives it in answer to every fetch.
+struct Forger(Batch);
+
+impl Conduct<Production> for Forger {
+    fn filter(&mut self, _: Now, mut output: Output<Production>, out: &mut Vec<Output<Production>>) {
+        if let Output::Frames { frames, .. } = &mut output {
+            let receipt = self.0.receipt();
+            match Frame::decode(&mut &frames[..]) {
+                Some(Frame::Repair { .. }) => {
+                    *frames = Frame::Repair { piece: Piece::cut(&self.0).next().unwrap() }.to_bytes();
+                }
+                Some(Frame::Closing { closing }) => {
+                    let (place, signature) = (receipt.place(), receipt.signature);
+                    *frames = Frame::Closing { closing: Closing { place, signature, ..closing } }.to_bytes();
+                }
+                _ => {}
+            }
+        }
+        out.push(output);
+    }
+}
+
+fn forge(net: &mut Net, forged: Batch) {
+    let record =
+        Record::Batch { batch: forged.clone(), arrived: net.clock(1).wall, arrival: Arrival::Repaired };
+    let disk = [&net.core(1).store().records[..], &[record]].concat();
+    net.kill(1);
+    net.nodes[1].disk = disk;
+    net.start(1);
+    net.core(1).set_conduct(Box::new(Forger(forged)));
+}
+
+#[test]
+fn a_false_founder_adds_nothing_without_the_ended_key_or_after_the_new_one() {
+    for has_the_key in [false, true] {
+        let (mut net, mut orders) = founded(Keeper::Signers);
+        grow(&mut net, &[Revoke, Admit], Keeper::Signers);
+        if has_the_key {
+            net.nodes[0].secret = key(NEW_KEY);
+            net.start(0);
+            net.wait_until_open();
+            orders.extend(net.publish(0, 1, 10, ms(500)));
+        }
+        let previous = head(&mut net, 1);
+        let forged = batch(&net, previous, previous.end, b"forged");
+        forge(&mut net, if has_the_key { forged } else { forged.with_signature(&[7; 64]) });
+        replace_disk(&mut net, 5);
+        net.run(ms(20_000));
+        net.kill(1);
+        net.assert_everyone_has(0, &orders);
+    }
+}
+
+#[test]
+fn joiners_take_a_true_bar_and_do_not_lift_it() {
+    for keeper in [Keeper::Signers, Keeper::Commands] {
+        let (mut net, _) = founded(keeper);
+        let versions = two_versions(&net);
+        tell_of(&mut net, &versions, 1, 2);
+        net.run(ms(4000));
+        grow(&mut net, &[Revoke, Admit], keeper);
+        net.nodes[0].secret = key(NEW_KEY);
+        net.start(0);
+        net.run(ms(10_000));
+        assert_eq!(barring(&mut net), 11, "{keeper:?}");
+    }
+}
