@@ -14,9 +14,18 @@ A retry 75 s after the restart is confirmed under a new number, and subscribers 
 
 The libraries meet the first half by themselves. A Python publisher had 6,000 orders published whose answers were lost, and its node restarted five minutes ahead. None of them was told `confirmed` in 60 s.
 
-`tests/open_bugs/client_finds/fast-clock-at-a-start-forgets-ids.py` shows it.
-
 ## The cause
 
 `Past::remember` in crates/proto/src/publish/past.rs takes an id's age from the wall clock and the batch's instant. `OrderIds::insert` then ends its 90 s at once, and drops it 70 s after the start.
 The log's own ages, by `Store::aged`, do not rest on the wall clock. An id that a library chose is not searched for in the log.
+
+## The fix
+
+A node now forgets no id for 160 s after its start, whatever its clock says of the id's age. So no retry is published twice. And an id that a library chose is never `old_id`, since no library makes one twice.
+
+It costs memory once after each start: a busy node holds up to 320 s of ids in place of 160 s.
+
+A repeat under a trader's own id that does not say it is a retry can still be refused as `old_id` by such a node. That is safe, and `retry_of` then gets the first number. A node that was down for two minutes with
+a right clock reads the same log and the same time, and there [3.3](3.3-confirmed-but-never-published.md) calls for the refusal.
+
+`a_start_with_a_fast_clock_forgets_no_id_early` in crates/proto shows it. The tester's script passed.

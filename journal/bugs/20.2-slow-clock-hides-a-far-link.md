@@ -12,9 +12,17 @@ A trader's link takes 10 ms each way, and its clock is 10 ms behind the node's. 
 
 In a second case the link slows to 50 ms without breaking, and the trader's clock is then set back by a second. Both call 36 of 40 orders `on_time`, at over 50 ms old. With the right clock, every order is `late` in both cases.
 
-`tests/open_bugs/client_finds/slow-clock-hides-a-far-link.py` shows it.
-
 ## The cause
 
 `NodeClock::way_ns` in crates/client/src/node_clock.rs and `_way_ns` in clients/python/src/evencast/_node_clock.py cap half the round trip by the size of the lead. A clock that is behind cancels the way in the lead, so the cap is zero.
 In the second case, `handle_event` takes a lower lead from a heartbeat that came by the slow link, while `handle_time` lets the round trip only fall until a reconnection. By the code, a clock that drifts back does the same, more slowly.
+
+## The fix
+
+Half the round trip now always counts. The cap was there for a slow greeting on one host, which looks exactly like this bug until the node is asked again, so the libraries ask again.
+They also time the round trip afresh whenever the lead has fallen by over 1 ms since it was last timed.
+
+After a slow answer, orders can be called `late` until a quicker one comes, which takes up to half a second. A clock that is set back is noticed only at the next heartbeat.
+
+The tests of both libraries that said that a slow greeting does not count asserted the cause of this bug, and now ask for a quicker answer first.
+`a_link_that_has_slowed_stays_late_after_the_clock_is_set_back` shows the second case. The tester's script passed in both forms.

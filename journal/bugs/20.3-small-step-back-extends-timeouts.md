@@ -11,10 +11,17 @@ docs/client-api.md says that a node "takes no order after its timeout, however l
 A node's clock is set back by 0.4 s, under a connected Python publisher. Seconds later the node is paused, and it reads an order 0.2 s after the order's timeout of 0.1 s. It published five such orders of five.
 After a step of 2 s it published none.
 
-`tests/open_bugs/client_finds/small-step-back-extends-timeouts.py` shows it.
-
 ## The cause
 
 `Deadlines::after_heartbeat` in crates/client/src/publisher/deadlines.rs, and `Ledger.handle` in clients/python/src/evencast/_ledger.py, notice a step only if a heartbeat shows an earlier time than the one before, which is 0.5 s older.
 Any smaller step passes for a heartbeat that was held up, and the reckoning then stays ahead, less 1 ms a second. By the code, the same holds for the whole of a correction that a node on another host slews faster than that, as chrony does.
 An order that is already on its way at a step of any size also keeps its deadline, since the node compares it with its wall clock.
+
+## The fix
+
+The libraries reckon by the last two heartbeats alone, where they took the best of all. So a step or a slew of any size is followed within a second. For the orders of that second, and those already on their way,
+the node compares its wall clock with its monotonic one before it reads. If the first has gone back by over 1 ms, it closes each connection that has sent terms, and the libraries send their orders again with new deadlines.
+
+So a step back costs each publisher a reconnection. After a pause of the trader, its deadlines can be up to half a second early until the next heartbeat, and an order that is refused for that is sent again.
+
+`a_clock_that_is_set_back_a_little_is_followed_after_two_heartbeats` in both libraries, and the test in crates/api/src/steps.rs, show it. The tester's script passed.

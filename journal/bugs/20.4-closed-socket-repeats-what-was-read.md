@@ -10,9 +10,16 @@ The promise Once says that no subscriber is shown an order twice. docs/client-ap
 
 A program reads all 50 lines from the command through a socket, which is what Node.js gives a child. It closes its end, waits for the command, and runs it again. The command exits with 0, and all 50 orders come twice, in five runs of five. With a pipe, none does.
 
-`tests/open_bugs/client_finds/closed-socket-repeats-what-was-read.py` shows it.
-
 ## The cause
 
 `queues::unread_bytes` fails once a socket's reader has gone, so `Output::taken_bytes` in src/commands/trade/subscribe/output.rs keeps its last count, which can be 250 ms old. `settle` in mod.rs then returns `Ok` for any lost reader.
 A Unix socket that was closed with bytes unread leaves `ECONNRESET` at its other end, and one that was read to its end does not, so the two cases may be told apart.
+
+## The fix
+
+The command now says that the lines may come again, and exits with 3, as it does for [12.1](12.1-take-back-fails-on-ordinary-outputs.md). They still come twice.
+
+I tried `ECONNRESET` on a pair of sockets. It is there after a close with a byte unread, and absent after a close with none. But the first call of any process that shares the socket takes it away, and the
+two cases then both showed no error and an empty queue. So its absence proves nothing, and trusting it would turn these repeats into losses.
+
+`test_a_socket_that_closes_on_unread_lines_is_told_by_the_exit_status` in clients/python/tests shows it. The tester's script passed.

@@ -10,9 +10,18 @@ A subscriber's cursor must never run ahead of what its program has taken. `evenc
 
 The command writes 50 orders to a pseudo-terminal, as under `pexpect` or `ssh -t`, or to a TCP socket, as under inetd. Its reader dies without having read any. The command exits with 0, and its next run shows none of the 50. With a pipe it shows them all.
 
-`tests/open_bugs/client_finds/cursor-passes-unread-lines-of-a-terminal.py` shows it.
-
 ## The cause
 
 `unread_bytes` in crates/sys/src/host/queues.rs gives zero for a terminal, and for TCP only what the other host has yet to acknowledge. `Output::taken_bytes` takes the rest for read.
 A writer may have no way to learn more, but the command neither refuses such an output nor says anything, and its help makes the promise for any output.
+
+## The fix
+
+`--cursor` is refused if the output is a network socket, since the other host can hold any amount.
+
+A terminal is how people try the command, so it still serves. The cursor stays 64 KiB behind what was written, which is several times what the kernel holds for a terminal, until the command ends by itself or at a
+signal while the terminal is still open. If the terminal closes first, the command exits with 3, and the next run repeats up to 64 KiB.
+
+A terminal that is still open at the end counts as having shown everything. A program that drives the command through one must read it to the end, as it must its own buffers. A writer cannot learn more.
+
+`test_a_terminal_that_closes_loses_no_unread_order` and `test_a_cursor_is_refused_on_a_network_socket` in clients/python/tests show it. The tester's script passed with a terminal.

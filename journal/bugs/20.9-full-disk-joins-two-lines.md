@@ -11,8 +11,12 @@ The promise Unaltered says that every order which is shown was submitted with th
 The command appends to a file whose disk fills, and fails. Room is made, and the same command is run again, and exits with 0. One line of the file is now the start of an order followed by the whole line of that order, so a reader finds bytes that nobody sent,
 or with `--json` no JSON, and misses that order. With room on the disk, the file is right.
 
-`tests/open_bugs/client_finds/full-disk-joins-two-lines.py` shows it.
-
 ## The cause
 
 A write to a full disk is cut short, and the command ends with part of a line in the file. `Place::take_back` in src/commands/trade/subscribe/place.rs tries to write the rest, which fails too, and does not cut the file back. The next run does not look whether the file ends in a line end.
+
+## The fix
+
+A run that resumes from a cursor first reads the end of its output file, for [3.12](3.12-cursor-repeats-too-much.md). If the last line has no end and begins as the command's lines do, it is cut off, and its order comes again whole. Any other is given a line end.
+
+`test_a_file_gets_each_order_once_after_a_crash` in clients/python/tests shows it. The tester's script passed.

@@ -35,8 +35,28 @@ own.
 Bare positions get a gap, and not the revived orders. Showing everything from 262,144 orders back would have doubled confirmed orders instead. Closing
 the connection on positions from another venue was rejected, since a publisher that continues two epochs could then end other members' subscribers.
 
-No node can do better. A position is one number in the lost epoch, and it is the same whether that epoch branched off before the revived orders or after them. A node that never saw the
-epoch must show them to both subscribers or to neither. Nor can a number hold the ids that mark a repeat.
+### An attempt to give bare positions the orders
+
+The gap needs a position inside a lost epoch, so I tried to make that impossible, in two parts. A publisher refused orders until its opening was confirmed, and the feed held `restart` back until the epoch's first order.
+A position would then only ever be in an epoch that cannot be lost. These are simulated revivals on five nodes, with seeds 1 to 12:
+
+| Change | Gaps for bare positions | Seeds with unmarked repeats | Seeds that break Confirmed, with whole cursors |
+|---|---|---|---|
+| None | 35 | 12 | 0 |
+| The publisher waits | 35 | 1 | 0 |
+| The feed holds `restart` back | 35 | 12 | 0 |
+| Both | 0 | 11 | 1 |
+
+Both together end the gaps, but in seed 2 a subscriber with a whole cursor was told `abandoned` of 125 confirmed orders. My reading is that `restart` is what shields a position from a node that still follows the lost epoch,
+and that without it such a node takes the subscriber back. That is a worse bug for more subscribers, so I undid it. The waiting alone also failed six of the core's tests and hung one, since they publish before an opening is confirmed.
+
+### Why a node cannot do it from the position alone
+
+A position is one number in the lost epoch, and it is the same whether that epoch branched off before the revived orders or after them. A node that never saw the epoch must show them to both subscribers or to neither.
+The first doubles orders for one, and the second loses them for the other, unless it says `gap`.
+
+Nor can a number carry the mark `repeat`. One subscriber saw an order and its abandonment, and another, at a different node, saw neither. Both then follow the same opening, and save the same position. When the retry comes, the first must
+pass over it and the second must not.
 
 In the simulator, four seeds with a revival and bare positions now miss no order without a gap. They still get gaps and unmarked repeats, which
 `bare_positions_get_revived_orders_and_marked_repeats` among the checker's seeds shows, as a test that is expected to fail.

@@ -29,4 +29,4 @@ That left a client that reconnects between the lost restart and the abandonment.
 learns from them which ones led to its positions. `a_node_that_saw_a_lost_epoch_begin_tells_bare_positions_in_it_no_false_gap` in crates/api/tests/server shows it.
 
 A node that never saw the lost restart, or has itself restarted since, still tells the gap. The client's positions are then the same as those of one that has really missed orders (see 3.1), so
-the node errs towards telling. The test after that one shows it.
+the node errs towards telling. I tried keeping every position out of lost epochs, which would mend both. [3.1](3.1-subscribers-miss-orders.md) has the figures, and why it was undone. The test after that one shows it.

@@ -1,6 +1,7 @@
 """What `evencast publish` and `evencast subscribe` do when their node or their reader fails them."""
 
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -162,3 +163,82 @@ def test_a_last_line_with_no_end_is_an_order_only_in_a_file(node: StandIn, tmp_p
     with path.open() as file:
         saved = subprocess.run(command, stdin=file, capture_output=True, timeout=PATIENCE_S)
     assert (saved.returncode, saved.stdout.count(b"confirmed")) == (0, 2)
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+@pytest.mark.parametrize("cut_bytes", [0, 1, 60, 145])
+def test_a_file_gets_each_order_once_after_a_crash(
+    node: StandIn, tmp_path: Path, options: list[str], cut_bytes: int
+) -> None:
+    command, output = subscribe_from(node, path := tmp_path / "cursor.json"), tmp_path / "orders"
+
+    def append(count: int) -> None:
+        with output.open("a") as file:
+            subprocess.run(
+                [*command, *options, f"--count={count}"], stdout=file, timeout=PATIENCE_S, check=True
+            )
+
+    append(100)
+    saved = path.read_text()
+    append(10_000)
+    # The cursor is as a crash leaves it, and the last line as a full disk does.
+    path.write_text(saved)
+    os.truncate(output, output.stat().st_size - cut_bytes)
+    append(50 + bool(cut_bytes))
+    lines = output.read_text().splitlines()
+    numbers = [json.loads(it).get("sequence") if options else int(it.split()[1]) for it in lines]
+    assert [it for it in numbers if it is not None] == list(range(10_150))
+    assert json.loads(path.read_text())["cursor"] == {"7": 10_150}
+
+
+def test_a_terminal_that_closes_loses_no_unread_order(node: StandIn, tmp_path: Path) -> None:
+    command = subscribe_from(node, path := tmp_path / "cursor.json")
+    node.feed = [*node.feed[:5], (6, frame(0x32, b""))]
+    ours, theirs = os.openpty()
+    with subprocess.Popen(command, stdout=theirs, stderr=subprocess.PIPE) as process:
+        try:
+            os.close(theirs)
+            assert b"live\n" in process.stderr
+            os.close(ours)
+            assert process.wait(PATIENCE_S) == 3
+        finally:
+            process.kill()
+    assert json.loads(path.read_text())["cursor"] == {}
+
+
+def test_a_cursor_is_refused_on_a_network_socket(node: StandIn, tmp_path: Path) -> None:
+    command = subscribe_from(node, tmp_path / "cursor.json")
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as out,
+    ):
+        done = subprocess.run(command, stdout=out, stderr=subprocess.PIPE, timeout=PATIENCE_S)
+    assert done.returncode == 1 and b"network socket" in done.stderr
+
+
+def test_a_socket_that_closes_on_unread_lines_is_told_by_the_exit_status(
+    node: StandIn, tmp_path: Path
+) -> None:
+    ours, theirs = socket.socketpair()
+    with theirs, subprocess.Popen(subscribe_from(node, tmp_path / "cursor.json"), stdout=theirs) as process:
+        try:
+            with ours:
+                assert ours.recv(1)
+            assert process.wait(PATIENCE_S) in (1, 3)
+        finally:
+            process.kill()
+
+
+def test_a_stopped_publish_that_cannot_name_its_orders_exits_with_3(node: StandIn) -> None:
+    command, pipe = [BINARY, "publish", "--api", node.endpoint], subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, bufsize=0, pipesize=4096) as process:
+        try:
+            process.stdin.write(b"buy\n" * 500)
+            deadline = time.monotonic() + PATIENCE_S
+            while len(node.orders) < 500:
+                assert time.monotonic() < deadline
+                time.sleep(0.01)
+            process.terminate()
+            assert process.wait(PATIENCE_S) == 3
+        finally:
+            process.kill()

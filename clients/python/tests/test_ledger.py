@@ -106,3 +106,23 @@ def test_a_publisher_follows_its_address_to_another_node_but_an_order_in_doubt_d
         desk.add(0, is_retry=True).confirmed()
     desk.add(1)
     assert desk.sent() == [(1, False)]
+
+
+def test_an_order_waits_behind_a_retry_that_is_being_sought() -> None:
+    desk = Desk()
+    desk.add(0, is_retry=True)
+    desk.add(1)
+    desk.sent()
+    desk.refuse(0, Refusal.CATCHING_UP)
+    desk.refuse(1, Refusal.OUT_OF_TURN)
+    desk.wait(0)
+    assert desk.sent() == [(0, False), (1, True)]
+
+
+def test_a_clock_that_is_set_back_a_little_is_followed_after_two_heartbeats() -> None:
+    desk = Desk()
+    for node_ms in 100, 600:
+        desk.now += 0.5
+        desk.ledger.handle(desk.now, Heartbeat(NODE_NS + node_ms * 10**6))
+    desk.add(0)
+    assert desk.sent() and desk.deadline_ns == NODE_NS + 1_599_000_000

@@ -42,7 +42,7 @@ def test_a_clock_that_has_stepped_is_followed_after_one_question() -> None:
 def test_a_link_that_has_slowed_stays_late(skew_ms: int, is_another_node: bool) -> None:
     clock = NodeClock()
     arrival(clock, 0, skew_ms + 9000 * is_another_node)
-    clock.has_reconnected = is_another_node
+    clock.must_time_again = is_another_node
     for node_ms in range(500, 500_000, 500):
         clock.handle_time((node_ms + skew_ms + 50) * MS, (node_ms + skew_ms - 50) * MS, node_ms * MS)
         assert arrival(clock, node_ms, node_ms + skew_ms + 50) is Arrival.LATE
@@ -64,11 +64,21 @@ def test_a_backlog_stays_late_however_long_it_is() -> None:
     assert all(arrival(clock, 500 * beat, 500 * beat + 9000) is Arrival.LATE for beat in range(1, 1000))
 
 
-@pytest.mark.parametrize(("way_ms", "expected"), [(20, Arrival.LATE), (0, Arrival.ON_TIME)])
-def test_the_way_from_the_node_counts_but_a_slow_greeting_does_not(way_ms: int, expected: Arrival) -> None:
+@pytest.mark.parametrize("lead_ms", [20, 0])
+def test_the_way_from_the_node_counts_until_a_quicker_answer_comes(lead_ms: int) -> None:
     clock = NodeClock()
     clock.round_trip_ns = 40 * MS
-    assert arrival(clock, 1000, 1000 + way_ms) is expected
+    assert arrival(clock, 1000, 1000 + lead_ms) is Arrival.LATE and clock.seems_far()
+    clock.handle_time((1001 + lead_ms) * MS, (1001 + lead_ms) * MS, 1001 * MS)
+    assert arrival(clock, 1002, 1002 + lead_ms) is Arrival.ON_TIME
+
+
+def test_a_link_that_has_slowed_stays_late_after_the_clock_is_set_back() -> None:
+    clock = NodeClock()
+    arrival(clock, 5000, 5000)
+    assert clock.handle_heartbeat(5050 * MS, Heartbeat(6000 * MS))
+    clock.handle_time(5150 * MS, 5050 * MS, 6100 * MS)
+    assert arrival(clock, 6500, 5550) is Arrival.LATE
 
 
 def test_heartbeats_that_waited_for_a_poll_do_not_pass_for_a_difference_of_clocks() -> None:

@@ -23,6 +23,7 @@ mod settings;
 mod shared;
 mod silence;
 mod socket;
+mod steps;
 mod subscription;
 mod wire;
 mod writers;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::JoinHandle;
 
-use evencast_client::{Endpoint, Fairness, Health};
+use evencast_client::{Endpoint, Fairness, Health, tells_its_age};
 use evencast_distance::Readiness;
 use evencast_store::Reader;
 use evencast_sys::host::clock;
@@ -103,7 +103,14 @@ impl Link {
             } else {
                 let errand =
                     Errand { is_retry: terms.is_retry, only_asks: is_expired || finding != Finding::Absent };
-                match (order.and_then(|order| submit(id, &order, errand)), finding) {
+                let outcome = order.and_then(|order| match submit(id, &order, errand) {
+                    // A library never makes an id twice, and it may only seem old to a clock that is wrong.
+                    Err(Refusal::OldId) if tells_its_age(id) => {
+                        submit(id, &order, Errand { is_retry: true, ..errand })
+                    }
+                    outcome => outcome,
+                });
+                match (outcome, finding) {
                     (Err(Refusal::Expired), Finding::Pending) => Err(Refusal::CatchingUp),
                     (Err(Refusal::Expired), Finding::Published(sequence)) => Ok(sequence.0),
                     (outcome, _) => outcome,

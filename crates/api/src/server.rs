@@ -22,6 +22,7 @@ use crate::settings::{Settings, StartError};
 use crate::shared::{Shared, lock};
 use crate::silence;
 use crate::socket::Listener;
+use crate::steps::Steps;
 
 pub const TICK: Duration = Duration::from_millis(500);
 const WAKER: Token = Token(0);
@@ -38,6 +39,7 @@ pub struct Server {
     connections: BTreeMap<usize, Arc<Mutex<Connection>>>,
     next_key: usize,
     next_tick: Instant,
+    steps: Steps,
     /// Questions that the core has yet to answer.
     asked: Vec<Question>,
     wake_core: Box<dyn Fn() + Send>,
@@ -91,6 +93,7 @@ impl Server {
             connections: BTreeMap::new(),
             next_key: FIRST_CONNECTION,
             next_tick: context.now,
+            steps: Steps::default(),
             asked: Vec::new(),
             wake_core,
             shared,
@@ -143,7 +146,11 @@ impl Server {
         self.hear_core();
         let mut is_busy = self.may_accept && self.accept();
         let context = &mut self.context;
-        let tick = (context.now >= self.next_tick).then(evencast_sys::host::clock::wall);
+        let wall = evencast_sys::host::clock::wall();
+        if self.steps.has_gone_back(context.now, wall, Instant::now()) {
+            self.connections.values().for_each(|connection| lock(connection).handle_step_back(context));
+        }
+        let tick = (context.now >= self.next_tick).then_some(wall);
         if tick.is_some() {
             self.next_tick = context.now + TICK;
             context.silences.listen(context.now, true);

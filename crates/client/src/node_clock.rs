@@ -17,8 +17,10 @@ pub(crate) struct NodeClock {
     lead_ns: Option<i64>,
     /// To the node and back.
     pub round_trip: Duration,
-    /// The round trip was timed on another connection.
-    pub has_reconnected: bool,
+    /// The round trip was timed on another connection, or before a clock moved. The way may have slowed unseen.
+    pub must_time_again: bool,
+    /// The lead when the round trip was last timed afresh.
+    timed_lead_ns: Option<i64>,
 }
 
 pub(crate) fn wall_clock() -> WallTime {
@@ -32,7 +34,11 @@ impl NodeClock {
             (Event::Heartbeat { time }, known_ns) => {
                 let seen_ns = now.nanos_after(*time);
                 let lead_ns = *self.lead_ns.insert(seen_ns.min(known_ns.unwrap_or(i64::MAX)));
-                return seen_ns.saturating_sub(lead_ns).max(self.way_ns()) > MOMENT_NS;
+                self.must_time_again |=
+                    self.timed_lead_ns.get_or_insert(lead_ns).saturating_sub(lead_ns) > MOMENT_NS;
+                return self.must_time_again
+                    || seen_ns.saturating_sub(lead_ns) > MOMENT_NS
+                    || self.seems_far();
             }
             (Event::Order(order), Some(lead_ns)) => {
                 let at_node = now.as_nanos().saturating_sub_signed(lead_ns.saturating_sub(self.way_ns()));
@@ -44,18 +50,28 @@ impl NodeClock {
         false
     }
 
-    /// The node's clock showed `time` between `asked` and `now`.
-    pub fn handle_time(&mut self, now: WallTime, asked: WallTime, time: WallTime) {
+    /// The node's clock showed `time` between `asked` and `now`. True if it should be asked once more.
+    pub fn handle_time(&mut self, now: WallTime, asked: WallTime, time: WallTime) -> bool {
         let least_ns = asked.nanos_after(time).max(self.lead_ns.unwrap_or(i64::MIN));
-        self.lead_ns = Some(least_ns.min(now.nanos_after(time)));
-        if std::mem::take(&mut self.has_reconnected) || (asked..asked + self.round_trip).contains(&now) {
+        let lead_ns = *self.lead_ns.insert(least_ns.min(now.nanos_after(time)));
+        let has_fallen = self.timed_lead_ns.is_some_and(|it| it.saturating_sub(lead_ns) > MOMENT_NS);
+        // An answer to a question from before a step back says nothing of the way.
+        let is_afresh = asked <= now && (std::mem::take(&mut self.must_time_again) || has_fallen);
+        if is_afresh || (asked..asked + self.round_trip).contains(&now) {
             self.round_trip = now - asked;
         }
+        self.timed_lead_ns = if is_afresh { Some(lead_ns) } else { self.timed_lead_ns.max(Some(lead_ns)) };
+        is_afresh && self.seems_far()
+    }
+
+    /// One slow answer may have waited, and only a quicker one shows that.
+    pub fn seems_far(&self) -> bool {
+        self.way_ns() > MOMENT_NS
     }
 
     /// The part of the lead that is the way from the node, and no difference between the clocks.
     fn way_ns(&self) -> i64 {
-        (self.round_trip.as_nanos() as i64 / 2).min(self.lead_ns.map_or(0, i64::saturating_abs))
+        self.round_trip.as_nanos() as i64 / 2
     }
 }
 
@@ -114,7 +130,7 @@ mod tests {
         for (skew_ms, is_another_node) in [(0, false), (70_000, false), (70_000, true)] {
             let clock = &mut NodeClock::default();
             arrival(clock, 0, skew_ms + if is_another_node { 9000 } else { 0 });
-            clock.has_reconnected = is_another_node;
+            clock.must_time_again = is_another_node;
             for node_ms in (1..1000).map(|beat| 500 * beat) {
                 clock.handle_time(at(node_ms + skew_ms + 50), at(node_ms + skew_ms - 50), at(node_ms));
                 assert_eq!(arrival(clock, node_ms, node_ms + skew_ms + 50), Arrival::Late);
@@ -130,10 +146,22 @@ mod tests {
     }
 
     #[test]
-    fn the_way_from_the_node_counts_but_a_slow_greeting_on_one_host_does_not() {
-        for (way_ms, expected) in [(20, Arrival::Late), (0, Arrival::OnTime)] {
+    fn the_way_from_the_node_counts_whatever_the_clocks_say_until_a_quicker_answer_comes() {
+        for lead_ms in [20, 0] {
             let clock = &mut NodeClock { round_trip: Duration::from_millis(40), ..NodeClock::default() };
-            assert_eq!(arrival(clock, 1000, 1000 + way_ms), expected);
+            assert_eq!(arrival(clock, 1000, 1000 + lead_ms), Arrival::Late);
+            assert!(clock.seems_far());
+            clock.handle_time(at(1001 + lead_ms), at(1001 + lead_ms), at(1001));
+            assert_eq!(arrival(clock, 1002, 1002 + lead_ms), Arrival::OnTime);
         }
+    }
+
+    #[test]
+    fn a_link_that_has_slowed_stays_late_after_the_clock_is_set_back() {
+        let clock = &mut NodeClock::default();
+        arrival(clock, 5000, 5000);
+        assert!(clock.handle_event(at(5050), &mut Event::Heartbeat { time: at(6000) }));
+        clock.handle_time(at(5150), at(5050), at(6100));
+        assert_eq!(arrival(clock, 6500, 5550), Arrival::Late);
     }
 }

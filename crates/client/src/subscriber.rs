@@ -61,6 +61,9 @@ impl Subscriber {
             }
         };
         clock.round_trip = greeted.elapsed().min(greeted - began);
+        if clock.seems_far() {
+            connection.send(&Request::AskTime { asked: wall_clock() });
+        }
         let mut cursor = cursor.unwrap_or_else(|| positions.into());
         cursor.venue = Some(welcome.venue);
         Ok(Self { target, cursor, clock, early: early.into_iter(), state: State::Open(connection) })
@@ -89,13 +92,18 @@ impl Subscriber {
                         }
                         return Ok(event);
                     }
-                    Ok(Message::Time { asked, time }) => self.clock.handle_time(wall_clock(), asked, time),
+                    Ok(Message::Time { asked, time }) => {
+                        let now = wall_clock();
+                        if self.clock.handle_time(now, asked, time) {
+                            connection.send(&Request::AskTime { asked: now });
+                        }
+                    }
                     Ok(_) => {}
                     Err(error) => break error,
                 },
                 State::Reopening(reopening) => match reopening.await {
                     Ok((mut connection, welcome)) if self.cursor.venue.as_ref() == Some(&welcome.venue) => {
-                        self.clock.has_reconnected = true;
+                        self.clock.must_time_again = true;
                         connection.send(&Request::AskTime { asked: wall_clock() });
                         connection.send(&Request::Subscribe { from: Some(self.cursor.positions()) });
                         self.state = State::Open(connection);

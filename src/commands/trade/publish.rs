@@ -221,8 +221,7 @@ impl Args {
             }
         }
         drop(lines);
-        unless_stalled(printed, &mut stop, &mut is_stopping).await;
-        status
+        unless_stalled(printed, &mut stop, &mut is_stopping).await.map_or(UNKNOWN_OUTCOME, |_| status)
     }
 
     async fn outcome(&self, mut order: Pending) -> Result<Published, PublishError> {

@@ -43,6 +43,8 @@ class _Run:
     last: int | None = None
     # The refusal that ended the run. The node refuses the rest of it as out of turn.
     ended_by: Refusal | None = None
+    # That refusal says nothing of the later orders.
+    is_cause_in_one_order: bool = False
     # A refused order is to be tried again, after the next sweep.
     is_resting: bool = False
 
@@ -130,18 +132,26 @@ class Ledger:
         elif isinstance(message, _wire.Refusing):
             if self._run.last == message.id:
                 self._run.last = None
-            self._run.ended_by = self._run.ended_by or message.reason
-            if order := self.open.get(message.id):
+            order = self.open.get(message.id)
+            if not self._run.ended_by:
+                # A healthy node refuses a retry as `catching_up` while it searches its log.
+                is_sought = message.reason is Refusal.CATCHING_UP and order is not None and order._is_retry
+                self._run.is_cause_in_one_order = is_sought or message.reason in _OF_THE_ORDER
+                self._run.ended_by = message.reason
+            if order:
                 self._handle_refusal(now, order, message.reason, self._run.ended_by)
         elif isinstance(message, Heartbeat):
-            # One that was held up says less than those before it, unless the node's clock was set back.
+            # One that was held up says less than the one before it. So do all after a clock is set back,
+            # so no earlier one counts.
             known, time_ns = self._deadlines, message.time_ns
-            reckoned_ns = known.at_node_ns(now) if known and known.last_beat_ns <= time_ns else 0
+            reckoned_ns = 0
+            if known and known.last_beat_ns <= time_ns:
+                reckoned_ns = known.last_beat_ns + int((now - known.heard) * _NODE_NS_PER_S)
             self._deadlines = _Deadlines(now, max(reckoned_ns, time_ns), time_ns)
 
     def _handle_refusal(self, now: float, order: Pending, reason: Refusal, cause: Refusal) -> None:
         # What kept the node from taking an earlier order goes for this one too, unless it lay in that order.
-        if reason is Refusal.OUT_OF_TURN and cause not in _OF_THE_ORDER:
+        if reason is Refusal.OUT_OF_TURN and not self._run.is_cause_in_one_order:
             reason = cause
         order._state = State.WAITING
         heapq.heappush(self._waiting, (order._turn, order))

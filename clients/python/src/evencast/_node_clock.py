@@ -18,29 +18,40 @@ class NodeClock:
         self._lead_ns: int | None = None
         # To the node and back.
         self.round_trip_ns = 0
-        # The round trip was timed on another connection.
-        self.has_reconnected = False
+        # The round trip was timed on another connection, or before a clock moved. The way may have slowed.
+        self.must_time_again = False
+        # The lead when the round trip was last timed afresh.
+        self._timed_lead_ns: int | None = None
 
     def handle_heartbeat(self, now_ns: int, heartbeat: Heartbeat) -> bool:
         """True if the node should be asked the time."""
         seen_ns = now_ns - heartbeat.time_ns
         self._lead_ns = seen_ns if self._lead_ns is None else min(self._lead_ns, seen_ns)
-        return max(seen_ns - self._lead_ns, self._way_ns(self._lead_ns)) > _MOMENT_NS
+        if self._timed_lead_ns is None:
+            self._timed_lead_ns = self._lead_ns
+        self.must_time_again |= self._timed_lead_ns - self._lead_ns > _MOMENT_NS
+        return self.must_time_again or seen_ns - self._lead_ns > _MOMENT_NS or self.seems_far()
 
-    def handle_time(self, now_ns: int, asked_ns: int, time_ns: int) -> None:
-        """The node's clock showed `time_ns` between `asked_ns` and `now_ns`."""
+    def handle_time(self, now_ns: int, asked_ns: int, time_ns: int) -> bool:
+        """The node's clock showed `time_ns` between the other two. True if it should be asked once more."""
         least_ns = asked_ns - time_ns if self._lead_ns is None else max(self._lead_ns, asked_ns - time_ns)
-        self._lead_ns = min(least_ns, now_ns - time_ns)
-        if self.has_reconnected or 0 <= now_ns - asked_ns < self.round_trip_ns:
-            self.round_trip_ns, self.has_reconnected = max(now_ns - asked_ns, 0), False
+        self._lead_ns = lead_ns = min(least_ns, now_ns - time_ns)
+        timed_ns = lead_ns if self._timed_lead_ns is None else self._timed_lead_ns
+        # An answer to a question from before a step back says nothing of the way.
+        is_afresh = asked_ns <= now_ns and (self.must_time_again or timed_ns - lead_ns > _MOMENT_NS)
+        if is_afresh or 0 <= now_ns - asked_ns < self.round_trip_ns:
+            self.round_trip_ns, self.must_time_again = now_ns - asked_ns, False
+        self._timed_lead_ns = lead_ns if is_afresh else max(timed_ns, lead_ns)
+        return is_afresh and self.seems_far()
+
+    def seems_far(self) -> bool:
+        """One slow answer may have waited, and only a quicker one shows that."""
+        return self.round_trip_ns // 2 > _MOMENT_NS
 
     def judge(self, now_ns: int, order: Order) -> None:
         """Call it as the trader gets `order`."""
         if order.arrival is Arrival.ON_TIME and self._lead_ns is not None:
-            at_node_ns = now_ns - self._lead_ns + self._way_ns(self._lead_ns)
+            # Half a round trip of the lead is the way from the node, and no difference between the clocks.
+            at_node_ns = now_ns - self._lead_ns + self.round_trip_ns // 2
             if at_node_ns - min(order.instant_ns, order.arrived_ns) > LATE_AFTER_NS:
                 order.arrival = Arrival.LATE
-
-    def _way_ns(self, lead_ns: int) -> int:
-        """The part of the lead that is the way from the node, and no difference between the clocks."""
-        return min(self.round_trip_ns // 2, abs(lead_ns))

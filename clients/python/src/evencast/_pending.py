@@ -7,6 +7,9 @@ from enum import Enum, auto
 from ._errors import EvencastError, NotSent, OutcomeUnknown, Refused
 from ._events import Refusal
 
+# The last 32 bits of an id that a library chose. The 32 before them are the Unix seconds of its making.
+ID_TAG = 0xEC1D_7411
+
 
 class State(Enum):
     WAITING = auto()
@@ -101,7 +104,8 @@ class Pending:
 
     def _accept(self, sequence: int) -> None:
         is_first, self._sequence = self._sequence is None, sequence
-        self._state, self._is_retry = State.ACCEPTED, True
+        # A library's id needs no such word, which after a lost disk would cost a search of the node's log.
+        self._state, self._is_retry = State.ACCEPTED, self._is_retry or self.id % 2**32 != ID_TAG
         if is_first:
             self._accepted.release()
         for twin in self._twins:

@@ -18,15 +18,13 @@ from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
 from ._errors import OutcomeUnknown, Rejected
 from ._events import Health
 from ._ledger import Ledger
-from ._pending import Pending, State, shut_gate
+from ._pending import ID_TAG, Pending, State, shut_gate
 
 _MAX_PENDING_ORDERS = 1 << 16
 _SWEEP_PERIOD_S = 0.1
 _READY_POLL_S = 0.002
 # A retry that begins within 90 s so ends while the node still knows its id.
 _MAX_TIMEOUT_S = 60.0
-# The last 32 bits of an id that a library chose. The 32 before them are the Unix seconds of its making.
-_ID_TAG = 0xEC1D_7411
 
 
 class Publisher:
@@ -218,7 +216,7 @@ def _choose_id(id: int | None, retry_of: int | None) -> int:
     given = retry_of if id is None else id
     if given is None:
         # Not `random`: a program that seeds it would repeat its ids, and its orders would pass for retries.
-        return int.from_bytes(os.urandom(8)) << 64 | int(time.time()) % 2**32 << 32 | _ID_TAG
+        return int.from_bytes(os.urandom(8)) << 64 | int(time.time()) % 2**32 << 32 | ID_TAG
     if not 0 <= (chosen := operator.index(given)) < 1 << 128:
         raise ValueError("an order id is a number of 128 bits")
     return chosen
@@ -226,4 +224,4 @@ def _choose_id(id: int | None, retry_of: int | None) -> int:
 
 def _age_s(id: int) -> float:
     """Zero for an id that does not tell."""
-    return max(0, int(time.time()) % 2**32 - (id >> 32) % 2**32) if id % 2**32 == _ID_TAG else 0.0
+    return max(0, int(time.time()) % 2**32 - (id >> 32) % 2**32) if id % 2**32 == ID_TAG else 0.0

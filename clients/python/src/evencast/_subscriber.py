@@ -111,10 +111,8 @@ class Subscriber:
                     self._clock.judge(time.time_ns(), event)
                     is_news = self._cursor.admit_order(event)
                 else:
-                    if isinstance(event, Heartbeat) and self._clock.handle_heartbeat(time.time_ns(), event):
+                    if self._should_ask_time(event):
                         link.output += _wire.ask_time(time.time_ns())
-                    elif isinstance(event, _wire.Time):
-                        self._clock.handle_time(time.time_ns(), event.asked_ns, event.time_ns)
                     is_news = isinstance(event, Event) and self._cursor.admit(event)
                 del link.messages[0]
                 if is_news:
@@ -140,6 +138,11 @@ class Subscriber:
                 return disconnected
         return None
 
+    def _should_ask_time(self, message: _wire.Message) -> bool:
+        if isinstance(message, _wire.Time):
+            return self._clock.handle_time(time.time_ns(), message.asked_ns, message.time_ns)
+        return isinstance(message, Heartbeat) and self._clock.handle_heartbeat(time.time_ns(), message)
+
     def _reconnect(self, pause_s: float) -> None:
         self._link.close()
         self._link = Attempt(self._target, pause_s)
@@ -148,7 +151,7 @@ class Subscriber:
         if isinstance(outcome, Connection) and outcome.welcome.venue != self._cursor.venue:
             outcome = Rejected("a node of another venue now answers at this address")
         if isinstance(outcome, Connection):
-            self._clock.has_reconnected = True
+            self._clock.must_time_again = True
             outcome.output += _wire.ask_time(time.time_ns()) + _wire.subscribe(self._cursor.positions)
             self._link = outcome
         elif outcome:

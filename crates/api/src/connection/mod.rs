@@ -194,6 +194,14 @@ impl Connection {
         }
     }
 
+    /// Its orders that are on their way have deadlines by the old time. It sends them again on a new connection.
+    pub fn handle_step_back(&mut self, context: &mut Context) {
+        if self.has_sent_terms && self.phase == Phase::Streaming {
+            self.acks.release(context.marks, |message| self.wire.send(&message));
+            self.stop_streaming(context);
+        }
+    }
+
     pub fn handle_answers(&mut self, answers: &[Answer], context: &Context) {
         self.acks.unanswered -= answers.len();
         for answer in answers {

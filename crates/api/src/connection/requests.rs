@@ -5,9 +5,7 @@ use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
-use evencast_client::{
-    CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION, tells_its_age,
-};
+use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION};
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence, WallTime};
 
 use super::{Connection, Input, Phase};
@@ -241,7 +239,7 @@ impl Connection {
         context.unanswered += 1;
         let (terms, was_refused) = (std::mem::take(&mut self.terms), Arc::clone(&self.was_refused));
         let finding = match &order {
-            Ok(order) if terms.is_retry && !tells_its_age(id) => {
+            Ok(order) if terms.is_retry => {
                 context.old_orders.look_up(context.now, context.marks.accepted > 0, id, order)
             }
             _ => Finding::Absent,

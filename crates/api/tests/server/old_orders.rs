@@ -40,6 +40,18 @@ async fn a_retry_gets_its_first_number_for_as_long_as_the_log_holds_it_and_is_pu
 }
 
 #[tokio::test]
+async fn an_id_of_a_librarys_is_sought_too_since_its_clock_may_have_been_wrong() {
+    let (rig, mut chain, id) = (Rig::unix(), Chain::new(ME.0), Submission::new("").id());
+    rig.append(handed_over(chain.next([id.0], ORDER)));
+    rig.core().sequences.insert(OrderId(8), 0);
+    let publisher = Publisher::connect(rig.target.clone()).await.unwrap();
+    assert_eq!(
+        publisher.submit(retry(id.0, ORDER)).await.confirmed().await,
+        Ok(Published { id, sequence: 0 })
+    );
+}
+
+#[tokio::test]
 async fn a_retry_waits_while_part_of_the_log_cannot_be_read() {
     let (rig, batches) = with_a_long_past();
     rig.core().log.confirm(Sequence(OLD_ORDERS));

@@ -17,8 +17,11 @@ pub struct Deadlines {
 
 impl Deadlines {
     pub fn after_heartbeat(known: Option<Self>, now: Instant, time: WallTime) -> Self {
-        // A heartbeat that was held up says less than the ones before it, unless the node's clock was set back.
-        let reckoned = known.filter(|it| it.last_beat <= time).map(|it| it.at_node(now));
+        // A heartbeat that was held up says less than the one before it. So do all after the node's clock is set
+        // back or slowed, so no earlier one counts.
+        let reckoned = known
+            .filter(|it| it.last_beat <= time)
+            .map(|it| Self { reached: it.last_beat, ..it }.at_node(now));
         Self { heard: now, reached: reckoned.unwrap_or(time).max(time), last_beat: time }
     }
 
@@ -46,5 +49,15 @@ mod tests {
             assert!((0..=20_000_000).contains(&early_ns), "{local_s}: {early_ns}");
             known = Some(deadlines);
         }
+    }
+
+    #[test]
+    fn a_clock_that_is_set_back_a_little_is_followed_after_two_heartbeats() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let hear = |known, (local_ms, node_ms)| {
+            Some(Deadlines::after_heartbeat(known, start + ms(local_ms), WallTime::ZERO + ms(node_ms)))
+        };
+        let deadlines = [(0, 0), (500, 100), (1000, 600)].into_iter().fold(None, hear).unwrap();
+        assert_eq!(deadlines.at_node(start + ms(1000)), WallTime::ZERO + ms(600));
     }
 }

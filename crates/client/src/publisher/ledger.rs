@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use super::deadlines::Deadlines;
 use super::doubts::{Doubt, Doubts};
+use super::ids::tells_its_age;
 use super::submission::{Outcome, PublishError, Published, Submission};
 use crate::{Event, Message, Request, Terms};
 
@@ -88,8 +89,10 @@ impl Entry {
     }
 
     fn accept(&mut self, sequence: u64) {
-        // From here on, whatever the node has under this id is this order, however old it thinks that is.
-        (self.state, self.submission.is_retry) = (State::Accepted(sequence), true);
+        // From here on, whatever the node has under this id is this order, however old it thinks that is. The node
+        // knows that of a library's id, so after a lost disk such an order waits for no search of the log.
+        self.submission.is_retry |= !tells_its_age(self.submission.id);
+        self.state = State::Accepted(sequence);
         for sender in self.waiters.iter_mut().filter_map(|waiter| waiter.on_accepted.take()) {
             let _ = sender.send(Ok(Published { id: self.submission.id, sequence }));
         }
@@ -112,6 +115,8 @@ struct Run {
     last: Option<OrderId>,
     /// The refusal that ended the run. The node refuses the rest of it as out of turn.
     ended_by: Option<Refusal>,
+    /// That refusal says nothing of the later orders.
+    is_cause_in_one_order: bool,
     /// A refused order is to be tried again, after the next sweep.
     is_resting: bool,
     /// A patient publisher's turns, from the oldest that has no answer.
@@ -255,12 +260,17 @@ impl Ledger {
             CatchingUp, CutOff, Expired, IdReused, OldId, OutOfTurn, OverRate, Overloaded, Surveying,
             TooLarge,
         };
+        if self.run.ended_by.is_none() {
+            // A healthy node refuses a retry as `catching_up` while it searches its log.
+            let is_sought = told == CatchingUp && self.entry(id).is_some_and(|it| it.submission.is_retry);
+            self.run.is_cause_in_one_order =
+                is_sought || matches!(told, TooLarge | IdReused | OldId | Expired);
+        }
         let cause = *self.run.ended_by.get_or_insert(told);
         let Some(&turn) = self.turns.get(&id) else { return };
         let entry = self.entries.get_mut(&turn).expect("a turn has its entry");
         // What kept the node from taking an earlier order of the run goes for this one too, unless it lay in that order.
-        let is_general = !matches!(cause, TooLarge | IdReused | OldId | Expired);
-        let reason = if told == OutOfTurn && is_general { cause } else { told };
+        let reason = if told == OutOfTurn && !self.run.is_cause_in_one_order { cause } else { told };
         entry.state = State::Waiting;
         self.waiting.insert(turn);
         let is_final = match reason {

@@ -215,3 +215,14 @@ fn a_patient_publisher_sends_a_spaced_order_again_that_was_over_the_rate() {
         assert_eq!(desk.sent().len(), again);
     }
 }
+
+#[test]
+fn an_order_waits_behind_a_retry_that_is_being_sought() {
+    let mut desk = Desk::new(false);
+    let _outcomes = (desk.retry(0, "quote"), desk.order(1));
+    desk.sent();
+    desk.refuse(0, Refusal::CatchingUp);
+    desk.refuse(1, Refusal::OutOfTurn);
+    desk.pass(Duration::ZERO);
+    assert_eq!(desk.sent(), [(0, false), (1, true)]);
+}

@@ -21,6 +21,8 @@ pub(crate) struct OrderIds {
     known: BTreeMap<OrderId, (Sequence, u64)>,
     /// Each id, with its number and the end of its [`ID_MEMORY`], in the order of their numbers.
     ages: VecDeque<(Instant, Sequence, [u8; 16])>,
+    /// The age of an order from before this start rests on the wall clock, so none is forgotten by it.
+    keeps_all_until: Instant,
 }
 
 impl OrderIds {
@@ -41,9 +43,13 @@ impl OrderIds {
 
     /// `age` is zero, except for an order from before this start.
     pub fn insert(&mut self, now: Instant, age: Duration, id: OrderId, order: &[u8], sequence: Sequence) {
+        if !age.is_zero() {
+            self.keeps_all_until = now + RETRY_MEMORY;
+        }
         // Two for one drains a backlog without ever taking long.
         for _ in 0..2 {
             if self.ages.len() > IDS_KEPT
+                && now >= self.keeps_all_until
                 && let Some((_, number, old)) =
                     self.ages.pop_front_if(|(old_at, ..)| now - *old_at > RETRY_MEMORY - ID_MEMORY)
                 && let old = OrderId(u128::from_le_bytes(old))
@@ -81,6 +87,16 @@ mod tests {
             assert_eq!(ids.find(at(91), ID, b"cancel"), Some(Err(Refusal::OldId)));
             assert_eq!(ids.find(at(91), ID, b"other"), Some(Err(Refusal::IdReused)));
             assert_eq!(ids.recall(ID, b"cancel"), Some(Ok(Sequence(7))));
+        }
+    }
+
+    #[test]
+    fn a_start_with_a_fast_clock_forgets_no_id_early() {
+        let mut ids = OrderIds::default();
+        ids.insert(at(0), Duration::from_secs(3600), ID, b"buy", Sequence(0));
+        for number in 1..20_000 {
+            ids.insert(at(number / 100), Duration::ZERO, OrderId(number.into()), b"", Sequence(number));
+            assert_eq!(ids.recall(ID, b"buy").is_some(), number / 100 < 160, "{number}");
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod output;
 mod place;
+mod shown;
 mod text;
 
 use std::io::{self, BufWriter, Write};
@@ -10,7 +11,7 @@ use std::process::ExitCode;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use evencast_client::{Arrival, Event, Start, Subscriber};
 use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -18,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
 use output::{Output, Pace, WRITE_BYTES, has_room};
 use place::{Place, Printed};
+use shown::Shown;
 
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
 const LAST_WRITE: Duration = Duration::from_secs(2);
@@ -40,7 +42,8 @@ to standard output, as on the WebSocket.
 The cursor moves only past what has been read from the output. So with --cursor,
 the command does not end until a pipe's reader has taken everything, or has gone.
 If a signal ends it sooner, it takes the unread lines back. Where it cannot, as from
-a socket, it exits with 3, and the next run shows those lines again.";
+a socket, it exits with 3, and the next run shows those lines again. A file that
+the output is appended to gets each order once, even after a crash.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -79,6 +82,16 @@ impl Args {
             (None, Origin::Beginning) => Start::Beginning,
         };
         let (printing, keeping, out) = (runtime()?, runtime()?, Arc::new(Output::standard()?));
+        ensure!(
+            self.cursor.is_none() || !out.is_remote(),
+            "--cursor cannot see what the reader of a network socket has taken; write to a pipe or a file, or use a library"
+        );
+        let shown = match &start {
+            Start::At(cursor) => {
+                Shown::in_output(&out.file, &cursor.positions()).context("standard output")?
+            }
+            _ => Shown::default(),
+        };
         let mut subscriber =
             self.node.explain(printing.block_on(Subscriber::connect(self.node.target()?, start)))?;
         let signals = keeping.block_on(async { StopRequests::new() })?;
@@ -95,7 +108,7 @@ impl Args {
                 tokio::select! {
                     biased;
                     _ = stopping.changed() => Ok(()),
-                    printed = self.print_events(&mut subscriber, &mut out, log, stopped) => printed,
+                    printed = self.print_events(&mut subscriber, &mut out, shown, log, stopped) => printed,
                 }
             });
             let flushed = unless_closed(out.flush()).context("standard output");
@@ -110,6 +123,7 @@ impl Args {
         &self,
         subscriber: &mut Subscriber,
         out: &mut BufWriter<&Output>,
+        mut shown: Shown,
         log: Option<mpsc::Sender<Printed>>,
         stopped: watch::Receiver<()>,
     ) -> anyhow::Result<()> {
@@ -137,8 +151,10 @@ impl Args {
                 order.arrival = Arrival::Late;
             }
             line.clear();
+            let is_shown = shown.has(&event);
             match &event {
                 Event::Heartbeat { .. } => continue,
+                _ if is_shown => {}
                 _ if self.json => {
                     serde_json::to_writer(&mut line, &event)?;
                     line.push(b'\n');
@@ -153,7 +169,8 @@ impl Args {
                 _ => break,
             }
             printed_bytes += line.len() as u64;
-            orders += u64::from(matches!(&event, Event::Order(order) if self.json || !order.repeat));
+            orders +=
+                u64::from(matches!(&event, Event::Order(order) if !is_shown && (self.json || !order.repeat)));
             let is_last = self.until_live && event == Event::Live;
             // It is noted first, since the write may end in the middle of it.
             let printed = || Printed { event, line: line.clone(), end_bytes: printed_bytes };
@@ -197,7 +214,7 @@ async fn keep(
         is_over |= outcome.is_some() && (place.is_none() || is_unread || taken_bytes == out.written_bytes());
         is_over |= stop.is_none() && moved.elapsed() > STALLED_READER;
         if let Some(place) = &mut place {
-            place.advance(taken_bytes);
+            place.advance(taken_bytes.saturating_sub(out.hidden_bytes()));
             if saved.elapsed() >= SAVE_PERIOD {
                 saved = Instant::now();
                 place.save_brief(&out.file)?;
@@ -231,6 +248,14 @@ async fn settle(place: &mut Place, out: &Output) -> io::Result<()> {
     {
         sleep(LAST_POLL_PERIOD).await;
     }
-    place.advance(out.taken_bytes());
-    if out.has_lost_its_reader() { Ok(()) } else { place.take_back(out) }
+    if !out.has_lost_its_reader() {
+        place.advance(out.taken_bytes());
+        return place.take_back(out);
+    }
+    place.advance(out.taken_bytes().saturating_sub(out.hidden_bytes()));
+    // Only a pipe still says how much its reader left.
+    if place.has_untaken_orders() && !out.is_pipe() {
+        return Err(io::Error::other("their reader has gone, and may have read them"));
+    }
+    Ok(())
 }

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 use std::fs::File;
-use std::io::{self, Read, Write};
+use std::io::{self, IsTerminal, Read, Write};
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Instant;
 
@@ -12,13 +12,17 @@ use evencast_sys::host::queues;
 use evencast_types::LATE_AFTER;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::poll::{PollFd, PollFlags, poll};
+use nix::sys::socket::{SockaddrStorage, getsockname};
 
 /// A pipe that has room takes so much at once and in one piece.
 pub const WRITE_BYTES: usize = 4096;
 const ROOM_POLL_MS: u8 = 20;
+/// Several times what the kernel holds for a terminal's reader.
+const TERMINAL_BYTES: u64 = 64 << 10;
 
 pub struct Output {
     pub file: File,
+    is_terminal: bool,
     written_bytes: AtomicU64,
     taken_bytes: AtomicU64,
     is_given_up: AtomicBool,
@@ -27,7 +31,22 @@ pub struct Output {
 impl Output {
     pub fn standard() -> io::Result<Self> {
         let file = io::stdout().as_fd().try_clone_to_owned()?.into();
-        Ok(Self { file, written_bytes: 0.into(), taken_bytes: 0.into(), is_given_up: false.into() })
+        let (written_bytes, taken_bytes, is_given_up) = Default::default();
+        Ok(Self { file, is_terminal: io::stdout().is_terminal(), written_bytes, taken_bytes, is_given_up })
+    }
+
+    pub fn is_pipe(&self) -> bool {
+        self.file.metadata().is_ok_and(|it| it.file_type().is_fifo())
+    }
+
+    /// The other host holds any amount that its program has not read.
+    pub fn is_remote(&self) -> bool {
+        getsockname::<SockaddrStorage>(self.file.as_raw_fd()).is_ok_and(|it| it.as_unix_addr().is_none())
+    }
+
+    /// So many of the bytes that seem taken may be unread, since a terminal does not tell.
+    pub fn hidden_bytes(&self) -> u64 {
+        if self.is_terminal { TERMINAL_BYTES } else { 0 }
     }
 
     /// As after `2>&1`.

@@ -41,6 +41,10 @@ impl Place {
         }
     }
 
+    pub fn has_untaken_orders(&self) -> bool {
+        self.untaken.iter().any(|it| matches!(it.event, Event::Order(_)))
+    }
+
     /// Takes the unread lines out of the pipe, since the next run shows them. The printing must have ended.
     pub fn take_back(&mut self, out: &Output) -> io::Result<()> {
         let unread = out.empty_pipe()?;

@@ -1,0 +1,120 @@
+//! The orders that an output file holds past the cursor, as after a crash. They are not printed again.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, Seek, SeekFrom, Write};
+use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
+
+use evencast_client::json::parse_id;
+use evencast_client::{Event, NodeId, OrderId, Positions};
+
+/// Longer than any line.
+const READ_BYTES: u64 = 1 << 20;
+/// So many lines in a row that are no orders are of another program's file.
+const MOST_OTHER_LINES: usize = 10_000;
+
+#[derive(Default)]
+pub struct Shown(BTreeSet<(NodeId, u64, OrderId)>);
+
+enum Line {
+    Order(NodeId, u64, OrderId),
+    Abandoned(NodeId, Range<u64>),
+}
+
+impl Shown {
+    /// Nothing is known of a pipe, or of a file that this user may not read.
+    pub fn in_output(mut out: &File, cursor: &Positions) -> io::Result<Self> {
+        let mut shown = Self::default();
+        let path = format!("/proc/self/fd/{}", out.as_raw_fd());
+        let Some(Ok(file)) = out.metadata()?.is_file().then(|| File::open(path)) else { return Ok(shown) };
+        let is_new = |publisher, sequence| cursor.get(&publisher).is_none_or(|&next| next <= sequence);
+        let (mut abandoned, mut others) = (Vec::<(NodeId, Range<u64>)>::new(), 0);
+        read_back(&file, |start, line| {
+            if !line.ends_with(b"\n") {
+                // The first part of an order would read as another order, and the next line would be joined to it.
+                if begins_an_event(line) {
+                    out.set_len(start)?;
+                    out.seek(SeekFrom::End(0))?;
+                } else {
+                    writeln!(out)?;
+                }
+                return Ok(true);
+            }
+            match parse(&String::from_utf8_lossy(line)) {
+                Some(Line::Order(publisher, sequence, _)) if !is_new(publisher, sequence) => {
+                    return Ok(false);
+                }
+                Some(Line::Order(publisher, sequence, id)) => {
+                    let stands = !abandoned.iter().any(|it| it.0 == publisher && it.1.contains(&sequence));
+                    shown.0.extend(stands.then_some((publisher, sequence, id)));
+                    others = 0;
+                }
+                Some(Line::Abandoned(publisher, numbers)) => abandoned.push((publisher, numbers)),
+                None => others += 1,
+            }
+            Ok(others < MOST_OTHER_LINES)
+        })?;
+        Ok(shown)
+    }
+
+    /// Whether `event` is an order that the file has. One that is abandoned and comes again is printed again.
+    pub fn has(&mut self, event: &Event) -> bool {
+        match *event {
+            Event::Order(ref order) => self.0.remove(&(order.publisher, order.sequence, order.id)),
+            Event::Abandoned { publisher, from, to } => {
+                self.0.retain(|it| it.0 != publisher || !(from..to).contains(&it.1));
+                false
+            }
+            _ => false,
+        }
+    }
+}
+
+/// Visits each line with its offset, the last first, until `visit` gives false.
+fn read_back(file: &File, mut visit: impl FnMut(u64, &[u8]) -> io::Result<bool>) -> io::Result<()> {
+    let mut end = file.metadata()?.len();
+    while end > 0 {
+        let (start, read_end) = (end.saturating_sub(READ_BYTES), end);
+        let mut bytes = vec![0; (end - start) as usize];
+        file.read_exact_at(&mut bytes, start)?;
+        for line in bytes.split_inclusive(|&byte| byte == b'\n').rev() {
+            let line_start = end - line.len() as u64;
+            // It may begin before this read.
+            if line_start == start && start > 0 {
+                break;
+            }
+            if !visit(line_start, line)? {
+                return Ok(());
+            }
+            end = line_start;
+        }
+        if end == read_end {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// As a full disk or a power cut leaves one.
+fn begins_an_event(part: &[u8]) -> bool {
+    let mut words = part.splitn(4, |&byte| byte == b' ').take(3);
+    let is_plain = words.all(|word| word.len() <= 32 && word.iter().all(u8::is_ascii_hexdigit));
+    is_plain || part.iter().zip(br#"{"type":""#).all(|(a, b)| a == b)
+}
+
+fn parse(line: &str) -> Option<Line> {
+    let Ok(event) = serde_json::from_str::<serde_json::Value>(line) else {
+        let mut words = line.split(' ');
+        let (publisher, sequence) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
+        return Some(Line::Order(NodeId(publisher), sequence, parse_id(words.next()?).ok()?));
+    };
+    let (publisher, number) =
+        (NodeId(event["publisher"].as_u64()?.try_into().ok()?), |name: &str| event[name].as_u64());
+    match event["type"].as_str()? {
+        "order" => Some(Line::Order(publisher, number("sequence")?, parse_id(event["id"].as_str()?).ok()?)),
+        "abandoned" => Some(Line::Abandoned(publisher, number("from")?..number("to")?)),
+        _ => None,
+    }
+}
