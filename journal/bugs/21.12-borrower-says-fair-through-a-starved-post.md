@@ -1,0 +1,19 @@
+# 21.12: A borrower says `fair` while its lenders' post sends its shares late
+
+The fifth tester of the operator's tools, a model, found it. Its grade is Wrong. It is a way round the fix of [15.3](15.3-late-post-leaves-its-owner-fair.md).
+
+## The promise
+
+docs/posts.md says that a post whose host is starved says so, that `evencast posts` at a borrower says whether each lender's posts are late, and that the borrower is `degraded` if most are.
+
+## How it shows
+
+Four lenders share a post in each of two towns, and publish nothing themselves. One post is stopped for 30 ms in every 50, as in 15.3. Its peers read a borrower's orders 5 ms late at the median, and a quarter
+of them over 17 ms late. For all of 26 s the borrower says `fair`. It shows each lender as `lends`, and a lender calls the post `fit`. With no stalls, the peers read under 0.1 ms apart.
+
+`tests/open_bugs/hosts/borrower-says-fair-through-a-starved-post.py` shows it.
+
+## The cause
+
+This is by reading. `Punctuality` is told only of the owner's own batches. `Desk::handle_share` in crates/proto/src/post/split/desk.rs moves a share that has missed its tick to the next, and `Service::book_shares` in
+crates/proto/src/post/service/lending.rs books a tick that is overdue. Neither counts it. The copies then leave when they were booked for, so `Overload` sees nothing either.
