@@ -35,5 +35,5 @@ _, fair = rig.publish_watched(5, "order", 500, 100, 19)
 late = statistics.quantiles(rig.leads(3, 2, "order"), n=4)[-1]
 rig.end(
     int(late > 5 and fair > 0.5),
-    f"a quarter of the orders were over {late:.1f} ms late, and the borrower said fair for {fair:.0%} of the time",
+    f"a quarter of the orders were over {late:.1f} ms late; the borrower said fair for {fair:.0%}",
 )
