@@ -1,0 +1,17 @@
+# 20.14: `subscribe --cursor` that cannot save its cursor leaves its unread lines in the pipe
+
+The fifth clients tester, a model, found it. Its grade is Wrong. It is a way round the fix of 8.21.
+
+## The promise
+
+The promise Once says that no subscriber is shown an order twice. docs/client-api.md allows repeats after a crash or a power cut, and otherwise only with exit status 3.
+
+## How it shows
+
+A program has read one line of 50 when the disk under the cursor fills. The command exits with 1. The program reads its output to the end, makes room, and runs it again. All 50 orders come twice, where one had to. After a signal, none does.
+
+`tests/open_bugs/client_finds/failed-save-leaves-lines-in-the-pipe.py` shows it.
+
+## The cause
+
+`keep` in src/commands/trade/subscribe/mod.rs returns at once if `Place::save_brief` fails, without ending the printing or calling `settle`. What was read since the last save must come again, but the unread lines need not.
