@@ -19,6 +19,8 @@ By the code, the same befalls an owner that is not yet in the roster with which 
 
 At each new roster the daemon looks its owners' names up again, and `Post::add_owner` starts a service for each id that has none. The old id's service stays, and is idle.
 
-A post that takes signed rosters hears of them only from its owners. By the code, one whose only owner has been removed must still be given the roster that admits that owner again.
+A post that takes signed rosters heard of them only in its owners' sessions, so one whose only owner had been removed never learned of its return. An owner now offers its rosters to its posts [by letter](../letters.md) too.
+`a_post_hears_from_an_owner_that_was_admitted_again_and_a_stranger_gets_no_roster` in the roster crate shows that. A post also starts while its owners are gone, so that it can hear of their return.
+`a_post_whose_only_owner_was_removed_serves_it_once_it_is_admitted_again` in tests/operate/posts.rs shows both on real daemons.
 
 The test is `a_running_post_takes_on_a_new_owner`, which covers the state machine and not the daemon's look-up. On real daemons, in one run, the owner called its post `fit`.

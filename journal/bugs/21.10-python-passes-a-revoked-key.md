@@ -14,9 +14,14 @@ In each case the node runs on the roster that revoked a key, `evencast verify` e
 - Its venue file has been restored from before the venue had signers. Its `rosters.toml` has the revocation.
 - The venue has no signers, and the file has been restored from before the revocation. The node's `members` has the ended key.
 
-`tests/open_bugs/operator_finds/python-passes-a-revoked-key.py` shows the first, and the others with `OLD_FILE=1` and `UNSIGNED=1`.
-
 ## The cause
 
 `read_keys` in the Python library reads the roster in a way of its own. It does not ask the running node for its number, returns at once for a file with no signers, and never reads `members`. By reading, it also passes over
 kept rosters of another founding, where `verify` fails.
+
+## The fix
+
+`verify_batch` now makes the three checks that `verify` makes beside a node. It asks the running node for its roster's number, and fails on the node's own venue file if that is of another founding than the kept rosters,
+or lists a key that `members` has ended.
+
+`test_an_old_file_passes_no_key_that_the_node_beside_it_knows_to_have_ended` in clients/python/tests shows it. The tester's script passed in all three forms.

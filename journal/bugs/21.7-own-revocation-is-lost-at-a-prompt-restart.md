@@ -12,9 +12,14 @@ The fifth tester of the operator's tools, a model, found it. Its grade is Hole. 
 A member submits its own revocation beside its running node, puts the new key in place, and restarts the node within about a second, as one command line or a script does. `submit` exits with 0. No other
 node ever gets the roster. The member is cut off, and the stolen key's orders are still confirmed. With 3 s before the restart, every node gets it.
 
-`tests/open_bugs/operator_finds/own-revocation-is-lost-at-a-prompt-restart.py` shows it.
-
 ## The cause
 
 `check_can_pass_on` in src/commands/operate/signing.rs asks only whether the node has peers now. `submit` then returns before the node has even read the file, which takes two rounds of its chores.
 `rekey --finish` waits for `roster_passed_on`, and `submit` does not. By reading, a member's own move goes the same way.
+
+## The fix
+
+The cause was that a node under a new key could tell nobody. It now offers its rosters [by letter](../letters.md), which needs no session, so they spread whenever it runs again. In a venue of two members nobody else can
+vouch for the roster, and it must still be submitted at the other member.
+
+`a_member_that_alone_holds_its_own_revocation_passes_it_on` in crates/roster/tests/rosters/letters.rs shows it. The tester's script passed.

@@ -12,9 +12,13 @@ A member is admitted. The signers later move it, and correct its last link from 
 first member back to its old address, and restores the 2,400 us under an older date than the roster has. `propose` and `review --no-probes` exit with 0. They list those changes, with no warning, and `sign` asks
 for `--provider-asked` as it would for the new firm alone.
 
-`tests/open_bugs/operator_finds/old-request-moves-a-member-back.py` shows it.
-
 ## The cause
 
 `Requests::asked_of` in crates/config/src/request.rs takes any request under a member's key for a wish to move, and nothing in a request says that it is newer than the roster. `note_from` puts a provider's answer before what is listed,
 whatever their dates.
+
+## The fix
+
+`propose requests` refuses a member's request that asks for an address or for facts which that member has had, and no longer has. It names the file. A wish to go back is proposed with `move` or `vouch`.
+
+`a_request_that_was_enacted_undoes_no_later_roster` in tests/operate/proposals.rs shows it. The tester's script passed.

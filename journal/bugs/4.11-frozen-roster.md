@@ -8,8 +8,9 @@
 
 **Fix.** Release 0.3.0 made new signers sign, and raised the limit to 4 MiB, which only moved the edge. `propose` now leaves room for 128 signatures.
 
-The node that was long away is still open. It needs a file from `evencast venue export` if most members have changed their keys or addresses meanwhile.
-A fix needs rosters to travel outside sessions, and a poll that can trust members under keys which the node has never seen. Replaced signers could fake both, unless
-each member's chain of rotations were checked as well. That is a second handshake, and I did not build it. `tests/open_bugs/operator_finds/node-away-through-every-change-of-key.py` shows it.
+A node that was long away now gets its rosters [by letter](../letters.md), outside any session. With both of its peers under new keys, a real node rejoined by itself.
 
-**Tests.** `the_largest_proposal_has_room_for_its_signatures` and `a_new_signer_must_prove_that_it_holds_its_key` in the roster crate.
+It still needs a file from `evencast venue export` if over half of the members that it knows have left or had their keys revoked. Nothing can mend that. Signers who were replaced meanwhile can sign a history in which the same
+members go and their own hosts come, and with no member left to vouch for either, the two look alike.
+
+**Tests.** `the_largest_proposal_has_room_for_its_signatures` and `a_new_signer_must_prove_that_it_holds_its_key` in the roster crate, and its letters.rs.

@@ -167,3 +167,18 @@ fn a_fleet_is_planned_from_the_sites_that_a_node_has_timed() {
     assert_eq!((&plan["next"][0]["beside"], &plan["next"][0]["members"]), (&"b".into(), &[2, 3].into()));
     assert!(venue.ok("posts plan 5 --api unix:a.sock").contains("No further post would shorten any leg."));
 }
+
+#[test]
+fn a_post_whose_only_owner_was_removed_serves_it_once_it_is_admitted_again() {
+    let mut venue = crate::signers::founded();
+    let init = venue.ok("post init 127.0.0.1:7100 --owner a --venue-file post-venue.toml");
+    venue.ok(&format!("{} --config a.toml", init.rsplit_once("evencast ").unwrap().1));
+    crate::signers::enact(&venue, "remove a");
+    std::fs::copy(venue.path("venue.toml"), venue.path("post-venue.toml")).unwrap();
+    venue.start_with("post", venue.command("post"));
+
+    std::fs::remove_file(venue.path("a.key")).unwrap();
+    crate::signers::enact(&venue, &format!("add a 127.0.0.1:7200 {}", venue.ok("keygen a.key")));
+    ["a", "b", "c"].into_iter().for_each(|name| venue.start(name));
+    wait_until(|| posts(&venue).first().is_some_and(|post| post["standing"] != "silent"));
+}

@@ -215,3 +215,46 @@ fn every_fact_about_a_site_is_listed_and_a_newcomer_takes_none_away() {
     let listed = venue.ok("venue list");
     assert!(["31337", "203.0.113.1=0", "203.0.113.2=0"].iter().all(|fact| listed.contains(fact)), "{listed}");
 }
+
+#[test]
+fn a_file_that_was_exported_before_the_newest_roster_undoes_none_of_it() {
+    for is_of_a_rule in [false, true] {
+        let venue = founded();
+        venue.ok("venue export --editable old.toml");
+        venue.shell("sed 's/^max_delay_ms.*/max_delay_ms = 100/' old.toml > other.toml");
+        let admission = format!("add d 127.0.0.1:7100 {}", venue.ok("keygen d.key"));
+        enact(&venue, if is_of_a_rule { "from other.toml" } else { &admission });
+        venue.shell("sed -i 's/^max_orders_per_s.*/max_orders_per_s = 900/' old.toml");
+        assert!(venue.fails("venue propose from old.toml").contains("would undo what has changed since"));
+    }
+}
+
+#[test]
+fn a_signer_remembers_what_it_signed_though_its_list_has_lost_a_line_end() {
+    let venue = founded();
+    venue.shell("truncate -s -1 s1.key.signed");
+    for file in ["one.toml", "other.toml"] {
+        venue.ok(&format!("venue propose --out {file} reseed"));
+    }
+    venue.ok("venue sign one.toml --key s1.key");
+    assert!(venue.fails("venue sign other.toml --key s1.key").contains("has signed another roster"));
+}
+
+#[test]
+fn a_request_that_was_enacted_undoes_no_later_roster() {
+    for change in ["move f1 192.0.2.9:7400", "vouch 192.0.2.0/24 --last-link-us 100"] {
+        let venue = Venue::new(&[]);
+        venue.ok("join test f1 --address 192.0.2.1 --signer --config f1/node.toml");
+        venue.shell(r#"printf 'subnet = "192.0.2.0/24"\nlast_link_us = 2400\n' >> f1.request"#);
+        for change in ["requests --no-probes f1.request", change] {
+            venue.ok(&format!("venue propose {change}"));
+            venue.ok("venue sign --provider-asked");
+            venue.ok("venue submit");
+        }
+        assert!(
+            venue
+                .fails("venue propose requests --no-probes f1.request")
+                .contains("a later roster changed them")
+        );
+    }
+}

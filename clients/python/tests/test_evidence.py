@@ -2,6 +2,7 @@
 
 import base64
 import json
+import tomllib
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,7 @@ from evencast import (
     Publisher,
     SignedOrder,
     Subscriber,
+    _in_force,
     fetch_batch,
     verify_batch,
 )
@@ -62,8 +64,30 @@ def test_the_rosters_that_a_node_beside_the_venue_file_has_heard_of_count(tmp_pa
     )
     verify_batch(stolen, tmp_path / "venue.toml")
 
-    (tmp_path / "node.toml").write_text('data_dir = "."')
+    (tmp_path / "node.toml").write_text('data_dir = "."\napi.listen = []')
     (tmp_path / "rosters.toml").write_text(whole)
     verify_batch(newcomer, tmp_path / "venue.toml")
     with pytest.raises(KeyEnded):
         verify_batch(stolen, tmp_path / "venue.toml")
+
+
+@pytest.mark.parametrize("witness", ["running node", "rosters.toml", "members"])
+def test_an_old_file_passes_no_key_that_the_node_beside_it_knows_to_have_ended(
+    tmp_path, monkeypatch, witness: str
+) -> None:
+    whole = (VECTORS / "signed.toml").read_text()
+    old = whole[: whole.index("[[amendment]]", whole.index("[[amendment]]") + 1)]
+    stolen, file = base64.b64decode((VECTORS / "stolen.batch").read_text()), tmp_path / "venue.toml"
+    file.write_text(old + "# end of venue file\n")
+    verified, name = verify_batch(stolen, file), tomllib.loads(whole)["name"]
+    if witness != "running node":
+        file.write_text(f'name = "{name}"\n[[member]]\nid = {verified.publisher}\nkeys = ["{verified.key}"]')
+    status = {"venue": name, "roster_number": 9 if witness == "running node" else None}
+    monkeypatch.setattr(_in_force, "get_page", lambda *_: (200, json.dumps(status)))
+    holders = {verified.publisher: {"keys": [], "ended_keys": [verified.key]}}
+    seats = json.dumps({"venue": name, "holders": holders, "retired": []})
+    (tmp_path / witness).write_text(seats if witness == "members" else whole)
+    verify_batch(stolen, file)
+    (tmp_path / "node.toml").write_text('data_dir = "."')
+    with pytest.raises(NoEvidence, match="may hold newer rosters"):
+        verify_batch(stolen, file)

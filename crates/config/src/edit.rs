@@ -10,9 +10,10 @@ use toml_edit::{Array, ArrayOfTables, DocumentMut, InlineTable, Item, Table, Val
 use unicode_normalization::UnicodeNormalization;
 
 use crate::file::{self, FileError, Source};
+use crate::in_force::judge;
 use crate::lock::{DirectoryLock, lock_directory_of};
 use crate::site::Site;
-use crate::venue::{marked_whole, parse_file, parse_venue};
+use crate::venue::{marked_whole, parse_file};
 use crate::written::{WrittenDeparture, WrittenMember, WrittenSigners, venue_text};
 
 /// One change to a venue file. Nothing is written unless the result is a valid file.
@@ -20,6 +21,8 @@ pub struct VenueEdit {
     path: PathBuf,
     document: DocumentMut,
     roster: Roster,
+    /// Of a node that reads the file.
+    data_dir: Option<PathBuf>,
     /// Two edits at once would each drop the other's change.
     _lock: DirectoryLock,
 }
@@ -31,7 +34,7 @@ impl VenueEdit {
             return Err(FileError::new(path, "the file exists already"));
         }
         let roster = Roster::new(name.to_owned(), rand::random(), Rules::default(), Vec::new(), Vec::new());
-        save(path, &venue_text(&roster.expect("an empty roster with the default rules is valid")))
+        save(path, &venue_text(&roster.expect("an empty roster with the default rules is valid")), None)
     }
 
     pub fn open(path: &Path) -> Result<Self, FileError> {
@@ -57,7 +60,16 @@ impl VenueEdit {
             }
         }
         let is_founded = venue.chain.is_some() && !venue.is_draft();
-        Ok((Self { path: path.to_owned(), document, roster: venue.roster, _lock }, is_founded))
+        Ok((
+            Self { path: path.to_owned(), document, roster: venue.roster, data_dir: None, _lock },
+            is_founded,
+        ))
+    }
+
+    /// Nothing is then written unless the node with this data directory would take it.
+    #[must_use]
+    pub fn for_node(self, data_dir: Option<&Path>) -> Self {
+        Self { data_dir: data_dir.map(Path::to_owned), ..self }
     }
 
     pub fn roster(&self) -> &Roster {
@@ -232,7 +244,7 @@ impl VenueEdit {
     }
 
     fn save(self) -> Result<(), FileError> {
-        save(&self.path, &self.document.to_string())
+        save(&self.path, &self.document.to_string(), self.data_dir.as_deref())
     }
 }
 
@@ -264,9 +276,13 @@ fn set(item: &mut Item, mut value: Value) {
     *item = value.into();
 }
 
-fn save(path: &Path, text: &str) -> Result<(), FileError> {
+fn save(path: &Path, text: &str, data_dir: Option<&Path>) -> Result<(), FileError> {
     let text = &marked_whole(text);
-    parse_venue(path, text)
-        .map_err(|error| FileError::new(path, format!("left unchanged: {}", error.cause)))?;
+    let check = || {
+        let venue = parse_file(Source { path, text })?;
+        let judged = data_dir.map(|data_dir| judge(venue, path, data_dir)).transpose()?;
+        judged.and_then(|(_, passed_over)| passed_over).map_or(Ok(()), Err)
+    };
+    check().map_err(|error| FileError::new(&error.path, format!("left unchanged: {}", error.cause)))?;
     file::replace(path, text)
 }

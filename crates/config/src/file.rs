@@ -4,13 +4,14 @@ use std::fmt::{self, Display};
 use std::fs::{self, File, Metadata, OpenOptions, Permissions};
 use std::io::{self, ErrorKind, Read, Write};
 use std::ops::{Range, RangeInclusive};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
+use std::os::unix::fs::{OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
-use nix::unistd::{Group, User};
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use toml::Spanned;
+
+use crate::access::keep_readers;
 
 /// Twice the largest roster, with a comment on every line.
 const MAX_FILE_BYTES: u64 = 64 << 20;
@@ -167,34 +168,13 @@ pub fn replace(path: &Path, text: &str) -> Result<(), FileError> {
         let old = fs::metadata(&target).ok();
         file.as_file()
             .set_permissions(old.as_ref().map_or(Permissions::from_mode(0o644), Metadata::permissions))?;
-        old.map_or(Ok(()), |old| keep_readers(file.as_file(), &old))?;
+        old.map_or(Ok(()), |old| keep_readers(file.as_file(), &old, &target))?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
         file.persist(&target)?;
         sync_directory_of(&target)
     };
     write().map_err(|error| FileError::new(path, error))
-}
-
-/// An edit must leave the file readable by the node's user. Only root may give a file away, and only a member may give
-/// it to a group.
-fn keep_readers(new: &File, old: &Metadata) -> io::Result<()> {
-    let has_group = fchown(new, None, Some(old.gid())).is_ok();
-    let has_owner = fchown(new, Some(old.uid()), None).is_ok();
-    let [group_reads, all_read] = [0o040, 0o004].map(|bit| old.mode() & bit != 0);
-    if all_read || has_owner || group_reads && has_group && is_in_its_group(old) {
-        return Ok(());
-    }
-    Err(io::Error::other("left unchanged: this user cannot keep its owner and group, so run this as root"))
-}
-
-/// Whether the file's owner could read it by its group alone. Nothing is known of a user who has no account.
-fn is_in_its_group(file: &Metadata) -> bool {
-    let Ok(Some(owner)) = User::from_uid(file.uid().into()) else { return true };
-    let group = Group::from_gid(file.gid().into()).ok().flatten();
-    owner.uid.is_root()
-        || owner.gid.as_raw() == file.gid()
-        || group.is_some_and(|it| it.mem.contains(&owner.name))
 }
 
 pub(crate) fn directory_of(path: &Path) -> &Path {

@@ -47,14 +47,25 @@ pub fn history_for(chain: &Chain, offered: &Venue, path: &Path) -> Result<Histor
 /// The venue as a node would find it at its start. The inner error says why the node would pass over its venue
 /// file, and run on the signed rosters that it has kept.
 pub fn read_venue_at_start(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileError>), FileError> {
-    let (offered, kept_file) = (read_venue_file(path)?, kept_venue_file(data_dir));
+    let offered = read_venue_file(path)?;
+    // Release 0.1.0 kept a log, and no seats.
+    let has_run = kept_venue_file(data_dir).exists() || log_dir_in(data_dir).exists();
+    let judged = judge(offered, path, data_dir)?;
+    if !has_run && Seats::read(data_dir, &judged.0.roster)? == Seats::default() {
+        check_first_sight(path, &judged.0.roster)?;
+    }
+    Ok(judged)
+}
+
+/// As `read_venue_at_start`, for what the file at `path` holds or is about to hold.
+pub(crate) fn judge(
+    offered: Venue,
+    path: &Path,
+    data_dir: &Path,
+) -> Result<(Venue, Option<FileError>), FileError> {
+    let kept_file = kept_venue_file(data_dir);
     let Some(mut chain) = read_kept_chain(&kept_file)? else {
-        let seats = Seats::read(data_dir, &offered.roster)?;
-        seats.check(&offered.roster, path)?;
-        // Release 0.1.0 kept a log, and no seats.
-        if seats == Seats::default() && !log_dir_in(data_dir).exists() {
-            check_first_sight(path, &offered.roster)?;
-        }
+        Seats::read(data_dir, &offered.roster)?.check(&offered.roster, path)?;
         return Ok((offered, None));
     };
     check_same_venue(&chain, &offered, path).map_err(|cause| FileError::new(&kept_file, cause))?;

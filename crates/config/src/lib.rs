@@ -1,5 +1,6 @@
 //! The files that an operator writes: the venue file, a node's config and its key.
 
+mod access;
 mod edit;
 mod file;
 mod in_force;
@@ -27,7 +28,7 @@ pub use post::PostConfig;
 pub use posts::{add_post, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders};
 pub use request::{Asked, Requests, write_join_request, write_rekey_request};
 pub use seats::Seats;
-pub use signed::{Proposal, check_terms, write_chain, write_draft};
+pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft, write_editable};
 pub use site::{Site, missing_facts};
 pub use venue::{Venue, fingerprint, parse_venue, read_venue, read_venue_file, write_venue};
 pub use written::checked_name;

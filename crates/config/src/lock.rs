@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 
 use nix::libc::{O_NOFOLLOW, O_NONBLOCK};
 
+use crate::access::admit_writers_of;
 use crate::file::{FileError, directory_of};
 
 /// Its file goes when it is dropped. One that a crash has left holds nobody up.
@@ -56,14 +57,21 @@ fn open(path: &Path) -> io::Result<Option<File>> {
             let directory = fs::metadata(directory_of(path))?;
             // Only root may give a file away, and only a member may give it to a group.
             let has_group = fchown(&file, None, Some(directory.gid())).is_ok();
-            drop(fchown(&file, Some(directory.uid()), None));
+            let has_owner = fchown(&file, Some(directory.uid()), None).is_ok();
             let writers = directory.mode() & if has_group { 0o022 } else { 0o002 };
             drop(file.set_permissions(Permissions::from_mode(0o200 | writers)));
+            if !(has_group && has_owner) {
+                drop(admit_writers_of(&directory, &file));
+            }
             Ok(Some(file))
         }
         Err(error) if error.kind() == ErrorKind::AlreadyExists => match options.open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-            file => file.map(Some),
+            Err(error) => {
+                let advice = "another user's command has left it, unless that still runs";
+                Err(io::Error::new(error.kind(), format!("{}: {error}; {advice}", path.display())))
+            }
+            Ok(file) => Ok(Some(file)),
         },
         Err(error) => Err(error),
     }

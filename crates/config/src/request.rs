@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use evencast_roster::{Applicant, Application, Change, Key, Rotation, typed_date};
+use evencast_roster::{Applicant, Application, Chain, Change, Key, Rotation, typed_date};
 use evencast_types::{Anchor, Date, PrefixNote, Roster};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
@@ -141,6 +141,42 @@ impl Requests {
     /// Each applicant that offers to be a signer, and its key for that.
     pub fn signers(&self) -> impl Iterator<Item = (&str, Key)> {
         self.joinings.iter().filter_map(|it| Some((&*it.applicant.name, it.applicant.signer?)))
+    }
+
+    /// No step deletes a request once it is enacted. One that asks for what its member has had, and no longer has,
+    /// would undo the rosters that followed.
+    pub fn check_none_is_spent(&self, chain: &Chain) -> Result<(), FileError> {
+        let (founding, roster) = (chain.founding().roster(), chain.terms().roster());
+        let changes = || chain.amendments().iter().flat_map(|it| &it.change);
+        for joining @ Joining { path, applicant, answers } in &self.joinings {
+            let Some(member) = roster.member_with_key(&applicant.key.into()) else { continue };
+            let places = changes().filter_map(|change| match *change {
+                Change::Admit { id, address, .. } | Change::Move { id, address, .. } if id == member.id.0 => {
+                    Some(address)
+                }
+                _ => None,
+            });
+            let mut places = places.chain(founding.member(member.id).map(|it| it.address));
+            let has_left = member.address != applicant.address && places.any(|it| it == applicant.address);
+
+            let prefix = joining.claims().prefix_for(*applicant.address.ip()).ok().flatten();
+            let says_it_all =
+                |note: &PrefixNote| Some(note.prefix) == prefix && answers.added_to(note.clone()) == *note;
+            let notes = changes().filter_map(|change| match change {
+                Change::SetPrefix(listing) if Some(listing.prefix) == prefix => Some(listing.clone().into()),
+                _ => None,
+            });
+            let was_listed = notes.chain(founding.prefixes().iter().cloned()).any(|note| says_it_all(&note));
+            if has_left || was_listed && !roster.prefixes().iter().any(says_it_all) {
+                let cause = format!(
+                    "{:?} has had the address and facts that it asks for, and a later roster changed them; delete it, and \
+                     use `propose move` or `propose vouch` if they are to come back",
+                    member.name
+                );
+                return Err(FileError::new(path, cause));
+            }
+        }
+        Ok(())
     }
 
     /// A request from a member's own key moves that member, or brings its facts up to date.

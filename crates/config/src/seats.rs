@@ -56,8 +56,7 @@ impl Seats {
     /// `roster` is from the venue file at `path`.
     pub fn check(&self, roster: &Roster, path: &Path) -> Result<(), FileError> {
         let retired: HashSet<_> = roster.retired_ids().iter().collect();
-        let fault = |(&id, holder): (&u16, &Option<Holder>)| {
-            match (roster.member(NodeId(id)), holder) {
+        let fault = |(&id, holder): (&u16, &Option<Holder>)| match (roster.member(NodeId(id)), holder) {
             (None, _) if !retired.contains(&NodeId(id)) => Some(format!(
                 "member {id} is gone, so the file may be cut short or out of date; if that member has left, put {id} \
                  in retired_ids"
@@ -71,15 +70,27 @@ impl Seats {
                 "member {id} has left, so the file may be out of date; if {:?} is to come back, it needs a new id",
                 member.name
             )),
-            (Some(member), Some(holder)) => member.keys.iter().find(|key| holder.ended_keys.contains(&key.to_string())).map(|key| {
-                format!("{:?} has its ended key {key} again, so the file may be out of date; a key never comes back. \
-                         If it was the last file that was out of date, delete the file `members` in the node's data_dir", member.name)
-            }),
             _ => None,
-        }
+        };
+        let ended: HashSet<_> = self.holders.values().flatten().flat_map(|it| &it.ended_keys).collect();
+        let returned = |member: &Member| {
+            let held = self.holders.get(&member.id.0).and_then(Option::as_ref).map_or(&[][..], |it| &it.keys);
+            let key = member
+                .keys
+                .iter()
+                .map(PublicKey::to_string)
+                .find(|key| ended.contains(key) && !held.contains(key))?;
+            Some(format!(
+                "{:?} has the ended key {key} again, so the file may be out of date; a key never comes back. If it was \
+                 the last file that was out of date, delete the file `members` in the node's data_dir",
+                member.name
+            ))
         };
         // The log's identity tells another venue's directory, in better words.
-        let fault = self.holders.iter().filter(|_| self.venue == roster.name()).find_map(fault);
+        if self.venue != roster.name() {
+            return Ok(());
+        }
+        let fault = self.holders.iter().find_map(fault).or_else(|| roster.members().find_map(returned));
         fault.map_or(Ok(()), |cause| Err(FileError::new(path, cause)))
     }
 

@@ -12,6 +12,8 @@ use crate::file::{self, FileError, Source, VERSION};
 use crate::venue::{blame, marked_whole, parse_file};
 use crate::written::founding_text;
 
+const EXPORTED_FROM: &str = "# Keep this line. Exported from roster ";
+
 /// Replaces the file in one step, and syncs it. If it already holds this founding, its comments are kept.
 pub fn write_chain(path: &Path, chain: &Chain) -> Result<(), FileError> {
     let is_same = |text: &String| {
@@ -53,6 +55,31 @@ fn amendments_text(value: &impl Serialize) -> String {
 /// Writes `terms` as if they founded a venue, for edits whose outcome is to be proposed.
 pub fn write_draft(path: &Path, terms: &Terms) -> Result<(), FileError> {
     file::replace(path, &marked_whole(&founding_text(terms)))
+}
+
+/// As `write_draft`, for a file that may lie about while other rosters are enacted.
+pub fn write_editable(path: &Path, chain: &Chain) -> Result<(), FileError> {
+    let text =
+        format!("{EXPORTED_FROM}{}, {}\n{}", chain.number(), chain.digest(), founding_text(chain.terms()));
+    file::replace(path, &marked_whole(&text))
+}
+
+/// The earlier roster of `chain` that a file was exported from, if it names one.
+pub fn exported_from(path: &Path, chain: &Chain) -> Result<Option<Chain>, FileError> {
+    let text = file::read_text(path)?;
+    let origin = text.lines().find_map(|line| line.trim().strip_prefix(EXPORTED_FROM)?.split_once(", "));
+    let Some((number, digest)) = origin.filter(|it| it.1 != chain.digest().to_string()) else {
+        return Ok(None);
+    };
+    let mut earlier = Chain::found(chain.founding().clone());
+    let known = number.parse().ok().and_then(|number| chain.amendments().get(..number));
+    if known.is_some_and(|it| earlier.extend(it).is_ok()) && earlier.digest().to_string() == digest {
+        return Ok(Some(earlier));
+    }
+    Err(FileError::new(
+        path,
+        format!("it was exported from a roster {number} that the venue file here does not have"),
+    ))
 }
 
 /// Holds `terms` to all that a venue file must be, such as sound names and subnets.

@@ -198,3 +198,18 @@ fn in_a_new_venue_whoever_edits_the_file_cannot_replace_a_members_key() {
     node.start(&format!("{rest}{}{ENDING}", member(2, "b", 2))).unwrap();
     assert!(node.start(&format!("{rest}{}{ENDING}", member(2, "b", 9))).is_err(), "open bug 4.8");
 }
+
+#[test]
+fn a_revoked_key_does_not_come_back_under_another_id_and_no_edit_writes_such_a_file() {
+    let node = Node::new();
+    let rest = node.heading() + &member(1, "a", 1);
+    node.start(&format!("{rest}{}{ENDING}", member(2, "b", 2))).unwrap();
+    let revoked = format!("{rest}{}", member(2, "b", 9));
+    node.start(&format!("{revoked}{ENDING}")).unwrap();
+    node.refuses(&format!("{revoked}{}{ENDING}", member(3, "c", 2)), "ended key");
+
+    let edit = VenueEdit::open(&node.path("venue.toml")).unwrap().for_node(Some(node.0.path()));
+    assert!(edit.reseed().unwrap_err().cause.starts_with("left unchanged"));
+    let edit = VenueEdit::open(&node.path("venue.toml")).unwrap().for_node(Some(node.0.path()));
+    edit.remove(NodeId(3)).unwrap();
+}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use evencast_roster::{Contact, Letters};
 use evencast_sys::host::{Request, Signals, clock, unresolved_neighbours, wait_readable};
 use evencast_types::{Instant, Member, PublicKey};
 
@@ -23,6 +24,7 @@ pub struct Chores {
     pub shared: Arc<Shared>,
     pub signals: Signals,
     pub venue: VenueWatch,
+    pub letters: Letters,
     /// Present if copies may go straight on the link.
     pub links: Option<Links>,
     /// None at a post.
@@ -97,9 +99,18 @@ impl Chores {
     fn pass_notes(&mut self) {
         self.shared.chores_waker.clear();
         let (notes, now) = (self.shared.roster_notes_in.take(), clock::mono());
+        let letters = self.shared.letters.take();
         let Some(succession) = &mut self.venue.succession else { return };
-        if self.node.is_none() {
-            succession.trust_peers();
+        match &self.node {
+            Some(NodeChores { fleet, .. }) => {
+                let posts = fleet.plan().posts.iter().map(|it| Contact { key: it.key, address: it.address });
+                self.letters.posts = posts.collect();
+            }
+            None => succession.trust_peers(),
+        }
+        succession.read_letters(now, &mut self.letters, &letters);
+        while let Some((to, letter)) = self.letters.poll_letter() {
+            self.shared.wire.socket.send([(to, &letter[..])]);
         }
         notes.iter().for_each(|(from, note)| succession.handle_note(now, *from, note));
         if self.shared.roster_notes_out.post(|| succession.poll_note(now)) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use evencast_api::{Errand, Link, client_health};
 use evencast_distance::{Probe, Readiness};
 use evencast_proto::{Core, Health, MAX_DATAGRAM_BYTES, Mark, Output, Production};
+use evencast_roster::is_letter;
 use evencast_store::Log;
 use evencast_sys::host::{Inbox, clock};
 use evencast_types::{Instant, NodeId, Now, Refusal, Sequence, WallTime};
@@ -187,11 +188,16 @@ impl Driver {
         // Only an accepted batch's acknowledgements count, and it may have left without this thread.
         self.take_durable();
         if !self.pieces.core.has_queued() && !self.inbox.is_full() {
-            let turn = self.inbox.iter_mut().map(|it| (it.arrived, it.bytes)).collect();
+            let turn = self
+                .inbox
+                .iter_mut()
+                .filter(|it| !is_letter(it.bytes))
+                .map(|it| (it.arrived, it.bytes))
+                .collect();
             return self.pieces.handle_turn(turn, &mut self.overload);
         }
         for read in 1..=READS_PER_TURN {
-            for datagram in self.inbox.iter_mut() {
+            for datagram in self.inbox.iter_mut().filter(|it| !is_letter(it.bytes)) {
                 self.pieces.core.queue_datagram(datagram.arrived, datagram.bytes);
             }
             if read == READS_PER_TURN || !self.inbox.is_full() {
@@ -208,6 +214,7 @@ impl Driver {
     fn read_socket(&mut self) {
         let outcome = self.pieces.shared.wire.socket.receive(&mut self.inbox);
         self.counters.receive_errors += u64::from(outcome.is_err());
+        self.pieces.shared.letters.sort(&mut self.inbox, &self.pieces.shared.chores_waker);
         for datagram in self.inbox.iter_mut() {
             self.counters.datagrams_received += 1;
             self.counters.bytes_received += datagram.bytes.len() as u64;

@@ -20,6 +20,7 @@ mod estimates;
 mod gate;
 mod links;
 mod logging;
+mod mailbox;
 mod metrics;
 mod network;
 mod outbox;

@@ -9,6 +9,7 @@ use evencast_proto::post::FleetPlan;
 use evencast_sys::host::WakeFd;
 use evencast_types::{NodeId, Roster};
 
+use crate::mailbox::Mailbox;
 use crate::sender::Wire;
 use crate::waker::Waker;
 
@@ -32,6 +33,7 @@ pub struct Shared {
     /// From peers, for the chores, which `chores_waker` wakes.
     pub roster_notes_in: Notes,
     pub roster_notes_out: Notes,
+    pub letters: Mailbox,
     pub chores_waker: WakeFd,
     /// Estimates that are not yet on disk.
     pub estimates: ArcSwapOption<Vec<u8>>,
@@ -57,6 +59,7 @@ impl Shared {
             roster_alarm: Default::default(),
             roster_notes_in: Notes::default(),
             roster_notes_out: Notes::default(),
+            letters: Mailbox::default(),
             chores_waker: WakeFd::new()?,
             estimates,
             fleet,

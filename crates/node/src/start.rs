@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use evencast_config::NodeConfig;
 use evencast_proto::{Core, Setup};
+use evencast_roster::Letters;
 use evencast_store::Log;
 use evencast_sys::host::Signals;
 use evencast_types::NodeId;
@@ -68,6 +69,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
         now: now.mono,
     });
     let (seed, costs) = (rand::random(), plan.costs);
+    let letters = Letters::new(secret.clone(), rand::random());
     let setup = Setup { me, secret, roster: Arc::clone(&roster), seed, costs, route, estimator, store: log };
     let mut core = Core::new(setup, now);
     core.set_fleet(now, fleet.plan().clone());
@@ -85,6 +87,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
         shared: Arc::clone(&shared),
         signals,
         venue,
+        letters,
         links,
         node: Some(NodeChores { estimates, member, fleet, unprepared: parts.prepares_keys.then(Vec::new) }),
     };

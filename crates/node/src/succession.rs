@@ -1,11 +1,12 @@
 //! A venue that names signers: this node's chain of rosters, kept on its disk and passed among its peers.
 
+use std::net::SocketAddrV4;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context;
 use evencast_config::{Venue, history_for, keep_chain};
-use evencast_roster::{Chain, Change, Gossip, Refusal};
+use evencast_roster::{Chain, Change, Gossip, Letters, Refusal};
 use evencast_types::{Instant, NodeId, Roster};
 
 /// A removal or a move ends the sessions over which its member could hear of it, so it waits while that one fetches it
@@ -73,6 +74,21 @@ impl Succession {
 
     pub fn handle_note(&mut self, now: Instant, from: NodeId, note: &[u8]) {
         let outcome = self.gossip.handle_note(now, from, note);
+        self.judge(outcome);
+    }
+
+    /// Call it at least twice a second, even if none has come.
+    pub fn read_letters(
+        &mut self,
+        now: Instant,
+        letters: &mut Letters,
+        received: &[(SocketAddrV4, Vec<u8>)],
+    ) {
+        for (from, letter) in received {
+            let outcome = letters.handle_letter(now, &mut self.gossip, *from, letter);
+            self.judge(outcome);
+        }
+        let outcome = letters.take_turn(now, &mut self.gossip);
         self.judge(outcome);
     }
 

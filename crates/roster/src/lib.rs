@@ -3,6 +3,7 @@
 //! A venue's founding [`Terms`] name its [`Signers`]. Each later roster is an [`Amendment`] to the one before,
 //! signed by enough of the signers that that one names. Members ask for changes, with an [`Application`] or a
 //! [`Rotation`], and only the signers make them. A [`Chain`] checks all this, and [`Gossip`] passes it from node to node.
+//! [`Letters`] bring it to a node that is too far behind to open sessions.
 
 mod amendment;
 mod application;
@@ -20,7 +21,7 @@ pub use amendment::{Amendment, Endorsement};
 pub use application::{Applicant, Application};
 pub use chain::{Chain, History, MAX_AMENDMENT_BYTES, Refusal};
 pub use change::{Change, Signers};
-pub use gossip::Gossip;
+pub use gossip::{Contact, Gossip, Letters, is_letter};
 pub use listing::{ListedAnchor, Listing, typed_date};
 pub use rotation::Rotation;
 pub use signature::{Digest, Key};

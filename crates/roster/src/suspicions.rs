@@ -39,6 +39,16 @@ impl Chain {
         {
             found.push(format!("the founding lists {key} as a former key of node {member}; ask that member"));
         }
+        let earlier_signers = self.amendments().iter().flat_map(|it| &it.change).filter_map(|it| match it {
+            Change::SetSigners { signers } => Some(signers),
+            _ => None,
+        });
+        let earlier_signers = Vec::from_iter(earlier_signers.chain([self.founding().signers()]));
+        for key in self.new_signers(amendment).iter().filter(|_| !self.is_draft()) {
+            if earlier_signers.iter().any(|it| it.keys.contains(key)) {
+                found.push(format!("the key {key} was a signer's, and an earlier roster expelled it"));
+            }
+        }
         for change in &changes {
             let is_older = |span: &&&KeySpan| span.from < amendment.number;
             found.extend(new_key(change).and_then(|key| came_back(ended.get(&key).filter(is_older)?)));

@@ -168,7 +168,7 @@ impl Edit {
     pub fn apply(
         self,
         path: &Path,
-        open: fn(&Path) -> Result<VenueEdit, FileError>,
+        open: impl FnOnce(&Path) -> Result<VenueEdit, FileError>,
     ) -> anyhow::Result<String> {
         let edit = open(path)?;
         Ok(match self {

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use evencast_config::{
-    Asked, FileError, Proposal, Requests, VenueEdit, check_terms, lock_directory_of, read_venue_file,
-    write_draft,
+    Asked, FileError, Proposal, Requests, VenueEdit, check_terms, exported_from, lock_directory_of,
+    read_venue_file, write_draft,
 };
 use evencast_roster::{Chain, Change, Signers, Terms};
 use evencast_types::PrefixNote;
@@ -130,6 +130,22 @@ impl Open {
                 Change::SetSigners { signers: self.chain.terms().signers().clone() },
             ])
             .collect();
+        if let Some(origin) = exported_from(file, &self.chain)? {
+            let undoing = self.chain.terms().changes_to(origin.terms());
+            let undoes = |change: &Change, was: &Change| {
+                let is = back.iter().find(|it| it.has_the_subject_of(change));
+                change == was
+                    || was.has_the_subject_of(change)
+                        && is.is_some_and(|is| takes_back(change, is, Some(was)))
+            };
+            ensure!(
+                undoing.is_ok_and(|all| !all.iter().any(|was| changes.iter().any(|it| undoes(it, was)))),
+                "{} was exported from roster {}, and would undo what has changed since; export a new file, and make \
+                 your edits in that",
+                file.display(),
+                origin.number()
+            );
+        }
         for (later, earlier) in
             changes.iter().flat_map(|it| self.changes.iter().map(move |earlier| (it, earlier)))
         {
@@ -157,6 +173,7 @@ impl Open {
         probes: bool,
     ) -> anyhow::Result<Self> {
         let start = self.terms()?;
+        requests.check_none_is_spent(&self.chain)?;
         let Asked { changes, mut sites } = requests.asked_of(&start.roster())?;
         ensure!(!changes.is_empty() || !sites.is_empty(), "these requests ask for nothing new");
         if probes {

@@ -174,12 +174,14 @@ fn remember_signing(
     let signed = earlier + &io::read_to_string(&file).with_context(context)?;
     let (place, number) = (format!("{} {} ", chain.founding_digest(), amendment.number), amendment.number);
     let line = format!("{place}{}", amendment.digest());
+    // A line end may have been lost, so an entry counts wherever it stands.
     ensure!(
-        instead || signed.lines().rfind(|it| it.starts_with(&place)).is_none_or(|last| last == line),
+        instead || signed.rfind(&place).is_none_or(|last| signed[last..].starts_with(&line)),
         "this key has signed another roster {number}; only if that one can never be submitted, pass --instead"
     );
     let mut append = || {
-        writeln!(file, "{line}")?;
+        let opening = if signed.is_empty() || signed.ends_with('\n') { "" } else { "\n" };
+        file.write_all(format!("{opening}{line}\n").as_bytes())?;
         file.sync_all()?;
         File::open(path.with_file_name("."))?.sync_all()
     };

@@ -3,7 +3,9 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use evencast_config::{VenueEdit, lock_directory_of, read_venue_file, write_chain, write_draft, write_venue};
+use evencast_config::{
+    VenueEdit, lock_directory_of, read_venue_file, write_chain, write_editable, write_venue,
+};
 
 use super::edits::Edit;
 use super::files::{VenueArgs, VenueFiles, is_same_file};
@@ -135,7 +137,11 @@ impl Args {
                     pinned_only.get_or_insert(true);
                 }
                 let tells_missing = matches!(edit, Edit::Signers { .. } | Edit::Unvouch { .. });
-                changed(edit.apply(path, VenueEdit::open)?, tells_missing)?
+                let data_dir = files.reader().map(|node| &*node.data_dir);
+                changed(
+                    edit.apply(path, |path| Ok(VenueEdit::open(path)?.for_node(data_dir)))?,
+                    tells_missing,
+                )?
             }
             Action::List => list::everything(&files.newest()?),
             Action::Export { file, editable } => {
@@ -175,7 +181,7 @@ fn export(files: &VenueFiles, file: &Path, editable: bool) -> anyhow::Result<Str
     let _lock = lock_directory_of(file)?;
     let venue = files.newest()?;
     match &venue.chain {
-        Some(chain) if editable => write_draft(file, chain.terms()),
+        Some(chain) if editable => write_editable(file, chain),
         Some(chain) => write_chain(file, chain),
         None => write_venue(file, &venue.roster),
     }?;

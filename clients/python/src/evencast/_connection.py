@@ -1,6 +1,7 @@
 """One binary stream to a node."""
 
 import errno
+import http.client
 import os
 import select
 import socket
@@ -15,8 +16,9 @@ from dataclasses import dataclass, field
 from . import _wire
 from ._errors import Rejected
 
-_DEFAULT_ENDPOINT = "127.0.0.1:7411"
+DEFAULT_ENDPOINT = "127.0.0.1:7411"
 _ONE_READ = (64 * 1024,)
+_PAGE_TIMEOUT_S = 5.0
 RECONNECT_PAUSE_S = 0.1
 
 
@@ -27,7 +29,7 @@ class Target:
     silence_limit_s: float
 
     def dial(self) -> socket.socket:
-        endpoint = self.endpoint or os.environ.get("EVENCAST_API") or _DEFAULT_ENDPOINT
+        endpoint = self.endpoint or os.environ.get("EVENCAST_API") or DEFAULT_ENDPOINT
         if endpoint.startswith("unix:"):
             stream = socket.socket(socket.AF_UNIX)
             try:
@@ -49,6 +51,20 @@ class Target:
             raise ConnectionRefusedError(errno.ECONNREFUSED, os.strerror(errno.ECONNREFUSED))
         stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         return stream
+
+
+def get_page(path: str, endpoint: str | None, credential: str | None) -> tuple[int, str]:
+    """The HTTP status and the body."""
+    connection = http.client.HTTPConnection("localhost")
+    connection.sock = Target(endpoint, credential, _PAGE_TIMEOUT_S).dial()
+    try:
+        connection.request(
+            "GET", path, headers={"Authorization": f"Bearer {credential}"} if credential else {}
+        )
+        response = connection.getresponse()
+        return response.status, response.read().decode().strip()
+    finally:
+        connection.close()
 
 
 class Connection:

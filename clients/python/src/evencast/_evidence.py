@@ -6,15 +6,15 @@ import os
 import struct
 from dataclasses import dataclass
 
-from ._connection import Target
+from ._connection import get_page
 from ._errors import NoEvidence
-from ._roster import KeyEnd, read_keys
+from ._in_force import read_keys
+from ._roster import KeyEnd
 from ._signature import is_signed
 
 _HEADER = struct.Struct("<H8x32xQHQ")
 _SIGNATURE_BYTES = 64
 _ORDER = struct.Struct("<16sH")
-_TIMEOUT_S = 5.0
 
 
 @dataclass(frozen=True)
@@ -50,22 +50,14 @@ def fetch_batch(
     publisher: int, sequence: int, endpoint: str | None = None, *, credential: str | None = None
 ) -> bytes:
     """Asks a node for the batch that holds an order, exactly as its publisher signed it."""
-    connection = http.client.HTTPConnection("localhost")
-    connection.sock = Target(endpoint, credential, _TIMEOUT_S).dial()
-    try:
-        headers = {"Authorization": f"Bearer {credential}"} if credential else {}
-        connection.request("GET", f"/v1/batch/{publisher:d}/{sequence:d}", headers=headers)
-        response = connection.getresponse()
-        body = response.read().decode().strip()
-    finally:
-        connection.close()
-    if response.status != http.client.OK:
+    status, body = get_page(f"/v1/batch/{publisher:d}/{sequence:d}", endpoint, credential)
+    if status != http.client.OK:
         raise NoEvidence(body)
     return base64.b64decode(body, validate=True)
 
 
 def verify_batch(batch: bytes, venue_file: str | os.PathLike[str], *, roster: int | None = None) -> Verified:
-    """Holds only if the key may still sign. It asks no node, and needs the extra `evencast[verify]`.
+    """Holds only if the key may still sign. It needs the extra `evencast[verify]`.
 
     If you have held the batch since an earlier roster was in force, pass that one's number as `roster`.
     """

@@ -5,7 +5,6 @@ A digest is BLAKE3, in its key-derivation mode, of compact JSON whose fields com
 
 import ipaddress
 import json
-import os
 import tomllib
 import unicodedata
 from dataclasses import dataclass
@@ -87,27 +86,7 @@ class Keys:
             span.end = end
 
 
-def read_keys(venue_file: str | os.PathLike[str]) -> Keys:
-    """If a node's config lies beside the file, the later rosters that the node has heard of count too."""
-    keys, config = _read(Path(venue_file)), Path(venue_file).with_name("node.toml")
-    if not keys.digests or not config.exists():
-        return keys
-    try:
-        data_dir = config.parent / tomllib.loads(config.read_text(encoding="utf-8-sig"))["data_dir"]
-        kept = _read(data_dir / "rosters.toml")
-    except FileNotFoundError:
-        return keys
-    except (OSError, LookupError, TypeError, ValueError) as error:
-        advice = "use a file from `evencast venue export`, in another directory"
-        raise NoEvidence(f"the node of {config} may hold newer rosters; {advice}: {error}") from None
-    if kept.digests[:1] != keys.digests[:1]:
-        return keys
-    if any(ours != theirs for ours, theirs in zip(keys.digests, kept.digests, strict=False)):
-        raise NoEvidence(f"the signers have signed other rosters in {venue_file} than in {data_dir}")
-    return max(keys, kept, key=lambda it: (it.number, len(it.spans), sum(bool(s.end) for s in it.spans)))
-
-
-def _read(venue_file: Path) -> Keys:
+def read_file(venue_file: Path) -> Keys:
     try:
         text = venue_file.read_text(encoding="utf-8-sig")
         lines = {line.strip() for line in text.splitlines()}

@@ -8,6 +8,7 @@ use std::time::Duration;
 use evencast_config::PostConfig;
 use evencast_proto::post::{Post, PostOutput};
 use evencast_proto::{Burst, MAX_DATAGRAM_BYTES, Production};
+use evencast_roster::is_letter;
 use evencast_sys::host::{Inbox, clock};
 use evencast_types::Instant;
 
@@ -95,7 +96,8 @@ impl Driver {
         if self.shared.wire.socket.receive(inbox).is_err() {
             return counters.receive_errors += 1;
         }
-        for datagram in inbox.iter_mut() {
+        self.shared.letters.sort(inbox, &self.shared.chores_waker);
+        for datagram in inbox.iter_mut().filter(|it| !is_letter(it.bytes)) {
             counters.datagrams_received += 1;
             counters.bytes_received += datagram.bytes.len() as u64;
             self.post.handle_datagram(stepped(datagram.arrived, &self.wall_step_ns), datagram.bytes);

@@ -17,6 +17,7 @@ use evencast_api::Query;
 use evencast_config::PostConfig;
 use evencast_distance::Estimator;
 use evencast_proto::post::{ClockState, Post, PostSetup};
+use evencast_roster::Letters;
 use evencast_survey::Distances;
 use evencast_sys::host::{Signals, clock};
 use evencast_types::{Instant, PublicKey, Roster};
@@ -47,7 +48,10 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
         .with_context(|| format!("cannot make {}", config.data_dir.display()))?;
     let mut venue = VenueWatch::open(&config.venue_file, &config.data_dir, false)?;
     let roster = Arc::clone(venue.roster());
-    let owners = config.owners_in(&roster)?;
+    // An owner that has left may be admitted again, and only a post that runs can hear of that.
+    let may_return = roster.has_signers() && !roster.retired_ids().is_empty();
+    let owners =
+        config.owners_in(&roster).or_else(|error| if may_return { Ok(Vec::new()) } else { Err(error) })?;
     config.absent_owners(&roster).for_each(|owner| tracing::warn!("the owner {owner:?} is no member"));
     let Network { wire, plan, probing, links } =
         Network::open(config.address, config.bind, &config.sender, &roster, &parts)?;
@@ -66,6 +70,7 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
         config.address,
         config.listen
     );
+    let letters = Letters::new(secret.clone(), rand::random());
     let setup = PostSetup {
         secret,
         address: config.address,
@@ -89,7 +94,7 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
         status,
         board,
     };
-    crate::supervise(&mut Chores { shared, signals, venue, links, node: None }, || driver.run())
+    crate::supervise(&mut Chores { shared, signals, venue, letters, links, node: None }, || driver.run())
 }
 
 fn estimator(config: &PostConfig, roster: &Arc<Roster>, now: Instant) -> Box<dyn Estimator> {

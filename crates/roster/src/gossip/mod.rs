@@ -2,6 +2,7 @@
 //! besides, and fetches what they have more. No peer is believed: the chain checks all that comes, and a poll of
 //! the members checks that it is the venue's own.
 
+mod letters;
 mod poll;
 mod transfer;
 
@@ -14,6 +15,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
+pub use self::letters::{Contact, Letters, is_letter};
 use self::poll::{Poll, Sample};
 use self::transfer::{Fetch, Shelf};
 use crate::amendment::Amendment;

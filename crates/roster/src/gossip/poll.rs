@@ -81,11 +81,20 @@ impl Poll {
         self.agreeing += usize::from(offered == Some(Digest(held.digest)));
     }
 
+    fn objecting(&self) -> usize {
+        self.sample - self.silent.len() - self.agreeing
+    }
+
+    /// Whether half of the sample agree, leaving out so many who cannot answer, and fewer object.
+    pub fn has_half(&self, left_out: usize) -> bool {
+        2 * self.agreeing + left_out >= self.sample && self.agreeing > self.objecting()
+    }
+
     /// Half of the sample settles it at once. Where every member is asked, luck plays no part, so a third does in
     /// the end. The sample may hold this node, which never answers.
     pub fn result(&self, now: Instant) -> Option<bool> {
-        let objecting = self.sample - self.silent.len() - self.agreeing;
-        if 2 * self.agreeing >= self.sample && self.agreeing > objecting {
+        let objecting = self.objecting();
+        if self.has_half(0) {
             return Some(true);
         }
         let has_third = self.sample < SAMPLE && 3 * (self.agreeing + 1) >= self.sample;

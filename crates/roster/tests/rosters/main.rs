@@ -1,5 +1,6 @@
 mod chain;
 mod forks;
+mod letters;
 mod review;
 mod spread;
 mod venue;

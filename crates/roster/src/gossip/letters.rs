@@ -1,0 +1,302 @@
+//! Rosters for a node that cannot open sessions, because its peers have changed their keys or addresses since its own
+//! roster. A letter is a note that travels outside any session, tagged by a secret that its two keys agree on.
+//!
+//! A letter shows only which key wrote it, so anybody may bring rosters. They are taken once half of a sample of the
+//! members agree, each under a key that this node knows, or that the member's own signatures lead to from one.
+
+use std::collections::VecDeque;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use evencast_proto::crypto::{TAG_BYTES, Tag};
+use evencast_proto::wire::WIRE_VERSION;
+use evencast_proto::{Production, SecretKey, Suite};
+use evencast_types::{Instant, Member, NodeId, PublicKey};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::poll::Poll;
+use super::transfer::Fetch;
+use super::{Gossip, Note, ROUND, encode};
+use crate::amendment::Amendment;
+use crate::chain::{Chain, Refusal};
+use crate::change::Change;
+use crate::terms::Founding;
+
+const HEADING: [u8; 2] = [WIRE_VERSION, 0x43];
+/// A stranger's question is padded to this, and its answer is no longer.
+const LEAST_BYTES: usize = 128;
+/// Letters that are read or served in a round. Anybody can send one, and each costs a key agreement.
+const BUDGET: usize = 256;
+/// Whoever brings rosters has this node's ear for no longer.
+const LONGEST_RECALL: Duration = Duration::from_secs(120);
+
+pub fn is_letter(datagram: &[u8]) -> bool {
+    datagram.starts_with(&HEADING)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Contact {
+    pub key: PublicKey,
+    pub address: SocketAddrV4,
+}
+
+fn contacts(member: &Member) -> impl Iterator<Item = Contact> {
+    member.keys.iter().map(|&key| Contact { key, address: member.address })
+}
+
+/// One try at catching up.
+struct Recall {
+    source: Contact,
+    /// The last roster that the source has.
+    number: u32,
+    /// Every answer must repeat it, so that no old one counts.
+    token: u64,
+    ends: Instant,
+    /// This node's chain with what has come, once anything has.
+    offered: Option<Chain>,
+    step: Step,
+}
+
+enum Step {
+    Fetching(Fetch),
+    Polling(Poll, Vec<(NodeId, Contact)>),
+}
+
+pub struct Letters {
+    secret: SecretKey,
+    /// This node's own. They hear of rosters from nobody else.
+    pub posts: Vec<Contact>,
+    rng: ChaCha8Rng,
+    next_round: Instant,
+    spent: usize,
+    /// Who has offered newer rosters in this round, and up to which.
+    offers: Vec<(Contact, u32)>,
+    recall: Option<Recall>,
+    out: VecDeque<(SocketAddrV4, Vec<u8>)>,
+}
+
+impl Letters {
+    pub fn new(secret: SecretKey, seed: [u8; 32]) -> Self {
+        let (posts, spent, offers, recall, out) = Default::default();
+        let (rng, next_round) = (ChaCha8Rng::from_seed(seed), Instant::ZERO);
+        Self { secret, posts, rng, next_round, spent, offers, recall, out }
+    }
+
+    pub fn poll_letter(&mut self) -> Option<(SocketAddrV4, Vec<u8>)> {
+        self.out.pop_front()
+    }
+
+    /// Call it after letters have come, and at least twice a second.
+    pub fn take_turn(&mut self, now: Instant, gossip: &mut Gossip) -> Result<(), Refusal> {
+        let (newest, key) = (gossip.chain.number(), self.secret.public());
+        let ended = self.recall.take_if(|recall| {
+            let is_over = match &recall.step {
+                Step::Fetching(fetch) => now >= fetch.due && fetch.is_hopeless(),
+                Step::Polling(poll, _) => poll.result(now).is_some(),
+            };
+            is_over || now >= recall.ends || recall.number <= newest
+        });
+        // False rosters could move every honest member out of earshot, so less than half of the others is never enough.
+        if let Some(Recall { step: Step::Polling(poll, voters), .. }) = ended
+            && poll.result(now).is_some()
+            && poll.has_half(voters.iter().any(|it| it.1.key == key).into())
+        {
+            return gossip.adopt(&poll.amendments);
+        }
+        if now >= self.next_round {
+            (self.next_round, self.spent) = (now + ROUND, 0);
+            self.offer(gossip);
+            let offer = std::mem::take(&mut self.offers).choose(&mut self.rng).copied();
+            if let (Some((source, number)), None) = (offer.filter(|it| it.1 > newest), &self.recall) {
+                let step = Step::Fetching(Fetch::new(now, newest + 1));
+                let (token, ends) = (self.rng.random(), now + LONGEST_RECALL);
+                self.recall = Some(Recall { source, number, token, ends, offered: None, step });
+            }
+        }
+        self.ask(now, &gossip.chain);
+        Ok(())
+    }
+
+    pub fn handle_letter(
+        &mut self,
+        now: Instant,
+        gossip: &mut Gossip,
+        address: SocketAddrV4,
+        letter: &[u8],
+    ) -> Result<(), Refusal> {
+        let Some((key, token, note)) = self.open(&gossip.chain, letter) else { return Ok(()) };
+        let (from, chain) = (Contact { key, address }, &gossip.chain);
+        let known = || chain.terms().members().flat_map(contacts).chain(self.posts.iter().copied());
+        match postcard::from_bytes(note) {
+            // A session serves where the roster has the sender as it is.
+            Ok(Note::Have { tip, .. }) if tip.number > chain.number() && known().all(|it| it != from) => {
+                self.offers.push((from, tip.number));
+            }
+            Ok(Note::Want { first, offset }) => {
+                // The answer is long, so it goes only where that key is known to be.
+                let Some(to) = known().find(|it| it.key == key) else { return Ok(()) };
+                for piece in gossip.shelf.serve(first, offset) {
+                    self.spent += 1;
+                    self.send(chain, to, token, &encode(&piece));
+                }
+            }
+            Ok(Note::Ask { number }) => {
+                let held = Note::Held { asked: number, tip: gossip.tip_up_to(number) };
+                self.send(chain, from, token, &encode(&held));
+            }
+            Ok(answer) => {
+                let Some(recall) = self.recall.take_if(|it| it.token == token) else { return Ok(()) };
+                self.recall = recall.handle_answer(now, gossip, key, answer)?;
+            }
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
+    /// Tells a random member and a random post of this node's chain, if an older roster has this node otherwise.
+    fn offer(&mut self, gossip: &Gossip) {
+        let (chain, key) = (&gossip.chain, self.secret.public());
+        let me = chain.terms().members().find(|it| it.keys.contains(&key)).map(|it| it.id);
+        let Some(me) = me.filter(|&me| has_changed(chain, me)) else { return };
+        let peer = chain.terms().members().filter(|it| it.id != me).flat_map(contacts).choose(&mut self.rng);
+        let have = encode(&Note::Have { tip: gossip.tip_up_to(u32::MAX), is_answer: false });
+        for to in peer.into_iter().chain(self.posts.choose(&mut self.rng).copied()) {
+            self.send(chain, to, 0, &have);
+        }
+    }
+
+    /// Sends the recall's questions, if they are due.
+    fn ask(&mut self, now: Instant, chain: &Chain) {
+        let Some(Recall { source, token, step, .. }) = &mut self.recall else { return };
+        let (token, mut questions) = (*token, Vec::new());
+        match step {
+            Step::Fetching(fetch) if now >= fetch.due || fetch.needs_asking() => {
+                questions.push((*source, encode(&fetch.ask(now))));
+            }
+            Step::Polling(poll, voters) if now >= poll.due => {
+                for (member, note) in poll.ask(now) {
+                    questions
+                        .extend(voters.iter().filter(|it| it.0 == member).map(|it| (it.1, note.clone())));
+                }
+            }
+            _ => {}
+        }
+        questions.into_iter().for_each(|(to, note)| self.send(chain, to, token, &note));
+    }
+
+    fn send(&mut self, chain: &Chain, to: Contact, token: u64, note: &[u8]) {
+        let key = self.secret.public();
+        let mut letter = [&HEADING[..], &key.0, &token.to_le_bytes(), note].concat();
+        letter.resize(letter.len().max(LEAST_BYTES - TAG_BYTES), 0);
+        if let Some(tag) = self.tag(chain, &to.key, &letter).filter(|_| to.key != key) {
+            letter.extend(tag);
+            self.out.push_back((to.address, letter));
+        }
+    }
+
+    /// Its writer's key, its token and its note.
+    fn open<'a>(&mut self, chain: &Chain, letter: &'a [u8]) -> Option<(PublicKey, u64, &'a [u8])> {
+        let (text, tag) =
+            letter.split_last_chunk().filter(|_| letter.len() >= LEAST_BYTES && self.spent < BUDGET)?;
+        let (&key, rest) = text.strip_prefix(&HEADING)?.split_first_chunk()?;
+        let (&token, note) = rest.split_first_chunk()?;
+        self.spent += 1;
+        // Hashes compare in constant time.
+        let [shown, right] = [*tag, self.tag(chain, &PublicKey(key), text)?].map(|it: Tag| blake3::hash(&it));
+        (shown == right).then_some((PublicKey(key), u64::from_le_bytes(token), note))
+    }
+
+    fn tag(&self, chain: &Chain, theirs: &PublicKey, text: &[u8]) -> Option<Tag> {
+        let shared = [Production::agree(&self.secret, theirs)?, chain.founding_digest().0];
+        let secret = blake3::derive_key("evencast roster letter 1", shared.as_flattened());
+        blake3::keyed_hash(&secret, text).as_bytes().first_chunk().copied()
+    }
+}
+
+impl Recall {
+    /// Returns itself, unless it is over.
+    fn handle_answer(
+        mut self,
+        now: Instant,
+        gossip: &mut Gossip,
+        from: PublicKey,
+        answer: Note<'_>,
+    ) -> Result<Option<Self>, Refusal> {
+        match (&mut self.step, answer) {
+            (Step::Fetching(fetch), Note::Piece { first, offset, total, bytes })
+                if from == self.source.key =>
+            {
+                fetch.take((first, offset, total), bytes);
+                if let Some(amendments) = fetch.amendments() {
+                    return self.handle_rosters(now, gossip, &amendments);
+                }
+            }
+            (Step::Polling(poll, voters), Note::Held { asked, tip }) if asked == poll.tip().number => {
+                let voter = voters.iter().find(|(_, contact)| contact.key == from);
+                voter.into_iter().for_each(|&(member, _)| poll.count(member, tip, &gossip.chain));
+            }
+            _ => {}
+        }
+        Ok(Some(self))
+    }
+
+    /// Only the source's last roster says where the members are now, so the poll waits for that.
+    fn handle_rosters(
+        mut self,
+        now: Instant,
+        gossip: &mut Gossip,
+        amendments: &[Amendment],
+    ) -> Result<Option<Self>, Refusal> {
+        let Some(next) = amendments.first() else { return Ok(None) };
+        let mut offered = match self.offered.take() {
+            Some(offered) => offered,
+            None if gossip.chain.holds(next) => return Ok(None),
+            // A stranger's bytes cost no copy of the chain.
+            None => gossip.chain.endorsers(next).map(|_| gossip.chain.clone())?,
+        };
+        offered.extend(amendments)?;
+        if !offered.extends(&gossip.chain) {
+            return Ok(None);
+        }
+        if offered.number() < self.number {
+            self.step = Step::Fetching(Fetch::new(now, offered.number() + 1));
+            return Ok(Some(Self { offered: Some(offered), ..self }));
+        }
+        let sample = gossip.sample.members(now, &gossip.chain, &mut gossip.rng);
+        let voters = voters(&gossip.chain, &offered, &sample);
+        let news = offered.amendments()[gossip.chain.number() as usize..].to_vec();
+        Ok(Some(Self { step: Step::Polling(Poll::new(now, news, sample), voters), ..self }))
+    }
+}
+
+/// Where the members of `sample` may be, by either chain. Signers can give a member any key, so a key speaks for it only
+/// if `known` lists it, or if the member has rotated to it from one that does.
+fn voters(known: &Chain, offered: &Chain, sample: &[NodeId]) -> Vec<(NodeId, Contact)> {
+    let changes = offered.amendments()[known.number() as usize..].iter().flat_map(|it| &it.change);
+    let rotations = Vec::from_iter(changes.filter_map(|change| match change {
+        Change::Rotate { rotation } if !rotation.finishes() => Some(rotation),
+        _ => None,
+    }));
+    let mut voters = Vec::new();
+    for old in known.terms().members().filter(|it| sample.contains(&it.id)) {
+        let mut own = old.keys.clone();
+        for rotation in rotations.iter().filter(|it| it.member == old.id.0) {
+            own.extend(own.contains(&rotation.from.into()).then_some(PublicKey::from(rotation.to)));
+        }
+        let new = offered.terms().members().filter(|it| it.id == old.id && *it != old).flat_map(contacts);
+        voters.extend(contacts(old).chain(new).filter(|it| own.contains(&it.key)).map(|it| (old.id, it)));
+    }
+    voters
+}
+
+/// Whether any roster that a node may hold lacks the member, or has it under another key or address.
+fn has_changed(chain: &Chain, NodeId(member): NodeId) -> bool {
+    let founding = usize::from(chain.founding().founding() == Founding::Signed);
+    chain.amendments().iter().skip(founding).flat_map(|it| &it.change).any(|change| match *change {
+        Change::Admit { id, .. } | Change::Move { id, .. } | Change::ReplaceKey { id, .. } => id == member,
+        Change::Rotate { rotation } => rotation.member == member,
+        _ => false,
+    })
+}

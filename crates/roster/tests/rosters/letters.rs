@@ -1,0 +1,143 @@
+//! Nodes that have no sessions, and whose letters reach each other at once.
+
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use evencast_roster::{Chain, Change, Contact, Gossip, Letters, Rotation};
+use evencast_types::{Instant, NodeId};
+
+use crate::venue::*;
+
+const NEW_KEYS: u32 = 9000;
+
+struct Host {
+    address: SocketAddrV4,
+    gossip: Gossip,
+    letters: Letters,
+}
+
+fn host(chain: &Chain, key_number: u32, place: u16) -> Host {
+    let seed = [place as u8; 32];
+    let (gossip, letters) =
+        (Gossip::new(Instant::ZERO, chain.clone(), seed), Letters::new(key(key_number), seed));
+    Host { address: address(place), gossip, letters }
+}
+
+/// A minute goes by. Returns each letter, with its source and its destination.
+fn run(hosts: &mut [Host]) -> Vec<(SocketAddrV4, SocketAddrV4, Vec<u8>)> {
+    let mut sent = Vec::new();
+    for now in (0..120).map(|it| Instant::ZERO + Duration::from_millis(500 * it)) {
+        hosts.iter_mut().for_each(|it| drop(it.letters.take_turn(now, &mut it.gossip)));
+        while let Some((from, (to, letter))) =
+            hosts.iter_mut().find_map(|it| Some((it.address, it.letters.poll_letter()?)))
+        {
+            assert!(letter.len() <= evencast_proto::MAX_DATAGRAM_BYTES);
+            for Host { gossip, letters, .. } in hosts.iter_mut().filter(|it| it.address == to) {
+                drop((letters.handle_letter(now, gossip, from, &letter), letters.take_turn(now, gossip)));
+            }
+            sent.push((from, to, letter));
+        }
+    }
+    sent
+}
+
+fn rotate(chain: &mut Chain, id: u16) {
+    let (founding, old, new) = (chain.founding_digest(), key(id.into()), key(NEW_KEYS + u32::from(id)));
+    amend(chain, vec![Change::Rotate { rotation: Rotation::begin(founding, NodeId(id), &old, &new) }]);
+    amend(
+        chain,
+        vec![Change::Rotate { rotation: Rotation::finish(founding, NodeId(id), old.public(), &new) }],
+    );
+}
+
+fn move_away(id: u16) -> Change {
+    Change::Move { id, address: address(100 + id), gateway: None }
+}
+
+fn replace_key(id: u16) -> Change {
+    Change::ReplaceKey { id, key: key(NEW_KEYS + u32::from(id)).public().into() }
+}
+
+#[test]
+fn a_node_that_was_away_while_every_peer_changed_its_key_and_moved_catches_up() {
+    let old = founded(6);
+    let mut new = old.clone();
+    // These take several fetches.
+    for first in [1000, 2000] {
+        amend(&mut new, (first..first + 900).map(admit).collect());
+        amend(&mut new, (first..first + 900).map(|id| Change::Remove { id }).collect());
+    }
+    (1..6).for_each(|id| rotate(&mut new, id));
+    amend(&mut new, (1..6).map(move_away).collect());
+    let mut hosts = vec![host(&old, 0, 0)];
+    hosts.extend((1..6).map(|id| host(&new, NEW_KEYS + u32::from(id), 100 + id)));
+    run(&mut hosts);
+    assert_eq!(hosts[0].gossip.chain().digest(), new.digest());
+}
+
+#[test]
+fn a_member_that_alone_holds_its_own_revocation_passes_it_on() {
+    let old = founded(3);
+    let mut new = old.clone();
+    amend(&mut new, vec![replace_key(2)]);
+    let mut hosts = [host(&old, 0, 0), host(&old, 1, 1), host(&new, NEW_KEYS + 2, 2)];
+    run(&mut hosts);
+    assert!(hosts.iter().all(|it| it.gossip.chain().digest() == new.digest()));
+}
+
+#[test]
+fn a_post_hears_from_an_owner_that_was_admitted_again_and_a_stranger_gets_no_roster() {
+    let mut old = founded(3);
+    amend(&mut old, vec![Change::Remove { id: 2 }]);
+    let mut new = old.clone();
+    amend(&mut new, vec![admit(3)]);
+    let mut hosts = [0, 1, 3, 50].map(|id| host(if id < 50 { &new } else { &old }, id.into(), id));
+    hosts[2].letters.posts = vec![Contact { key: key(50).public(), address: address(50) }];
+    let sent = run(&mut hosts);
+    assert_eq!(hosts[3].gossip.chain().digest(), new.digest());
+
+    let mut former_owner = host(&new, 3, 3);
+    for (from, _, letter) in sent.iter().filter(|it| it.0 == address(50)) {
+        former_owner.letters.handle_letter(Instant::ZERO, &mut former_owner.gossip, *from, letter).unwrap();
+    }
+    assert_eq!(former_owner.letters.poll_letter(), None);
+}
+
+/// Member 1 colludes with signers who have been replaced. They run a host for every member that their rosters move.
+#[test]
+fn replaced_signers_cannot_capture_a_node_by_giving_the_members_other_keys_or_addresses() {
+    for replaces_keys in [false, true] {
+        let old = founded(7);
+        let mut rival = old.clone();
+        amend(
+            &mut rival,
+            (1..7).map(move_away).chain((2..7).filter(|_| replaces_keys).map(replace_key)).collect(),
+        );
+        let mut hosts = vec![host(&old, 0, 0), host(&rival, 1, 101)];
+        hosts.extend((2..7).map(|id| host(&rival, NEW_KEYS + u32::from(id), 100 + id)));
+        let sent = run(&mut hosts);
+        assert!(sent.iter().any(|it| (it.0, it.1) == (address(0), address(2))), "it held no poll");
+        assert_eq!(hosts[0].gossip.chain().number(), 0);
+    }
+}
+
+#[test]
+fn a_letter_that_was_altered_gets_no_answer_and_a_short_question_no_longer_one() {
+    let old = founded(3);
+    let mut new = old.clone();
+    amend(&mut new, vec![move_away(2)]);
+    let sent = run(&mut [host(&old, 0, 0), host(&old, 1, 1), host(&new, 2, 102)]);
+    let (from, to, question) = sent.iter().find(|it| it.0 != address(102) && it.1 != address(102)).unwrap();
+    let asked = u16::from(*to == address(1));
+    let answer_to = |letter: &[u8]| {
+        let Host { mut gossip, mut letters, .. } = host(&old, asked.into(), asked);
+        letters.handle_letter(Instant::ZERO, &mut gossip, *from, letter).unwrap();
+        letters.poll_letter()
+    };
+    assert!(answer_to(question).is_some_and(|(_, answer)| answer.len() <= question.len()));
+    for place in 0..question.len() {
+        let mut altered = question.clone();
+        altered[place] ^= 1;
+        assert_eq!((answer_to(&altered), answer_to(&question[..place])), (None, None));
+    }
+}
