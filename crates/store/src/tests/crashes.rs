@@ -18,6 +18,23 @@ fn within(script: &Script, bytes: usize) -> Script {
     Script::of(&script.records[..ends.take_while(|&end| end <= bytes).count()])
 }
 
+/// The batches that no later record has withdrawn.
+fn standing(records: &[Record], publisher: NodeId) -> Vec<Batch> {
+    let mut batches = Vec::<Batch>::new();
+    for record in records {
+        let (end, next) = match record {
+            Record::Batch { batch, .. } if batch.header().publisher == publisher => {
+                (batch.header().previous.end, Some(batch.clone()))
+            }
+            Record::Fork { fork, rewind_to: Some(end) } if fork.publisher() == publisher => (*end, None),
+            _ => continue,
+        };
+        batches.retain(|batch| batch.header().end() <= end);
+        batches.extend(next);
+    }
+    batches
+}
+
 fn written(steps: Vec<Step>, retention_bytes: u64) -> (tempfile::TempDir, Script) {
     let dir = tempfile::tempdir().unwrap();
     let (mut log, mut script) = (open(dir.path(), retention_bytes), Script::default());
@@ -102,7 +119,7 @@ proptest! {
                 reached = Some(visit.last().expect("the head is always readable").clone());
             }
             // The replay ends there too, but for batches that a fork in it then withdraws.
-            let standing = Script::of(&replayed).chain(publisher).last().cloned();
+            let standing = standing(&replayed, publisher).pop();
             let end = log.reader().tail().0.into_iter().find(|it| it.0 == publisher).map(|it| it.1);
             let is_rewound = batches_of(&replayed, publisher).pop() != standing;
             prop_assert_eq!(standing.filter(|it| !is_rewound || Some(it.header().end()) == end), log.last(publisher));
