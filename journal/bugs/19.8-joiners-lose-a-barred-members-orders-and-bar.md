@@ -1,6 +1,6 @@
 # 19.8: Members that join together never get a barred member's confirmed orders, and enough of them lift its bar
 
-The fifth core tester, a model, found it. Its grade is Loss, and it is open. Its first form is a way round the fix for 2.9, and its second came with the fix for 9.15. It was shown on a build from before the fix for 16.2.
+The fifth core tester, a model, found it. Its grade is Loss, and it is fixed. Its first form is a way round the fix for 2.9, and its second came with the fix for 9.15. It was shown on a build from before the fix for 16.2.
 
 ## The promise
 
@@ -21,3 +21,12 @@ For a barred member, `Inquiry::ask` in crates/proto/src/confirm/inquiry.rs needs
 
 `Hearsay::handle_proof` and `BarChecks` in confirm/bars.rs both count among the present witnesses. The founders are under a third of those, so no joiner takes the bar from them. Each joiner then answers that it has none,
 which the founders take to mean that the venue never barred the member.
+
+## The fix
+
+Joiners that hold nothing of the chain now [count towards ruling other versions out](19.2-bar-and-one-lost-disk-hide-confirmed-orders.md), which mends the first form. Where they are too many for that,
+two thirds of [the elders](16.2-joiners-miss-a-revoked-keys-orders.md) can name the closing, and can give the bar. A bar is lifted only if the elders cannot uphold it either.
+
+With no signers, that takes the entry in `departures` that `venue revoke` writes. If the key was revoked by hand, joiners that are over two thirds still lift the bar, though they do not say `caught_up`.
+
+`joiners_get_a_barred_members_orders_and_take_its_bar` in `crates/proto/tests/venue/elders.rs` shows it.

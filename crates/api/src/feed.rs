@@ -123,8 +123,9 @@ impl Feed {
         if let Record::Batch { batch, .. } = record
             && let header = batch.header()
             && (self.astray.remove(&header.publisher) || header.is_opening())
-            && batch_after(header.publisher, header.end() - 1)
-                .is_none_or(|it| it.header().previous.end < header.end() && header.end() < it.header().first)
+            && batch_after(header.publisher, header.end() - 1).is_none_or(|it| {
+                it.header().previous.end < header.end() && it.receipt().hash() != batch.receipt().hash()
+            })
         {
             self.astray.insert(header.publisher);
             return;

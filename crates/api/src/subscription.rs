@@ -58,10 +58,13 @@ impl Subscription {
         let mut holders = Holders::at(&cursor, context);
         wire.send(&Message::Subscribed { cursor: cursor.clone() });
         // No batch follows an equivocation, so no cursor can say whether the subscriber has heard of it. Nor can it
-        // say so of an opening that would withdraw the subscriber's last orders.
+        // say so of an opening that would withdraw the subscriber's last orders, or of a branch that it may have read.
         let concerns = |fork: &Fork| {
             let position = Sequence(cursor.get(&fork.publisher()).copied().unwrap_or(0));
-            fork.kind() == ForkKind::Equivocated || fork.receipts()[1].header.passes_over(position)
+            let refused = log.refused(fork.publisher()).map(|(it, _)| it.first..=it.end);
+            fork.kind() == ForkKind::Equivocated
+                || fork.receipts()[1].header.passes_over(position)
+                || refused.is_some_and(|numbers| numbers.contains(&position))
         };
         for fork in log.forks().into_iter().filter(concerns) {
             let record = Record::Fork { fork: Box::new(fork), rewind_to: None };

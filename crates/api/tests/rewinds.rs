@@ -64,3 +64,38 @@ fn a_subscriber_that_comes_from_a_later_epoch_of_the_true_chain_is_not_taken_bac
     feed.step(&rewind, |event| assert!(matches!(event, Event::Fork { .. })));
     assert_eq!(feed.position(NodeId(1)), 1 << 41);
 }
+
+#[test]
+fn a_replay_leaves_out_all_of_a_version_that_ran_into_the_confirmed_ones_numbers() {
+    let common = batch(Place::default(), 10);
+    let chain = |numbers: std::ops::Range<u64>| {
+        let mut previous = common.receipt().place();
+        let next = |first| {
+            let next = batch(previous, first);
+            previous = next.receipt().place();
+            next
+        };
+        numbers.map(next).collect::<Vec<_>>()
+    };
+    let (other, confirmed) = (chain(20..25), chain(22..26));
+    let fork = Box::new(Fork::between(other[0].receipt(), confirmed[0].receipt()).unwrap());
+    let record = |batch: &Batch| Record::Batch {
+        batch: batch.clone(),
+        arrived: WallTime::ZERO,
+        arrival: Arrival::Repaired,
+    };
+    let rewind = Record::Fork { fork, rewind_to: Some(Sequence(11)) };
+    let records =
+        [&common].into_iter().chain(&other).map(record).chain([rewind]).chain(confirmed.iter().map(record));
+    let standing =
+        |_, end| [&common].into_iter().chain(&confirmed).find(|it| it.header().end() > end).cloned();
+    let (mut feed, mut seen) = (Feed::new(Default::default()), Vec::new());
+    for record in records {
+        feed.replay(&record, standing, |event| match event {
+            Event::Order(order) => seen.push(order.sequence),
+            Event::Gap { .. } | Event::Abandoned { .. } => panic!("{event:?}"),
+            _ => {}
+        });
+    }
+    assert_eq!(seen, [10, 22, 23, 24, 25]);
+}

@@ -167,6 +167,31 @@ async fn a_subscriber_on_a_refused_branch_goes_back_whenever_it_returns() {
 }
 
 #[tokio::test]
+async fn a_subscriber_that_may_have_read_a_refused_version_is_told_of_the_fork() {
+    let (rig, mut chain) = (Rig::unix(), Chain::new(1));
+    rig.append(handed_over(chain.open(100, [1], b"x")));
+    let mut subscriber = subscribe(&rig, Start::Now).await;
+    let other = chain.clone().open(202, [9], b"x");
+    rig.append(handed_over(other.clone()));
+    expect(&mut subscriber, [(9, false)]).await;
+    let saved = save_and_load(subscriber);
+
+    let confirmed = chain.open(200, [2], b"x");
+    let refused = Refused { after: Sequence(101), first: Sequence(202), end: Sequence(203) };
+    let fork = Box::new(Fork::between(confirmed.receipt(), other.receipt()).unwrap());
+    rig.append(Record::Word(Word { publisher: NodeId(1), refused, ..Word::default() }));
+    rig.append(Record::Fork { fork, rewind_to: Some(refused.after) });
+    rig.append(handed_over(confirmed));
+    rig.append(handed_over(chain.next([3, 4], b"x")));
+    let mut subscriber = subscribe(&rig, saved).await;
+    let first_word = |event| match event {
+        Event::Fork { .. } | Event::Live => Some(event),
+        _ => None,
+    };
+    assert!(matches!(next_where(&mut subscriber, first_word).await, Event::Fork { .. }));
+}
+
+#[tokio::test]
 async fn a_replay_does_not_withdraw_orders_that_were_revived() {
     let (rig, mut chain) = (Rig::unix(), Chain::new(1));
     let first = chain.open(100, [1], b"x");

@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::confirm::elders::{Elders, elders_of, keys_of};
 use crate::confirm::jury::{believable, witnesses_of};
-use crate::context::{Context, quorum};
+use crate::context::Context;
 use crate::crypto::Suite;
 use crate::store::Store;
 use crate::stream::Streams;
@@ -134,8 +134,7 @@ fn juries_of(roster: &Roster, publisher: NodeId) -> Vec<Elders> {
     let ids = witnesses_of(roster, publisher);
     let present = Elders { needed: believable(ids.len()).max(1), ids, keys: None };
     // Every honest member hears of a true bar, so more can be asked of the elders than for an order.
-    let elders = elders_of(roster, publisher).into_iter();
-    elders.map(|it| Elders { needed: quorum(it.ids.len()).max(it.needed), ..it }).chain([present]).collect()
+    elders_of(roster, publisher).into_iter().map(Elders::by_two_thirds).chain([present]).collect()
 }
 
 fn members_of(juries: &[Elders]) -> BTreeSet<NodeId> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Sequence};
 
-use crate::confirm::jury::witnesses_of;
+use crate::confirm::jury::{decisive, witnesses_of};
 use crate::context::{Context, quorum};
 use crate::store::Store;
 use crate::stream::Streams;
@@ -106,7 +106,7 @@ impl Disputes {
                 let is_retired =
                     previous.end > after || own.is_some_and(|it| it.header.previous.end > previous.end);
                 if fork_at(streams, theirs).is_some() {
-                    self.put_to_the_vote(now, context, theirs);
+                    self.put_to_the_vote(now, context, theirs, streams.is_barred(publisher));
                 } else if own.is_some_and(|own| own.hash() == theirs.hash()) {
                     self.search(now, context, publisher, from, theirs.header.end().max(after + 1)..span.end);
                 } else if is_retired {
@@ -127,12 +127,13 @@ impl Disputes {
         }
     }
 
-    fn put_to_the_vote(&mut self, now: Instant, context: &mut Context, theirs: Receipt) {
+    fn put_to_the_vote(&mut self, now: Instant, context: &mut Context, theirs: Receipt, is_barred: bool) {
         let (publisher, after) = (theirs.header.publisher, theirs.header.previous.end);
         let unanswered = witnesses_of(&context.roster, publisher);
         context.send_to_all(unanswered.iter().copied(), &Frame::Compare { publisher, after });
-        // Where members have left, one witness may be all that there are.
-        let needed = quorum(unanswered.len()).max(2);
+        // Where members have left, one witness may be all that there are. The rest of the margin guards an honest
+        // publisher against the holders of its stray, and a barred one has no such claim.
+        let needed = if is_barred { decisive } else { quorum }(unanswered.len()).max(2);
         let stage = Stage::Vote { theirs: Box::new(theirs), unanswered, needed };
         (self.open, self.until) =
             (Some(Dispute { publisher, after, stage }), now + PATIENCE + context.slowness());

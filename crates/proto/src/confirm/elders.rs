@@ -4,6 +4,7 @@
 use evencast_types::{KeySpan, NodeId, PublicKey, Roster};
 
 use crate::confirm::jury::{MOST_WITNESSES, believable};
+use crate::context::quorum;
 
 #[derive(Clone)]
 pub(crate) struct Elders {
@@ -13,6 +14,13 @@ pub(crate) struct Elders {
     /// The member's keys that had ended by then. They speak of no others, since they may be few and the member may still
     /// trade. None if it left then.
     pub keys: Option<Vec<PublicKey>>,
+}
+
+impl Elders {
+    /// For what is said of a member that has equivocated.
+    pub fn by_two_thirds(self) -> Self {
+        Self { needed: quorum(self.ids.len()).max(self.needed), ..self }
+    }
 }
 
 /// A moment at which keys of a member ended.

@@ -27,6 +27,8 @@ use crate::wire::{Closing, Frame, Question};
 const PATIENCE: Duration = Duration::from_millis(450);
 /// The witnesses' chains differ if a key ended with orders in flight. They are then asked for an earlier batch.
 const MOST_QUESTIONS: u8 = 4;
+/// Enough to halve any span of numbers down to one.
+const MOST_QUESTIONS_OF_A_SPLIT: u8 = 72;
 
 pub(crate) struct Inquiry {
     publisher: NodeId,
@@ -44,11 +46,22 @@ pub(crate) struct Inquiry {
 #[derive(Clone)]
 enum Jury {
     Present,
-    /// A barred member's chain has two versions, so it takes enough witnesses to rule the other out.
-    OfBarred,
+    /// A barred member's chain has two versions, so it also takes enough witnesses to rule the other out.
+    OfBarred(Split),
     Elders(Elders),
     /// The lowest ids, where the roster does not say who the elders are. They are not believed.
     Earliest,
+}
+
+/// The search for a batch of a barred member's whose rivals cannot have been confirmed.
+#[derive(Clone, Default)]
+struct Split {
+    decisive: usize,
+    /// The witnesses that hold nothing past this node's head, so that they have acknowledged no rival. It may be one.
+    neutral: Vec<NodeId>,
+    /// Too few hold a batch past the head that ends by `low`, and the versions have parted by `high`.
+    low: Sequence,
+    high: Sequence,
 }
 
 /// One question to one jury.
@@ -76,6 +89,20 @@ pub(crate) enum Finding {
     Unanswered,
 }
 
+impl Split {
+    /// Nothing was agreed by `until`, where enough had `reached` some end past the head, or none. Returns what to ask next.
+    /// It goes back in growing steps, and by halves once it has gone too far.
+    fn narrow(&mut self, until: Sequence, reached: Option<Sequence>, questions: u8) -> Option<Sequence> {
+        match reached {
+            Some(end) => self.high = end.min(until - 1),
+            None => self.low = until,
+        }
+        let half = self.high.since(self.low) / 2;
+        let step = 8_u64.saturating_pow(questions.into()) / 8 - 1;
+        (self.low < self.high && questions < MOST_QUESTIONS_OF_A_SPLIT).then(|| self.high - step.min(half))
+    }
+}
+
 impl Round {
     fn ask(context: &mut Context, jury: Jury, publisher: NodeId, after: Sequence, until: Sequence) -> Self {
         let (mut unanswered, needed, short_of_final) = match &jury {
@@ -85,11 +112,10 @@ impl Round {
                 (ids.clone(), *needed, (others + 1).saturating_sub(*needed))
             }
             Jury::Earliest => (earliest(context, publisher).collect(), usize::MAX, usize::MAX),
-            Jury::Present | Jury::OfBarred => {
+            Jury::Present | Jury::OfBarred(_) => {
                 let witnesses = witnesses_of(&context.roster, publisher);
-                let (count, needed) =
-                    (witnesses.len(), if matches!(jury, Jury::OfBarred) { decisive } else { believable });
-                (witnesses, needed(count).max(1), quorum(count).max(1))
+                let count = witnesses.len();
+                (witnesses, believable(count).max(1), quorum(count).max(1))
             }
         };
         unanswered.retain(|&witness| witness != context.me);
@@ -110,8 +136,13 @@ impl Inquiry {
         streams: &Streams<L>,
         publisher: NodeId,
     ) -> Self {
-        let jury = if streams.is_barred(publisher) { Jury::OfBarred } else { Jury::Present };
         let after = streams.head(publisher).end;
+        let split = || {
+            let witnesses = witnesses_of(&context.roster, publisher);
+            let neutral = Vec::from_iter(witnesses.contains(&context.me).then_some(context.me));
+            Split { decisive: decisive(witnesses.len()), neutral, low: after, high: Sequence::MAX }
+        };
+        let jury = if streams.is_barred(publisher) { Jury::OfBarred(split()) } else { Jury::Present };
         let round = Round::ask(context, jury, publisher, after, Sequence::MAX);
         Self { publisher, after, round, juries: Vec::new(), finding: None, due: now + PATIENCE }
     }
@@ -123,6 +154,13 @@ impl Inquiry {
         let Some(seat) = seat.filter(|_| until == round.until && place.end <= until) else { return false };
         round.unanswered.swap_remove(seat);
         round.short_of_final = round.short_of_final.saturating_sub(is_final.into());
+        if let Jury::OfBarred(split) = &mut round.jury
+            && until == Sequence::MAX
+            && place.end <= self.after
+            && !closing.goes_on
+        {
+            split.neutral.push(from);
+        }
         // The batch may be a new holder's, and subscribers can be told so only once this node knows its key.
         if theirs <= newest_roster(context, self.publisher) {
             round.answers.push((from, closing));
@@ -133,7 +171,15 @@ impl Inquiry {
     }
 
     fn is_agreed(&self, place: Place) -> bool {
-        place.end > self.after && self.round.count(|it| it.place == place) >= self.round.needed
+        let Round { jury, answers, needed, .. } = &self.round;
+        let naming = || answers.iter().filter(|(_, it)| it.place == place).map(|(from, _)| from);
+        let is_unrivalled = match jury {
+            Jury::OfBarred(Split { neutral, decisive, .. }) => {
+                naming().filter(|id| !neutral.contains(id)).count() + neutral.len() >= *decisive
+            }
+            _ => true,
+        };
+        place.end > self.after && naming().count() >= *needed && is_unrivalled
     }
 
     /// None if another question has been asked.
@@ -144,7 +190,7 @@ impl Inquiry {
         streams: &Streams<L>,
     ) -> Option<Finding> {
         self.due = now + PATIENCE;
-        if matches!(self.round.jury, Jury::Present) && self.round.questions == 1 {
+        if self.finding.is_none() && self.round.questions == 1 {
             self.juries = self.other_juries::<S>(&context.roster, streams.head_receipt(self.publisher));
         }
         let found = self.conclude_with_this_jury::<S>(context)?;
@@ -179,6 +225,9 @@ impl Inquiry {
             head.is_some_and(|head| head.is_signed_by::<S>(roster.name(), later.iter()))
         };
         elders.retain(|it| !it.keys.as_ref().is_some_and(is_past));
+        if matches!(round.jury, Jury::OfBarred(_)) {
+            elders = elders.into_iter().map(Elders::by_two_thirds).collect();
+        }
         let has_history =
             roster.has_signers() && roster.key_spans(publisher).iter().any(|it| it.end.is_some());
         let is_in_doubt = is_unknown && !has_history;
@@ -200,7 +249,7 @@ impl Inquiry {
         if let Some((_, closing)) = answers.iter().find(|(_, it)| self.is_agreed(it.place) && is_signed(it)) {
             return Some(Finding::Closed(closing.place));
         }
-        if *short_of_final == 0 && !matches!(jury, Jury::OfBarred) && has_left(context, self.publisher) {
+        if *short_of_final == 0 && !matches!(jury, Jury::OfBarred(_)) && has_left(context, self.publisher) {
             return Some(Finding::Final);
         }
         let Some(reached) = answers.get(needed - 1..).filter(|it| !it.is_empty()) else {
@@ -208,14 +257,20 @@ impl Inquiry {
         };
         // Enough have come as far as each of these. The farthest is right unless chains have branched or witnesses lie.
         let reached = &reached[..reached.partition_point(|(_, it)| it.place.end > self.after)];
-        let next = if *questions == 1 { reached.first() } else { reached.choose(&mut context.rng) };
-        let Some((_, next)) = next.filter(|_| *questions < MOST_QUESTIONS) else {
-            return Some(Finding::Unclosed);
+        let mut jury = jury.clone();
+        let next = match &mut jury {
+            Jury::OfBarred(split) if answers.len() + 1 >= split.decisive => {
+                split.narrow(*until, reached.first().map(|(_, it)| it.place.end), *questions)
+            }
+            Jury::OfBarred(_) => None,
+            _ if *questions == MOST_QUESTIONS => None,
+            _ => if *questions == 1 { reached.first() } else { reached.choose(&mut context.rng) }
+                .map(|(_, it)| it.place.end.min(*until - 1)),
         };
-        let until = next.place.end.min(*until - 1);
+        let Some(until) = next else { return Some(Finding::Unclosed) };
         self.round = Round {
             questions: questions + 1,
-            ..Round::ask(context, jury.clone(), self.publisher, self.after, until)
+            ..Round::ask(context, jury, self.publisher, self.after, until)
         };
         None
     }

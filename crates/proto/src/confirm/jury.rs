@@ -43,6 +43,11 @@ pub(crate) fn decisive(witnesses: usize) -> usize {
     witnesses / 3 + believable(witnesses)
 }
 
+/// So many leave too few to be decisive. As many honest ones have acknowledged any confirmed order.
+pub(crate) fn defending(witnesses: usize) -> usize {
+    witnesses + 1 - decisive(witnesses)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -54,6 +59,7 @@ mod tests {
             let false_ones = (witnesses - 1) / 3;
             let holders = quorum(witnesses) - false_ones;
             assert!((false_ones + 1..=holders).contains(&believable(witnesses)));
+            assert!((blocking(witnesses)..=holders).contains(&defending(witnesses)));
             assert!((witnesses - holders + 1..=quorum(witnesses)).contains(&decisive(witnesses)));
         }
     }

@@ -4,6 +4,7 @@ pub(crate) mod appeal;
 pub(crate) mod attendance;
 pub(crate) mod attest;
 pub(crate) mod bars;
+pub(crate) mod ceiling;
 pub(crate) mod contest;
 pub(crate) mod dispute;
 pub(crate) mod elders;

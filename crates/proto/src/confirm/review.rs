@@ -1,7 +1,8 @@
 //! A witness asks the others how much of a chain they have acknowledged, and keeps what it learns in its word.
 //!
 //! What over a third have acknowledged, no honest opening passes over. So a witness that got a chain by catching up
-//! stands by that much too, though the publisher never asks it to. If it has promised a later number, it may be one of the
+//! stands by that much too, though the publisher never asks it to. They must be enough to refuse an opening without it, or
+//! it could be the one vote that a true opening lacks. If it has promised a later number, it may be one of the
 //! quorum that let an opening pass over them, and others of that quorum may have left. It then takes two thirds.
 //!
 //! What a decisive number have acknowledged is *settled*: no opening in it withdrew a confirmed order. The witness
@@ -14,7 +15,7 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Roster, Sequence};
 
 use crate::admission::pace::Pace;
-use crate::confirm::jury::{blocking, decisive, witnesses_of};
+use crate::confirm::jury::{decisive, defending, witnesses_of};
 use crate::context::{Context, quorum};
 use crate::store::{Store, Unreadable, Word};
 use crate::stream::Streams;
@@ -68,18 +69,23 @@ impl Review {
     }
 
     /// Where most witnesses are newcomers, the others are too few to be over a third. Ids rise as members join, so those
-    /// who were there before are the longest run of low ids in which two thirds have acknowledged something.
+    /// who were there before are the longest run of low ids in which two thirds have acknowledged something, and
+    /// which a newcomer follows.
     fn elders(&self, me: NodeId) -> &[NodeId] {
         let jury = &self.juries[0][..];
-        if 2 * jury.iter().filter(|&id| *id == me || self.newcomers.contains(id)).count() <= jury.len() {
+        let is_new = |id: &&NodeId| **id == me || self.newcomers.contains(id);
+        if 2 * jury.iter().filter(is_new).count() <= jury.len() {
             return &[];
         }
         let has_acknowledged =
             |id: &&NodeId| **id != me && self.reached.get(id).is_some_and(|&end| end > Sequence::ZERO);
-        let runs = (1..jury.len()).rev().map(|length| &jury[..length]);
-        runs.into_iter()
-            .find(|run| run.iter().filter(has_acknowledged).count() >= quorum(run.len()))
-            .unwrap_or(&[])
+        // One that has only promised was there before too, wherever it stands.
+        let has_only_promised = |id: &&NodeId| **id != me && self.reached.get(id) == Some(&Sequence::ZERO);
+        let is_elders = |(run, rest): &(&[NodeId], &[NodeId])| {
+            let there = run.len() + rest.iter().filter(has_only_promised).count();
+            is_new(&&rest[0]) && run.iter().filter(has_acknowledged).count() >= quorum(there)
+        };
+        (1..jury.len()).rev().map(|length| jury.split_at(length)).find(is_elders).map_or(&[], |(run, _)| run)
     }
 
     /// Puts what is known so far in this node's word. True if nothing more is needed.
@@ -89,7 +95,7 @@ impl Review {
         let reached =
             |jury: &[NodeId], count: fn(usize) -> usize| self.reached_by(jury, count(jury.len()).max(2));
         let juries = || self.juries.iter().map(Vec::as_slice);
-        let by_a_third = juries().chain([self.elders(me)]).map(|jury| reached(jury, blocking));
+        let by_a_third = juries().chain([self.elders(me)]).map(|jury| reached(jury, defending));
         let stood_by =
             by_a_third.filter(|&end| end >= word.promised).chain(juries().map(|it| reached(it, quorum)));
         let acknowledged = stood_by.fold(word.acknowledged, Sequence::max);
@@ -131,7 +137,16 @@ impl Reviews {
             review.juries[0] = witnesses_of(&context.roster, publisher);
             review.must_settle && review.juries[0].contains(&context.me)
         });
-        (self.unseen, self.former, self.next) = (context.roster.ids().to_vec(), former, now);
+        (self.unseen, self.former, self.next) =
+            ([context.roster.retired_ids(), context.roster.ids()].concat(), former, now);
+    }
+
+    /// More of a chain has come, for which its publisher will solicit nothing.
+    pub fn look_again(&mut self, now: Instant, publisher: NodeId) {
+        if !self.unseen.contains(&publisher) {
+            self.unseen.push(publisher);
+        }
+        self.next = self.next.min(now + FIRST_PAUSE);
     }
 
     /// `publisher` has started while some of its witnesses were away, and its opening ends at `end`.
@@ -177,7 +192,7 @@ impl Reviews {
             if now < review.due {
                 return true;
             }
-            if review.conclude(context.me, streams, publisher) || streams.has_ended(publisher) {
+            if review.conclude(context.me, streams, publisher) {
                 return false;
             }
             // A node that is behind has orders to read first.
@@ -208,12 +223,12 @@ impl Reviews {
         let mut juries = vec![witnesses_of(&context.roster, publisher)];
         if juries[0].contains(&context.me) {
             juries.extend(self.former.iter().map(|roster| witnesses_of(roster, publisher)));
-            self.all.entry(publisher).or_insert(Review::new(
-                streams.head(publisher).end,
-                self.is_new_disk,
-                juries,
-                now,
-            ));
+            let review = Review::new(streams.head(publisher).end, self.is_new_disk, juries, now);
+            match self.all.get_mut(&publisher) {
+                Some(open) if open.must_settle || open.until >= review.until => {}
+                Some(open) => (open.until, open.due) = (review.until, open.due.min(now + FIRST_REVIEW)),
+                None => drop(self.all.insert(publisher, review)),
+            }
         }
     }
 

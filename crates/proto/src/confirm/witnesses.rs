@@ -8,6 +8,7 @@ use rand::Rng;
 
 use crate::ID_MEMORY;
 use crate::confirm::attendance::Attendance;
+use crate::confirm::ceiling::highest_to_clear;
 use crate::confirm::jury::{print_of, witnesses_of};
 use crate::context::{Context, quorum};
 use crate::wire::{Frame, Recovered};
@@ -56,9 +57,9 @@ struct Recovery {
 pub(crate) struct Witnesses {
     /// In order of id.
     all: Vec<Witness>,
-    /// The prints of these witnesses, and of all that this node has had since its start. A witness that names any other
-    /// may have a newer roster, under which the next start would ask others.
-    juries: Vec<u32>,
+    /// These witnesses, and then all that this node has had since its start, each with their print. A witness that names
+    /// any other may have a newer roster, under which the next start would ask others.
+    juries: Vec<(u32, Vec<NodeId>)>,
     recovery: Option<Recovery>,
     /// Acknowledgements count from here on. A lower one may be of a tail that this epoch passed over.
     opening: Sequence,
@@ -102,8 +103,8 @@ impl Witnesses {
         let ids = witnesses_of(&context.roster, context.me);
         self.attendance.follow_roster();
         let jury = print_of(&ids);
-        self.juries.retain(|&earlier| earlier != jury);
-        self.juries.insert(0, jury);
+        self.juries.retain(|(earlier, _)| *earlier != jury);
+        self.juries.insert(0, (jury, ids.clone()));
         let solicit = Frame::Solicit { end: self.current(head) };
         self.all.retain(|witness| ids.binary_search(&witness.id).is_ok());
         for (place, id) in ids.into_iter().enumerate() {
@@ -218,7 +219,8 @@ impl Witnesses {
         self.next_request = now.mono + RECOVER_EVERY;
 
         let promised =
-            highest_promise(&self.all, recovery.proposal, head, now.mono >= recovery.since + STRAYS_GRACE);
+            highest_promise(&self.all, recovery.proposal, head, now.mono >= recovery.since + STRAYS_GRACE)
+                .min(highest_to_clear(&context.roster, context.me));
         let floor = (signed.max(promised) + OPENING_JUMP).max(better_guess(&self.all, recovery, now.mono));
         if recovery.proposal < floor {
             // The lot tells apart two starts that know the same, so that one promise cannot serve both.
@@ -299,13 +301,26 @@ impl Witnesses {
         let needed = quorum(self.all.len());
         // A witness that has given up a hole has no say until others have confirmed what was in it.
         let next = self.confirmed.max(self.inherited);
-        let counts = |it: &&Witness| {
+        let holds = |it: &&Witness| {
             it.acked.end > self.confirmed
                 && (it.acked.start <= next || self.excuses_holes)
                 && now < it.acked_at + ACK_LIFE
-                && self.juries.contains(&it.jury)
         };
-        let ahead = || self.all.iter().filter(counts).map(|witness| witness.acked.end);
+        // The venue may have gone back to earlier witnesses. So one that names them counts only as far as a quorum of
+        // those holds the chain.
+        let is_named = |(print, _): &&(u32, _)| recount && self.all.iter().any(|it| it.jury == *print);
+        let reach_of = |(print, ids): &(u32, Vec<NodeId>)| {
+            let theirs = self.all.iter().filter(holds).filter(|it| ids.binary_search(&it.id).is_ok());
+            let mut ends: Vec<_> = theirs.map(|it| it.acked.end).collect();
+            ends.sort_unstable_by(|a, b| b.cmp(a));
+            Some((*print, *ends.get(quorum(ids.len()).saturating_sub(1))?))
+        };
+        let earlier: Vec<_> = self.juries.iter().skip(1).filter(is_named).filter_map(reach_of).collect();
+        let reach = |it: &Witness| match earlier.iter().find(|(print, _)| *print == it.jury) {
+            Some(&(_, reach)) => Some(reach.min(it.acked.end)),
+            None => (it.jury == self.juries[0].0).then_some(it.acked.end),
+        };
+        let ahead = || self.all.iter().filter(holds).filter_map(reach);
         if recount && needed > 0 && ahead().count() >= needed {
             let mut acks: Vec<_> = ahead().collect();
             self.confirmed = *acks.select_nth_unstable_by(needed - 1, |a, b| b.cmp(a)).1;
@@ -359,7 +374,7 @@ fn highest_promise(witnesses: &[Witness], proposal: Sequence, head: Sequence, ha
     let unanswered = witnesses.iter().filter(|it| it.answer.is_none()).count();
     let third = witnesses.len() / 3;
     match (others.get(third), others.last()) {
-        (Some(&promised), _) => promised.min(Sequence(Sequence::LIMIT.0 / 4 * 3)),
+        (Some(&promised), _) => promised,
         // These few may all be liars, who must not be able to use up the numbers, so they
         // count only when no quorum has come without them, and one can with them.
         (None, Some(&promised)) if has_waited && unanswered <= third && others.len() + silent > third => {

@@ -9,6 +9,7 @@ use super::Core;
 use crate::admission::cost;
 use crate::admission::intake::Source;
 use crate::confirm::attest::objects_to;
+use crate::confirm::ceiling::is_under_ceiling;
 use crate::confirm::jury::witnesses_of;
 use crate::confirm::{dispute, inquiry, review};
 use crate::crypto::Suite;
@@ -140,8 +141,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             && let Some(fork) =
                 disputes.handle_answer(now, context, streams, from, after, (theirs, is_acknowledged))
         {
-            if fork.kind() == ForkKind::Equivocated && fork.is_signed::<S>(&context.roster) {
-                streams.record_fork(now, context, &fork);
+            // The two may part at an opening, and give a number two meanings only farther on.
+            let farther = streams.batch_after(publisher, theirs.header.first - 1).map(|own| own.receipt());
+            for proof in farther.and_then(|own| Fork::between(own, theirs)).iter().chain([&fork]) {
+                streams.record_equivocation::<S>(now, context, proof);
             }
             streams.rewind(fork, theirs.header.previous);
             self.attester.handle_rewind(publisher);
@@ -186,6 +189,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         // This node may have acknowledged what it now lacks, but that does not matter if the publisher has it.
         let head = self.streams.head(publisher).end;
         if self.has_started
+            && is_under_ceiling(&self.context.roster, publisher, proposal)
             && !self.repair.is_behind(publisher, head.max(after))
             && !self.reviews.holds_up_promise(now.mono, self.streams.word(publisher), head)
         {
@@ -289,6 +293,8 @@ impl<S: Suite, L: Store> Core<S, L> {
                     }
                     if timed {
                         self.neighbours.handle_copy(now);
+                    } else if context.roster.member(publisher).is_none() || streams.is_barred(publisher) {
+                        self.reviews.look_again(now, publisher);
                     }
                 }
                 Change::Stalled { publisher } => {

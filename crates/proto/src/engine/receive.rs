@@ -5,6 +5,7 @@ use evencast_types::{Instant, NodeId, Now};
 use super::Core;
 use crate::admission::intake::Source;
 use crate::admission::{Account, Asker, cost};
+use crate::confirm::ceiling::is_under_ceiling;
 use crate::context::Guest;
 use crate::crypto::{Hash, Suite};
 use crate::post::PostNumber;
@@ -312,6 +313,8 @@ impl<S: Suite, L: Store> Core<S, L> {
                     || leaver.is_some_and(|it| receipt.is_signed_by::<S>(roster.name(), it.keys.iter()));
                 is_signed.then(|| receipt.hash())
             });
+            // Above its ceiling a key has no authority.
+            let signed = signed.filter(|_| is_under_ceiling(roster, publisher, header.end()));
             if signed.is_none() && timed {
                 self.context.counters.dropped_bad_signature += 1;
                 self.charge(arrived.mono, from, fine);

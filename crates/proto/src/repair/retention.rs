@@ -47,8 +47,12 @@ impl Poll {
     }
 
     /// A node that was away may not know all who hold the hole, so an answer counts only if it is on the same members.
+    /// Nor does it count without its jumps, whose loss would pass for a vote against them.
     fn answers(&self) -> impl Iterator<Item = Fetched> {
-        self.drawn.iter().filter_map(|&(_, answer)| answer).filter(|it| it.roster.members == self.members)
+        let whole = |&(peer, answer): &(NodeId, Option<Fetched>)| {
+            answer.filter(|it| !it.has_jumps || self.jumps.contains_key(&peer))
+        };
+        self.drawn.iter().filter_map(whole).filter(|it| it.roster.members == self.members)
     }
 
     fn ending_by(&self, end: Sequence) -> usize {

@@ -79,7 +79,7 @@ impl Answer {
         asker: Asker,
     ) -> Self {
         let roster = RosterPrint::NONE;
-        let fetched = Fetched { publisher, after, sent: after, head, floor: after, roster };
+        let fetched = Fetched { publisher, after, sent: after, head, floor: after, roster, has_jumps: false };
         Self {
             until,
             back_from: None,
@@ -346,7 +346,8 @@ impl Server {
         if !has_more && (!answer.is_half_told || fetched.is_trimmed()) {
             let mut jumps = if fetched.is_trimmed() { streams.store.jumps(publisher) } else { Vec::new() };
             jumps.retain(|jump| after < jump.to && jump.to <= head);
-            if !jumps.is_empty() {
+            fetched.has_jumps = !jumps.is_empty();
+            if fetched.has_jumps {
                 pack(Frame::Jumps { publisher, after, jumps });
             }
             pack(Frame::Fetched { fetched: *fetched });

@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::crypto::Suite;
 use crate::hooks::defence::Defence;
 use crate::store::{Record, Store, Word};
+use crate::wire::batch::{Batch, Receipt};
 use crate::wire::fork::{Fork, ForkKind};
 
 /// A proof of abandonment costs its publisher two signatures, and the venue a flood. An honest one makes one for
@@ -96,6 +97,31 @@ impl<L: Store> Streams<L> {
         self.outranks_known(fork)
             && (fork.kind() == ForkKind::Equivocated
                 || pace.is_none_or(|it| it.allows(now, ABANDONMENT_BURST)))
+    }
+
+    /// Bars the publisher if `fork` proves that it has equivocated.
+    pub fn record_equivocation<S: Suite>(&mut self, now: Instant, context: &mut Context, fork: &Fork) {
+        if fork.kind() == ForkKind::Equivocated && fork.is_signed::<S>(&context.roster) {
+            self.record_fork(now, context, fork);
+        }
+    }
+
+    /// An opening that the chain has left may have taken the numbers which `batch` now comes to.
+    pub(super) fn check_against_left<S: Suite>(
+        &mut self,
+        now: Instant,
+        context: &mut Context,
+        batch: &Batch,
+    ) {
+        let header = batch.header();
+        let opening = self.left.get(&header.publisher).copied();
+        let is_reached =
+            |it: &Receipt| header.previous.end < it.header.end() && it.header.first <= header.end();
+        if let Some(fork) = opening.filter(is_reached).and_then(|it| Fork::between(it, batch.receipt()))
+            && !self.is_barred(header.publisher)
+        {
+            self.record_equivocation::<S>(now, context, &fork);
+        }
     }
 
     /// Takes in a fork that is known to be real.

@@ -87,6 +87,8 @@ pub(crate) struct Streams<L> {
     contested: FxHashMap<NodeId, Checked>,
     /// The publishers to whose contested opening a third of the witnesses have objected.
     doubted: FxHashSet<NodeId>,
+    /// The first batch of the branch that each chain has last gone back from.
+    left: FxHashMap<NodeId, Receipt>,
     forks: BTreeMap<NodeId, Fork>,
     /// Proofs of equivocation from the log that no word bars for. They wait until the roster is known to be the venue's.
     inherited: BTreeMap<NodeId, Fork>,
@@ -122,6 +124,7 @@ impl<L: Store> Streams<L> {
             closings: FxHashMap::default(),
             contested: FxHashMap::default(),
             doubted: FxHashSet::default(),
+            left: FxHashMap::default(),
             rests: FxHashMap::default(),
             abandonments: FxHashMap::default(),
             former_rules: None,
@@ -139,6 +142,16 @@ impl<L: Store> Streams<L> {
             self.stand_by_all_that_is_held();
         }
         self.closings.retain(|&id, _| old.is_some_and(|old| old.member(id) == context.roster.member(id)));
+        // A thief may have signed what has not been handed over. What is true comes again, on the witnesses' word.
+        for before in old.into_iter().flat_map(Roster::members) {
+            if context
+                .roster
+                .member(before.id)
+                .is_some_and(|now| before.keys.iter().any(|it| !now.keys.contains(it)))
+            {
+                self.forget_rivals(before.id);
+            }
+        }
         self.review_final_chains(&context.roster);
         self.review_forks::<S>(&context.roster, old);
     }

@@ -97,6 +97,7 @@ impl<L: Store> Streams<L> {
         } else if header.is_opening() && self.is_known_to_abandon(&header) {
             self.contest(checked);
         } else {
+            self.check_against_left::<S>(now.mono, context, &checked.batch);
             self.hand_over(now, context, checked);
         }
     }
@@ -231,7 +232,9 @@ impl<L: Store> Streams<L> {
             return;
         }
         self.forget_rivals(publisher);
-        let first = self.batch_after(publisher, head.end).map_or(head.end, |batch| batch.header().first);
+        let left = self.batch_after(publisher, head.end).map(|batch| batch.receipt());
+        let first = left.map_or(head.end, |it| it.header.first);
+        self.left.extend(left.map(|it| (publisher, it)));
         let refused = Refused { after: head.end, first, end: self.head(publisher).end };
         self.give_word(Word { refused, ..self.word(publisher) });
         self.withdraw(fork.clone(), head);

@@ -306,6 +306,8 @@ record! {
         floor: Sequence,
         /// A hole is given up only on the word of peers that hold the same roster.
         roster: RosterPrint,
+        /// A `Jumps` has gone before it, and may be lost.
+        has_jumps: bool,
     }
 }
 

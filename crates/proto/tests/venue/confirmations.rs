@@ -144,3 +144,24 @@ fn witnesses_that_have_yet_to_take_the_publishers_roster_still_confirm() {
     let (order, _) = net.publish(0, 1, 10, ms(500))[0];
     assert!(net.core(0).confirmed() > order);
 }
+
+#[test]
+fn a_publisher_that_has_missed_a_return_to_earlier_witnesses_needs_a_quorum_of_those() {
+    let first = |members| roster((0..members).map(member).collect(), Rules::default());
+    let mut net = Net::new(7, 10);
+    net.roster = first(4);
+    (0..4).for_each(|node| net.start(node));
+    net.wait_until_open();
+    net.set_roster(first(7));
+    (4..7).for_each(|node| net.start(node));
+    net.wait_until_open();
+    let now = net.clock(1);
+    (1..4).for_each(|node| net.core(node).set_roster(now, first(4)));
+    net.passes = Box::new(|from, to| ![from, to].iter().any(|it| [2, 3].contains(it)));
+    let (order, _) = net.publish(0, 1, 10, ms(3000))[0];
+    assert!(net.core(0).confirmed() <= order);
+    heal(&mut net);
+    net.set_roster(first(4));
+    net.run(ms(5000));
+    assert!(net.core(0).confirmed() > order);
+}

@@ -3,12 +3,12 @@
 use evencast_proto::batch::{Batch, Place};
 use evencast_proto::wire::Frame;
 use evencast_proto::{Conduct, Output, Production, Record, Store};
-use evencast_types::{Now, Sequence};
+use evencast_types::{Now, Roster, Rules, Sequence};
 
-use crate::closings::{tell_of, two_versions};
-use crate::faults::{heal, split};
+use crate::closings::{barring, tell_of, two_versions};
+use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
-use crate::net::{Net, id, ms};
+use crate::net::{Net, id, member, ms, roster};
 use crate::withdrawals::{batch, head, send_copy};
 
 type Orders = Vec<(Sequence, u128)>;
@@ -71,7 +71,7 @@ fn a_late_node_that_was_given_another_order_of_the_same_number_gets_the_confirme
         let was_barred = net.core(6).peer(id(0)).unwrap().barred;
         net.kill(6);
         net.start(6);
-        assert!(net.core(6).peer(id(0)).unwrap().barred == was_barred && (was_barred || jump > 0));
+        assert!(net.core(6).peer(id(0)).unwrap().barred && was_barred);
     }
 }
 
@@ -137,4 +137,86 @@ fn a_barred_members_confirmed_order_is_fetched_once_enough_of_its_witnesses_are_
     heal(&mut net);
     net.run(ms(20_000));
     net.assert_everyone_has(0, &orders);
+}
+
+fn remove(net: &mut Net, leaver: usize) {
+    net.kill(leaver);
+    let rest = roster((0..7).filter(|&node| node != leaver).map(member).collect(), Rules::default());
+    net.set_roster(Roster::clone(&rest).with_retired_ids(vec![id(leaver)]).into());
+}
+
+#[test]
+fn versions_that_part_at_an_opening_and_meet_farther_on_get_their_publisher_barred() {
+    // The false version opens above the true one or below it.
+    for (true_jump, false_jump) in [(5, 20), (20, 5)] {
+        let mut net = Net::new(7, 10).started();
+        net.publish(0, 1, 10, ms(500));
+        net.passes = Box::new(|from, _| from == 0);
+        let previous = head(&mut net, 6);
+        branch(&mut net, &[6], previous, false_jump, 60, b"other");
+        branch(&mut net, &[1, 2, 3, 4, 5], previous, true_jump, 30, b"true");
+        let previous = head(&mut net, 1);
+        branch(&mut net, &[1, 2, 3, 4, 5], previous, 1000, 1, b"true");
+        net.kill(0);
+        heal(&mut net);
+        net.run(ms(20_000));
+        net.start(0);
+        net.run(ms(5000));
+        assert_eq!(barring(&mut net), 7, "{true_jump}, {false_jump}");
+        assert_eq!(standing(&mut net, 6), standing(&mut net, 1));
+    }
+}
+
+#[test]
+fn new_disks_stand_by_a_leavers_orders_against_another_version() {
+    let (mut net, orders) = mislead_node_6(5, 5, 0);
+    split(&mut net, &[&[1, 2, 3, 4, 5]]);
+    remove(&mut net, 0);
+    for node in [1, 2, 3] {
+        net.run(ms(5000));
+        replace_disk(&mut net, node);
+    }
+    net.run(ms(5000));
+    heal(&mut net);
+    net.run(ms(20_000));
+    assert!((1..7).all(|node| standing(&mut net, node) == orders));
+}
+
+/// The last `misled` nodes are given another version than the rest, and the publisher is barred.
+fn split_and_barred(misled: usize) -> (Net, Orders) {
+    let mut net = Net::new(7, 11).started();
+    let common = net.publish(0, 3, 10, ms(300));
+    net.passes = Box::new(|from, _| from == 0);
+    let previous = head(&mut net, 1);
+    branch(&mut net, &Vec::from_iter(1..7 - misled), previous, 0, 40, b"true");
+    branch(&mut net, &Vec::from_iter(7 - misled..7), previous, 0, 30, b"other");
+    net.kill(0);
+    net.kill(1);
+    heal(&mut net);
+    net.run(ms(5000));
+    assert!((2..7).all(|node| net.core(node).peer(id(0)).unwrap().barred));
+    (net, common)
+}
+
+#[test]
+fn the_version_that_two_thirds_had_prevails_though_one_of_them_loses_its_disk_or_leaves() {
+    for leaves in [false, true] {
+        let (mut net, _) = split_and_barred(2);
+        let orders = standing(&mut net, 2);
+        if leaves {
+            remove(&mut net, 1)
+        } else {
+            replace_disk(&mut net, 1)
+        }
+        net.run(ms(40_000));
+        assert!((1 + usize::from(leaves)..7).all(|node| standing(&mut net, node) == orders), "{leaves}");
+    }
+}
+
+#[test]
+fn a_new_disk_gets_what_two_versions_have_in_common_where_neither_prevails() {
+    let (mut net, common) = split_and_barred(3);
+    replace_disk(&mut net, 6);
+    net.run(ms(40_000));
+    assert_eq!(standing(&mut net, 6), common);
 }

@@ -174,16 +174,33 @@ fn a_false_founder_adds_nothing_without_the_ended_key_or_after_the_new_one() {
 }
 
 #[test]
-fn joiners_take_a_true_bar_and_do_not_lift_it() {
+fn joiners_get_a_barred_members_orders_and_take_its_bar() {
     for keeper in [Keeper::Signers, Keeper::Commands] {
-        let (mut net, _) = founded(keeper);
+        let (mut net, orders) = founded(keeper);
         let versions = two_versions(&net);
         tell_of(&mut net, &versions, 1, 2);
         net.run(ms(4000));
         grow(&mut net, &[Revoke, Admit], keeper);
+        net.run(ms(10_000));
+        net.assert_everyone_has(0, &orders);
         net.nodes[0].secret = key(NEW_KEY);
         net.start(0);
         net.run(ms(10_000));
         assert_eq!(barring(&mut net), 11, "{keeper:?}");
+    }
+}
+
+#[test]
+fn a_new_holder_that_starts_on_a_new_disk_with_the_joiners_builds_on_the_confirmed_orders() {
+    for keeper in [Keeper::Signers, Keeper::Commands] {
+        let (mut net, mut orders) = founded(keeper);
+        net.kill(0);
+        net.set_roster(after(&[Revoke, Admit], keeper));
+        net.nodes[0].secret = key(NEW_KEY);
+        replace_disk(&mut net, 0);
+        (4..11).for_each(|node| net.start(node));
+        net.wait_until_open();
+        orders.extend(net.publish(0, 1, 10, ms(10_000)));
+        net.assert_everyone_has(0, &orders);
     }
 }

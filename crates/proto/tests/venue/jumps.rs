@@ -3,7 +3,7 @@
 use evencast_proto::jumps::Jump;
 use evencast_proto::wire::{Fetched, Frame};
 use evencast_proto::{Conduct, Output, Production, Record, Store};
-use evencast_types::{Now, Sequence};
+use evencast_types::{Instant, Now, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::net::{Net, id, ms};
@@ -111,4 +111,27 @@ fn instants_step_back_only_with_a_large_step_of_the_clock() {
         };
         assert_eq!(net.records(0).iter().filter_map(instant).is_sorted(), !is_followed);
     }
+}
+
+/// Its lists of jumps are lost until then.
+struct LosingJumps(Instant);
+
+impl Conduct<Production> for LosingJumps {
+    fn filter(&mut self, now: Now, output: Output<Production>, out: &mut Vec<Output<Production>>) {
+        let Output::Frames { to, frames } = &output else { return out.push(output) };
+        let mut unread = &frames[..];
+        let left = std::iter::from_fn(|| Frame::decode(&mut unread))
+            .filter(|frame| now.mono >= self.0 || !matches!(frame, Frame::Jumps { .. }));
+        out.extend(left.map(|frame| Output::Frames { to: *to, frames: frame.to_bytes() }));
+    }
+}
+
+#[test]
+fn a_lost_list_of_jumps_is_no_vote_against_them() {
+    let (mut net, _) = crate::strays::confirm_past_a_stray(5, 1);
+    let stray = net.handed_over(1, 0)[1].0;
+    let until = net.now + ms(8000);
+    [2, 3].into_iter().for_each(|node| net.core(node).set_conduct(Box::new(LosingJumps(until))));
+    return_after_retention(&mut net);
+    assert!(net.core(1).store().jump_over(id(0), stray + 1).is_some());
 }

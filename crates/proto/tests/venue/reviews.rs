@@ -134,3 +134,50 @@ fn the_holders_of_a_publishers_first_stray_do_not_pass_for_the_elders() {
     assert_eq!((net.handed_over(7, 0).len(), acknowledged(&mut net, 7)), (1, Sequence::ZERO));
     assert_all_follow(net, order, 8);
 }
+
+/// Nodes 1 to `holders` hold a stray, which spreads while node 0's new disk is cut off with the order that is returned.
+pub fn accept_past_a_stray(net: &mut Net, holders: usize) -> (Sequence, u128) {
+    let nodes = net.nodes.len();
+    let (near, far): (Vec<_>, Vec<_>) = (0..nodes).partition(|&node| node <= holders);
+    split(net, &[&near, &far]);
+    net.publish(0, 1, 10, ms(500));
+    split(net, &[&[&[0], &far[..]].concat()]);
+    replace_disk(net, 0);
+    while net.core(0).health().refusal.is_some() {
+        net.run(ms(1) / 4);
+    }
+    split(net, &[&Vec::from_iter(1..nodes)]);
+    net.publish(0, 1, 10, ms(3000))[0]
+}
+
+#[test]
+fn a_new_disk_does_not_give_the_holders_of_a_stray_the_vote_that_they_lack_after_a_member_has_left() {
+    for (nodes, holders) in [(7, 2), (10, 3)] {
+        let mut net = Net::new(nodes, 5).started();
+        let order = accept_past_a_stray(&mut net, holders);
+        net.kill(nodes - 1);
+        net.set_roster(first(nodes - 1));
+        net.run(ms(5000));
+        replace_disk(&mut net, nodes - 2);
+        net.run(ms(5000));
+        assert_all_follow(net, order, nodes - 1);
+    }
+}
+
+#[test]
+fn members_that_double_a_venue_do_not_take_the_holders_of_a_first_stray_for_the_elders() {
+    let mut net = Net::new(16, 6);
+    // The founders that have only promised answer last.
+    net.places_us = (0..16).map(|node| if (3..7).contains(&node) { 50_000 } else { 0 }).collect();
+    net.roster = first(7);
+    (0..7).for_each(|node| net.start(node));
+    net.wait_until_open();
+    let order = accept_past_a_stray(&mut net, 2);
+    for node in 7..16 {
+        net.set_roster(first(node + 1));
+        net.start(node);
+        net.run(ms(3000));
+    }
+    assert!((7..16).all(|node| acknowledged(&mut net, node) == Sequence::ZERO));
+    assert_all_follow(net, order, 16);
+}

@@ -1,0 +1,27 @@
+//! The thief of a key could sign a number so high that no new holder could pass it. So a member's numbers have a ceiling,
+//! which rises with each revocation of its key.
+
+use evencast_types::{NodeId, Roster, Sequence};
+
+/// No clock suggests as much, so only false witnesses or a thief can drive a member here.
+const LOWEST: Sequence = Sequence(Sequence::LIMIT.0 / 4 * 3);
+/// Eleven years of orders at the default rate.
+const STEP: u64 = 1 << 44;
+/// A venue that names signers forgets its earlier revocations, so its ceilings begin above any that those have raised.
+const MOST_UNSIGNED_STEPS: usize = 32;
+
+/// The highest promise that `id` tries to outbid. It is the ceiling that its last revoked key had.
+pub(crate) fn highest_to_clear(roster: &Roster, id: NodeId) -> Sequence {
+    let steps = if roster.has_signers() {
+        MOST_UNSIGNED_STEPS + roster.replacements(id).count()
+    } else {
+        let ended = roster.departures().iter().filter(|it| it.id == id).filter_map(|it| it.key);
+        ended.filter(|key| roster.former_keys(id).all(|it| it != key)).count().min(MOST_UNSIGNED_STEPS)
+    };
+    (LOWEST + steps as u64 * STEP).min(Sequence::LIMIT - 2 * STEP)
+}
+
+/// Whether a batch or a proposal of `id`'s may reach `number`.
+pub(crate) fn is_under_ceiling(roster: &Roster, id: NodeId, number: Sequence) -> bool {
+    number <= LOWEST || number <= highest_to_clear(roster, id) + STEP
+}

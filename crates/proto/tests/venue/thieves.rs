@@ -1,0 +1,77 @@
+//! What the thief of a key has sent before the revocation does not bind the new holder.
+
+use evencast_proto::wire::Frame;
+use evencast_types::{Departure, Replacement, Roster, Sequence};
+
+use crate::faults::{heal, replace_disk, split};
+use crate::keys::{NEW_KEY, revoke, with_keys};
+use crate::net::{Net, id, key, ms};
+use crate::withdrawals::{batch, head, send_copy};
+
+#[test]
+fn a_thief_leaves_the_new_holder_numbers_however_high_it_goes() {
+    for (has_signers, signs) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut net = Net::new(5, 1);
+        if has_signers {
+            net.roster = Roster::clone(&net.roster).with_history(0, Vec::new()).into();
+        }
+        let mut net = net.started();
+        net.publish(0, 1, 10, ms(500));
+        let ceiling = Sequence(Sequence::LIMIT.0 / 4 * 3 + (if has_signers { 33 << 44 } else { 1 << 44 }));
+        for number in [ceiling - 1, Sequence::LIMIT - (1 << 17)] {
+            let previous = head(&mut net, 1);
+            let (stolen, recover) = (
+                batch(&net, previous, number, b"stolen"),
+                Frame::Recover { proposal: number, head: previous.end },
+            );
+            for node in 1..5 {
+                if signs {
+                    send_copy(&mut net, node, &stolen)
+                } else {
+                    net.send_frames(0, node, &recover.to_bytes())
+                }
+            }
+            net.run(ms(500));
+        }
+        net.kill(0);
+        let revoked = Roster::clone(&with_keys(&net, &[NEW_KEY]));
+        net.set_roster(
+            if has_signers {
+                let keys = vec![key(NEW_KEY).public()];
+                revoked.with_history(1, Vec::new()).with_replacements(vec![Replacement {
+                    member: id(0),
+                    roster: 1,
+                    keys,
+                }])
+            } else {
+                revoked.with_departures(vec![Departure {
+                    id: id(0),
+                    last_id: id(4),
+                    key: Some(key(0).public()),
+                }])
+            }
+            .into(),
+        );
+        net.nodes[0].secret = key(NEW_KEY);
+        replace_disk(&mut net, 0);
+        net.wait_until_open();
+        let (order, _) = net.publish(0, 1, 10, ms(1000))[0];
+        assert!(order > ceiling && net.core(0).confirmed() > order, "{has_signers}, {signs}");
+    }
+}
+
+#[test]
+fn an_opening_that_waits_for_consent_is_not_followed_once_its_key_is_revoked() {
+    let mut net = Net::new(7, 2).started();
+    net.publish(0, 1, 10, ms(500));
+    let previous = head(&mut net, 1);
+    split(&mut net, &[&[0, 1]]);
+    let (last, _) = net.publish(0, 1, 10, ms(300))[0];
+    let stolen = batch(&net, previous, last + 100, b"stolen");
+    send_copy(&mut net, 1, &stolen);
+    net.run(ms(300));
+    revoke(&mut net);
+    heal(&mut net);
+    net.run(ms(10_000));
+    assert_eq!(net.handed_over(1, 0).last().unwrap().0, last);
+}
