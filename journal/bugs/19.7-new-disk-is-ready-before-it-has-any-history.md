@@ -11,7 +11,7 @@ A lost disk counts against confirmed orders until its node has caught up (D1).
 
 In a venue of four or five, the logs have wrapped, and one node starts on a new disk. After 0.4 s it takes orders, `/health` gives 200, and `evencast status` exits with 0, although it has not one order of the venue.
 That happened in each of 30 starts with the default link. With links of 30 Mbit/s it took one peer that was down. If the history takes longer, `caught_up` turns false at 2 s, but the node goes on taking orders.
-Where logs have not wrapped, the node is ready only once it has every order.
+Where logs have not wrapped, the node is ready only once it has every order, unless the network loses much. With 30% of datagrams lost, 4 starts of about 24 said `caught_up` and took orders up to 15 s too soon.
 
 With logs of 192 MiB, all four disks were replaced one at a time, each as soon as `evencast status` exited with 0 for the one before. The last confirmed order was then on no node. The same steps lose nothing where logs have
 not wrapped. Those steps came half a second apart, which is less than the 2 s that docs/guarantees.md also asks for. But the signs that a node is ready are false for as long as that, and it never refuses orders again.
