@@ -11,8 +11,12 @@ The promise Once says that no subscriber is shown an order twice. docs/client-ap
 A supervisor holds a named pipe open for writing, as `while :; do evencast subscribe --cursor FILE; done > PIPE` does. The reader dies with 50 lines unread, and the command exits with 0. Both are started again, and all 50 orders come twice.
 If the command is stopped before the reader dies, none does.
 
-`tests/open_bugs/client_finds/named-pipe-keeps-its-unread-lines.py` shows it.
-
 ## The cause
 
 `settle` in src/commands/trade/subscribe/mod.rs takes nothing back once `has_lost_its_reader`. But a named pipe keeps its bytes while any writer has it open, and can get a new reader.
+
+## The fix
+
+The command takes its unread lines back out of a named pipe even after the reader has gone. A line that such a reader had begun counts as unread.
+
+`test_a_named_pipe_keeps_no_unread_line_for_its_next_reader` in clients/python/tests shows it. The tester's script passed.

@@ -14,9 +14,15 @@ In a second case, an order with a timeout of 2 s waits for a node that is down, 
 
 The script plays a suspension by stopping the process and its monotonic clock, as Linux does. If that clock runs on, the first order ends unknown and is shown once, and the second is not sent.
 
-`tests/open_bugs/client_finds/suspended-trader-publishes-twice.py` shows it.
-
 ## The cause
 
 `Entry::deadline` and `take_by` in crates/client/src/publisher/ledger.rs count on the monotonic clock, which stops while a host is suspended. `Ledger::handle_disconnect` forgets `deadlines`, so each new connection gives an open order a new deadline
 by the node's clock, although its heartbeats show that the first has passed. The id tells its age, but `age` is read only at `submit`. By the code, clients/python/src/evencast/_ledger.py does the same.
+
+## The fix
+
+Before each attempt, both libraries count an order's age by the wall clock too, which runs on through a suspension, and go by the greater. `CLOCK_BOOTTIME` would be exact, but only Linux has it.
+
+So a step forward of the trader's clock ends the orders that wait at that moment, as not sent or unknown. It costs one more reading of a clock for each order, and one for each turn of sending.
+
+`an_order_is_not_sent_again_after_its_host_has_slept_through_its_timeout` shows it in both libraries. The tester's script passed in both forms.

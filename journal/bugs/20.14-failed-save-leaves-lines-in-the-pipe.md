@@ -10,8 +10,12 @@ The promise Once says that no subscriber is shown an order twice. docs/client-ap
 
 A program has read one line of 50 when the disk under the cursor fills. The command exits with 1. The program reads its output to the end, makes room, and runs it again. All 50 orders come twice, where one had to. After a signal, none does.
 
-`tests/open_bugs/client_finds/failed-save-leaves-lines-in-the-pipe.py` shows it.
-
 ## The cause
 
 `keep` in src/commands/trade/subscribe/mod.rs returns at once if `Place::save_brief` fails, without ending the printing or calling `settle`. What was read since the last save must come again, but the unread lines need not.
+
+## The fix
+
+A failed save now ends the command by the same way as a signal, so the unread lines are taken back before it exits with 1.
+
+`test_a_cursor_that_cannot_be_saved_leaves_no_unread_line` in clients/python/tests shows it. The tester's script passed.

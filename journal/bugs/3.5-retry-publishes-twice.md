@@ -32,8 +32,23 @@ published if the log does not have it.
 A busy node holds 160 s of ids in place of 90 s, at 8 bytes more each. A retry under a trader's own id that the core does not know waits for the search. On three real nodes, a retry that came 175 s
 and 3.3 million orders late got its first number in 0.3 s, from a log of 215 MB in the page cache. Before the fix it was published again.
 
-A first attempt that is past retention cannot be found. A node with a bounded disk then holds the same bytes whether that attempt was published long ago or was lost a second
-ago, so no rule can refuse the one retry and publish the other. A log at a very small limit keeps only 90 s, so a node that restarts with one has the same edge for any id.
+Since [20.6](20.6-id-from-a-fast-clock-is-published-twice.md), the search is made for a library's ids too.
+
+A retry under a trader's own id whose first attempt is past retention is still published again. I built the safe answer: a search that ended before the chain's beginning refused the retry as `old_id`. On three real nodes with
+logs of 1 MiB, after 170 s and 11,000 orders:
+
+| | The retry of a retired order | 20 retries of orders that had never arrived |
+|---|---|---|
+| As it is | Published again | All confirmed |
+| With the refusal | Unknown, and not published | All unknown |
+
+Every node that has run for longer than its retention is in that state for good. So the refusal takes away the documented retry within 90 s, from every trader with ids of its own, to guard a retry that comes half an hour too late
+at the default retention. I undid it.
+
+No rule does both. Take a node with a new disk, whose early orders all peers have retired. In one history a retired order had this id, and in the other the first attempt was lost on its way a second ago. The node can
+learn the same bytes in both, and the retry is the same frame. A filter of old ids on disk would not be there to tell them apart. Only the trader knows the age, and a library's id says it.
+
+A search that took over 100 s used to give no result, since the core might have forgotten an order that was published after its start. A tester saw that by reading. Such an order now ends its own search, so any other result counts however late it comes.
 
 ## Tests
 

@@ -182,3 +182,16 @@ fn a_post_whose_only_owner_was_removed_serves_it_once_it_is_admitted_again() {
     ["a", "b", "c"].into_iter().for_each(|name| venue.start(name));
     wait_until(|| posts(&venue).first().is_some_and(|post| post["standing"] != "silent"));
 }
+
+#[test]
+fn a_name_is_found_however_its_accents_are_saved() {
+    let venue = Venue::new(&["a", "b", "c"]);
+    venue.ok(&format!("venue add z\u{fc}rich 127.0.0.1:7200 {}", venue.ok("keygen z.key")));
+    venue.ok(&format!(
+        "posts add zu\u{308}rich 127.0.0.1:7100 {} --config a.toml",
+        venue.ok("keygen post.key")
+    ));
+    venue.ok("posts revoke z\u{fc}rich --config a.toml");
+    venue.ok("posts borrow b c zu\u{308}rich --config a.toml");
+    assert_eq!(evencast_config::read_posts(&venue.path("posts.toml")).unwrap().lenders[2], "z\u{fc}rich");
+}

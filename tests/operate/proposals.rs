@@ -258,3 +258,17 @@ fn a_request_that_was_enacted_undoes_no_later_roster() {
         );
     }
 }
+
+#[test]
+fn a_change_of_key_ends_the_old_one_behind_a_link_and_no_file_ends_it_in_silence() {
+    let venue = founded();
+    let old = venue.ok("pubkey c.key");
+    venue.shell("mkdir safe && mv c.key safe && ln -s safe/c.key c.key");
+    venue.ok("venue --config c.toml rekey");
+    enact(&venue, "requests c-rekey.request");
+    venue.ok("venue export --editable next.toml");
+    venue.shell(&format!(r#"sed -i 's/"{old}", //; s/^max_delay_ms.*/max_delay_ms = 100/' next.toml"#));
+    assert!(venue.fails("venue propose from next.toml").contains("drops one of the two keys"));
+    venue.ok("venue --config c.toml rekey --finish");
+    assert!(venue.path("c.key").is_symlink() && venue.ok("pubkey safe/c.key") != old);
+}

@@ -2,6 +2,7 @@
 
 import json
 import os
+import select
 import signal
 import socket
 import subprocess
@@ -240,5 +241,49 @@ def test_a_stopped_publish_that_cannot_name_its_orders_exits_with_3(node: StandI
                 time.sleep(0.01)
             process.terminate()
             assert process.wait(PATIENCE_S) == 3
+        finally:
+            process.kill()
+
+
+def test_a_named_pipe_keeps_no_unread_line_for_its_next_reader(node: StandIn, tmp_path: Path) -> None:
+    command = subscribe_from(node, path := tmp_path / "cursor.json")
+    os.mkfifo(pipe := tmp_path / "pipe")
+    reader = os.open(pipe, os.O_RDONLY | os.O_NONBLOCK)
+    with pipe.open("w") as out, subprocess.Popen(command, stdout=out) as process:
+        try:
+            assert select.select([reader], [], [], PATIENCE_S)[0] and os.read(reader, 5)
+            os.close(reader)
+            assert process.wait(PATIENCE_S) == 0
+        finally:
+            process.kill()
+        with open(os.open(pipe, os.O_RDONLY | os.O_NONBLOCK), "rb", buffering=0) as next_reader:
+            assert next_reader.read(1) is None
+    assert json.loads(path.read_text())["cursor"] == {}
+
+
+def test_a_stop_with_no_cursor_leaves_no_line_cut(node: StandIn) -> None:
+    node.feed = [(1, frame(0x31, order(0, 0)[5:-100] + b"\1" * 4096))]
+    command = [BINARY, "subscribe", "--from", "beginning", "--api", node.endpoint]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, bufsize=0, pipesize=4096) as process:
+        try:
+            assert process.stdout.read(1)
+            process.terminate()
+            assert process.wait(PATIENCE_S) == 0
+            assert process.stdout.read().endswith(b"\n")
+        finally:
+            process.kill()
+
+
+def test_a_cursor_that_cannot_be_saved_leaves_no_unread_line(node: StandIn, tmp_path: Path) -> None:
+    (home := tmp_path / "home").mkdir()
+    with subprocess.Popen(
+        subscribe_from(node, home / "cursor.json"), stdout=subprocess.PIPE, bufsize=0
+    ) as process:
+        try:
+            assert process.stdout.readline()
+            home.rename(tmp_path / "gone")
+            process.stdout.readline()
+            assert process.wait(PATIENCE_S) == 1
+            assert process.stdout.read() == b""
         finally:
             process.kill()

@@ -126,3 +126,14 @@ def test_a_clock_that_is_set_back_a_little_is_followed_after_two_heartbeats() ->
         desk.ledger.handle(desk.now, Heartbeat(NODE_NS + node_ms * 10**6))
     desk.add(0)
     assert desk.sent() and desk.deadline_ns == NODE_NS + 1_599_000_000
+
+
+def test_an_order_is_not_sent_again_after_its_host_has_slept_through_its_timeout() -> None:
+    desk = Desk()
+    order = desk.add(0)
+    desk.sent()
+    desk.connect(1)
+    assert desk.ledger.take_frames(desk.now, wall=200) == b""
+    desk.wait(0)
+    with pytest.raises(OutcomeUnknown):
+        order.confirmed()

@@ -1,4 +1,4 @@
-//! Looks in the log for the first attempt of a retry whose id does not tell its age, since the core may have forgotten it.
+//! Looks in the log for the first attempt of a retry, since the core may have forgotten it.
 //!
 //! The core is asked first, and may find the order but not publish it. If it does not know it, the retry is refused as
 //! `catching_up`, and one search begins for all such retries. A later attempt gets what that search has found.
@@ -6,15 +6,14 @@
 use std::ops::ControlFlow;
 use std::time::{Duration, Instant};
 
-use evencast_proto::RETRY_MEMORY;
 use evencast_store::Reader;
 use evencast_types::{NodeId, OrderId, Refusal, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::mail::Answer;
 
-/// Of a search's start. The core still knows every order that was published after it.
-const FINDING_LIFE: Duration = RETRY_MEMORY.saturating_sub(Duration::from_secs(60));
+/// Longer than a trader waits before it asks again.
+const FINDING_LIFE: Duration = Duration::from_secs(100);
 /// As many as one connection may have open. Any more are sought later.
 const MAX_RETRIES: usize = 1 << 17;
 /// About a millisecond of work, between the turns of the clients.
@@ -30,13 +29,12 @@ pub enum Finding {
 
 struct Retry {
     bytes: blake3::Hash,
-    /// When it came, and later when its search began.
+    /// When it came, and later when its search ended.
     since: Instant,
     finding: Finding,
 }
 
 struct Search {
-    began: Instant,
     /// It goes backwards, and has read all that follows this.
     end: Sequence,
     sought: FxHashMap<OrderId, blake3::Hash>,
@@ -62,7 +60,7 @@ impl OldOrders {
         }
         let bytes = blake3::hash(order);
         match self.retries.get(&id) {
-            Some(retry) if retry.bytes == bytes && now - retry.since < FINDING_LIFE => return retry.finding,
+            Some(retry) if retry.bytes == bytes => return retry.finding,
             None if self.retries.len() >= MAX_RETRIES => {}
             _ => drop(self.retries.insert(id, Retry { bytes, since: now, finding: Finding::Pending })),
         }
@@ -70,16 +68,22 @@ impl OldOrders {
     }
 
     pub fn handle_answer(&mut self, &Answer { id, outcome, .. }: &Answer) {
-        if self.retries.get(&id).is_some_and(|it| it.finding == Finding::Pending) {
-            match outcome {
-                Ok(_) => drop(self.retries.remove(&id)),
-                Err(reason) => self.is_search_wanted |= reason == Refusal::CatchingUp,
+        match (self.retries.get(&id).map(|it| it.finding), outcome) {
+            // A search does not see what is published after its start, and the core may forget that before it ends.
+            (Some(Finding::Pending | Finding::Absent), Ok(_)) => {
+                self.retries.remove(&id);
+                if let Some(search) = &mut self.search {
+                    search.sought.remove(&id);
+                }
             }
+            (Some(Finding::Pending), Err(Refusal::CatchingUp)) => self.is_search_wanted = true,
+            _ => {}
         }
     }
 
     pub fn handle_tick(&mut self, now: Instant) {
-        self.retries.retain(|_, retry| now - retry.since < FINDING_LIFE);
+        let is_sought = |id| self.search.as_ref().is_some_and(|search| search.sought.contains_key(&id));
+        self.retries.retain(|&id, retry| now - retry.since < FINDING_LIFE || is_sought(id));
     }
 
     /// Does a bounded amount of work. True if there is more to do at once.
@@ -87,12 +91,12 @@ impl OldOrders {
         if self.search.is_none() && std::mem::take(&mut self.is_search_wanted) {
             let pending = self.retries.iter().filter(|(_, retry)| retry.finding == Finding::Pending);
             let sought = pending.map(|(&id, retry)| (id, retry.bytes)).collect();
-            self.search = Some(Search { began: now, end: Sequence::MAX, sought });
+            self.search = Some(Search { end: Sequence::MAX, sought });
         }
-        let Some(Search { began, end, sought }) = &mut self.search else { return false };
+        let Some(Search { end, sought }) = &mut self.search else { return false };
         let mut tell = |id, bytes, finding| {
             if let Some(retry) = self.retries.get_mut(&id).filter(|retry| retry.bytes == bytes) {
-                (retry.since, retry.finding) = (*began, finding);
+                (retry.since, retry.finding) = (now, finding);
             }
         };
         let (mut read_bytes, mut has_more) = (0, false);
@@ -156,5 +160,19 @@ mod tests {
         old.is_search_wanted = true;
         while old.take_turn(now) {}
         assert_eq!(look_up(&mut old), [Finding::Published(Sequence(0)), Finding::Absent, Finding::Absent]);
+
+        // A search that takes long still counts, but not for an order that was published meanwhile.
+        let later = now + 10 * FINDING_LIFE;
+        let look_up =
+            |old: &mut OldOrders, now| [8, 9].map(|id| old.look_up(now, true, OrderId(id), b"order"));
+        look_up(&mut old, now);
+        let sought = old.retries.iter().map(|(&id, retry)| (id, retry.bytes)).collect();
+        old.search = Some(Search { end: Sequence::MAX, sought });
+        old.handle_answer(&Answer { connection: 0, id: OrderId(9), outcome: Ok(101) });
+        old.handle_tick(later);
+        look_up(&mut old, later);
+        while old.take_turn(later) {}
+        old.handle_tick(later);
+        assert_eq!(look_up(&mut old, later), [Finding::Absent, Finding::Pending]);
     }
 }

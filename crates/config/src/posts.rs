@@ -14,6 +14,7 @@ use serde::Deserialize;
 use toml::Spanned;
 use toml::value::Datetime;
 use toml_edit::{Array, ArrayOfTables, DocumentMut, Table, value};
+use unicode_normalization::UnicodeNormalization;
 
 use crate::file::{self, FileError, Source, VERSION};
 
@@ -88,8 +89,8 @@ fn parse(path: &Path, text: &str) -> Result<FleetPlan, FileError> {
         plan.posts.push(post.get_ref().check(&plan.posts).map_err(|cause| source.error(post.span(), cause))?);
     }
     if let Some(lenders) = written.lenders {
-        check_lenders(lenders.get_ref(), &plan).map_err(|cause| source.error(lenders.span(), cause))?;
-        plan.lenders = lenders.into_inner();
+        plan.lenders = lenders.get_ref().iter().map(|name| name.nfc().collect()).collect();
+        check_lenders(&plan.lenders, &plan).map_err(|cause| source.error(lenders.span(), cause))?;
     }
     Ok(plan)
 }
@@ -162,7 +163,8 @@ pub fn revoke_post(path: &Path, name: &str) -> Result<(), FileError> {
 }
 
 fn place_of(posts: &ArrayOfTables, name: &str) -> Result<usize, String> {
-    let is_named = |post: &Table| post.get("name").and_then(|it| it.as_str()) == Some(name);
+    let is_named =
+        |post: &Table| post.get("name").and_then(|it| it.as_str()).is_some_and(|it| it.nfc().eq(name.nfc()));
     posts.iter().position(is_named).ok_or_else(|| format!("no post is called {name:?}"))
 }
 

@@ -10,7 +10,7 @@ use evencast_config::{
     read_venue_file, write_draft,
 };
 use evencast_roster::{Chain, Change, Signers, Terms};
-use evencast_types::PrefixNote;
+use evencast_types::{Member, PrefixNote};
 use serde_json::{Value, json};
 
 use super::edits::{Edit, check_date};
@@ -253,6 +253,18 @@ fn facts(change: &Change) -> BTreeMap<String, Value> {
 /// A file with no signers leaves the rules, the seed and the signers alone.
 fn changes_to(start: &Terms, file: &Path) -> anyhow::Result<Vec<Change>> {
     let target = read_venue_file(file)?;
+    // A difference passes over old keys, since an outside source may know nothing of a rotation. An export does know.
+    let (roster, is_export) = (start.roster(), target.chain.is_some());
+    for member in target.roster.members().filter(|_| is_export) {
+        let is_part =
+            |old: &&Member| member.keys.len() < old.keys.len() && old.keys.contains(&member.keys[0]);
+        ensure!(
+            roster.member(member.id).filter(is_part).is_none(),
+            "{} drops one of the two keys of {:?}, which takes that member's `rekey --finish`, or `propose revoke`",
+            file.display(),
+            member.name
+        );
+    }
     let target = target.chain.map_or_else(|| start.with_members_of(&target.roster), |it| it.terms().clone());
     start.changes_to(&target).map_err(|cause| anyhow!(cause))
 }

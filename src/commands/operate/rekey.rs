@@ -23,6 +23,8 @@ const PATIENCE: Duration = Duration::from_secs(20);
 pub struct Rekeying<'a> {
     chain: &'a Chain,
     config: &'a NodeConfig,
+    /// If the config names a link, the old key must not stay at its target.
+    key_file: PathBuf,
     held: SecretKey,
     me: Member,
 }
@@ -32,18 +34,19 @@ impl<'a> Rekeying<'a> {
         let (key_file, held) = (&*config.key_file, read_key(&config.key_file)?);
         let me = chain.terms().roster().member_with_key(&held.public()).cloned();
         let me = me.with_context(|| format!("no member has the key in {}", key_file.display()))?;
-        Ok(Self { chain, config, held, me })
+        let key_file = if key_file.is_symlink() { key_file.canonicalize()? } else { key_file.to_owned() };
+        Ok(Self { chain, config, key_file, held, me })
     }
 
     /// The name ties it to the key that it is to follow. Whoever stole that one may have this one too, so it is never
     /// used after a revocation.
     fn file_after(&self, old: PublicKey) -> PathBuf {
-        self.config.key_file.with_added_extension(format!("after-{}", &old.to_string()[..8]))
+        self.key_file.with_added_extension(format!("after-{}", &old.to_string()[..8]))
     }
 
     /// It can be run again, and then asks for the same key.
     pub fn begin(self, given: Option<&Path>) -> anyhow::Result<String> {
-        let (Member { id, name, keys, .. }, key_file) = (&self.me, &self.config.key_file);
+        let (Member { id, name, keys, .. }, key_file) = (&self.me, &self.key_file);
         let next_file = self.file_after(keys[0]);
         let given = given.map(read_key).transpose()?;
         if let Some(&second) = keys.get(1) {
@@ -75,7 +78,7 @@ impl<'a> Rekeying<'a> {
     }
 
     pub fn finish(self) -> anyhow::Result<String> {
-        let (Member { id, name, keys, .. }, key_file) = (&self.me, &self.config.key_file);
+        let (Member { id, name, keys, .. }, key_file) = (&self.me, &self.key_file);
         let next_file = self.file_after(keys[0]);
         let (old, new) = match keys[..] {
             [old, new] => (old, new),

@@ -4,7 +4,9 @@ use std::net::SocketAddrV4;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use evencast_config::{NodeConfig, add_post, day_of, lend_posts, renew_posts, revoke_post, set_lenders};
+use evencast_config::{
+    NodeConfig, add_post, checked_name, day_of, lend_posts, renew_posts, revoke_post, set_lenders,
+};
 use evencast_proto::post::{
     Delegation, Fitness, FleetStatus, LenderStatus, Lending, PostStatus, needed_lenders,
 };
@@ -145,7 +147,9 @@ impl Args {
 
 fn borrow(config: &NodeConfig, lenders: &[String]) -> anyhow::Result<String> {
     let roster = VenueFiles::of(config.clone()).newest()?.roster;
-    if let Some(name) = lenders.iter().find(|name| roster.members().all(|member| member.name != **name)) {
+    let is_member =
+        |name: &str| checked_name(name).is_ok_and(|name| roster.members().any(|it| it.name == name));
+    if let Some(name) = lenders.iter().find(|name| !is_member(name)) {
         anyhow::bail!("no member is called {name:?}");
     }
     set_lenders(&config.posts_file(), lenders)?;

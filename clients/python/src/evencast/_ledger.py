@@ -103,7 +103,7 @@ class Ledger:
         self.open[order.id] = order
         return heapq.heappush(self._waiting, (order._turn, order))
 
-    def take_frames(self, now: float) -> bytes:
+    def take_frames(self, now: float, wall: float = 0.0) -> bytes:
         """What is to be sent now. An order past its deadline is stale, and is not sent."""
         run, frames = self._run, []
         if not self._deadlines or (run.ended_by and (run.last is not None or run.is_resting)):
@@ -112,6 +112,9 @@ class Ledger:
             run = self._run = _Run()
         while self._waiting:
             _, order = heapq.heappop(self._waiting)
+            # The monotonic clock stops while a host is suspended, and the wall clock does not.
+            if (slept_s := (wall - order._submitted_at) - (now - order._submitted)) > 0:
+                order._submitted, order._deadline = order._submitted - slept_s, order._deadline - slept_s
             if order._state is State.WAITING and now < order._deadline:
                 take_by = _take_by(order)
                 deadline_ns = self._deadlines.at_node_ns(take_by) if now < take_by else 0

@@ -44,13 +44,22 @@ class Pending:
         "_sequence",
         "_state",
         "_submitted",
+        "_submitted_at",
         "_turn",
         "_twins",
         "id",
     )
 
     def __init__(
-        self, id: int, data: bytes, *, is_retry: bool, now: float, timeout_s: float, age_s: float = 0.0
+        self,
+        id: int,
+        data: bytes,
+        *,
+        is_retry: bool,
+        now: float,
+        timeout_s: float,
+        age_s: float = 0.0,
+        wall: float = 0.0,
     ) -> None:
         self.id = id
         self._data = data
@@ -59,6 +68,8 @@ class Pending:
         # An attempt other than the one in flight may have published the order.
         self._is_in_doubt = is_retry
         self._submitted = now
+        # By the wall clock, and read second.
+        self._submitted_at = wall
         self._deadline = now + timeout_s
         # How long before its submission the first attempt was, as far as is known.
         self._age_s = age_s

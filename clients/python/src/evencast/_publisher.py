@@ -92,6 +92,7 @@ class Publisher:
             memoryview(data).tobytes(),
             is_retry=retry_of is not None,
             now=time.monotonic(),
+            wall=time.time(),
             timeout_s=timeout_s,
             age_s=0.0 if retry_of is None else _age_s(id),
         )
@@ -179,7 +180,7 @@ class Publisher:
                 if isinstance(message := link.messages.popleft(), Health):
                     self._health = message
                 ledger.handle(now, message)
-            link.send(ledger.take_frames(time.monotonic()))
+            link.send(ledger.take_frames(wall=time.time(), now=time.monotonic()))
 
     def _adopt(self, outcome: Connection | Exception | None) -> None:
         if outcome is None:

@@ -33,6 +33,8 @@ pub struct Waiter {
 pub struct Entry {
     submission: Submission,
     submitted: Instant,
+    /// By the wall clock, and read second.
+    submitted_at: WallTime,
     /// How long before `submitted` its first attempt was, as far as is known.
     age: Duration,
     /// More than one if the id was submitted again while it was open.
@@ -51,16 +53,28 @@ enum State {
 }
 
 impl Entry {
-    pub fn new(submission: Submission, submitted: Instant, age: Duration, waiter: Waiter) -> Self {
+    pub fn new(
+        submission: Submission,
+        (submitted, submitted_at): (Instant, WallTime),
+        age: Duration,
+        waiter: Waiter,
+    ) -> Self {
         Self {
             is_in_doubt: submission.is_retry,
             submission,
             submitted,
+            submitted_at,
             age,
             waiters: vec![waiter],
             state: State::Waiting,
             last_refusal: None,
         }
+    }
+
+    /// The monotonic clock stops while a host is suspended, and the wall clock does not.
+    fn count_sleep(&mut self, wall: WallTime, now: Instant) {
+        let slept = (wall - self.submitted_at).saturating_sub(now - self.submitted);
+        self.submitted -= slept;
     }
 
     fn deadline(&self) -> Instant {
@@ -199,7 +213,13 @@ impl Ledger {
     }
 
     /// An order past its deadline is stale, and is not sent. Returns when to call again, if only spacing holds one back.
-    pub fn send_waiting(&mut self, now: Instant, mut send: impl FnMut(Request)) -> Option<Instant> {
+    /// `wall` must be read before `now`.
+    pub fn send_waiting(
+        &mut self,
+        wall: WallTime,
+        now: Instant,
+        mut send: impl FnMut(Request),
+    ) -> Option<Instant> {
         let (deadlines, run) = (self.deadlines?, &mut self.run);
         if run.ended_by.is_some() {
             if run.last.is_some() || run.is_resting {
@@ -217,8 +237,11 @@ impl Ledger {
                 return self.next_send;
             }
             self.waiting.pop_first();
-            let is_due = |entry: &&mut Entry| entry.state == State::Waiting && now < entry.send_by();
-            let Some(entry) = self.entries.get_mut(&turn).filter(is_due) else { continue };
+            let Some(entry) = self.entries.get_mut(&turn) else { continue };
+            entry.count_sleep(wall, now);
+            if entry.state != State::Waiting || now >= entry.send_by() {
+                continue;
+            }
             let Submission { id, ref bytes, is_retry, spacing, .. } = entry.submission;
             self.next_send = self.next_send.max(now.checked_sub(SPACING_SLACK)).map(|due| due + spacing);
             let take_by = entry.take_by();

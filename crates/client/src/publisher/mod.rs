@@ -115,13 +115,13 @@ impl Publisher {
 
     /// Sends an order without waiting for its outcome. Orders are published in the order of these calls.
     pub async fn submit(&self, submission: Submission) -> Pending {
-        let (id, now) = (submission.id, Instant::now());
-        let age = if submission.is_retry { ids::age(id, wall_clock()) } else { Duration::ZERO };
+        let (id, now, wall) = (submission.id, Instant::now(), wall_clock());
+        let age = if submission.is_retry { ids::age(id, wall) } else { Duration::ZERO };
         let room = self.room.clone().acquire_owned().await.expect("the semaphore is never closed");
         let ((on_accepted, accepted), (on_confirmed, confirmed)) = (oneshot::channel(), oneshot::channel());
         let waiter = Waiter { on_accepted: Some(on_accepted), on_confirmed, _room: room };
         // Sending fails only while the runtime shuts down, and `Pending` then reports the outcome as unknown.
-        let _ = self.entries.send(Entry::new(submission, now, age, waiter));
+        let _ = self.entries.send(Entry::new(submission, (now, wall), age, waiter));
         Pending { id, accepted: Some(accepted), accepted_as: None, confirmed }
     }
 
@@ -168,9 +168,10 @@ impl Submitter {
         while is_wanted || !self.ledger.is_empty() {
             let held_by = self.ledger.held_by;
             self.held_by.send_if_modified(|told| std::mem::replace(told, held_by) != held_by);
-            let now = Instant::now();
-            let next_send =
-                connection.as_mut().and_then(|it| self.ledger.send_waiting(now, |request| it.send(&request)));
+            let (wall, now) = (wall_clock(), Instant::now());
+            let next_send = connection
+                .as_mut()
+                .and_then(|it| self.ledger.send_waiting(wall, now, |request| it.send(&request)));
             let has_backlog = next_send.is_some() && self.ledger.is_backed_up(now);
             self.has_backlog.send_if_modified(|told| std::mem::replace(told, has_backlog) != has_backlog);
             tokio::select! {

@@ -18,13 +18,19 @@ const NODE_TIME: WallTime = WallTime::from_nanos(7_000_000_000_000);
 struct Desk {
     ledger: Ledger,
     now: Instant,
+    wall: WallTime,
     /// The terms of the last order sent.
     terms: Terms,
 }
 
 impl Desk {
     fn new(is_patient: bool) -> Self {
-        let mut desk = Self { ledger: Ledger::new(is_patient), now: Instant::now(), terms: Terms::default() };
+        let mut desk = Self {
+            ledger: Ledger::new(is_patient),
+            now: Instant::now(),
+            wall: WallTime::ZERO,
+            terms: Terms::default(),
+        };
         assert!(desk.connect(1));
         desk
     }
@@ -40,7 +46,7 @@ impl Desk {
         let (on_confirmed, outcome) = oneshot::channel();
         let _room = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
         let waiter = Waiter { on_accepted: None, on_confirmed, _room };
-        self.ledger.add(Entry::new(submission.with_timeout(SECOND), self.now, age, waiter));
+        self.ledger.add(Entry::new(submission.with_timeout(SECOND), (self.now, self.wall), age, waiter));
         outcome
     }
 
@@ -55,7 +61,7 @@ impl Desk {
     /// Each id, and whether it follows the one before.
     fn sent(&mut self) -> Vec<(u128, bool)> {
         let mut sent = Vec::new();
-        self.ledger.send_waiting(self.now, |request| match request {
+        self.ledger.send_waiting(self.wall, self.now, |request| match request {
             Request::Terms(terms) => self.terms = terms,
             Request::Publish { id, .. } => sent.push((id.0, self.terms.follows)),
             other => panic!("{other:?}"),
@@ -225,4 +231,17 @@ fn an_order_waits_behind_a_retry_that_is_being_sought() {
     desk.refuse(1, Refusal::OutOfTurn);
     desk.pass(Duration::ZERO);
     assert_eq!(desk.sent(), [(0, false), (1, true)]);
+}
+
+#[test]
+fn an_order_is_not_sent_again_after_its_host_has_slept_through_its_timeout() {
+    let mut desk = Desk::new(false);
+    let mut outcome = desk.order(0);
+    desk.sent();
+    desk.wall += 200 * SECOND;
+    desk.connect(1);
+    desk.order(1);
+    assert_eq!(desk.sent(), [(1, false)]);
+    desk.pass(Duration::ZERO);
+    assert_eq!(outcome.try_recv(), Ok(unknown(0, None)));
 }

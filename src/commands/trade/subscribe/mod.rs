@@ -197,7 +197,7 @@ async fn keep(
 ) -> anyhow::Result<ExitCode> {
     let (mut stop, mut outcome) = (Some(stop), None);
     let (mut taken_bytes, mut moved, mut saved) = (0, Instant::now(), Instant::now());
-    let mut is_over = false;
+    let (mut is_over, mut saving) = (false, Ok(()));
     while !is_over {
         let is_ending = stop.is_none() || outcome.is_some();
         tokio::select! {
@@ -217,10 +217,12 @@ async fn keep(
             place.advance(taken_bytes.saturating_sub(out.hidden_bytes()));
             if saved.elapsed() >= SAVE_PERIOD {
                 saved = Instant::now();
-                place.save_brief(&out.file)?;
+                saving = place.save_brief(&out.file);
+                is_over |= saving.is_err();
             }
         }
     }
+    drop(stop);
     let mut status = ExitCode::SUCCESS;
     if let Some(mut place) = place {
         out.give_up();
@@ -237,8 +239,16 @@ async fn keep(
                     writeln!(io::stderr(), "the next run repeats lines that cannot be taken back: {cause}");
             }
         }
+    } else if outcome.is_none() && out.is_mid_line() {
+        if out.enlarge_pipe().is_ok() {
+            outcome = timeout(LAST_WRITE, ended).await.ok().and_then(Result::ok);
+        }
+        // Standard error may be the same stalled output, so only the status can say it.
+        if out.is_mid_line() {
+            status = ExitCode::FAILURE;
+        }
     }
-    outcome.unwrap_or(Ok(())).map(|()| status)
+    saving.and(outcome.unwrap_or(Ok(()))).map(|()| status)
 }
 
 /// Brings the cursor to the last line that the reader will ever get, since one that was given up on may yet read on.
@@ -248,7 +258,7 @@ async fn settle(place: &mut Place, out: &Output) -> io::Result<()> {
     {
         sleep(LAST_POLL_PERIOD).await;
     }
-    if !out.has_lost_its_reader() {
+    if !out.has_lost_its_reader() || out.is_named_pipe() {
         place.advance(out.taken_bytes());
         return place.take_back(out);
     }

@@ -17,6 +17,7 @@ use nix::sys::socket::{SockaddrStorage, getsockname};
 /// A pipe that has room takes so much at once and in one piece.
 pub const WRITE_BYTES: usize = 4096;
 const ROOM_POLL_MS: u8 = 20;
+const LONGEST_LINE_BYTES: i32 = 32 << 10;
 /// Several times what the kernel holds for a terminal's reader.
 const TERMINAL_BYTES: u64 = 64 << 10;
 
@@ -26,17 +27,49 @@ pub struct Output {
     written_bytes: AtomicU64,
     taken_bytes: AtomicU64,
     is_given_up: AtomicBool,
+    is_mid_line: AtomicBool,
 }
 
 impl Output {
     pub fn standard() -> io::Result<Self> {
         let file = io::stdout().as_fd().try_clone_to_owned()?.into();
-        let (written_bytes, taken_bytes, is_given_up) = Default::default();
-        Ok(Self { file, is_terminal: io::stdout().is_terminal(), written_bytes, taken_bytes, is_given_up })
+        let (written_bytes, taken_bytes, is_given_up, is_mid_line) = Default::default();
+        Ok(Self {
+            file,
+            is_terminal: io::stdout().is_terminal(),
+            written_bytes,
+            taken_bytes,
+            is_given_up,
+            is_mid_line,
+        })
     }
 
     pub fn is_pipe(&self) -> bool {
         self.file.metadata().is_ok_and(|it| it.file_type().is_fifo())
+    }
+
+    /// It keeps its bytes when its reader goes, and may get another.
+    pub fn is_named_pipe(&self) -> bool {
+        self.is_pipe() && std::fs::read_link(self.path()).is_ok_and(|it| it.is_absolute())
+    }
+
+    fn path(&self) -> String {
+        format!("/proc/self/fd/{}", self.file.as_raw_fd())
+    }
+
+    pub fn open_pipe(&self) -> io::Result<File> {
+        File::options().read(true).custom_flags(OFlag::O_NONBLOCK.bits()).open(self.path())
+    }
+
+    /// A long line goes in pieces.
+    pub fn is_mid_line(&self) -> bool {
+        self.is_mid_line.load(SeqCst)
+    }
+
+    /// For the rest of any line.
+    pub fn enlarge_pipe(&self) -> io::Result<()> {
+        let room = fcntl(&self.file, FcntlArg::F_GETPIPE_SZ)?;
+        Ok(fcntl(&self.file, FcntlArg::F_SETPIPE_SZ(room + LONGEST_LINE_BYTES)).map(drop)?)
     }
 
     /// The other host holds any amount that its program has not read.
@@ -77,8 +110,7 @@ impl Output {
         if queues::unread_bytes(&self.file)? == 0 {
             return Ok(Vec::new());
         }
-        let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
-        let mut pipe = File::options().read(true).custom_flags(OFlag::O_NONBLOCK.bits()).open(path)?;
+        let mut pipe = self.open_pipe()?;
         let mut unread = vec![0; fcntl(&self.file, FcntlArg::F_GETPIPE_SZ)? as usize];
         let count = match pipe.read(&mut unread) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => 0,
@@ -136,6 +168,7 @@ impl Write for &Output {
             }
         }
         let count = (&self.file).write(&bytes[..bytes.len().min(WRITE_BYTES)])?;
+        self.is_mid_line.store(!bytes[..count].ends_with(b"\n"), SeqCst);
         self.written_bytes.fetch_add(count as u64, SeqCst);
         Ok(count)
     }

@@ -47,6 +47,8 @@ impl Place {
 
     /// Takes the unread lines out of the pipe, since the next run shows them. The printing must have ended.
     pub fn take_back(&mut self, out: &Output) -> io::Result<()> {
+        // Bytes can be put back only while the pipe has a reader.
+        let (has_reader, _own_end) = (!out.has_lost_its_reader(), out.is_pipe().then(|| out.open_pipe()));
         let unread = out.empty_pipe()?;
         let taken_bytes = out.written_bytes().saturating_sub(unread.len() as u64);
         self.advance(taken_bytes);
@@ -58,7 +60,7 @@ impl Place {
             return Err(io::Error::other("another program writes to this pipe too"));
         };
         // The reader gets the rest of a line that it has begun.
-        if let Some(first) = self.untaken.front().filter(|_| begun_bytes > 0) {
+        if let Some(first) = self.untaken.front().filter(|_| begun_bytes > 0 && has_reader) {
             out.write_last(&first.line[begun_bytes..])?;
             self.advance(first.end_bytes);
         }
