@@ -12,6 +12,7 @@ A member that leaves submits its own removal beside its running node, and stops 
 so it writes no letter. No other node ever gets the roster, and the removed key's orders are still confirmed. The signers' lists now hold that number, so their next roster needs `--instead`. With 3 s before the stop, every node gets it.
 
 A member's own revocation in a venue of two is lost in the same way, and `submit` exits with 0 there too. The journal of 21.7 admits that case, and the manual does not.
+In a venue of four with one other member down, such a revocation had not spread after 25 s, since the poll by letter needs two of the three others.
 
 ## The cause
 
