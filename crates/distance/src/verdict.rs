@@ -15,6 +15,8 @@ pub const NOTICEABLE: Micros = Micros(1000);
 #[serde(default)]
 pub struct Verdict {
     pub one_way_us: Option<u64>,
+    /// How long after the instant its copy is meant to land, since others' may meet a queue in this node's uplink.
+    pub held_back_us: u64,
     /// The router that is timed.
     pub anchor: Option<Ipv4Addr>,
     pub evidence: String,

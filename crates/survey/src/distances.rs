@@ -133,14 +133,12 @@ impl Distances {
         }
     }
 
-    /// By how much the survey's margin, which only peers beyond the uplink get, leaves `peer` behind them.
+    /// By how much the margin, which only peers beyond the uplink get, leaves `peer` behind them.
     fn setback(&self, peer: NodeId) -> Duration {
         let widest = self.surveyed.as_ref().map_or(Duration::ZERO, |it| it.margin_beyond(Duration::MAX));
         let is_me = matches!(self.host, Host::Node { me, .. } if me == peer);
-        match is_me || self.has_own_gateway() || self.one_way(peer).is_none() {
-            true => Duration::ZERO,
-            false => widest.saturating_sub(self.margin(peer)),
-        }
+        let widest = widest.max(self.listed.margin_outside());
+        if is_me { Duration::ZERO } else { widest.saturating_sub(self.margin(peer)) }
     }
 
     fn has_own_gateway(&self) -> bool {
@@ -264,8 +262,10 @@ impl Estimator for Distances {
             cause: Some(Cause::NotPinned),
             ..Verdict::default()
         });
+        let setback = self.setback(peer);
+        let verdict = Verdict { held_back_us: setback.as_micros() as u64, ..verdict };
         match verdict.cause {
-            None if self.setback(peer) > NOTICEABLE.whole() => Verdict {
+            None if setback > NOTICEABLE.whole() => Verdict {
                 late_because: Some(Cause::Uplink.advice().into()),
                 cause: Some(Cause::Uplink),
                 ..verdict

@@ -94,7 +94,8 @@ pub fn pairs(
         let ((near, out), (far, access)) = (plan.seat_of(from), plan.seat_of(member.host));
         let (path, verdict) = (routing::path(plan, near.router(), far.router()), verdict(reader));
         let way = out.delay + path.iter().map(|step| step.delay).sum::<Duration>() + access.delay;
-        let planned_us = micros(way) - verdict["one_way_us"].as_i64().unwrap_or(0);
+        let [credit_us, held_back_us] = ["one_way_us", "held_back_us"].map(|it| verdict[it].as_i64().unwrap_or(0));
+        let planned_us = micros(way) - credit_us + held_back_us;
         let last_link = path.last().map_or(out.delay, |step| step.delay);
         let routers = path.iter().rev().map(|step| step.to).chain([near.router()]);
         // A flood spares echoes, which is all that a known subnet needs.
@@ -107,22 +108,18 @@ pub fn pairs(
             routers_answer: !routers.take(2).any(is_mute),
             asymmetry_us: micros(routing::asymmetry(&path)),
             shares_queue: crate::queues::shares_queue(world, reader),
-            late_us: after_ns / 1000,
+            late_us: (after_ns / 1000).min(if is_busy { planned_us } else { i64::MAX }),
             due_us: micros(access.delay + if is_listed(member) { Duration::ZERO } else { last_link }),
             verdict,
         };
-        served.push((pair, path.first().map(|step| micros(step.delay)), planned_us));
+        served.push((pair, path.first().map(|step| micros(step.delay)), held_back_us));
     }
-    // A publisher may take its own last link for a neighbour's queue, unless the file vouches for it. All who lie
-    // past that link then read as much sooner, and its neighbours are late by their own last link.
+    // A publisher may take its own last link for a neighbour's queue, unless the file vouches for it. Its
+    // neighbours are then late by that link, which is their own last link too.
     let outside = served.iter().filter(|it| !it.0.lies && it.1.is_some());
-    let sooner_us = outside.clone().map(|(pair, _, planned_us)| planned_us - pair.late_us);
     let link_us = outside.filter_map(|it| it.1).max().filter(|_| !is_listed(&world.members[publisher]));
-    let margin_us = quantile(sooner_us.collect(), 0.75).unwrap_or(0).clamp(0, link_us.unwrap_or(0));
-    for (pair, first_us, planned_us) in &mut served {
-        let own_us = if first_us.is_none() { margin_us } else { 0 };
-        pair.late_us = (pair.late_us + margin_us).min(if is_busy { *planned_us + own_us } else { i64::MAX });
-        pair.due_us += own_us;
+    for (pair, _, held_back_us) in served.iter_mut().filter(|it| it.1.is_none()) {
+        pair.due_us += link_us.unwrap_or(0).min(*held_back_us);
     }
     let mut pairs: Vec<_> = served.into_iter().map(|it| it.0).collect();
     // The instant is the publisher's own word. If every honest member is behind it, the first sets it.

@@ -162,6 +162,13 @@ impl Listed {
         post
     }
 
+    /// The margin of the peers that lie past this host's exit.
+    pub fn margin_outside(&self) -> Duration {
+        // Copies that leave sooner than a queue needs would be early against those of posts.
+        let has_posts = self.me.is_none() || self.pace.budget.lent > 0.0;
+        if self.tally.has_neighbours() && !has_posts { self.published.0.whole() } else { Duration::ZERO }
+    }
+
     fn start(
         me: Option<NodeId>,
         source: SocketAddrV4,
@@ -538,10 +545,7 @@ impl Estimator for Listed {
     fn margin(&self, peer: NodeId) -> Duration {
         let is_outside = |place: Key| !self.places[&place].is_inside();
         let is_outside = self.peers.get(peer.index()).and_then(|it| it.place).is_some_and(is_outside);
-        // Copies that leave sooner than a queue needs would be early against those of posts.
-        let has_posts = self.me.is_none() || self.pace.budget.lent > 0.0;
-        let is_needed = is_outside && self.tally.has_neighbours() && !has_posts;
-        if is_needed { self.published.0.whole() } else { Duration::ZERO }
+        if is_outside { self.margin_outside() } else { Duration::ZERO }
     }
 
     fn uplink_queue(&self) -> Duration {

@@ -28,9 +28,18 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.fairness.set_way(now, Way { serving_posts: self.fleet.serving_posts(), is_borrowing });
     }
 
+    fn times_peers(&self) -> bool {
+        self.publisher.planner.borrowing.is_none() && !self.fleet.serves_most
+    }
+
+    fn serves_many_late(&self) -> bool {
+        let has_timed = self.times_peers() && self.estimator.readiness() == Readiness::Fair;
+        has_timed && self.fairness.shortfall.is_too_wide
+    }
+
     pub(super) fn claimed_fairness(&self) -> Readiness {
         match self.readiness() {
-            Readiness::Fair if self.spread().is_uneven => Readiness::Degraded,
+            Readiness::Fair if self.spread().is_uneven || self.serves_many_late() => Readiness::Degraded,
             readiness => readiness,
         }
     }
@@ -40,9 +49,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let (mut reasons, spread) = (Vec::new(), self.spread());
         let uses_posts = self.fleet.has_posts() || self.borrower.has_lenders();
         if self.readiness() == Readiness::Degraded {
-            let is_borrowing = self.publisher.planner.borrowing.is_some();
-            let times_peers = !is_borrowing && !self.fleet.serves_most;
-            if times_peers && self.estimator.readiness() == Readiness::Degraded {
+            if self.times_peers() && self.estimator.readiness() == Readiness::Degraded {
                 let trouble = self.estimator.trouble().unwrap_or("some distances are not known");
                 reasons.push(format!("{trouble}; `evencast peers --late` shows who is served late, and why"));
             }
@@ -51,6 +58,10 @@ impl<S: Suite, L: Store> Core<S, L> {
             } else if self.fleet.is_degraded(&self.context) {
                 reasons.push("its posts serve some peers late; `evencast posts` says why".into());
             }
+        }
+        if self.serves_many_late() {
+            let reason = "too many of its peers get its orders over 5 ms late; `evencast peers --late` says why";
+            reasons.push(reason.into());
         }
         if let Some(us) = spread.proven_us.filter(|_| spread.is_uneven) {
             let posts = if uses_posts { "more posts" } else { "posts near the members" };

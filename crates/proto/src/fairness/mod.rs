@@ -7,6 +7,7 @@
 mod clock;
 mod floor;
 mod liars;
+mod shortfall;
 mod spread;
 mod standing;
 mod window;
@@ -24,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use self::clock::{Clocks, Correction};
 use self::floor::Floor;
 use self::liars::most_liars;
+use self::shortfall::Shortfall;
 pub use self::spread::Spread;
 pub(crate) use self::spread::Way;
 use self::spread::{Pollster, Reading};
@@ -115,6 +117,7 @@ struct Watched {
 }
 
 pub(crate) struct Fairness {
+    pub shortfall: Shortfall,
     rng: ChaCha8Rng,
     watched: FxHashMap<NodeId, Watched>,
     clocks: Clocks,
@@ -133,6 +136,7 @@ pub(crate) struct Fairness {
 impl Fairness {
     pub fn new(context: &Context) -> Self {
         Self {
+            shortfall: Shortfall::default(),
             rng: ChaCha8Rng::seed_from_u64(context.secret_word([u64::MAX; 3])),
             watched: FxHashMap::default(),
             clocks: Clocks::default(),

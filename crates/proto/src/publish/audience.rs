@@ -31,6 +31,8 @@ pub(crate) struct Audience {
     /// When each one's copy is due, counted from the instant, so never above zero.
     pub due_ns: Vec<i64>,
     delay_by_id_ns: Vec<u32>,
+    /// The most that a copy leaves sooner than its credit asks, which holds the others back by as much.
+    pub widest_margin: Duration,
     /// The last two asked for, which are a copy's and a key's.
     layouts: Vec<Arc<Layout>>,
 }
@@ -53,12 +55,15 @@ impl Audience {
         }
         let delays = &mut self.delay_by_id_ns;
         delays.resize(context.peers.len(), 0);
+        self.widest_margin = Duration::ZERO;
         for &id in context.roster.ids() {
             let cap = context.most_credit(id).unwrap_or(context.roster.rules().max_delay);
             let credit = estimator.one_way(id).unwrap_or_default();
             // A queue in this host's own uplink is no part of a distance, so only a fleet's lower cap covers it too.
             let most = if cap < context.roster.rules().max_delay { cap } else { 2 * cap };
-            delays[id.index()] = (credit.min(cap) + estimator.margin(id)).min(most).as_nanos() as u32;
+            let delay = (credit.min(cap) + estimator.margin(id)).min(most);
+            delays[id.index()] = delay.as_nanos() as u32;
+            self.widest_margin = self.widest_margin.max(delay - credit.min(cap));
         }
         let due_ns = |id: &NodeId| -i64::from(delays[id.index()]);
         self.peers.sort_by_key(due_ns);

@@ -165,8 +165,13 @@ impl Planner {
     }
 
     /// What `instant` is called, to posts and in a batch's header. It is never after the true time.
+    ///
+    /// Copies with a margin land that much sooner, unless they meet a queue. The instant is named for them, so that none
+    /// is early, and the neighbours that are held back can see it. Posts send by the name, so it does not move for them.
     pub fn stamp(&self, now: Now, instant: Instant) -> WallTime {
-        now.wall_at(instant) - self.clock_lateness
+        let sends_alone = self.borrowing.is_none() && !self.is_in_fleet();
+        let margin = if sends_alone { self.audience.widest_margin } else { Duration::ZERO };
+        now.wall_at(instant) - self.clock_lateness - margin
     }
 
     /// `unbooked` is how long the batches that are signed, but not yet on the calendar, will fill the link.

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
-use evencast_distance::FixedDelays;
+use evencast_distance::{Estimator, FixedDelays};
 use evencast_proto::batch::Batch;
 use evencast_proto::{
     BurstId, Core, MAX_DATAGRAM_BYTES, Mark, Output, Production, Record, RoutePolicy, SecretKey, Setup, Tap,
@@ -72,6 +72,8 @@ pub struct Net {
     pub link_mbit_s: u32,
     /// How much of the way to each peer earns no credit.
     pub uncredited: Duration,
+    /// What a node's estimator is, given those credits.
+    pub estimator: Box<dyn Fn(FixedDelays) -> Box<dyn Estimator>>,
     pub loss: f64,
     /// The share of datagrams that also come a second time, up to 10 ms later.
     pub duplication: f64,
@@ -111,6 +113,7 @@ impl Net {
             slow_disk: None,
             link_mbit_s: 25_000,
             uncredited: Duration::ZERO,
+            estimator: Box::new(|delays| Box::new(delays)),
             loss: 0.0,
             duplication: 0.0,
             passes: Box::new(|_, _| true),
@@ -164,7 +167,7 @@ impl Net {
             seed: self.rng.random(),
             costs: WireCosts { copy_ns: 1000, threads: 1, link_mbit_s: self.link_mbit_s },
             route: self.route,
-            estimator: Box::new(FixedDelays::ByPeer(
+            estimator: (self.estimator)(FixedDelays::ByPeer(
                 (0..self.nodes.len())
                     .map(|to| self.delay(node, to).saturating_sub(self.uncredited))
                     .collect(),

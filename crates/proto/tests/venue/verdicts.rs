@@ -1,0 +1,113 @@
+//! A publisher is not `fair`, nor a copy `on_time`, where the publisher knows better.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_distance::{Cause, Estimator, FixedDelays, Output, ProbeId, Readiness, Verdict};
+use evencast_proto::Record;
+use evencast_types::{Arrival, Instant, NodeId, Roster};
+
+use crate::net::{Net, ms};
+
+const NODES: usize = 21;
+
+/// What node 0 makes of its peers. The last few are its neighbours, and the rest lie 40 ms away.
+#[derive(Clone, Default)]
+struct Account {
+    neighbours: usize,
+    /// For the rest.
+    margin: Duration,
+    short: Range<usize>,
+    short_by: Duration,
+    /// These have a cause.
+    explained: Range<usize>,
+}
+
+struct Accounted(FixedDelays, Account);
+
+impl Estimator for Accounted {
+    fn set_roster(&mut self, _: Instant, _: Arc<Roster>) {}
+    fn handle_icmp(&mut self, _: Instant, _: &[u8]) {}
+    fn handle_probe_sent(&mut self, _: ProbeId, _: Instant) {}
+    fn handle_timeout(&mut self, _: Instant) {}
+    fn poll_timeout(&self) -> Option<Instant> {
+        None
+    }
+    fn poll_output(&mut self) -> Option<Output> {
+        None
+    }
+    fn one_way(&self, peer: NodeId) -> Option<Duration> {
+        let Self(delays, account) = self;
+        let short_by = account.short_by * account.short.contains(&peer.index()).into();
+        Some(delays.one_way(peer)?.saturating_sub(short_by))
+    }
+    fn margin(&self, peer: NodeId) -> Duration {
+        self.1.margin * (peer.index() < NODES - self.1.neighbours).into()
+    }
+    fn revision(&self) -> u64 {
+        0
+    }
+    fn readiness(&self) -> Readiness {
+        Readiness::Fair
+    }
+    fn verdict(&self, peer: NodeId) -> Verdict {
+        let cause = self.1.explained.contains(&peer.index()).then_some(Cause::LastLink);
+        Verdict { cause, ..Verdict::default() }
+    }
+}
+
+fn venue(account: Account) -> Net {
+    let (mut net, far) = (Net::new(NODES, 1), 1..NODES - account.neighbours);
+    net.places_us = (0..NODES).map(|node| 40_000 * u64::from(far.contains(&node))).collect();
+    net.estimator = Box::new(move |delays| Box::new(Accounted(delays, account.clone())));
+    net.started()
+}
+
+fn is_fair(account: Account) -> bool {
+    let mut net = venue(account);
+    let is_fair = net.core(0).health().fairness == Readiness::Fair;
+    assert_eq!(net.core(0).degraded_because().is_empty(), is_fair);
+    is_fair
+}
+
+fn short(peers: usize, short_by: Duration) -> Account {
+    Account { short: 1..peers + 1, short_by, explained: 1..NODES, ..Account::default() }
+}
+
+/// Three of these members may be lying, and one more is a twentieth of the peers.
+#[test]
+fn a_node_is_degraded_once_more_peers_are_late_than_liars_can_account_for() {
+    assert_eq!([0, 4, 5, 20].map(|peers| is_fair(short(peers, ms(30)))), [true, true, false, false]);
+}
+
+#[test]
+fn short_last_links_degrade_no_node() {
+    assert_eq!([4, 6].map(|by| is_fair(short(20, ms(by)))), [true, false]);
+}
+
+#[test]
+fn slow_answers_with_no_cause_degrade_no_node() {
+    assert!(is_fair(Account { explained: 0..0, ..short(20, ms(30)) }));
+}
+
+fn held_back(neighbours: usize) -> Account {
+    Account { neighbours, margin: ms(20), explained: NODES - neighbours..NODES, ..Account::default() }
+}
+
+#[test]
+fn neighbours_that_are_held_back_count_as_late() {
+    assert_eq!([4, 5].map(|neighbours| is_fair(held_back(neighbours))), [true, false]);
+}
+
+#[test]
+fn a_neighbour_that_is_held_back_is_told_late_and_nobody_reads_before_the_instant() {
+    let mut net = venue(held_back(1));
+    net.sync_time = Duration::ZERO;
+    net.publish(0, 1, 100, ms(500));
+    for (node, late_ms, told) in [(1, 0, Arrival::OnTime), (NODES - 1, 20, Arrival::Late)] {
+        let [Record::Batch { batch, arrived, arrival }] = net.records(node) else { panic!("one batch") };
+        let off_ns = arrived.nanos_after(batch.header().instant + ms(late_ms));
+        assert!(off_ns.abs() < 150_000 && *arrival == told, "node {node}: {off_ns} ns, {arrival:?}");
+    }
+}
