@@ -81,6 +81,9 @@ pub trait Estimator: Send {
     /// difference between the two wall clocks, so only its changes mean anything.
     fn handle_arrival(&mut self, _now: Instant, _publisher: NodeId, _orders: u16, _offset_ns: i64) {}
 
+    /// `peer`'s node has answered this one's in `rtt`. It can answer late, but not early.
+    fn handle_round_trip(&mut self, _now: Instant, _peer: NodeId, _rtt: Duration) {}
+
     /// A trader offered this node an order, whether or not it was refused.
     fn handle_demand(&mut self, _now: Instant) {}
 

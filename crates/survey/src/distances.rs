@@ -193,6 +193,10 @@ impl Estimator for Distances {
         self.tell_both(|it| it.handle_arrival(now, publisher, orders, offset_ns));
     }
 
+    fn handle_round_trip(&mut self, now: Instant, peer: NodeId, rtt: Duration) {
+        self.tell_both(|it| it.handle_round_trip(now, peer, rtt));
+    }
+
     fn handle_demand(&mut self, now: Instant) {
         self.tell_both(|it| it.handle_demand(now));
     }

@@ -140,6 +140,12 @@ impl<S: Suite> Simulation<S> {
                     ready_ns[owner.index()].get_or_insert(self.now_ns() - began_ns);
                 }
             }
+            // So may a sender whose peers lie behind long links that nothing vouches for.
+            for &id in &honest {
+                if self.core(id).is_some_and(|core| core.serves_many_late() && core.health().refusal.is_none()) {
+                    ready_ns[id.index()].get_or_insert(self.now_ns() - began_ns);
+                }
+            }
             let ready = honest.iter().filter(|id| ready_ns[id.index()].is_some()).count();
             progress(second, ready as f64 / honest.len().max(1) as f64);
             if ready == honest.len() {

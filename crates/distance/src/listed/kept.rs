@@ -79,6 +79,10 @@ impl Kept {
         self.fallen.is_some_and(|it| it.1)
     }
 
+    pub fn is_settled(&self) -> bool {
+        self.inquest.is_none() && !self.is_unmet
+    }
+
     /// The gateway has answered, or a member has as soon as its credit says, which it cannot do from farther off.
     pub fn believe_fall(&mut self) {
         self.fallen.iter_mut().for_each(|it| it.1 = false);
@@ -93,6 +97,9 @@ impl Listed {
         // While the gateway answers, traces show a change of way. Only a station whose echoes have stopped is in doubt.
         let may_besiege = !has_reached_gateway || self.has_lost_a_station(place);
         self.open_inquest(key, way.query.at(way.depth), Step::Port(0), may_besiege);
+        if !has_reached_gateway {
+            self.visit_landmarks(key);
+        }
     }
 
     fn has_lost_a_station(&self, place: &Place) -> bool {
@@ -247,7 +254,11 @@ impl Listed {
 
     pub(super) fn meet_hop(&mut self, key: Key) {
         self.close_inquest(key);
-        self.place(key).kept.is_unmet = false;
+        let place = self.place(key);
+        place.kept.is_unmet = false;
+        if place.landmarks.stranger.is_some() {
+            place.landmarks = Default::default();
+        }
     }
 
     fn close_inquest(&mut self, key: Key) {
@@ -311,7 +322,7 @@ impl Listed {
     /// if it goes as far as the first of them.
     pub(super) fn review_fall(&mut self, key: Key, has_reached_gateway: bool) {
         let place = &self.places[&key];
-        let Some((credit, _)) = place.kept.fallen else { return };
+        let Some((credit, _)) = place.kept.fallen.filter(|_| place.landmarks.stranger.is_none()) else { return };
         // A probe that expires may have gone round a loop or met a queue, so the hop's own round trip must bear that out.
         let floor = place.station.and_then(|station| self.stations[&station].floor());
         let hop = place.way.and_then(|way| way.rtt).min(floor);

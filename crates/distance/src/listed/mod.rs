@@ -13,6 +13,7 @@ mod findings;
 mod hearing;
 mod inquiry;
 mod kept;
+mod landmarks;
 pub mod note;
 mod pace;
 mod places;
@@ -73,6 +74,8 @@ enum Task {
     KeptHop(Key, u8),
     Witness(Key, u8),
     Siege(Key, u8),
+    Landmark(Key),
+    Revisit(Key),
     Hint(Key),
     Outrun(Key),
     Scout(NodeId),
@@ -91,6 +94,8 @@ struct Peer {
     strikes: u8,
     /// Its own last round trip, while its gateway answers nothing. It caps only its own credit.
     own: Option<Micros>,
+    /// The same by its node's last answer, which no firewall stops, if that came sooner than its credit.
+    by_node: Option<Micros>,
     /// It should be near, and its last answer came later than its site explains.
     is_suspect: bool,
     /// Its way has since been seen to be its subnet's.
@@ -342,6 +347,8 @@ impl Listed {
             Task::KeptHop(key, round) => self.handle_pair(key, round, false, heard),
             Task::Witness(key, round) => self.handle_pair(key, round, true, heard),
             Task::Siege(key, round) => self.handle_siege(key, round, heard),
+            Task::Landmark(key) => self.handle_landmark(key, query, heard),
+            Task::Revisit(key) => self.handle_revisit(key, query, heard),
             Task::Hint(key) => self.handle_hint(key, heard),
             Task::Outrun(key) => {
                 let has_arrived = heard.as_ref().is_some_and(Heard::arrived);
@@ -490,6 +497,15 @@ impl Estimator for Listed {
         }
     }
 
+    fn handle_round_trip(&mut self, now: Instant, peer: NodeId, rtt: Duration) {
+        let place = self.peers.get(peer.index()).and_then(|peer| peer.place);
+        if let Some(key) = place.filter(|key| self.places[key].misses > 0 || self.places[key].kept.may_be_cut()) {
+            self.advance(now);
+            self.handle_node(key, peer, Micros::of(rtt));
+            self.settle();
+        }
+    }
+
     fn handle_demand(&mut self, _now: Instant) {
         self.pace.budget.count_own_order();
     }
@@ -539,7 +555,8 @@ impl Estimator for Listed {
         }
         let place = &self.places[&known.place?];
         let credit = self.findings.leaves(peer, place.standing.credit?, place.facts.last_link);
-        Some(known.own.filter(|&own| own + scouts::NEWS < credit).unwrap_or(credit).one_way())
+        let own = known.own.into_iter().chain(known.by_node).min();
+        Some(own.filter(|&own| own + scouts::NEWS < credit).unwrap_or(credit).one_way())
     }
 
     fn margin(&self, peer: NodeId) -> Duration {

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 use super::Listed;
 use super::branches::Flows;
 use super::kept::Kept;
+use super::landmarks::Landmarks;
 use super::rivals::Rivals;
 use super::trace::{Trace, Way};
 use crate::gauge::{Census, Gauge};
@@ -85,6 +86,7 @@ pub(super) struct Place {
     pub heard_at: Instant,
     pub way: Option<Way>,
     pub kept: Kept,
+    pub landmarks: Landmarks,
     pub rivals: Rivals,
     pub trace: Option<Box<Trace>>,
     /// It has a turn in the sweep of traces.
@@ -250,7 +252,7 @@ impl Listed {
         let mut groups: FxHashMap<Key, (Facts, SmallVec<[NodeId; 8]>)> = FxHashMap::default();
         let mut by_router: FxHashMap<Ipv4Addr, Key> = FxHashMap::default();
         self.peers.resize(self.peers.len().max(roster.id_limit()), Default::default());
-        self.peers.iter_mut().for_each(|peer| (peer.place, peer.is_next_door) = (None, false));
+        self.peers.iter_mut().for_each(|peer| (peer.place, peer.is_next_door, peer.by_node) = (None, false, None));
         for member in roster.members().filter(|member| Some(member.id) != self.me) {
             let (id, address) = (member.id, *member.address.ip());
             let is_wanted = self.me.is_some() || self.peers[id.index()].is_followed;
@@ -316,6 +318,7 @@ impl Listed {
             heard_at: Instant::ZERO,
             way: None,
             kept: Kept::default(),
+            landmarks: Landmarks::default(),
             rivals: Rivals::default(),
             trace: None,
             awaits_trace: false,

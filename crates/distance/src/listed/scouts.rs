@@ -100,11 +100,7 @@ impl Listed {
                 + self.census.widest(slowest)
                 + self.uplink.queue(self.now)
         });
-        let is_borne_out = rtt.zip(credit).is_some_and(|(rtt, credit)| rtt <= credit + NEWS * 2);
-        if is_borne_out && place.kept.may_be_cut() {
-            self.place(key).kept.believe_fall();
-            self.review_place(key);
-        }
+        rtt.into_iter().for_each(|rtt| self.bear_out_fall(key, rtt));
         let peer = &mut self.peers[id.index()];
         if rtt.zip(credit).is_some_and(|(rtt, credit)| rtt + NEWS < credit) && peer.strikes < MOST_STRIKES {
             peer.strikes += 1;
@@ -112,6 +108,27 @@ impl Listed {
         } else if slowest.is_some_and(|slowest| rtt.is_none_or(|rtt| rtt > slowest)) {
             self.screen_suspect(id, rtt.is_some());
         }
+    }
+
+    /// A member of the place has answered in `rtt`, which it cannot do from farther off.
+    fn bear_out_fall(&mut self, key: Key, rtt: Micros) {
+        let place = self.place(key);
+        if place.kept.may_be_cut() && place.standing.credit.is_some_and(|credit| rtt <= credit + NEWS * 2) {
+            place.kept.believe_fall();
+            self.review_place(key);
+        }
+    }
+
+    /// The member's node has answered this one's, and stands in for a host that ignores pings. In a large venue such
+    /// answers are minutes apart, and a cap could long outlive its way.
+    pub(super) fn handle_node(&mut self, key: Key, id: NodeId, rtt: Micros) {
+        self.bear_out_fall(key, rtt);
+        let caps = self.pace.is_small() && self.credit_of(id).is_some_and(|credit| rtt + NEWS < credit);
+        self.cap_by_node(id, caps.then_some(rtt));
+    }
+
+    pub(super) fn cap_by_node(&mut self, id: NodeId, cap: Option<Micros>) {
+        self.revision += u64::from(std::mem::replace(&mut self.peers[id.index()].by_node, cap) != cap);
     }
 
     /// A gateway that answers nothing caps nothing, so its members are asked in its place. That stops no liar, but an

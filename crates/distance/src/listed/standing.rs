@@ -159,7 +159,8 @@ impl Listed {
         let others = place.other_anchors().filter_map(|anchor| {
             Some(self.stations[&anchor.address].floor()? + Micros::there_and_back(anchor.length))
         });
-        let cap = others.chain(place.cap()).chain(way).chain(self.cap_from_above(place)).min();
+        let stranger = place.landmarks.stranger.map(|hop| hop + place.facts.last_link);
+        let cap = others.chain(place.cap()).chain(way).chain(stranger).chain(self.cap_from_above(place)).min();
         if let Some(length) = place.facts.in_line {
             return Some(Evidence { router: self.uplink.access(), length, cap: place.cap() });
         }

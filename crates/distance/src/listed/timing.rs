@@ -415,6 +415,9 @@ impl Listed {
         if is_mute && self.has_started && (self.pace.is_tiny() || (self.pace.is_small() && is_asked)) {
             self.begin_trace(key);
         }
+        if is_mute {
+            self.note_landmarks(key);
+        }
         self.screen_place(key);
     }
 
@@ -444,6 +447,7 @@ impl Listed {
             self.want_trace(key);
         }
         if misses > 0 {
+            self.places[&key].members.clone().into_iter().for_each(|id| self.cap_by_node(id, None));
             self.trace_afresh(key);
         }
         self.notice_healing(query, misses);

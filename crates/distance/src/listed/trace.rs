@@ -475,6 +475,8 @@ impl Listed {
         if place.was_refused || !place.way.is_some_and(|way| way.is_last) {
             self.note_fall(key);
         }
+        let marks = &mut self.place(key).landmarks;
+        *marks = marks.outdated();
         self.reopen(key, old.min(new));
         station.into_iter().for_each(|station| self.hasten_station(station, self.pace.joiner_spread()));
     }

@@ -1,8 +1,11 @@
 //! Echoes, by which a driver learns which peers can be reached now.
 
+use std::time::Duration;
+
 use evencast_types::{Instant, NodeId};
 
 use super::Core;
+use crate::context::stamp_age_us;
 use crate::crypto::Suite;
 use crate::store::Store;
 use crate::wire::{Echo, Frame};
@@ -34,6 +37,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             && self.context.handle_stamp(now, from, purpose(echo.is_full), echo.stamp)
         {
             self.echoes.push((from, echo.is_full));
+            let rtt = Duration::from_micros(stamp_age_us(now, echo.stamp).into());
+            self.estimator.handle_round_trip(now, from, rtt);
         }
     }
 }

@@ -32,7 +32,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.publisher.planner.borrowing.is_none() && !self.fleet.serves_most
     }
 
-    fn serves_many_late(&self) -> bool {
+    /// It has timed its peers, and knows too many of them to be late. Waiting will not mend that.
+    pub fn serves_many_late(&self) -> bool {
         let has_timed = self.times_peers() && self.estimator.readiness() == Readiness::Fair;
         has_timed && self.fairness.shortfall.is_too_wide
     }

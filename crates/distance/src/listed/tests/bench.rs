@@ -38,6 +38,9 @@ pub struct Bench {
     pub way: &'static [Hop],
     pub gateway_answers: bool,
     pub member_answers: bool,
+    /// Its node answers this one's each second, after this much more than the way takes.
+    pub node_answers: Option<Duration>,
+    echo_at: Instant,
     /// These make no errors, but for `leak` of them. If they are `policed`, the same goes for echoes.
     pub flooded: &'static [u8],
     pub leak: f64,
@@ -79,6 +82,8 @@ impl Bench {
             way: &TRANSIT,
             gateway_answers: false,
             member_answers: false,
+            node_answers: None,
+            echo_at: now,
             flooded: &[],
             leak: 0.0,
             are_policed: false,
@@ -127,6 +132,11 @@ impl Bench {
         let (end, mut values) = (self.now + Duration::from_secs(seconds), Vec::new());
         while self.now < end {
             self.listed.handle_timeout(self.now);
+            if let Some(wait) = self.node_answers.filter(|_| self.now >= self.echo_at) {
+                self.echo_at = self.now + Duration::from_secs(1);
+                let way = Duration::from_millis(self.way.last().unwrap().1 * 2);
+                self.listed.handle_round_trip(self.now, NodeId(1), way + wait);
+            }
             while let Some(output) = self.listed.poll_output() {
                 let Output::Probe(probe) = output else { continue };
                 let reply = self.answer(&probe.packet);

@@ -19,6 +19,8 @@ const LOOP: [Hop; 40] = {
     way
 };
 
+const PROMPTLY: Option<Duration> = Some(Duration::from_micros(300));
+
 fn started_as(has_others: bool, set_up: fn(&mut Bench)) -> impl Iterator<Item = Bench> {
     (0..16).map(move |seed| {
         let mut bench = Bench::new(Shape { has_anchors: seed % 2 == 0, has_others }, seed);
@@ -220,6 +222,52 @@ fn behind_a_mute_gateway_a_member_is_credited_no_more_than_its_own_answer() {
         (bench.way, bench.cut) = (&PEERING, &[6]);
         bench.run(5);
         assert_eq!(bench.run(10), [Some(5)]);
+    }
+}
+
+#[test]
+fn a_member_that_answers_nothing_loses_a_dead_hops_credit_once_that_has_missed_two_pings() {
+    for mut bench in among_others() {
+        (bench.way, bench.cut) = (&PEERING, &[6]);
+        bench.run(3);
+        let credits = bench.run(90);
+        assert!(credits.iter().all(|&it| it <= Some(5)) && credits.ends_with(&[Some(5)]), "{credits:?}");
+        assert_eq!(bench.listed.readiness(), Readiness::Degraded);
+    }
+}
+
+#[test]
+fn a_way_that_fails_over_and_back_gets_its_credit_back() {
+    for seconds in [5, 12, 60] {
+        for mut bench in started_as(true, |it| it.node_answers = PROMPTLY) {
+            (bench.way, bench.cut) = (&PEERING, &[6]);
+            bench.run(seconds);
+            (bench.way, bench.cut) = (&TRANSIT, &[]);
+            bench.run(20);
+            assert_eq!(bench.run_fairly(20), [Some(60)], "after {seconds} s");
+        }
+    }
+}
+
+#[test]
+fn a_node_that_answers_for_a_host_that_ignores_pings_caps_its_credit_and_ends_the_doubt() {
+    for mut bench in started_as(true, |it| it.node_answers = PROMPTLY) {
+        // The new way shows no router of its own.
+        (bench.way, bench.cut, bench.flooded) = (&PEERING, &[6], &[20]);
+        bench.run(2);
+        assert_eq!(bench.run(10), [Some(5)]);
+        bench.flooded = &[];
+        bench.run(45);
+        assert_eq!(bench.run_fairly(1), [Some(5)]);
+    }
+}
+
+#[test]
+fn a_node_that_answers_from_afar_leaves_a_silent_town_in_doubt() {
+    for mut bench in started_as(true, |it| it.node_answers = PROMPTLY) {
+        (bench.flooded, bench.are_policed) = (&[6, 7, 8], true);
+        bench.run(30);
+        assert_eq!(bench.run_fairly(200), []);
     }
 }
 
