@@ -13,7 +13,17 @@ The fix for [5.1](5.1-lying-pays.md) drops a kept hop only if that hop answers (
 
 ## The fix
 [A kept hop must be met again](../kept-hops.md). One that neither a thousand probes nor a ping can reach is dropped, and the site is traced afresh. A dead anchor's cap is now lifted behind a mute gateway too,
-once a farther hop answers. A member that ignores pings still reads early for about 20 s, and the sender says `degraded` for all but the first 7 or so (simulated). One that answers them is capped by its own answer within 5 s.
+once a farther hop answers. A member that ignored pings still read early for about 20 s, and the first 7 or so under `fair` (simulated). Two more changes end that in a venue of under 200.
+
+- **Its node's answers cap it as its host's would.** No firewall stops those, so an honest member is capped at its next echo.
+- **A new router on the way caps it too,** which no liar can slow. The sender notes the routers before the kept hop, and asks them again once that hop has missed two pings. A flood or a cut shows no new router, so neither costs anybody credit.
+  The member loses the dead hop's credit within 3 s (simulated), and the sender is `degraded` from then until the new way is timed. It costs up to eight probes for each such site, and as many at each doubt.
+
+I weighed withholding the credit after 100 silent tries. A flood that lets one probe in a hundred through stops that many 37 times in 100, so colluders could have made a site late every half minute at will. It was not built.
+
+## What is left
+A liar that also slows its node's answers keeps the lead until the hop has missed two pings, as with [any route that shortens](5.1-lying-pays.md). It keeps it for the whole inquest if no router of the new way answers, since that draws
+exactly the replies of a flood. It does so too in a venue of 200 or more, whose routers have no errors to spare for the notes.
 
 ## Tests
-`a_dead_hop_loses_its_credit`, `a_short_cut_takes_no_credit_away` and `after_a_long_cut_a_sender_is_not_fair_until_the_credit_is_back`, in `listed::tests` in crates/distance.
+`a_dead_hop_loses_its_credit`, `a_member_that_answers_nothing_loses_a_dead_hops_credit_once_that_has_missed_two_pings`, `a_way_that_fails_over_and_back_gets_its_credit_back`, `a_short_cut_takes_no_credit_away` and `after_a_long_cut_a_sender_is_not_fair_until_the_credit_is_back`, in `listed::tests` in crates/distance.

@@ -10,7 +10,8 @@ A way that ended sooner than before, at a gateway that had never answered, was b
 
 ## The fix
 Time alone no longer ends that doubt. The member is still late, since a silent town cannot be told from a shorter way, but it is told so and its senders are `degraded`.
-The cost is that a way that has truly shortened stays in doubt until a restart, if no member behind it answers pings.
+A way that had truly shortened then stayed in doubt until a restart, if no member behind it answered pings. But a member's node always answers its peers' echoes, and cannot do so early.
+So the core now passes those round trips to the estimator, and one that is as short as the new credit says ends the doubt. That takes a second in a small venue, and up to seven minutes among 4,000.
 
 ## Tests
-`a_town_that_stops_answering_is_never_believed_to_be_near`, in `listed::tests` in crates/distance.
+`a_town_that_stops_answering_is_never_believed_to_be_near`, `a_node_that_answers_from_afar_leaves_a_silent_town_in_doubt` and `a_node_that_answers_for_a_host_that_ignores_pings_caps_its_credit_and_ends_the_doubt`, in `listed::tests` in crates/distance.

@@ -16,10 +16,28 @@ The share of 40% alone would let a flood of a few far routers stop every publish
 A quiet sender is judged at 5 ms and not 1 ms, and by five separate stalls, because a few copies say little about a host.
 In a venue of up to 20, each joiner now makes the others `degraded` until it is timed.
 
+## Peers that have a credit, and are late all the same
+The third fairness tester, a model, later saw a member 61 ms late under `fair`, behind a filter that left it a credit of 0. Peers with the causes `last_link`, `steep` and `uplink` never counted either, however late they were.
+Each estimator counted only the peers that it could not time. And a neighbour that was held back was told `on_time`, since the signed instant was that of its own copy, and everyone else read before it.
+
+- **The core now counts late peers once, for every cause,** in `fairness/shortfall.rs`. A peer counts if half its node's round trip puts its copy over 5 ms after the instant, and the estimator gives a cause.
+  The node is `degraded` once more of them count than the 15% who may lie and 5% besides.
+- **The instant is named for the copies that have a margin.** No copy leaves at another time than before. A neighbour that is held back is told `late`, and nobody reads before the instant.
+
+| Option | |
+|---|---|
+| Count every peer that has a cause | Nearly every peer of an open venue is late by a short last link, so it would be `degraded` for good |
+| Go by the gateway's round trip | A colluder that loads a gateway would add every honest member behind it |
+| Go by the node's round trip alone | A busy host answers late, and would make its peers `degraded` on one LAN |
+| Tell a neighbour by a note that it is held back | A note can be lost, and the far peers would still read before the instant |
+
+The cost is that a venue in which over a fifth of the members lie behind long links that nothing vouches for is now `degraded`, and answers 503 at `/health`, until the roster vouches for them.
+While a queue that points outward stands in a publisher's uplink, all its orders are `late` everywhere, though they land together.
+The simulator's warm-up had waited for `fair`. It now also takes a node that has timed its peers and is `degraded` for this reason alone, as one test's 13 ms uplink made it.
+
 ## What is left
-- The joiner and the newly vouched member are still late for those seconds. Only the verdict has changed.
-- A set-back neighbour's own subscribers are told `on_time`, since its copy does come at the signed instant, and the publisher says `fair`.
-- By design, a node says `fair` with up to 5% of its peers unproven, and starts `degraded` at its last call. It cannot know of a lie that has worked.
+- The joiner and the newly vouched member are still late for those seconds, and are told so.
+- A node says `fair` with up to 5% of its peers unproven, or a fifth late by their own word, since it cannot tell those from liars. `evencast peers` names each. It cannot know of a lie that has worked.
 
 ## Tests
-`verdicts` in crates/survey/tests/estimator, and `a_quiet_sender_that_keeps_stalling_is_degraded_for_twenty_seconds` in the node's `overload`.
+`verdicts` in crates/proto/tests/venue, `verdicts` in crates/survey/tests/estimator, and `a_quiet_sender_that_keeps_stalling_is_degraded_for_twenty_seconds` in the node's `overload`.
