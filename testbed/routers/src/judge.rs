@@ -94,7 +94,8 @@ pub fn pairs(
         let ((near, out), (far, access)) = (plan.seat_of(from), plan.seat_of(member.host));
         let (path, verdict) = (routing::path(plan, near.router(), far.router()), verdict(reader));
         let way = out.delay + path.iter().map(|step| step.delay).sum::<Duration>() + access.delay;
-        let [credit_us, held_back_us] = ["one_way_us", "held_back_us"].map(|it| verdict[it].as_i64().unwrap_or(0));
+        let [credit_us, held_back_us] =
+            ["one_way_us", "held_back_us"].map(|it| verdict[it].as_i64().unwrap_or(0));
         let planned_us = micros(way) - credit_us + held_back_us;
         let last_link = path.last().map_or(out.delay, |step| step.delay);
         let routers = path.iter().rev().map(|step| step.to).chain([near.router()]);

@@ -142,7 +142,10 @@ impl<S: Suite> Simulation<S> {
             }
             // So may a sender whose peers lie behind long links that nothing vouches for.
             for &id in &honest {
-                if self.core(id).is_some_and(|core| core.serves_many_late() && core.health().refusal.is_none()) {
+                if self
+                    .core(id)
+                    .is_some_and(|core| core.serves_many_late() && core.health().refusal.is_none())
+                {
                     ready_ns[id.index()].get_or_insert(self.now_ns() - began_ns);
                 }
             }

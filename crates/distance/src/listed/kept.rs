@@ -322,7 +322,9 @@ impl Listed {
     /// if it goes as far as the first of them.
     pub(super) fn review_fall(&mut self, key: Key, has_reached_gateway: bool) {
         let place = &self.places[&key];
-        let Some((credit, _)) = place.kept.fallen.filter(|_| place.landmarks.stranger.is_none()) else { return };
+        let Some((credit, _)) = place.kept.fallen.filter(|_| place.landmarks.stranger.is_none()) else {
+            return;
+        };
         // A probe that expires may have gone round a loop or met a queue, so the hop's own round trip must bear that out.
         let floor = place.station.and_then(|station| self.stations[&station].floor());
         let hop = place.way.and_then(|way| way.rtt).min(floor);

@@ -499,7 +499,9 @@ impl Estimator for Listed {
 
     fn handle_round_trip(&mut self, now: Instant, peer: NodeId, rtt: Duration) {
         let place = self.peers.get(peer.index()).and_then(|peer| peer.place);
-        if let Some(key) = place.filter(|key| self.places[key].misses > 0 || self.places[key].kept.may_be_cut()) {
+        if let Some(key) =
+            place.filter(|key| self.places[key].misses > 0 || self.places[key].kept.may_be_cut())
+        {
             self.advance(now);
             self.handle_node(key, peer, Micros::of(rtt));
             self.settle();

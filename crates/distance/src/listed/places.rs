@@ -252,7 +252,9 @@ impl Listed {
         let mut groups: FxHashMap<Key, (Facts, SmallVec<[NodeId; 8]>)> = FxHashMap::default();
         let mut by_router: FxHashMap<Ipv4Addr, Key> = FxHashMap::default();
         self.peers.resize(self.peers.len().max(roster.id_limit()), Default::default());
-        self.peers.iter_mut().for_each(|peer| (peer.place, peer.is_next_door, peer.by_node) = (None, false, None));
+        self.peers
+            .iter_mut()
+            .for_each(|peer| (peer.place, peer.is_next_door, peer.by_node) = (None, false, None));
         for member in roster.members().filter(|member| Some(member.id) != self.me) {
             let (id, address) = (member.id, *member.address.ip());
             let is_wanted = self.me.is_some() || self.peers[id.index()].is_followed;

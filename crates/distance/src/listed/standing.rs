@@ -160,7 +160,8 @@ impl Listed {
             Some(self.stations[&anchor.address].floor()? + Micros::there_and_back(anchor.length))
         });
         let stranger = place.landmarks.stranger.map(|hop| hop + place.facts.last_link);
-        let cap = others.chain(place.cap()).chain(way).chain(stranger).chain(self.cap_from_above(place)).min();
+        let cap =
+            others.chain(place.cap()).chain(way).chain(stranger).chain(self.cap_from_above(place)).min();
         if let Some(length) = place.facts.in_line {
             return Some(Evidence { router: self.uplink.access(), length, cap: place.cap() });
         }

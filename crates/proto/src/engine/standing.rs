@@ -61,7 +61,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             }
         }
         if self.serves_many_late() {
-            let reason = "too many of its peers get its orders over 5 ms late; `evencast peers --late` says why";
+            let reason =
+                "too many of its peers get its orders over 5 ms late; `evencast peers --late` says why";
             reasons.push(reason.into());
         }
         if let Some(us) = spread.proven_us.filter(|_| spread.is_uneven) {
