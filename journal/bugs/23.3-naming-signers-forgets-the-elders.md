@@ -1,0 +1,22 @@
+# 23.3: A venue that names signers forgets its `departures`, and its joiners are never `caught_up`
+
+The sixth core tester, a model, found it. Its grade is Stuck, and the joiners also lack confirmed orders. It is open. That they lack the orders is a way round the fixes for 7.3 and 16.2, and d957075 has it too.
+That they never say `caught_up` came with the fix for 16.2.
+
+## The promise
+
+A confirmed order reaches every subscriber (D1), and no warning stays (D15). docs/guarantees.md says that signed rosters or the `venue` commands record who the elders are, and gives two remedies for a file that does not.
+
+## How it shows
+
+In a venue of four with no signers, node 1 confirms an order and is removed by `venue remove`. Seven members are listed, the venue names a signer, and the seven start. They never get the order, and never say `caught_up`.
+Neither remedy applies, since the publisher has left and a signed venue's `departures` are not read. With no signer, all get the order.
+
+If node 1's key was revoked instead, it is the same even when the seven are admitted by a signed roster after the founding. That lasts until node 1 starts again.
+
+`tests/open_bugs/core_finds/naming-signers-forgets-the-elders.py` shows it.
+
+## The cause
+
+The founding terms carry no `departures`, and `ends_of` in crates/proto/src/confirm/elders.rs reads them only if there are no signers. It takes all the founders of the signed venue for a leaver's elders, and knows of
+no key that was revoked before the founding. `Inquiry::other_juries` then finds no history, asks the lowest ids, and gets `Finding::Unvouched` for good.
