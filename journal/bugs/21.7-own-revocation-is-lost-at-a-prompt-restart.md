@@ -19,7 +19,7 @@ node ever gets the roster. The member is cut off, and the stolen key's orders ar
 
 ## The fix
 
-The cause was that a node under a new key could tell nobody. It now offers its rosters [by letter](../letters.md), which needs no session, so they spread whenever it runs again. In a venue of two members nobody else can
-vouch for the roster, and it must still be submitted at the other member.
+The cause was that a node under a new key could tell nobody. It now offers its rosters [by letter](../letters.md), which needs no session, so they spread whenever it runs again. Since [22.3](22.3-own-removal-is-lost-at-a-prompt-stop.md),
+`submit` also waits until a peer has the roster.
 
 `a_member_that_alone_holds_its_own_revocation_passes_it_on` in crates/roster/tests/rosters/letters.rs shows it. The tester's script passed.

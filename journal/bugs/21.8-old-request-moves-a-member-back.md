@@ -19,6 +19,6 @@ whatever their dates.
 
 ## The fix
 
-`propose requests` refuses a member's request that asks for an address or for facts which that member has had, and no longer has. It names the file. A wish to go back is proposed with `move` or `vouch`.
+`propose requests` refuses a member's request that asks for an address or for facts which that member has had, and no longer has. It names the file. [22.1](22.1-old-request-undoes-a-correction.md) made the rule for facts stricter. A wish to go back is proposed with `move` or `vouch`.
 
 `a_request_that_was_enacted_undoes_no_later_roster` in tests/operate/proposals.rs shows it. The tester's script passed.

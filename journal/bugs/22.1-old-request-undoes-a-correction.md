@@ -18,4 +18,9 @@ The same command undoes a correction that is still in the open proposal. It also
 `Requests::check_none_is_spent` in crates/config/src/request.rs knows a request as spent only if some enacted roster listed all of its answers. A corrected answer was never listed. It also looks at neither the open
 proposal nor the applicant's own claims, which `note_from` does use.
 
-tests/open_bugs/operator_finds/old-request-undoes-a-correction.py shows it.
+## The fix
+
+The rule no longer looks for the request's facts in earlier rosters. A member's request may change its site's facts only if its `answered` is later than any date that they have had, in the open proposal too.
+So a correction on the same day takes `propose vouch`.
+
+`a_request_does_not_undo_a_correction_that_is_still_in_the_proposal` in tests/operate/proposals.rs shows it. The tester's script passed in all three forms.

@@ -15,4 +15,6 @@ and both `propose` and `review --no-probes` exit with 0, with no warning. A rule
 
 `Open::with_file` in src/commands/operate/proposing.rs refuses only a return to a value of the roster that was exported. It does not look at the rosters between that one and the newest.
 
-tests/open_bugs/operator_finds/reused-editable-file-undoes-a-later-roster.py shows it.
+## The fix
+
+An export may not go back to any roster since its own. `a_file_that_was_enacted_once_undoes_no_later_roster` in tests/operate/proposals.rs shows it. The tester's script passed.

@@ -18,4 +18,8 @@ In a venue of four with one other member down, such a revocation had not spread 
 
 `submit` in src/commands/operate/signing.rs still returns before the node has read the file, since `check_can_pass_on` asks only whether it has peers. It could wait for `roster_passed_on`, as `rekey --finish` does, or refuse.
 
-tests/open_bugs/operator_finds/own-removal-is-lost-at-a-prompt-stop.py shows it.
+## The fix
+
+If a roster ends the key or the address of the node beside it, `submit` waits until a peer says that it holds that roster, as `rekey --finish` does. After 20 s it fails, and says to hand the file to another member.
+
+`a_leaver_that_submits_its_own_removal_may_stop_at_once` in tests/operate/proposals.rs shows it. The tester's script passed six times of six, and once in a venue of two.

@@ -17,4 +17,8 @@ By reading, a change of key goes the same way.
 `Letters::handle_letter` in crates/roster/src/gossip/letters.rs passes over an offer whose number is not higher, whatever its digest. For a higher one, `Recall::handle_rosters` gives up at `Refusal::Detached`, where `Gossip::consider`
 steps back to the roster at which the chains part.
 
-tests/open_bugs/operator_finds/fork-between-strangers-raises-no-alarm.py shows it.
+## The fix
+
+An offer by letter is now followed whenever its roster is not in the receiver's chain, and the fetch steps back to where the two part, as it does in a session.
+
+`a_letter_proves_a_fork_however_far_each_side_has_gone_on` in crates/roster/tests/rosters/letters.rs shows it. The tester's script passed in both forms.

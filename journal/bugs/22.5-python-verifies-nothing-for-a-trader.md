@@ -17,4 +17,9 @@ Each call also asks the node for its status now. While that node is paused, ever
 
 `read_keys` in clients/python/src/evencast/_in_force.py no longer returns at once for a file with no signers. It calls `_running_roster` for every batch, even in such a venue, where the answer is always zero.
 
-tests/open_bugs/operator_finds/python-verifies-nothing-for-a-trader.py shows it.
+## The fix
+
+With no signers, a caller who may not read the data directory goes by the venue file again, unless the running node says that it has refused that file or runs on a signed roster. Only then is the node asked in such a venue.
+With signers it is always asked, as `verify` asks it, and the manual now says so.
+
+`test_with_no_signers_a_trader_need_not_read_the_nodes_data` in clients/python/tests shows it. The tester's script passed in both forms.

@@ -15,4 +15,6 @@ The command says that the member "has only the new key", calls the file a draft 
 
 `save` in crates/config/src/edit.rs calls `judge`, and not `Venue::check_in_force`, which a start calls too. By reading, it passes an unsigned file under `signed_only` in the same way.
 
-tests/open_bugs/operator_finds/revoke-on-a-draft-revokes-nothing.py shows it.
+## The fix
+
+No edit writes a draft into the venue file of a node that has run, so `venue signers` there says to use a copy. `no_edit_leaves_a_draft_for_a_node_that_has_run` in crates/config/tests/in_force.rs shows it. The tester's script passed.

@@ -15,4 +15,6 @@ The post then stays on its old roster, and the owner calls it `silent` for as lo
 
 `Letters::handle_letter` in crates/roster/src/gossip/letters.rs passes over an offer from a key and address that its own roster lists, since a session should serve. The sender has a new id, so none opens.
 
-tests/open_bugs/operator_finds/post-misses-an-owner-that-kept-its-key.py shows it.
+## The fix
+
+A post follows an offer whoever it seems to be from. `a_post_hears_from_an_owner_that_has_a_new_id_and_its_old_key` in crates/roster/tests/rosters/letters.rs shows it. The tester's script passed.

@@ -15,4 +15,6 @@ The file's group, which could not read the old key, can read the new one, becaus
 
 `write_key_like` in crates/config/src/key.rs copies the owner and the mode, and not the access list, as `keep_readers` now does.
 
-tests/open_bugs/operator_finds/rekey-drops-the-keys-access-list.py shows it.
+## The fix
+
+The new key gets the old one's access list, by the function that edits use. `an_edit_and_a_new_key_keep_the_files_access_list` in crates/config/tests/owners.rs shows it. The tester's script passed.

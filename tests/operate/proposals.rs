@@ -254,7 +254,7 @@ fn a_request_that_was_enacted_undoes_no_later_roster() {
         assert!(
             venue
                 .fails("venue propose requests --no-probes f1.request")
-                .contains("a later roster changed them")
+                .contains("would undo what the signers have said")
         );
     }
 }
@@ -271,4 +271,46 @@ fn a_change_of_key_ends_the_old_one_behind_a_link_and_no_file_ends_it_in_silence
     assert!(venue.fails("venue propose from next.toml").contains("drops one of the two keys"));
     venue.ok("venue --config c.toml rekey --finish");
     assert!(venue.path("c.key").is_symlink() && venue.ok("pubkey safe/c.key") != old);
+}
+
+#[test]
+fn a_request_does_not_undo_a_correction_that_is_still_in_the_proposal() {
+    let venue = Venue::new(&[]);
+    venue.ok("join test f1 --address 192.0.2.1 --signer --config f1/node.toml");
+    venue.shell(
+        r#"printf 'subnet = "192.0.2.0/24"\nlast_link_us = 2400\nanswered = 2025-01-01\n' >> f1.request"#,
+    );
+    venue.ok("venue propose requests --no-probes f1.request");
+    venue.ok("venue propose vouch 192.0.2.0/24 --last-link-us 100 --checked 2025-02-01");
+    venue.fails("venue propose requests --no-probes f1.request");
+    venue.shell("sed -i 's/2025-01-01/2025-03-01/' f1.request");
+    assert!(venue.ok("venue propose requests --no-probes f1.request").contains("2400 us"));
+}
+
+#[test]
+fn a_file_that_was_enacted_once_undoes_no_later_roster() {
+    let venue = founded();
+    venue.ok("venue export --editable first.toml");
+    for (file, delay_ms) in [("first", 100), ("second", 50)] {
+        venue.shell(&format!(
+            "sed 's/^max_delay_ms.*/max_delay_ms = {delay_ms}/' first.toml > x && mv x {file}.toml"
+        ));
+        enact(&venue, &format!("from {file}.toml"));
+    }
+    assert!(venue.fails("venue propose from first.toml").contains("would undo what has changed since"));
+}
+
+#[test]
+fn a_leaver_that_submits_its_own_removal_may_stop_at_once() {
+    let mut venue = founded();
+    ["a", "b", "c"].into_iter().for_each(|name| own_file(&venue, name));
+    ["a", "b", "c"].into_iter().for_each(|name| venue.start(name));
+    ["a", "b", "c"].into_iter().for_each(|name| wait_until(|| venue.status(name)["peers_up"] == 2));
+    venue.ok("venue propose remove c");
+    ["s1", "s2"].into_iter().for_each(|signer| drop(venue.ok(&format!("venue sign --key {signer}.key"))));
+    // It may fail on a busy machine, but it must not succeed in vain.
+    if venue.run("venue --config c.toml submit").status.success() {
+        venue.stop("c", "KILL");
+        wait_until(|| ["a", "b"].iter().any(|name| venue.status(name)["roster_number"] == 2));
+    }
 }

@@ -3,6 +3,7 @@
 import base64
 import json
 import tomllib
+from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
@@ -91,3 +92,16 @@ def test_an_old_file_passes_no_key_that_the_node_beside_it_knows_to_have_ended(
     (tmp_path / "node.toml").write_text('data_dir = "."')
     with pytest.raises(NoEvidence, match="may hold newer rosters"):
         verify_batch(stolen, file)
+
+
+@pytest.mark.parametrize("trouble", [None, "roster_number", "roster_error"])
+def test_with_no_signers_a_trader_need_not_read_the_nodes_data(tmp_path, monkeypatch, trouble) -> None:
+    def forbid(*_: object) -> None:
+        raise PermissionError
+
+    (file := tmp_path / "venue.toml").write_text('name = "test"')
+    (tmp_path / "node.toml").write_text('data_dir = "."')
+    monkeypatch.setattr(_in_force, "_with_kept", forbid)
+    monkeypatch.setattr(_in_force, "get_page", lambda *_: (200, json.dumps({"venue": "test", trouble: 1})))
+    with pytest.raises(NoEvidence) if trouble else nullcontext():
+        _in_force.read_keys(file)

@@ -15,10 +15,7 @@ const MOST_LIST_BYTES: usize = 64 << 10;
 /// An edit must leave the file readable by the node's user. Only root may give a file away, and only a member may give
 /// it to a group.
 pub(crate) fn keep_readers(new: &File, old: &Metadata, old_path: &Path) -> io::Result<()> {
-    let mut list = vec![0; MOST_LIST_BYTES];
-    if let Ok(length) = getxattr(old_path, ACCESS_LIST, &mut list[..]) {
-        fsetxattr(new, ACCESS_LIST, &list[..length], XattrFlags::empty())?;
-    }
+    copy_access_list(old_path, new)?;
     let has_group = fchown(new, None, Some(old.gid())).is_ok();
     let has_owner = fchown(new, Some(old.uid()), None).is_ok();
     let [group_reads, all_read] = [0o040, 0o004].map(|bit| old.mode() & bit != 0);
@@ -26,6 +23,13 @@ pub(crate) fn keep_readers(new: &File, old: &Metadata, old_path: &Path) -> io::R
         return Ok(());
     }
     Err(io::Error::other("left unchanged: this user cannot keep its owner and group, so run this as root"))
+}
+
+/// Where a file has such a list, the group's part of its mode means something else.
+pub(crate) fn copy_access_list(from: &Path, to: &File) -> io::Result<()> {
+    let mut list = vec![0; MOST_LIST_BYTES];
+    let Ok(length) = getxattr(from, ACCESS_LIST, &mut list[..]) else { return Ok(()) };
+    Ok(fsetxattr(to, ACCESS_LIST, &list[..length], XattrFlags::empty())?)
 }
 
 /// A user with no account is taken to be only in the group of its own number.

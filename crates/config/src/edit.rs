@@ -12,6 +12,7 @@ use unicode_normalization::UnicodeNormalization;
 use crate::file::{self, FileError, Source};
 use crate::in_force::judge;
 use crate::lock::{DirectoryLock, lock_directory_of};
+use crate::node::log_dir_in;
 use crate::site::Site;
 use crate::venue::{marked_whole, parse_file};
 use crate::written::{WrittenDeparture, WrittenMember, WrittenSigners, venue_text};
@@ -280,6 +281,10 @@ fn save(path: &Path, text: &str, data_dir: Option<&Path>) -> Result<(), FileErro
     let text = &marked_whole(text);
     let check = || {
         let venue = parse_file(Source { path, text })?;
+        if venue.is_draft() && data_dir.is_some_and(|it| log_dir_in(it).exists()) {
+            let cause = "a node has run on this file, and takes no draft; name signers in a copy, as `--venue COPY` does";
+            return Err(FileError::new(path, cause));
+        }
         let judged = data_dir.map(|data_dir| judge(venue, path, data_dir)).transpose()?;
         judged.and_then(|(_, passed_over)| passed_over).map_or(Ok(()), Err)
     };

@@ -8,6 +8,7 @@ use evencast_proto::crypto::SecretKey;
 use hex::FromHex;
 use zeroize::Zeroizing;
 
+use crate::access::copy_access_list;
 use crate::file::{FileError, read_secret, sync_directory_of, write_secret};
 
 /// The label keeps a public key from being taken for a secret one, and carries the version.
@@ -36,11 +37,12 @@ pub fn write_key(path: &Path, key: &SecretKey) -> Result<(), FileError> {
     write_secret(path, &line)
 }
 
-/// As `write_key`, with the owner, group and mode of the key file `model`. So whoever can read that one can read this.
-pub fn write_key_like(path: &Path, key: &SecretKey, model: &Path) -> Result<(), FileError> {
-    let model = fs::metadata(model).map_err(|error| FileError::new(model, error))?;
+/// As `write_key`, with the owner, group, mode and access list of the key file at `model_path`. So whoever can read that one can read this.
+pub fn write_key_like(path: &Path, key: &SecretKey, model_path: &Path) -> Result<(), FileError> {
+    let model = fs::metadata(model_path).map_err(|error| FileError::new(model_path, error))?;
     write_key(path, key)?;
-    let shared = chown(path, Some(model.uid()), Some(model.gid()));
+    let shared = chown(path, Some(model.uid()), Some(model.gid()))
+        .and_then(|()| copy_access_list(model_path, &fs::File::open(path)?));
     shared.and_then(|()| fs::set_permissions(path, model.permissions())).map_err(|error| {
         drop(fs::remove_file(path));
         FileError::new(

@@ -143,10 +143,10 @@ impl Requests {
         self.joinings.iter().filter_map(|it| Some((&*it.applicant.name, it.applicant.signer?)))
     }
 
-    /// No step deletes a request once it is enacted. One that asks for what its member has had, and no longer has,
-    /// would undo the rosters that followed.
-    pub fn check_none_is_spent(&self, chain: &Chain) -> Result<(), FileError> {
-        let (founding, roster) = (chain.founding().roster(), chain.terms().roster());
+    /// No step deletes a request once it is taken. So a member's request must not ask for an address that it has left, nor
+    /// change facts unless its answers are newer than those. `roster` is `chain`'s with the open proposal.
+    pub fn check_none_is_spent(&self, chain: &Chain, roster: &Roster) -> Result<(), FileError> {
+        let founding = chain.founding().roster();
         let changes = || chain.amendments().iter().flat_map(|it| &it.change);
         for joining @ Joining { path, applicant, answers } in &self.joinings {
             let Some(member) = roster.member_with_key(&applicant.key.into()) else { continue };
@@ -160,17 +160,21 @@ impl Requests {
             let has_left = member.address != applicant.address && places.any(|it| it == applicant.address);
 
             let prefix = joining.claims().prefix_for(*applicant.address.ip()).ok().flatten();
-            let says_it_all =
-                |note: &PrefixNote| Some(note.prefix) == prefix && answers.added_to(note.clone()) == *note;
-            let notes = changes().filter_map(|change| match change {
-                Change::SetPrefix(listing) if Some(listing.prefix) == prefix => Some(listing.clone().into()),
+            let is_its = |note: &&PrefixNote| Some(note.prefix) == prefix;
+            let dates = changes().filter_map(|change| match change {
+                Change::SetPrefix(listing) if Some(listing.prefix) == prefix => Some(listing.checked),
                 _ => None,
             });
-            let was_listed = notes.chain(founding.prefixes().iter().cloned()).any(|note| says_it_all(&note));
-            if has_left || was_listed && !roster.prefixes().iter().any(says_it_all) {
+            let listed = roster.prefixes().iter().find(is_its);
+            let newest = dates
+                .chain(founding.prefixes().iter().find(is_its).into_iter().chain(listed).map(|it| it.checked))
+                .max();
+            let changes_facts =
+                listed.is_none_or(|it| note_from(it.clone(), &[joining]).is_ok_and(|new| new != *it));
+            if has_left || changes_facts && newest.is_some_and(|newest| answers.checked <= newest) {
                 let cause = format!(
-                    "{:?} has had the address and facts that it asks for, and a later roster changed them; delete it, and \
-                     use `propose move` or `propose vouch` if they are to come back",
+                    "it would undo what the signers have said of {:?} since it was taken; delete it, or give it a newer \
+                     `answered`, or make the change with `propose move` or `propose vouch`",
                     member.name
                 );
                 return Err(FileError::new(path, cause));

@@ -213,3 +213,14 @@ fn a_revoked_key_does_not_come_back_under_another_id_and_no_edit_writes_such_a_f
     let edit = VenueEdit::open(&node.path("venue.toml")).unwrap().for_node(Some(node.0.path()));
     edit.remove(NodeId(3)).unwrap();
 }
+
+#[test]
+fn no_edit_leaves_a_draft_for_a_node_that_has_run() {
+    let node = Node::new();
+    node.start(&format!("{}{}{ENDING}", node.heading(), member(1, "a", 1))).unwrap();
+    fs::create_dir(node.path("log")).unwrap();
+    let signers =
+        evencast_roster::Signers { threshold: 1, keys: vec![SecretKey::from_bytes([9; 32]).public().into()] };
+    let edit = VenueEdit::open(&node.path("venue.toml")).unwrap().for_node(Some(node.0.path()));
+    assert!(edit.set_signers(&signers, None).unwrap_err().cause.contains("takes no draft"));
+}

@@ -60,7 +60,7 @@ fn the_lock_that_one_writer_of_a_directory_has_left_lets_in_the_others_and_nobod
 }
 
 #[test]
-fn an_edit_keeps_the_files_access_list() {
+fn an_edit_and_a_new_key_keep_the_files_access_list() {
     let directory = tempfile::tempdir_in("/tmp").unwrap();
     let path = directory.path().join("posts.toml");
     fs::write(&path, "old").unwrap();
@@ -74,7 +74,11 @@ fn an_edit_keeps_the_files_access_list() {
         return;
     }
     evencast_config::replace(&path, "new").unwrap();
-    let mut kept = [0; 44];
-    assert_eq!(rustix::fs::getxattr(&path, "system.posix_acl_access", &mut kept[..]), Ok(44));
-    assert_eq!(kept[..], list);
+    let key = directory.path().join("next.key");
+    evencast_config::write_key_like(&key, &evencast_config::generate_key(), &path).unwrap();
+    for file in [path, key] {
+        let mut kept = [0; 44];
+        assert_eq!(rustix::fs::getxattr(&file, "system.posix_acl_access", &mut kept[..]), Ok(44));
+        assert_eq!(kept[..], list);
+    }
 }

@@ -130,8 +130,11 @@ impl Open {
                 Change::SetSigners { signers: self.chain.terms().signers().clone() },
             ])
             .collect();
-        if let Some(origin) = exported_from(file, &self.chain)? {
-            let undoing = self.chain.terms().changes_to(origin.terms());
+        // The file may have been enacted once, so it must not go back to any roster since its own either.
+        let mut since = exported_from(file, &self.chain)?;
+        let exported = since.as_ref().map_or(0, Chain::number);
+        while let Some(earlier) = since.as_mut().filter(|it| it.number() < self.chain.number()) {
+            let undoing = self.chain.terms().changes_to(earlier.terms());
             let undoes = |change: &Change, was: &Change| {
                 let is = back.iter().find(|it| it.has_the_subject_of(change));
                 change == was
@@ -140,11 +143,11 @@ impl Open {
             };
             ensure!(
                 undoing.is_ok_and(|all| !all.iter().any(|was| changes.iter().any(|it| undoes(it, was)))),
-                "{} was exported from roster {}, and would undo what has changed since; export a new file, and make \
+                "{} was exported from roster {exported}, and would undo what has changed since; export a new file, and make \
                  your edits in that",
-                file.display(),
-                origin.number()
+                file.display()
             );
+            earlier.amend(&self.chain.amendments()[earlier.number() as usize])?;
         }
         for (later, earlier) in
             changes.iter().flat_map(|it| self.changes.iter().map(move |earlier| (it, earlier)))
@@ -173,7 +176,7 @@ impl Open {
         probes: bool,
     ) -> anyhow::Result<Self> {
         let start = self.terms()?;
-        requests.check_none_is_spent(&self.chain)?;
+        requests.check_none_is_spent(&self.chain, &start.roster())?;
         let Asked { changes, mut sites } = requests.asked_of(&start.roster())?;
         ensure!(!changes.is_empty() || !sites.is_empty(), "these requests ask for nothing new");
         if probes {

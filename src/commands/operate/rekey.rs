@@ -1,8 +1,6 @@
 //! `evencast venue rekey`: a member's two requests by which its key changes.
 
 use std::path::{Path, PathBuf};
-use std::thread;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use evencast_config::{
@@ -14,10 +12,7 @@ use evencast_roster::{Chain, Rotation};
 use evencast_types::{Member, PublicKey};
 
 use super::join::request_file;
-use super::setup::running_status;
-
-/// A roster spreads in a few seconds.
-const PATIENCE: Duration = Duration::from_secs(20);
+use super::setup::await_passing_on;
 
 /// The node's key, and the next one, which waits beside it until the signers have listed it.
 pub struct Rekeying<'a> {
@@ -115,19 +110,12 @@ impl<'a> Rekeying<'a> {
     /// A node that changes its key while it alone has the roster can reach nobody, and so can never pass that roster
     /// on. False if no node is running, so that nothing can be learned.
     fn await_peers(&self) -> anyhow::Result<bool> {
-        let (roster, deadline) = (self.chain.terms().roster(), Instant::now() + PATIENCE);
-        let number = roster.number();
-        while let Some(status) = running_status(self.config, roster.name(), self.me.id) {
-            if status.members == 1 || status.roster_passed_on >= Some(number) {
-                return Ok(true);
-            }
-            ensure!(
-                Instant::now() < deadline,
-                "no peer has roster {number} yet, so none would know the new key; try again once `evencast status` shows peers"
-            );
-            thread::sleep(Duration::from_millis(200));
+        let roster = self.chain.terms().roster();
+        if roster.ids().len() == 1 {
+            return Ok(true);
         }
-        Ok(false)
+        await_passing_on(self.config, roster.name(), self.me.id, roster.number())
+            .context("none would know the new key, so try again once `evencast status` shows peers")
     }
 }
 

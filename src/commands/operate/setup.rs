@@ -2,6 +2,8 @@
 
 use std::net::SocketAddrV4;
 use std::path::{self, Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use evencast_client::{Endpoint, Target};
@@ -170,6 +172,21 @@ impl NodeFiles {
 /// The status of the node that `config` describes, if it is running.
 pub fn running_status(config: &NodeConfig, venue: &str, node: NodeId) -> Option<Status> {
     statuses_at(config).find(|status| status.node == node && status.venue == venue)
+}
+
+/// Waits until a peer has said that it holds the roster `number`. False if the node is not running, or stops.
+pub fn await_passing_on(config: &NodeConfig, venue: &str, node: NodeId, number: u32) -> anyhow::Result<bool> {
+    /// A roster spreads in a few seconds.
+    const PATIENCE: Duration = Duration::from_secs(20);
+    let deadline = Instant::now() + PATIENCE;
+    while let Some(status) = running_status(config, venue, node) {
+        if status.roster_passed_on >= Some(number) {
+            return Ok(true);
+        }
+        ensure!(Instant::now() < deadline, "no peer has roster {number} yet");
+        thread::sleep(Duration::from_millis(200));
+    }
+    Ok(false)
 }
 
 /// What answers at each address of the config's API.

@@ -12,7 +12,7 @@ use evencast_types::{NodeId, Roster, Rules};
 
 use super::files::VenueFiles;
 use super::review::review;
-use super::setup::running_status;
+use super::setup::{await_passing_on, running_status};
 use super::text::{counted, plain};
 
 impl VenueFiles {
@@ -98,7 +98,7 @@ impl VenueFiles {
 
     /// Signers who worked on copies of one proposal have their signatures put together.
     pub fn submit(&self, files: &[PathBuf]) -> anyhow::Result<String> {
-        let _lock = lock_directory_of(&self.venue)?;
+        let lock = lock_directory_of(&self.venue)?;
         let (mut chain, Proposal { mut amendment, .. }, _) = self.open(&files[0])?;
         for file in &files[1..] {
             let other = Proposal::read(file, &mut chain)?.amendment;
@@ -107,11 +107,19 @@ impl VenueFiles {
         }
         let (is_founding, before) = (chain.is_draft(), chain.terms().roster());
         chain.enact(&amendment)?;
-        if let Some(node) = self.reader().filter(|_| !is_founding) {
-            check_can_pass_on(node, &before, &chain.terms().roster())?;
-        }
+        let node = self.reader().filter(|_| !is_founding);
+        let changed =
+            node.map(|node| check_can_pass_on(node, &before, &chain.terms().roster())).transpose()?;
         write_chain(&self.venue, &chain)?;
+        drop(lock);
         let (number, path) = (chain.number(), self.venue.display());
+        if let Some((node, id)) = node.zip(changed.flatten()) {
+            ensure!(
+                await_passing_on(node, before.name(), id, number).unwrap_or(false),
+                "roster {number} is in {path}, but no peer is known to have it, and it ends this node's own key or address; \
+                 give that file to another member"
+            );
+        }
         Ok(if is_founding {
             format!(
                 "founded the venue in {path}; every member needs that file, and should see the same fingerprint"
@@ -141,19 +149,21 @@ pub struct Signing {
 }
 
 /// Peers open no session with a key or an address that they do not know. So a stopped node that alone holds the
-/// roster which changes its own could never pass it on.
-fn check_can_pass_on(node: &NodeConfig, before: &Roster, after: &Roster) -> anyhow::Result<()> {
+/// roster which changes its own may never pass it on. Returns the node's id, if it must do so before it stops.
+fn check_can_pass_on(node: &NodeConfig, before: &Roster, after: &Roster) -> anyhow::Result<Option<NodeId>> {
     // Whoever submits may not be allowed to read the key.
-    let Ok(key) = read_key(&node.key_file).map(|it| it.public()) else { return Ok(()) };
+    let Ok(key) = read_key(&node.key_file).map(|it| it.public()) else { return Ok(None) };
     let [old, new] = [before, after].map(|roster| roster.member_with_key(&key).map(|it| (it.id, it.address)));
-    let Some((id, _)) = old.or(new).filter(|_| old != new) else { return Ok(()) };
+    let Some((id, _)) = old.or(new).filter(|it| old != new && before.ids() != [it.0]) else {
+        return Ok(None);
+    };
     let is_heard = running_status(node, before.name(), id).is_some_and(|status| status.peers_up > 0);
     ensure!(
-        is_heard || before.ids() == [id],
+        is_heard,
         "this roster changes this node's own key or address, and the node has no peers now, so none would ever hear of \
          it; submit it at another member, and take a venue file from `evencast venue export` there"
     );
-    Ok(())
+    Ok(Some(id))
 }
 
 /// Two rosters of one number would split the venue, so a file beside the key lists what it has signed.

@@ -5,6 +5,7 @@ import json
 import os
 import tomllib
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from ._connection import DEFAULT_ENDPOINT, get_page
@@ -19,12 +20,18 @@ def read_keys(venue_file: str | os.PathLike[str]) -> Keys:
         return keys
     try:
         config = tomllib.loads(config_file.read_text(encoding="utf-8-sig"))
+        ask = partial(_status, config_file.parent, config.get("api", {}), keys.venue)
         # A node writes a roster down before it shows its number.
-        held = _running_roster(config_file.parent, config.get("api", {}), keys.venue)
+        held = (ask().get("roster_number") or 0) if keys.digests else 0
         is_own = (config_file.parent / config.get("venue_file", "venue.toml")).resolve() == Path(
             venue_file
         ).resolve()
-        keys = _with_kept(keys, config_file.parent / config["data_dir"], is_own)
+        try:
+            keys = _with_kept(keys, config_file.parent / config["data_dir"], is_own)
+        except PermissionError:
+            # With no signers the file is the roster, unless the node has refused it or has signers after all.
+            if keys.digests or any(map(ask().get, ["roster_number", "roster_error"])):
+                raise
         if held > keys.number:
             raise ValueError(f"it runs on roster {held}, but its files end at roster {keys.number}")
     except (OSError, AttributeError, LookupError, TypeError, ValueError) as error:
@@ -66,8 +73,8 @@ def _check_seats(keys: Keys, path: Path) -> None:
             raise ValueError(f"it knows that the key {span.key} has ended")
 
 
-def _running_roster(home: Path, api: Table, venue: str) -> int:
-    """Zero if no node of that venue answers."""
+def _status(home: Path, api: Table, venue: str) -> Table:
+    """Empty if no node of that venue answers."""
     for endpoint in api.get("listen", [DEFAULT_ENDPOINT]):
         place = f"unix:{home / endpoint.removeprefix('unix:')}" if endpoint.startswith("unix:") else endpoint
         with suppress(OSError, ValueError, http.client.HTTPException):
@@ -76,5 +83,5 @@ def _running_roster(home: Path, api: Table, venue: str) -> int:
             )
             status = json.loads(get_page("/status", place, credential)[1])
             if status.get("venue") == venue:
-                return int(status.get("roster_number") or 0)
-    return 0
+                return dict(status)
+    return {}

@@ -18,7 +18,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::poll::Poll;
 use super::transfer::Fetch;
-use super::{Gossip, Note, ROUND, encode};
+use super::{Gossip, Note, ROUND, Tip, encode};
 use crate::amendment::Amendment;
 use crate::chain::{Chain, Refusal};
 use crate::change::Change;
@@ -50,7 +50,7 @@ fn contacts(member: &Member) -> impl Iterator<Item = Contact> {
 struct Recall {
     source: Contact,
     /// The last roster that the source has.
-    number: u32,
+    tip: Tip,
     /// Every answer must repeat it, so that no old one counts.
     token: u64,
     ends: Instant,
@@ -71,8 +71,8 @@ pub struct Letters {
     rng: ChaCha8Rng,
     next_round: Instant,
     spent: usize,
-    /// Who has offered newer rosters in this round, and up to which.
-    offers: Vec<(Contact, u32)>,
+    /// Who has offered other rosters in this round, and up to which.
+    offers: Vec<(Contact, Tip)>,
     recall: Option<Recall>,
     out: VecDeque<(SocketAddrV4, Vec<u8>)>,
 }
@@ -96,7 +96,7 @@ impl Letters {
                 Step::Fetching(fetch) => now >= fetch.due && fetch.is_hopeless(),
                 Step::Polling(poll, _) => poll.result(now).is_some(),
             };
-            is_over || now >= recall.ends || recall.number <= newest
+            is_over || now >= recall.ends || gossip.has(recall.tip)
         });
         // False rosters could move every honest member out of earshot, so less than half of the others is never enough.
         if let Some(Recall { step: Step::Polling(poll, voters), .. }) = ended
@@ -109,10 +109,10 @@ impl Letters {
             (self.next_round, self.spent) = (now + ROUND, 0);
             self.offer(gossip);
             let offer = std::mem::take(&mut self.offers).choose(&mut self.rng).copied();
-            if let (Some((source, number)), None) = (offer.filter(|it| it.1 > newest), &self.recall) {
-                let step = Step::Fetching(Fetch::new(now, newest + 1));
+            if let (Some((source, tip)), None) = (offer.filter(|it| !gossip.has(it.1)), &self.recall) {
+                let step = Step::Fetching(Fetch::new(now, tip.number.min(newest + 1)));
                 let (token, ends) = (self.rng.random(), now + LONGEST_RECALL);
-                self.recall = Some(Recall { source, number, token, ends, offered: None, step });
+                self.recall = Some(Recall { source, tip, token, ends, offered: None, step });
             }
         }
         self.ask(now, &gossip.chain);
@@ -130,9 +130,11 @@ impl Letters {
         let (from, chain) = (Contact { key, address }, &gossip.chain);
         let known = || chain.terms().members().flat_map(contacts).chain(self.posts.iter().copied());
         match postcard::from_bytes(note) {
-            // A session serves where the roster has the sender as it is.
-            Ok(Note::Have { tip, .. }) if tip.number > chain.number() && known().all(|it| it != from) => {
-                self.offers.push((from, tip.number));
+            // A session serves where the roster has the sender as it is. A post's owner may still have a new id.
+            Ok(Note::Have { tip, .. })
+                if !gossip.has(tip) && (gossip.trusts_peers || known().all(|it| it != from)) =>
+            {
+                self.offers.push((from, tip));
             }
             Ok(Note::Want { first, offset }) => {
                 // The answer is long, so it goes only where that key is known to be.
@@ -230,7 +232,8 @@ impl Recall {
             {
                 fetch.take((first, offset, total), bytes);
                 if let Some(amendments) = fetch.amendments() {
-                    return self.handle_rosters(now, gossip, &amendments);
+                    let first = fetch.first;
+                    return self.handle_rosters(now, gossip, first, &amendments);
                 }
             }
             (Step::Polling(poll, voters), Note::Held { asked, tip }) if asked == poll.tip().number => {
@@ -247,20 +250,26 @@ impl Recall {
         mut self,
         now: Instant,
         gossip: &mut Gossip,
+        first: u32,
         amendments: &[Amendment],
     ) -> Result<Option<Self>, Refusal> {
-        let Some(next) = amendments.first() else { return Ok(None) };
+        let Some(next) = amendments.iter().find(|it| !gossip.chain.holds(it)) else { return Ok(None) };
         let mut offered = match self.offered.take() {
             Some(offered) => offered,
-            None if gossip.chain.holds(next) => return Ok(None),
-            // A stranger's bytes cost no copy of the chain.
-            None => gossip.chain.endorsers(next).map(|_| gossip.chain.clone())?,
+            None => match gossip.chain.endorsers(next) {
+                // The chains part at an earlier roster, and only that one can prove it.
+                Err(Refusal::Detached { .. }) if first > 1 => {
+                    return Ok(Some(Self { step: Step::Fetching(Fetch::new(now, first - 1)), ..self }));
+                }
+                // A stranger's bytes cost no copy of the chain.
+                endorsed => endorsed.map(|_| gossip.chain.clone())?,
+            },
         };
         offered.extend(amendments)?;
         if !offered.extends(&gossip.chain) {
             return Ok(None);
         }
-        if offered.number() < self.number {
+        if offered.number() < self.tip.number {
             self.step = Step::Fetching(Fetch::new(now, offered.number() + 1));
             return Ok(Some(Self { offered: Some(offered), ..self }));
         }

@@ -209,6 +209,10 @@ impl Gossip {
         Tip { number, digest }
     }
 
+    fn has(&self, tip: Tip) -> bool {
+        tip == self.tip_up_to(tip.number)
+    }
+
     fn send(&mut self, peer: NodeId, note: &Note<'_>) {
         self.notes.push_back((peer, encode(note)));
     }
@@ -220,10 +224,7 @@ impl Gossip {
     /// A roster whose number this node has is fetched too if it differs, since it may prove a fork.
     fn fetch(&mut self, now: Instant, peer: NodeId, theirs: Tip) {
         let is_busy = self.fetches.contains_key(&peer) || self.polls.contains_key(&peer);
-        if !is_busy
-            && theirs != self.tip_up_to(theirs.number)
-            && self.polls.values().all(|it| it.tip() != theirs)
-        {
+        if !is_busy && !self.has(theirs) && self.polls.values().all(|it| it.tip() != theirs) {
             self.fetch_from(now, peer, theirs.number.min(self.chain.number() + 1));
         }
     }

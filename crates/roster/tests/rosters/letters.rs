@@ -3,7 +3,7 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use evencast_roster::{Chain, Change, Contact, Gossip, Letters, Rotation};
+use evencast_roster::{Chain, Change, Contact, Gossip, Letters, Refusal, Rotation};
 use evencast_types::{Instant, NodeId};
 
 use crate::venue::*;
@@ -14,13 +14,14 @@ struct Host {
     address: SocketAddrV4,
     gossip: Gossip,
     letters: Letters,
+    proofs: Vec<Refusal>,
 }
 
 fn host(chain: &Chain, key_number: u32, place: u16) -> Host {
     let seed = [place as u8; 32];
     let (gossip, letters) =
         (Gossip::new(Instant::ZERO, chain.clone(), seed), Letters::new(key(key_number), seed));
-    Host { address: address(place), gossip, letters }
+    Host { address: address(place), gossip, letters, proofs: Vec::new() }
 }
 
 /// A minute goes by. Returns each letter, with its source and its destination.
@@ -32,8 +33,11 @@ fn run(hosts: &mut [Host]) -> Vec<(SocketAddrV4, SocketAddrV4, Vec<u8>)> {
             hosts.iter_mut().find_map(|it| Some((it.address, it.letters.poll_letter()?)))
         {
             assert!(letter.len() <= evencast_proto::MAX_DATAGRAM_BYTES);
-            for Host { gossip, letters, .. } in hosts.iter_mut().filter(|it| it.address == to) {
-                drop((letters.handle_letter(now, gossip, from, &letter), letters.take_turn(now, gossip)));
+            for Host { gossip, letters, proofs, .. } in hosts.iter_mut().filter(|it| it.address == to) {
+                proofs.extend(
+                    letters.handle_letter(now, gossip, from, &letter).err().filter(Refusal::is_proof),
+                );
+                drop(letters.take_turn(now, gossip));
             }
             sent.push((from, to, letter));
         }
@@ -140,4 +144,34 @@ fn a_letter_that_was_altered_gets_no_answer_and_a_short_question_no_longer_one()
         altered[place] ^= 1;
         assert_eq!((answer_to(&altered), answer_to(&question[..place])), (None, None));
     }
+}
+
+#[test]
+fn a_letter_proves_a_fork_however_far_each_side_has_gone_on() {
+    for (ours, theirs) in [(1, 1), (1, 3), (3, 2)] {
+        let [mut one, mut other] = [founded(2), founded(2)];
+        amend(&mut other, vec![move_away(1)]);
+        (0..ours).for_each(|it| amend(&mut one, vec![Change::Reseed { seed: [it + 2; 32] }]));
+        (1..theirs).for_each(|it| amend(&mut other, vec![Change::Reseed { seed: [it + 2; 32] }]));
+        let mut hosts = [host(&one, 0, 0), host(&other, 1, 101)];
+        run(&mut hosts);
+        assert_eq!(hosts[0].proofs.first(), Some(&Refusal::Forked { number: 1 }));
+    }
+}
+
+#[test]
+fn a_post_hears_from_an_owner_that_has_a_new_id_and_its_old_key() {
+    let old = founded(3);
+    let mut new = old.clone();
+    amend(&mut new, vec![Change::Remove { id: 2 }]);
+    let key_of_2 = key(2).public().into();
+    amend(
+        &mut new,
+        vec![Change::Admit { id: 3, name: "2".into(), key: key_of_2, address: address(2), gateway: None }],
+    );
+    let mut hosts = [0, 1, 2, 50].map(|id| host(if id < 50 { &new } else { &old }, id.into(), id));
+    hosts[2].letters.posts = vec![Contact { key: key(50).public(), address: address(50) }];
+    hosts[3].gossip.trust_peers();
+    run(&mut hosts);
+    assert_eq!(hosts[3].gossip.chain().digest(), new.digest());
 }
