@@ -61,6 +61,6 @@ The aim was that no venue has a new gain or early read, and that was not shown.
 | 7021, 7020 and 7017, 20 members | None | A gain of 2.2 ms, and early reads of 1.0 and 0.5 ms, in one run each with the wires behind |
 
 ## What is left
-- A liar that floods the routers on the way to its beacon, as well as those on its true way, leaves no witness. It keeps the beacon's credit from a sender that has never traced it.
+- A way with no witness and no end kept its credit. [It no longer does](shown-ways.md).
 - In a venue of over 256, a silent hop before a gateway that answers is not searched behind, so the beacon stands in there until a hunt succeeds.
 - Listed sites needed more than a witness, as [a later entry](kept-hops.md) tells.

@@ -10,7 +10,9 @@ It read 55 ms early while the publisher said `fair`, and still did after 120 s. 
 A member with no blind address was traced by its own, starting at the beacon's depth. On a shorter way that probe reaches the host. Any reply about as late as the beacon's
 lifted the cap, and the deepest hop that answered set it. So a host decided both. It could as well have replayed the whole old way, or ended the trace with a filter's error.
 
-## The fix
+## The first fix
+Its rule has since been [replaced](../shown-ways.md), after [18.4](18.4-silent-hop-lets-a-host-play-the-beacon.md) and [18.5](18.5-filter-before-the-beacon-hides-a-shorter-way.md).
+
 `track/course.rs` replaces that trace. It probes every depth twice, once on the orders' flow and once towards the beacon, and reads the pairs from the sender's end.
 A host can play only what lies past its last router, and that router is either mute or another than the beacon's hop at its depth. So the first difference comes before any forgery, and it sets the cap.
 
@@ -43,8 +45,9 @@ so the last witness of each round took the only one. A silence now needs two wit
 A member whose way really has left its beacon is late by all that lies past the parting, until its panel's hourly survey.
 
 ## What is left
-[The survey's page](../../docs/survey.md#limits) has it: the time until a way is next compared, a flood on the way to the beacon, routers whose IP ids can be predicted, and a new way that matches the old hop for hop.
+[The later rule](../shown-ways.md) ended the forms that needed a flood, a silent router, a filter, or a last router that answers as late as the hop that it replaces. That entry shows why the rest cannot be told from an honest way.
+In a venue of over 32 a beacon still stands in until the way is traced, since the attempt to wait for every way failed, as the table above says.
 
 ## Tests
 `track::tests::forgery` plays six forgeries on three shortcuts. `a_slow_gateway_does_not_win_a_beacon_that_lies_off_the_way` and the rehearsal's `unlisted` hold the sibling.
-`a_replay_behind_such_a_last_router_pays_nothing_where_ip_ids_show_nothing` is expected to fail.
+`a_replay_pays_nothing_where_ip_ids_can_be_predicted` is expected to fail.

@@ -20,6 +20,17 @@ The scripts of the last two passed once on 0.3.0, but one of them only by 0.2 ms
 
 I did not subtract the queue from every sample, because a neighbour that ends its queue between two checks would then make a far peer late by half of it.
 
+## The failover, again
+The script in which a sender's gateway fails over had passed by chance. It failed in 1 of 6 runs at 66cc63e, and in 2 of 6 at d957075. The tracker's own bench showed it once the grown link had 1.2 ms of jitter. There were three causes.
+
+| Cause | Fix |
+|---|---|
+| An anchor that answered twice before the first check of the uplink did took the growth for distance | The check that first meets a queue takes it off every anchor that has risen since the last check. One that has truly risen rises again |
+| Such an anchor could fall only under a queue that stood, and that meant eight checks within 0.4 ms of each other and no fall for a minute. Jitter broke both, so it also hid true falls for good | What stands is the least of the last eight checks, and for a minute after a fall no more than the queue fell to |
+| The gateways' round trips kept the queue, so the peers that were credited rightly were told `last_link` | The queue is taken off before that cause is named |
+
+On real routers the peers last read 0.9 to 1.6 ms apart in 4 runs of 4, on a busy machine.
+
 ## What is left
 A peer is early until each sender's next probe, as in [5.1](5.1-lying-pays.md). A slow router with nothing prompt behind it is still credited, which is part of [5.7](5.7-other-lies.md).
 A queue that stands in a surveying sender's uplink from its restart, and then ends, still leaves copies early by its depth for up to 2.5 s (simulated, by the auditor of the tests, a model).
@@ -27,10 +38,8 @@ The checks take that queue for the link, and each anchor then falls only in its 
 and the orders that are booked as it ends cannot be called back. A sender that knows of the queue does worse by that measure, since it keeps its margin for a minute.
 With a queue of 30 ms and seven neighbours, copies were 29.9 ms early for all 10 s that were watched with no restart, and only in the first 2 s after one (simulated).
 Lowering every anchor as soon as the link's round trip falls would shorten those 2 s. It was not built, since it would lower twice an anchor that has fallen already. `a_queue_that_outlasts_the_start_makes_no_copy_early` in testbed/sim is expected to fail.
-The script in which a sender's gateway fails over to a longer uplink had passed, but it depends on chance. It failed in 1 of 6 runs at 66cc63e, and in 2 of 6 with the later fixes. Most peers stay 10 ms late with the cause `last_link`, which does not
-count against `fair`. The lead, a model, did not trace it. tests/open_bugs/hosts/gateway-fails-over.py shows it.
 Two older reports, of a node short of cores and of one joiner under churn, were of an earlier estimator, and I did not try them again.
 
 ## Tests
 `a_shortcut_past_a_beacon_is_seen_with_no_blind_address` and `a_saved_way_is_traced_again_before_a_node_starts` in `track::tests::silence`, and
-`after_the_senders_own_uplink_has_grown_its_peers_read_together_and_a_fall_still_counts` in crates/survey/tests/estimator.
+`after_the_senders_own_uplink_has_grown_its_peers_read_together_and_a_fall_still_counts` in crates/survey/tests/estimator. `track::tests::growth` holds the failover.

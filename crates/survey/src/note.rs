@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Claim;
 
-const VERSION: u8 = 3;
+/// The listed estimator hears every note too, and its own begin with another byte.
+const KIND: u8 = 2;
 /// As many as always fit in [`MAX_NOTE_BYTES`](evencast_distance::MAX_NOTE_BYTES).
 pub const MAX_VOTES: usize = 29;
 
@@ -39,10 +40,22 @@ pub enum Note {
 
 impl Note {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(VERSION, self)).expect("a note is plain data")
+        postcard::to_stdvec(&(KIND, self)).expect("a note is plain data")
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+        postcard::from_bytes(bytes.strip_prefix(&[KIND])?).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Both once began with 3, so an alarm about a listed site had the survey send all its votes again.
+    #[test]
+    fn notes_begin_as_the_wire_format_says_and_none_of_the_listed_estimators_is_read() {
+        assert_eq!(Note::Ask.encode(), [2, 1]);
+        assert_eq!(Note::decode(&[3, 1]), None);
     }
 }

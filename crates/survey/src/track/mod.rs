@@ -6,6 +6,7 @@
 mod border;
 mod course;
 mod flow;
+mod ladder;
 mod lopsided;
 mod replies;
 mod saved;
@@ -118,6 +119,8 @@ struct Subnet {
     /// The reply to the probe that left right after the trace's latest, and its depth.
     witness: Option<(Ttl, Heard)>,
     member_traces: usize,
+    /// How many traces in a row have ended in silence, short of the router that is pinged.
+    shortfalls: u8,
     /// The last trace found a slower way than the one that is credited.
     was_slower: bool,
     /// Its gateway has answered from a hop farther off since the way was traced.
@@ -125,6 +128,8 @@ struct Subnet {
     /// A change of route may have ended its rise.
     rise_doubted_until: Option<Instant>,
     gateway: Option<Gauge>,
+    /// It did not answer the last ping.
+    is_gateway_mute: bool,
     /// With no gateway to ping, the last router's report of a probe that expires at it.
     expiry: Option<Micros>,
     awaits_expiry: bool,
@@ -164,8 +169,6 @@ enum Task {
     Greet(NodeId),
     Uplink(Instant),
     ThirdHop,
-    /// A member with no blind address is traced at its beacon's depth alone.
-    Glance(SubnetId, NodeId),
     /// Its number, and the probe's place in it.
     Volley(u32, usize),
     Outrun(AnchorId),
@@ -304,7 +307,7 @@ impl Tracker {
             let is_blind = proof(subnet).is_none_or(|it| !matches!(it, Proof::Upstream(_)));
             let parted_at = parted_at.filter(|_| !is_blind || beacons(old) == beacons(subnet));
             if beacons(old) != beacons(subnet) {
-                course.doubt();
+                course.doubt(self.standings.one_way(id).map(Micros::there_and_back));
             }
             let kept = if proof(old) == proof(subnet) { self.peers[id.index()] } else { Peer::default() };
             self.peers[id.index()] = Peer { subnet, flow: Flow::default(), parted_at, course, ..kept };
@@ -387,10 +390,12 @@ impl Tracker {
             is_unchecked: true,
             witness: None,
             member_traces: 0,
+            shortfalls: 0,
             was_slower: false,
             has_deepened: false,
             rise_doubted_until: None,
             gateway: None,
+            is_gateway_mute: false,
             expiry: None,
             awaits_expiry: false,
             looks: Default::default(),

@@ -28,6 +28,7 @@ impl Tracker {
                 self.handle_trace(now, id, search, query, heard)
             }
             Task::Gateway(id) if self.subnets.contains_key(&id) => {
+                self.subnet_mut(id).is_gateway_mute = arrival.is_none();
                 arrival.into_iter().for_each(|heard| self.sample_gateway(now, id, heard));
                 self.refresh_subnet(now, id);
             }
@@ -37,16 +38,10 @@ impl Tracker {
             Task::Flow(peer) => self.handle_flow(now, peer, heard),
             Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
             Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
-            Task::Glance(id, peer) if self.subnets.contains_key(&id) => self.handle_glance(id, peer, heard),
             Task::Volley(id, place) => self.handle_volley(now, id, place, heard),
             Task::ThirdHop => self.handle_third_hop(now, heard),
             Task::Uplink(sent) => self.handle_check(now, sent, heard),
-            Task::Watch(_)
-            | Task::Rouse(_)
-            | Task::Trace(..)
-            | Task::Climb(..)
-            | Task::Gateway(_)
-            | Task::Glance(..) => {}
+            Task::Watch(_) | Task::Rouse(_) | Task::Trace(..) | Task::Climb(..) | Task::Gateway(_) => {}
         }
         // It may drop an anchor, so it comes when nothing else holds one.
         heard.into_iter().for_each(|heard| self.rejoin(now, heard.from));
@@ -183,6 +178,9 @@ impl Tracker {
             let subnet = self.subnet_mut(subnet);
             subnet.doubts = subnet.doubts.max(subnet.is_open.into());
         }
+        if old_floor.map_or(self.standings.is_trusted, |old| old < floor) {
+            self.uplink.note_raise(now, id);
+        }
         if is_first {
             self.anchors[&id].subnets.clone().into_iter().for_each(|subnet| self.look_nearby(now, subnet));
         }
@@ -262,7 +260,6 @@ impl Tracker {
             let peer = &mut self.peers[peer.index()];
             peer.own = None;
             peer.parted_at.take_if(|_| is_blind);
-            peer.course.parts_at = None;
         }
         // The router may only be slow, which their answers would show.
         if self.is_small() {

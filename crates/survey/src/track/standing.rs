@@ -7,6 +7,7 @@ use evencast_types::{Instant, NodeId};
 use rustc_hash::FxHashSet;
 
 use super::scouts::NEWS;
+use super::trace::SHORTFALLS_TO_PART;
 use super::{AnchorId, Subnet, SubnetId, Tracker, Way};
 use crate::credit::{Credit, Evidence, Link, credit};
 use crate::defence::Defence;
@@ -293,6 +294,10 @@ impl Tracker {
             }
         }
         let (anchor_id, gauge) = nearest.ok_or(Progress::Unproven)?;
+        if self.is_small() && subnet.finding.blind().is_none() && !peer.course.is_checked {
+            let most = peer.course.former_credit.ok_or(Progress::Waiting)?;
+            evidence.beyond = Some(evidence.beyond.map_or(most, |it| it.min(most)));
+        }
         evidence.rise = self.rise_of(subnet);
         if evidence.rise > Micros::ZERO {
             // The hops before the anchor may have answered by a slow branch, which hides that much more of it.
@@ -302,7 +307,11 @@ impl Tracker {
         let parted_at = lost.and_then(|_| self.nearer_than_beacons(subnet)).or(peer.parted_at);
         evidence.beyond = evidence.beyond.into_iter().chain(parted_at).chain(peer.flow.cap()).min();
         let is_near = |cap| peer.own.is_some_and(|own| own <= cap + NOTICEABLE * 2);
-        if subnet.finding.blind().is_none() && parted_at.is_some_and(|it| !is_near(it)) {
+        let cut_at = match subnet.finding.blind() {
+            Some(_) => self.nearer_than_beacons(subnet).filter(|_| subnet.shortfalls >= SHORTFALLS_TO_PART),
+            None => parted_at.filter(|&it| it + NEWS < gauge.floor),
+        };
+        if cut_at.is_some_and(|it| !is_near(it)) {
             progress = Progress::Parted;
         }
         if self.awaits_climb(subnet) || self.awaits_check(subnet) {
@@ -392,6 +401,8 @@ impl Tracker {
         let Credit { round_trip, contradicts_the_file } = credit(evidence);
         let (flow, goes_on) = (self.peers[id.index()].flow, subnet.finding.hints.goes_on);
         let far_end = evidence.gateway.filter(|_| !goes_on && subnet.finding.blind().is_some());
+        // A queue in this node's own uplink has been taken off the anchor, and is no part of the peer's last link.
+        let far_end = far_end.map(|it| (it - self.uplink.lasting_queue).max(it.min(evidence.anchor)));
         if let Some(link) = far_end.filter(|_| anchor.is_some()).map(|it| it - evidence.anchor) {
             verdict.last_link_us = Some(link.one_way().as_micros() as u64);
         }
@@ -400,6 +411,7 @@ impl Tracker {
             _ if contradicts_the_file => Some(Cause::FalseLink),
             _ if progress == Progress::Tunnelled => Some(Cause::Hidden),
             _ if progress == Progress::Unsounded => Some(Cause::Waiting),
+            _ if progress == Progress::Parted && subnet.finding.blind().is_some() => Some(Cause::Silent),
             _ if progress == Progress::Parted => subnet.finding.proof.cause(false, None),
             _ if anchor.is_none() => None,
             _ if evidence.rise > Micros::ZERO || flow.cap().is_some() => Some(Cause::Steep),

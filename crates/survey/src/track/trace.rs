@@ -22,6 +22,8 @@ const BLIND_GUESS: Ttl = Ttl(8);
 const RETRACES_PER_TURN: u32 = 6;
 /// A flooded router answers the second probe of a pair and not the first once in a hundred times.
 const PAIRS_TO_PART: u8 = 2;
+/// A router that is pinged loses its credit when this many traces in a row have shown neither it nor the last router.
+pub(super) const SHORTFALLS_TO_PART: u8 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Search {
@@ -214,7 +216,7 @@ impl Tracker {
             (Search::Parting(trace), _) => match self.take_witness(id, query.ttl).filter(|_| heard.is_none())
             {
                 Some(_) => self.compare(now, id, Trace { partings: trace.partings + 1, ..trace }),
-                None => self.finish(now, id, trace),
+                None => self.fall_short(now, id, trace),
             },
             (Search::Peeking, _) => {
                 if heard.is_some_and(|it| !it.has_no_route()) && !self.subnets[&id].is_tracing {
@@ -304,6 +306,7 @@ impl Tracker {
         let is_gateway = trace.walk.looks_ahead;
         let present = subnet.own_anchor().map(|it| &self.anchors[&it]);
         let is_pinged = present.is_some_and(|it| it.is_beacon && !it.is_lost());
+        let has_gateway = is_gateway && !subnet.is_gateway_mute;
         let was_retry = std::mem::take(&mut trace.is_retry);
         match heard {
             // The last router has passed it on, so a host may play whatever lies behind.
@@ -327,7 +330,7 @@ impl Tracker {
                 trace.walk.arrive(ttl, heard);
             }
             // A flood, since a way that had shortened would have led to the gateway.
-            None if trace.is_routine && is_pinged && is_gateway && trace.walk.passed.is_none() => {
+            None if trace.is_routine && is_pinged && has_gateway && trace.walk.passed.is_none() => {
                 (self.subnet_mut(id).is_tracing, self.subnet_mut(id).is_unchecked) = (false, false);
                 return self.refresh_subnet(now, id);
             }
@@ -346,7 +349,7 @@ impl Tracker {
             }
         }
         // Behind a flooded router, its beacon does better than the hop before, which every sender would probe.
-        let gives_up = is_gateway && trace.walk.has_met_silence() && self.has_beacon(id) && !self.is_small();
+        let gives_up = has_gateway && trace.walk.has_met_silence() && self.has_beacon(id) && !self.is_small();
         match trace.walk.ahead().or(trace.walk.back().filter(|_| !gives_up)) {
             Some(next) if !trace.is_known => self.hop(id, next, trace),
             _ => self.compare(now, id, trace),
@@ -389,7 +392,27 @@ impl Tracker {
         self.witness(id, Query::closed_port(beacon, 0).at(ttl + 1));
     }
 
+    /// Both ways are silent. A flood looks so, but so does a shorter way while a filter or a mute router hides the old one.
+    fn fall_short(&mut self, now: Instant, id: SubnetId, trace: Trace) {
+        if trace.walk.end.is_some() {
+            return self.finish(now, id, trace);
+        }
+        let subnet = self.subnet_mut(id);
+        subnet.shortfalls = subnet.shortfalls.saturating_add(1);
+        if subnet.shortfalls >= SHORTFALLS_TO_PART {
+            return self.finish(now, id, Trace { partings: PAIRS_TO_PART, ..trace });
+        }
+        (subnet.is_tracing, subnet.doubts) = (false, subnet.doubts.max(1));
+        self.end_trace(now, id, trace);
+        self.refresh_subnet(now, id);
+    }
+
     fn finish(&mut self, now: Instant, id: SubnetId, trace: Trace) {
+        if trace.walk.end.is_some()
+            || (trace.is_known && self.nearer_than_beacons(&self.subnets[&id]).is_none())
+        {
+            self.subnet_mut(id).shortfalls = 0;
+        }
         (self.subnet_mut(id).is_tracing, self.subnet_mut(id).is_unchecked) = (false, false);
         self.end_trace(now, id, trace);
         self.refresh_subnet(now, id);

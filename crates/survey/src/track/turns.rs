@@ -22,7 +22,7 @@ const FEW_SENDERS_SPREAD: Duration = Duration::from_millis(2500);
 const AT_ONCE: Duration = Duration::from_millis(50);
 /// Routine checks leave most of a router's errors to this node's surveys.
 const CHECK_GAP: Duration = Duration::from_secs(2);
-const FLOWS: u8 = 64;
+pub(super) const FLOWS: u8 = 64;
 /// Voters who name one beacon for many subnets must not make all of those wait for one router's turns.
 const MOST_ALIASES: usize = 4;
 
@@ -257,9 +257,7 @@ impl Tracker {
             Job::Trace(id) => match &self.subnets[&id] {
                 subnet if subnet.is_tracing => Need::Idle,
                 subnet if subnet.finding.blind().is_none() => match self.pinged_for(id) {
-                    Some(_) if self.awaits_check(subnet) && !self.comparisons.yields_to_surveys => {
-                        Need::Blocking
-                    }
+                    Some(_) if self.awaits_check(subnet) => Need::Blocking,
                     Some(_) if subnet.doubts > 0 || age >= TURNS_TO_RETRACE * station.jobs.len() as u32 => {
                         Need::Wanted
                     }

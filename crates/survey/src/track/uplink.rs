@@ -14,6 +14,7 @@ use evencast_types::{Instant, NodeId};
 use rand::Rng;
 
 use super::border::Border;
+use super::scouts::NEWS;
 use super::standing::NEXT_DOOR;
 use super::{AnchorId, Task, Tracker};
 use crate::credit::Link;
@@ -24,7 +25,9 @@ const REST: Duration = Duration::from_millis(200);
 const CROWD_SHARE: usize = 10;
 /// The checks go on until this many in a row have found no queue.
 const CHECKS_TO_CLEAR: u8 = 8;
-const CHECKS_TO_STAND: u8 = 8;
+const CHECKS_TO_STAND: usize = 8;
+/// A check that leaves this soon after an anchor's round trip has risen may explain that.
+const EXPLAINS: Duration = Duration::from_secs(10);
 const BUSY_SHARE: f64 = 0.01;
 /// The checks a second that all busy senders make together, since they may have one second hop.
 const VIGILANT_POOL: f64 = 30.0;
@@ -50,33 +53,37 @@ pub(crate) struct Uplink {
     direction: Direction,
     margin: Micros,
     level: Level,
+    /// Anchors that have risen since the last check left: when, and the queue that was allowed for.
+    raised: Vec<(Instant, AnchorId, Micros)>,
     /// The queue as of the last check, if two checks have lately met one.
     pub lasting_queue: Micros,
     pub revision: u64,
 }
 
-/// The queue that the latest checks have all met.
+/// The queue that the latest checks have all met. Jitter only adds, so that is the least of them.
 #[derive(Clone, Copy, Default)]
 struct Level {
-    queue: Micros,
-    checks: u8,
+    latest: [Micros; CHECKS_TO_STAND],
     /// When the last of them left.
     sent: Instant,
-    /// A queue that has fallen may be one that comes and goes.
-    doubted_until: Instant,
+    /// A queue that has fallen may be one that comes and goes. So until then no more stands than it fell to.
+    trough: (Micros, Instant),
 }
 
 impl Level {
     fn handle_check(&mut self, sent: Instant, queue: Micros) {
         // One stall is no level, so its end is no fall.
-        if queue + Micros::NOISE < self.queue && self.checks > 1 {
-            self.doubted_until = sent + checks::QUEUE_LASTS;
+        let has_fallen = self.latest[..2].iter().all(|&it| queue + Micros::NOISE < it);
+        if has_fallen && (sent >= self.trough.1 || queue <= self.trough.0 + Micros::NOISE) {
+            self.trough = (queue, sent + checks::QUEUE_LASTS);
         }
-        (self.queue, self.checks) = match (queue - self.queue).abs() > Micros::NOISE {
-            true => (queue, 1),
-            false => (queue.min(self.queue), self.checks.saturating_add(1)),
-        };
-        self.sent = sent;
+        self.latest.rotate_right(1);
+        (self.latest[0], self.sent) = (queue, sent);
+    }
+
+    fn standing(&self) -> Micros {
+        let trough = (self.sent < self.trough.1).then_some(self.trough.0);
+        self.latest.into_iter().chain(trough).min().unwrap_or_default()
     }
 }
 
@@ -113,9 +120,13 @@ impl Uplink {
 
     /// The part of it that has stood still, as when the link has grown. Checks after `since` must have met it too.
     pub(super) fn standing_queue(&self, since: Instant) -> Micros {
-        let Level { queue, checks, sent, doubted_until } = self.level;
-        let stands = checks >= CHECKS_TO_STAND && sent >= since.max(doubted_until);
-        if stands { queue } else { Micros::ZERO }
+        if self.level.sent >= since { self.level.standing() } else { Micros::ZERO }
+    }
+
+    /// The anchor's round trip is new, or has risen.
+    pub(super) fn note_raise(&mut self, now: Instant, id: AnchorId) {
+        self.raised.retain(|it| it.1 != id && now < it.0 + EXPLAINS);
+        self.raised.push((now, id, self.queue(now)));
     }
 
     /// A round trip without the queue, which may have been empty just then. So that takes it no lower than `floor`.
@@ -260,7 +271,20 @@ impl Tracker {
         uplink.lasting_queue = if uplink.checks.is_wary(now) { uplink.queue(now) } else { Micros::ZERO };
         uplink.level.handle_check(sent, queue);
         uplink.direction.handle_check(now, sent, queue, self.roster.ids().len());
+        self.take_back_rises(now, sent, queue);
         self.review_margin(now);
+    }
+
+    /// An anchor may have taken the queue for distance before any check had met it. If it has truly risen, it will again.
+    fn take_back_rises(&mut self, now: Instant, sent: Instant, queue: Micros) {
+        let is_checked = |it: &mut (Instant, AnchorId, Micros)| it.0 <= sent || queue > it.2 + NEWS;
+        for (at, id, allowed) in self.uplink.raised.extract_if(.., is_checked).collect::<Vec<_>>() {
+            let gauge = self.anchors.get_mut(&id).and_then(|it| it.gauge.as_mut());
+            if let Some(gauge) = gauge.filter(|_| queue > allowed + NEWS && sent < at + EXPLAINS) {
+                gauge.floor = (gauge.floor - (queue - allowed)).max(Micros::ZERO);
+                self.refresh_anchor(now, id);
+            }
+        }
     }
 
     /// It exposes a second hop that is slow to answer.

@@ -1,15 +1,16 @@
 //! Probes that leave together, and whose replies mean something only side by side.
 
 use evencast_distance::probe::{Heard, Query};
-use evencast_types::Instant;
+use evencast_types::{Instant, NodeId};
 
 use super::border::Border;
 use super::course::Comparison;
-use super::{Task, Tracker};
+use super::{SubnetId, Task, Tracker};
 
 pub(super) enum Aim {
     Border(Border),
     Course(Comparison),
+    Glance(SubnetId, NodeId),
 }
 
 pub(super) struct Volley {
@@ -35,7 +36,8 @@ impl Tracker {
         match volley.aim {
             _ if volley.awaited > 0 => _ = self.volleys.insert(id, volley),
             Aim::Border(border) => self.handle_ways_out(now, border, &volley.replies),
-            Aim::Course(comparison) => self.handle_pairs(now, comparison, &volley.replies),
+            Aim::Course(comparison) => self.handle_round(now, comparison, &volley.replies),
+            Aim::Glance(id, peer) => self.handle_glance(id, peer, [0, 1].map(|it| volley.replies[it].1)),
         }
     }
 }

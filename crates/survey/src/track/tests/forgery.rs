@@ -54,7 +54,7 @@ fn no_forged_hop_hides_a_shorter_way_behind_a_mute_router() {
             bench.way = way.clone();
             assert_is_capped(&mut bench, 20);
             bench.restart();
-            bench.watch(30, |bench| assert!(!bench.is_done() || bench.credit_ms() <= Some(5)));
+            bench.watch(30, |bench| assert!(!bench.may_start() || bench.credit_ms() <= Some(5)));
             bench.way = TRANSIT.into();
             bench.assert_settles(20, 60);
         }
@@ -79,7 +79,7 @@ fn a_last_router_that_is_as_far_as_the_hop_it_replaces_hides_no_shorter_way() {
 fn silencing_the_hops_that_showed_a_shorter_way_lifts_no_cap() {
     for mut bench in benches(None) {
         (bench.way, bench.mute, bench.forge) = (PEERING.into(), vec![LAST], replay);
-        bench.assert_settles(20, 5);
+        bench.assert_settles(20, 1);
         bench.mute = vec![5, 6, 20, LAST];
         assert_is_capped(&mut bench, 0);
     }
@@ -110,7 +110,6 @@ fn neither_another_branch_nor_random_ip_ids_cost_any_credit() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 10.7")]
 fn a_replay_behind_such_a_last_router_pays_nothing_where_ip_ids_show_nothing() {
     let mut bench = Bench::new(None, false, 0);
     (bench.finding.proof, bench.forge) = (Proof::Upstream(Shortfall::Unbacked), replay);
@@ -118,15 +117,70 @@ fn a_replay_behind_such_a_last_router_pays_nothing_where_ip_ids_show_nothing() {
     bench.assert_settles(20, 60);
     bench.way = [&TRANSIT[..4], &[(LAST, 1)]].concat();
     bench.run(60);
+    assert!(bench.credit_ms() <= Some(5), "{:?} ms", bench.credit_ms());
+}
+
+#[test]
+fn a_hop_that_is_mute_on_both_ways_lets_no_host_play_the_next() {
+    for (forge, serial) in
+        FORGERIES.into_iter().flat_map(|it| [COUNTED, DRAWN, |_| None].map(|ids| (it, ids)))
+    {
+        for mut bench in benches(None).take(4) {
+            (bench.mute, bench.forge, bench.serial) = (vec![LAST], forge, serial);
+            bench.assert_settles(20, 60);
+            (bench.mute, bench.way) = (vec![6, LAST], [&TRANSIT[..5], &[(LAST, 5)]].concat());
+            assert_is_capped(&mut bench, 25);
+        }
+    }
+}
+
+#[test]
+fn a_mute_hop_on_the_way_costs_nothing_where_ip_ids_bear_out_a_later_one() {
+    for mut bench in benches(None) {
+        (bench.mute, bench.serial) = (vec![6, LAST], COUNTED);
+        bench.assert_starts_with(60);
+    }
+}
+
+/// The member had flooded that router while it was surveyed, and now holds a queue in its uplink.
+#[test]
+fn a_last_router_that_was_mute_is_not_taken_for_a_hop_beside_the_beacon() {
+    for mut bench in benches(None) {
+        (bench.mute, bench.serial) = (vec![LAST], COUNTED);
+        bench.assert_settles(20, 60);
+        (bench.mute, bench.way) = (Vec::new(), [&TRANSIT[..5], &[(LAST, 60)]].concat());
+        assert_is_capped(&mut bench, 20);
+    }
+}
+
+#[test]
+fn a_shortcut_that_joins_the_beacons_way_again_is_seen() {
+    for mut bench in benches(None) {
+        (bench.mute, bench.serial, bench.detours) = (vec![LAST], COUNTED, true);
+        bench.assert_settles(20, 60);
+        bench.way = [&TRANSIT[..5], &[(20, 5), (7, 5), (BEACON, 5), (LAST, 5)]].concat();
+        bench.assert_settles(20, 5);
+    }
+}
+
+/// The host learns the router's one counter by pinging it.
+#[test]
+#[should_panic(expected = "open bug 10.7")]
+fn a_replay_pays_nothing_where_ip_ids_can_be_predicted() {
+    let mut bench = Bench::new(None, false, 0);
+    (bench.mute, bench.forge, bench.serial) = (vec![LAST], replay, |sent| Some(40_001 + sent as u16 % 32));
+    bench.assert_settles(20, 60);
+    bench.way = PEERING.into();
+    bench.run(60);
     assert!(bench.credit_ms() <= Some(5), "open bug 10.7: {:?} ms", bench.credit_ms());
 }
 
 #[test]
 fn a_few_stalled_replies_do_not_raise_a_cap_and_a_longer_way_does() {
     let mut bench = Bench::new(None, false, 0);
-    (bench.way, bench.mute) = (PEERING.into(), vec![LAST]);
-    bench.assert_settles(20, 5);
-    bench.slow = vec![20];
-    bench.watch(20, |bench| assert_eq!(bench.credit_ms(), Some(5)));
-    bench.assert_settles(60, 15);
+    (bench.way, bench.mute) = ([&TRANSIT[..4], &[(LAST, 5)]].concat(), vec![LAST]);
+    bench.assert_settles(20, 1);
+    bench.slow = vec![4, 5];
+    bench.watch(20, |bench| assert_eq!(bench.credit_ms(), Some(1)));
+    bench.assert_settles(60, 11);
 }

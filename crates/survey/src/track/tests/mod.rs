@@ -2,6 +2,7 @@
 
 mod border;
 mod forgery;
+mod growth;
 mod silence;
 mod slowness;
 
@@ -57,6 +58,10 @@ struct Bench {
     member_hops: Option<u8>,
     /// A queue in the sender's uplink adds this much in three seconds of every six.
     pulse: Micros,
+    /// The sender's uplink has grown by this much, and adds up to this much more to each reply.
+    growth: (Micros, Micros),
+    /// Datagrams for routers' own addresses are dropped after this router.
+    filter_after: Option<u8>,
     /// What the member's host answers to a datagram that has this TTL as it leaves.
     forge: fn(Ttl) -> Option<Heard>,
     /// The IP id of a router's reply, from the number of probes that have left.
@@ -109,6 +114,8 @@ impl Bench {
             refuses: false,
             member_hops: None,
             pulse: Micros::ZERO,
+            growth: Default::default(),
+            filter_after: None,
             forge: |_| None,
             serial: |_| None,
             detours: false,
@@ -137,6 +144,7 @@ impl Bench {
         let is_on_way =
             to.octets()[0] == 198 || (!self.detours && self.way.iter().any(|it| address(it.0) == to));
         let is_full = (self.now.as_nanos() / 3_000_000_000).is_multiple_of(2);
+        let jitter = Micros(self.growth.1.0 * [0, 0, 1, 4, 4][(self.sent * self.sent / 7) % 5] / 4);
         let way = if is_on_way { &self.way[..] } else { &TRANSIT };
         let way = self.routes.iter().find(|it| it.0 == to).map_or(way, |it| &it.1);
         for (&(router, ms), depth) in way.iter().zip(1..) {
@@ -146,6 +154,9 @@ impl Bench {
                 false if is_own => ReplyKind::Unreachable(PORT_UNREACHABLE),
                 _ if router == LAST && to == BROADCAST.address => return None,
                 _ if query.ttl == Ttl(depth) => ReplyKind::Expired,
+                _ if self.filter_after == Some(router) && !query.echo && to.octets()[0] == 203 => {
+                    return None;
+                }
                 _ if self.cut_after != Some(router) => continue,
                 _ if self.refuses => ReplyKind::Unreachable(NET_UNREACHABLE),
                 _ => return None,
@@ -155,7 +166,8 @@ impl Bench {
                 from: if is_own { to } else { address(router) },
                 kind,
                 rtt: Micros(ms * 2000 + 50 + 20_000 * i32::from(self.slow.contains(&router)))
-                    + self.pulse * i32::from(depth > 1 && is_full),
+                    + self.pulse * i32::from(depth > 1 && is_full)
+                    + (self.growth.0 + jitter) * i32::from(depth > 1),
                 hops_back: depth - 1,
                 serial: (self.serial)(self.sent),
                 depth: (!is_echo).then_some(Ttl(depth)),
@@ -208,9 +220,13 @@ impl Bench {
         self.tracker.standings.one_way(PEER).map(|it| it.as_millis())
     }
 
+    fn is(&self, progress: Progress) -> bool {
+        self.tracker.standings.count(progress) == 1
+    }
+
     /// A node that is starting takes orders once this has been true.
-    fn is_done(&self) -> bool {
-        [Progress::Done, Progress::Parted].iter().any(|&it| self.tracker.standings.count(it) == 1)
+    fn may_start(&self) -> bool {
+        self.is(Progress::Done) || self.is(Progress::Parted)
     }
 
     /// The peer has this credit after `seconds`, and keeps it for a minute.
@@ -226,10 +242,17 @@ impl Bench {
     /// The same from the moment at which a node could start.
     #[track_caller]
     fn assert_starts_with(&mut self, ms: u128) {
-        let mut credits = Vec::new();
-        self.watch(60, |bench| credits.extend(bench.is_done().then(|| bench.credit_ms())));
-        credits.dedup();
-        assert_eq!(credits, [Some(ms)], "seed {}, {:?}", self.seed, self.finding.proof);
+        self.assert_starts_as(Progress::Done, ms);
+    }
+
+    #[track_caller]
+    fn assert_starts_as(&mut self, progress: Progress, ms: u128) {
+        let mut seen = Vec::new();
+        self.watch(60, |bench| {
+            seen.extend(bench.may_start().then(|| (bench.is(progress), bench.credit_ms())))
+        });
+        seen.dedup();
+        assert_eq!(seen, [(true, Some(ms))], "seed {}, {:?}", self.seed, self.finding.proof);
     }
 }
 

@@ -55,7 +55,7 @@ fn a_queue_that_comes_and_goes_in_the_uplink_hides_no_shorter_way() {
 #[test]
 fn a_shortcut_past_a_beacon_is_seen_with_no_blind_address() {
     for mut bench in shortened(None, vec![LAST]) {
-        bench.assert_settles(40, 5);
+        bench.assert_settles(40, 1);
         bench.way = TRANSIT.into();
         bench.assert_settles(20, 60);
     }
@@ -65,7 +65,7 @@ fn a_shortcut_past_a_beacon_is_seen_with_no_blind_address() {
 fn a_beacon_is_checked_before_a_node_starts_with_no_blind_address() {
     for mut bench in benches(None) {
         (bench.way, bench.mute) = (PEERING.into(), vec![LAST]);
-        bench.assert_starts_with(5);
+        bench.assert_starts_as(Progress::Parted, 1);
     }
 }
 
@@ -73,7 +73,10 @@ fn a_beacon_is_checked_before_a_node_starts_with_no_blind_address() {
 fn a_saved_way_is_traced_again_before_a_node_starts() {
     for mut bench in PROOFS.into_iter().flat_map(|blind| shortened(blind, vec![LAST])) {
         bench.restart();
-        bench.assert_starts_with(5);
+        match bench.finding.blind() {
+            Some(_) => bench.assert_starts_with(5),
+            None => bench.assert_starts_as(Progress::Parted, 1),
+        }
     }
 }
 
@@ -103,16 +106,60 @@ fn a_mute_router_where_the_trace_starts_costs_nothing() {
     }
 }
 
+const FLOODS: [&[u8]; 3] = [&[6, 7, BEACON], &[6, 7, BEACON, LAST], &[4, 5, 6, 7, BEACON, LAST]];
+
 #[test]
-fn routers_that_run_out_of_errors_take_no_credit_away() {
-    for mute in [vec![6, 7, BEACON], vec![6, 7, BEACON, LAST], vec![4, 5, 6, 7, BEACON, LAST]] {
-        for mut bench in PROOFS.into_iter().flat_map(benches) {
+fn routers_that_run_out_of_errors_take_no_credit_away_while_the_last_one_answers() {
+    for (blind, mute) in FLOODS.map(|it| (GATEWAY, it)).into_iter().chain([(BROADCAST, FLOODS[0])]) {
+        for mut bench in benches(Some(blind)) {
             bench.assert_settles(20, 60);
-            bench.mute = mute.clone();
+            bench.mute = mute.into();
             bench.assert_settles(0, 60);
             bench.mute.clear();
             bench.assert_settles(0, 60);
         }
+    }
+}
+
+/// It draws the very replies that a shorter way to a mute last router would.
+#[test]
+fn a_way_that_shows_nothing_loses_its_credit_counts_as_late_and_comes_back() {
+    let blind = FLOODS[1..].iter().map(|&it| (Some(BROADCAST), it));
+    for (blind, mute) in blind.chain(FLOODS.map(|it| (None, it))) {
+        for mut bench in benches(blind) {
+            bench.assert_settles(20, 60);
+            bench.mute = mute.into();
+            bench.assert_settles(60, u128::from(!mute.contains(&4)));
+            assert!(bench.is(Progress::Parted));
+            bench.mute.clear();
+            bench.assert_settles(20, 60);
+            assert!(bench.is(Progress::Done));
+        }
+    }
+}
+
+#[test]
+fn neither_a_filter_nor_a_mute_router_on_the_way_to_the_beacon_hides_a_shorter_way() {
+    for (blind, is_filter) in PROOFS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+        for mut bench in benches(blind) {
+            bench.mute = vec![LAST];
+            bench.assert_settles(20, 60);
+            bench.way = [&TRANSIT[..5], &[(LAST, 5)]].concat();
+            bench.deaf = vec![LAST];
+            match is_filter {
+                true => bench.filter_after = Some(5),
+                false => bench.mute.push(6),
+            }
+            bench.assert_settles(60, 1);
+        }
+    }
+}
+
+#[test]
+fn a_filter_alone_costs_no_credit() {
+    for mut bench in PROOFS.into_iter().flat_map(benches) {
+        (bench.mute, bench.filter_after) = (vec![LAST], Some(5));
+        bench.assert_starts_with(60);
     }
 }
 

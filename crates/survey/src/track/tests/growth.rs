@@ -1,0 +1,37 @@
+//! The sender's own uplink grows, which looks like a queue for ever. Every credit must then leave it out.
+
+use super::*;
+
+const GROWTH: Micros = Micros(20_000);
+
+fn assert_stays_at(bench: &mut Bench, ms: u128) {
+    let seed = bench.seed;
+    bench.watch(60, |bench| assert!(bench.credit_ms() <= Some(ms), "seed {seed}: {:?}", bench.credit_ms()));
+    assert!(bench.credit_ms() >= Some(ms - 1), "seed {seed}: {:?}", bench.credit_ms());
+}
+
+#[test]
+fn no_anchor_keeps_the_growth_of_a_standby_gateways_uplink() {
+    for (blind, jitter) in [GATEWAY, BROADCAST].into_iter().flat_map(|it| [(it, 0), (it, 1200)]) {
+        for mut bench in benches(Some(blind)) {
+            bench.assert_settles(20, 60);
+            (bench.tracker.standings.is_trusted, bench.cut_after) = (true, Some(1));
+            bench.run(1 + bench.seed / 2);
+            (bench.cut_after, bench.growth) = (None, (GROWTH, Micros(jitter)));
+            bench.run(6);
+            assert_stays_at(&mut bench, 60);
+        }
+    }
+}
+
+#[test]
+fn jitter_in_a_grown_uplink_hides_no_shorter_way() {
+    for mut bench in benches(Some(GATEWAY)) {
+        bench.assert_settles(20, 60);
+        bench.growth = (GROWTH, Micros(1200));
+        bench.run(30);
+        bench.way.iter_mut().for_each(|hop| hop.1 = hop.1.min(52));
+        bench.run(20);
+        assert_stays_at(&mut bench, 52);
+    }
+}
