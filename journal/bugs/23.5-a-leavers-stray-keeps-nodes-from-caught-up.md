@@ -1,0 +1,20 @@
+# 23.5: One unconfirmed order of a member that has left keeps other nodes from `caught_up` for good
+
+The sixth core tester, a model, found it. Its grade is Stuck, and it is open. It is a regression that came with the fix for 16.2. d957075 passes.
+
+## The promise
+
+Once the faults end, no warning stays (D15). docs/guarantees.md says that a node withholds `caught_up` only where the venue file does not say who ran when a key ended, and that an entry in `departures` ends that.
+
+## How it shows
+
+In a venue of five with no signers, node 1's first order reaches only node 2, and `venue remove` takes member 1 out. The file has the right entry. Nodes 3 and 4 later replace their disks, one at a time.
+Node 5, to which nothing has happened, then stops saying `caught_up`, and its log says to keep the earliest members' disks. Once it has replaced its disk too, nodes 3 and 4 do the same, and a restart does not help.
+The venue has not grown, and nobody is dishonest. A revocation in place of the removal has the same effect. All is right if the order reached every node.
+
+`tests/open_bugs/core_finds/a-leavers-stray-keeps-nodes-from-caught-up.py` shows it.
+
+## The cause
+
+New disks have lost their promises, so they answer `is_new`. In `Inquiry::other_juries` in crates/proto/src/confirm/inquiry.rs, `has_history` is false for every venue with no signers, whatever its `departures` say, so the lowest ids are asked.
+`earliest_holder` takes a run of one id where the publisher's id is 1 or 2, and the one holder of the stray is two thirds of that run. `Finding::Unvouched` then overrides even a finding that the chain is final.
