@@ -170,7 +170,7 @@ mod tests {
         old.search = Some(Search { end: Sequence::MAX, sought });
         old.handle_answer(&Answer { connection: 0, id: OrderId(9), outcome: Ok(101) });
         old.handle_tick(later);
-        look_up(&mut old, later);
+        old.look_up(later, true, OrderId(9), b"order");
         while old.take_turn(later) {}
         old.handle_tick(later);
         assert_eq!(look_up(&mut old, later), [Finding::Absent, Finding::Pending]);
