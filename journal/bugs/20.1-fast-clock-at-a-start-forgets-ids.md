@@ -29,3 +29,5 @@ A repeat under a trader's own id that does not say it is a retry can still be re
 a right clock reads the same log and the same time, and there [3.3](3.3-confirmed-but-never-published.md) calls for the refusal.
 
 `a_start_with_a_fast_clock_forgets_no_id_early` in crates/proto shows it. The tester's script passed.
+
+`nor_does_it_call_a_recent_id_old` beside it shows what is left.

@@ -23,3 +23,5 @@ I tried `ECONNRESET` on a pair of sockets. It is there after a close with a byte
 two cases then both showed no error and an empty queue. So its absence proves nothing, and trusting it would turn these repeats into losses.
 
 `test_a_socket_that_closes_on_unread_lines_is_told_by_the_exit_status` in clients/python/tests shows it. The tester's script passed.
+
+`tests/open_bugs/client_finds/closed-socket-repeats-what-was-read.py` now asks for no repeats whatever the exit status, and shows what is left.

@@ -25,3 +25,5 @@ signal while the terminal is still open. If the terminal closes first, the comma
 A terminal that is still open at the end counts as having shown everything. A program that drives the command through one must read it to the end, as it must its own buffers. A writer cannot learn more.
 
 `test_a_terminal_that_closes_loses_no_unread_order` and `test_a_cursor_is_refused_on_a_network_socket` in clients/python/tests show it. The tester's script passed with a terminal.
+
+`tests/open_bugs/client_finds/cursor-passes-unread-lines-of-a-terminal.py` now stops the command first, and shows what is left.

@@ -14,3 +14,4 @@ It still needs a file from `evencast venue export` if over half of the members t
 members go and their own hosts come, and with no member left to vouch for either, the two look alike.
 
 **Tests.** `the_largest_proposal_has_room_for_its_signatures` and `a_new_signer_must_prove_that_it_holds_its_key` in the roster crate, and its letters.rs.
+The last test there shows what is left.

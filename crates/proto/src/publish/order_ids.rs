@@ -101,6 +101,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "open bug 20.1")]
+    fn nor_does_it_call_a_recent_id_old() {
+        let (mut ids, clock_error) = (OrderIds::default(), Duration::from_secs(120));
+        ids.insert(at(0), clock_error, ID, b"buy", Sequence(0));
+        assert_eq!(ids.find(at(1), ID, b"buy"), Some(Ok(Sequence(0))), "open bug 20.1");
+    }
+
+    #[test]
     fn a_busy_node_knows_an_id_until_its_last_retry_has_timed_out() {
         let mut ids = OrderIds::default();
         ids.insert(at(0), Duration::ZERO, ID, b"buy", Sequence(0));

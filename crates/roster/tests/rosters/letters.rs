@@ -175,3 +175,15 @@ fn a_post_hears_from_an_owner_that_has_a_new_id_and_its_old_key() {
     run(&mut hosts);
     assert_eq!(hosts[3].gossip.chain().digest(), new.digest());
 }
+
+#[test]
+#[should_panic(expected = "open bug 4.11")]
+fn a_node_that_was_away_while_every_peers_key_was_revoked_catches_up() {
+    let old = founded(4);
+    let mut new = old.clone();
+    amend(&mut new, (1..4).map(replace_key).collect());
+    let mut hosts = vec![host(&old, 0, 0)];
+    hosts.extend((1..4).map(|id| host(&new, NEW_KEYS + u32::from(id), id)));
+    run(&mut hosts);
+    assert_eq!(hosts[0].gossip.chain().digest(), new.digest(), "open bug 4.11");
+}
