@@ -1,0 +1,20 @@
+# 23.6: A node that crashes just after showing a false version tells its subscriber no `fork`
+
+The sixth core tester, a model, found it. Its grade is Wrong, and it is open. It is a way round the fixes for 2.9 and 19.3, and no regression: d957075 has it too. It takes a key that signs two versions.
+
+## The promise
+
+The README says that a subscriber which is away while its node changes versions can keep the other order, but is told `fork` (2.9). A publisher that signs two batches for one place is barred (D18).
+
+## How it shows
+
+In a venue of four, two processes with node 1's key sign orders under the same numbers, and one version is confirmed. Node 4 is cut off, shows the other version to a subscriber, and is killed within two seconds.
+It starts again, and fetches the confirmed version. The subscriber resumes, and is told `abandoned` of only its last 20 orders, as after an honest lost disk. It keeps the other false orders, lacks confirmed ones, and is told no `fork`.
+Nobody is barred. If node 4 is killed three seconds later, the subscriber is told `fork`.
+
+`tests/open_bugs/core_finds/a-crash-forgets-the-version-that-was-shown.py` shows it.
+
+## The cause
+
+A batch for which nothing waits is written only after `LAZY_COMMIT_INTERVAL` in crates/store/src/writer.rs, which is 2 s, though subscribers are shown it at once. After the crash no node has the false version, so none has a proof.
+A cursor holds a number and no hash, so `Subscription::open` in crates/api/src/subscription.rs cannot tell that the subscriber read another version. A lost disk at that node should have the same effect.
