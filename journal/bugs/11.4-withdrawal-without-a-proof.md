@@ -1,6 +1,6 @@
 # 11.4: A running node that was cut off past retention withdraws an order with no proof
 
-Found by the third core tester, a model. Its grade is Promise, and it is open. It came with the fix for 3.9.
+Found by the third core tester, a model. Its grade is Promise, and it is fixed for the last 8 starts of a publisher. It came with the fix for 3.9.
 
 ## The promise
 
@@ -11,9 +11,17 @@ If a running node withdraws an order, its connected subscribers get a `fork` eve
 In a venue of five with logs of 1 MiB, node 1's last order reaches only node 2, which is then cut off. Node 1 gets a new disk, and trades until the logs wrap. When the cut heals, a subscriber that was
 connected to node 2 all along is told `abandoned` and `gap`, but no `fork`. If the cut heals before the logs wrap, it gets `fork` first.
 
-`tests/open_bugs/core_finds/withdrawal-without-a-proof.py` shows it.
-
 ## The cause
 
 `Streams::skip_hole` in crates/proto/src/stream/place.rs withdraws the order on the word of most of a poll, who name the jump by its two numbers. The signed opening is past retention, and `Jumps` in
 crates/proto/src/jumps.rs keeps no receipt of it, so there is nothing to make a proof from.
+
+## The fix
+
+The checkpoint now keeps the receipts of each publisher's last 8 openings. A peer that tells of retention sends the one that passes over the asker's head, before its jumps. With the stray, that is the proof, and subscribers get `fork` first.
+It needs no vote, since both halves are signed.
+
+Each receipt takes 164 bytes of the checkpoint, so 4,000 members can add 5 MB. To keep one for each of the 64 jumps would make that 42 MB. So a node that stays cut off past retention while the publisher starts more than 8 times still has no proof.
+Nor has one whose peers all met that opening only as a gap, or under an earlier release.
+
+`the_holder_of_a_stray_has_the_proof_before_it_withdraws_the_order_though_the_opening_has_gone` in `crates/proto/tests/venue/jumps.rs` shows it.

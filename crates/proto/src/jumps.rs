@@ -7,9 +7,12 @@ use evencast_types::{NodeId, Sequence};
 
 use crate::store::Record;
 pub use crate::wire::Jump;
+use crate::wire::batch::Receipt;
 
 /// For each publisher. Each of its starts makes one.
 pub(crate) const JUMPS_KEPT: usize = 64;
+/// Each takes ten times the room of a jump, in every checkpoint.
+const OPENINGS_KEPT: usize = 8;
 
 impl Jump {
     /// Whether whoever has read up to `position` has read orders that were given up.
@@ -20,7 +23,11 @@ impl Jump {
 
 /// Each publisher's, in order.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Jumps(pub BTreeMap<NodeId, VecDeque<Jump>>);
+pub struct Jumps {
+    pub all: BTreeMap<NodeId, VecDeque<Jump>>,
+    /// Those that made the latest jumps. With an order from inside its jump, each is the proof of a fork.
+    pub openings: BTreeMap<NodeId, VecDeque<Receipt>>,
+}
 
 impl Jumps {
     pub fn apply(&mut self, record: &Record) {
@@ -28,26 +35,42 @@ impl Jumps {
             Record::Batch { batch, .. } if batch.header().is_opening() => {
                 let header = batch.header();
                 self.add(header.publisher, Jump { from: header.previous.end, to: header.first });
+                self.add_opening(batch.receipt());
             }
             Record::Word(word) if word.missed != Jump::default() => self.add(word.publisher, word.missed),
             Record::Fork { fork, rewind_to: Some(end) } => {
-                self.0.entry(fork.publisher()).and_modify(|jumps| jumps.retain(|it| it.to <= *end));
-                self.0.retain(|_, jumps| !jumps.is_empty());
+                self.all.entry(fork.publisher()).and_modify(|jumps| jumps.retain(|it| it.to <= *end));
+                self.all.retain(|_, jumps| !jumps.is_empty());
+                self.openings
+                    .entry(fork.publisher())
+                    .and_modify(|all| all.retain(|it| it.header.end() <= *end));
+                self.openings.retain(|_, openings| !openings.is_empty());
             }
             _ => {}
         }
     }
 
     pub fn of(&self, publisher: NodeId) -> Vec<Jump> {
-        self.0.get(&publisher).into_iter().flatten().copied().collect()
+        self.all.get(&publisher).into_iter().flatten().copied().collect()
     }
 
     pub fn over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
-        self.0.get(&publisher)?.iter().rev().copied().find(|jump| jump.strands(position))
+        self.all.get(&publisher)?.iter().rev().copied().find(|jump| jump.strands(position))
+    }
+
+    pub fn opening_over(&self, publisher: NodeId, position: Sequence) -> Option<Receipt> {
+        self.openings.get(&publisher)?.iter().rev().copied().find(|it| it.header.passes_over(position))
+    }
+
+    pub fn add_opening(&mut self, opening: Receipt) {
+        let openings = self.openings.entry(opening.header.publisher).or_default();
+        openings.retain(|earlier| earlier.header.end() <= opening.header.previous.end);
+        openings.push_back(opening);
+        openings.drain(..openings.len().saturating_sub(OPENINGS_KEPT));
     }
 
     fn add(&mut self, publisher: NodeId, jump: Jump) {
-        let jumps = self.0.entry(publisher).or_default();
+        let jumps = self.all.entry(publisher).or_default();
         jumps.retain(|earlier| earlier.to <= jump.from);
         jumps.push_back(jump);
         jumps.drain(..jumps.len().saturating_sub(JUMPS_KEPT));

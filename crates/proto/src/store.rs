@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 use evencast_types::{Arrival, NodeId, Sequence, WallTime};
 
 use crate::wire::Jump;
-use crate::wire::batch::{Batch, Place};
+use crate::wire::batch::{Batch, Place, Receipt};
 use crate::wire::fork::Fork;
 
 /// The most that any log keeps of a node's own unconfirmed batches.
@@ -180,6 +180,9 @@ pub trait Store: Send {
     fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
         self.jumps(publisher).into_iter().rfind(|jump| jump.strands(position))
     }
+
+    /// The opening that made that jump, if it is one of the last few. They too are kept past retention.
+    fn opening_over(&self, publisher: NodeId, position: Sequence) -> Option<Receipt>;
 
     /// The last batch of `publisher`'s chain. If the chain has gone back, that may be gone or unreadable.
     fn last(&self, publisher: NodeId) -> Option<Batch>;

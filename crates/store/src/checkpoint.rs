@@ -3,6 +3,7 @@
 
 use bytes::{Buf, BufMut};
 
+use evencast_proto::batch::Receipt;
 use evencast_proto::jumps::{Jump, Jumps};
 use evencast_types::{NodeId, Sequence};
 
@@ -16,6 +17,8 @@ pub const POSITION_LIMIT: u64 = 1 << 62;
 const CHAIN_NOTE: u64 = u64::MAX;
 /// And this before a chain's jumps.
 const JUMPS_NOTE: u64 = u64::MAX - 1;
+/// And this before the receipt of an opening.
+const OPENING_NOTE: u64 = u64::MAX - 2;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Checkpoint {
@@ -48,11 +51,15 @@ impl Checkpoint {
             out.put_u64_le(chain.floor.0);
             put_waypoints(&mut out, chain.mends.iter().map(|(&end, &position)| Waypoint { end, position }));
         }
-        for (publisher, jumps) in &self.index.jumps.0 {
+        for (publisher, jumps) in &self.index.jumps.all {
             out.put_u64_le(JUMPS_NOTE);
             out.put_u16_le(publisher.0);
             out.put_u32_le(jumps.len() as u32);
             jumps.iter().flat_map(|jump| [jump.from, jump.to]).for_each(|number| out.put_u64_le(number.0));
+        }
+        for opening in self.index.jumps.openings.values().flatten() {
+            out.put_u64_le(OPENING_NOTE);
+            opening.encode(&mut out);
         }
         out.put_u32_le(salt.checksum(0, &out));
         out
@@ -80,7 +87,12 @@ impl Checkpoint {
                 let (publisher, count) = (NodeId(bytes.try_get_u16_le().ok()?), bytes.try_get_u32_le().ok()?);
                 let mut number = || bytes.try_get_u64_le().ok().map(Sequence);
                 let list = (0..count).map(|_| Some(Jump { from: number()?, to: number()? }));
-                jumps.0.insert(publisher, list.collect::<Option<_>>()?);
+                jumps.all.insert(publisher, list.collect::<Option<_>>()?);
+                continue;
+            }
+            if let Some(rest) = bytes.strip_prefix(&OPENING_NOTE.to_le_bytes()) {
+                bytes = rest;
+                jumps.add_opening(Receipt::decode(&mut bytes)?);
                 continue;
             }
             if let Some(rest) = bytes.strip_prefix(&CHAIN_NOTE.to_le_bytes()) {

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use evencast_proto::batch::{Batch, Place};
+use evencast_proto::batch::{Batch, Place, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Hole, Mark, Reach, Record, Store, Unreadable, Visit, Word};
@@ -252,6 +252,10 @@ impl Store for Log {
 
     fn jumps(&self, publisher: NodeId) -> Vec<Jump> {
         self.reader.shared.state.lock().index.jumps.of(publisher)
+    }
+
+    fn opening_over(&self, publisher: NodeId, position: Sequence) -> Option<Receipt> {
+        self.reader.shared.state.lock().index.jumps.opening_over(publisher, position)
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use evencast_proto::batch::{Batch, Place};
+use evencast_proto::batch::{Batch, Place, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::{Jump, Jumps};
 use evencast_proto::store::{Hole, Mark, Record, Store, Unreadable, Visit, Word};
@@ -261,6 +261,13 @@ impl Disk {
         }
         undo
     }
+
+    /// A disk that keeps no records knows of none.
+    fn all_jumps(&self) -> Jumps {
+        let mut jumps = Jumps::default();
+        self.records().iter().for_each(|record| jumps.apply(record));
+        jumps
+    }
 }
 
 impl Store for Disk {
@@ -345,11 +352,12 @@ impl Store for Disk {
         self.damage.give_up(hole, rest);
     }
 
-    /// A disk that keeps no records knows of none.
     fn jumps(&self, publisher: NodeId) -> Vec<Jump> {
-        let mut jumps = Jumps::default();
-        self.records().iter().for_each(|record| jumps.apply(record));
-        jumps.of(publisher)
+        self.all_jumps().of(publisher)
+    }
+
+    fn opening_over(&self, publisher: NodeId, position: Sequence) -> Option<Receipt> {
+        self.all_jumps().opening_over(publisher, position)
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

@@ -348,6 +348,11 @@ impl Server {
             jumps.retain(|jump| after < jump.to && jump.to <= head);
             fetched.has_jumps = !jumps.is_empty();
             if fetched.has_jumps {
+                if let Some(opening) =
+                    streams.store.opening_over(publisher, after).filter(|it| it.header.end() <= head)
+                {
+                    pack(Frame::Receipt { receipt: Box::new(opening) });
+                }
                 pack(Frame::Jumps { publisher, after, jumps });
             }
             pack(Frame::Fetched { fetched: *fetched });

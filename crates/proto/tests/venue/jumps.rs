@@ -135,3 +135,11 @@ fn a_lost_list_of_jumps_is_no_vote_against_them() {
     return_after_retention(&mut net);
     assert!(net.core(1).store().jump_over(id(0), stray + 1).is_some());
 }
+
+#[test]
+fn the_holder_of_a_stray_has_the_proof_before_it_withdraws_the_order_though_the_opening_has_gone() {
+    let (mut net, _) = crate::strays::confirm_past_a_stray(5, 1);
+    let before = net.records(1).len();
+    return_after_retention(&mut net);
+    assert!(matches!(net.records(1)[before], Record::Fork { .. }));
+}

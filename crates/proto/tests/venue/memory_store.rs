@@ -1,7 +1,7 @@
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use evencast_proto::batch::{Batch, Place};
+use evencast_proto::batch::{Batch, Place, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::{Jump, Jumps};
 use evencast_proto::store::{Hole, Reach, Unreadable, Visit};
@@ -207,6 +207,10 @@ impl Store for MemoryStore {
 
     fn jumps(&self, publisher: NodeId) -> Vec<Jump> {
         self.jumps.of(publisher)
+    }
+
+    fn opening_over(&self, publisher: NodeId, position: Sequence) -> Option<Receipt> {
+        self.jumps.opening_over(publisher, position)
     }
 
     fn last(&self, publisher: NodeId) -> Option<Batch> {

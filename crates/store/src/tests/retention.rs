@@ -210,4 +210,7 @@ fn a_jump_outlives_its_opening_and_a_restart() {
     let log = open(dir.path(), SMALL_BYTES);
     assert!(chain(&log, NodeId(1), Sequence::ZERO)[0].header().previous.end > jump.to);
     assert_eq!([jump.from, stray_end].map(|it| log.jump_over(NodeId(1), it)), [None, Some(jump)]);
+    let opening =
+        script.chain(NodeId(1)).iter().find(|it| it.header().first == jump.to).map(|it| it.receipt());
+    assert!(opening.is_some() && log.opening_over(NodeId(1), stray_end) == opening);
 }
