@@ -28,3 +28,7 @@ with `a_queue_for_the_link_degrades_the_node_for_five_seconds`.
 ## Open: a slow link past this host
 A queue in the provider's router shows on no socket of this host, and tests/open_bugs/hosts/slow-link.py shows that with `PAST=1`. Nor does one in a virtual machine's host, or a copy that a queue drops, which counts as sent.
 Only the peers could tell, and any of them can lie about it.
+
+They do tell, if they run chrony. With it on all three hosts and 25 s of orders, the publisher's polls proved a spread of 6.3 ms behind that shaper, which was the true one, and it said `degraded`.
+So the false `fair` is left where too few members have a clock with a bound, or too few orders are large. I saw no cheap and safe way to end it there, and wrote none.
+Timing a probe behind each burst would be a second estimator of the link, and [the first](../learning-the-link.md) failed twice.

@@ -38,7 +38,7 @@ The 4.9 ms are what an asymmetric route costs (5.13): in that rig all replies co
 The fix costs two netlink queries for each probe. Nodes whose copies go straight on the link make none: those copies are routed with no ports, as probes are, and so are copies from another port.
 The test is `a_probe_takes_the_gateway_that_a_rule_gives_to_the_nodes_port`.
 
-Three things are left, by the code, and have no script. An echo has no ports, so under a hash it may still take another uplink than a peer's copies, and an anchor is not timed once for each uplink.
+Three things were left, by the code. An echo has no ports, so under a hash it may still take another uplink than a peer's copies, and an anchor is not timed once for each uplink.
 A node that sends on the link ignores the rule, but falls back on its UDP socket for a peer with no usable next hop, and that peer's probes do not follow. An uplink that a firewall's mark picks is not looked up.
 
 ## A firewall rewrites IP ids
@@ -51,4 +51,14 @@ The test is `a_firewall_that_replaces_ip_ids_costs_one_probe_and_half_a_tag_ends
 
 AF_XDP on real drivers was not run again.
 
-After the fix for uplinks, `multipath-on-the-host` passed in one run and failed in the next, with peers 10 ms apart. So its script stays, as an expected failure.
+## A host that cannot tell its uplink
+After the fix for uplinks, `multipath-on-the-host` had peers 5 ms apart in one run and 10 in the next, while the publisher said `fair`.
+Twice a second a node or a post now asks the kernel, for 64 members in turn, whether the route has several next hops, and whether any mark that a rule names would change it. If so it is `degraded`, and says how to give its address one next hop.
+Among 4,000 members a lap takes half a minute, but a default route shows at the first look.
+
+The kernel cannot be asked what mark a firewall will give a packet. So a host whose marks never touch the node is `degraded` too, and so is one whose uplinks are equally long. The same rule cures both.
+A rule that matches every mark but one is seen by that one. A next-hop group is not seen if `net.ipv4.nexthop_compat_mode` is off.
+
+Putting all probes and copies on one next hop would end the skew as well. It was not built, because the node would have to notice by itself when that gateway dies, and a mistake there loses every copy.
+So the peers still read apart, by 5.6 ms in one run, and the script stays as an expected failure. The node said `degraded` in that run, and `fair` in the control.
+The test is `a_hash_or_a_mark_that_picks_the_uplink_is_seen_until_a_rule_settles_it`.

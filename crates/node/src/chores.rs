@@ -14,6 +14,7 @@ use crate::estimates::EstimatesFile;
 use crate::links::Links;
 use crate::post::fleet_watch::FleetWatch;
 use crate::shared::Shared;
+use crate::uplinks::UplinkWatch;
 use crate::venue_watch::VenueWatch;
 
 const ROUND: Duration = Duration::from_millis(500);
@@ -27,6 +28,7 @@ pub struct Chores {
     pub letters: Letters,
     /// Present if copies may go straight on the link.
     pub links: Option<Links>,
+    pub uplinks: Option<UplinkWatch>,
     /// None at a post.
     pub node: Option<NodeChores>,
 }
@@ -46,6 +48,7 @@ impl Chores {
         let mut next_round = clock::mono() + ROUND;
         self.follow_chain();
         self.look_up_routes();
+        self.count_uplinks();
         self.list_keys();
         while !self.shared.is_stopping.load(Ordering::Acquire) {
             let deadline = self.links.as_ref().map_or(next_round, |links| links.timeout().min(next_round));
@@ -74,10 +77,16 @@ impl Chores {
                 self.node.iter_mut().for_each(|node| node.fleet.look(&self.shared));
                 self.links.iter_mut().for_each(Links::close_stuck_queues);
                 self.set_dead_hosts_aside();
+                self.count_uplinks();
                 next_round = clock::mono() + ROUND;
             }
         }
         Ok(())
+    }
+
+    fn count_uplinks(&mut self) {
+        let has_several = self.uplinks.as_mut().is_some_and(|it| it.has_several(self.venue.roster()));
+        self.shared.has_several_uplinks.store(has_several, Ordering::Relaxed);
     }
 
     fn set_dead_hosts_aside(&self) {

@@ -314,6 +314,7 @@ impl Driver {
     /// Adds what the core cannot see, and tells traders and the log if that is news.
     fn tell_health(&mut self, of_core: Health) {
         self.core_health = of_core;
+        self.overload.has_several_uplinks = self.pieces.shared.has_several_uplinks.load(Ordering::Relaxed);
         let health = self.overload.apply(of_core);
         let before = self.health.replace(health);
         if before == Some(health) {

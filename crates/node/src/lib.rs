@@ -37,6 +37,7 @@ pub mod status;
 mod succession;
 mod translation;
 mod tuning;
+mod uplinks;
 mod venue_watch;
 mod waker;
 

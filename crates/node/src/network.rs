@@ -16,6 +16,7 @@ use crate::probing::Probing;
 use crate::sender::{Plan, Queue, Wire};
 use crate::translation::Translation;
 use crate::tuning;
+use crate::uplinks::UplinkWatch;
 
 pub struct Network {
     pub wire: Arc<Wire>,
@@ -23,6 +24,7 @@ pub struct Network {
     pub probing: Probing,
     /// Present if copies may go straight on the link.
     pub links: Option<Links>,
+    pub uplinks: Option<UplinkWatch>,
 }
 
 impl Network {
@@ -58,9 +60,10 @@ impl Network {
             .collect();
         let source = *translation.map_or(public, |translation| translation.local).ip();
         let raw = Some((RawSocket::bind(source).context("cannot open a raw socket")?, source));
+        let uplinks = UplinkWatch::open(SocketAddrV4::new(source, socket.local_address()?.port()));
         let wire = Arc::new(Wire { socket, twins, raw, links: Default::default(), queues });
         let links = routes.map(|routes| Links::new(routes, Arc::clone(&wire), public));
-        Ok(Self { wire, plan, probing, links })
+        Ok(Self { wire, plan, probing, links, uplinks })
     }
 }
 

@@ -39,6 +39,8 @@ fn copies_over(bound_us: u64, before: &Lateness, after: &Lateness) -> u64 {
 
 #[derive(Default)]
 pub struct Overload {
+    /// It cannot tell by which uplink a copy leaves.
+    pub has_several_uplinks: bool,
     window_end: Instant,
     longest_wait: Duration,
     /// The sender's totals when they were last judged, and at the last window's end.
@@ -104,7 +106,7 @@ impl Overload {
     }
 
     pub fn apply(&self, health: Health) -> Health {
-        let is_degraded = self.is_late() && health.fairness == Readiness::Fair;
+        let is_degraded = (self.is_late() || self.has_several_uplinks) && health.fairness == Readiness::Fair;
         Health {
             caught_up: health.caught_up && !self.reads_late,
             fairness: if is_degraded { Readiness::Degraded } else { health.fairness },

@@ -86,14 +86,14 @@ impl AsFd for Probing {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::process::Command;
 
     use evencast_distance::packet::{Tag, echo_probe, udp_probe};
 
     use super::*;
 
-    fn ip(words: &str) -> String {
+    pub fn ip(words: &str) -> String {
         let output = Command::new("ip").args(words.split(' ')).output().expect("the tests need iproute2");
         assert!(output.status.success(), "ip {words}: {output:?}");
         String::from_utf8(output.stdout).unwrap()

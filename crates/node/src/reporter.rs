@@ -1,6 +1,7 @@
 //! Answers to operators' queries.
 
 use std::collections::VecDeque;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use evencast_api::{Link, Query};
@@ -15,6 +16,7 @@ use crate::metrics;
 use crate::presence::{Presence, Reach};
 use crate::shared::Shared;
 use crate::status::{FairnessReport, PeerStatus, PublisherStanding, Recent, SocketCounters, Status, Totals};
+use crate::uplinks::SEVERAL_UPLINKS;
 
 const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
 /// Beyond the venue's longest delay, this covers an order's wait for its batch, the disk and the calendar.
@@ -171,8 +173,12 @@ impl Reporter {
 }
 
 fn degraded_because(view: &View<'_>) -> Vec<String> {
+    let uplinks = view.shared.has_several_uplinks.load(Ordering::Relaxed).then(|| SEVERAL_UPLINKS.to_owned());
     match (view.health.fairness, view.core.health().fairness) {
-        (Readiness::Degraded, Readiness::Degraded) => view.core.degraded_because(),
+        (Readiness::Degraded, Readiness::Degraded) => {
+            view.core.degraded_because().into_iter().chain(uplinks).collect()
+        }
+        (Readiness::Degraded, _) if uplinks.is_some() => Vec::from_iter(uplinks),
         (Readiness::Degraded, _) => {
             vec!["this host sends a tenth of its copies over 1 ms late; give it cores of its own".into()]
         }

@@ -19,6 +19,8 @@ pub struct Shared {
     pub wire: Arc<Wire>,
     pub is_stopping: AtomicBool,
     pub durable: AtomicU64,
+    /// This host's probes may leave by another uplink than its copies.
+    pub has_several_uplinks: AtomicBool,
     /// A roster that the core has not yet taken.
     pub roster: ArcSwapOption<Roster>,
     /// Why the venue file as it stands is not in use.
@@ -51,6 +53,7 @@ impl Shared {
             wire,
             is_stopping,
             durable,
+            has_several_uplinks: AtomicBool::new(false),
             roster,
             roster_error,
             roster_number: Default::default(),

@@ -40,7 +40,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
 
     let fleet = FleetWatch::open(config.posts_file())?;
     let peers = roster.ids().len() - 1;
-    let Network { wire, plan, probing, links } =
+    let Network { wire, plan, probing, links, uplinks } =
         Network::open(member.address, config.bind, &config.sender, &roster, &parts)?;
     let shared = Arc::new(Shared::new(wire)?);
     let dispatch =
@@ -89,6 +89,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
         venue,
         letters,
         links,
+        uplinks,
         node: Some(NodeChores { estimates, member, fleet, unprepared: parts.prepares_keys.then(Vec::new) }),
     };
     let time_source = TimeSource::new(parts.clock_error);

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Bug 5.8: probes do not follow a host's own choice of uplink by a hash of the ports.
 
-Nodes 2 and 3 share an address, and their ports fall on uplinks that differ by 10 ms.
-CONTROL=1 leaves the slow uplink out of the route.
+Nodes 2 and 3 share an address, and their ports fall on uplinks that differ by 10 ms. The node says
+`degraded`, but they still read apart. CONTROL=1 leaves the slow uplink out of the route.
 
 Not in CI: it times real daemons, so it needs cores to spare.
 """
@@ -40,4 +40,4 @@ for n, host in enumerate(("h1", "h2", "h2", "h3"), 1):
 wait_for_orders((1, 2, 3))
 time.sleep(15)
 publish(1, "order", 40)
-judge(2, 3, most_ms=7)
+judge(2, 3, most_ms=2)

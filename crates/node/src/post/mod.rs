@@ -53,7 +53,7 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
     let owners =
         config.owners_in(&roster).or_else(|error| if may_return { Ok(Vec::new()) } else { Err(error) })?;
     config.absent_owners(&roster).for_each(|owner| tracing::warn!("the owner {owner:?} is no member"));
-    let Network { wire, plan, probing, links } =
+    let Network { wire, plan, probing, links, uplinks } =
         Network::open(config.address, config.bind, &config.sender, &roster, &parts)?;
     venue.remember();
     let shared = Arc::new(Shared::new(wire)?);
@@ -94,7 +94,9 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
         status,
         board,
     };
-    crate::supervise(&mut Chores { shared, signals, venue, letters, links, node: None }, || driver.run())
+    crate::supervise(&mut Chores { shared, signals, venue, letters, links, uplinks, node: None }, || {
+        driver.run()
+    })
 }
 
 fn estimator(config: &PostConfig, roster: &Arc<Roster>, now: Instant) -> Box<dyn Estimator> {
@@ -110,6 +112,7 @@ fn blank_status(config: &PostConfig, roster: &Roster, key: PublicKey) -> Status 
         key: key.to_string(),
         uptime_s: 0,
         clock: ClockState::default(),
+        has_several_uplinks: false,
         roster_error: None,
         totals: Totals::default(),
     }

@@ -1,22 +1,25 @@
 //! Where the kernel would send a datagram next, so that a `LinkSocket` can do the same.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{self, Read, Write};
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 
-use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
+use netlink_packet_core::{Emitable, NLM_F_DUMP, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
 use netlink_packet_route::link::{LinkAttribute, LinkLayerType, LinkMessage};
 use netlink_packet_route::neighbour::{
     NeighbourAddress, NeighbourAttribute, NeighbourMessage, NeighbourState,
 };
-use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteType};
+use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteFlags, RouteMessage, RouteType};
+use netlink_packet_route::rule::{RuleAttribute, RuleMessage};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 use nix::sys::socket::{NetlinkAddr, bind};
 use socket2::{Protocol, Socket, Type};
 
 /// The multicast group of routing rules, which `libc` has only as a number of the newer kind.
 const RTMGRP_IPV4_RULE: i32 = 1 << (libc::RTNLGRP_IPV4_RULE - 1);
+/// The most that the kernel puts in one part of a dump.
+const DUMP_BYTES: usize = 32 << 10;
 const USABLE_NEIGHBOUR: NeighbourState = NeighbourState::Permanent
     .union(NeighbourState::Reachable)
     .union(NeighbourState::Stale)
@@ -95,6 +98,51 @@ impl Routes {
         self.route(*from.ip(), *to.ip(), ports).filter(|&uplink| Some(uplink) != raw)
     }
 
+    /// The first of `targets` whose packets may leave by one of several uplinks, as a multipath hash or a firewall's
+    /// mark picks. Nothing can ask the kernel what mark a packet will get, so each that a rule names is tried.
+    pub fn first_with_several_uplinks(
+        &self,
+        from: Ipv4Addr,
+        mut targets: impl Iterator<Item = Ipv4Addr>,
+        port: u16,
+    ) -> Option<Ipv4Addr> {
+        let marks = self.marks();
+        let flow = || [RouteAttribute::IpProtocol(IpProtocol::Udp), RouteAttribute::Sport(port)];
+        targets.find(|&to| {
+            let entry = self.look_up(from, to, flow(), RouteFlags::FibMatch);
+            let is_split =
+                |it: &RouteAttribute| matches!(it, RouteAttribute::MultiPath(hops) if hops.len() > 1);
+            let marked = |&mark| self.route(from, to, flow().into_iter().chain([RouteAttribute::Mark(mark)]));
+            entry.is_some_and(|entry| entry.attributes.iter().any(is_split))
+                || marks.iter().filter_map(marked).any(|uplink| Some(uplink) != self.route(from, to, flow()))
+        })
+    }
+
+    fn marks(&self) -> BTreeSet<u32> {
+        let mut request = RuleMessage::default();
+        request.header.family = AddressFamily::Inet;
+        let (mut marks, mut bytes) = (BTreeSet::new(), vec![0; DUMP_BYTES]);
+        self.send(Message::GetRule(request), NLM_F_REQUEST | NLM_F_DUMP);
+        // Each read makes the kernel queue the next part, until the last.
+        while let Ok(length) = (&self.queries).read(&mut bytes) {
+            let mut rest = &bytes[..length];
+            while let Some(length) = rest.first_chunk().map(|&it| u32::from_ne_bytes(it) as usize) {
+                if let Ok(NetlinkMessage {
+                    payload: NetlinkPayload::InnerMessage(Message::NewRule(rule)),
+                    ..
+                }) = NetlinkMessage::deserialize(rest)
+                {
+                    marks.extend(rule.attributes.into_iter().filter_map(|attribute| match attribute {
+                        RuleAttribute::FwMark(mark) => Some(mark),
+                        _ => None,
+                    }));
+                }
+                rest = rest.get(length.max(1).next_multiple_of(4)..).unwrap_or_default();
+            }
+        }
+        marks
+    }
+
     fn own_mac(&self, link: u32) -> Option<[u8; 6]> {
         let mut request = LinkMessage::default();
         request.header.index = link;
@@ -106,19 +154,30 @@ impl Routes {
         })
     }
 
+    fn look_up(
+        &self,
+        from: Ipv4Addr,
+        to: Ipv4Addr,
+        flow: impl IntoIterator<Item = RouteAttribute>,
+        flags: RouteFlags,
+    ) -> Option<RouteMessage> {
+        let mut request = RouteMessage::default();
+        (request.header.address_family, request.header.flags) = (AddressFamily::Inet, flags);
+        (request.header.source_prefix_length, request.header.destination_prefix_length) = (32, 32);
+        request.attributes =
+            vec![RouteAttribute::Source(from.into()), RouteAttribute::Destination(to.into())];
+        request.attributes.extend(flow);
+        let Message::NewRoute(reply) = self.ask(Message::GetRoute(request))? else { return None };
+        Some(reply)
+    }
+
     fn route(
         &self,
         from: Ipv4Addr,
         to: Ipv4Addr,
         flow: impl IntoIterator<Item = RouteAttribute>,
     ) -> Option<Uplink> {
-        let mut request = RouteMessage::default();
-        request.header.address_family = AddressFamily::Inet;
-        (request.header.source_prefix_length, request.header.destination_prefix_length) = (32, 32);
-        request.attributes =
-            vec![RouteAttribute::Source(from.into()), RouteAttribute::Destination(to.into())];
-        request.attributes.extend(flow);
-        let Message::NewRoute(reply) = self.ask(Message::GetRoute(request))? else { return None };
+        let reply = self.look_up(from, to, flow, RouteFlags::empty())?;
         let (mut link, mut gateway) = (None, None);
         for attribute in reply.attributes {
             match attribute {
@@ -143,14 +202,18 @@ impl Routes {
         })
     }
 
-    /// The kernel answers within the call that asks, so the reply is there at once.
-    fn ask(&self, request: Message) -> Option<Message> {
+    fn send(&self, request: Message, flags: u16) -> Option<()> {
         let mut request = NetlinkMessage::from(request);
-        request.header.flags = NLM_F_REQUEST;
+        request.header.flags = flags;
         let mut bytes = Vec::new();
         request.emit(&mut bytes).ok()?;
-        (&self.queries).write_all(&bytes).ok()?;
-        bytes.resize(8192, 0);
+        (&self.queries).write_all(&bytes).ok()
+    }
+
+    /// The kernel answers within the call that asks, so the reply is there at once.
+    fn ask(&self, request: Message) -> Option<Message> {
+        self.send(request, NLM_F_REQUEST)?;
+        let mut bytes = vec![0; 8192];
         let length = (&self.queries).read(&mut bytes).ok()?;
         match NetlinkMessage::deserialize(&bytes[..length]).ok()?.payload {
             NetlinkPayload::InnerMessage(reply) => Some(reply),

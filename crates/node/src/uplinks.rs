@@ -1,0 +1,82 @@
+//! Sees whether this host's packets to a member may leave by more than one uplink.
+//!
+//! A router is timed once for all the members behind it, and an echo has no ports. So such a host's probes need not go
+//! the way of its copies, and it cannot tell that it is fair.
+
+use std::net::{Ipv4Addr, SocketAddrV4};
+
+use evencast_sys::host::Routes;
+use evencast_types::Roster;
+
+/// About a millisecond of work.
+const MEMBERS_PER_TURN: usize = 64;
+
+pub const SEVERAL_UPLINKS: &str = "a multipath route or a firewall's mark picks this host's uplink, so its probes may \
+    not go the way of its copies; give its address one next hop, by an `ip rule from` that comes first";
+
+pub struct UplinkWatch {
+    routes: Routes,
+    from: SocketAddrV4,
+    /// A place among the roster's members.
+    next: usize,
+    /// A member's address that has several uplinks.
+    found: Option<Ipv4Addr>,
+}
+
+impl UplinkWatch {
+    /// `from` is what the node's datagrams leave this host from.
+    pub fn open(from: SocketAddrV4) -> Option<Self> {
+        let routes = Routes::open().inspect_err(|error| {
+            tracing::warn!("cannot see this host's uplinks, for want of netlink: {error}")
+        });
+        Some(Self { routes: routes.ok()?, from, next: 0, found: None })
+    }
+
+    /// Looks at some more members, and again at the one that was found to have several.
+    pub fn has_several(&mut self, roster: &Roster) -> bool {
+        let addresses = || roster.members().map(|member| *member.address.ip());
+        let known = self.found.filter(|&found| addresses().any(|it| it == found));
+        let targets = known.into_iter().chain(addresses().skip(self.next).take(MEMBERS_PER_TURN));
+        let found = self.routes.first_with_several_uplinks(*self.from.ip(), targets, self.from.port());
+        self.next = Some(self.next + MEMBERS_PER_TURN).filter(|&it| it < roster.ids().len()).unwrap_or(0);
+        if std::mem::replace(&mut self.found, found).is_none() && found.is_some() {
+            tracing::warn!("{SEVERAL_UPLINKS}");
+        }
+        found.is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use evencast_types::{Member, NodeId, PublicKey, Rules};
+
+    use super::*;
+    use crate::probing::tests::ip;
+
+    #[test]
+    fn a_hash_or_a_mark_that_picks_the_uplink_is_seen_until_a_rule_settles_it() {
+        if !evencast_netns::in_isolation() {
+            return;
+        }
+        ip("link add out type veth peer name far");
+        ip("link set far up");
+        ip("link set out up");
+        ip("address add 192.0.2.9/24 dev out");
+        let (keys, address) = (vec![PublicKey([1; 32])], "198.51.100.7:7400".parse().unwrap());
+        let member = Member { id: NodeId(0), name: "a".into(), keys, address, gateway: None };
+        let roster = Roster::new("test".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
+        let mut watch = UplinkWatch::open("192.0.2.9:7400".parse().unwrap()).unwrap();
+        for (change, has_several) in [
+            ("route add default via 192.0.2.1", false),
+            ("route replace default nexthop via 192.0.2.1 nexthop via 192.0.2.2", true),
+            ("route replace default via 192.0.2.1", false),
+            ("rule add fwmark 0x40/0xf0 table 100 priority 20", false),
+            ("route add default via 192.0.2.1 table 100", false),
+            ("route replace default via 192.0.2.2 table 100", true),
+            ("rule add from 192.0.2.9 table main priority 10", false),
+        ] {
+            ip(change);
+            assert_eq!(watch.has_several(&roster), has_several, "{change}");
+        }
+    }
+}
