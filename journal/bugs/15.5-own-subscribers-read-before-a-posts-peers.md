@@ -18,9 +18,11 @@ releases the batch at its instant and the guard, and does not use `first_landing
 
 ## The fix
 
-For each peer that a post serves, the owner now notes how much of the post's way to it earns no credit. That way is half of the post's echo from the peer. Where there is no echo, it is what the owner's own way to the peer has over its way to the post.
+For each peer that a post serves, the owner now notes how much of the post's way to it earns no credit. That way is half of the post's echo from the peer.
 If the owner serves nobody itself, its subscribers wait for the least of those. A liar can slow only its own answer, and `max_delay` caps the wait.
 
-Without echoes the figure is too low for a peer that does not lie beyond its post, and own subscribers can then still read first.
+With no echo, the first fix took what the owner's own way to the peer has over its way to the post. That is too low for a peer that does not lie beyond its post, and own subscribers still read first.
+Owner and post time the same router, so the owner now adds to the post's leg what its own way to the peer has beyond that router. If either has not timed it, the way is taken to lead through the owner, which errs late.
+`own_subscribers_wait_though_the_way_to_a_post_is_longer_than_to_its_peers_routers` shows that case, which was not run on real daemons.
 
 The test is `own_subscribers_wait_for_the_first_copy_though_posts_serve_every_peer`. On real daemons, in one run, the own subscriber read 0.6 ms after the first peer.

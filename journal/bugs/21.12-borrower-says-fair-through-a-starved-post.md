@@ -11,9 +11,17 @@ docs/posts.md says that a post whose host is starved says so, that `evencast pos
 Four lenders share a post in each of two towns, and publish nothing themselves. One post is stopped for 30 ms in every 50, as in 15.3. Its peers read a borrower's orders 5 ms late at the median, and a quarter
 of them over 17 ms late. For all of 26 s the borrower says `fair`. It shows each lender as `lends`, and a lender calls the post `fit`. With no stalls, the peers read under 0.1 ms apart.
 
-`tests/open_bugs/hosts/borrower-says-fair-through-a-starved-post.py` shows it.
-
-## The cause
+## The cause, before the fix
 
 This is by reading. `Punctuality` is told only of the owner's own batches. `Desk::handle_share` in crates/proto/src/post/split/desk.rs moves a share that has missed its tick to the next, and `Service::book_shares` in
 crates/proto/src/post/service/lending.rs books a tick that is overdue. Neither counts it. The copies then leave when they were booked for, so `Overload` sees nothing either.
+
+## The fix
+
+Each desk now judges its ticks as a post [judges its batches](21.9-quiet-owner-never-hears-that-its-post-is-late.md). A post's pulse carries the verdict, and so does a lender's answer for the desk at its own node, which had the same fault.
+Ticks and batches are judged apart, so that many small shares cannot hide an owner's late batches.
+
+Any member may borrow, and could send its shares late in order to degrade every lender. So a tick counts only if its first share reached the host in time, by the kernel's stamp.
+A share that is held up on its way to the post therefore shows only in the borrower's polls of members.
+
+The tests are `a_borrower_is_degraded_while_a_starved_post_sends_its_shares_late` and `a_borrower_whose_shares_come_late_degrades_no_lender`.

@@ -54,8 +54,7 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     pub(super) fn lend(&mut self, asked: Now, borrower: NodeId) {
         let planner = &self.publisher.planner;
-        let desk =
-            (desk::lead(planner).saturating_sub(planner.clock_lateness), self.desk.is_crowded(asked.mono));
+        let desk = (desk::lead(planner).saturating_sub(planner.clock_lateness), &self.desk);
         if let Some(loan) =
             self.fleet.loan(asked, &self.context, borrower, desk).filter(|_| self.publisher.is_open())
         {

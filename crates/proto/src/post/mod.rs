@@ -17,6 +17,7 @@ mod host;
 pub(crate) mod lease;
 mod message;
 mod mirror;
+mod punctuality;
 mod service;
 pub(crate) mod siblings;
 pub mod siting;

@@ -127,6 +127,48 @@ fn a_borrower_hears_that_its_lenders_posts_cannot_serve() {
 }
 
 #[test]
+fn a_borrower_is_degraded_while_a_starved_post_sends_its_shares_late() {
+    let mut line = borrowing();
+    for round in 0..60 {
+        line.paused = Some(FAR_POST);
+        line.trade(BORROWER, ms(20));
+        line.run(ms(round % 17));
+        line.paused = None;
+        line.trade(BORROWER, ms(20));
+    }
+    assert_eq!(states(&line), [Lending::Late; 5]);
+    assert_eq!(line.nodes[BORROWER].health().fairness, Readiness::Degraded);
+
+    line.trade(BORROWER, ms(5000));
+    assert_eq!(line.nodes[BORROWER].health().fairness, Readiness::Fair);
+}
+
+#[test]
+fn a_borrower_whose_shares_come_late_degrades_no_lender() {
+    let mut line = borrowing();
+    line.slow_way_out = ms(30);
+    for _ in 0..10 {
+        line.trade(BORROWER, ms(100));
+        assert!(line.posts.values().flat_map(|post| post.status(line.now)).all(|it| !it.is_late));
+    }
+}
+
+#[test]
+fn an_idle_borrowers_loans_outlast_its_lenders_changes_of_plan() {
+    let mut line = borrowing();
+    // Renewals and a new post change no key. The revocation does.
+    let [three, four] =
+        [&[NEAR_POST, MIDDLE_POST, FAR_POST][..], &[NEAR_POST, MIDDLE_POST, FAR_POST, SPARE_POST]];
+    for plans in [[three, three], [four, three]] {
+        for posts in plans {
+            (1..NODES).for_each(|lender| line.set_fleet(lender, FleetPlan { lends: true, ..plan(posts) }));
+            line.run(ms(300));
+        }
+        assert_fair(line.try_out(BORROWER));
+    }
+}
+
+#[test]
 fn a_share_leaves_for_each_post_just_before_that_post_needs_it() {
     let mut line = borrowing();
     let left = std::rc::Rc::new(std::cell::Cell::new(0));

@@ -52,6 +52,30 @@ fn with_true_bounds_no_copy_lands_before_its_instant_and_every_post_serves() {
     }
 }
 
+/// The far post's clock has always been 8 ms ahead, and its source calls it exact.
+fn with_an_unreported_offset() -> Line {
+    let mut line = Line::new(plan(&BOTH), true);
+    restart_with_clock(&mut line, FAR_POST, 8, Duration::ZERO);
+    line.start_post(MIDDLE_POST);
+    line.run(ms(6000));
+    line
+}
+
+#[test]
+fn members_with_good_clocks_tell_an_owner_of_an_offset_that_its_posts_source_does_not_report() {
+    let mut line = with_an_unreported_offset();
+    assert!(is_fair(&line));
+    line.trade(OWNER, ms(18_000));
+    assert!(!is_fair(&line) && line.nodes[OWNER].spread().is_uneven);
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.9")]
+fn an_offset_that_a_posts_source_does_not_report_makes_nobody_early() {
+    let (early_us, _) = with_an_unreported_offset().try_out(OWNER);
+    assert!(early_us <= FAIR_US, "open bug 5.9: its peers read {early_us} us early");
+}
+
 #[test]
 fn a_step_ahead_makes_its_host_wait_from_the_first_batch_on() {
     for host in [OWNER, FAR_POST] {

@@ -1,8 +1,13 @@
 //! What owners, borrowers and posts owe to the speed of their links, and to the part of each way that earns no credit.
 
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
 use evencast_distance::Readiness;
 use evencast_proto::WireCosts;
 use evencast_proto::post::Fitness;
+use evencast_proto::wire::Lane;
 use evencast_types::OrderId;
 
 use crate::loans::borrowing;
@@ -32,8 +37,18 @@ fn a_borrowers_instant_waits_for_its_bodies() {
 
 #[test]
 fn own_subscribers_wait_for_the_first_copy_though_posts_serve_every_peer() {
+    assert_own_subscribers_wait(ms(0));
+}
+
+#[test]
+fn own_subscribers_wait_though_the_way_to_a_post_is_longer_than_to_its_peers_routers() {
+    assert_own_subscribers_wait(ms(20));
+}
+
+/// No peer answers a post's pings.
+fn assert_own_subscribers_wait(slow_haul: Duration) {
     let mut line = Line::new(plan(&[NEAR_POST, MIDDLE_POST, FAR_POST]), true);
-    line.last_link = ms(10);
+    (line.last_link, line.slow_haul) = (ms(10), slow_haul);
     let mut line = line.started();
     assert_eq!(line.nodes[OWNER].fleet().own_peers, 0);
     let orders = line.trade(OWNER, ms(20));
@@ -61,6 +76,52 @@ fn an_owner_is_degraded_while_its_post_sends_late() {
             assert_eq!((owner.health().fairness, owner.fleet().late_for_a_slow_post), (fairness, late));
         }
     }
+}
+
+#[test]
+fn a_quiet_owner_is_degraded_between_the_batches_that_its_post_sends_late() {
+    let mut line = fleet(&BOTH);
+    line.posts.get_mut(&FAR_POST).unwrap().set_costs(WireCosts { link_mbit_s: 2, ..COSTS });
+    for silence in [ms(1000), ms(10_000), ms(11_000)] {
+        line.trade(OWNER, ms(20));
+        line.run(silence);
+    }
+    assert_eq!(line.nodes[OWNER].health().fairness, Readiness::Degraded);
+}
+
+/// It must have the batch in order to send it. docs/posts.md tells owners to choose their hosts for that.
+#[test]
+#[should_panic(expected = "open bug 5.11")]
+fn a_posts_host_has_no_order_before_its_peers_do() {
+    let mut line = fleet(&BOTH);
+    assert_fair(line.try_out(OWNER));
+    let held_us = line.nodes[OWNER].fleet().posts.iter().map(|post| post.held_us.unwrap()).max().unwrap();
+    assert!(held_us <= 1000, "open bug 5.11: a post had a batch {held_us} us before its instant");
+}
+
+#[test]
+#[should_panic(expected = "open bug 5.11")]
+fn no_peer_learns_the_size_of_a_batch_that_is_too_large_to_send_at_its_instant() {
+    let mut line = Line::new(plan(&[]), true).started();
+    line.nodes[OWNER].set_costs(WireCosts { link_mbit_s: 10, ..COSTS });
+    let sent = Rc::new(Cell::new(0));
+    let counted = sent.clone();
+    line.passes = Box::new(move |from, to, bytes| {
+        let is_body = (from, to, bytes[1]) == (OWNER, 1, Lane::Body as u8);
+        counted.set(counted.get() + usize::from(is_body) * bytes.len());
+        true
+    });
+    let (began, mut shown) = (line.now, None);
+    let orders = line.trade(OWNER, ms(20));
+    while shown.is_none() && line.now < began + ms(300) {
+        line.run(ms(1));
+        shown = (sent.get() >= 3000).then(|| line.now - began);
+    }
+    let read = line.soonest_read(&[1], &orders);
+    assert!(
+        shown.is_none_or(|it| it + ms(1) >= read),
+        "open bug 5.11: shown after {shown:?}, read after {read:?}"
+    );
 }
 
 #[test]

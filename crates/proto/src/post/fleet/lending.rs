@@ -11,6 +11,7 @@ use crate::crypto::Suite;
 use crate::post::Fitness;
 use crate::post::clock::micros;
 use crate::post::split::LoanKey;
+use crate::post::split::desk::Desk;
 use crate::wire::{Frame, Loan, PostAddress};
 
 impl<S: Suite> Fleet<S> {
@@ -18,13 +19,13 @@ impl<S: Suite> Fleet<S> {
         self.plan.lends && !self.posts.is_empty()
     }
 
-    /// None unless the fleet is for lending. The owner's own desk `needs` so long before a tick, and may be crowded.
+    /// None unless the fleet is for lending. The owner's own `desk` `needs` so long before a tick.
     pub fn loan(
         &self,
         asked: Now,
         context: &Context,
         borrower: NodeId,
-        (needs, is_crowded): (Duration, bool),
+        (needs, desk): (Duration, &Desk),
     ) -> Option<Frame<'static>> {
         self.lends().then_some(())?;
         let fit = || self.posts.iter().filter(|post| post.standing == Fitness::Fit);
@@ -39,8 +40,9 @@ impl<S: Suite> Fleet<S> {
             needs_us: micros(needs),
             clock_us: self.clock.state().error_us.unwrap_or(u32::MAX),
             posts_out: self.posts.iter().filter(|post| post.is_out(asked.mono)).count() as u8,
-            is_late: self.is_degraded(context),
-            is_crowded: is_crowded || fit().any(|post| post.pulse.is_some_and(|it| it.is_crowded)),
+            is_late: self.is_degraded(context) || desk.is_late(asked.mono),
+            is_crowded: desk.is_crowded(asked.mono)
+                || fit().any(|post| post.pulse.is_some_and(|it| it.is_crowded)),
         };
         Some(Frame::Lent { loan, posts: fit().map(address).collect() })
     }

@@ -124,7 +124,7 @@ pub(crate) struct Fleet<S: Suite> {
     /// The other members that have told this node of a fleet.
     pub other_fleets: usize,
     geometry: Geometry,
-    /// For hails. It is drawn afresh with each plan, which shuts out a revoked post.
+    /// For hails and loans. It changes only to shut out a post or the borrowers, since each must then learn it anew.
     fleet_key: [u8; 32],
     beats: usize,
     hauled: u64,
@@ -171,7 +171,11 @@ impl<S: Suite> Fleet<S> {
     pub fn set_plan(&mut self, now: Instant, context: &Context, plan: FleetPlan, is_sending: bool) {
         let is_same = |a: &Delegation, b: &Delegation| (a.key, a.address) == (b.key, b.address);
         let is_revoked = |post: &mut Outpost<S>| !plan.posts.iter().any(|it| is_same(it, &post.delegation));
-        self.fleet_key = self.rng.random();
+        let loses_a_post = self.posts.iter_mut().any(|it| it.standing == Fitness::Expired || is_revoked(it));
+        let fresh_key = self.rng.random();
+        if self.posts.is_empty() || loses_a_post || (self.plan.lends && !plan.lends) {
+            self.fleet_key = fresh_key;
+        }
         for post in self.posts.extract_if(.., is_revoked) {
             self.geometry.forget(post.number);
             for ward in &mut self.wards {

@@ -163,15 +163,20 @@ impl<S: Suite> Fleet<S> {
         context.peers[peer.index()].post_landing_us = self.landing_us(context, peer);
     }
 
-    /// The part of a post's way to `peer` that it does not credit. Without an echo, that way is taken to be what the
-    /// owner's own way to the peer has over its way to the post.
+    /// The part of a post's way to `peer` that it does not credit.
     fn landing_us(&self, context: &Context, peer: NodeId) -> Option<u32> {
         let ward = &self.wards[peer.index()];
         let (post, Placing { leg_us, most_credit_us, .. }) = (self.post(ward.placing.server?)?, ward.placing);
-        let beyond_us = || {
-            Some(micros(context.peers[peer.index()].rtt()? / 2).saturating_sub(post.prospect().distance_us?))
+        let without_echo_us = || {
+            let own_way_us = micros(context.peers[peer.index()].rtt()? / 2);
+            Some(match ward.own_us.filter(|_| ward.search.is_timed_by(post.number)) {
+                // Both have timed the same router, and what lies behind it is in both ways.
+                Some(own_us) => leg_us.saturating_add(own_way_us.saturating_sub(own_us)),
+                // No way is taken to be longer than the one through the owner.
+                None => own_way_us.saturating_add(post.prospect().distance_us?),
+            })
         };
-        let way_us = ward.search.echo_us(post.number).or_else(beyond_us)?;
+        let way_us = ward.search.echo_us(post.number).or_else(without_echo_us)?;
         Some(way_us.max(leg_us) - leg_us.min(most_credit_us))
     }
 

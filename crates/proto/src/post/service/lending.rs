@@ -20,8 +20,21 @@ impl<S: Suite> Service<S> {
         borrower: NodeId,
         datagram: &[u8],
     ) -> Option<()> {
-        let (key, &(number, _)) =
-            (LoanKey::of(&self.introduction?.fleet_key, borrower), self.channel.as_ref()?);
+        let old = self.old_fleet_key.filter(|&(_, until)| arrived.mono < until).map(|(key, _)| key);
+        let mut keys = [self.introduction?.fleet_key].into_iter().chain(old);
+        keys.find_map(|key| {
+            self.handle_loan(arrived, clock, (borrower, LoanKey::of(&key, borrower)), datagram)
+        })
+    }
+
+    fn handle_loan(
+        &mut self,
+        arrived: Now,
+        clock: ClockState,
+        (borrower, key): (NodeId, LoanKey),
+        datagram: &[u8],
+    ) -> Option<()> {
+        let &(number, _) = self.channel.as_ref()?;
         let (member, lateness) =
             (self.context.roster.member(borrower)?, clock.seen_ahead(self.ahead_us).lateness()?);
         if siblings::is_hail(datagram) {

@@ -2,7 +2,6 @@
 
 mod echoes;
 mod lending;
-mod punctuality;
 mod timing;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -15,7 +14,6 @@ use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
 use rand::Rng;
 
 use self::echoes::Echoes;
-use self::punctuality::Punctuality;
 use super::BEAT;
 use super::channel::{Channel, Heard};
 use super::clock::{ClockState, micros};
@@ -23,6 +21,7 @@ use super::detour::Passage;
 use super::handshake::Pair;
 use super::haul::unload;
 use super::message::{Beat, Duty, Figure, Pulse, Serve};
+use super::punctuality::{MOVED_AFTER, Punctuality};
 use super::siblings::{self, Introduction};
 use super::split::desk::Desk;
 use super::timings::Timings;
@@ -50,7 +49,8 @@ const FIRST_KNOCK_RETRY: Duration = Duration::from_millis(100);
 const MOST_KNOCK_DOUBLINGS: u32 = 5;
 /// A batch that comes later than this after its instant has reached the peers by repair.
 const STALE_AFTER: Duration = Duration::from_millis(100);
-const MOVED_AFTER: Duration = Duration::from_millis(1);
+/// An idle borrower asks for its loans twice in this time.
+const OLD_LOANS_LAST: Duration = Duration::from_secs(25);
 
 struct Charge<S: Suite> {
     duty: Duty,
@@ -80,6 +80,8 @@ pub(super) struct Service<S: Suite> {
     standing: Option<Fitness>,
     ahead_us: u32,
     introduction: Option<Introduction>,
+    /// The fleet's key before this one, and until when borrowers may still use it.
+    old_fleet_key: Option<([u8; 32], Instant)>,
     /// Siblings' hails that the owner has not been told of.
     hails: VecDeque<(u8, u32)>,
     charges: BTreeMap<NodeId, Charge<S>>,
@@ -134,6 +136,7 @@ impl<S: Suite> Service<S> {
             standing: None,
             ahead_us: 0,
             introduction: None,
+            old_fleet_key: None,
             hails: VecDeque::new(),
             charges: BTreeMap::new(),
             timed: BTreeMap::new(),
@@ -249,6 +252,9 @@ impl<S: Suite> Service<S> {
         self.pulse_at = self.pulse_at.min(arrived.mono + BEAT);
         self.datagrams.extend(self.passage.handle_beat(&beat.detours, (self.context.me, number), beat.sent));
         self.estimator.borrow(arrived.mono, beat.probes_per_s);
+        if let Some(old) = self.introduction.filter(|it| it.fleet_key != beat.introduction.fleet_key) {
+            self.old_fleet_key = Some((old.fleet_key, arrived.mono + OLD_LOANS_LAST));
+        }
         (self.introduction, self.standing) = (Some(beat.introduction), Some(beat.standing));
         self.ahead_us = beat.ahead_us;
     }
@@ -438,7 +444,7 @@ impl<S: Suite> Service<S> {
     }
 
     fn is_late(&self, now: Instant) -> bool {
-        self.is_host_late || self.punctuality.is_late(now)
+        self.is_host_late || self.punctuality.is_late(now) || self.desk.is_late(now)
     }
 
     fn links(&mut self) -> Links<S> {

@@ -13,6 +13,7 @@ use super::{SURE_TICKS, TICK, tick_of};
 use crate::admission::pace::Pace;
 use crate::context::Context;
 use crate::crypto::Suite;
+use crate::post::punctuality::{MOVED_AFTER, Punctuality};
 use crate::publish::burst::{Burst, Links};
 use crate::publish::planner::Planner;
 use crate::wire::{Frame, Share};
@@ -30,6 +31,8 @@ const WAKING: Duration = Duration::from_micros(500);
 
 struct Tick {
     instant: Instant,
+    /// When its first share reached this host.
+    opened: Instant,
     sure: Vec<Share>,
     /// Each with how busy its borrower has been.
     further: Vec<(f32, Share)>,
@@ -51,6 +54,7 @@ pub(crate) struct Desk {
     booked: u64,
     accounts: FxHashMap<NodeId, Account>,
     crowded_until: Instant,
+    punctuality: Punctuality,
 }
 
 /// How long before its tick a share must be here.
@@ -75,8 +79,12 @@ impl Desk {
         account.heard = now.mono;
         let number = wanted.max(self.booked + 1).max(tick_of(wall + TICK / 2));
         let instant = now.mono + (WallTime::from_nanos(number * TICK.as_nanos() as u64) - wall);
-        let tick =
-            self.ticks.entry(number).or_insert(Tick { instant, sure: Vec::new(), further: Vec::new() });
+        let tick = self.ticks.entry(number).or_insert(Tick {
+            instant,
+            opened: now.mono,
+            sure: Vec::new(),
+            further: Vec::new(),
+        });
         let share = Share { publisher: borrower, share };
         if number >= account.sure_from {
             // One share that is a tick late must not cost the next its place.
@@ -91,6 +99,11 @@ impl Desk {
         now < self.crowded_until
     }
 
+    /// It has lately sent ticks late, though their shares had come in time.
+    pub fn is_late(&self, now: Instant) -> bool {
+        self.punctuality.is_late(now)
+    }
+
     pub fn timeout(&self, planner: &Planner) -> Instant {
         self.ticks.first_key_value().map_or(Instant::NEVER, |(_, tick)| tick.instant - lead(planner))
     }
@@ -101,7 +114,7 @@ impl Desk {
     }
 
     fn take(&mut self) -> Option<(Instant, Vec<Share>)> {
-        let (number, Tick { instant, mut sure, mut further }) = self.ticks.pop_first()?;
+        let (number, Tick { instant, mut sure, mut further, .. }) = self.ticks.pop_first()?;
         self.booked = number;
         let spare = if self.is_crowded(instant) { 0 } else { ROOM.saturating_sub(sure.len()) };
         let room = spare.max(SHARES_PER_DATAGRAM);
@@ -121,10 +134,16 @@ impl Desk {
         planner: &mut Planner,
         links: Links<S>,
     ) -> Option<Burst<S>> {
+        // Any member may borrow, so a share that came late must not count against this host.
+        let soonest = self.ticks.first_key_value()?.1.opened + lead(planner);
         let (instant, shares) = self.take()?;
         let frame = |part: &[Share]| Frame::Shares { shares: part.to_vec() };
         let frames: Vec<_> = shares.chunks(SHARES_PER_DATAGRAM).map(frame).collect();
-        Some(planner.book_shares(now, context, links, &frames, instant))
+        let burst = planner.book_shares(now, context, links, &frames, instant);
+        if soonest <= instant + MOVED_AFTER && !burst.departures.is_empty() {
+            self.punctuality.add(now, burst.instant > instant.max(soonest) + MOVED_AFTER);
+        }
+        Some(burst)
     }
 }
 
