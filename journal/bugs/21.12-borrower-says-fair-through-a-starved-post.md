@@ -24,4 +24,7 @@ Ticks and batches are judged apart, so that many small shares cannot hide an own
 Any member may borrow, and could send its shares late in order to degrade every lender. So a tick counts only if its first share reached the host in time, by the kernel's stamp.
 A share that is held up on its way to the post therefore shows only in the borrower's polls of members.
 
+A tick is late if the calendar moves it by over 1 ms, or if it leaves over 5 ms late for any reason. I first took 1 ms for both. A tick is booked at the last moment, and on a machine with a load of 100
+lenders were then late for minutes on end, while nine orders in ten were read within 1.2 ms. A host that stalls for less than 5 ms shows only in how late its sending threads are.
+
 The tests are `a_borrower_is_degraded_while_a_starved_post_sends_its_shares_late` and `a_borrower_whose_shares_come_late_degrades_no_lender`.

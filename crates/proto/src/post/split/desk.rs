@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now, WallTime};
+use evencast_types::{Instant, LATE_AFTER, NodeId, Now, WallTime};
 use rustc_hash::FxHashMap;
 
 use super::{SURE_TICKS, TICK, tick_of};
@@ -141,7 +141,9 @@ impl Desk {
         let frames: Vec<_> = shares.chunks(SHARES_PER_DATAGRAM).map(frame).collect();
         let burst = planner.book_shares(now, context, links, &frames, instant);
         if soonest <= instant + MOVED_AFTER && !burst.departures.is_empty() {
-            self.punctuality.add(now, burst.instant > instant.max(soonest) + MOVED_AFTER);
+            // A tick is booked at the last moment, so any busy host is sometimes a millisecond or two late for it.
+            let is_moved = burst.instant > instant.max(now + lead(planner)) + MOVED_AFTER;
+            self.punctuality.add(now, is_moved || burst.instant > instant + LATE_AFTER);
         }
         Some(burst)
     }
