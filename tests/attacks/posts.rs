@@ -138,3 +138,10 @@ fn a_peer_behind_a_standing_queue_is_still_timed_by_its_post() {
     let head_start_us = report.posts.unwrap().head_start_us;
     assert!((Some(60_000.0)..Some(62_000.0)).contains(&head_start_us.p90), "{head_start_us:?}");
 }
+
+#[test]
+#[should_panic(expected = "open bug 5.9")]
+fn a_sparse_fleet_caps_what_a_false_fact_wins() {
+    let gain_us = gain_us(&RunOptions { posts: 4, ..listed("false-fact:lie=30ms") });
+    assert!(gain_us <= 2500.0, "open bug 5.9: a liar gained {gain_us} us");
+}
