@@ -29,10 +29,13 @@ Echoes cost a router no errors, and Linux numbers them in the same series. So on
 
 The network model's routers have no IP ids. There, ten senders in a hundred did not say `fair` within five minutes, until a mute router within three hops of the sender was passed over.
 
+As first landed, the rule failed two attack tests. No lie had paid. In the honest twin of each run a member had lost its whole credit, for one of two reasons. The sender's other probes had left its own second hop
+no errors, so a reply from there was missing on one way. Or the beacon was that second hop, which shows the sender another address. Silence on either way is now passed over that near, and the sender's own way out is a witness.
+
 ## What is left, and why
 | Form | Why no probe shows it |
 |---|---|
 | A far router has one counter for all its IP ids | The host pings that router, learns the counter, and forges the very bytes that the router would send, at the time that it would. The sender's replies are then the same in both worlds |
-| Ids make no series, and the member's last router is on the beacon's way, or takes the place of that mute router | Every true hop matches, and the host copies the rest, which hold no secret |
+| Ids make no series, and the member's last router is on the beacon's way, or within three hops of the sender while that depth is mute | Every true hop matches, and the host copies the rest, which hold no secret |
 
 The only safe rule for those would be to credit nothing behind any router that is not Linux. Listing the site ends both.

@@ -219,7 +219,11 @@ impl Tracker {
             self.refresh_peer(peer);
             return true;
         };
-        let ladder = Ladder::new(Query::udp(member.address), witness, depth);
+        let ladder = Ladder::new(
+            Query::udp(member.address),
+            [witness, self.uplink.witness(depth).unwrap_or(witness)],
+            depth,
+        );
         let is_thorough =
             !course.is_checked || course.pending.is_some() || self.rng.random_ratio(1, THOROUGH);
         self.comparisons.next_at =

@@ -39,6 +39,8 @@ pub(super) struct Ladder {
     own: Query,
     /// The kind of probe that the beacon is timed by, so that no filter stops the one and not the other.
     witness: Query,
+    /// A beacon on this node's own way out shows another address to this side.
+    way_out: Query,
     rungs: Vec<Rung>,
     /// Routers whose IP ids make no series.
     unnumbered: Vec<Ipv4Addr>,
@@ -46,9 +48,9 @@ pub(super) struct Ladder {
 
 impl Ladder {
     /// The member's branch may have a hop more than the beacon's `depth`.
-    pub fn new(own: Query, witness: Query, depth: Ttl) -> Self {
+    pub fn new(own: Query, [witness, way_out]: [Query; 2], depth: Ttl) -> Self {
         let rungs = FIRST_COMPARED.to((depth + 1).min(Ttl::DEEPEST)).map(|_| Rung::default()).collect();
-        Self { own, witness, rungs, unnumbered: Vec::new() }
+        Self { own, witness, way_out, rungs, unnumbered: Vec::new() }
     }
 
     pub fn first_round(&self) -> Vec<Query> {
@@ -60,8 +62,11 @@ impl Ladder {
         let is_own = |query: Query| query.to == self.own.to;
         let heard = replies.iter().filter_map(|&(query, heard)| Some((query, heard?)));
         let (own, mut real): (Vec<_>, Vec<_>) = heard.partition(|it| is_own(it.0));
-        let is_beacons = |query: Query| query.to.ip() == self.witness.to.ip() || query.ttl == Ttl::FULL;
-        real.retain(|it| it.1.expired() || (it.1.arrived() && is_beacons(it.0)));
+        let is_routers = |query: Query| {
+            [self.witness.to, self.way_out.to].iter().any(|it| it.ip() == query.to.ip())
+                || query.ttl == Ttl::FULL
+        };
+        real.retain(|it| it.1.expired() || (it.1.arrived() && is_routers(it.0)));
         for (nth, &(query, heard)) in real.iter().enumerate() {
             let next = real[nth + 1..].iter().find(|it| it.1.from == heard.from);
             if heard.serial.is_none() || next.is_some_and(|it| !are_in_series(heard, it.1)) {
@@ -87,10 +92,10 @@ impl Ladder {
         Some((own, witnesses.find(|it| it.1.from == own.from)?.0))
     }
 
-    /// A mute router in this node's own site is on every way.
+    /// The routers of this node's own site are on every way, so its other probes often leave them no errors.
     fn is_mute_at_home(&self, at: usize) -> bool {
         let Rung { own, witnesses, .. } = &self.rungs[at];
-        depth(at) <= OWN_SITE && own.is_none() && witnesses.is_empty()
+        depth(at) <= OWN_SITE && (own.is_none() || witnesses.is_empty())
     }
 
     /// How many rungs lead up to the last that is genuine, or that follows on from the start or from such a one by name.
@@ -154,7 +159,8 @@ impl Ladder {
                     queries.extend(rung.witnesses.is_empty().then_some(witness));
                     if rung.witnesses.iter().any(|it| it.1.arrived()) {
                         let across = across(*witness.to.ip(), rung.retries).at(depth(at));
-                        queries.extend(is_beacons_depth.then_some(across));
+                        let others = [self.way_out.at(depth(at)), across];
+                        queries.extend(others.into_iter().filter(|_| is_beacons_depth));
                         continue;
                     }
                     let others = (0..if is_first { rung.retries } else { 0 }).map(|_| flow());

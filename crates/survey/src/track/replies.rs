@@ -349,6 +349,11 @@ impl Tracker {
                 flow.strays += 2 * u8::from((flow.misses, flow.strays, flow.samples) == (5, 0, 0));
             }
         }
+        // The peer is late meanwhile if the anchor was only out of errors, so this does not wait for a turn.
+        let is_open = flow.prompter.is_some() && flow.strays == 1 && flow.misses < Flow::MOST_STRAYS;
+        if let Some(subnet) = self.peers[id.index()].subnet.filter(|_| is_open && self.is_small()) {
+            self.time_flow(subnet, id);
+        }
         self.refresh_peer(id);
     }
 

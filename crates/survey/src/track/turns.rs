@@ -402,7 +402,7 @@ impl Tracker {
     }
 
     /// The peer's branch may be a hop shorter or longer than the traced one.
-    fn time_flow(&mut self, id: SubnetId, peer: NodeId) {
+    pub(super) fn time_flow(&mut self, id: SubnetId, peer: NodeId) {
         let flow = self.peers[peer.index()].flow;
         if let (Way::By(_, ttl), Some(member)) = (self.subnets[&id].way, self.roster.member(peer)) {
             let ttl = [ttl, ttl + 1, ttl - 1][usize::from(flow.strays)];

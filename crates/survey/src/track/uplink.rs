@@ -108,6 +108,12 @@ impl Uplink {
         link_end.into_iter().fold(NEXT_DOOR, Micros::max)
     }
 
+    /// A probe that meets the router at this depth of the way out, and that no host sees. An echo costs it no error.
+    pub(super) fn witness(&self, depth: Ttl) -> Option<Query> {
+        let hop = self.hop.filter(|_| depth == self.exit_depth() + 1);
+        hop.map(|it| Query::echo(it.address)).or(self.outward)
+    }
+
     /// Of the router whose uplink is checked.
     pub(super) fn exit_depth(&self) -> Ttl {
         self.border.map_or(Ttl::FIRST, |it| it.depth)

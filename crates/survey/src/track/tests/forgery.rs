@@ -154,6 +154,16 @@ fn a_last_router_that_was_mute_is_not_taken_for_a_hop_beside_the_beacon() {
 }
 
 #[test]
+fn a_beacon_that_is_reached_by_another_link_is_known_by_its_address_on_this_side() {
+    let way = |last: &[Hop]| [&TRANSIT[..5], last].concat();
+    for mut bench in benches(None) {
+        (bench.way, bench.mute) = (way(&[(30, 60), (LAST, 60)]), vec![LAST]);
+        bench.routes = vec![(address(BEACON), way(&[(BEACON, 60)])), (address(BEACON ^ 3), way(&[(30, 60)]))];
+        bench.assert_starts_with(60);
+    }
+}
+
+#[test]
 fn a_shortcut_that_joins_the_beacons_way_again_is_seen() {
     for mut bench in benches(None) {
         (bench.mute, bench.serial, bench.detours) = (vec![LAST], COUNTED, true);
