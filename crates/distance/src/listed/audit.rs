@@ -31,6 +31,8 @@ const GRAVE_DOUBTS: usize = 12;
 const MOST_BRANCHES: usize = 4;
 /// Where ECMP parts the ways in two by address, the controls among this many all miss a branch once in 2,000 times.
 const PROOF: usize = 16;
+/// A sender that knows of branches makes many audits that begin with a difference, and one in 30,000 would get that far.
+const PROOF_AMONG_BRANCHES: usize = 24;
 /// Silence on one way counts only once the other has answered this often in no more tries. Whatever a flood lets
 /// through, it does that in about one look in a hundred at most, so colluders gain little by prompting many.
 const LOPSIDED: u16 = 6;
@@ -114,6 +116,9 @@ pub(super) struct Audit {
     /// Routers that differ by less may be side by side, or on two branches.
     pub slack: Micros,
     pub gateway_rtt: Option<Micros>,
+    /// The venue is tiny, and its routers have shown ECMP branches. Most of so few auditors can then meet the same
+    /// difference by chance, so a ballot waits until the other flows have been tried.
+    pub is_among_branches: bool,
     /// The marks on its latest ballot.
     cast: Vec<Mark>,
     tried_at: Instant,
@@ -139,6 +144,7 @@ impl Audit {
             controls: 0,
             slack: Micros::ZERO,
             gateway_rtt: None,
+            is_among_branches: false,
             cast: Vec::new(),
             tried_at: Instant::ZERO,
             turn: None,
@@ -161,6 +167,10 @@ impl Audit {
 
     fn is_wide(&self) -> bool {
         self.controls >= PROOF - FLOWS
+    }
+
+    fn for_a_proof(&self) -> usize {
+        if self.is_among_branches { PROOF_AMONG_BRANCHES } else { PROOF }
     }
 
     fn is_flooded(&self, depth: Ttl) -> bool {
@@ -271,7 +281,7 @@ impl Audit {
         }
         let target = match doubt.answers {
             ..FLOWS => self.ways.reference(depth),
-            FLOWS..PROOF => Target::Control,
+            answers if answers < self.for_a_proof() => Target::Control,
             _ => Target::Member,
         };
         let answered = self.tries(depth, target).answered;
@@ -370,7 +380,9 @@ impl Audit {
     /// A new ballot, if one is due. `is_named` says whether another sender's has a mark. Silent hops take long to rule
     /// out, so the stray routers that are already sure go first.
     pub fn take_ballot(&mut self, is_named: impl Fn(&Mark) -> bool) -> Option<Vec<Mark>> {
-        if self.scope != Scope::Whole || !self.is_patient {
+        let may_be_refuted = self.is_among_branches
+            && (!self.is_traced || self.doubt().is_some_and(|it| !self.is_steady(it) && self.turn.is_some()));
+        if self.scope != Scope::Whole || !self.is_patient || may_be_refuted {
             return None;
         }
         let strays = self.ways.strays().filter(|it| self.is_traced || self.ways.is_known_around(it.0));
@@ -409,7 +421,7 @@ impl Audit {
     }
 
     pub fn proof(&self) -> Option<Parting> {
-        let doubt = self.doubt().filter(|it| it.routers == 1 && it.answers >= PROOF && self.is_wide())?;
+        let doubt = self.doubt().filter(|it| it.routers == 1 && it.answers >= self.for_a_proof() && self.is_wide())?;
         (self.tries(doubt.depth, Target::Member).answered >= 2).then_some(doubt.parting)
     }
 

@@ -34,6 +34,7 @@ pub(super) const LONGEST_SEARCH: Duration = Duration::from_secs(22);
 #[derive(Default)]
 pub(super) struct Flows {
     pub least: Least<ALL_FLOWS>,
+    most: Micros,
     count: u8,
     /// How many have differed from the echoes.
     deviant: u8,
@@ -45,9 +46,15 @@ pub(super) struct Flows {
 impl Flows {
     pub fn sample(&mut self, rtt: Micros, by_echo: Option<Micros>) {
         self.least.sample(rtt);
+        self.most = self.most.max(rtt);
         (self.count, self.misses) = (self.count.saturating_add(1), 0);
         let differs = by_echo.is_some_and(|floor| (rtt - floor).abs() > Micros::NOISE);
         self.deviant = self.deviant.saturating_add(differs.into());
+    }
+
+    /// How far apart its branches lie, if it has shown any.
+    pub fn width(&self) -> Micros {
+        self.least.get().filter(|_| self.deviant >= 2).map_or(Micros::ZERO, |least| self.most - least)
     }
 
     pub fn are_wanted(&self) -> bool {
@@ -146,7 +153,13 @@ impl Listed {
 
     pub(super) fn handle_gateway_flow(&mut self, key: Key, heard: Option<Heard>) {
         let Some(place) = self.places.get_mut(&key) else { return };
-        let Some(heard) = heard.filter(Heard::arrived) else { return place.flows.miss(self.now) };
+        let Some(heard) = heard.filter(Heard::arrived) else {
+            // An audit can take all its errors.
+            if !place.members.iter().any(|id| self.screening.audits.contains_key(id)) {
+                place.flows.miss(self.now);
+            }
+            return;
+        };
         place.flows.sample(heard.rtt, None);
         match place.station {
             Some(station) => self.review_places(station),
@@ -155,7 +168,12 @@ impl Listed {
     }
 
     pub(super) fn has_branches(&self) -> bool {
-        self.has_changed_a_port() || self.stations.values().any(|station| station.flows.deviant >= 2)
+        self.has_changed_a_port() || self.routers_show_branches()
+    }
+
+    /// No member can fake this sign.
+    pub(super) fn routers_show_branches(&self) -> bool {
+        self.pace.is_tiny() && self.stations.values().any(|station| station.flows.deviant >= 2)
     }
 
     /// Some way has shown branches, and the quickest may not have been found on all.

@@ -76,7 +76,7 @@ impl Listed {
     fn take_audit_turn(&mut self, id: NodeId, turn: Turn) -> Option<()> {
         let (member, site) = (self.roster.member(id)?.address, self.roster.site(id)?);
         let (prefix, gateway) = (site.prefix, site.gateway?);
-        let at = self.spend_error(turn, gateway);
+        let (at, is_among_branches) = (self.spend_error(turn, gateway), self.routers_show_branches());
         let audit = self.screening.audits.get_mut(&id)?;
         if at > self.now {
             audit.put_off(turn, at);
@@ -106,7 +106,7 @@ impl Listed {
             }
         };
         let rtt = place.gateway.get();
-        audit.gateway_rtt = rtt;
+        (audit.gateway_rtt, audit.is_among_branches) = (rtt, is_among_branches);
         audit.slack = NEWS + self.census.widest(rtt.unwrap_or_default());
         audit.take(self.now, turn);
         let patience = rtt.map_or(PATIENCE, |rtt| rtt.whole() + SPARE_WAIT).min(PATIENCE);
@@ -123,6 +123,10 @@ impl Listed {
         if let Some(audit) = self.screening.audits.get_mut(&id).filter(|audit| audit.began == began) {
             audit.handle(query.ttl, target, heard);
             self.review_audit(id);
+        }
+        let place = self.peers[id.index()].place.filter(|&key| key == *query.to.ip() && self.pace.is_tiny());
+        if let Some(key) = place.filter(|_| heard.is_some_and(|it| it.arrived())) {
+            self.handle_gateway_flow(key, heard);
         }
     }
 }

@@ -17,6 +17,8 @@ use crate::{Micros, Ttl};
 
 /// A flooded router answers the second probe of a pair and not the first once in a hundred times.
 const PAIRS: u8 = 3;
+/// Pairs that were a second apart would keep step with the router's errors, and each could miss one by as little.
+const PAIR_SPREAD: Duration = Duration::from_millis(500);
 /// A flood that lets one probe in a hundred through stops this many in a row once in 150 times, and in 23,000.
 /// Few floods stop echoes, so a fifth as many raise a doubt if those have stopped too.
 const TRIES_TO_DOUBT: u16 = 500;
@@ -144,8 +146,14 @@ impl Listed {
             Step::Compare(depth) => (probe.at(depth), router.map(|router| Query::echo(router).at(depth))),
         };
         inquest.pair[1] = witness.is_none().then_some(None);
-        self.send(probe, Task::KeptHop(key, round));
-        witness.into_iter().for_each(|witness| self.send(witness, Task::Witness(key, round)));
+        let wait = match step {
+            Step::Port(1..) => PAIR_SPREAD.mul_f64(self.rng.random()),
+            _ => Duration::ZERO,
+        };
+        let pair = [(Some(probe), Task::KeptHop(key, round)), (witness, Task::Witness(key, round))];
+        for (query, task) in pair.into_iter().filter_map(|(query, task)| Some((query?, task))) {
+            self.prober.send_after(self.now, wait, query, PATIENCE, task);
+        }
     }
 
     fn inquest(&mut self, key: Key, round: u8) -> Option<&mut Inquest> {

@@ -502,6 +502,8 @@ impl Listed {
             Micros(gauge.floor.0 / 5)
         };
         let unmet = if gauge.is_sounded(&self.census, 2) && !is_unsounded { gauge.width() } else { branches };
+        // Another router may answer by a quicker branch than any of the anchor's replies takes.
+        let unmet = unmet.max(station.flows.width().min(Micros(gauge.floor.0 / 5)));
         let nearest = station.floor().unwrap_or(gauge.floor) - NEWS - unmet;
         let falls_short = way.is_none_or(|way| way.rtt.is_some_and(|rtt| rtt < nearest));
         if !falls_short || self.turns_early(place).is_some() || place.standing.is_beside {
