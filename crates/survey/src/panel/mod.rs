@@ -206,10 +206,10 @@ impl Panels {
     }
 
     /// Only the netmask says that some member of another block is on this host's link, and its panel may yet say otherwise.
-    /// A router may answer ARP for the far parts of a wide subnet.
-    pub fn doubt_own_link(&self) -> bool {
+    /// A router may answer ARP for the far parts of a wide subnet. If members `answer_from_afar`, this host's own block counts too.
+    pub fn doubt_own_link(&self, answer_from_afar: bool) -> bool {
         let Some((subnet, me)) = self.own_subnet.zip(self.roster.member(self.me)) else { return false };
-        if subnet.prefix_len() >= 24 {
+        if subnet.prefix_len() >= 24 && !answer_from_afar {
             return false;
         }
         let is_guessed = |id| {
@@ -217,8 +217,8 @@ impl Panels {
                 status == Status::Proven && held.is_own && held.proof == Proof::OnLink
             })
         };
-        let open = self.open.iter().filter(|it| subnet.contains(&it.0.first()));
-        open.filter(|it| *it.0 != Block::of(*me.address.ip()))
+        let open = self.open.iter().filter(|it| subnet.contains(&it.0.first()) || answer_from_afar);
+        open.filter(|it| *it.0 != Block::of(*me.address.ip()) || answer_from_afar)
             .any(|(&block, _)| self.members_of(block).iter().any(|it| is_guessed(it.1)))
     }
 

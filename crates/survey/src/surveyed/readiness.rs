@@ -48,7 +48,8 @@ impl Surveyed {
             age < STRAGGLERS[1].0 && self.panels.as_ref().is_some_and(Panels::await_own_surveys);
         let last_call = self.started + LAST_CALLS[usize::from(!is_tiny)];
         let is_overdue = now >= last_call;
-        let is_guessing = !self.budget.fair && self.panels.as_ref().is_some_and(Panels::doubt_own_link);
+        let is_guessing = !self.budget.fair
+            && self.panels.as_ref().is_some_and(|it| it.doubt_own_link(tunnelled > FAIR_DESPITE));
         let has_surveyed = !is_guessing && (!is_surveying || unproven <= stragglers);
         let may_start = unproven < BLIND_SHARE && (has_surveyed || is_overdue);
         // A large venue takes many slow sweeps to learn its branches. Until then they only make peers late.

@@ -1,15 +1,17 @@
 //! Venues of plain sites, in each of which the members share one switch.
 
+use std::collections::VecDeque;
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_distance::{Estimator, Readiness};
+use evencast_distance::{Estimator, Output, Probe, Readiness};
+use evencast_netmodel::packet::host_reply;
 use evencast_routers::{Block, Member, World};
 use evencast_survey::Distances;
 use evencast_types::{Instant, NodeId};
 use ipnet::Ipv4Net;
 
-use crate::network::Network;
+use crate::network::{Network, address_at};
 use crate::{Mode, Take, UNCUT, misses_in, roster, start};
 
 /// Each site has that many members on one LAN, four routers from a core.
@@ -96,6 +98,34 @@ fn a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time() {
     }
     assert!((30..40).contains(&(now - began).as_secs()), "{:?}", now - began);
     assert_eq!(node.readiness(), Readiness::Fair);
+}
+
+/// How long a node takes to start, if the members of its own /24 answer only pings, and those after `rtt`.
+fn start_beside_members_at(rtt: Duration) -> Duration {
+    let (world, began) = (sites(&[4]), Instant::from_nanos(1 << 40));
+    let (mut now, mut replies) = (began, VecDeque::<(Instant, Vec<u8>)>::new());
+    let mut node = Distances::new(NodeId(0), roster(&world, Mode::Open), [0; 32], None, began);
+    node.set_own_subnet(now, "240.0.0.0/24".parse().unwrap());
+    while node.readiness() == Readiness::Surveying {
+        now = node.poll_timeout().expect("it has a timer");
+        match replies.pop_front_if(|it| it.0 <= now) {
+            Some((at, reply)) => (now, ()) = (at, node.handle_icmp(at, &reply)),
+            None => node.handle_timeout(now),
+        }
+        while let Some(output) = node.poll_output() {
+            let Output::Probe(Probe { packet, .. }) = output else { continue };
+            if packet[9] == 1 && world.members.iter().any(|it| it.address == address_at(&packet, 16)) {
+                replies.extend(host_reply(&packet).map(|reply| (now + rtt, reply)));
+            }
+        }
+    }
+    now - began
+}
+
+#[test]
+fn a_members_own_block_is_not_believed_at_once_if_it_answers_from_afar() {
+    let [near, far] = [100, 60_000].map(|us| start_beside_members_at(Duration::from_micros(us)).as_secs());
+    assert!(near < 3 && (10..40).contains(&far), "{near} s and {far} s");
 }
 
 fn least_remote_credit_across_links_of(prefix_len: u8) -> Option<Duration> {
