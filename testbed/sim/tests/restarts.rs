@@ -121,10 +121,9 @@ fn slow_first_replies_make_no_copy_early() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 5.2")]
 fn a_queue_that_outlasts_the_start_makes_no_copy_early() {
     let earliest_us = [1_500, 3_000, 10_000].map(|ms| earliest_us_after_a_queue_of(ms * 1_000_000));
-    assert!(earliest_us.iter().all(|&us| us <= EARLY_LIMIT_US), "open bug 5.2: {earliest_us:?} us early");
+    assert!(earliest_us.iter().all(|&us| us <= EARLY_LIMIT_US), "{earliest_us:?} us early");
 }
 
 #[test]
