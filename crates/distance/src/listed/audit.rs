@@ -421,7 +421,9 @@ impl Audit {
     }
 
     pub fn proof(&self) -> Option<Parting> {
-        let doubt = self.doubt().filter(|it| it.routers == 1 && it.answers >= self.for_a_proof() && self.is_wide())?;
+        let doubt = self
+            .doubt()
+            .filter(|it| it.routers == 1 && it.answers >= self.for_a_proof() && self.is_wide())?;
         (self.tries(doubt.depth, Target::Member).answered >= 2).then_some(doubt.parting)
     }
 

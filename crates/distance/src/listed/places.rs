@@ -16,6 +16,9 @@ use super::trace::{Trace, Way};
 use crate::gauge::{Census, Gauge};
 use crate::{Micros, Ttl};
 
+/// There and back.
+const LONG_LINK: Micros = Micros(2000);
+
 /// A place goes by the address of its gateway, and a station by that of its router.
 pub(super) type Key = Ipv4Addr;
 
@@ -142,7 +145,15 @@ impl Place {
 
     /// The vouched way on from its station.
     pub fn length(&self) -> Micros {
-        self.anchor().map_or(self.facts.last_link, |anchor| Micros::there_and_back(anchor.length))
+        let last_link = if self.has_unseen_link() { Micros::ZERO } else { self.facts.last_link };
+        self.anchor().map_or(last_link, |anchor| Micros::there_and_back(anchor.length))
+    }
+
+    /// Its last link is long, and nothing shows that this host's way crosses it. One that enters a border router from
+    /// inside its site does not, and a tenant that answers late would gain the whole link.
+    pub fn has_unseen_link(&self) -> bool {
+        let is_mute = self.facts.has_gateway && self.answered_echo.is_none() && self.cap().is_none();
+        is_mute && self.anchor().is_none() && self.facts.in_line.is_none() && self.facts.last_link > LONG_LINK
     }
 }
 

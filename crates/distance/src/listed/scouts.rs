@@ -113,7 +113,8 @@ impl Listed {
     /// A member of the place has answered in `rtt`, which it cannot do from farther off.
     fn bear_out_fall(&mut self, key: Key, rtt: Micros) {
         let place = self.place(key);
-        if place.kept.may_be_cut() && place.standing.credit.is_some_and(|credit| rtt <= credit + NEWS * 2) {
+        let slack = NEWS * 2 + if place.has_unseen_link() { place.facts.last_link } else { Micros::ZERO };
+        if place.kept.may_be_cut() && place.standing.credit.is_some_and(|credit| rtt <= credit + slack) {
             place.kept.believe_fall();
             self.review_place(key);
         }

@@ -431,6 +431,7 @@ impl Listed {
             _ if place.standing.progress == Progress::Doubted => self.doubted(place),
             _ if self.hearing.is_deaf() => Some(Cause::AnchorSilent),
             _ if place.facts.is_inside && queue > NOTICEABLE => Some(Cause::Uplink),
+            _ if place.has_unseen_link() => Some(Cause::Silent),
             _ if is_capped && place.anchor().is_some() => Some(Cause::FalseLink),
             _ if is_short && place.hint.flatten() > place.way.map(|way| way.depth) => Some(Cause::Silent),
             _ if self.doubt(place) > NOTICEABLE

@@ -137,7 +137,8 @@ impl Tracker {
     /// been seen twice, with a check in between.
     fn true_round_trip(&mut self, now: Instant, id: AnchorId, rtt: Micros) -> Micros {
         // A saved floor is no ground for caution, since the route may have shortened meanwhile.
-        let Some(Gauge { floor, .. }) = self.anchors[&id].gauge.filter(|_| !self.anchors[&id].is_stale) else {
+        let Some(Gauge { floor, .. }) = self.anchors[&id].gauge.filter(|_| !self.anchors[&id].is_stale)
+        else {
             return (rtt - self.uplink.queue(now)).max(Micros::ZERO);
         };
         let cautious = self.uplink.without_queue(now, rtt, floor);

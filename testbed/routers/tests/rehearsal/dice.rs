@@ -72,6 +72,29 @@ fn a_listed_venue_with_slower_branches_is_fair() {
     assert_eq!(misses_by_lucks(1030, 8, Mode::Unequal, None, vec![52, 721, 962]), [""; 0]);
 }
 
+/// These once spent a gateway's errors on an audit, proved an honest member astray, put pairs of probes in step with a
+/// router's errors, outvoted an honest member, and took a quicker branch for a way that had left its anchor.
+#[test]
+fn chance_among_slower_branches_convicts_nobody() {
+    let world = Recipe { has_equal_ecmp: false, ..drawn(1030, 8) }.draw();
+    let roster = roster(&world, Mode::Unequal);
+    for (luck, loss_per_mille) in [(352, 10), (381, 10), (1534, 0), (1558, 0), (253, 0)] {
+        let take = Take { fortune: Fortune { luck, loss_per_mille }, after: ORDERS, ..Take::default() };
+        let mut misses = misses_by(&take, &world, &roster, Mode::Unequal).0;
+        misses.retain(|it| !it.starts_with("load"));
+        assert_eq!(misses, [""; 0], "luck {luck}");
+    }
+}
+
+/// The way branches three times, and no datagram of one sender's first 26 s takes the quickest of all.
+#[test]
+#[should_panic(expected = "open bug 6.1")]
+fn the_quickest_branch_is_found_by_any_luck() {
+    let misses = misses_by_lucks(1030, 8, Mode::Unequal, None, vec![654]);
+    assert!(misses.iter().all(|it| it.contains(": early")), "{misses:#?}");
+    assert!(misses.is_empty(), "open bug 6.1: {misses:#?}");
+}
+
 /// Five of its members lie just behind long links, which is the next test's matter.
 #[test]
 fn the_surveys_of_seven_cities_fit_the_limits_of_their_core() {

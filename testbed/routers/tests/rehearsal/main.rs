@@ -485,6 +485,17 @@ fn a_member_of_a_silent_border_is_credited_no_more_than_its_own_answer() {
 }
 
 #[test]
+fn a_tenant_of_a_silent_border_gains_nothing_by_answering_late() {
+    let mut world = drawn(3031, 20).draw();
+    let host = world.members[14].host;
+    let ports = world.plan.segments.iter_mut().flat_map(|it| &mut it.ports);
+    ports.filter(|it| it.machine == host).for_each(|it| it.queue = Duration::from_millis(100));
+    let mut misses = misses_in(&world, Mode::Listed, &UNCUT).0;
+    misses.retain(|it| it.starts_with("gain") || it.starts_with("early"));
+    assert_eq!(misses, [""; 0]);
+}
+
+#[test]
 #[should_panic(expected = "open bug 5.10")]
 fn a_flood_on_the_nearer_of_two_ways_out_is_not_taken_for_a_queue() {
     let mut early = misses(9051, 20, Mode::Listed).0;
