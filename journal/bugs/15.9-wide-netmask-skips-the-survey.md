@@ -22,6 +22,12 @@ it has said `fair` for a second of it. With a /24 it waits, and no order is skew
 A node does not start while only its netmask speaks for a member outside its own /24, and that member's panel is still at work. The panel's finding then replaces the guess, or its time runs out and the guess stands.
 
 A venue on a LAN that is wider than a /24, behind a firewall that lets no probe in, now takes over 30 s to start, and longer if it has over 32 members.
-A far member inside the node's own /24, or one that joins a running venue, is still credited nothing until its panel has spoken.
 
-The test is `a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time`.
+The node also waits for the panels of members inside its own /24, if over 5% of its peers seem to be on its link but answer pings from afar. A mesh of tunnels pays those 30 s too.
+
+## What is left
+
+A far member that joins a running venue is late until its panel has spoken, as [any joiner](5.5-false-fair.md) is. Its subscribers are told `late`, and in a venue of up to 256 its answer to a ping counts against `fair`.
+One that ignores pings, inside the node's own /24, passes for a neighbour until then.
+
+The tests are `a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time` and `a_members_own_block_is_not_believed_at_once_if_it_answers_from_afar`.

@@ -5,6 +5,7 @@
 ## Asymmetric routes cost 46 to 160 ms without posts
 Take a sender and a router whose ways out and back take `a` and `b`. Now move `d` from the way back to the way out. Every round trip that the sender can time is the same, and so is every reply's TTL and address.
 The copy arrives `d` later all the same. So no rule that rests on the sender's own probes can tell the two networks apart, and it must be wrong by `d / 2` on one of them.
+Nor do the members' clocks help unless they are trusted: set the far one back by `d`, and every time that it reads is the same too. Being late on purpose is no way out, since the two networks could as well be swapped between two peers.
 
 Only a clock at the far end can show `d`, and that clock must belong to somebody.
 

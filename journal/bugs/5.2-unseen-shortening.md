@@ -31,15 +31,24 @@ The script in which a sender's gateway fails over had passed by chance. It faile
 
 On real routers the peers last read 0.9 to 1.6 ms apart in 4 runs of 4, on a busy machine.
 
+## A queue that outlasts a restart
+The auditor of the tests, a model, held a queue of 30 ms in a surveying sender's uplink from its restart. When it ended, copies landed up to 30 ms early for 2.5 s. The checks had taken the queue for the link, and each anchor fell only in its own turn.
+All these figures are simulated. An earlier note here argued that no mend could meet the test's limit, because a known queue makes copies leave sooner too. That was an artefact of how the instant was named.
+
+- The instant is now [named for the copies that have a margin](5.5-false-fair.md), so a margin makes no copy early.
+- The link's round trip is saved with the estimates. After a restart, any excess of over 3 ms is a queue, and is taken off every anchor.
+- When the link's least round trip falls by over 3 ms, every anchor that has not just fallen is lowered by as much.
+
+With queues that last from 0.5 to 10 s, the earliest copy now comes 18 us before its instant. The cost is that a link that has truly grown during a restart is a queue until the next restart, as one that grows under a running node is.
+An anchor that is lowered wrongly makes its peers late until it has been timed twice.
+
 ## What is left
 A peer is early until each sender's next probe, as in [5.1](5.1-lying-pays.md). A slow router with nothing prompt behind it is still credited, which is part of [5.7](5.7-other-lies.md).
-A queue that stands in a surveying sender's uplink from its restart, and then ends, still leaves copies early by its depth for up to 2.5 s (simulated, by the auditor of the tests, a model).
-The checks take that queue for the link, and each anchor then falls only in its own turn. No mend can meet the test's limit. While the queue stands, copies must leave that much sooner or the sender's neighbours read first,
-and the orders that are booked as it ends cannot be called back. A sender that knows of the queue does worse by that measure, since it keeps its margin for a minute.
-With a queue of 30 ms and seven neighbours, copies were 29.9 ms early for all 10 s that were watched with no restart, and only in the first 2 s after one (simulated).
-Lowering every anchor as soon as the link's round trip falls would shorten those 2 s. It was not built, since it would lower twice an anchor that has fallen already. `a_queue_that_outlasts_the_start_makes_no_copy_early` in testbed/sim is expected to fail.
+A queue that has stood since a sender's first start still leaves copies early when it ends, by half its depth, until the next check of the link. No sender can avoid that. Until it ends, it draws the very replies of a longer link,
+whose half must be credited, and the copies that are on their way as it ends cannot be called back.
 Two older reports, of a node short of cores and of one joiner under churn, were of an earlier estimator, and I did not try them again.
 
 ## Tests
 `a_shortcut_past_a_beacon_is_seen_with_no_blind_address` and `a_saved_way_is_traced_again_before_a_node_starts` in `track::tests::silence`, and
 `after_the_senders_own_uplink_has_grown_its_peers_read_together_and_a_fall_still_counts` in crates/survey/tests/estimator. `track::tests::growth` holds the failover.
+`a_queue_that_outlasts_the_start_makes_no_copy_early` in testbed/sim, and `every_credit_falls_as_soon_as_a_queue_that_had_always_stood_is_seen_to_have_ended` in crates/survey/tests/estimator, hold the queue.

@@ -63,12 +63,36 @@ In 528 rehearsed listed venues (seeds 3001-3032 and 9001-9100), the gains and ea
 | Cause | Size | Now |
 |---|---|---|
 | A flood hides the nearer of a sender's two ways out, so the longer one passes for a queue | 2 to 14 ms | Open. Trying the silent ways 1,000 times more ended it in the rehearsal. On real routers that build left honest members 20 and 26 ms late in two flooded venues, probably by taking the errors that traces need, so it was not kept |
-| A transit customer's way enters a silent border from inside, and is credited its long haul | 17 to 26 ms | Mended for honest members, whose own answers now cap them behind a mute gateway. On real routers an early read of 17.2 ms ended. A liar in that seat keeps the gain |
+| A transit customer's way enters a silent border from inside, and is credited its long haul | 17 to 26 ms | Mended for honest members, whose own answers now cap them behind a mute gateway. On real routers an early read of 17.2 ms ended. A liar in that seat kept the gain, until [the link lost its credit](#the-tenant-of-a-silent-border) |
 | A flooded hop is met on the slower of two cables, or the router behind it is flooded | Up to 1.8 ms | Open. Searching for rivals three times as long ended the gain in one venue within a minute, and not in three others. It was in the same build, and was not kept |
 | The hop past a sender's exit is slow, and the review has not listed that | 1 to 4 ms | Open. It looks just like a standing queue |
 
 I also tried capping a border by any lower site at the same distance. It did not mend the silent border, and made honest members up to 12 ms late in three venues.
 Searching for rivals wherever a gateway makes no errors ended no gain. Neither was kept.
+
+## The tenant of a silent border
+A sender meets a last hop, and then silence. The border may lie past its long haul, with a prompt member, or right behind that hop, with a member that answers everything late. Both draw the same replies, so they must get the same credit.
+A last link of over 1 ms now earns none if the site has no anchor and its gateway has never answered. The site is told `silent`, and either an anchor or a gateway that answers pings mends that.
+
+In rehearsed seed 3031 the tenant's lead went from 17.2 ms to none. The cost was measured on 120 rehearsed listed venues (seeds 9001 to 9060), counting members behind silent routers too. Those with an honest member over 5 ms late went from 9 to 12, and such members from 20 to 29.
+A tenant of a border that does answer can still slow it by load, as with any fact that is wrong for one sender.
+
+## A moved address: each sender going by its own evidence
+Three forms of a moved address pay because no sender gets a proof and too few auditors agree. So I let each sender withhold the credit on its own ballot, with no majority. Gains are simulated among 20 members, and lateness is over the same 120 rehearsed venues.
+
+| A sender withholds on | Up its way | Next door | Past a mute hop | Venues with an honest member over 5 ms late |
+|---|---|---|---|---|
+| A proof or a majority, as now | 14.7 ms | 14.7 ms | 74.6 ms | 9 |
+| Its own ballot, if only one of the two ways draws errors at some depth | 14.7 | 14.7 | 74.6 | 19 |
+| Any ballot of its own | 14.7 | 14.7 | 74.2 | 25 |
+
+Neither ended a gain, and both made honest members up to 74 ms late or more, since ECMP and floods part honest ways. Both were undone.
+The first form cannot be mended at all. The liar's router is on the way to its subnet, so it can pass every probe on to a host that really is there, and pass the reply back. A sender then sees exactly the packets of an honest member at that host, and must credit both alike.
+
+## A new queue beside a publisher
+Let a queue begin just after a check has passed the link. Until the next check is overdue, the sender sees what it would see with no queue, so it does the same in both cases. Copies that cross the link meanwhile are delayed, and its neighbours' are not.
+So either the neighbours gain, or they are always held back by at least the gap between two checks. That gap is 40 ms, and could not be under 10 ms even if one sender took a router's whole budget of 100 probes a second.
+Holding back every honest neighbour by that much on every order would give everyone else a lasting head start, to save one that lasts a fraction of a second.
 
 ## What is left
 | Lie | Why it stays |
@@ -84,7 +108,7 @@ I did not look into a joiner's choice of panel, nor run 4,000 nodes again.
 ## Tests
 `a_routed_block_gains_nothing_by_replaying_the_real_routers_behind_its_own` in the rehearsal, which had allowed that gain in an open venue, and `track::tests::silence`.
 Three lies that still pay are expected failures in tests/attacks/open_bugs.rs, and `a_hidden_address_still_pays` holds the fourth. The slower cable and the flooded way out are expected failures in the rehearsal, where
-`a_member_of_a_silent_border_is_credited_no_more_than_its_own_answer` shows the listed mend.
+`a_member_of_a_silent_border_is_credited_no_more_than_its_own_answer` and `a_tenant_of_a_silent_border_gains_nothing_by_answering_late` show the listed mends.
 
 ## The check of ids broke honest routers again
 As first restored, it ignored the id of any reply whose TTL began above 64. So a router that reports expiries with a TTL of 255, and closed ports with 64, was taken for forged, and the members behind it earned no credit.

@@ -50,8 +50,21 @@ The listed venue of seed 1030 has ECMP branches of unequal delay. In the rehears
 
 It is now unfair with 7 of 3,000 dice, and with 10 under loss. `a_listed_venue_with_slower_branches_is_fair` in `dice` replays one failure of each kind.
 
+A second pass traced five more causes, each from one set of dice that `chance_among_slower_branches_convicts_nobody` replays.
+
+| Fault | Mend |
+|---|---|
+| An audit took all of a gateway's errors for 12 s, so the search for its quickest branch was given up. Its member read 1.8 ms early | Silence during an audit does not count, and the audit's own answers do |
+| Sixteen flows in a row took one branch by chance, which was a proof against an honest member | Where routers have shown branches, a proof takes 24 |
+| Six of seven auditors cast the same ballot on their first flows, and a finding is not withdrawn when later flows refute it | There, a ballot waits for those flows |
+| Three pairs of probes left exactly a second apart. Each time the first came 3 ms before the router's next error was due, and the second took it. That passed for a way that had left the hop, and cost 38 ms | Later pairs leave at a random time |
+| The hop behind an anchor answered by a quicker branch than the anchor ever does, which passed for a way that had left it | The check allows for the spread of the anchor's own datagrams |
+
+The venue went from 6 unfair runs in 3,000 to 1, and to 6 if one reply in twenty is lost. The cost is that a moved address can keep its credit some seconds longer, in a venue of under 40 with unequal branches.
+
 ## What can still fail
-- That venue, about once in 400 starts. The search for the quickest branch ends after 22 s, complete or not, and six of seven auditors can name one router by chance.
+- That venue, about once in 3,000 starts. Its ways branch three times, a router makes one error a second, and the search for the quickest branch ends after 22 s, complete or not. A member then reads 1.4 ms early until a later flow finds it.
+  `the_quickest_branch_is_found_by_any_luck` is expected to fail.
 - On a machine with several times more work than cores, the rig loses replies, and the lab's tests of relays repair more orders than they allow.
 - At a load of 400 on 32 cores, `a_borrower_names_the_lenders…` failed in one run of two. It waits for the honest lenders to be on time, which [they rightly are not](../unsure-tests.md#what-can-still-fail) on a starved machine. That is the likely cause, and it was not traced.
 - In a listed venue, a cut of one second just after the start held one node for 31 s, in one rehearsal of 20. Its trace was silent, while its probes to a gateway that ignores ping took that router's errors.
