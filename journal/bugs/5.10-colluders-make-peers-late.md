@@ -11,11 +11,10 @@ The work on 0.3.0 ended the harm of floods and votes in a listed venue, and cut 
   Its members stayed late by a long haul, 5.2 ms on average in the run that showed it, while every node said `fair`. Outside a tiny venue, each voter now tries 36 times, which makes that one panel in 2,800.
   A router that is only silent gets 18 more probes from each voter. I first blamed a stale cap from the new traces, and only the votes themselves showed that none had reported a flood.
 - **A flood or a subnet-mate could move an anchor towards the sender for good.** That is [5.3](5.3-late-for-good.md).
-
 - **Neighbours that were held back were told `on_time`, under `fair`.** They are now [told `late`, and count against `fair`](5.5-false-fair.md), and nobody reads before the instant.
 
 ## Why a standing queue cannot be mended
-Take a queue of depth `q` that has stood in a sender's uplink since before it started. In one network it points inward. In another it points outward, and the clock of every host outside is ahead by `q`.
+Take a queue of depth `q` that has stood in a sender's uplink since before it started. In one network it points inward. In another it points outward, and the clock of every host outside is behind by `q`.
 Every round trip is the same in both. So is every time that any host reads from its own clock as a packet leaves or arrives. The sender therefore does the same in both, and holds its neighbours back by some `m`.
 In the first network they are late by `m`, and in the second they read `q - m` before everyone else. Only `m = q` lets no neighbour gain, and that is the harm.
 Clocks that are trusted would tell the two apart. Members need keep none, and other members' clocks are [the liars' to set](5.13-asymmetry-and-holds.md).
