@@ -23,7 +23,7 @@ I weighed withholding the credit after 100 silent tries. A flood that lets one p
 
 ## What is left
 A liar that also slows its node's answers keeps the lead until the hop has missed two pings, as with [any route that shortens](5.1-lying-pays.md). It keeps it for the whole inquest if no router of the new way answers, since that draws
-exactly the replies of a flood. It does so too in a venue of 200 or more, whose routers have no errors to spare for the notes.
+exactly the replies of a flood. It does so too in a venue of 200 or more, whose routers have no errors to spare for the notes. `a_new_way_that_shows_no_router_loses_a_dead_hops_credit_as_soon` is expected to fail.
 
 ## Tests
 `a_dead_hop_loses_its_credit`, `a_member_that_answers_nothing_loses_a_dead_hops_credit_once_that_has_missed_two_pings`, `a_way_that_fails_over_and_back_gets_its_credit_back`, `a_short_cut_takes_no_credit_away` and `after_a_long_cut_a_sender_is_not_fair_until_the_credit_is_back`, in `listed::tests` in crates/distance.

@@ -107,7 +107,7 @@ I did not look into a joiner's choice of panel, nor run 4,000 nodes again.
 
 ## Tests
 `a_routed_block_gains_nothing_by_replaying_the_real_routers_behind_its_own` in the rehearsal, which had allowed that gain in an open venue, and `track::tests::silence`.
-Three lies that still pay are expected failures in tests/attacks/open_bugs.rs, and `a_hidden_address_still_pays` holds the fourth. The slower cable and the flooded way out are expected failures in the rehearsal, where
+Four lies that still pay are expected failures in tests/attacks/open_bugs.rs, and `a_hidden_address_still_pays` holds the fifth. The slower cable and the flooded way out are expected failures in the rehearsal, where
 `a_member_of_a_silent_border_is_credited_no_more_than_its_own_answer` and `a_tenant_of_a_silent_border_gains_nothing_by_answering_late` show the listed mends.
 
 ## The check of ids broke honest routers again

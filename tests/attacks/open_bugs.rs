@@ -36,6 +36,15 @@ fn an_unlisted_member_gains_nothing_by_its_port() {
 }
 
 #[test]
+#[should_panic(expected = "open bug 5.7")]
+fn a_sudden_queue_beside_a_publisher_gains_nothing_before_it_is_seen() {
+    let options = RunOptions { vouch: Vouch::All, pin_subnets: true, ..playing(SuddenQueueOut) };
+    let unseen = duel(&options, Anchor).once_seen;
+    let lead_ms = unseen.busy_after_ms.max(unseen.idle_after_ms);
+    assert!(lead_ms == 0.0, "open bug 5.7: it leads for {lead_ms} ms");
+}
+
+#[test]
 #[should_panic(expected = "open bug 5.10")]
 fn a_queue_beside_a_publisher_makes_no_neighbour_late() {
     let options = RunOptions { vouch: Vouch::All, pin_subnets: true, ..playing(StandingQueueIn) };

@@ -237,6 +237,17 @@ fn a_member_that_answers_nothing_loses_a_dead_hops_credit_once_that_has_missed_t
 }
 
 #[test]
+#[should_panic(expected = "open bug 10.2")]
+fn a_new_way_that_shows_no_router_loses_a_dead_hops_credit_as_soon() {
+    for mut bench in among_others() {
+        (bench.way, bench.cut, bench.flooded) = (&PEERING, &[6], &[20]);
+        bench.run(3);
+        let credits = bench.run(10);
+        assert!(credits.iter().all(|&it| it <= Some(5)), "open bug 10.2: {credits:?}");
+    }
+}
+
+#[test]
 fn a_way_that_fails_over_and_back_gets_its_credit_back() {
     for seconds in [5, 12, 60] {
         for mut bench in started_as(true, |it| it.node_answers = PROMPTLY) {
