@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use evencast_proto::crypto::is_usable;
 use evencast_types::{
-    Ending, KeyEnd, KeySpan, Member, NodeId, PrefixNote, PublicKey, Replacement, Roster, Rules,
+    Departure, Ending, KeyEnd, KeySpan, Member, NodeId, PrefixNote, PublicKey, Replacement, Roster, Rules,
 };
 use ipnet::Ipv4Net;
 
@@ -51,6 +51,8 @@ pub struct Terms {
     entries: BTreeMap<NodeId, Entry>,
     prefixes: BTreeMap<Ipv4Net, PrefixNote>,
     retired: BTreeSet<NodeId>,
+    /// From before the founding. The amendments tell of later ones.
+    departures: Vec<Departure>,
     replacements: Vec<Replacement>,
     /// Keys that the signers have replaced. They may be stolen, so none comes back.
     withdrawn: Vec<PublicKey>,
@@ -77,6 +79,7 @@ impl Terms {
             number: 0,
             key_spans: roster.all_key_spans().to_vec(),
             retired: roster.retired_ids().iter().copied().collect(),
+            departures: roster.departures().to_vec(),
         }
     }
 
@@ -95,6 +98,7 @@ impl Terms {
         let is_same = (&self.prefixes, self.rules, self.seed) == (&other.prefixes, rules, other.seed);
         id.map(|id| format!("member {id} differs"))
             .or((!is_same).then(|| "the sites, the rules or the seed differ".into()))
+            .or((self.departures != other.departures).then(|| "the departures differ".into()))
     }
 
     pub fn has_member(&self, id: NodeId) -> bool {
@@ -138,6 +142,7 @@ impl Terms {
                 .with_replacements(self.replacements.clone())
                 .with_former_keys(former.collect())
                 .with_retired_ids(self.retired.iter().copied().collect())
+                .with_departures(self.departures.clone())
         })
         .map_err(|error| error.to_string())
     }
@@ -163,7 +168,15 @@ impl Terms {
             Founding::Unsigned => "evencast founding roster 1",
             Founding::Signed => "evencast founding roster 2",
         };
-        Digest::of(purpose, &(&self.name, &self.signers, entries, facts, retired))
+        let terms = (&self.name, &self.signers, entries, facts, retired);
+        let departure = |it: &Departure| (it.id.0, it.last_id.0, it.key.map(Key::from));
+        let departures: Vec<_> = self.departures.iter().map(departure).collect();
+        // Earlier releases had none.
+        if departures.is_empty() {
+            Digest::of(purpose, &terms)
+        } else {
+            Digest::of(purpose, &(terms, departures))
+        }
     }
 
     /// Founding terms as a signer reviews them. Each member has one key.

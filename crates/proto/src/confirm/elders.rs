@@ -78,21 +78,21 @@ pub(crate) fn keys_of(roster: &Roster, id: NodeId) -> impl Iterator<Item = Publi
 /// The earliest comes first.
 fn ends_of(roster: &Roster, publisher: NodeId) -> Vec<End<'_>> {
     let has_left = roster.member(publisher).is_none();
+    // With signers, these are from before the founding.
+    let all = roster.departures();
+    let places = (0..all.len()).filter(|&at| all[at].id == publisher && (has_left || all[at].key.is_some()));
+    let departure = |at: usize| {
+        let left_later = move |id| all[at..].iter().any(|it| it.id == id && it.key.is_none());
+        let keys = all[..=at].iter().filter(|it| it.id == publisher).filter_map(|it| it.key);
+        End {
+            was_there: Box::new(move |id| {
+                id <= all[at].last_id && (!roster.key_spans(id).is_empty() || left_later(id))
+            }),
+            keys: all[at].key.map(|_| keys.collect()),
+        }
+    };
     if !roster.has_signers() {
-        let all = roster.departures();
-        let places =
-            (0..all.len()).filter(|&at| all[at].id == publisher && (has_left || all[at].key.is_some()));
-        let end = |at: usize| {
-            let left_later = move |id| all[at..].iter().any(|it| it.id == id && it.key.is_none());
-            let keys = all[..=at].iter().filter(|it| it.id == publisher).filter_map(|it| it.key);
-            End {
-                was_there: Box::new(move |id| {
-                    id <= all[at].last_id && (roster.member(id).is_some() || left_later(id))
-                }),
-                keys: all[at].key.map(|_| keys.collect()),
-            }
-        };
-        return places.map(end).collect();
+        return places.map(departure).collect();
     }
     // Of what ended before the venue had signers, the founders know most.
     let end_of = |span: &KeySpan| span.end.map(|end| end.roster.max(1));
@@ -109,7 +109,7 @@ fn ends_of(roster: &Roster, publisher: NodeId) -> Vec<End<'_>> {
             keys: (left_at != Some(number)).then(|| keys.map(|span| span.key).collect()),
         }
     };
-    numbers.into_iter().map(end).collect()
+    places.map(departure).chain(numbers.into_iter().map(end)).collect()
 }
 
 /// Tells who was a member just before the signed roster with this number.

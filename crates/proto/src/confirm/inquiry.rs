@@ -7,6 +7,7 @@
 //! The chain of a member that has left is final once two thirds of them hold nothing more. The node notes that in its
 //! log, and never asks again. A member that stays needs no such note, because two thirds agree to its next opening.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, PublicKey, Roster, Sequence};
@@ -35,6 +36,8 @@ pub(crate) struct Inquiry {
     /// This node's head. Only a later place is of use.
     after: Sequence,
     round: Round,
+    /// This node has given the publisher a promise, so the two once ran together.
+    was_there: bool,
     /// Who is asked next, the last first, if these name no closing.
     juries: Vec<Jury>,
     /// What the present witnesses found, once others are being asked.
@@ -83,10 +86,18 @@ pub(crate) enum Finding {
     Unclosed,
     /// Nor will they ever.
     Final,
-    /// Most never knew the publisher. This member and others of the earliest hold more, but the roster does not say that
-    /// they were once all.
-    Unvouched(NodeId),
+    /// Most never knew the publisher. The earliest members hold more, but the roster does not say that they were once all.
+    Unvouched(Doubt),
     Unanswered,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Doubt {
+    /// The holder with the lowest id, and where the chain ends there.
+    pub holder: NodeId,
+    pub end: Sequence,
+    /// It is not the only one.
+    pub is_firm: bool,
 }
 
 impl Split {
@@ -144,7 +155,15 @@ impl Inquiry {
         };
         let jury = if streams.is_barred(publisher) { Jury::OfBarred(split()) } else { Jury::Present };
         let round = Round::ask(context, jury, publisher, after, Sequence::MAX);
-        Self { publisher, after, round, juries: Vec::new(), finding: None, due: now + PATIENCE }
+        Self {
+            publisher,
+            after,
+            round,
+            was_there: streams.word(publisher).promised > Sequence::ZERO,
+            juries: Vec::new(),
+            finding: None,
+            due: now + PATIENCE,
+        }
     }
 
     /// True if there is no more to wait for.
@@ -188,10 +207,20 @@ impl Inquiry {
         now: Instant,
         context: &mut Context,
         streams: &Streams<L>,
+        unknown: &mut BTreeSet<NodeId>,
     ) -> Option<Finding> {
         self.due = now + PATIENCE;
         if self.finding.is_none() && self.round.questions == 1 {
-            self.juries = self.other_juries::<S>(&context.roster, streams.head_receipt(self.publisher));
+            // Those that get a first part of the chain no longer say that they are new, so it is remembered.
+            let (round, publisher) = (&self.round, self.publisher);
+            if round.count(|it| it.is_new) >= round.needed && round.count(|it| !it.is_new) < round.needed {
+                unknown.insert(publisher);
+            }
+            self.juries = self.other_juries::<S>(
+                &context.roster,
+                streams.head_receipt(publisher),
+                unknown.contains(&publisher),
+            );
         }
         let found = self.conclude_with_this_jury::<S>(context)?;
         let finding = match (self.finding, found) {
@@ -208,13 +237,11 @@ impl Inquiry {
     }
 
     /// Whom to ask if the present witnesses, who have just answered, name no closing.
-    fn other_juries<S: Suite>(&self, roster: &Roster, head: Option<Receipt>) -> Vec<Jury> {
+    fn other_juries<S: Suite>(&self, roster: &Roster, head: Option<Receipt>, is_unknown: bool) -> Vec<Jury> {
         let (publisher, round) = (self.publisher, &self.round);
         if round.count(|it| it.goes_on) >= round.needed {
             return Vec::new();
         }
-        let is_unknown =
-            round.count(|it| it.is_new) >= round.needed && round.count(|it| !it.is_new) < round.needed;
         let mut elders = elders_of(roster, publisher);
         if is_unknown {
             elders.extend(earlier_elders_of(roster, publisher));
@@ -225,6 +252,11 @@ impl Inquiry {
             head.is_some_and(|head| head.is_signed_by::<S>(roster.name(), later.iter()))
         };
         elders.retain(|it| !it.keys.as_ref().is_some_and(is_past));
+        // Unless few know the publisher, earlier rosters are believed about no key. They can still keep its chain from being final.
+        if !is_unknown && roster.member(publisher).is_none() {
+            let unbelieved = |it| Elders { keys: Some(Vec::new()), ..it };
+            elders.extend(earlier_elders_of(roster, publisher).into_iter().map(unbelieved));
+        }
         if matches!(round.jury, Jury::OfBarred(_)) {
             elders = elders.into_iter().map(Elders::by_two_thirds).collect();
         }
@@ -236,7 +268,7 @@ impl Inquiry {
 
     fn conclude_with_this_jury<S: Suite>(&mut self, context: &mut Context) -> Option<Finding> {
         if matches!(self.round.jury, Jury::Earliest) {
-            return Some(self.earliest_holder(context).map_or(Finding::Unclosed, Finding::Unvouched));
+            return Some(self.doubt(context).map_or(Finding::Unclosed, Finding::Unvouched));
         }
         self.round.answers.sort_unstable_by_key(|(_, answer)| std::cmp::Reverse(answer.place.end));
         let Round { jury, answers, needed, questions, until, short_of_final, .. } = &self.round;
@@ -275,14 +307,21 @@ impl Inquiry {
         None
     }
 
-    /// Ids rise as members join, so the elders are some run of the lowest that reaches the publisher's own.
-    fn earliest_holder(&self, context: &Context) -> Option<NodeId> {
-        let holds = |id| self.round.answers.iter().any(|(from, it)| *from == id && it.place.end > self.after);
+    /// Ids rise as members join, so the elders are some run of the lowest. It reaches the publisher's own, and this node's if
+    /// that was there.
+    fn doubt(&self, context: &Context) -> Option<Doubt> {
+        let mut holders: Vec<_> =
+            self.round.answers.iter().filter(|(_, it)| it.place.end > self.after).collect();
+        holders.sort_unstable_by_key(|(from, _)| from);
         let ids: Vec<_> = earliest(context, self.publisher).collect();
-        let shortest = ids.partition_point(|&id| id < self.publisher).max(1);
-        let holders: Vec<_> = ids.iter().copied().filter(|&id| holds(id)).collect();
-        let is_held = |run: usize| holders.partition_point(|&id| id <= ids[run - 1]) >= quorum(run);
-        holders.first().copied().filter(|_| (shortest..=ids.len()).any(is_held))
+        let reached = if self.was_there { self.publisher.max(context.me) } else { self.publisher };
+        // One holder alone is likelier to have a stray than to have been the whole venue, unless the file says nothing.
+        let is_recorded = context.roster.departures().iter().any(|it| it.id == self.publisher);
+        let shortest = ids.partition_point(|&id| id <= reached).max(1 + usize::from(is_recorded));
+        let is_held = |&run: &usize| holders.partition_point(|(id, _)| *id <= ids[run - 1]) >= quorum(run);
+        let run = (shortest..=ids.len()).rfind(is_held)?;
+        let (holder, Closing { place, .. }) = *holders[0];
+        Some(Doubt { holder, end: place.end, is_firm: run > 1 })
     }
 }
 

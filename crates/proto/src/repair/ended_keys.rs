@@ -3,13 +3,13 @@
 //! The witnesses are asked for the closing. If they know of none, it may be that the key ended with orders that only
 //! their publisher had. Its next batch under the new key then names the closing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::admission::cost;
-use crate::confirm::inquiry::{Finding, Inquiry};
+use crate::confirm::inquiry::{Doubt, Finding, Inquiry};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::repair::want::Want;
@@ -31,20 +31,32 @@ pub(super) struct EndedKeys {
     pub trusted_at: Instant,
 }
 
-/// The chains of which this node may lack orders that it has no way to prove, each with its head then, and a holder.
 #[derive(Default)]
-pub(crate) struct Unvouched(BTreeMap<NodeId, (Sequence, NodeId)>);
+pub(crate) struct Unvouched {
+    /// The chains of which this node may lack orders that it has no way to prove, each with its head then.
+    doubts: BTreeMap<NodeId, (Sequence, Doubt)>,
+    /// The publishers that most witnesses have been found not to know, and that have not run since.
+    unknown: BTreeSet<NodeId>,
+}
 
 impl Unvouched {
     pub fn publishers(&self) -> impl Iterator<Item = NodeId> {
-        self.0.keys().copied()
+        self.doubts.keys().copied()
     }
 
-    /// A publisher that runs proves its own past.
+    /// Whether an opening that builds on `end` may pass over confirmed orders which this node cannot prove.
+    pub fn reach_past(&self, publisher: NodeId, end: Sequence) -> bool {
+        self.doubts.get(&publisher).is_some_and(|(_, doubt)| doubt.is_firm && doubt.end > end)
+    }
+
+    /// A publisher that runs outweighs a lone holder.
     pub fn review<L: Store>(&mut self, context: &Context, streams: &Streams<L>) {
-        self.0.retain(|&id, (head, holder)| {
-            streams.head(id).end == *head && !context.is_up(id) && context.roster.member(*holder).is_some()
+        self.doubts.retain(|&id, (head, doubt)| {
+            (streams.head(id).end == *head && !streams.has_ended(id))
+                && (doubt.is_firm || !context.is_up(id))
+                && context.roster.member(doubt.holder).is_some()
         });
+        self.unknown.retain(|&id| !context.is_up(id));
     }
 }
 
@@ -59,7 +71,9 @@ impl Want {
         unvouched: &mut Unvouched,
     ) -> Option<Instant> {
         let inquiry = self.ended_keys.inquiry.as_mut()?;
-        let Some(finding) = inquiry.conclude::<S, L>(now, context, streams) else { return Some(inquiry.due) };
+        let Some(finding) = inquiry.conclude::<S, L>(now, context, streams, &mut unvouched.unknown) else {
+            return Some(inquiry.due);
+        };
         (self.ended_keys.inquiry, self.ended_keys.trusted_at) = (None, now);
         let source = self.ended_keys.suspects.first().copied();
         match finding {
@@ -76,9 +90,10 @@ impl Want {
                 streams.make_final(publisher);
                 return None;
             }
-            Finding::Unvouched(holder) => {
-                unvouched.0.insert(publisher, (streams.head(publisher).end, holder));
+            Finding::Unvouched(doubt) => {
+                unvouched.doubts.insert(publisher, (streams.head(publisher).end, doubt));
                 streams.forget_walk(publisher);
+                streams.rest_if_barred(now, publisher);
             }
             Finding::Unclosed => {
                 streams.forget_walk(publisher);

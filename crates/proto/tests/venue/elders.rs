@@ -8,7 +8,7 @@ use evencast_proto::{Conduct, Output, Production, Record};
 use evencast_types::{Arrival, Departure, Ending, KeyEnd, KeySpan, Now, Roster, Rules, Sequence};
 
 use crate::closings::{barring, tell_of, two_versions};
-use crate::faults::replace_disk;
+use crate::faults::{heal, replace_disk, split};
 use crate::keys::NEW_KEY;
 use crate::net::{Net, id, key, member, ms, roster};
 use crate::withdrawals::{batch, head};
@@ -202,5 +202,73 @@ fn a_new_holder_that_starts_on_a_new_disk_with_the_joiners_builds_on_the_confirm
         net.wait_until_open();
         orders.extend(net.publish(0, 1, 10, ms(10_000)));
         net.assert_everyone_has(0, &orders);
+    }
+}
+
+#[test]
+fn joiners_that_cannot_prove_the_orders_let_no_new_disk_open_past_them() {
+    for keeps_its_disk in [false, true] {
+        let (mut net, mut orders) = founded(Keeper::Commands);
+        grow(&mut net, &[Admit, Revoke], Keeper::Commands);
+        net.nodes[0].secret = key(NEW_KEY);
+        if keeps_its_disk {
+            net.start(0);
+        } else {
+            replace_disk(&mut net, 0);
+            net.run(ms(20_000));
+            assert!(net.core(0).health().refusal.is_some());
+            net.set_roster(after(&[Revoke, Admit], Keeper::Commands));
+        }
+        net.wait_until_open();
+        orders.extend(net.publish(0, 1, 10, ms(10_000)));
+        net.assert_everyone_has(0, &orders);
+        assert_eq!(are_caught_up(&mut net), [true; 7]);
+    }
+}
+
+#[test]
+fn joiners_that_get_a_first_part_from_one_founder_ask_the_others_for_the_rest() {
+    let (mut net, mut orders) = founded(Keeper::Signers);
+    split(&mut net, &[&[0, 1, 2]]);
+    orders.extend(net.publish(0, 1, 10, ms(500)));
+    net.kill(0);
+    split(&mut net, &[&Vec::from_iter(3..11)]);
+    grow(&mut net, &[Admit, Remove], Keeper::Signers);
+    assert_eq!(net.handed_over(4, 0), orders[..3]);
+    heal(&mut net);
+    net.run(ms(20_000));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
+fn departures_from_before_a_founding_still_name_the_elders() {
+    for end in [Revoke, Remove] {
+        let (mut net, orders) = founded(Keeper::Commands);
+        net.kill(0);
+        let listed = Roster::clone(&after(&[end, Admit], Keeper::Commands));
+        let spans = listed.all_key_spans().to_vec();
+        net.set_roster(listed.with_history(0, spans).into());
+        net.run(ms(4000));
+        (4..11).for_each(|node| net.start(node));
+        net.run(ms(15_000));
+        net.assert_everyone_has(0, &orders);
+    }
+}
+
+#[test]
+fn a_leavers_stray_at_the_lowest_id_keeps_nobody_from_being_caught_up() {
+    let mut net = Net::new(5, 1).started();
+    split(&mut net, &[&[0, 1]]);
+    net.publish(0, 1, 10, ms(500));
+    net.kill(0);
+    let rest = Roster::clone(&roster((1..5).map(member).collect(), Rules::default()));
+    let departure = Departure { id: id(0), last_id: id(4), key: None };
+    net.set_roster(rest.with_retired_ids(vec![id(0)]).with_departures(vec![departure]).into());
+    net.run(ms(4000));
+    heal(&mut net);
+    for node in 2..5 {
+        replace_disk(&mut net, node);
+        net.run(ms(10_000));
+        assert!((1..5).all(|node| net.core(node).health().caught_up));
     }
 }

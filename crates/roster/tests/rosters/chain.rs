@@ -1,5 +1,5 @@
-use evencast_roster::{Amendment, Change, Founding, History, Refusal, Rotation, Signers};
-use evencast_types::{Ending, KeyEnd, NodeId, Rules};
+use evencast_roster::{Amendment, Chain, Change, Founding, History, Refusal, Rotation, Signers, Terms};
+use evencast_types::{Departure, Ending, KeyEnd, NodeId, Rules};
 
 use crate::venue::*;
 
@@ -235,4 +235,15 @@ fn many_rosters_taken_at_once_give_what_they_give_one_by_one() {
     assert_eq!((outcome, start.terms().roster().number()), (Err(Some(6)), 5));
     let backwards = [&chain.amendments()[..4], &chain.amendments()[2..3]].concat();
     assert_eq!(at_once(&backwards).1.terms().roster().number(), 4);
+}
+
+#[test]
+fn a_founding_keeps_the_departures_from_before_it_and_its_digest_covers_them() {
+    let found = |last_id| {
+        let departure = Departure { id: NodeId(7), last_id: NodeId(last_id), key: None };
+        let roster = founded(3).terms().roster().with_departures(vec![departure]);
+        Chain::found(Terms::new(&roster, signers(SIGNERS), Founding::Unsigned))
+    };
+    assert_eq!(found(1).terms().roster().departures().len(), 1);
+    assert_ne!(found(1).founding_digest(), found(2).founding_digest());
 }
