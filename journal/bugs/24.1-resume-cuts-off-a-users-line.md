@@ -15,3 +15,10 @@ It does so for the whole JSON object `{"type":"mark","desk":"A","position":1200}
 
 `begins_an_event` in src/commands/trade/subscribe/shown.rs takes any line for the command's own if it begins with `{"type":"`, or if its first three words are hex digits. `Shown::in_output` then cuts the file, before the command has even connected.
 By reading, it also cuts a line that another running `subscribe` is appending to the same file, with whatever that one has added since the read.
+
+## The fix
+
+A last line is cut off only if it has the exact form of an order that the cursor has not passed, and the file has not grown meanwhile. Any other gets a line end, and stays.
+So a full disk that cuts a line within its first few bytes, or cuts another event, leaves that scrap on a line of its own. It cannot pass for an order.
+
+`test_a_last_line_that_is_no_part_of_a_new_order_is_kept` in clients/python/tests shows it. The tester's script passed.

@@ -185,7 +185,8 @@ def test_a_file_gets_each_order_once_after_a_crash(
     # The cursor is as a crash leaves it, and the last line as a full disk does.
     path.write_text(saved)
     os.truncate(output, output.stat().st_size - cut_bytes)
-    append(50 + bool(cut_bytes))
+    # An object of JSON shows that it is whole without its line end.
+    append(50 + (cut_bytes > len(options)))
     lines = output.read_text().splitlines()
     numbers = [json.loads(it).get("sequence") if options else int(it.split()[1]) for it in lines]
     assert [it for it in numbers if it is not None] == list(range(10_150))
@@ -287,3 +288,15 @@ def test_a_cursor_that_cannot_be_saved_leaves_no_unread_line(node: StandIn, tmp_
             assert process.stdout.read() == b""
         finally:
             process.kill()
+
+
+@pytest.mark.parametrize(
+    "note", ['{"type":"mark","at":12}', "7 99 a desk took over", "1799345000", "7 3", ""]
+)
+def test_a_last_line_that_is_no_part_of_a_new_order_is_kept(node: StandIn, tmp_path: Path, note: str) -> None:
+    command, output = [*subscribe_from(node, tmp_path / "cursor.json"), "--count=5"], tmp_path / "orders"
+    with output.open("a") as file:
+        subprocess.run(command, stdout=file, timeout=PATIENCE_S, check=True)
+        output.write_text(before := (output.read_text() + note).rstrip())
+        subprocess.run(command, stdout=file, timeout=PATIENCE_S, check=True)
+    assert output.read_text().startswith(before + "\n7 5 ")

@@ -14,6 +14,7 @@ use evencast_client::{Event, NodeId, OrderId, Positions};
 const READ_BYTES: u64 = 1 << 20;
 /// So many lines in a row that are no orders are of another program's file.
 const MOST_OTHER_LINES: usize = 10_000;
+const ID_DIGITS: usize = 32;
 
 #[derive(Default)]
 pub struct Shown(BTreeSet<(NodeId, u64, OrderId)>);
@@ -32,17 +33,21 @@ impl Shown {
         let is_new = |publisher, sequence| cursor.get(&publisher).is_none_or(|&next| next <= sequence);
         let (mut abandoned, mut others) = (Vec::<(NodeId, Range<u64>)>::new(), 0);
         read_back(&file, |start, line| {
-            if !line.ends_with(b"\n") {
-                // The first part of an order would read as another order, and the next line would be joined to it.
-                if begins_an_event(line) {
+            let (end, line) = (start + line.len() as u64, String::from_utf8_lossy(line));
+            if !line.ends_with('\n') {
+                // Another program is writing it.
+                if out.metadata()?.len() != end {
+                    return Ok(true);
+                }
+                // The first part of an order would read as another order.
+                if begins_a_new_order(&line, cursor) {
                     out.set_len(start)?;
                     out.seek(SeekFrom::End(0))?;
-                } else {
-                    writeln!(out)?;
+                    return Ok(true);
                 }
-                return Ok(true);
+                writeln!(out)?;
             }
-            match parse(&String::from_utf8_lossy(line)) {
+            match parse(&line) {
                 Some(Line::Order(publisher, sequence, _)) if !is_new(publisher, sequence) => {
                     return Ok(false);
                 }
@@ -97,18 +102,31 @@ fn read_back(file: &File, mut visit: impl FnMut(u64, &[u8]) -> io::Result<bool>)
     Ok(())
 }
 
-/// As a full disk or a power cut leaves one.
-fn begins_an_event(part: &[u8]) -> bool {
-    let mut words = part.splitn(4, |&byte| byte == b' ').take(3);
-    let is_plain = words.all(|word| word.len() <= 32 && word.iter().all(u8::is_ascii_hexdigit));
-    is_plain || part.iter().zip(br#"{"type":""#).all(|(a, b)| a == b)
+/// As a full disk or a power cut leaves one. Any other last line may be somebody else's, or all that is left of an order.
+fn begins_a_new_order(part: &str, cursor: &Positions) -> bool {
+    if part.starts_with(r#"{"type":"order","publisher":"#) {
+        return serde_json::from_str::<serde_json::Value>(part).is_err_and(|error| error.is_eof());
+    }
+    let is_new = || {
+        let mut words = part.splitn(4, ' ');
+        let (publisher, sequence) = (NodeId(words.next()?.parse().ok()?), words.next()?.parse().ok()?);
+        let id = words.next().filter(|it| it.bytes().all(|digit| digit.is_ascii_hexdigit()))?;
+        let is_id_whole = id.len() == ID_DIGITS;
+        let may_be_id = is_id_whole || id.len() < ID_DIGITS && words.next().is_none();
+        Some(may_be_id && cursor.get(&publisher).map_or(is_id_whole, |&next| next <= sequence))
+    };
+    is_new() == Some(true)
 }
 
 fn parse(line: &str) -> Option<Line> {
     let Ok(event) = serde_json::from_str::<serde_json::Value>(line) else {
         let mut words = line.split(' ');
         let (publisher, sequence) = (words.next()?.parse().ok()?, words.next()?.parse().ok()?);
-        return Some(Line::Order(NodeId(publisher), sequence, parse_id(words.next()?).ok()?));
+        return Some(Line::Order(
+            NodeId(publisher),
+            sequence,
+            parse_id(words.next().filter(|it| it.len() == ID_DIGITS)?).ok()?,
+        ));
     };
     let (publisher, number) =
         (NodeId(event["publisher"].as_u64()?.try_into().ok()?), |name: &str| event[name].as_u64());
