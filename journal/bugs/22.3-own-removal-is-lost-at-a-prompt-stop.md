@@ -22,4 +22,4 @@ In a venue of four with one other member down, such a revocation had not spread 
 
 If a roster ends the key or the address of the node beside it, `submit` waits until a peer says that it holds that roster, as `rekey --finish` does. After 20 s it fails, and says to hand the file to another member.
 
-`a_leaver_that_submits_its_own_removal_may_stop_at_once` in tests/operate/proposals.rs shows it. The tester's script passed six times of six, and once in a venue of two.
+`a_leavers_own_removal_is_not_called_submitted_while_no_peer_has_it` and the test after it, in tests/operate/proposals.rs, show it. The tester's script passed six times of six, and once in a venue of two.

@@ -15,3 +15,8 @@ It says that the first request "would undo what the signers have said", though t
 
 `Requests::check_none_is_spent` in crates/config/src/request.rs applies each request alone, and counts a different `checked` as a change of facts. The subnet has only one tenant's date. `asked_of` applies all the tenants together.
 By reading, a member is refused in the same way if it moves into a listed subnet with the same facts under an earlier date.
+
+## The fix
+
+A date alone is no change of facts, and the same facts keep their later date.
+`tenants_who_were_told_the_same_facts_on_different_days_hold_up_no_later_request` in tests/operate/proposals.rs shows it. The tester's script passed.

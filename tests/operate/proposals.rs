@@ -300,17 +300,51 @@ fn a_file_that_was_enacted_once_undoes_no_later_roster() {
     assert!(venue.fails("venue propose from first.toml").contains("would undo what has changed since"));
 }
 
-#[test]
-fn a_leaver_that_submits_its_own_removal_may_stop_at_once() {
+/// Three nodes run, and the removal of `c` is ready to be submitted.
+fn with_a_leaver() -> Venue {
     let mut venue = founded();
     ["a", "b", "c"].into_iter().for_each(|name| own_file(&venue, name));
     ["a", "b", "c"].into_iter().for_each(|name| venue.start(name));
     ["a", "b", "c"].into_iter().for_each(|name| wait_until(|| venue.status(name)["peers_up"] == 2));
     venue.ok("venue propose remove c");
     ["s1", "s2"].into_iter().for_each(|signer| drop(venue.ok(&format!("venue sign --key {signer}.key"))));
-    // It may fail on a busy machine, but it must not succeed in vain.
-    if venue.run("venue --config c.toml submit").status.success() {
+    venue
+}
+
+fn is_for_want_of_peers(error: &str) -> bool {
+    error.contains("no peer is known to have it") || error.contains("has no peers now")
+}
+
+#[test]
+fn a_leavers_own_removal_is_not_called_submitted_while_no_peer_has_it() {
+    let venue = with_a_leaver();
+    ["a", "b"].into_iter().for_each(|name| venue.signal(name, "STOP"));
+    let error = venue.fails("venue --config c.toml submit");
+    assert!(is_for_want_of_peers(&error), "{error}");
+}
+
+#[test]
+fn a_leaver_that_submits_its_own_removal_may_stop_at_once() {
+    let mut venue = with_a_leaver();
+    let submitted = venue.run("venue --config c.toml submit");
+    // On a busy machine the peers may be too slow to say that they have it.
+    if !submitted.status.success() {
+        assert!(is_for_want_of_peers(&String::from_utf8_lossy(&submitted.stderr)), "{submitted:?}");
+    } else {
         venue.stop("c", "KILL");
         wait_until(|| ["a", "b"].iter().any(|name| venue.status(name)["roster_number"] == 2));
     }
+}
+
+#[test]
+fn tenants_who_were_told_the_same_facts_on_different_days_hold_up_no_later_request() {
+    let venue = Venue::new(&[]);
+    for n in 1..=3 {
+        venue.ok(&format!("join test f{n} --address 192.0.{}.{n} --signer --config f{n}/node.toml", n / 3));
+        let answers = format!(r#"subnet = "192.0.{}.0/24"\nanswered = 2025-01-0{n}\n"#, n / 3);
+        venue.shell(&format!("rm signer.key && printf '{answers}' >> f{n}.request"));
+    }
+    venue.ok("venue propose requests --no-probes f1.request f2.request");
+    let shown = venue.ok("venue propose requests --no-probes f1.request f3.request");
+    assert!(shown.contains("2025-01-02") && !shown.contains("2025-01-01"), "{shown}");
 }

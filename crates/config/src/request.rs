@@ -169,8 +169,10 @@ impl Requests {
             let newest = dates
                 .chain(founding.prefixes().iter().find(is_its).into_iter().chain(listed).map(|it| it.checked))
                 .max();
-            let changes_facts =
-                listed.is_none_or(|it| note_from(it.clone(), &[joining]).is_ok_and(|new| new != *it));
+            let changes_facts = listed.is_none_or(|it| {
+                note_from(it.clone(), &[joining])
+                    .is_ok_and(|new| PrefixNote { checked: it.checked, ..new } != *it)
+            });
             if has_left || changes_facts && newest.is_some_and(|newest| answers.checked <= newest) {
                 let cause = format!(
                     "it would undo what the signers have said of {:?} since it was taken; delete it, or give it a newer \
@@ -265,6 +267,10 @@ fn note_from(listed: PrefixNote, tenants: &[&Joining]) -> Result<PrefixNote, Fil
             return conflict(one, other);
         }
         note.gateway = note.gateway.or(one.claims().gateway);
+    }
+    // The same facts do not grow older because another tenant was told them earlier.
+    if (PrefixNote { checked: listed.checked, ..note.clone() }) == listed {
+        note.checked = note.checked.max(listed.checked);
     }
     Ok(note)
 }
