@@ -32,7 +32,7 @@ The way through was to count why each vote was wrong, and not only how each run 
 | `signers::a_member_that_has_moved…` | Its peers took the roster that moved a member, and ended their sessions with it, before it had polled them. It then never took that roster | A move now waits 1.4 s, as a removal does, and the test waits until its nodes have met. The race showed once. `a_member_that_is_moved_or_removed_has_time_to_hear_of_it` in the node now shows the wait |
 | `drawn::a_listed_venue_with_slower_branches…` | Once, beside CI's other jobs, the wires were behind on 5% of frames, and an honest member read 1.8 ms early. It then passed 8 runs of 8 | The tests on real routers now run before the others, and alone. That was a wrong guess, since the rehearsal fails as often with no loss. [The causes](#unequal-branches) are below |
 | `comb::tests::a_table_passes…` | Other tests' keys emptied the shared memo between two checks | The test has its own entry |
-| `relays_carry_every_order…` | It wanted over 40 relayed batches for its 160 orders, and a starved publisher puts those into fewer batches | It wants over a quarter of the batches, which is the same when each order has its own. It passed 20 runs of 20, at loads of 36 to 200 on 32 cores |
+| `relays_carry_every_order…` | It wanted over 40 relayed batches for its 160 orders, and a starved publisher puts those into fewer batches | It wants over 40 relayed orders, which too few direct batches also prove. A first form asked for a quarter of the batches, and a second reader found that weaker |
 | Any property test | Each run drew new cases | CI seeds them from the tree's hash, so one tree always gets the same |
 | The Python tests | Ports were let go before they were used | Each venue has its own loopback address |
 | `a_borrower_names_the_lenders…` | [Probably a disk that the release build stalled](../unsure-tests.md) | Besides the earlier mend, CI's compilers now end before real daemons start |

@@ -33,10 +33,10 @@ fn counters_under(attack: &str, colluders: usize) -> Value {
     assert_all_delivered(&report);
     assert_eq!(report["extra"]["promises"]["broken"], serde_json::json!({}));
     let counters = report["extra"]["nodes_own_totals"]["protocol"].take();
-    // A share, since a busy machine puts the 160 orders into fewer batches.
+    // Over 40 of the 160 orders went through relays. A busy machine puts up to eight of them into a batch.
     let [relayed, direct] =
         ["batches_relayed", "batches_direct"].map(|name| counters[name].as_u64().unwrap());
-    assert!(4 * relayed > relayed + direct, "{counters}");
+    assert!(relayed > 40 || 8 * direct < 120, "{counters}");
     counters
 }
 
