@@ -19,27 +19,39 @@ all is right. By reading, only a restart of node 1 mends it, and witnesses that 
 witnesses have a gap that ends past the last confirmed order, so the others are too few to confirm what is in it. The publisher still keeps those
 orders, but a witness never goes back for a hole that it has given up. Nothing else raises `confirmed` or `inherited` while the node runs.
 
+## The first fix, and why it was replaced
+
+A witness gives up orders that their publisher still has only when two thirds of a draw of peers have retired them, and the publisher is out of reach. So those orders did spread, and only their
+acknowledgements were lost. The first fix counted such witnesses once the orders had waited for 90 s. But an order was then told `confirmed` when fewer than two thirds of the present witnesses had ever had it,
+and its publisher retired the last copy. A restart of the publisher did the same at once, since its opening confirmed all before it.
+
 ## The fix
 
-The witness's half of the fix for bug 1.1 had brought this in. A witness gives up orders that their publisher still has only when two thirds of a draw of peers have retired them, and the publisher is out of reach. So those orders
-did spread, and only their acknowledgements were lost. Once they have waited for 90 s, which is the least that a log keeps, the publisher counts such witnesses, provided that it still has the orders itself. Orders that it has lost are never confirmed.
+The witness fetches the orders after all. A publisher whose confirmation waits sends `Refill` to each witness whose gap reaches past its last confirmed order. The witness fetches the chain backwards, as it
+mends damage, and proves each batch by the hash in the one after. Only once those batches are on its disk do its acknowledgements reach back over them. The timer is gone, and the rule has no exception.
+
+After a restart, the publisher asks the same for the unconfirmed batches that its log has kept. Testing that showed one more way: after a power cut that took its hand-overs, a publisher whose peers had retired
+those orders took a gap in its own chain, although it had their signed copies. It now hands the copies over as soon as a peer shows a later one.
+
+| Danger | What meets it |
+|---|---|
+| A dishonest publisher fills a hole slowly, to hold up replays | A refill is no damage. No reader waits for it, and `disk_ok` stays true. |
+| It fills the witness's disk | A witness takes at most 128 MiB for each gap. |
+| It slips in another version of orders that the witness has | A batch is taken only where the log has nothing. |
+| The witness restarts, or the publisher goes away | The witness acknowledges as before until all is there, and the publisher asks again. |
+
+**Cost.** There is a new frame. Confirmation waits while the witnesses fetch, at 64 KiB for each round trip. A subscriber that was told `gap` is not shown those orders, though a later replay is.
+
+A witness that took an order, showed it and has since retired it still counts. That is retention, and no loss: for everybody but the trader, it is the run in which the acknowledgement arrived in time.
+
+These options were weighed on paper, and not built:
 
 | Option | Verdict |
 |---|---|
-| Have the witness fetch the hole after all | A log cannot show subscribers orders behind its head, so the disk would hold what nobody is given. |
 | Tell the traders that the outcome is unknown, and go on | They learn of confirmation by one rising number, so that needs a new message in the client protocol. |
-| **Count those witnesses after 90 s** | It ends as it would have, had the acknowledgements arrived: the orders are confirmed and retired, and late nodes have a gap. |
-
-The cost is that such an order is told `confirmed` when fewer than two thirds of the present witnesses ever had it.
-
-A rule with no exception was looked for again, on paper, and none was built:
-
-| Option | Verdict |
-|---|---|
-| Have the witness fetch the hole as it mends damage | Replays wait at a hole that is being mended, and `disk_ok` is false meanwhile. A dishonest publisher could make a gap in its own chain, and hold up every replay at its witnesses by filling it slowly. |
 | Have the witness go back to the hole's start | It would drop later orders that it has acknowledged, on the word of their publisher alone. |
 | Count the witnesses of the roster under which the order was sent | It does not help if those have new disks. |
-| Confirm nothing until the publisher is restarted | Its next opening confirms all before it, so the end is the same, and an operator has to act. |
 | Give up no hole until its orders are known to be confirmed | A new node would not catch up while any busy publisher was down. |
 
-`orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good` in `crates/proto/tests/venue/confirmations.rs` shows it. The test of bug 1.1 beside it now waits two minutes, and its lost orders stay unconfirmed.
+**Tests.** `witnesses_fetch_unconfirmed_orders_from_inside_their_gap_before_they_confirm_them` in `crates/proto/tests/venue/confirmations.rs` shows it, with and without a restart.
+`orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good` beside it shows the stall, and `crates/store/src/tests/refills.rs` the log's part.

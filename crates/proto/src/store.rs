@@ -150,6 +150,9 @@ pub trait Store: Send {
     /// The size of this node's own batches that are not known to be confirmed. A restart does not lower it.
     fn unconfirmed_bytes(&self) -> u64;
 
+    /// Where the last unbroken run of those begins, all of which can be read. `Sequence::MAX` if there is none.
+    fn unconfirmed_from(&self, me: NodeId) -> Sequence;
+
     /// The node refuses orders while its unconfirmed batches take this much, since the log must keep them all.
     fn most_unconfirmed_bytes(&self) -> u64 {
         MAX_UNCONFIRMED_BYTES
@@ -168,6 +171,9 @@ pub trait Store: Send {
 
     /// Takes back the last batch of a hole. It is no new record, so no mark counts it.
     fn mend(&mut self, batch: Batch, now: WallTime);
+
+    /// Takes a batch from inside a gap, which the next batch in the log builds on. No mark counts it either.
+    fn refill(&mut self, batch: Batch, now: WallTime);
 
     /// No peer has the hole's last batch, so readers take that for a gap. It reaches back to `rest`, the last
     /// batch that peers do have, or else to the hole's start.

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 
 use evencast_proto::batch::Place;
 use evencast_proto::store::{Hole, Record, Unreadable, Visit};
-use evencast_types::{Arrival, NodeId, Sequence};
+use evencast_types::{NodeId, Sequence};
 
 use crate::damage::{Wound, would_be_retired};
 use crate::entry::Entry;
@@ -126,7 +126,10 @@ impl Shared {
         let is_first = |it: &Entry| {
             it.is_mend || it.header().previous.end <= after || it.position < self.state.lock().start()
         };
-        if at_hand.first().is_some_and(is_first) {
+        if let Some(first) = at_hand.first().filter(|it| is_first(it)) {
+            if first.is_refill() && first.header().previous.end > after {
+                self.check_before_gap(after, first)?;
+            }
             return Ok(at_hand);
         }
         let Some(top) = self.top_of_stretch(publisher, after) else { return Ok(Vec::new()) };
@@ -209,8 +212,9 @@ impl Shared {
         });
         drop(state);
         let mend = mend.and_then(|position| self.batch_at(publisher, position).ok().flatten());
-        let follows_gap =
-            |mend: &Entry| self.state.lock().damage.is_lost(publisher, mend.header().previous.end);
+        let follows_gap = |mend: &Entry| {
+            mend.is_refill() || self.state.lock().damage.is_lost(publisher, mend.header().previous.end)
+        };
         Ok(mend.filter(|mend| follows(mend) || follows_gap(mend)).map_or(own, |mend| vec![mend]))
     }
 
@@ -304,9 +308,8 @@ impl Shared {
     fn batch_at(&self, publisher: NodeId, position: u64) -> Result<Option<Entry>, Fault> {
         let as_mend = |entry: Entry| match entry.record {
             Record::Signed(batch) => {
-                let record =
-                    Record::Batch { arrived: batch.header().instant, batch, arrival: Arrival::Replayed };
-                Entry { is_mend: true, ..Entry::new(position, Some(position), record) }
+                let arrived = batch.header().instant;
+                Entry { back: Some(position), ..Entry::mend(position, batch, arrived) }
             }
             _ => entry,
         };

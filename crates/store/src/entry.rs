@@ -47,6 +47,7 @@ pub struct Entry {
     /// For a batch: the position of its publisher's batch before it in the log.
     pub back: Option<u64>,
     /// A batch that peers gave back after damage. It belongs earlier in its chain, and its `back` is only a bound.
+    /// One from inside a gap, a refill, has none.
     pub is_mend: bool,
     pub record: Record,
 }
@@ -54,6 +55,15 @@ pub struct Entry {
 impl Entry {
     pub fn new(position: u64, back: Option<u64>, record: Record) -> Self {
         Self { position, back, is_mend: false, record }
+    }
+
+    pub fn mend(position: u64, batch: Batch, arrived: WallTime) -> Self {
+        let record = Record::Batch { batch, arrived, arrival: Arrival::Replayed };
+        Self { position, back: None, is_mend: true, record }
+    }
+
+    pub fn is_refill(&self) -> bool {
+        self.is_mend && self.back.is_none()
     }
 
     pub fn publisher(&self) -> NodeId {

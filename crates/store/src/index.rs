@@ -83,13 +83,14 @@ impl Chain {
     }
 
     /// A start that could not read an opening has kept the ways to the batches that it withdrew.
-    fn mend(&mut self, header: &Header, position: u64) {
-        if header.is_opening() {
+    fn mend(&mut self, entry: &Entry) {
+        let header = entry.header();
+        if header.is_opening() && !entry.is_refill() {
             let stands = |end| end <= header.previous.end || end >= header.end();
             self.waypoints.retain(|waypoint| stands(waypoint.end));
             self.mends.retain(|&end, _| stands(end));
         }
-        self.mends.insert(header.end(), position);
+        self.mends.insert(header.end(), entry.position);
     }
 
     fn extend(&mut self, head: Entry, header: &Header, keeps_past: bool) {
@@ -167,7 +168,7 @@ impl Index {
             Record::Word(word) => drop(self.words.insert(word.publisher, entry)),
             Record::Batch { batch, .. } if entry.is_mend => {
                 let chain = self.chains.get_mut(&batch.header().publisher);
-                chain.into_iter().for_each(|chain| chain.mend(batch.header(), entry.position));
+                chain.into_iter().for_each(|chain| chain.mend(&entry));
             }
             Record::Batch { batch, .. } => {
                 let header = *batch.header();

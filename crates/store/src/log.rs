@@ -11,7 +11,7 @@ use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Hole, Mark, Reach, Record, Store, Unreadable, Visit, Word};
 use evencast_proto::{ID_MEMORY, RETRY_MEMORY};
-use evencast_types::{Arrival, NodeId, Sequence, WallTime};
+use evencast_types::{NodeId, Sequence, WallTime};
 use parking_lot::MutexGuard;
 
 use crate::ahead::{Ahead, Start, Way};
@@ -217,6 +217,10 @@ impl Store for Log {
         self.unconfirmed_bytes
     }
 
+    fn unconfirmed_from(&self, _: NodeId) -> Sequence {
+        self.shared().state.lock().index.own.unconfirmed_from()
+    }
+
     fn most_unconfirmed_bytes(&self) -> u64 {
         self.shared().most_unconfirmed_bytes.load(Ordering::Relaxed)
     }
@@ -235,13 +239,17 @@ impl Store for Log {
 
     fn mend(&mut self, batch: Batch, now: WallTime) {
         let mut state = self.shared().state.lock();
-        let record = Record::Batch { batch, arrived: now, arrival: Arrival::Replayed };
-        let (mut entry, start) =
-            (Entry { is_mend: true, ..Entry::new(state.end, None, record) }, state.start());
+        let (mut entry, start) = (Entry::mend(state.end, batch, now), state.start());
         entry.back = self.shared().change_damage(&mut state, |damage| damage.fill(&entry, start));
         if entry.back.is_some() {
             self.push(state, entry);
         }
+    }
+
+    fn refill(&mut self, batch: Batch, now: WallTime) {
+        let state = self.shared().state.lock();
+        let entry = Entry::mend(state.end, batch, now);
+        self.push(state, entry);
     }
 
     fn give_up(&mut self, hole: Hole, rest: Option<Place>) {

@@ -82,6 +82,18 @@ impl Own {
         self.unconfirmed.bytes
     }
 
+    /// Where the last unbroken run of unconfirmed batches begins.
+    pub fn unconfirmed_from(&self) -> Sequence {
+        let mut from = Sequence::MAX;
+        for header in self.unconfirmed.entries.iter().rev().map(Entry::header) {
+            if from != Sequence::MAX && from != header.end() {
+                break;
+            }
+            from = header.previous.end;
+        }
+        from
+    }
+
     /// The position of the batch that last began to linger.
     pub fn last_lingering(&self) -> Option<u64> {
         self.lingering.entries.back().map(|entry| entry.position)

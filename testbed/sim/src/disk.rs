@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use evencast_proto::batch::{Batch, Place, Receipt};
+use evencast_proto::batch::{Batch, Header, Place, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::{Jump, Jumps};
 use evencast_proto::store::{Hole, Mark, Record, Store, Unreadable, Visit, Word};
@@ -336,6 +336,18 @@ impl Store for Disk {
         self.unconfirmed_bytes
     }
 
+    /// It keeps only those that it has signed, and none that it has fetched.
+    fn unconfirmed_from(&self, me: NodeId) -> Sequence {
+        let first = self.unconfirmed.front().map_or(Sequence::MAX, |&(end, _)| end);
+        let oldest = self.retained(me, first - 1).pop();
+        oldest.map_or(Sequence::MAX, |id| self.batch(id).header().previous.end)
+    }
+
+    fn refill(&mut self, batch: Batch, _: WallTime) {
+        let Header { publisher, previous, .. } = *batch.header();
+        self.starts.entry(publisher).and_modify(|start| *start = previous.end.min(*start));
+    }
+
     fn is_whole(&self) -> bool {
         self.damage.is_whole()
     }
@@ -386,7 +398,7 @@ mod tests {
     use std::ops::ControlFlow;
     use std::sync::Arc;
 
-    use evencast_proto::batch::{Draft, Header};
+    use evencast_proto::batch::Draft;
     use evencast_proto::crypto::SecretKey;
     use evencast_types::{Arrival, OrderId};
 

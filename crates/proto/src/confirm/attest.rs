@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::confirm::jury::{print_of, witnesses_of};
 use crate::confirm::witnesses::{OPENING_JUMP, number_at};
 use crate::context::Context;
+use crate::repair::refill::Refills;
 use crate::store::{Mark, Store, Unreadable, Word};
 use crate::stream::Streams;
 use crate::wire::batch::Header;
@@ -109,6 +110,7 @@ impl Attester {
         Now { mono: now, wall }: Now,
         context: &Context,
         streams: &mut Streams<L>,
+        refills: &Refills,
     ) -> Option<Mark> {
         if now < self.timeout() {
             return None;
@@ -135,7 +137,7 @@ impl Attester {
             if watch.is_current && end > Sequence::ZERO {
                 let damaged =
                     damaged.iter().filter(|hole| hole.publisher == publisher).map(|hole| hole.last.end);
-                let whole_from = damaged.fold(word.whole_from, Sequence::max);
+                let whole_from = damaged.fold(refills.whole_from(&word), Sequence::max);
                 streams.give_word(Word { acknowledged: end, ..streams.word(publisher) });
                 self.syncing.push_back((publisher, Answer::Ack { end, whole_from }));
             }

@@ -6,7 +6,6 @@ use std::time::Duration;
 use evencast_types::{Instant, NodeId, Now, Sequence, WallTime};
 use rand::Rng;
 
-use crate::ID_MEMORY;
 use crate::confirm::attendance::Attendance;
 use crate::confirm::ceiling::highest_to_clear;
 use crate::confirm::jury::{print_of, witnesses_of};
@@ -74,8 +73,8 @@ pub(crate) struct Witnesses {
     /// Since when a batch that has been sent has gone without any progress in confirmation.
     waiting_since: Option<Instant>,
     is_stalled: bool,
-    /// What waits is so old that witnesses may have met it only as a gap.
-    excuses_holes: bool,
+    /// Where the unconfirmed batches begin that the log has kept from before this start.
+    kept_from: Option<Sequence>,
     next_request: Instant,
 }
 
@@ -94,7 +93,7 @@ impl Witnesses {
             confirmed: Sequence::ZERO,
             waiting_since: None,
             is_stalled: false,
-            excuses_holes: false,
+            kept_from: None,
             next_request: now,
         }
     }
@@ -173,12 +172,18 @@ impl Witnesses {
         self.confirmed
     }
 
-    /// A witness gives up orders that their publisher still has only once most peers have taken and retired them, and it
-    /// cannot take them later. To wait for it then would stop confirmation for good. `holds_after` says whether this node
-    /// still has what follows an end.
-    pub fn review_holes(&mut self, now: Instant, holds_after: impl FnOnce(Sequence) -> bool) {
-        self.excuses_holes = self.waiting_since.is_some_and(|since| now >= since + ID_MEMORY)
-            && holds_after(self.confirmed.max(self.inherited));
+    /// This epoch's opening confirms all before it, so witnesses must have taken what was still unconfirmed at the start.
+    /// `kept_from` says where that begins.
+    pub fn review_holes(&mut self, now: Instant, kept_from: impl FnOnce() -> Sequence) {
+        let is_due = self.kept_from.is_none() || now >= self.next_request;
+        if self.recovery.is_none() && self.confirmed < self.inherited && is_due {
+            self.kept_from = Some(kept_from().min(self.inherited));
+        }
+    }
+
+    /// A witness that has given up a hole past this has no say, until it has fetched what was in it after all.
+    fn unconfirmed_from(&self) -> Sequence {
+        self.confirmed.max(self.kept_from.unwrap_or_default())
     }
 
     /// The end of this epoch's opening, once witnesses have confirmed it.
@@ -213,6 +218,9 @@ impl Witnesses {
             let is_due = waited >= Some((SOLICIT_AFTER + allowance).min(STALLED_AFTER));
             let is_behind = |it: &Witness| it.acked.end < head || now.mono >= it.acked_at + RENEW_AFTER;
             let behind = self.all.iter().filter(|witness| is_due && is_behind(witness));
+            let after = self.unconfirmed_from();
+            let with_gaps = self.all.iter().filter(|witness| is_due && witness.acked.start > after);
+            context.send_to_all(with_gaps.map(|witness| witness.id), &Frame::Refill { after });
             let solicit = Frame::Solicit { end: self.current(head) };
             return context.send_to_all(behind.map(|witness| witness.id), &solicit);
         };
@@ -299,11 +307,10 @@ impl Witnesses {
 
     fn tally(&mut self, now: Instant, head: Sequence, recount: bool) {
         let needed = quorum(self.all.len());
-        // A witness that has given up a hole has no say until others have confirmed what was in it.
-        let next = self.confirmed.max(self.inherited);
+        let next = self.unconfirmed_from();
         let holds = |it: &&Witness| {
             it.acked.end > self.confirmed
-                && (it.acked.start <= next || self.excuses_holes)
+                && it.acked.start <= next
                 && now < it.acked_at + ACK_LIFE
         };
         // The venue may have gone back to earlier witnesses. So one that names them counts only as far as a quorum of
@@ -324,7 +331,7 @@ impl Witnesses {
         if recount && needed > 0 && ahead().count() >= needed {
             let mut acks: Vec<_> = ahead().collect();
             self.confirmed = *acks.select_nth_unstable_by(needed - 1, |a, b| b.cmp(a)).1;
-            (self.waiting_since, self.excuses_holes) = (None, false);
+            self.waiting_since = None;
             self.attendance.handle_quorum(now);
         }
         if self.confirmed >= head {

@@ -35,14 +35,19 @@ impl<S: Suite, L: Store> Core<S, L> {
             && !(leads || self.streams.has_ended(publisher) || self.streams.is_suspended(publisher))
     }
 
+    /// This node's own log is proof enough of its own batches. False if `batch` is not one that it has held back.
+    pub(super) fn take_unsent_up_to(&mut self, now: Now, batch: &Batch) -> bool {
+        let Some(own) = self.publisher.unsent_up_to(batch) else { return false };
+        for batch in own {
+            let checked = Checked { hash: batch.receipt().hash(), batch, timed: false };
+            self.streams.accept::<S>(now, &mut self.context, checked);
+        }
+        true
+    }
+
     /// `from` has given a fetched batch that no listed key has signed.
     pub(super) fn handle_unsigned(&mut self, now: Now, from: NodeId, batch: &Batch) {
-        // This node's own log is proof enough of its own batches.
-        if let Some(own) = self.publisher.unsent_up_to(batch) {
-            for batch in own {
-                let checked = Checked { hash: batch.receipt().hash(), batch, timed: false };
-                self.streams.accept::<S>(now, &mut self.context, checked);
-            }
+        if self.take_unsent_up_to(now, batch) {
             return self.follow_changes(now.mono);
         }
         // The fine bounds the inquiries that a false source can cause. It is paid back if the witnesses name a closing.

@@ -349,9 +349,7 @@ impl<S: Suite, L: Store> Core<S, L> {
             streams.enforce_inherited_proofs();
         }
         let head = streams.head(context.me).end;
-        let holds_after =
-            |end| streams.batch_after(context.me, end).is_some_and(|it| it.header().previous.end <= end);
-        self.witnesses.review_holes(now.mono, holds_after);
+        self.witnesses.review_holes(now.mono, || streams.store.unconfirmed_from(context.me));
         self.witnesses.handle_timeout(now, context, head, head.max(self.publisher.unsent_end()));
         self.follow_changes(now.mono);
         self.advance_contests(now);
@@ -359,7 +357,12 @@ impl<S: Suite, L: Store> Core<S, L> {
             && (!self.repair.holds_up_start()
                 || (now.mono > self.started + LONGEST_CATCH_UP && !self.repair.has_lagged(now.mono)));
         if self.has_started
-            && let Some(mark) = self.attester.handle_timeout(now, &self.context, &mut self.streams)
+            && let Some(mark) = self.attester.handle_timeout(
+                now,
+                &self.context,
+                &mut self.streams,
+                &self.repair.mender.refills,
+            )
         {
             self.wanted = self.wanted.max(mark);
             self.attester.handle_durable(&mut self.context, self.durable);

@@ -187,6 +187,9 @@ impl<S: Suite, L: Store> Core<S, L> {
                 );
                 self.witnesses.ask_to_settle(now, &mut self.context);
             }
+            Frame::Refill { after } => {
+                self.repair.mender.refills.handle_request(&mut self.streams, from, after)
+            }
             Frame::Inquire { question } => self.handle_inquire(now, from, question),
             Frame::Closing { closing } => self.repair.handle_closing(now, &self.context, from, closing),
             Frame::Contest { opening, stray } => self.handle_contest(now, from, &opening, stray),
@@ -274,7 +277,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     ) {
         let header = *batch.header();
         let publisher = header.publisher;
-        if !timed && self.repair.mender.take(arrived, &mut self.streams.store, from, &batch) {
+        if !timed && self.repair.mender.take(arrived, &mut self.streams, from, &batch) {
             return;
         }
         // A barred member's signature shows nothing, as if its key had ended. Its witnesses say what stands.
@@ -327,6 +330,10 @@ impl<S: Suite, L: Store> Core<S, L> {
                     self.context.rationer.handle_repaired(batch_bytes);
                 }
                 self.credit_publisher(arrived.mono, publisher, batch_bytes);
+                // Peers may have retired what precedes it, which would make a gap of what the log has signed.
+                if publisher == self.context.me && header.previous.end > self.streams.head(publisher).end {
+                    self.take_unsent_up_to(arrived, &batch);
+                }
                 self.streams.accept::<S>(arrived, &mut self.context, Checked { hash, batch, timed });
                 self.follow_changes(arrived.mono);
             } else {

@@ -8,7 +8,9 @@ use evencast_types::{Instant, NodeId, Now};
 
 use crate::ID_MEMORY;
 use crate::context::{Context, quorum};
+use crate::repair::refill::Refills;
 use crate::store::{Hole, Store};
+use crate::stream::Streams;
 use crate::wire::batch::{Batch, Place};
 use crate::wire::{Fetch, Fetched, Frame};
 
@@ -24,6 +26,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 struct Mending {
     hole: Hole,
+    is_refill: bool,
     /// When a batch last came.
     progress_at: Instant,
     due: Instant,
@@ -53,6 +56,7 @@ struct Round {
 pub(crate) struct Mender {
     holes: BTreeMap<NodeId, Mending>,
     due: Instant,
+    pub refills: Refills,
 }
 
 impl Mender {
@@ -66,7 +70,13 @@ impl Mender {
     }
 
     /// True if `batch` was the next that the log needs.
-    pub fn take<L: Store>(&mut self, now: Now, store: &mut L, from: NodeId, batch: &Batch) -> bool {
+    pub fn take<L: Store>(
+        &mut self,
+        now: Now,
+        streams: &mut Streams<L>,
+        from: NodeId,
+        batch: &Batch,
+    ) -> bool {
         let header = batch.header();
         let Some(mending) = self.holes.get_mut(&header.publisher) else { return false };
         let (Hole { after, last, .. }, end) = (mending.hole, header.end());
@@ -77,8 +87,12 @@ impl Mender {
         if end != last.end || batch.receipt().place() != last {
             return false;
         }
+        if !mending.is_refill {
+            streams.store.mend(batch.clone(), now.wall);
+        } else if self.refills.hole(header.publisher) == Some(mending.hole) {
+            self.refills.take(now.wall, streams, batch);
+        }
         (mending.hole.last, mending.progress_at, mending.has_helped) = (header.previous, now.mono, true);
-        store.mend(batch.clone(), now.wall);
         true
     }
 
@@ -99,14 +113,20 @@ impl Mender {
     }
 
     pub fn handle_timeout<L: Store>(&mut self, now: Instant, context: &mut Context, store: &mut L) {
-        if now < self.due || (self.holes.is_empty() && store.is_whole()) {
+        if now < self.due
+            || (self.holes.is_empty() && store.is_whole() && self.refills.holes().next().is_none())
+        {
             return;
         }
         self.due = now + LOOK_EVERY;
         let mut known = std::mem::take(&mut self.holes);
-        for hole in store.holes() {
-            let same = known.remove(&hole.publisher).filter(|mending| mending.hole == hole);
-            self.holes.insert(hole.publisher, same.unwrap_or_else(|| Mending::new(now, hole)));
+        // Readers wait at damage, so a refill of the same chain gives way to it.
+        let damaged = store.holes().into_iter().map(|hole| (hole, false));
+        for (hole, is_refill) in damaged.chain(self.refills.holes().map(|hole| (hole, true))) {
+            let same =
+                known.remove(&hole.publisher).filter(|it| (it.hole, it.is_refill) == (hole, is_refill));
+            let mending = || same.unwrap_or_else(|| Mending::new(now, hole, is_refill));
+            self.holes.entry(hole.publisher).or_insert_with(mending);
         }
         self.holes.values_mut().filter(|mending| mending.due <= now).for_each(Mending::end_fetch);
         let under_way = self.holes.values().filter(|mending| mending.asked.is_some()).count();
@@ -114,10 +134,12 @@ impl Mender {
             self.holes.values_mut().filter(|it| it.due <= now && store.has_room()).collect();
         due.sort_by_key(|mending| mending.due);
         for mending in due.into_iter().take(MOST_FETCHES - under_way) {
-            if mending.is_hopeless(now, context, store.ends_in_gap(mending.hole)) {
-                store.give_up(mending.hole, mending.round.agreed_offer());
-            } else {
+            if !mending.is_hopeless(now, context, store.ends_in_gap(mending.hole)) {
                 mending.ask_next(now, context);
+            } else if mending.is_refill {
+                self.refills.pause(mending.hole.publisher);
+            } else {
+                store.give_up(mending.hole, mending.round.agreed_offer());
             }
         }
     }
@@ -133,15 +155,19 @@ impl Round {
 }
 
 impl Mending {
-    fn new(now: Instant, hole: Hole) -> Self {
+    fn new(now: Instant, hole: Hole, is_refill: bool) -> Self {
         Self {
             hole,
+            is_refill,
             progress_at: now,
             due: now,
             asked: None,
             offer: None,
             has_helped: false,
-            round: Round::default(),
+            round: Round {
+                left: is_refill.then_some(hole.publisher).into_iter().collect(),
+                ..Round::default()
+            },
         }
     }
 

@@ -2,11 +2,13 @@
 //!
 //! Each chain with something missing has a `want`. It is `live` repair while a copy has just been lost, and
 //! `catch_up` when much is missing. `retention` gives up what the venue no longer has, and `ended_keys`
-//! turns a catch-up round when signatures show nothing. `mend` fetches back what the log has lost to damage.
+//! turns a catch-up round when signatures show nothing. `mend` fetches back what the log has lost to damage,
+//! and what a publisher has it `refill` of a gap.
 
 pub(crate) mod anti_entropy;
 pub(crate) mod neighbours;
 pub(crate) mod patience;
+pub(crate) mod refill;
 
 mod catch_up;
 mod claims;

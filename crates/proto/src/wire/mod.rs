@@ -523,6 +523,8 @@ frames! {
     /// The receiver's chain is on the sender's disk from `whole_from` to `end`, and the sender can take this much more of it.
     /// `jury` is a print of the receiver's witnesses by the sender's roster, or zero if the sender is not among them.
     17 Ack { end: Sequence, whole_from: Sequence, ration: Ration, jury: u32 }
+    /// The receiver's gap keeps the sender's orders from being confirmed. The sender has all that follow `after`.
+    70 Refill { after: Sequence }
     /// The sender has started, and proposes to number its orders from `proposal`.
     18 Recover { proposal: Sequence, head: Sequence }
     19 Recovered { answer: Recovered }

@@ -1,6 +1,9 @@
 //! `confirmed` counts the disks that hold an order now, among the witnesses of the present roster.
 
-use evencast_types::{Refusal, Rules};
+use std::ops::ControlFlow;
+
+use evencast_proto::Store;
+use evencast_types::{NodeId, Refusal, Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::net::{Net, member, ms, roster};
@@ -87,15 +90,15 @@ fn a_publisher_that_takes_up_a_lower_rate_a_second_late_is_not_held_back() {
     assert!(net.core(0).confirmed() > order);
 }
 
-#[test]
-fn orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good() {
-    let mut net = Net::new(6, 7);
+/// Node 0's last orders spread, but it is cut off before it hears that. The logs wrap, and two joiners take a gap.
+fn cut_off_past_retention(seed: u64) -> (Net, Sequence) {
+    let mut net = Net::new(6, seed);
     let of = |members: usize| roster((0..members).map(member).collect(), Rules::default());
     net.roster = of(4);
     (0..4).for_each(|node| net.start(node));
     net.wait_until_open();
     net.passes = Box::new(|_, to| to != 0);
-    net.publish(0, 3, 10, ms(50));
+    let (first, _) = net.publish(0, 3, 10, ms(50))[0];
     net.run(ms(500));
     split(&mut net, &[&[1, 2, 3, 4, 5]]);
     net.run(ms(90_000));
@@ -106,10 +109,43 @@ fn orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good
         net.run(ms(8000));
     }
     assert_eq!([4, 5].map(|node| net.core(node).counters().gaps), [1, 1]);
+    (net, first)
+}
+
+fn holds(net: &mut Net, node: usize, order: Sequence) -> bool {
+    let mut is_held = false;
+    let read = net.core(node).store_mut().read(NodeId(0), order, &mut |batch| {
+        is_held = batch.header().first <= order;
+        ControlFlow::Break(())
+    });
+    read.is_ok() && is_held
+}
+
+#[test]
+fn orders_that_the_venue_has_taken_and_retired_do_not_stop_confirmation_for_good() {
+    let (mut net, _) = cut_off_past_retention(7);
     heal(&mut net);
     net.run(ms(6000));
     let (order, _) = net.publish(0, 1, 10, ms(2000))[0];
     assert!(net.core(0).confirmed() > order);
+}
+
+#[test]
+fn witnesses_fetch_unconfirmed_orders_from_inside_their_gap_before_they_confirm_them() {
+    for restarts in [false, true] {
+        let (mut net, first) = cut_off_past_retention(7);
+        if restarts {
+            net.kill(0);
+            net.start(0);
+        }
+        heal(&mut net);
+        for _ in 0..10_000 {
+            net.run(ms(1));
+            let is_held = holds(&mut net, 4, first) || holds(&mut net, 5, first);
+            assert!(net.core(0).confirmed() <= first || is_held, "{restarts}");
+        }
+        assert!(net.core(0).confirmed() > first + 2, "{restarts}");
+    }
 }
 
 #[test]

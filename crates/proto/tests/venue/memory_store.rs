@@ -164,6 +164,23 @@ impl Store for MemoryStore {
         signed.take_while(|&(end, _)| end > self.confirmed).map(|(_, bytes)| bytes).sum()
     }
 
+    fn unconfirmed_from(&self, me: NodeId) -> Sequence {
+        let mut from = Sequence::MAX;
+        let _ = self.read_back(me, Sequence::MAX, &mut |batch| {
+            if batch.header().end() <= self.confirmed {
+                return std::ops::ControlFlow::Break(());
+            }
+            from = batch.header().previous.end;
+            std::ops::ControlFlow::Continue(())
+        });
+        from
+    }
+
+    fn refill(&mut self, batch: Batch, _: WallTime) {
+        let chain = self.chains.entry(batch.header().publisher).or_default();
+        chain.insert(chain.partition_point(|it| it.header().end() < batch.header().end()), batch);
+    }
+
     fn is_whole(&self) -> bool {
         self.damaged.is_empty()
     }

@@ -6,6 +6,7 @@ mod disks;
 mod format;
 mod model;
 mod readers;
+mod refills;
 mod retention;
 mod rewinds;
 mod script;
