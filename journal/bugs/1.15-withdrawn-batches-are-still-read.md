@@ -27,6 +27,6 @@ Reads stop where the chain has gone back to, and the table has the rest.
 **Cost.** A word on a chain that has ever gone back is 40 bytes longer. A mended opening makes the node fetch again up to 8 KiB of the batches before it.
 
 **Tests.** `crates/store/src/tests/rewinds.rs` has a fixed case for each fault, and a property test in which peers mend any damage to chains with rewinds.
-The model that the log is held against kept withdrawn batches too, and now drops them at the proof. The last assertion of the test that failed compared a replay's last batch with the chain's.
-A replay rightly shows the withdrawn batches and then the proof, so the assertion now applies the proof first.
+The model that the log is held against kept withdrawn batches too, and now drops them at the proof. The test that failed expected every chain to end with a replay's last batch.
+A replay rightly shows the withdrawn batches and then the proof, and damage can take the batch that a chain went back to. So for such a chain the test now expects that nothing past that batch is read.
 The tests' stand-in for peers now offers the latest batch that they have in a hole, as real ones do, and not only their last.

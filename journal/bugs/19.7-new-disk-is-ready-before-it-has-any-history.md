@@ -1,6 +1,6 @@
 # 19.7: Where logs have wrapped, a new disk says `caught_up` and takes orders before it has any history
 
-The fifth core tester, a model, found it. Its grade is Wrong, and it can lead to Loss. It is open. It is a way round the fix for 2.11, and takes only a new disk or a new member in a venue whose logs are full.
+The fifth core tester, a model, found it. Its grade is Wrong, and it can lead to Loss. It is a way round the fix for 2.11, and takes only a new disk or a new member in a venue whose logs are full.
 
 ## The promise
 
@@ -16,9 +16,19 @@ Where logs have not wrapped, the node is ready only once it has every order, unl
 With logs of 192 MiB, all four disks were replaced one at a time, each as soon as `evencast status` exited with 0 for the one before. The last confirmed order was then on no node. The same steps lose nothing where logs have
 not wrapped. Those steps came half a second apart, which is less than the 2 s that docs/guarantees.md also asks for. But the signs that a node is ready are false for as long as that, and it never refuses orders again.
 
-`tests/open_bugs/core_finds/new-disk-is-ready-before-it-has-any-history.py` shows it, and the loss with `ROLL=1`.
-
 ## The cause
 
 The first hole of a new disk is past retention, so no round moves its head until the poll and the search have ended. `CatchUp::stall` in crates/proto/src/repair/catch_up.rs counts each of those rounds, even with `met_retention`,
 and six take a few milliseconds. `Repair::advance` in repair/mod.rs then finds the chain stuck, and clears `holds_up_start` for good. `has_started` follows at once, before the first poll of `Lag` can object.
+
+## The fix
+
+Six failed rounds no longer let a node start by themselves. A chain whose hole is past retention holds up the start for 30 s after its last progress, which is several times what the poll and the search take.
+Any other chain that three peers reported holds it up for 10 s, which outlasts runs of lost rounds. A peer is no longer struck out for saying that its log has wrapped, since that let the start go on too.
+
+**Cost.** A node with a new disk takes orders later: once it has the history. A chain that cannot be fetched at all delays a start by 10 or 30 s.
+
+**A wrong guess.** The first version waited that long for every chain. But witnesses answer questions only once they have started. In the checker's seed 28, nodes that restarted together waited for each other's
+word on an ended key, and orders went unconfirmed for over 35 s. So a chain still lets the node start at once if an inquiry into it has failed, if its opening is contested, or if its publisher is barred.
+
+**Test.** `a_new_disk_takes_no_order_until_it_has_what_wrapped_logs_still_hold` in `crates/proto/tests/venue/holders.rs`.

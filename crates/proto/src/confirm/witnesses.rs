@@ -309,9 +309,7 @@ impl Witnesses {
         let needed = quorum(self.all.len());
         let next = self.unconfirmed_from();
         let holds = |it: &&Witness| {
-            it.acked.end > self.confirmed
-                && it.acked.start <= next
-                && now < it.acked_at + ACK_LIFE
+            it.acked.end > self.confirmed && it.acked.start <= next && now < it.acked_at + ACK_LIFE
         };
         // The venue may have gone back to earlier witnesses. So one that names them counts only as far as a quorum of
         // those holds the chain.

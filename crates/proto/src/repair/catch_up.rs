@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use evencast_types::{NodeId, Sequence};
+use evencast_types::{Instant, NodeId, Sequence};
 use smallvec::SmallVec;
 
 use crate::repair::claims::Claims;
@@ -36,6 +36,10 @@ const ORDER_BYTES: u64 = 256;
 const DRY_AFTER_STALLS: u32 = 4;
 /// Then the chain stops holding up the start, though the node still will not attest to it.
 const STUCK_AFTER_STALLS: u32 = 6;
+/// Rounds can fail in milliseconds, so a chain that many peers have is given this long too.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// No round helps at a hole that is past retention, until the poll and the search for its holders have ended.
+const RETENTION_PATIENCE: Duration = Duration::from_secs(30);
 
 /// One source's pace is too little after a long absence from a venue near its rate.
 #[derive(Clone, Copy)]
@@ -54,6 +58,10 @@ pub(super) struct CatchUp {
     pub source: Option<NodeId>,
     /// Rounds in a row that brought nothing.
     stalls: u32,
+    /// When the first of them ended.
+    stalled_at: Instant,
+    /// Whether any of them was told that the hole is past retention.
+    has_met_retention: bool,
     /// Those of them in which pieces came, but not the answer's end.
     torn: u32,
     /// How far apart sources are asked to send their datagrams.
@@ -69,6 +77,8 @@ impl Default for CatchUp {
             window_bytes: FIRST_WINDOW_BYTES,
             source: None,
             stalls: 0,
+            stalled_at: Instant::default(),
+            has_met_retention: false,
             torn: 0,
             gap_us: 0,
             second: SecondSource::Unwanted,
@@ -90,12 +100,18 @@ impl CatchUp {
         self.stalls >= STUCK_AFTER_STALLS + self.torn.min(MOST_TORN_ROUNDS)
     }
 
+    /// Whether the next rounds may well bring what these did not.
+    pub fn has_hope(&self, now: Instant, is_firmly_claimed: bool) -> bool {
+        let waited = now - self.stalled_at;
+        self.has_met_retention && waited < RETENTION_PATIENCE || is_firmly_claimed && waited < PATIENCE
+    }
+
     pub fn slice_bytes(&self) -> u32 {
         self.window_bytes.min(SLICE_BYTES)
     }
 
     pub fn resume(&mut self) {
-        (self.stalls, self.torn) = (0, 0);
+        (self.stalls, self.torn, self.has_met_retention) = (0, 0, false);
     }
 
     /// The source is a round trip of `rtt` away.
@@ -157,8 +173,12 @@ impl CatchUp {
         self.gap_us = Some(self.gap_us - self.gap_us / 4).filter(|&gap| gap >= GAPS_US[0]).unwrap_or(0);
     }
 
-    pub fn stall(&mut self, was_answered: bool, met_retention: bool) {
+    pub fn stall(&mut self, now: Instant, was_answered: bool, met_retention: bool) {
+        if self.stalls == 0 {
+            self.stalled_at = now;
+        }
         self.stalls += 1;
+        self.has_met_retention |= met_retention;
         if met_retention {
             // Retention moves on while the poll is taken, so only a long run of batches stays ahead of it.
             self.window_bytes = self.window_bytes.max(NEAR_WINDOW_BYTES);

@@ -286,7 +286,7 @@ impl Repair {
         }
         let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
         want.review(now.mono, context, head, frontier, neighbours, &mut self.trust);
-        if want.claims.at_start(head) == 0 || want.catch_up.is_stuck() {
+        if want.holds_up_start && want.lets_node_start(now.mono, context, streams, publisher) {
             self.holding_up_start -= usize::from(std::mem::take(&mut want.holds_up_start));
         }
         if streams.has_ended(publisher) || (want.claims.is_empty() && !streams.has_waiting(publisher)) {

@@ -176,6 +176,30 @@ impl Want {
         self.ended_keys.inquiry.is_none().then_some(due)
     }
 
+    fn is_firm(&self, context: &Context, head: Sequence) -> bool {
+        self.claims.at_start(head) >= FIRM_CLAIMS.min(quorum(context.peer_count()))
+    }
+
+    /// Whether the node has what peers reported as it started, or has tried long enough to get it.
+    pub fn lets_node_start<L: Store>(
+        &self,
+        now: Instant,
+        context: &Context,
+        streams: &mut Streams<L>,
+        publisher: NodeId,
+    ) -> bool {
+        let head = streams.head(publisher).end;
+        // Witnesses answer only once they have started, so nodes that start together must not wait for their word.
+        let mut needs_witnesses = || {
+            self.retention.is_unprovable
+                || streams.is_barred(publisher)
+                || streams.contested(publisher).is_some()
+        };
+        self.claims.at_start(head) == 0
+            || self.catch_up.is_stuck()
+                && (needs_witnesses() || !self.catch_up.has_hope(now, self.is_firm(context, head)))
+    }
+
     /// Judges the last round, now that the chain has reached `head`, and any walk `frontier`.
     pub fn review(
         &mut self,
@@ -222,9 +246,10 @@ impl Want {
         }
         if !has_helped {
             self.turn += 1;
-            self.catch_up.stall(answer.is_some(), self.retention.is_met);
-            let is_firm = self.claims.at_start(head) >= FIRM_CLAIMS.min(quorum(context.peer_count()));
-            if self.claims.is_from(peer) && !is_firm {
+            self.catch_up.stall(now, answer.is_some(), self.retention.is_met);
+            // A peer whose log has wrapped is not false, and a poll is under way that would show it if it were.
+            let is_excused = self.retention.is_met && self.claims.at_start(head) > 0;
+            if self.claims.is_from(peer) && !is_excused && !self.is_firm(context, head) {
                 self.live.let_down_by.get_or_insert(peer);
                 if head == before && !self.retention.is_met {
                     trust.strike(now, peer);

@@ -263,3 +263,24 @@ fn a_hole_over_a_gap_does_not_wait_for_too_few_peers_to_name_a_batch() {
     net.run(ms(5000));
     assert!(net.core(1).store().is_whole());
 }
+
+#[test]
+fn a_new_disk_takes_no_order_until_it_has_what_wrapped_logs_still_hold() {
+    for (nodes, down) in [(4, None), (5, Some(1)), (NODES, Some(2))] {
+        let mut net = Net::new(nodes, 5).started();
+        let (orders, late) = (net.publish(0, 300, 1000, ms(4)), nodes - 1);
+        net.run(ms(500));
+        (0..nodes).for_each(|node| net.core(node).store_mut().retain_last(100));
+        down.into_iter().for_each(|node| net.kill(node));
+        replace_disk(&mut net, late);
+        for _ in 0..8000 {
+            net.run(ms(1));
+            let health = net.core(late).health();
+            if health.caught_up || health.refusal.is_none() {
+                break;
+            }
+        }
+        assert!(net.core(late).health().caught_up, "{nodes}");
+        assert!(net.handed_over(late, 0).ends_with(&orders[250..]), "{nodes}");
+    }
+}

@@ -18,21 +18,21 @@ fn within(script: &Script, bytes: usize) -> Script {
     Script::of(&script.records[..ends.take_while(|&end| end <= bytes).count()])
 }
 
-/// The batches that no later record has withdrawn.
-fn standing(records: &[Record], publisher: NodeId) -> Vec<Batch> {
-    let mut batches = Vec::<Batch>::new();
-    for record in records {
-        let (end, next) = match record {
+/// Where the forks that follow a chain's last batch have taken it back to.
+fn rewound_to(records: &[Record], publisher: NodeId) -> Option<Sequence> {
+    let mut rewound_to = Sequence::MAX;
+    for record in records.iter().rev() {
+        match record {
             Record::Batch { batch, .. } if batch.header().publisher == publisher => {
-                (batch.header().previous.end, Some(batch.clone()))
+                return Some(rewound_to).filter(|&end| end < batch.header().end());
             }
-            Record::Fork { fork, rewind_to: Some(end) } if fork.publisher() == publisher => (*end, None),
-            _ => continue,
-        };
-        batches.retain(|batch| batch.header().end() <= end);
-        batches.extend(next);
+            Record::Fork { fork, rewind_to: Some(end) } if fork.publisher() == publisher => {
+                rewound_to = rewound_to.min(*end)
+            }
+            _ => {}
+        }
     }
-    batches
+    None
 }
 
 fn written(steps: Vec<Step>, retention_bytes: u64) -> (tempfile::TempDir, Script) {
@@ -108,7 +108,7 @@ proptest! {
             let originals = batches_of(&script.records, publisher);
             // A reader that asks again from where it stopped gets past every hole, to the chain's end.
             let mut reached = None::<Batch>;
-            while reached != log.last(publisher) {
+            loop {
                 let after = reached.as_ref().map_or(Sequence::ZERO, |batch| batch.header().end());
                 let Ok(visit) = try_chain(&log, publisher, after) else {
                     answer_holes(&mut log, &Script::default());
@@ -116,13 +116,17 @@ proptest! {
                 };
                 prop_assert!(visit.iter().all(|batch| originals.contains(batch)));
                 prop_assert!(visit.windows(2).all(|pair| pair[0].receipt().place() == pair[1].header().previous));
-                reached = Some(visit.last().expect("the head is always readable").clone());
+                let Some(last) = visit.last() else { break };
+                reached = Some(last.clone());
             }
-            // The replay ends there too, but for batches that a fork in it then withdraws.
-            let standing = standing(&replayed, publisher).pop();
-            let end = log.reader().tail().0.into_iter().find(|it| it.0 == publisher).map(|it| it.1);
-            let is_rewound = batches_of(&replayed, publisher).pop() != standing;
-            prop_assert_eq!(standing.filter(|it| !is_rewound || Some(it.header().end()) == end), log.last(publisher));
+            if let Some(end) = rewound_to(&replayed, publisher) {
+                // That batch is not kept in memory, so damage may have taken it or the way to it.
+                prop_assert!(reached.is_none_or(|batch| batch.header().end() <= end));
+                prop_assert!(log.last(publisher).is_none_or(|it| it.header().end() == end && originals.contains(&it)));
+            } else {
+                prop_assert_eq!(&reached, &log.last(publisher), "the head is always readable");
+                prop_assert_eq!(batches_of(&replayed, publisher).pop(), reached);
+            }
         }
     }
 }
