@@ -21,6 +21,6 @@ It also shows at a later restart, after the bit has been mended with all peers u
 ## The fix
 
 It takes over a third of the peers asked to name a batch before a gap. So such a hole is given up once two thirds say that they have nothing there, whatever the rest might say.
-With over a third of them down it still waits, as for any damage, since they may hold a batch that was lost.
+With over a third of them down it still waits, as for any damage, since they may hold a batch that was lost. Since the fix of [19.6](19.6-gap-and-one-peer-down-stall-a-restart.md) that happens only once for each damaged place, and not at every restart.
 
 `a_hole_over_a_gap_does_not_wait_for_too_few_peers_to_name_a_batch` in `crates/proto/tests/venue/holders.rs` shows it.

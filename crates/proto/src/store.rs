@@ -34,6 +34,18 @@ pub struct Hole {
     pub last: Place,
 }
 
+/// What a log knew of a hole before it met it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum History {
+    /// It had the hole's last batch.
+    #[default]
+    Damaged,
+    /// It has long done without that batch, and asks for what may have been damaged before it.
+    EndsInGap,
+    /// An earlier run gave all of it up.
+    GivenUp,
+}
+
 /// How many records have been appended since the node started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark(pub u64);
@@ -164,9 +176,8 @@ pub trait Store: Send {
     /// At most one for each publisher.
     fn holes(&self) -> Vec<Hole>;
 
-    /// Whether this log never had the hole's last batch, and asks only for what may have been damaged before it.
-    fn ends_in_gap(&self, _hole: Hole) -> bool {
-        false
+    fn history_of(&self, _hole: Hole) -> History {
+        History::Damaged
     }
 
     /// Takes back the last batch of a hole. It is no new record, so no mark counts it.

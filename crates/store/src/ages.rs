@@ -1,12 +1,13 @@
 //! How old the log's records are at least. Only the time for which a node has run counts, since a wall clock may jump.
-//! The `ages` file carries that across a restart, with what was confirmed and retired. Without it, every record counts as new.
+//! The `ages` file carries that across a restart, with what was confirmed, retired and given up. Without it, every record counts as new.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut};
-use evencast_types::Sequence;
+use evencast_types::{NodeId, Sequence};
 
+use crate::damage::GivenUp;
 use crate::entry::Salt;
 use crate::log::Patience;
 
@@ -14,6 +15,8 @@ use crate::log::Patience;
 const SAMPLES: u32 = 160;
 /// It is the same whatever the file holds, so that it can be written again on a full disk.
 const FILE_BYTES: usize = 4096;
+/// Where the room for samples ends.
+const GIVEN_UP_OFFSET: usize = 2816;
 
 /// The records before `position` were on disk, and `age` old, at `taken`.
 struct Sample {
@@ -29,7 +32,7 @@ impl Sample {
 }
 
 /// What else the file holds.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     /// The end of this node's confirmed orders.
     pub confirmed: Sequence,
@@ -37,6 +40,7 @@ pub struct Progress {
     pub start: u64,
     /// No own batch that is unconfirmed lies before this position.
     pub own_from: u64,
+    pub given_up: Vec<GivenUp>,
 }
 
 pub struct Ages {
@@ -71,13 +75,18 @@ impl Ages {
         self.samples.iter().rfind(|sample| sample.age(now) >= age).map_or(0, |sample| sample.position)
     }
 
-    pub fn encode(&self, now: Instant, salt: Salt, progress: Progress) -> Vec<u8> {
+    pub fn encode(&self, now: Instant, salt: Salt, progress: &Progress) -> Vec<u8> {
         let mut out = Vec::new();
         out.put_u64_le(progress.confirmed.0);
         out.put_u64_le(progress.start);
         for sample in &self.samples {
             out.put_u64_le(sample.position);
             out.put_u64_le(sample.age(now).min(self.span).as_millis() as u64);
+        }
+        out.resize(GIVEN_UP_OFFSET, 0);
+        for GivenUp { publisher, after, end } in &progress.given_up {
+            out.put_u16_le(publisher.0);
+            [after, end].iter().for_each(|it| out.put_u64_le(it.0));
         }
         out.resize(FILE_BYTES - size_of::<u64>() - size_of::<u32>(), 0);
         out.put_u64_le(progress.own_from);
@@ -90,10 +99,17 @@ impl Ages {
         if u32::from_le_bytes(*checksum) != salt.checksum(0, bytes) {
             return None;
         }
-        let (mut bytes, own_from) = bytes.split_last_chunk()?;
+        let (bytes, own_from) = bytes.split_last_chunk()?;
+        let (mut bytes, mut holes) = bytes.split_at_checked(GIVEN_UP_OFFSET)?;
+        let hole = || {
+            let publisher = NodeId(holes.try_get_u16_le().ok()?);
+            let mut number = || holes.try_get_u64_le().ok().map(Sequence);
+            Some(GivenUp { publisher, after: number()?, end: number()? }).filter(|it| it.after < it.end)
+        };
+        let given_up = std::iter::from_fn(hole).collect();
         let own_from = u64::from_le_bytes(*own_from);
         let confirmed = Sequence(bytes.try_get_u64_le().ok()?);
-        let progress = Progress { confirmed, start: bytes.try_get_u64_le().ok()?, own_from };
+        let progress = Progress { confirmed, start: bytes.try_get_u64_le().ok()?, own_from, given_up };
         let sample = || {
             let position = bytes.try_get_u64_le().ok().filter(|&position| position > 0)?;
             Some(Sample { position, age: Duration::from_millis(bytes.try_get_u64_le().ok()?), taken: now })

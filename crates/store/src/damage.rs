@@ -25,6 +25,17 @@ pub struct Wound {
     pub is_lasting: bool,
 }
 
+/// As many as the file `ages` has room for.
+const MOST_GIVEN_UP: usize = 64;
+
+/// The core has found that no peer can give back the batches between these ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct GivenUp {
+    pub publisher: NodeId,
+    pub after: Sequence,
+    pub end: Sequence,
+}
+
 struct Span {
     end: u64,
     /// Every chain has been followed across it.
@@ -40,6 +51,8 @@ pub struct Damage {
     lost: FxHashMap<NodeId, Vec<Range<Sequence>>>,
     /// The end of the last gap in each chain that a hole was opened over.
     pub gaps: FxHashMap<NodeId, Sequence>,
+    /// They outlive a restart, after which peers are asked once more, but are not waited for.
+    pub given_up: Vec<GivenUp>,
 }
 
 /// Whether a batch that was at about `position` would have gone by now, in a log that begins at `start`.
@@ -70,6 +83,21 @@ impl Damage {
         self.lost.get(&publisher).is_some_and(|lost| lost.iter().any(|it| it.start < end && end <= it.end))
     }
 
+    /// What was given up before of `hole`, up to its end.
+    pub fn given_up_of(&self, hole: Hole) -> Option<GivenUp> {
+        self.given_up.iter().copied().rfind(|it| (it.publisher, it.end) == (hole.publisher, hole.last.end))
+    }
+
+    pub fn remember(&mut self, given_up: GivenUp) {
+        self.forget(given_up.publisher, given_up.end);
+        self.given_up.push(given_up);
+        self.given_up.drain(..self.given_up.len().saturating_sub(MOST_GIVEN_UP));
+    }
+
+    fn forget(&mut self, publisher: NodeId, end: Sequence) {
+        self.given_up.retain(|it| (it.publisher, it.end) != (publisher, end));
+    }
+
     /// The last position in `range` that a scan has had to skip.
     pub fn last_span_in(&self, range: Range<u64>) -> Option<u64> {
         let (_, span) = self.spans.range(..range.end).next_back()?;
@@ -96,6 +124,7 @@ impl Damage {
         let position = wound.position.saturating_sub(mend.frame_bytes() as u64);
         (wound.hole.last, wound.position) = (header.previous, position);
         let hole = wound.hole;
+        self.forget(header.publisher, header.end());
         if header.previous.end <= hole.after {
             self.wounds.remove(&header.publisher);
         } else if would_be_retired(position, start) {

@@ -9,12 +9,13 @@ use std::time::Duration;
 use evencast_proto::batch::{Batch, Place, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
-use evencast_proto::store::{Hole, Mark, Reach, Record, Store, Unreadable, Visit, Word};
+use evencast_proto::store::{History, Hole, Mark, Reach, Record, Store, Unreadable, Visit, Word};
 use evencast_proto::{ID_MEMORY, RETRY_MEMORY};
 use evencast_types::{NodeId, Sequence, WallTime};
 use parking_lot::MutexGuard;
 
 use crate::ahead::{Ahead, Start, Way};
+use crate::damage::GivenUp;
 use crate::directory::{Directory, OpenError};
 use crate::disk::{Disk, RealDisk};
 use crate::entry::Entry;
@@ -233,8 +234,16 @@ impl Store for Log {
         self.shared().state.lock().damage.lasting_holes().collect()
     }
 
-    fn ends_in_gap(&self, hole: Hole) -> bool {
-        self.shared().state.lock().damage.gaps.get(&hole.publisher) == Some(&hole.last.end)
+    fn history_of(&self, hole: Hole) -> History {
+        let state = self.shared().state.lock();
+        let word = state.index.words.get(&hole.publisher).map(|entry| &entry.record);
+        let is_gap = state.damage.gaps.get(&hole.publisher) == Some(&hole.last.end)
+            || matches!(word, Some(Record::Word(word)) if word.whole_from == hole.last.end);
+        match state.damage.given_up_of(hole) {
+            Some(given_up) if given_up.after <= hole.after => History::GivenUp,
+            None if !is_gap => History::Damaged,
+            _ => History::EndsInGap,
+        }
     }
 
     fn mend(&mut self, batch: Batch, now: WallTime) {
@@ -255,7 +264,10 @@ impl Store for Log {
     fn give_up(&mut self, hole: Hole, rest: Option<Place>) {
         let (publisher, end) = (hole.publisher, hole.last.end);
         tracing::warn!(%publisher, %end, "no peer has a batch that the log has lost; readers see a gap");
-        self.shared().change_damage(&mut self.shared().state.lock(), |damage| damage.give_up(hole, rest));
+        self.shared().change_damage(&mut self.shared().state.lock(), |damage| {
+            damage.give_up(hole, rest);
+            damage.remember(GivenUp { publisher, after: rest.map_or(hole.after, |rest| rest.end), end });
+        });
     }
 
     fn jumps(&self, publisher: NodeId) -> Vec<Jump> {

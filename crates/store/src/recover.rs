@@ -93,7 +93,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
     let read_ages = |bytes: Vec<u8>| Ages::decode(Instant::now(), directory.salt, patience, &bytes);
     let (ages, progress) = directory.read_ages().ok().and_then(read_ages).unzip();
     let mut ages = ages.unwrap_or(Ages::new(patience));
-    let Progress { confirmed, own_from, .. } = progress.unwrap_or_default();
+    let Progress { confirmed, own_from, given_up, .. } = progress.clone().unwrap_or_default();
     let mut segments = directory.segments()?;
     // An empty file stands for first segments that retention did not take. If the note is stale, retention soon takes it.
     if let Some(Progress { start, .. }) =
@@ -144,6 +144,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
 
     damaged_to.into_iter().for_each(|to| state.index.doubt_final_chains(to));
     let mut damage = Damage::default();
+    given_up.into_iter().for_each(|it| damage.remember(it));
     if let Some(first) = skipped.first() {
         tracing::warn!(
             from = first.start,

@@ -149,7 +149,8 @@ impl Retention {
         state.overdue_before = self.ages.older_than(now, least / OVERDUE_PARTS);
         state.aged_before = self.ages.older_than(now, self.patience.ids);
         let before = std::mem::replace(&mut self.progress, progress(&state));
-        let has_moved = (self.progress.confirmed, self.progress.start) != (before.confirmed, before.start);
+        let has_moved = (self.progress.confirmed, self.progress.start) != (before.confirmed, before.start)
+            || self.progress.given_up != before.given_up;
         self.saved.1 |= had_young && !least.is_zero() || has_moved;
         let own = &mut state.index.own;
         if own.last_lingering() != self.lingering.0 {
@@ -162,7 +163,7 @@ impl Retention {
 
     fn unsaved_ages(&mut self, now: Instant) -> Option<Vec<u8>> {
         let (_, has_changed) = std::mem::replace(&mut self.saved, (now, false));
-        has_changed.then(|| self.ages.encode(now, self.directory.salt, self.progress))
+        has_changed.then(|| self.ages.encode(now, self.directory.salt, &self.progress))
     }
 
     fn plan(&mut self) -> Option<Job> {
@@ -198,7 +199,12 @@ fn progress(state: &State) -> Progress {
     let own = &state.index.own;
     let firsts = own.after(own.me, own.confirmed).take(1).chain(state.index.unsent.first());
     let own_from = firsts.map(|entry| entry.position).fold(state.durable_end, u64::min);
-    Progress { confirmed: own.confirmed, start: state.start(), own_from }
+    Progress {
+        confirmed: own.confirmed,
+        start: state.start(),
+        own_from,
+        given_up: state.damage.given_up.clone(),
+    }
 }
 
 /// How large a log grows. It leaves a ninth of the room that it has, if that is known.

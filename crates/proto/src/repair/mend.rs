@@ -9,7 +9,7 @@ use evencast_types::{Instant, NodeId, Now};
 use crate::ID_MEMORY;
 use crate::context::{Context, quorum};
 use crate::repair::refill::Refills;
-use crate::store::{Hole, Store};
+use crate::store::{History, Hole, Store};
 use crate::stream::Streams;
 use crate::wire::batch::{Batch, Place};
 use crate::wire::{Fetch, Fetched, Frame};
@@ -134,7 +134,7 @@ impl Mender {
             self.holes.values_mut().filter(|it| it.due <= now && store.has_room()).collect();
         due.sort_by_key(|mending| mending.due);
         for mending in due.into_iter().take(MOST_FETCHES - under_way) {
-            if !mending.is_hopeless(now, context, store.ends_in_gap(mending.hole)) {
+            if !mending.is_hopeless(now, context, store.history_of(mending.hole)) {
                 mending.ask_next(now, context);
             } else if mending.is_refill {
                 self.refills.pause(mending.hole.publisher);
@@ -151,6 +151,13 @@ impl Round {
         let is_agreed =
             |offer: &&Place| 3 * self.offers.iter().filter(|other| other == offer).count() > self.size;
         self.offers.iter().filter(is_agreed).max_by_key(|offer| offer.end).copied()
+    }
+
+    /// Whether those that have not answered plainly are too few to bring about any later agreed offer.
+    fn is_offer_final(&self) -> bool {
+        let agreed = self.agreed_offer().map(|offer| offer.end);
+        let later = self.offers.iter().filter(|offer| Some(offer.end) > agreed).count();
+        3 * (later + self.size.saturating_sub(self.trimmed + self.offers.len())) <= self.size
     }
 }
 
@@ -180,15 +187,18 @@ impl Mending {
     }
 
     /// A whole round has brought nothing. It takes longer if some peers are silent, or cannot read the batch either.
-    fn is_hopeless(&self, now: Instant, context: &Context, ends_in_gap: bool) -> bool {
+    fn is_hopeless(&self, now: Instant, context: &Context, history: History) -> bool {
         let Round { size, ref left, empty, trimmed, behind, .. } = self.round;
         let waited = now - self.progress_at;
         let is_over = left.is_empty() && (size > 0 || context.peer_count() == 0);
         let has_waited = waited >= ID_MEMORY && empty >= quorum(size);
         let do_all_lack = waited >= SPREAD_TIME && trimmed + behind == size;
-        // What precedes a gap takes an agreed offer, which the rest are then too few to make.
-        let enough = if ends_in_gap { quorum(size) } else { size };
-        is_over && waited >= REST && (trimmed >= enough || do_all_lack || has_waited)
+        let is_settled = match history {
+            History::Damaged => trimmed == size,
+            History::EndsInGap => self.round.is_offer_final(),
+            History::GivenUp => true,
+        };
+        is_over && waited >= REST && (is_settled || do_all_lack || has_waited)
     }
 
     fn ask_next(&mut self, now: Instant, context: &mut Context) {

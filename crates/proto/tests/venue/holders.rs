@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use evencast_proto::Store;
+use evencast_proto::store::History;
 use evencast_types::{Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
@@ -258,7 +259,7 @@ fn a_hole_over_a_gap_does_not_wait_for_too_few_peers_to_name_a_batch() {
     net.run(ms(500));
     [0, 2].into_iter().for_each(|node| net.core(node).store_mut().retain_last(2));
     net.kill(3);
-    net.core(1).store_mut().holes_end_in_gaps = true;
+    net.core(1).store_mut().history_of_holes = History::EndsInGap;
     net.core(1).store_mut().damaged.insert((id(0), orders[3].0 + 1));
     net.run(ms(5000));
     assert!(net.core(1).store().is_whole());
@@ -282,5 +283,25 @@ fn a_new_disk_takes_no_order_until_it_has_what_wrapped_logs_still_hold() {
         }
         assert!(net.core(late).health().caught_up, "{nodes}");
         assert!(net.handed_over(late, 0).ends_with(&orders[250..]), "{nodes}");
+    }
+}
+
+#[test]
+fn a_hole_that_was_given_up_before_waits_for_no_peer_but_takes_what_one_still_has() {
+    for keeps in [false, true] {
+        let mut net = Net::new(5, 4).started();
+        let orders = net.publish(0, 10, 0, ms(100));
+        net.run(ms(500));
+        net.core(0).store_mut().retain_last(if keeps { 10 } else { 2 });
+        (2..5).for_each(|node| net.kill(node));
+        net.core(1).store_mut().history_of_holes = History::GivenUp;
+        net.core(1).store_mut().damaged.insert((id(0), orders[3].0 + 1));
+        net.run(ms(5000));
+        let mut first = None;
+        let read = net.core(1).store().read(id(0), orders[3].0, &mut |batch| {
+            first = Some(batch.header().first);
+            std::ops::ControlFlow::Break(())
+        });
+        assert_eq!((read, first), (Ok(()), Some(orders[if keeps { 3 } else { 4 }].0)));
     }
 }

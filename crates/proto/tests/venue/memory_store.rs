@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use evencast_proto::batch::{Batch, Place, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::{Jump, Jumps};
-use evencast_proto::store::{Hole, Reach, Unreadable, Visit};
+use evencast_proto::store::{History, Hole, Reach, Unreadable, Visit};
 use evencast_proto::{Record, Store, Word};
 use evencast_types::{NodeId, Sequence, WallTime};
 
@@ -20,7 +20,7 @@ pub struct MemoryStore {
     pub damaged: BTreeSet<(NodeId, Sequence)>,
     /// Nothing is read for a peer yet.
     pub is_slow: bool,
-    pub holes_end_in_gaps: bool,
+    pub history_of_holes: History,
     /// Every search goes to the disk.
     pub is_cold: bool,
     /// One batch at a time is read for a peer.
@@ -196,8 +196,8 @@ impl Store for MemoryStore {
         self.chains.iter().filter_map(hole).collect()
     }
 
-    fn ends_in_gap(&self, _: Hole) -> bool {
-        self.holes_end_in_gaps
+    fn history_of(&self, _: Hole) -> History {
+        self.history_of_holes
     }
 
     fn mend(&mut self, batch: Batch, _: WallTime) {

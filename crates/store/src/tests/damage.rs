@@ -325,6 +325,22 @@ fn a_batch_that_was_given_up_says_nothing_of_later_damage_to_earlier_ones() {
 }
 
 #[test]
+fn a_restart_remembers_what_was_given_up_and_tells_it_from_new_damage() {
+    use evencast_proto::store::History;
+    let dir = tempfile::tempdir().unwrap();
+    let script = noted(dir.path(), &[Step::Extend { publisher: 1, order_bytes: 10 }; 8]);
+    let peers = Script::of(&script.records[..5]);
+    let histories = [History::Damaged, History::GivenUp, History::EndsInGap, History::Damaged];
+    for (victims, history) in [&[5][..], &[], &[4], &[6]].into_iter().zip(histories) {
+        damage_records(dir.path(), &script, victims);
+        let mut log = Log::open_on(options(dir.path(), AMPLE_BYTES), YOUNG, RealDisk, |_| ()).unwrap();
+        assert_eq!(try_chain(&log, NodeId(1), Sequence::ZERO), Err(Unreadable));
+        assert_eq!(log.history_of(log.holes()[0]), history);
+        settle(&mut log, &peers);
+    }
+}
+
+#[test]
 fn damage_to_the_last_batch_before_a_gap_is_mended() {
     for is_indexed in [false, true] {
         let dir = tempfile::tempdir().unwrap();
