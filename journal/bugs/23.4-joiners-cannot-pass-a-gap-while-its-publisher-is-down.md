@@ -1,6 +1,6 @@
 # 23.4: Where logs have wrapped, members that join together get no order of a publisher that is down
 
-The sixth core tester, a model, found it. Its grade is Loss, and it is open. It is no regression, since d957075 has it too. With a revoked key it is a way round the fix for 16.2, but no key need end.
+The sixth core tester, a model, found it. Its grade is Loss. It is no regression, since d957075 has it too. With a revoked key it is a way round the fix for 16.2, but no key need end.
 
 ## The promise
 
@@ -14,9 +14,15 @@ Two or three joiners stay out of `caught_up`. Four or more say `caught_up`. The 
 
 It is the same if node 1's key has been revoked, with signers or without. All is right if node 1 is up, if it has been removed, if the members join one at a time, or if the logs have not wrapped. The joiners catch up if node 1 returns in time.
 
-`tests/open_bugs/core_finds/joiners-cannot-pass-a-gap-while-its-publisher-is-down.py` shows it, and the loss with `ROLL=1`.
-
 ## The cause
 
 `Retention::is_voted_gone` in crates/proto/src/repair/retention.rs gives up a hole when two thirds of a poll say that it is past retention. Peers that are stuck at the same hole count only if the publisher has said that it lacks the hole too,
 or is no longer a member. So while it is down, the joiners wait for each other. Once they are half of the venue, `Question::held_by_most` in repair/lag.rs finds that most hold nothing more, and they say `caught_up`.
+
+## The fix
+
+A peer that has nothing of the chain now counts with those that have retired the hole, if it joined after one of them and after the publisher. Ids show that. The search for a holder among all the witnesses follows as before.
+
+Other peers that are stuck at the same hole still wait for the publisher. It may have been cut off with a few peers, and still hold accepted orders that nobody else has. To count them would turn that wait into a gap.
+
+**Test.** `members_that_join_together_pass_a_gap_while_its_publisher_is_down` in `crates/proto/tests/venue/holders.rs`.

@@ -49,14 +49,28 @@ impl Poll {
     /// A node that was away may not know all who hold the hole, so an answer counts only if it is on the same members.
     /// Nor does it count without its jumps, whose loss would pass for a vote against them.
     fn answers(&self) -> impl Iterator<Item = Fetched> {
+        self.answers_by_peer().map(|(_, answer)| answer)
+    }
+
+    fn answers_by_peer(&self) -> impl Iterator<Item = (NodeId, Fetched)> {
         let whole = |&(peer, answer): &(NodeId, Option<Fetched>)| {
-            answer.filter(|it| !it.has_jumps || self.jumps.contains_key(&peer))
+            Some((peer, answer.filter(|it| !it.has_jumps || self.jumps.contains_key(&peer))?))
         };
-        self.drawn.iter().filter_map(whole).filter(|it| it.roster.members == self.members)
+        self.drawn.iter().filter_map(whole).filter(|(_, it)| it.roster.members == self.members)
     }
 
     fn ending_by(&self, end: Sequence) -> usize {
         self.answers().filter(|answer| answer.head <= end).count()
+    }
+
+    /// How many have nothing of the chain, and joined after its publisher and after a peer that has retired `hole`.
+    /// They would wait for each other for as long as the publisher is down.
+    fn newcomers(&self, publisher: NodeId, hole: &Range<Sequence>) -> usize {
+        let answers = || self.answers_by_peer();
+        let Some(elder) = answers().filter(|(_, it)| it.floor >= hole.end).map(|(peer, _)| peer).min() else {
+            return 0;
+        };
+        answers().filter(|&(peer, it)| it.head == Sequence::ZERO && peer > elder.max(publisher)).count()
     }
 
     /// Each draw is given twice as long as the last, since its votes may only be slow to come.
@@ -319,7 +333,7 @@ impl Retention {
                 poll.publishers_floor.map_or(cannot_be_asked && votes > 0, |floor| floor >= hole.end);
             // So do those that are farther into it, if what they have beyond this node cannot be proven.
             let stuck = poll.ending_by(if self.is_unprovable { hole.end - 1 } else { hole.start });
-            votes + if is_hopeless { stuck } else { 0 } >= poll.needed()
+            votes + if is_hopeless { stuck } else { poll.newcomers(publisher, hole) } >= poll.needed()
         })
     }
 }

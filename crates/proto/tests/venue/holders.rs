@@ -305,3 +305,22 @@ fn a_hole_that_was_given_up_before_waits_for_no_peer_but_takes_what_one_still_ha
         assert_eq!((read, first), (Ok(()), Some(orders[if keeps { 3 } else { 4 }].0)));
     }
 }
+
+#[test]
+fn members_that_join_together_pass_a_gap_while_its_publisher_is_down() {
+    for members in [6, 9, 20] {
+        let mut net = Net::new(members, 6);
+        let of = |members: usize| roster((0..members).map(member).collect(), Rules::default());
+        net.roster = of(4);
+        (0..4).for_each(|node| net.start(node));
+        net.wait_until_open();
+        let orders = net.publish(0, 50, 100, ms(20));
+        net.run(ms(500));
+        net.kill(0);
+        (1..4).for_each(|node| net.core(node).store_mut().retain_last(20));
+        net.set_roster(of(members));
+        (4..members).for_each(|node| net.start(node));
+        net.run(ms(20_000));
+        assert!((4..members).all(|node| net.handed_over(node, 0).ends_with(&orders[35..])), "{members}");
+    }
+}
