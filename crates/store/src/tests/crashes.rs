@@ -120,6 +120,7 @@ proptest! {
                 reached = Some(last.clone());
             }
             if let Some(end) = rewound_to(&replayed, publisher) {
+                prop_assert!(log.reader().tail().0.contains(&(publisher, end)));
                 // That batch is not kept in memory, so damage may have taken it or the way to it.
                 prop_assert!(reached.is_none_or(|batch| batch.header().end() <= end));
                 prop_assert!(log.last(publisher).is_none_or(|it| it.header().end() == end && originals.contains(&it)));
