@@ -15,7 +15,7 @@
 
 ## Open
 
-No fix was tried for these.
+A fix was tried only for the stalled opening.
 
 - Four colluders can spend the reserve for catching up, and take a third of the core thread for 15 s in every 200. A source cannot tell them from four honest nodes that were away.
   A smaller part would break the promise on [catching up](2.18-slow-catch-up.md). A reserve for each peer would let many colluders take that third in turn for ever, and refusing repeats would stop none that walk a long log.
@@ -23,5 +23,6 @@ No fix was tried for these.
 - A volley of datagrams overflows a node's socket, and timed copies are lost. Only a filter before the socket could stop that.
 - Many members that each publish within their rations look like honest busy ones, and an honest publisher that sends as much is rationed with them.
 - Colluding witnesses can object falsely to an opening, and stall it at nodes that hold its stray, if the two groups together are over a third of the witnesses. The holder cannot tell that from a confirmed order,
-  and the [options are those of bug 2.6](2.6-stray-holder-stuck.md). `crates/proto/tests/venue/stalemates.rs` has a test of it that is expected to fail.
-- A peer that names a locality of its own gets whole bodies, which costs the publisher bandwidth.
+  and [signed evidence](2.6-stray-holder-stuck.md) ended the stall in a trial, but let a confirmed order be withdrawn. `crates/proto/tests/venue/stalemates.rs` has a test of it that is expected to fail.
+- A peer that names a locality of its own gets whole bodies, which costs the publisher bandwidth. No rule can stop that. An honest member that is alone in its city says the same, and a colluder can delay its answers until it is as far from every relay as that member is.
+  The honest one must get its bodies on time, so the colluder gets them too. Each can take one copy of each batch, which is what every peer takes without relays.

@@ -21,8 +21,13 @@ signers and an empty log listens for 5 s, which is longer than the pause between
 
 **Cost.** The first start of a signed venue takes 5 s, and a stranger who forges datagrams can prolong that one start. A node whose members differ from its peers' takes no order until they agree.
 
-**What cannot be fixed.** If every founder has lost its disk and none can hear a later member, their files and all that they receive are those of the venue's first start.
-A program that is given the same must do the same, so a rule that refuses here founds no venue. Only a further input could tell them apart:
+**What cannot be fixed.** Take two runs of two founders.
+
+1. It is the venue's first start. Each has its key, its config, the founding venue file and an empty data directory, and nobody else exists.
+2. The venue has grown. Both founders have lost their hosts, and have been set up again from copies of those same files. A cut keeps every later member's datagrams from them.
+
+Each founder reads the same bytes in both runs, and receives datagrams only from the other. So by induction on their steps, they do the same in both, for any wait that is not endless. In the first run they must come to confirm orders, or no venue could be founded by the released docs.
+So they do in the second. The runs differ only in the date, and no promise may rest on that. Any fix therefore needs an input that the operator gives for one start and not for the other:
 
 | Option | Verdict |
 |---|---|

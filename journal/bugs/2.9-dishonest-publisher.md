@@ -26,6 +26,13 @@ It now opens a *dispute* when a peer's head, or a genuine batch, does not fit it
 
 A barred chain used to become final when an inquiry named no closing, although the witnesses that would have named one might only be down. It is now never final. A node that can take no more of it ignores peers' word on it for a rest, which doubles from 1 s to 300 s.
 
-**What is left.** A cursor holds numbers and no hashes. A subscriber that is away while its node goes back, and whose position the confirmed version has reached too, is told `fork` and not `abandoned`. Hashes in every order's event would mend that, at a cost to all subscribers.
+**What is left.** A cursor holds numbers and no hashes. A subscriber that is away while its node goes back, and whose position the confirmed version has reached too, is told `fork` and not `abandoned`.
+
+No node can mend that in client protocol 1. One subscriber has read the false version up to a number, and another has read the confirmed one up to the same number. Their requests are the same bytes. The first must be told `abandoned`, and the second must not.
+
+To take both back was tried, as one line in `Feed::check_refused`. The first subscriber then got the confirmed orders. But the second was told `abandoned` of confirmed orders when it resumed within those numbers. It would be told so at every such return,
+so that one which reads a few orders at a time would never get past them. That was undone. Two tests in `crates/api/tests/server/subscribing.rs` show the two subscribers, and the first is expected to fail.
+
+A fix needs the hash of the last batch in each order's event and in the cursor, which is a new protocol for every client. It would also mend bug 23.6.
 
 **Tests.** `withdrawals.rs` and `disputes.rs` in `crates/proto/tests/venue`, and `crates/api/tests/rewinds.rs`.

@@ -1,6 +1,6 @@
 # 23.5: One unconfirmed order of a member that has left keeps other nodes from `caught_up` for good
 
-The sixth core tester, a model, found it. Its grade is Stuck, and it is open. It is a regression that came with the fix for 16.2. d957075 passes.
+The sixth core tester, a model, found it. Its grade is Stuck, and it is fixed. It is a regression that came with the fix for 16.2. d957075 passes.
 
 ## The promise
 
@@ -12,9 +12,16 @@ In a venue of five with no signers, node 1's first order reaches only node 2, an
 Node 5, to which nothing has happened, then stops saying `caught_up`, and its log says to keep the earliest members' disks. Once it has replaced its disk too, nodes 3 and 4 do the same, and a restart does not help.
 The venue has not grown, and nobody is dishonest. A revocation in place of the removal has the same effect. All is right if the order reached every node.
 
-`tests/open_bugs/core_finds/a-leavers-stray-keeps-nodes-from-caught-up.py` shows it.
-
 ## The cause
 
 New disks have lost their promises, so they answer `is_new`. In `Inquiry::other_juries` in crates/proto/src/confirm/inquiry.rs, `has_history` is false for every venue with no signers, whatever its `departures` say, so the lowest ids are asked.
 `earliest_holder` takes a run of one id where the publisher's id is 1 or 2, and the one holder of the stray is two thirds of that run. `Finding::Unvouched` then overrides even a finding that the chain is final.
+
+## The fix
+
+Where `departures` names the publisher, one holder alone no longer raises a doubt. Nor does a run of ids that leaves out the asker, if the asker has itself given the publisher a promise. A chain that becomes final ends any doubt.
+
+A first order that reached just the two or more lowest ids can still do it, at nodes with new disks, once under a third of the witnesses remember the publisher. Those nodes [hear what joiners would hear](7.3-joiners-never-get-a-leavers-orders.md#with-no-entry) of a confirmed order.
+To lower the entry's `last_id` to the highest holder gives everyone the order, and ends the doubt.
+
+`a_leavers_stray_at_the_lowest_id_keeps_nobody_from_being_caught_up` in `crates/proto/tests/venue/elders.rs` shows it.

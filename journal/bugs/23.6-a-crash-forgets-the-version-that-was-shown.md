@@ -18,3 +18,8 @@ Nobody is barred. If node 4 is killed three seconds later, the subscriber is tol
 
 A batch for which nothing waits is written only after `LAZY_COMMIT_INTERVAL` in crates/store/src/writer.rs, which is 2 s, though subscribers are shown it at once. After the crash no node has the false version, so none has a proof.
 A cursor holds a number and no hash, so `Subscription::open` in crates/api/src/subscription.rs cannot tell that the subscriber read another version. A lost disk at that node should have the same effect.
+
+## Why it stays open
+
+No node has the false version any more, and the subscriber's request is the same as that of one which read the confirmed version. So [no node can tell](2.9-dishonest-publisher.md) in client protocol 1.
+To show a batch only once it is on disk would mend the crash and not the lost disk, and would put a sync in the path of every order. That was not built.

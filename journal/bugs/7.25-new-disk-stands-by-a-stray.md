@@ -31,7 +31,12 @@ A venue can shrink until the holders of a stray are over a third of the witnesse
 The smallest case found is a venue of seven, in which two members leave and a third loses its disk while two holders are away. That is outside the stated conditions.
 
 Which side the new disk takes does not matter. The holders hear one witness of four call the opening settled, which is also what they would hear if that one were false and the order confirmed. So no rule on the witnesses' word is safe,
-and signed evidence has [the fault that bug 2.6 tells of](2.6-stray-holder-stuck.md). By reading, the way out is to give the holders new disks. `crates/proto/tests/venue/stalemates.rs` has a test of it that is expected to fail, and one of three venues that recover.
+and signed evidence has [the fault that bug 2.6 tells of](2.6-stray-holder-stuck.md). By reading, the way out is to give the holders new disks. That was built, and did not end this stall, since a leaver's signature no longer counts.
+
+It takes less if the opening never left its publisher. In a venue of ten, let three hold a stray, let the publisher be cut off just after its start, and let two others leave. Four of seven then consent, and five are needed.
+The same seven would answer alike if the stray had been confirmed since, by its three holders and two false witnesses. Only the timing of the leavers tells the two apart, and no roster records that against a chain. No order is lost, and new disks for the holders should end the wait.
+
+`crates/proto/tests/venue/stalemates.rs` has a test of each that is expected to fail, and one of three venues that recover.
 
 ## Tests
 

@@ -166,8 +166,8 @@ async fn a_subscriber_on_a_refused_branch_goes_back_whenever_it_returns() {
     }
 }
 
-#[tokio::test]
-async fn a_subscriber_that_may_have_read_a_refused_version_is_told_of_the_fork() {
+/// A subscriber reads order 9 and stops. Its node then changes to a version in which that number is order 4's.
+async fn change_versions_behind_a_subscribers_back() -> (Rig, Start) {
     let (rig, mut chain) = (Rig::unix(), Chain::new(1));
     rig.append(handed_over(chain.open(100, [1], b"x")));
     let mut subscriber = subscribe(&rig, Start::Now).await;
@@ -183,6 +183,32 @@ async fn a_subscriber_that_may_have_read_a_refused_version_is_told_of_the_fork()
     rig.append(Record::Fork { fork, rewind_to: Some(refused.after) });
     rig.append(handed_over(confirmed));
     rig.append(handed_over(chain.next([3, 4], b"x")));
+    (rig, saved)
+}
+
+#[tokio::test]
+#[should_panic(expected = "open bug 2.9")]
+async fn a_subscriber_that_has_read_a_refused_version_is_taken_back() {
+    let (rig, saved) = change_versions_behind_a_subscribers_back().await;
+    let mut subscriber = subscribe(&rig, saved).await;
+    let ends = |event| matches!(event, Event::Abandoned { .. } | Event::Live).then_some(event);
+    assert_ne!(next_where(&mut subscriber, ends).await, Event::Live, "open bug 2.9");
+}
+
+#[tokio::test]
+async fn a_subscriber_that_resumes_within_the_confirmed_version_is_not_taken_back() {
+    let (rig, _) = change_versions_behind_a_subscribers_back().await;
+    let mut subscriber = subscribe(&rig, Start::Beginning).await;
+    next_where(&mut subscriber, |event| matches!(event, Event::Order(it) if it.id.0 == 3).then_some(()))
+        .await;
+    let mut subscriber = subscribe(&rig, save_and_load(subscriber)).await;
+    let ends = |event| matches!(event, Event::Abandoned { .. } | Event::Live).then_some(event);
+    assert_eq!(next_where(&mut subscriber, ends).await, Event::Live);
+}
+
+#[tokio::test]
+async fn a_subscriber_that_may_have_read_a_refused_version_is_told_of_the_fork() {
+    let (rig, saved) = change_versions_behind_a_subscribers_back().await;
     let mut subscriber = subscribe(&rig, saved).await;
     let first_word = |event| match event {
         Event::Fork { .. } | Event::Live => Some(event),

@@ -9,8 +9,9 @@ use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
 use crate::net::{Net, id, member, ms, roster};
 use crate::old_rosters::{grown_to_seven, signed};
-use crate::strays::confirm_past_a_stray;
-use crate::withdrawals::{batch, head};
+use crate::reviews::accept_past_a_stray;
+use crate::strays::{Losing, confirm_past_a_stray};
+use crate::withdrawals::{batch, head, send_copy};
 
 /// Node 0 comes back with a new key and a new disk while node 4 is down.
 fn return_with_nothing(net: &mut Net) {
@@ -156,6 +157,16 @@ fn a_venue_that_has_shrunk_confirms_though_one_witness_of_four_is_left_that_has_
 }
 
 #[test]
+#[should_panic(expected = "open bug 7.25")]
+fn a_publisher_that_was_cut_off_as_it_started_confirms_though_two_witnesses_of_nine_have_left() {
+    let mut net = Net::new(10, 5).started();
+    accept_past_a_stray(&mut net, 3);
+    (8..10).for_each(|node| net.kill(node));
+    net.set_roster(roster((0..8).map(member).collect(), Rules::default()));
+    assert!(confirms_once_healed(&mut net), "open bug 7.25");
+}
+
+#[test]
 #[should_panic(expected = "open bug 2.2")]
 fn founders_with_new_disks_that_hear_no_later_member_take_no_order() {
     let mut net = grown_to_seven(1);
@@ -166,4 +177,39 @@ fn founders_with_new_disks_that_hear_no_later_member_take_no_order() {
     (0..2).for_each(|node| replace_disk(&mut net, node));
     net.run(ms(30_000));
     assert_eq!(net.submit(0, 1, b"order"), Err(Refusal::CatchingUp), "open bug 2.2");
+}
+
+/// Evidence that outlives its witness's disk would break this.
+#[test]
+fn an_opening_that_two_thirds_once_held_withdraws_no_order_that_two_thirds_have_acknowledged_since() {
+    let mut net = Net::new(14, 3);
+    net.places_us.fill(0);
+    let mut net = net.started();
+    net.publish(0, 1, 10, ms(500));
+    // Node 5 is false, and says whatever node 0 needs.
+    net.core(5).set_conduct(Box::new(Contrary));
+    let previous = head(&mut net, 1);
+    let [order, opening] = [0, 100].map(|jump| batch(&net, previous, previous.end + jump, b"order"));
+    let has_acknowledged = |net: &mut Net, node: usize| {
+        net.core(node).store().words().iter().any(|it| it.acknowledged == order.header().end())
+    };
+    (1..5).for_each(|node| send_copy(&mut net, node, &order));
+    (5..14).for_each(|node| send_copy(&mut net, node, &opening));
+    net.run(ms(1));
+    net.passes = Box::new(|from, _| from != 0);
+    net.run(ms(3000));
+    for node in 10..14 {
+        split(&mut net, &[&[node, 1, 2, 3, 4], &Vec::from_iter((1..14).filter(|&it| it != node))]);
+        replace_disk(&mut net, node);
+        net.run(ms(2000));
+        net.passes = Box::new(move |from, to| from != 0 || to == node);
+        net.run(ms(4000));
+        net.send_frames(0, node, &Frame::Solicit { end: order.header().end() }.to_bytes());
+        net.run(ms(100));
+    }
+    assert!((1..5).chain(10..14).all(|node| has_acknowledged(&mut net, node)));
+    split(&mut net, &[&Vec::from_iter(0..10)]);
+    net.core(5).set_conduct(Box::new(Losing(|_| false)));
+    net.run(ms(150_000));
+    assert_eq!(head(&mut net, 1), order.receipt().place());
 }
