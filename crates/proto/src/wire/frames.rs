@@ -1,0 +1,188 @@
+//! Every frame that one node sends another.
+
+use bytes::Bytes;
+use evencast_types::{NodeId, Sequence};
+
+use crate::admission::ration::Ration;
+use crate::wire::batch::Receipt;
+use crate::wire::fork::Fork;
+use crate::wire::records::*;
+use crate::wire::{Field, MAX_FRAMES_BYTES};
+
+/// In place of a frame's tag: the rest of the datagram is filler.
+const PADDING: u8 = 0;
+
+/// Declares the frames. Each is its tag, then its fields in order.
+macro_rules! frames {
+    ($($(#[$doc:meta])* $tag:literal $name:ident { $($field:ident: $type:ty),* })*) => {
+        #[derive(Clone, Debug, PartialEq, Eq)]
+        pub enum Frame<'a> {
+            $($(#[$doc])* $name { $($field: $type),* }),*
+        }
+
+        impl<'a> Frame<'a> {
+            pub fn encode(&self, out: &mut Vec<u8>) {
+                match self {
+                    $(Self::$name { $($field),* } => {
+                        out.push($tag);
+                        $($field.put(out);)*
+                    })*
+                }
+            }
+
+            /// Takes one frame off the front of `bytes`, with any padding that follows it.
+            pub fn decode(bytes: &mut &'a [u8]) -> Option<Self> {
+                let frame = match u8::get(bytes)? {
+                    $($tag => Self::$name { $($field: Field::get(bytes)?),* },)*
+                    _ => return None,
+                };
+                if bytes.first() == Some(&PADDING) {
+                    *bytes = &[];
+                }
+                Some(frame)
+            }
+        }
+    };
+}
+
+frames! {
+    /// The timed copy of the sender's own batch.
+    1 Copy { piece: Piece<'a> }
+    /// The timed key to the sender's own body, which came either through relays or whole.
+    2 Key { key: BodyKey, has_relays: bool }
+    3 Shard { shard: Shard<'a> }
+    /// A shard of the sender's own batch, for the receiver to keep and to pass on to `group`, which is in order of id.
+    4 Relay { group: Vec<NodeId>, shard: Shard<'a> }
+    /// The sender's relays fail it, so it asks for shards straight from the receiver.
+    5 Bypass {}
+    /// Peers that give the same locality are near each other.
+    6 Status { locality: NodeId }
+    /// Asks for digests, for the next few seconds. A sender that is behind wants none within `rest_ms` of the last.
+    7 Follow { rest_ms: u8 }
+    /// Asks for no more digests.
+    27 Unfollow {}
+    /// The heads that have moved at the sender.
+    8 Digest { heads: Vec<Head> }
+    9 Fetch { fetch: Fetch }
+    10 Repair { piece: Piece<'a> }
+    11 Fetched { fetched: Fetched }
+    /// It goes before a `Fetched` that tells of retention, and names the jumps in this chain that end past `after`.
+    56 Jumps { publisher: NodeId, after: Sequence, jumps: Vec<Jump> }
+    12 Ping { ping: Ping }
+    13 Pong { ping: Ping, locality: NodeId, heads: Vec<PrintedHead> }
+    /// The sender's head, where its print differs from the receiver's.
+    14 Receipt { receipt: Box<Receipt> }
+    15 Fork { fork: Box<Fork> }
+    /// Asks the receiver to be a witness for the sender, whose chain has reached `end`.
+    16 Solicit { end: Sequence }
+    /// The receiver's chain is on the sender's disk from `whole_from` to `end`, and the sender can take this much more of it.
+    /// `jury` is a print of the receiver's witnesses by the sender's roster, or zero if the sender is not among them.
+    17 Ack { end: Sequence, whole_from: Sequence, ration: Ration, jury: u32 }
+    /// The receiver's gap keeps the sender's orders from being confirmed. The sender has all that follow `after`.
+    70 Refill { after: Sequence }
+    /// The sender has started, and proposes to number its orders from `proposal`.
+    18 Recover { proposal: Sequence, head: Sequence }
+    19 Recovered { answer: Recovered }
+    /// From one estimator to another.
+    20 Note { note: &'a [u8] }
+    /// The sender is an outlying site, which the relays of `host` can reach in this time. Zero ends that.
+    21 Guest { host: NodeId, reach_us: u16 }
+    22 Inquire { question: Question }
+    23 Closing { closing: Closing }
+    /// As `Fetch`, but the latest batches come first.
+    24 FetchBack { fetch: Fetch }
+    /// Asks a witness whether this opening would withdraw an order that it stands by.
+    25 Contest { opening: Box<Receipt>, stray: Sequence }
+    26 Stance { stance: Stance }
+    /// Goes with a stance against the opening that ends at `end`: the first batch that it would withdraw.
+    35 Objection { end: Sequence, passed: Box<Receipt> }
+    /// Asks the sender's witness to find out whether the sender's opening, which ends here, is settled.
+    36 Settle { end: Sequence }
+    /// Asks a fellow witness how much of this chain it has acknowledged, up to `until`.
+    37 Canvass { publisher: NodeId, until: Sequence }
+    38 Canvassed { answer: Canvassed }
+    /// Asks a witness whether it bars this member.
+    51 AskBar { publisher: NodeId }
+    52 Bar { publisher: NodeId, bars: bool }
+    /// Asks for the batch that follows `after` in this chain, or else for its last.
+    53 Compare { publisher: NodeId, after: Sequence }
+    54 Compared { after: Sequence, receipt: Box<Receipt>, is_acknowledged: bool }
+    /// As `Relay`, but to be passed on only if too few of the shards with these prints come, or to a peer that has sent a `Need`.
+    30 Spare { group: Vec<NodeId>, watch: Watch, prints: Vec<u16>, shard: Shard<'a> }
+    /// The sender is short of this publisher's shards, and asks for spares for the next few seconds.
+    31 Need { publisher: NodeId }
+    /// From one node's gossip of signed rosters to another's.
+    32 Roster { note: &'a [u8] }
+    /// Asks or tells how publishers' orders arrive, for display only.
+    33 Fairness { note: &'a [u8] }
+    /// Relays have starved the sender of another publisher's bodies, so it asks for whole ones while there is room.
+    34 Insure {}
+    /// These posts, and no others, send for the sender. A list with a higher serial replaces it.
+    40 Delegate { serial: u32, posts: Vec<PostKey> }
+    /// The sender holds that list, and has heard from these of its posts.
+    41 Leased { serial: u32, heard: Vec<u8> }
+    /// From a post, to be heard.
+    42 Knock {}
+    /// The receiver's batches come only by repair, though it has named posts.
+    43 Unserved {}
+    /// Asks for the loan of the receiver's posts.
+    44 Borrow {}
+    45 Lent { loan: Loan, posts: Vec<PostAddress> }
+    /// A share of one of the sender's keys, to be sent to every peer at this tick.
+    46 Hold { tick: u64, share: u128 }
+    /// Part of the sender's own body, whose key is split into the shares with these prints.
+    47 Sealed { split: Split, prints: Vec<u64>, shard: Shard<'a> }
+    48 Shares { shares: Vec<Share> }
+    /// Asks whose shares came for the sender's body that lists this print.
+    49 Audit { print: u64 }
+    /// A bit for each, by its place in that list.
+    50 Audited { print: u64, places: u16 }
+    /// Ends a handshake, and times the round trip each way. A `stamp` of zero asks for no reply.
+    59 Greeted { stamp_echo: u64, stamp: u64 }
+    60 Echo { echo: Echo }
+}
+
+impl Frame<'_> {
+    /// A sign of life fills its datagram, so that it cannot cross a path on which data is lost.
+    pub fn to_bytes(&self) -> Bytes {
+        let mut out = Vec::with_capacity(64);
+        self.encode(&mut out);
+        if matches!(
+            self,
+            Self::Ping { .. } | Self::Pong { .. } | Self::Echo { echo: Echo { is_full: true, .. } }
+        ) {
+            out.resize(out.len().max(MAX_FRAMES_BYTES), PADDING);
+        }
+        out.into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::crypto::TAG_BYTES;
+    use crate::wire::{DIGEST_HEADS, MAX_GROUP, PAGE_HEADS, PIECE_BYTES};
+
+    #[test]
+    fn the_largest_frames_fit_and_signs_of_life_are_as_large() {
+        let (publisher, ping) =
+            (NodeId(0), Ping { stamp: 0, page: 0, salt: 0, forks: 0, roster: RosterPrint::NONE });
+        let shard = Shard { publisher, body: 0, index: 0, sealed: &[0; PIECE_BYTES + TAG_BYTES] };
+        let heads = vec![PrintedHead { publisher, end: Sequence::ZERO, print: 0 }; PAGE_HEADS];
+        for frame in [
+            Frame::Relay { group: vec![publisher; MAX_GROUP], shard },
+            Frame::Digest { heads: vec![Head { publisher, end: Sequence::ZERO }; DIGEST_HEADS] },
+            Frame::Note { note: &[0; evencast_distance::MAX_NOTE_BYTES] },
+        ] {
+            assert!(frame.to_bytes().len() <= MAX_FRAMES_BYTES, "{frame:?}");
+        }
+        for frame in [Frame::Ping { ping }, Frame::Pong { ping, locality: publisher, heads }] {
+            let bytes = frame.to_bytes();
+            let unread = &mut &bytes[..];
+            assert_eq!(
+                (bytes.len(), Frame::decode(unread), unread.len()),
+                (MAX_FRAMES_BYTES, Some(frame), 0)
+            );
+        }
+    }
+}
