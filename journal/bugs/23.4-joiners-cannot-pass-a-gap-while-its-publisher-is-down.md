@@ -21,8 +21,10 @@ or is no longer a member. So while it is down, the joiners wait for each other. 
 
 ## The fix
 
-A peer that has nothing of the chain now counts with those that have retired the hole, if it joined after one of them and after the publisher. Ids show that. The search for a holder among all the witnesses follows as before.
+A node that has never had the chain whole, and is still catching up on it, now counts the peers that have not got past the hole either, if they joined after the publisher and after a peer that has retired it. Ids show that. The search for a holder among all the witnesses follows as before.
 
-Other peers that are stuck at the same hole still wait for the publisher. It may have been cut off with a few peers, and still hold accepted orders that nobody else has. To count them would turn that wait into a gap.
+Any other node still waits for the publisher. It may have been cut off with a few peers, and still hold accepted orders that nobody else has. To count stuck peers would turn that wait into a gap.
+
+**A wrong guess.** The first version counted only peers that had nothing of the chain. It passed in the pure core and failed on real daemons: retention moved on during the search, and the joiners met at a second hole.
 
 **Test.** `members_that_join_together_pass_a_gap_while_its_publisher_is_down` in `crates/proto/tests/venue/holders.rs`.

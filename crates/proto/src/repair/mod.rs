@@ -252,6 +252,8 @@ impl Repair {
         let want = self.wants.get_mut(&publisher)?;
         let head = streams.head(publisher).end;
         let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
+        want.retention.is_new |= head == Sequence::ZERO
+            || want.claims.at_start(head) > 0 && streams.word(publisher).whole_from > Sequence::ZERO;
         // To a node that is cut off, every holder is silent.
         let present_since = streams.present_since;
         let mut is_gone = |end: Sequence| {

@@ -63,14 +63,14 @@ impl Poll {
         self.answers().filter(|answer| answer.head <= end).count()
     }
 
-    /// How many have nothing of the chain, and joined after its publisher and after a peer that has retired `hole`.
+    /// How many have not got past `hole` either, and joined after its publisher and after a peer that has retired `hole`.
     /// They would wait for each other for as long as the publisher is down.
     fn newcomers(&self, publisher: NodeId, hole: &Range<Sequence>) -> usize {
         let answers = || self.answers_by_peer();
         let Some(elder) = answers().filter(|(_, it)| it.floor >= hole.end).map(|(peer, _)| peer).min() else {
             return 0;
         };
-        answers().filter(|&(peer, it)| it.head == Sequence::ZERO && peer > elder.max(publisher)).count()
+        answers().filter(|&(peer, it)| it.head < hole.end && peer > elder.max(publisher)).count()
     }
 
     /// Each draw is given twice as long as the last, since its votes may only be slow to come.
@@ -136,6 +136,8 @@ struct Excused {
 pub(super) struct Retention {
     /// Since the head last moved, a source has given batches that no witness stood behind.
     pub is_unprovable: bool,
+    /// This node has never had the chain whole, and has not stopped fetching it since it had nothing, or since its start.
+    pub is_new: bool,
     /// The last source no longer keeps what follows the head.
     pub is_met: bool,
     /// Sources in a row that did not fill the hole.
@@ -147,7 +149,7 @@ pub(super) struct Retention {
 
 impl Retention {
     pub fn start_afresh(&mut self) {
-        *self = Self { excused: std::mem::take(&mut self.excused), ..Self::default() };
+        *self = Self { excused: std::mem::take(&mut self.excused), is_new: self.is_new, ..Self::default() };
     }
 
     pub fn record(&mut self, has_helped: bool, answer: Option<Fetched>) {
@@ -333,7 +335,8 @@ impl Retention {
                 poll.publishers_floor.map_or(cannot_be_asked && votes > 0, |floor| floor >= hole.end);
             // So do those that are farther into it, if what they have beyond this node cannot be proven.
             let stuck = poll.ending_by(if self.is_unprovable { hole.end - 1 } else { hole.start });
-            votes + if is_hopeless { stuck } else { poll.newcomers(publisher, hole) } >= poll.needed()
+            let newcomers = if self.is_new { poll.newcomers(publisher, hole) } else { 0 };
+            votes + if is_hopeless { stuck.max(newcomers) } else { newcomers } >= poll.needed()
         })
     }
 }

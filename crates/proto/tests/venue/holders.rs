@@ -314,13 +314,16 @@ fn members_that_join_together_pass_a_gap_while_its_publisher_is_down() {
         net.roster = of(4);
         (0..4).for_each(|node| net.start(node));
         net.wait_until_open();
-        let orders = net.publish(0, 50, 100, ms(20));
+        let orders = net.publish(0, 80, 4000, ms(20));
         net.run(ms(500));
         net.kill(0);
-        (1..4).for_each(|node| net.core(node).store_mut().retain_last(20));
+        (1..4).for_each(|node| net.core(node).store_mut().retain_last(50));
         net.set_roster(of(members));
         (4..members).for_each(|node| net.start(node));
+        // Retention moves on while they wait for the publisher, which makes a second hole.
+        net.run(ms(1000));
+        (1..4).for_each(|node| net.core(node).store_mut().retain_last(20));
         net.run(ms(20_000));
-        assert!((4..members).all(|node| net.handed_over(node, 0).ends_with(&orders[35..])), "{members}");
+        assert!((4..members).all(|node| net.handed_over(node, 0).ends_with(&orders[65..])), "{members}");
     }
 }
