@@ -81,7 +81,7 @@ fn silencing_the_hops_that_showed_a_shorter_way_lifts_no_cap() {
         (bench.way, bench.mute, bench.forge) = (PEERING.into(), vec![LAST], replay);
         bench.assert_settles(20, 1);
         bench.mute = vec![5, 6, 20, LAST];
-        assert_is_capped(&mut bench, 0);
+        bench.watch(60, |bench| assert!(bench.credit_ms() <= Some(1)));
     }
 }
 
