@@ -18,6 +18,15 @@ Each voter's hunts were held to its share of the limit, which is three probes a 
 | 40 a second, and 200 once one has leaked | 4,525 | After 71 s |
 | 3 a second | 306 | Not after 30 minutes, when it was still 13 ms late for some senders |
 
+A later attempt took the safe and costly way, and never hunted: a voter did not report a flood. The venue and the attack were as above, on later code.
+
+| | Most probes a second at a router in the report | The victim is late by | The warm-up ended after |
+|---|---|---|---|
+| Hunts | 2,059 | 0.02 ms | 98 s |
+| No hunts | 169 | 67 ms | Its limit of 300 s |
+
+That still missed the limit, and it let anybody who floods three routers make a member late by its whole distance. It was not kept.
+
 The other ways that I weighed were not built.
 
 | Option | Why not |

@@ -94,12 +94,25 @@ Let a queue begin just after a check has passed the link. Until the next check i
 So either the neighbours gain, or they are always held back by at least the gap between two checks. That gap is 40 ms, and could not be under 10 ms even if one sender took a router's whole budget of 100 probes a second.
 Holding back every honest neighbour by that much on every order would give everyone else a lasting head start, to save one that lasts a fraction of a second.
 
+## Racing the ports of surveyed peers
+A sender that found a surveyed peer's own flow on a slow branch had the listed estimator race its source ports. It then timed the new port's flow afresh, since the peer judges the race and could pick a way that misses the anchor.
+For the same reason a peer could change its port only four times. These are simulated venues of 40 `internet` nodes under `pick-port`, one run each.
+
+| Seed | Best colluder's gain, before and after (us) | Harm to the worst-off honest peer (us) |
+|---|---|---|
+| 1 | 407 and 43 | 21 and 1,391 |
+| 2 | 531 and 730 | 546 and 1,040 |
+| 3 | 1,120 and 1,094 | 426 and 648 |
+
+It met the target of 50 us only on the seed that the test uses, and harm rose on all three, so it was not kept. I did not trace the other two seeds. It could not help a member with no blind address, whose flow is not timed,
+nor with a branch past the anchor, which no probe of the sender's shows. Racing those too would let a liar choose among 256 flows that nothing checks.
+
 ## What is left
 | Lie | Why it stays |
 |---|---|
 | Sitting behind a slow router and loading one's own, for 1 to 4 ms. Most of the rehearsed gains that are left look like this | I weighed having each sender measure the rise on its own way. But for a sender in the same site the hop before is its own router, and a long uplink of its own then looks the same. Every sender in a remote site would make its city late |
 | Playing routers from a routed prefix, or behind a router that forwards broadcasts, in an open venue. Replaying a router that is not Linux | The liar then draws the very replies that an honest site would. Only a listed gateway tells them apart |
-| Choosing a port, in an open venue | Only listed senders race their ports. Giving that to the survey was weighed and not built. Crediting the whole of a slow branch instead would pay a liar whose port is quick on the way out and slow on the way back |
+| Choosing a port, in an open venue | Only listed senders race their ports. Giving that to the survey [was tried](#racing-the-ports-of-surveyed-peers), and did not end the gain. Crediting the whole of a slow branch instead would pay a liar whose port is quick on the way out and slow on the way back |
 | Moving an address along its subnet's own way, in a listed venue too | [No probe can show it](../../docs/threat-model.md#what-still-pays) |
 | A sudden queue or a shorter route, until it is seen. A queue above the last link, or behind a false fact | They are bounded by the routers' budget of probes, or look like a longer link |
 
