@@ -15,3 +15,8 @@ After stalls of 1.13 s, 13 of 70 orders with a timeout of 0.1 s were refused, an
 
 `Ledger.handle` in clients/python/src/evencast/_ledger.py reckons by the last two heartbeats alone. After a stall both are read late, so every deadline is up to half a second early until the next one.
 By reading, `Deadlines::after_heartbeat` in crates/client/src/publisher/deadlines.rs does the same after a pause, or after its runtime was blocked. Neither asks the node for the time when it is refused as `expired` too soon.
+
+## The fix
+
+Only heartbeats that come half a second apart cut the reckoning short. Those that come late or in a bunch leave it as it was.
+`test_heartbeats_that_waited_for_a_stall_shorten_no_deadline` in Python, and the last test in crates/client/src/publisher/deadlines.rs, show it. The tester's script passed.

@@ -15,3 +15,10 @@ Before the fix it got one joined line, and none twice. By reading, a kill in the
 
 `Shown::in_output` in src/commands/trade/subscribe/shown.rs shortens the file to remove the cut line. A follower that sees a file shrink reads it from its start, and one that only keeps its offset has already read the cut part.
 Writing only the rest of the line, once its order comes again, would leave the file append-only, and would end [24.1](24.1-resume-cuts-off-a-users-line.md) too.
+
+## The fix
+
+The command now asks the node for the first order that the file lacks, and if the last line is the start of that order's, it writes the rest. The file is cut only if the line plainly begins a new order and cannot be finished,
+as when the command resumes at another node. `tail -f` then still starts again.
+
+`test_a_file_gets_each_order_once_after_a_crash` in clients/python/tests now checks that the file only grows. The tester's script passed.

@@ -14,3 +14,8 @@ All 50 orders since its last save come twice. The second run says nothing of tha
 ## The cause
 
 `Shown::in_output` in src/commands/trade/subscribe/shown.rs takes a file that it cannot open for one that holds nothing.
+
+## Why it is open
+
+The cursor cannot be saved in one step with a write to another file, so after a crash only that file says which orders it has. A command that may not read it is in the same place as one that writes to a pipe
+([3.12](3.12-cursor-repeats-too-much.md)). To refuse such a file would stop services that release 0.2.0 ran. No fix was tried. The manual says that the file must be readable.

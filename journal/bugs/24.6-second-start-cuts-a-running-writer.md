@@ -14,3 +14,8 @@ The first command exits with 0, and its cursor has passed them. Before the fix, 
 ## The cause
 
 `Shown::in_output` in src/commands/trade/subscribe/shown.rs takes a line that is still being written for one that a crash has left, and cuts the file there. It takes no lock, and does so before it has connected.
+
+## The fix
+
+Each command that writes to a file holds a shared lock on it, and one that starts touches the last line only if it can have the lock alone.
+`test_a_line_that_another_command_is_writing_is_left_alone` in clients/python/tests shows it. The tester's script passed.

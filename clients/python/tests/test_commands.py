@@ -1,5 +1,6 @@
 """What `evencast publish` and `evencast subscribe` do when their node or their reader fails them."""
 
+import fcntl
 import json
 import os
 import select
@@ -185,8 +186,9 @@ def test_a_file_gets_each_order_once_after_a_crash(
     # The cursor is as a crash leaves it, and the last line as a full disk does.
     path.write_text(saved)
     os.truncate(output, output.stat().st_size - cut_bytes)
-    # An object of JSON shows that it is whole without its line end.
-    append(50 + (cut_bytes > len(options)))
+    left = output.read_bytes()
+    append(50)
+    assert output.read_bytes().startswith(left)
     lines = output.read_text().splitlines()
     numbers = [json.loads(it).get("sequence") if options else int(it.split()[1]) for it in lines]
     assert [it for it in numbers if it is not None] == list(range(10_150))
@@ -300,3 +302,13 @@ def test_a_last_line_that_is_no_part_of_a_new_order_is_kept(node: StandIn, tmp_p
         output.write_text(before := (output.read_text() + note).rstrip())
         subprocess.run(command, stdout=file, timeout=PATIENCE_S, check=True)
     assert output.read_text().startswith(before + "\n7 5 ")
+
+
+def test_a_line_that_another_command_is_writing_is_left_alone(node: StandIn, tmp_path: Path) -> None:
+    command, output = [*subscribe_from(node, tmp_path / "cursor.json"), "--count=5"], tmp_path / "orders"
+    with output.open("a") as file, output.open() as other:
+        subprocess.run(command, stdout=file, timeout=PATIENCE_S, check=True)
+        fcntl.flock(other, fcntl.LOCK_SH)
+        output.write_text(before := output.read_text() + f"7 99 {99:032x} on_time")
+        subprocess.run(command, stdout=file, timeout=PATIENCE_S, check=True)
+    assert output.read_text().startswith(before)

@@ -137,3 +137,12 @@ def test_an_order_is_not_sent_again_after_its_host_has_slept_through_its_timeout
     desk.wait(0)
     with pytest.raises(OutcomeUnknown):
         order.confirmed()
+
+
+def test_heartbeats_that_waited_for_a_stall_shorten_no_deadline() -> None:
+    desk = Desk()
+    desk.now = 1.4
+    for node_ms in 500, 1000:
+        desk.ledger.handle(desk.now, Heartbeat(NODE_NS + node_ms * 10**6))
+    desk.add(0)
+    assert desk.sent() and desk.deadline_ns > NODE_NS + 2_390_000_000

@@ -144,12 +144,13 @@ class Ledger:
             if order:
                 self._handle_refusal(now, order, message.reason, self._run.ended_by)
         elif isinstance(message, Heartbeat):
-            # One that was held up says less than the one before it. So do all after a clock is set back,
-            # so no earlier one counts.
+            # One that was held up says less than those before it. So do all after the node's clock is slowed,
+            # so while they come on the beat, only the last one counts beside this.
             known, time_ns = self._deadlines, message.time_ns
             reckoned_ns = 0
             if known and known.last_beat_ns <= time_ns:
-                reckoned_ns = known.last_beat_ns + int((now - known.heard) * _NODE_NS_PER_S)
+                reached_ns = known.last_beat_ns if 0.4 <= now - known.heard < 0.6 else known.reached_ns
+                reckoned_ns = reached_ns + int((now - known.heard) * _NODE_NS_PER_S)
             self._deadlines = _Deadlines(now, max(reckoned_ns, time_ns), time_ns)
 
     def _handle_refusal(self, now: float, order: Pending, reason: Refusal, cause: Refusal) -> None:

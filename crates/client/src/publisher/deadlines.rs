@@ -1,10 +1,15 @@
 //! Puts a moment of this host's into the node's time, by its heartbeats alone. The two clocks need not agree.
 
+use std::ops::Range;
+use std::time::Duration;
+
 use evencast_types::WallTime;
 use tokio::time::Instant;
 
 /// This host's clock is taken to gain at most one part in so many on the node's.
 const DRIFT: u32 = 1000;
+/// The pause between two heartbeats that have not waited for a stall to end.
+const ON_THE_BEAT: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(600);
 
 /// It errs early, since a heartbeat is read only after it was written.
 #[derive(Clone, Copy)]
@@ -17,11 +22,12 @@ pub struct Deadlines {
 
 impl Deadlines {
     pub fn after_heartbeat(known: Option<Self>, now: Instant, time: WallTime) -> Self {
-        // A heartbeat that was held up says less than the one before it. So do all after the node's clock is set
-        // back or slowed, so no earlier one counts.
-        let reckoned = known
-            .filter(|it| it.last_beat <= time)
-            .map(|it| Self { reached: it.last_beat, ..it }.at_node(now));
+        // A heartbeat that was held up says less than the ones before it. So do all after the node's clock is slowed, so
+        // while they come on the beat, only the last one counts beside this.
+        let reckoned = known.filter(|it| it.last_beat <= time).map(|it| {
+            let reached = if ON_THE_BEAT.contains(&(now - it.heard)) { it.last_beat } else { it.reached };
+            Self { reached, ..it }.at_node(now)
+        });
         Self { heard: now, reached: reckoned.unwrap_or(time).max(time), last_beat: time }
     }
 
@@ -33,8 +39,6 @@ impl Deadlines {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
     #[test]
@@ -59,5 +63,8 @@ mod tests {
         };
         let deadlines = [(0, 0), (500, 100), (1000, 600)].into_iter().fold(None, hear).unwrap();
         assert_eq!(deadlines.at_node(start + ms(1000)), WallTime::ZERO + ms(600));
+
+        let after_a_stall = [(0, 0), (1400, 500), (1400, 1000)].into_iter().fold(None, hear).unwrap();
+        assert!(after_a_stall.at_node(start + ms(1400)) > WallTime::ZERO + ms(1398));
     }
 }

@@ -86,12 +86,19 @@ impl Args {
             self.cursor.is_none() || !out.is_remote(),
             "--cursor cannot see what the reader of a network socket has taken; write to a pipe or a file, or use a library"
         );
-        let shown = match &start {
-            Start::At(cursor) => {
-                Shown::in_output(&out.file, &cursor.positions()).context("standard output")?
+        // Each command that writes to a file holds a shared lock, since its last line may be under way.
+        let writing = out.open_file();
+        let is_alone = writing.as_ref().is_some_and(|file| file.try_lock().is_ok());
+        let mut shown = Shown::default();
+        if let (Start::At(cursor), Some(file)) = (&start, &writing) {
+            shown = Shown::in_output(file, &cursor.positions()).context("standard output")?;
+            if is_alone && shown.has_unended_line() {
+                let scout = printing.block_on(Subscriber::connect(self.node.target()?, start.clone()));
+                let next = printing.block_on(shown.first_missing(self.node.explain(scout)?, self.json));
+                shown.end_line(&out.file, &cursor.positions(), next, self.json).context("standard output")?;
             }
-            _ => Shown::default(),
-        };
+        }
+        writing.iter().for_each(|file| drop(file.try_lock_shared()));
         let mut subscriber =
             self.node.explain(printing.block_on(Subscriber::connect(self.node.target()?, start)))?;
         let signals = keeping.block_on(async { StopRequests::new() })?;
@@ -155,10 +162,7 @@ impl Args {
             match &event {
                 Event::Heartbeat { .. } => continue,
                 _ if is_shown => {}
-                _ if self.json => {
-                    serde_json::to_writer(&mut line, &event)?;
-                    line.push(b'\n');
-                }
+                _ if self.json => text::print_json(&event, &mut line)?,
                 // A repeat goes where its abandonment went, so that the orders alone come once each.
                 Event::Order(order) if !order.repeat => text::print_order(order, &mut line)?,
                 other if has_one_output => writeln!(line, "{}", text::describe(other))?,

@@ -57,6 +57,11 @@ impl Output {
         format!("/proc/self/fd/{}", self.file.as_raw_fd())
     }
 
+    /// For reading, if it is a file that this user may read.
+    pub fn open_file(&self) -> Option<File> {
+        self.file.metadata().ok()?.is_file().then(|| File::open(self.path()).ok())?
+    }
+
     pub fn open_pipe(&self) -> io::Result<File> {
         File::options().read(true).custom_flags(OFlag::O_NONBLOCK.bits()).open(self.path())
     }

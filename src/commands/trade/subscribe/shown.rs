@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 
 use evencast_client::json::parse_id;
-use evencast_client::{Event, NodeId, OrderId, Positions};
+use evencast_client::{Arrival, Event, NodeId, Order, OrderId, Positions, Subscriber};
+
+use super::text::{print_json, print_order};
 
 /// Longer than any line.
 const READ_BYTES: u64 = 1 << 20;
@@ -17,7 +18,11 @@ const MOST_OTHER_LINES: usize = 10_000;
 const ID_DIGITS: usize = 32;
 
 #[derive(Default)]
-pub struct Shown(BTreeSet<(NodeId, u64, OrderId)>);
+pub struct Shown {
+    orders: BTreeSet<(NodeId, u64, OrderId)>,
+    /// The last line and its offset, if it has no end.
+    unended: Option<(u64, Vec<u8>)>,
+}
 
 enum Line {
     Order(NodeId, u64, OrderId),
@@ -25,35 +30,22 @@ enum Line {
 }
 
 impl Shown {
-    /// Nothing is known of a pipe, or of a file that this user may not read.
-    pub fn in_output(mut out: &File, cursor: &Positions) -> io::Result<Self> {
+    pub fn in_output(file: &File, cursor: &Positions) -> io::Result<Self> {
         let mut shown = Self::default();
-        let path = format!("/proc/self/fd/{}", out.as_raw_fd());
-        let Some(Ok(file)) = out.metadata()?.is_file().then(|| File::open(path)) else { return Ok(shown) };
         let is_new = |publisher, sequence| cursor.get(&publisher).is_none_or(|&next| next <= sequence);
         let (mut abandoned, mut others) = (Vec::<(NodeId, Range<u64>)>::new(), 0);
-        read_back(&file, |start, line| {
-            let (end, line) = (start + line.len() as u64, String::from_utf8_lossy(line));
-            if !line.ends_with('\n') {
-                // Another program is writing it.
-                if out.metadata()?.len() != end {
-                    return Ok(true);
-                }
-                // The first part of an order would read as another order.
-                if begins_a_new_order(&line, cursor) {
-                    out.set_len(start)?;
-                    out.seek(SeekFrom::End(0))?;
-                    return Ok(true);
-                }
-                writeln!(out)?;
+        read_back(file, |start, line| {
+            if !line.ends_with(b"\n") {
+                shown.unended = Some((start, line.to_vec()));
+                return Ok(true);
             }
-            match parse(&line) {
+            match parse(&String::from_utf8_lossy(line)) {
                 Some(Line::Order(publisher, sequence, _)) if !is_new(publisher, sequence) => {
                     return Ok(false);
                 }
                 Some(Line::Order(publisher, sequence, id)) => {
                     let stands = !abandoned.iter().any(|it| it.0 == publisher && it.1.contains(&sequence));
-                    shown.0.extend(stands.then_some((publisher, sequence, id)));
+                    shown.orders.extend(stands.then_some((publisher, sequence, id)));
                     others = 0;
                 }
                 Some(Line::Abandoned(publisher, numbers)) => abandoned.push((publisher, numbers)),
@@ -64,12 +56,63 @@ impl Shown {
         Ok(shown)
     }
 
+    pub fn has_unended_line(&self) -> bool {
+        self.unended.is_some()
+    }
+
+    /// The first order that a subscriber from the cursor gets, and that the file lacks.
+    pub async fn first_missing(&self, mut subscriber: Subscriber, is_json: bool) -> Option<Order> {
+        loop {
+            match subscriber.next().await.ok()? {
+                Event::Order(it) if self.orders.contains(&(it.publisher, it.sequence, it.id)) => {}
+                Event::Order(order) if is_json || !order.repeat => return Some(order),
+                Event::Live | Event::Disconnected { .. } => return None,
+                _ => {}
+            }
+        }
+    }
+
+    /// Writes the rest of the last line, if that is of the order `next`. A file that grows shorter would make `tail -f`
+    /// start again, so it is cut only where the line would pass for another order, and cannot be finished.
+    pub fn end_line(
+        &mut self,
+        mut out: &File,
+        cursor: &Positions,
+        next: Option<Order>,
+        is_json: bool,
+    ) -> io::Result<()> {
+        let Some((start, part)) = self.unended.take() else { return Ok(()) };
+        // Another program is writing it.
+        if out.metadata()?.len() != start + part.len() as u64 {
+            return Ok(());
+        }
+        let arrivals = [Arrival::Replayed, Arrival::OnTime, Arrival::Late, Arrival::Repaired];
+        for order in next.iter().flat_map(|order| arrivals.map(|arrival| Order { arrival, ..order.clone() }))
+        {
+            let (name, mut line) = ((order.publisher, order.sequence, order.id), Vec::new());
+            if is_json {
+                print_json(&Event::Order(order), &mut line)?;
+            } else {
+                print_order(&order, &mut line)?;
+            }
+            if let Some(rest) = line.strip_prefix(&part[..]) {
+                self.orders.insert(name);
+                return out.write_all(rest);
+            }
+        }
+        if !begins_a_new_order(&String::from_utf8_lossy(&part), cursor) {
+            return writeln!(out);
+        }
+        out.set_len(start)?;
+        out.seek(SeekFrom::End(0)).map(drop)
+    }
+
     /// Whether `event` is an order that the file has. One that is abandoned and comes again is printed again.
     pub fn has(&mut self, event: &Event) -> bool {
         match *event {
-            Event::Order(ref order) => self.0.remove(&(order.publisher, order.sequence, order.id)),
+            Event::Order(ref order) => self.orders.remove(&(order.publisher, order.sequence, order.id)),
             Event::Abandoned { publisher, from, to } => {
-                self.0.retain(|it| it.0 != publisher || !(from..to).contains(&it.1));
+                self.orders.retain(|it| it.0 != publisher || !(from..to).contains(&it.1));
                 false
             }
             _ => false,

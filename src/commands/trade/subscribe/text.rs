@@ -28,6 +28,11 @@ pub fn print_order(order: &Order, out: &mut impl Write) -> io::Result<()> {
     writeln!(out)
 }
 
+pub fn print_json(event: &Event, out: &mut impl Write) -> io::Result<()> {
+    serde_json::to_writer(&mut *out, event)?;
+    writeln!(out)
+}
+
 fn needs_escape(character: char) -> bool {
     let turns_or_breaks_the_line = matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}');
     character.is_control() || character == '\\' || turns_or_breaks_the_line
