@@ -26,3 +26,6 @@ After a slow answer, orders can be called `late` until a quicker one comes, whic
 
 The tests of both libraries that said that a slow greeting does not count asserted the cause of this bug, and now ask for a quicker answer first.
 `a_link_that_has_slowed_stays_late_after_the_clock_is_set_back` shows the second case. The tester's script passed in both forms.
+
+The sixth clients tester then saw a Python subscriber that polls every 4 ms call fresh orders `late` after a reconnection, since its own pause counted as the way. The library now stamps a question as it leaves, and even a poll waits
+up to 1 ms for the answer. On real nodes, 119 of 485 fresh orders were `late` before that, and none of 474 after it. It has no test of its own.

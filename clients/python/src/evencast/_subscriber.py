@@ -11,6 +11,9 @@ from ._errors import Rejected
 from ._events import Disconnected, Event, Heartbeat, Order
 from ._node_clock import NodeClock
 
+# Even a poll waits so long for the node's time, or the caller's own pause would pass for the way to the node.
+_NEAR_ANSWER_S = 0.001
+
 
 class Subscriber:
     """An iterator of events, for one thread.
@@ -34,7 +37,7 @@ class Subscriber:
         self._cursor = Cursor({} if isinstance(start, str) else start)
         request = _wire.subscribe(None if start == "now" else self._cursor.positions)
         self._target = Target(endpoint, credential, silence_limit_s)
-        self._is_closed = self._is_receiving = False
+        self._is_closed = self._is_receiving = self._wants_time = False
         self._clock = NodeClock()
         began_ns = time.monotonic_ns()
         connection = Connection(self._target)
@@ -111,13 +114,16 @@ class Subscriber:
                     self._clock.judge(time.time_ns(), event)
                     is_news = self._cursor.admit_order(event)
                 else:
-                    if self._should_ask_time(event):
-                        link.output += _wire.ask_time(time.time_ns())
+                    self._wants_time |= self._should_ask_time(event)
                     is_news = isinstance(event, Event) and self._cursor.admit(event)
                 del link.messages[0]
                 if is_news:
                     return event  # type: ignore[return-value]
             left_s = 1.0 if deadline is None else min(max(deadline - time.monotonic(), 0), 1.0)
+            if self._wants_time and isinstance(link, Connection):
+                self._wants_time = False
+                link.output += _wire.ask_time(time.time_ns())
+                left_s = max(left_s, _NEAR_ANSWER_S)
             if has_waited and not left_s:
                 break
             has_waited = True
