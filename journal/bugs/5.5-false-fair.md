@@ -33,7 +33,8 @@ Each estimator counted only the peers that it could not time. And a neighbour th
 
 The cost is that a venue in which over a fifth of the members lie behind long links that nothing vouches for is now `degraded`, and answers 503 at `/health`, until the roster vouches for them.
 While a queue that points outward stands in a publisher's uplink, all its orders are `late` everywhere, though they land together.
-The simulator's warm-up had waited for `fair`. It now also takes a node that has timed its peers and is `degraded` for this reason alone, as one test's 13 ms uplink made it.
+The simulator's warm-up had waited for `fair`. It no longer waits for a node that is `degraded` for this reason, as one test's unvouched 13 ms makes it, and does not count that node as fair.
+The judge of the real routers now reads a publisher's margin from its neighbours' copies, where it had read it from the others'.
 
 ## What is left
 - The joiner and the newly vouched member are still late for those seconds, and are told so.

@@ -90,13 +90,12 @@ pub fn pairs(
     for (reader, member) in world.members.iter().enumerate().filter(|(id, _)| *id != publisher) {
         let own = readings.iter().filter(|it| (it.publisher, it.reader) == (publisher, reader));
         // A busy machine can only make a copy leave late, so the early ones show what the sender meant.
-        let Some(after_ns) = quantile(own.map(|it| it.after_ns).collect(), 0.1) else { continue };
+        let own: Vec<_> = own.map(|it| it.after_ns).collect();
+        let Some((after_ns, &first_ns)) = quantile(own.clone(), 0.1).zip(own.iter().min()) else { continue };
         let ((near, out), (far, access)) = (plan.seat_of(from), plan.seat_of(member.host));
         let (path, verdict) = (routing::path(plan, near.router(), far.router()), verdict(reader));
         let way = out.delay + path.iter().map(|step| step.delay).sum::<Duration>() + access.delay;
-        let [credit_us, held_back_us] =
-            ["one_way_us", "held_back_us"].map(|it| verdict[it].as_i64().unwrap_or(0));
-        let planned_us = micros(way) - credit_us + held_back_us;
+        let planned_us = micros(way) - verdict["one_way_us"].as_i64().unwrap_or(0);
         let last_link = path.last().map_or(out.delay, |step| step.delay);
         let routers = path.iter().rev().map(|step| step.to).chain([near.router()]);
         // A flood spares echoes, which is all that a known subnet needs.
@@ -109,18 +108,28 @@ pub fn pairs(
             routers_answer: !routers.take(2).any(is_mute),
             asymmetry_us: micros(routing::asymmetry(&path)),
             shares_queue: crate::queues::shares_queue(world, reader),
-            late_us: (after_ns / 1000).min(if is_busy { planned_us } else { i64::MAX }),
+            late_us: after_ns / 1000,
             due_us: micros(access.delay + if is_listed(member) { Duration::ZERO } else { last_link }),
             verdict,
         };
-        served.push((pair, path.first().map(|step| micros(step.delay)), held_back_us));
+        served.push((
+            pair,
+            path.first().map(|step| micros(step.delay)),
+            planned_us,
+            first_ns / 1000 - planned_us,
+        ));
     }
     // A publisher may take its own last link for a neighbour's queue, unless the file vouches for it. Its
     // neighbours are then late by that link, which is their own last link too.
     let outside = served.iter().filter(|it| !it.0.lies && it.1.is_some());
+    // That is read from how much later than planned their first copies came than the others', whatever it says.
+    let usual_us = quantile(outside.clone().map(|it| it.3).collect(), 0.25).unwrap_or(0).max(0);
     let link_us = outside.filter_map(|it| it.1).max().filter(|_| !is_listed(&world.members[publisher]));
-    for (pair, _, held_back_us) in served.iter_mut().filter(|it| it.1.is_none()) {
-        pair.due_us += link_us.unwrap_or(0).min(*held_back_us);
+    for (pair, first_us, planned_us, behind_us) in &mut served {
+        let is_inside = first_us.is_none() || pair.verdict["held_back_us"].as_i64() > Some(0);
+        let held_back_us = if is_inside { (*behind_us - usual_us).max(0) } else { 0 };
+        pair.late_us = pair.late_us.min(if is_busy { *planned_us + held_back_us } else { i64::MAX });
+        pair.due_us += held_back_us.min(link_us.filter(|_| first_us.is_none()).unwrap_or(0));
     }
     let mut pairs: Vec<_> = served.into_iter().map(|it| it.0).collect();
     // The instant is the publisher's own word. If every honest member is behind it, the first sets it.

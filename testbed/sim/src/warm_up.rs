@@ -114,7 +114,7 @@ impl<S: Suite> Simulation<S> {
         });
 
         let honest = self.honest_members();
-        let mut ready_ns = vec![None; orders.len()];
+        let (mut ready_ns, mut is_timed) = (vec![None; orders.len()], vec![false; orders.len()]);
         let (owners, mut means_ns, mut legs_ns) = (self.venue.owners(), Vec::new(), Vec::new());
         // Nodes pick their neighbours by timing the handshakes, which long steps would stretch.
         let handshakes_s = 1 + self.roster.ids().len() as u64 / NODES_GREETED_PER_S;
@@ -140,16 +140,14 @@ impl<S: Suite> Simulation<S> {
                     ready_ns[owner.index()].get_or_insert(self.now_ns() - began_ns);
                 }
             }
-            // So may a sender whose peers lie behind long links that nothing vouches for.
+            // So may a sender whose peers lie behind long links that nothing vouches for. It is not waited for, nor counted as fair.
             for &id in &honest {
-                if self
+                is_timed[id.index()] |= self
                     .core(id)
-                    .is_some_and(|core| core.serves_many_late() && core.health().refusal.is_none())
-                {
-                    ready_ns[id.index()].get_or_insert(self.now_ns() - began_ns);
-                }
+                    .is_some_and(|core| core.serves_many_late() && core.health().refusal.is_none());
             }
-            let ready = honest.iter().filter(|id| ready_ns[id.index()].is_some()).count();
+            let ready =
+                honest.iter().filter(|id| ready_ns[id.index()].is_some() || is_timed[id.index()]).count();
             progress(second, ready as f64 / honest.len().max(1) as f64);
             if ready == honest.len() {
                 means_ns.push(self.mean_estimate_ns());
