@@ -21,3 +21,4 @@ It is confirmed under a new number, and subscribers see it twice, although the n
 Both searches read again from where a visit ended, until one shows nothing. An order that a known jump has abandoned does not count as published.
 
 `a_search_goes_on_past_a_gap_and_takes_no_abandoned_order_for_published` in `crates/api/src/old_orders.rs` shows it. The like change to a start's reading of ids has no test of its own.
+A gap that a new disk takes in its own chain has the form of that test's log, so the search passes it too.

@@ -11,17 +11,19 @@
 | A member's empty bodies made a peer late | `no_flood_of_bodies_or_shares_from_one_member_makes_a_peer_late` |
 | A request for rosters cost far more than it was charged | `a_want_draws_one_window_of_pieces_at_most` |
 | A fetch of a quiet publisher's old batch was charged as if it were in memory. In the pure core 30 colluders got all of the 24,000 searches a second that they asked for, and now get under 6,500 | `searches_of_the_disk_for_a_quiet_publishers_batches_keep_to_the_total` |
+| Four colluders could spend the reserve for catching up at a node that was already behind. It now serves at the quick pace only while its own datagrams do not wait. In the pure core they get 19 MB in a second from such a node, against 49 MB from an idle one. An honest peer catches up more slowly from it too | `four_colluders_get_no_more_history_than_thirty_from_a_node_that_is_behind` |
 | Members that published without regard for others delayed everyone's orders | `colluders_that_cry_overload_and_stuff_make_no_honest_publisher_refuse` |
 
 ## Open
 
-A fix was tried only for the stalled opening.
+A fix was tried only for the stalled opening and the reserve.
 
-- Four colluders can spend the reserve for catching up, and take a third of the core thread for 15 s in every 200. A source cannot tell them from four honest nodes that were away.
-  A smaller part would break the promise on [catching up](2.18-slow-catch-up.md). A reserve for each peer would let many colluders take that third in turn for ever, and refusing repeats would stop none that walk a long log.
+- Four colluders can spend the reserve for catching up, and take a third of a core thread that has it to spare, for 15 s in every 200. No source can stop that and keep the promise on [catching up](2.18-slow-catch-up.md).
+  Four members that drop all that they get for 30 s, and then fetch it, send the very datagrams that four honest ones send after an absence, and those must be served at that pace. Without the reserve, `check absence` [took 13.5 s](../admission.md). A reserve for each peer would let many colluders take that third in turn for ever, and refusing repeats would stop none that walk a long log.
   `four_colluders_get_no_more_history_than_thirty` in `crates/proto/tests/venue/admission.rs` shows it, and is expected to fail. The rest have no such test.
-- A volley of datagrams overflows a node's socket, and timed copies are lost. Only a filter before the socket could stop that.
+- A volley of datagrams overflows a node's socket, and timed copies are lost. Only a filter before the socket could stop that, and none was built. It could go only by a datagram's address and clear header, so it would not stop a member, or a stranger who forges a member's address.
 - Many members that each publish within their rations look like honest busy ones, and an honest publisher that sends as much is rationed with them.
+  No rule can stop that. Take a run in which one of 601 equally busy publishers is honest, and the run in which another one is. Every node gets the same datagrams in both. So a rule that spares the honest one spares all 601, and the venue is overloaded.
 - Colluding witnesses can object falsely to an opening, and stall it at nodes that hold its stray, if the two groups together are over a third of the witnesses. The holder cannot tell that from a confirmed order,
   and [signed evidence](2.6-stray-holder-stuck.md) ended the stall in a trial, but let a confirmed order be withdrawn. `crates/proto/tests/venue/stalemates.rs` has a test of it that is expected to fail.
 - A peer that names a locality of its own gets whole bodies, which costs the publisher bandwidth. No rule can stop that. An honest member that is alone in its city says the same, and a colluder can delay its answers until it is as far from every relay as that member is.

@@ -24,6 +24,7 @@ use crate::wire::batch::{Batch, Header};
 use crate::wire::{Fetch, Fetched, Frame, Head, MAX_FRAMES_BYTES, Piece, RosterPrint};
 
 /// While a few peers catch up, answers take one part in this many of the core thread: about 500 Mbit/s.
+/// They may be colluders, so that holds only while this node has the time to spare.
 const QUICK_PARTS: u32 = 3;
 const FEW_PEERS: usize = 4;
 /// That draws on a reserve of this much work, about 750 MB, which grows back at the slowest pace.
@@ -256,6 +257,7 @@ impl Server {
         self.answers.charge(payer.id, if is_follower { work / FOLLOWER_WEIGHT } else { work });
         self.watch_flow(now, streams.appended);
         self.is_quick = self.answers.waiting_peers() <= FEW_PEERS
+            && context.lag.is_zero()
             && self.reserve.allows(now, RESERVE * MOST_THREAD_PARTS);
         if self.is_quick {
             self.reserve.charge(now, work * MOST_THREAD_PARTS);

@@ -224,20 +224,36 @@ fn colluders_that_shake_hands_without_end_get_few_answers_and_an_honest_restart_
     assert!(arena.shake_hands(HONEST));
 }
 
-#[test]
-#[should_panic(expected = "open bug 2.17")]
-fn four_colluders_get_no_more_history_than_thirty() {
+/// The bytes that four colluders get in a second, from a node whose datagrams wait this long.
+fn served_to_four(wait: std::time::Duration) -> usize {
     let mut arena = arena_with_history();
     let (after, until) = (Sequence::ZERO, Sequence::MAX);
     let fetch = Fetch { publisher: id(PUBLISHER), after, until, limit_bytes: u32::MAX, gap_us: 0 };
     let mut served = 0;
     for _ in 0..100 {
+        let arrived = evencast_types::Now { mono: arena.now.mono - wait, wall: arena.now.wall - wait };
+        let mut datagram = arena.sealed(HONEST, &Frame::Unfollow {}.to_bytes());
+        arena.core.handle_datagram(arrived, &mut datagram);
+        arena.run(ms(0));
         (0..4).for_each(|colluder| arena.send(colluder, &Frame::Fetch { fetch }.to_bytes()));
         arena.run(ms(10));
         served += arena.frames.drain(..).map(|(_, frames)| frames.len()).sum::<usize>();
     }
     assert!(served > 10_000_000);
+    served
+}
+
+#[test]
+#[should_panic(expected = "open bug 2.17")]
+fn four_colluders_get_no_more_history_than_thirty() {
+    let served = served_to_four(ms(0));
     assert!(served < 35_000_000, "open bug 2.17: they got {served} bytes in a second");
+}
+
+#[test]
+fn four_colluders_get_no_more_history_than_thirty_from_a_node_that_is_behind() {
+    let served = served_to_four(ms(30));
+    assert!(served < 35_000_000, "{served}");
 }
 
 #[test]
