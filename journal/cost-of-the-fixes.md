@@ -55,3 +55,19 @@ These put the witnesses' print in each acknowledgement, and have the first sendi
 
 The busiest node's departure error at p99 rose by about 150 us, and its hand-over was worse in three runs of four. In the worst, the cores waited 1.9 s for their host. The slowest of an ordinary node's own orders was slower in every pair.
 Which change costs this was not traced. Fixes that came after 4af28f9 were not timed.
+
+## The third set of fixes
+These name the instant for a batch's first copies, count late peers, look for letters among datagrams, and put a ceiling on numbers. Four rounds by the same method compared d957075 with 7523168. No run refused, lost or altered an order.
+
+| | Before | After |
+|---|---|---|
+| Ordinary: hand-over, p99, us | 903, 943, 1,034, 938 | 864, 931, 3,371, 802 |
+| Ordinary: memory, MiB | 120 | 123 |
+| Busiest: hand-over, p99, us | 1,761, 1,291, 1,920, 1,438 | 1,626, 1,227, 4,477, 1,258 |
+| Busiest: departure error, p99, us | 553, 481, 472, 606 | 552, 458, 576, 519 |
+| Busiest: head start from the sender, p99, us | 311, 309, 333, 417 | 422, 373, 387, 415 |
+| Busiest: added delay, p99, ms | 10.6, 10.4, 11.4, 11.6 | 11.2, 15.7, 12.8, 11.0 |
+| Busiest: cores | 8.16, 8.10, 8.62, 8.72 | 8.01, 8.33, 8.55, 8.46 |
+
+A node takes 3 MiB more. Hand-over was much worse in the third run, in which the cores waited 2.4 s for their host. The busiest node's head start and added delay at p99 were each worse in three pairs of four, which was not traced.
+Fixes that came after 7523168 were not timed.
