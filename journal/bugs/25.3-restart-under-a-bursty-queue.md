@@ -10,7 +10,8 @@ The peers of a node that says `fair` read together, and a restart may cost time 
 
 The venue lists no sites, and nobody lies. For 6 s after a node's restart, the delay of its router's uplink swings between 0.2 ms and 15 or 20. Half a minute after that has ended, some peers still read 6 to 20 ms late, mostly under `fair`.
 In one run they read 71 ms apart under `fair`, and in another a peer had no credit at all, also after the next restart. Peers were over 5 ms apart after 10 of 15 such restarts.
-At d957075 that was so after 4 of 13, by up to 14 ms, and where the direction was noted a peer was early. With the bursts and no restart they read within 5 ms.
+At d957075 that was so after 4 of 13, by up to 14 ms, and where the direction was noted a peer was early. With restarts and no bursts they read within 0.3 ms.
+With bursts and no restart they were 5 and 20 ms apart in two runs of seven, both on a very busy machine, and within 1 ms in the rest. So a restart is not the only way in.
 
 ## The cause
 

@@ -3,11 +3,13 @@
 
 The venue lists no sites, and nobody lies. For the first 6 s after node 1's restart, the delay of its
 router's uplink swings between 0.2 ms and 20. The orders come once that is over. It takes a probe that
-misses the queue, so up to four restarts are tried. CONTROL=1 has the bursts and no restart.
+misses the queue, so up to four restarts are tried. CONTROL=1 leaves the bursts out,
+and NO_RESTART=1 the restarts.
 
 Not in CI: its set-up has not had 20 runs.
 """
 
+import os
 import random
 import time
 
@@ -21,11 +23,11 @@ run_venue(4, listed=False)
 time.sleep(10)
 seen = []
 for _ in range(4):
-    if not CONTROL:
+    if not os.environ.get("NO_RESTART"):
         sh('kill $(ip netns pids h1); while [ -n "$(ip netns pids h1)" ]; do sleep 0.1; done')
         sh("$E node --config 1.toml >/dev/null 2>&1 &", "h1")
     for _ in range(40):
-        delay("r1c", "r1d", random.choice([0.2, 20]))
+        delay("r1c", "r1d", 0.2 if CONTROL else random.choice([0.2, 20]))
         time.sleep(0.15)
     delay("r1c", "r1d", 0.2)
     time.sleep(10)
