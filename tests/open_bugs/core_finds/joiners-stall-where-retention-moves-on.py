@@ -7,6 +7,7 @@ join at once, while the founders still retire its oldest orders. CONTROL=1 lets 
 Not in CI: its set-up has not had 20 runs, and it takes over two minutes.
 """
 
+import contextlib
 import os
 import time
 
@@ -24,12 +25,25 @@ from rig import (
     ready,
     replay,
     say,
-    shows,
     start,
     until,
 )
 
 RATE, JOINERS = int(os.environ.get("RATE", 100)), range(5, 9)
+
+
+def history(n):
+    """A replay that falls off retention is closed, and is then tried again."""
+    for _ in range(10):
+        with contextlib.suppress(ConnectionError):
+            return replay(n, 1)
+    need(False, f"a replay at node {n}")
+
+
+def has_order(n):
+    return any(it[0] == "order" and it[4] == b"confirmed" for it in history(n))
+
+
 ec("venue", "new", "case"), [admit(n, mib=1) for n in range(1, 5)]
 start(1, 2, 3, 4), need(ready(1, 2, 3, 4), "the founders start")
 link, since, sent = Link(1), time.time(), 0
@@ -39,14 +53,14 @@ while (passed := time.time() - since) < 105:
         sent += 1
     link.read(0.02)
 need(confirm(1, b"confirmed"), "node 1 confirms a last order"), time.sleep(0.5), kill(1)
-need(replay(2, 1)[0][0] == "gap", "the logs have wrapped")
+need(history(2)[0][0] == "gap", "the logs have wrapped")
 
 for n in JOINERS:
     admit(n, mib=1)
     CONTROL and (start(n), ready(n))
 CONTROL or start(*JOINERS)
-until(lambda: all(shows(n, b"confirmed") for n in JOINERS) or time.sleep(2), 50)
-need(shows(2, b"confirmed"), "node 2 still has the order")
-say("messages of node 1, and whether ready:", {n: (len(replay(n, 1)), is_ready(n)) for n in [2, *JOINERS]})
-lacking = [n for n in JOINERS if not shows(n, b"confirmed")]
+until(lambda: all(has_order(n) for n in JOINERS) or time.sleep(2), 50)
+need(has_order(2), "node 2 still has the order")
+say("messages of node 1, and whether ready:", {n: (len(history(n)), is_ready(n)) for n in [2, *JOINERS]})
+lacking = [n for n in JOINERS if not has_order(n)]
 end(lacking, f"joiners that lack the confirmed order: {lacking}")

@@ -1,0 +1,20 @@
+# 26.3: While one peer is down, damage beside any gap but a chain's last stalls a replay
+
+The seventh core tester, a model, found it. Its grade is Stuck, and it is open. It is a way round the fix for 19.6, and no regression: d957075 has it too.
+
+## The promise
+
+The known issue 17.3 says that a replay waits at a gap only "while over a third of the peers are down" (D15).
+
+## How it shows
+
+In a venue of five, node 1's chain has two gaps. One peer is down, and a bit flips in node 5's copy of the order that follows the first gap. A replay at node 5 stops there, and had not ended after 40 s.
+By reading it waits for 90 s. With all peers up, or beside the last gap, it ends within seconds.
+
+A publisher whose hole was given up by d957075 also refuses orders for 91 s at its first start on the new build, if one peer is down.
+
+`tests/open_bugs/core_finds/damage-beside-an-earlier-gap-stalls-a-replay.py` shows the first form.
+
+## The cause
+
+`Log::history_of` in crates/store/src/log.rs knows only of the chain's last gap, by the word's `whole_from`, and of holes that this build has given up. Any other hole is `History::Damaged`, for which `Mending::is_hopeless` waits for every peer.
