@@ -15,3 +15,8 @@ The node says `fair`, and `peers` says `on time`. That lasts until it is restart
 
 `handle_check` in crates/survey/src/track/uplink.rs takes the saved round trip for the link's, so the growth is a queue and is taken off every anchor.
 A node with no neighbours has no margin, so nothing holds its own subscribers back. `Shortfall::review` in crates/proto/src/fairness/shortfall.rs counts a peer only if the estimator gives a cause, and a queue in the uplink is no cause for a far peer.
+
+## The fix
+
+That fix is undone, since the bug that it mended lasts seconds. The tester's script then passed, with the node's own lead under 1 ms.
+The test is `an_uplink_that_grew_while_the_publisher_was_down_is_credited` in testbed/sim.

@@ -18,3 +18,8 @@ With bursts and no restart they were 5 and 20 ms apart in two runs of seven, bot
 This is by reading. `true_round_trip` in crates/survey/src/track/replies.rs now takes the longest recent queue off the first reply of a saved anchor, although that reply may have met no queue.
 `take_back_rises` in uplink.rs can then take more off, since such an anchor is noted as raised whether or not it rose. The floor cannot rise again for the minute in which the queue is remembered, and it is saved meanwhile.
 A peer whose credit falls to nothing also passes for a neighbour, so that all others get a margin over it.
+
+## What was done, and what is left
+
+That fix of 5.2 is undone, so the first reply of a saved anchor is treated as before. **The bug is still open.** Peers then read 9 to 20 ms apart after 3 of 6 such restarts, under `fair`.
+The cause of that was not traced. `take_back_rises` can still take a queue off a reply that met none. The script is in tests/open_bugs/fairness_finds.

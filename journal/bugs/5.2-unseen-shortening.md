@@ -33,22 +33,20 @@ On real routers the peers last read 0.9 to 1.6 ms apart in 4 runs of 4, on a bus
 
 ## A queue that outlasts a restart
 The auditor of the tests, a model, held a queue of 30 ms in a surveying sender's uplink from its restart. When it ended, copies landed up to 30 ms early for 2.5 s. The checks had taken the queue for the link, and each anchor fell only in its own turn.
-All these figures are simulated. An earlier note here argued that no mend could meet the test's limit, because a known queue makes copies leave sooner too. That was an artefact of how the instant was named.
+Those figures are simulated. The instant is now [named for the copies that have a margin](5.5-false-fair.md), so a margin makes no copy early. The half of the queue that was credited still does.
 
-- The instant is now [named for the copies that have a margin](5.5-false-fair.md), so a margin makes no copy early.
-- The link's round trip is saved with the estimates. After a restart, any excess of over 3 ms is a queue, and is taken off every anchor.
-- When the link's least round trip falls by over 3 ms, every anchor that has not just fallen is lowered by as much.
+A fix for that was built, and undone. It saved the link's round trip with the estimates, and after a restart took any excess of over 3 ms for a queue, which came off every anchor. When the link's least round trip fell by over 3 ms,
+it also lowered every anchor that had not just fallen. With simulated queues that lasted from 0.5 to 10 s, the earliest copy then came 18 us before its instant.
 
-With queues that last from 0.5 to 10 s, the earliest copy now comes 18 us before its instant. The cost is that a link that has truly grown during a restart is a queue until the next restart, as one that grows under a running node is.
-An anchor that is lowered wrongly makes its peers late until it has been timed twice.
+On real routers it caused two worse bugs, which need no liar. A link that had truly grown during a restart was a queue until the next ([25.1](25.1-restart-on-a-longer-uplink.md)).
+And a queue that came in bursts was taken off replies that had not met it, which left peers up to 71 ms apart ([25.3](25.3-restart-under-a-bursty-queue.md)).
 
 ## What is left
 A peer is early until each sender's next probe, as in [5.1](5.1-lying-pays.md). A slow router with nothing prompt behind it is still credited, which is part of [5.7](5.7-other-lies.md).
-A queue that has stood since a sender's first start still leaves copies early when it ends, by half its depth, until the next check of the link. No sender can avoid that. Until it ends, it draws the very replies of a longer link,
-whose half must be credited, and the copies that are on their way as it ends cannot be called back.
+A queue that has stood since a surveying sender's start leaves copies early when it ends, by half its depth, until each anchor's next turn. No sender can avoid the first moments of that. Until it ends, the queue draws the very replies of a longer link,
+whose half must be credited, and the copies that are on their way as it ends cannot be called back. `a_queue_that_outlasts_the_start_makes_no_copy_early` in testbed/sim is expected to fail.
 Two older reports, of a node short of cores and of one joiner under churn, were of an earlier estimator, and I did not try them again.
 
 ## Tests
 `a_shortcut_past_a_beacon_is_seen_with_no_blind_address` and `a_saved_way_is_traced_again_before_a_node_starts` in `track::tests::silence`, and
 `after_the_senders_own_uplink_has_grown_its_peers_read_together_and_a_fall_still_counts` in crates/survey/tests/estimator. `track::tests::growth` holds the failover.
-`a_queue_that_outlasts_the_start_makes_no_copy_early` in testbed/sim, and `every_credit_falls_as_soon_as_a_queue_that_had_always_stood_is_seen_to_have_ended` in crates/survey/tests/estimator, hold the queue.

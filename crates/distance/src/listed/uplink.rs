@@ -137,16 +137,6 @@ impl Uplink {
         self.least.is_some() || self.misses >= MOST_MISSES
     }
 
-    /// The shortest round trip that a check has had.
-    pub fn least(&self) -> Option<Micros> {
-        self.least
-    }
-
-    /// An earlier run's checks of the same router have had this one.
-    pub fn remember(&mut self, least: Micros) {
-        self.least.get_or_insert(least);
-    }
-
     /// How many other ways out have been tried, if more are to be.
     pub fn search(&self) -> Option<usize> {
         let has_ways_left = self.ways_heard < OTHER_WAYS * 2 && self.other_ways < MOST_OTHER_WAYS;

@@ -11,7 +11,7 @@ use crate::finding::Finding;
 use crate::panel::Status;
 use crate::track::Measures;
 
-const VERSION: u8 = 8;
+const VERSION: u8 = 7;
 
 /// What a finding depends on: the member's address, and its pinned prefix.
 type Premise = (Ipv4Addr, Option<(Ipv4Addr, u8)>);

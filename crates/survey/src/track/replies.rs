@@ -136,9 +136,7 @@ impl Tracker {
     /// Less the queue in this node's uplink. A fall that rests on the probe's having met that queue counts when it has
     /// been seen twice, with a check in between.
     fn true_round_trip(&mut self, now: Instant, id: AnchorId, rtt: Micros) -> Micros {
-        // A saved floor is no ground for caution, since the route may have shortened meanwhile.
-        let Some(Gauge { floor, .. }) = self.anchors[&id].gauge.filter(|_| !self.anchors[&id].is_stale)
-        else {
+        let Some(Gauge { floor, .. }) = self.anchors[&id].gauge else {
             return (rtt - self.uplink.queue(now)).max(Micros::ZERO);
         };
         let cautious = self.uplink.without_queue(now, rtt, floor);
@@ -170,7 +168,6 @@ impl Tracker {
             census.count(&before, rtt, shift, gauge);
         }
         let floor = anchor.gauge.get_or_insert(Gauge::new(rtt)).floor;
-        let was_stale = anchor.is_stale;
         anchor.is_stale &= shift == Shift::Suspected;
         let was_told = hearsay.len() == 2;
         for (_, peer) in hearsay.into_iter().filter(|&(rtt, _)| rtt + Micros::NOISE < floor) {
@@ -181,14 +178,8 @@ impl Tracker {
             let subnet = self.subnet_mut(subnet);
             subnet.doubts = subnet.doubts.max(subnet.is_open.into());
         }
-        let is_unchecked = self.uplink.saved.is_some() && shift != Shift::Suspected;
-        if old_floor.map_or(self.standings.is_trusted, |old| old < floor)
-            || (is_unchecked && (was_stale || old_floor.is_none()))
-        {
+        if old_floor.map_or(self.standings.is_trusted, |old| old < floor) {
             self.uplink.note_raise(now, id);
-        }
-        if old_floor.is_some_and(|old| floor + NEWS < old) {
-            self.uplink.note_fall(now, id);
         }
         if is_first {
             self.anchors[&id].subnets.clone().into_iter().for_each(|subnet| self.look_nearby(now, subnet));

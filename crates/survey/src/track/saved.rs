@@ -2,8 +2,8 @@
 
 use std::net::Ipv4Addr;
 
+use evencast_distance::Ttl;
 use evencast_distance::gauge::{Census, Gauge};
-use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,6 @@ use super::{Tracker, Way};
 pub(crate) struct Measures {
     anchors: Vec<SavedAnchor>,
     census: Census,
-    uplink: Option<(Ipv4Addr, Micros)>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,12 +35,12 @@ impl Tracker {
             let (address, is_beacon) = (anchor.address, anchor.is_beacon);
             Some(SavedAnchor { address, is_beacon, gauge: anchor.gauge?, ways: ways.collect() })
         });
-        Measures { anchors: anchors.collect(), census: self.census, uplink: self.uplink.save() }
+        Measures { anchors: anchors.collect(), census: self.census }
     }
 
     /// The saved findings must be in already, and no others but the venue file's.
     pub fn restore(&mut self, now: Instant, saved: Measures) {
-        (self.census, self.uplink.saved) = (saved.census, saved.uplink);
+        self.census = saved.census;
         for SavedAnchor { address, is_beacon, gauge, ways } in saved.anchors {
             let mut id = self.anchors_at(address).find(|it| is_beacon && self.anchors[it].is_beacon);
             for (peer, ttl) in ways {

@@ -28,8 +28,6 @@ const CHECKS_TO_CLEAR: u8 = 8;
 const CHECKS_TO_STAND: usize = 8;
 /// A check that leaves this soon after an anchor's round trip has risen may explain that.
 const EXPLAINS: Duration = Duration::from_secs(10);
-/// A link's least round trip may differ by less from one run or one branch to the next.
-const PLAIN: Micros = Micros(3000);
 const BUSY_SHARE: f64 = 0.01;
 /// The checks a second that all busy senders make together, since they may have one second hop.
 const VIGILANT_POOL: f64 = 30.0;
@@ -57,10 +55,6 @@ pub(crate) struct Uplink {
     level: Level,
     /// Anchors that have risen since the last check left: when, and the queue that was allowed for.
     raised: Vec<(Instant, AnchorId, Micros)>,
-    /// Anchors that have fallen since the last check left, and when.
-    fallen: Vec<(Instant, AnchorId)>,
-    /// The link's far end and its round trip before the restart, until a check meets that router.
-    pub(super) saved: Option<(Ipv4Addr, Micros)>,
     /// The queue as of the last check, if two checks have lately met one.
     pub lasting_queue: Micros,
     pub revision: u64,
@@ -139,16 +133,6 @@ impl Uplink {
     pub(super) fn note_raise(&mut self, now: Instant, id: AnchorId) {
         self.raised.retain(|it| it.1 != id && now < it.0 + EXPLAINS);
         self.raised.push((now, id, self.queue(now)));
-    }
-
-    pub(super) fn note_fall(&mut self, now: Instant, id: AnchorId) {
-        self.fallen.retain(|it| it.1 != id && now < it.0 + EXPLAINS);
-        self.fallen.push((now, id));
-    }
-
-    /// What has stood still is saved as the link's own, or a link that has truly grown would be a queue for ever.
-    pub(super) fn save(&self) -> Option<(Ipv4Addr, Micros)> {
-        Some((self.hop?.address, self.checks.least()? + self.level.standing()))
     }
 
     /// A round trip without the queue, which may have been empty just then. So that takes it no lower than `floor`.
@@ -267,10 +251,6 @@ impl Tracker {
         // A panel that a flood has cut short may have named a router far past the second hop.
         let uplink = &mut self.uplink;
         let heard = heard.filter(|it| it.expired() || Ttl(it.hops_back) <= uplink.exit_depth());
-        let saved = uplink.saved.take_if(|saved| heard.is_some_and(|it| it.from == saved.0));
-        let saved = saved.map(|it| it.1).filter(|&least| heard.is_some_and(|it| it.rtt > least + PLAIN));
-        saved.into_iter().for_each(|least| uplink.checks.remember(least));
-        let old = uplink.checks.least().filter(|_| uplink.hop.is_some_and(|it| it.is_confirmed));
         let Some((queue, heard)) = uplink.checks.handle_check(now, sent, heard).zip(heard) else {
             // A flood stops errors, but no echo.
             let is_hidden = uplink.hop.is_none() && uplink.checks.has_been_tried();
@@ -279,8 +259,7 @@ impl Tracker {
             }
             return;
         };
-        let least = saved.unwrap_or(heard.rtt);
-        let first = SecondHop { address: heard.from, least, is_confirmed: false, third_asks: 0 };
+        let first = SecondHop { address: heard.from, least: heard.rtt, is_confirmed: false, third_asks: 0 };
         match &mut uplink.hop {
             // A link that has truly grown has another router at its end, or leaves every peer as late as the rest.
             Some(hop) if hop.address != heard.from => return self.set_border(now, None),
@@ -299,8 +278,6 @@ impl Tracker {
         uplink.level.handle_check(sent, queue);
         uplink.direction.handle_check(now, sent, queue, self.roster.ids().len());
         self.take_back_rises(now, sent, queue);
-        old.into_iter().for_each(|old| self.follow_fall(now, old, heard.rtt));
-        self.uplink.fallen.retain(|it| it.0 > sent);
         self.review_margin(now);
     }
 
@@ -311,22 +288,6 @@ impl Tracker {
             let gauge = self.anchors.get_mut(&id).and_then(|it| it.gauge.as_mut());
             if let Some(gauge) = gauge.filter(|_| queue > allowed + NEWS && sent < at + EXPLAINS) {
                 gauge.floor = (gauge.floor - (queue - allowed)).max(Micros::ZERO);
-                self.refresh_anchor(now, id);
-            }
-        }
-    }
-
-    /// The link had seemed `old`. If that was a queue which has ended, every round trip past it has fallen as much, and
-    /// need not wait for its turn. One that has not will rise again.
-    fn follow_fall(&mut self, now: Instant, old: Micros, new: Micros) {
-        if new + PLAIN > old {
-            return;
-        }
-        let fallen = std::mem::take(&mut self.uplink.fallen);
-        let others = self.anchors.keys().filter(|&&id| fallen.iter().all(|it| it.1 != id));
-        for id in others.copied().collect::<Vec<_>>() {
-            if let Some(gauge) = self.anchor_mut(id).gauge.as_mut().filter(|it| it.floor + NEWS > old) {
-                gauge.floor = (gauge.floor - (old - new)).max(Micros::ZERO);
                 self.refresh_anchor(now, id);
             }
         }

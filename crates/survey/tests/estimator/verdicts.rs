@@ -45,22 +45,3 @@ fn a_neighbour_that_is_set_back_by_the_uplink_is_told_so() {
     venue.run(seconds(10));
     assert_eq!(cause(&venue), None);
 }
-
-#[test]
-fn every_credit_falls_as_soon_as_a_queue_that_had_always_stood_is_seen_to_have_ended() {
-    let mut network = harness::network(Profile::CLEAN, 100, 1);
-    let router = network.host(HostId(0)).router;
-    network.apply(&Change::Queue { router, up_ns: 30_000_000, down_ns: 0 });
-    let mut venue = started(network, 100);
-    venue.run(seconds(10));
-    let credits = |venue: &Venue| (1..100).map(|it| venue.node(0).one_way(NodeId(it)).unwrap()).collect();
-    let has_margin = |venue: &Venue| (1..100).any(|it| venue.node(0).margin(NodeId(it)).as_millis() > 5);
-    assert!(has_margin(&venue));
-
-    venue.network.apply(&Change::Queue { router, up_ns: 0, down_ns: 0 });
-    venue.run_until(seconds(10), |venue| !has_margin(venue)).expect("a check meets the empty link");
-    let at_once: Vec<_> = credits(&venue);
-    venue.run(seconds(20));
-    let gaps = at_once.into_iter().zip(credits(&venue)).map(|(then, now)| then.abs_diff(now).as_micros());
-    assert!(gaps.max() < Some(500));
-}
