@@ -9,7 +9,7 @@ A confirmed order reaches every subscriber (D1), and what is past retention is a
 ## How it shows
 
 In a venue of four, node 1 trades steadily until the logs wrap, confirms a last order, and stops. Three or four members join together, while the founders are still retiring its oldest orders, as they do in any venue that trades.
-A joiner is told a `gap`, gets three orders, and then gets none of the thousands that all three founders still hold. It takes orders after 30 s, and stays out of `caught_up`.
+A joiner is told a `gap`, gets three orders, and then gets none of the thousands that all three founders still hold. It takes orders after 30 s. Three joiners stay out of `caught_up`, but four that all stall say `caught_up`. A rate of 20 orders of 4,000 bytes a second is enough.
 That lasts until node 1 returns, and what the founders retire meanwhile never reaches it. If the members join one at a time, all get every order.
 
 `tests/open_bugs/core_finds/joiners-stall-where-retention-moves-on.py` shows it.

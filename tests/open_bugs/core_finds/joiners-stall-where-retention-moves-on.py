@@ -29,7 +29,7 @@ from rig import (
     until,
 )
 
-RATE, JOINERS = int(os.environ.get("RATE", 100)), range(5, 9)
+RATE, JOINERS = int(os.environ.get("RATE", 20)), range(5, 9)
 
 
 def history(n):
@@ -58,7 +58,7 @@ need(history(2)[0][0] == "gap", "the logs have wrapped")
 for n in JOINERS:
     admit(n, mib=1)
     CONTROL and (start(n), ready(n))
-CONTROL or start(*JOINERS)
+CONTROL or (start(*JOINERS), time.sleep(5))
 until(lambda: all(has_order(n) for n in JOINERS) or time.sleep(2), 50)
 need(has_order(2), "node 2 still has the order")
 say("messages of node 1, and whether ready:", {n: (len(history(n)), is_ready(n)) for n in [2, *JOINERS]})
