@@ -15,3 +15,9 @@ It also stays `fair` with `fwmark 0/0xff table main` before a rule for all, with
 
 `Routes::marks` in crates/sys/src/host/routes.rs collects only the marks that rules name, and the kernel names none for a rule that compares with zero. `first_with_several_uplinks` asks with no destination port,
 and asks for the whole entry only with no mark, so a multipath route in a mark's table is seen only if some hash falls on another hop.
+
+## The fix
+
+A rule that names no mark is tried with its mask. Every question to the kernel names the member's port, and the whole entry is asked for under each mark.
+
+The node then says `degraded`. The peer is still late, as in 5.8. `a_hash_or_a_mark_that_picks_the_uplink_is_seen_until_a_rule_settles_it` in crates/node/src/uplinks.rs has three more cases for it. The tester's script passed.

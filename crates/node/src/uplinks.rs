@@ -3,7 +3,7 @@
 //! A router is timed once for all the members behind it, and an echo has no ports. So such a host's probes need not go
 //! the way of its copies, and it cannot tell that it is fair.
 
-use std::net::{Ipv4Addr, SocketAddrV4};
+use std::net::SocketAddrV4;
 
 use evencast_sys::host::Routes;
 use evencast_types::Roster;
@@ -20,7 +20,7 @@ pub struct UplinkWatch {
     /// A place among the roster's members.
     next: usize,
     /// A member's address that has several uplinks.
-    found: Option<Ipv4Addr>,
+    found: Option<SocketAddrV4>,
 }
 
 impl UplinkWatch {
@@ -34,10 +34,10 @@ impl UplinkWatch {
 
     /// Looks at some more members, and again at the one that was found to have several.
     pub fn has_several(&mut self, roster: &Roster) -> bool {
-        let addresses = || roster.members().map(|member| *member.address.ip());
+        let addresses = || roster.members().map(|member| member.address);
         let known = self.found.filter(|&found| addresses().any(|it| it == found));
         let targets = known.into_iter().chain(addresses().skip(self.next).take(MEMBERS_PER_TURN));
-        let found = self.routes.first_with_several_uplinks(*self.from.ip(), targets, self.from.port());
+        let found = self.routes.first_with_several_uplinks(self.from, targets);
         self.next = Some(self.next + MEMBERS_PER_TURN).filter(|&it| it < roster.ids().len()).unwrap_or(0);
         if std::mem::replace(&mut self.found, found).is_none() && found.is_some() {
             tracing::warn!("{SEVERAL_UPLINKS}");
@@ -74,6 +74,12 @@ mod tests {
             ("route add default via 192.0.2.1 table 100", false),
             ("route replace default via 192.0.2.2 table 100", true),
             ("rule add from 192.0.2.9 table main priority 10", false),
+            ("rule add not fwmark 0/0xff table 100 priority 9", true),
+            ("rule del priority 9", false),
+            ("rule add fwmark 1 dport 7400 table 100 priority 9", true),
+            ("rule del priority 9", false),
+            ("route replace default table 100 nexthop via 192.0.2.1 nexthop via 192.0.2.2", false),
+            ("rule add dport 7400 table 100 priority 9", true),
         ] {
             ip(change);
             assert_eq!(watch.has_several(&roster), has_several, "{change}");

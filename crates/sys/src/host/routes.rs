@@ -102,19 +102,26 @@ impl Routes {
     /// mark picks. Nothing can ask the kernel what mark a packet will get, so each that a rule names is tried.
     pub fn first_with_several_uplinks(
         &self,
-        from: Ipv4Addr,
-        mut targets: impl Iterator<Item = Ipv4Addr>,
-        port: u16,
-    ) -> Option<Ipv4Addr> {
+        from: SocketAddrV4,
+        mut targets: impl Iterator<Item = SocketAddrV4>,
+    ) -> Option<SocketAddrV4> {
         let marks = self.marks();
-        let flow = || [RouteAttribute::IpProtocol(IpProtocol::Udp), RouteAttribute::Sport(port)];
-        targets.find(|&to| {
-            let entry = self.look_up(from, to, flow(), RouteFlags::FibMatch);
-            let is_split =
-                |it: &RouteAttribute| matches!(it, RouteAttribute::MultiPath(hops) if hops.len() > 1);
-            let marked = |&mark| self.route(from, to, flow().into_iter().chain([RouteAttribute::Mark(mark)]));
-            entry.is_some_and(|entry| entry.attributes.iter().any(is_split))
-                || marks.iter().filter_map(marked).any(|uplink| Some(uplink) != self.route(from, to, flow()))
+        targets.find(|to| {
+            let flow = |mark| {
+                let ports = [RouteAttribute::Sport(from.port()), RouteAttribute::Dport(to.port())];
+                ports
+                    .into_iter()
+                    .chain([RouteAttribute::IpProtocol(IpProtocol::Udp), RouteAttribute::Mark(mark)])
+            };
+            let is_split = |mark| {
+                let entry = self.look_up(*from.ip(), *to.ip(), flow(mark), RouteFlags::FibMatch);
+                let has_hops =
+                    |it: &RouteAttribute| matches!(it, RouteAttribute::MultiPath(hops) if hops.len() > 1);
+                entry.is_some_and(|entry| entry.attributes.iter().any(has_hops))
+            };
+            let uplink = |mark| self.route(*from.ip(), *to.ip(), flow(mark));
+            let differs = |mark| uplink(mark).is_some_and(|it| Some(it) != uplink(0));
+            is_split(0) || marks.iter().any(|&mark| is_split(mark) || differs(mark))
         })
     }
 
@@ -132,10 +139,16 @@ impl Routes {
                     ..
                 }) = NetlinkMessage::deserialize(rest)
                 {
-                    marks.extend(rule.attributes.into_iter().filter_map(|attribute| match attribute {
-                        RuleAttribute::FwMark(mark) => Some(mark),
-                        _ => None,
-                    }));
+                    let (mut mark, mut mask) = (None, None);
+                    for attribute in rule.attributes {
+                        match attribute {
+                            RuleAttribute::FwMark(it) => mark = Some(it),
+                            RuleAttribute::FwMask(it) => mask = Some(it),
+                            _ => {}
+                        }
+                    }
+                    // A rule that compares with zero names no mark, and its mask is one that takes the other way.
+                    marks.extend(mark.or(mask));
                 }
                 rest = rest.get(length.max(1).next_multiple_of(4)..).unwrap_or_default();
             }
