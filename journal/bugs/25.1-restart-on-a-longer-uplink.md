@@ -20,3 +20,7 @@ A node with no neighbours has no margin, so nothing holds its own subscribers ba
 
 That fix is undone, since the bug that it mended lasts seconds. The tester's script then passed, with the node's own lead under 1 ms.
 The test is `an_uplink_that_grew_while_the_publisher_was_down_is_credited` in testbed/sim.
+
+## Older forms
+
+The same lead of 15 ms under `fair` shows, at d957075 too, if the uplink grows under a running node of an open venue, or if a listed node's uplink has grown past its vouched length. The second outlasts restarts. That was one run of each on each build.
