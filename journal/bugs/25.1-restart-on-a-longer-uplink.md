@@ -24,3 +24,4 @@ The test is `an_uplink_that_grew_while_the_publisher_was_down_is_credited` in te
 ## Older forms
 
 The same lead of 15 ms under `fair` shows, at d957075 too, if the uplink grows under a running node of an open venue, or if a listed node's uplink has grown past its vouched length. The second outlasts restarts. That was one run of each on each build.
+In the first of those the sender now [says `degraded`](5.2-unseen-shortening.md#the-failover-again), if it has no neighbours.

@@ -31,6 +31,9 @@ The script in which a sender's gateway fails over had passed by chance. It faile
 
 On real routers the peers last read 0.9 to 1.6 ms apart in 4 runs of 4, on a busy machine.
 
+They are all late by the growth, though, until the node restarts, and its own subscribers read first. So a sender with no neighbours says `degraded` while a queue of over 5 ms stands.
+As first built, a check that met a deeper burst than the anchor had could take back more than the rise. A tester saw peers 5 and 20 ms late under bursts, which may have been that. No more than the rise is now taken back.
+
 ## A queue that outlasts a restart
 The auditor of the tests, a model, held a queue of 30 ms in a surveying sender's uplink from its restart. When it ended, copies landed up to 30 ms early for 2.5 s. The checks had taken the queue for the link, and each anchor fell only in its own turn.
 Those figures are simulated. The instant is now [named for the copies that have a margin](5.5-false-fair.md), so a margin makes no copy early. The half of the queue that was credited still does.

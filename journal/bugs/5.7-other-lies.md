@@ -53,6 +53,17 @@ In the eight venues of 8 members no liar gained on either side. What is left in 
 
 Capping a traced anchor by any beacon at its depth was tried first. It mended neither spine, and made a route that lengthens late for over 15 s.
 
+Four venues of 20 had seemed to get worse with those mends. They were run on real routers with `--busy`, once before and once after the instant came to be named for the copies that leave first. The judge changed with that.
+
+| Venue | A liar gains (ms) | An honest member is early (ms) | What the first run showed |
+|---|---|---|---|
+| 8104 | 14.3 and 0.0 | 17.4 and 0.0 | One sender served all its far peers that much sooner, liars or not, with credits under half their round trips. That is its margin |
+| 9204 | 0.1 and 0.0 | 10.1 and 0.0 | The same for two senders |
+| 9215 | 1.1 and 0.5 | 2.8 and 0.0 | Three senders served several peers about 1.4 ms sooner, which was probably a margin too |
+| 9212 | 0.6 and 0.0 | 0.5 and 0.0 | Not traced |
+
+Honest members were over 50 ms late in the second run of each, so none counts as fair. With 8 members nobody gained or was early in the first run.
+
 ## Where liars gain in listed venues
 The published run had a gain in 6 of 64 listed venues on real routers, of up to 72 ms. Its 32 venues of 8 members were run again with the code from before these mends, and a liar gained in one, by 1.7 ms. Honest members were early in that one and two more.
 The rehearsal showed the same three faults, within 0.2 ms. It showed no gain in the 32 venues of 20 members, and on real routers those did not start on an overloaded machine. So five of the six gains, and the 72 ms, were not seen again.

@@ -81,6 +81,10 @@ impl Surveyed {
                 unproven + beyond_reach + newcomers > FAIR_DESPITE,
                 "too many of its peers have yet to be timed",
             ),
+            (
+                self.tracker.uplink.delays_every_copy,
+                "its uplink has grown or holds a queue; if it has grown, restart the node",
+            ),
             (unsettled_until.is_some(), "routes have just changed"),
             (
                 !self.budget.fair || self.panels.as_ref().is_some_and(Panels::are_hunting),

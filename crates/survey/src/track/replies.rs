@@ -179,7 +179,7 @@ impl Tracker {
             subnet.doubts = subnet.doubts.max(subnet.is_open.into());
         }
         if old_floor.map_or(self.standings.is_trusted, |old| old < floor) {
-            self.uplink.note_raise(now, id);
+            self.uplink.note_raise(now, id, old_floor);
         }
         if is_first {
             self.anchors[&id].subnets.clone().into_iter().for_each(|subnet| self.look_nearby(now, subnet));

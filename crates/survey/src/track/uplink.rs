@@ -10,7 +10,7 @@ use evencast_distance::listed::exit::Exit;
 use evencast_distance::listed::uplink::{self as checks, Errand};
 use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
-use evencast_types::{Instant, NodeId};
+use evencast_types::{Instant, LATE_AFTER, NodeId};
 use rand::Rng;
 
 use super::border::Border;
@@ -53,10 +53,12 @@ pub(crate) struct Uplink {
     direction: Direction,
     margin: Micros,
     level: Level,
-    /// Anchors that have risen since the last check left: when, and the queue that was allowed for.
-    raised: Vec<(Instant, AnchorId, Micros)>,
+    /// Anchors that have risen since the last check left: when, the queue that was allowed for, and from what.
+    raised: Vec<(Instant, AnchorId, Micros, Micros)>,
     /// The queue as of the last check, if two checks have lately met one.
     pub lasting_queue: Micros,
+    /// A queue stands, as when the link has grown, and with no neighbours there is no margin for it.
+    pub delays_every_copy: bool,
     pub revision: u64,
 }
 
@@ -130,9 +132,9 @@ impl Uplink {
     }
 
     /// The anchor's round trip is new, or has risen.
-    pub(super) fn note_raise(&mut self, now: Instant, id: AnchorId) {
+    pub(super) fn note_raise(&mut self, now: Instant, id: AnchorId, old: Option<Micros>) {
         self.raised.retain(|it| it.1 != id && now < it.0 + EXPLAINS);
-        self.raised.push((now, id, self.queue(now)));
+        self.raised.push((now, id, self.queue(now), old.unwrap_or_default()));
     }
 
     /// A round trip without the queue, which may have been empty just then. So that takes it no lower than `floor`.
@@ -171,6 +173,8 @@ impl Tracker {
         let margin = Micros::of((unproven - NEXT_DOOR - Micros::NOISE).one_way()) + outward;
         let margin = if margin > Micros::ZERO && self.has_neighbours() { margin } else { Micros::ZERO };
         self.uplink.revision += u64::from(std::mem::replace(&mut self.uplink.margin, margin) != margin);
+        self.uplink.delays_every_copy =
+            self.uplink.level.standing().whole() > LATE_AFTER && !self.has_neighbours();
         self.ask_third_hop();
     }
 
@@ -283,11 +287,12 @@ impl Tracker {
 
     /// An anchor may have taken the queue for distance before any check had met it. If it has truly risen, it will again.
     fn take_back_rises(&mut self, now: Instant, sent: Instant, queue: Micros) {
-        let is_checked = |it: &mut (Instant, AnchorId, Micros)| it.0 <= sent || queue > it.2 + NEWS;
-        for (at, id, allowed) in self.uplink.raised.extract_if(.., is_checked).collect::<Vec<_>>() {
+        let is_checked = |it: &mut (Instant, AnchorId, Micros, Micros)| it.0 <= sent || queue > it.2 + NEWS;
+        for (at, id, allowed, old) in self.uplink.raised.extract_if(.., is_checked).collect::<Vec<_>>() {
             let gauge = self.anchors.get_mut(&id).and_then(|it| it.gauge.as_mut());
             if let Some(gauge) = gauge.filter(|_| queue > allowed + NEWS && sent < at + EXPLAINS) {
-                gauge.floor = (gauge.floor - (queue - allowed)).max(Micros::ZERO);
+                // The check may have met a deeper burst than the anchor did.
+                gauge.floor = (gauge.floor - (queue - allowed)).max(old.min(gauge.floor));
                 self.refresh_anchor(now, id);
             }
         }

@@ -101,7 +101,7 @@ impl Tracker {
         if was_slower {
             // It has been met twice.
             self.anchor_mut(anchor).gauge.get_or_insert(Gauge::new(rtt));
-            self.uplink.note_raise(now, anchor);
+            self.uplink.note_raise(now, anchor, rival.map(|it| it.floor));
         }
         let is_outgrown = |&old: &AnchorId| {
             let is_later = |it: &Gauge| rtt > it.floor + Micros::NOISE;

@@ -35,3 +35,31 @@ fn jitter_in_a_grown_uplink_hides_no_shorter_way() {
         assert_stays_at(&mut bench, 52);
     }
 }
+
+#[test]
+fn a_sender_knows_that_a_grown_uplink_delays_every_copy_until_it_restarts() {
+    for mut bench in benches(Some(GATEWAY)) {
+        bench.assert_settles(20, 60);
+        assert!(!bench.tracker.uplink.delays_every_copy);
+        bench.growth.0 = GROWTH;
+        bench.run(20);
+        assert!(bench.tracker.uplink.delays_every_copy, "seed {}", bench.seed);
+        bench.restart();
+        bench.assert_settles(20, 70);
+        assert!(!bench.tracker.uplink.delays_every_copy);
+    }
+}
+
+#[test]
+fn a_check_that_meets_a_deeper_burst_takes_back_no_more_than_the_rise() {
+    let mut bench = Bench::new(Some(GATEWAY), false, 0);
+    bench.assert_settles(20, 60);
+    bench.growth.0 = Micros(4000);
+    let id = bench.tracker.timed_at(bench.tracker.peers[PEER.index()].subnet.unwrap()).unwrap();
+    let reply = bench.answer(Query::echo(address(BEACON))).unwrap();
+    (0..2).for_each(|_| bench.tracker.sample_anchor(bench.now, id, reply));
+    assert_eq!(bench.credit_ms(), Some(62));
+    bench.growth.0 = GROWTH;
+    bench.run(2);
+    assert_eq!(bench.credit_ms(), Some(60));
+}
