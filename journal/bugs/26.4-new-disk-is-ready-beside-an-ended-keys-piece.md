@@ -1,6 +1,6 @@
 # 26.4: A new disk is ready with none of a chain, if one peer keeps a piece of it under an ended key
 
-The seventh core tester, a model, found it. Its grade is Wrong, and it is open. It is a way round the fix for 19.7.
+The seventh core tester, a model, found it. Its grade is Wrong, and it is open. It is a way round the fix for 19.7, and no regression: d957075 has it too.
 
 ## The promise
 
@@ -10,7 +10,7 @@ A new node refuses orders until it has caught up (F10), and `caught_up` is false
 
 In a venue of five, node 2 has a longer retention than the rest, and is cut off. Node 1's key is revoked, and it trades under the next until the other logs wrap. The cut heals, and node 2 takes a gap.
 Node 3 then starts on a new disk. Within about a second it takes orders and says `caught_up`, with no order of node 1, although every peer holds the last confirmed one. `caught_up` then turns false, and the orders come after 5 s.
-That happened at every start, with signers or without. If node 2 was never cut off, all is right.
+That happened at every start, with signers or without. If node 2 was never cut off, or the key stays, all is right.
 
 `tests/open_bugs/core_finds/new-disk-is-ready-where-one-peer-keeps-an-ended-keys-orders.py` shows it.
 
