@@ -11,7 +11,7 @@ The known issue 17.3 says that a replay waits at a gap only "while over a third 
 In a venue of five, node 1's chain has two gaps. One peer is down, and a bit flips in node 5's copy of the order that follows the first gap. A replay at node 5 stops there, and had not ended after 40 s.
 By reading it waits for 90 s. With all peers up, or beside the last gap, it ends within seconds.
 
-A publisher whose hole was given up by d957075 also refuses orders for 91 s at its first start on the new build, if one peer is down.
+A publisher whose hole was given up by d957075 also refuses orders for 91 s at its first start on the new build, if one peer is down. It did so at two more starts, each after a kill just as it became ready, perhaps because `ages` had not been written yet.
 
 `tests/open_bugs/core_finds/damage-beside-an-earlier-gap-stalls-a-replay.py` shows the first form.
 
