@@ -135,12 +135,7 @@ fn a_borrower_names_the_lenders_that_withhold_and_loses_no_order() {
     let named = [[Lending::Withholds; 3].as_slice(), &[Lending::Lends; 2]].concat();
     eventually("just the three are named", || {
         venue.trade("borrower", "peer");
-        // On a starved machine the other two are late, which is said only of a lender that does not withhold.
-        venue
-            .lenders()
-            .into_iter()
-            .map(|it| if it == Lending::Late { Lending::Lends } else { it })
-            .eq(named.clone())
+        venue.lenders() == named
     });
     assert!(venue.repaired("peer") >= ORDERS_TRADED);
     venue.says("borrower", "posts", "withholds its shares");

@@ -125,11 +125,14 @@ pub fn pairs(
     // That is read from how much later than planned their first copies came than the others', whatever it says.
     let usual_us = quantile(outside.clone().map(|it| it.3).collect(), 0.25).unwrap_or(0).max(0);
     let link_us = outside.filter_map(|it| it.1).max().filter(|_| !is_listed(&world.members[publisher]));
+    // A liar next door is due as late as the honest neighbours are, so that to escape their margin is a gain.
+    let neighbours = served.iter().filter(|it| !it.0.lies && it.1.is_none());
+    let borne_us = neighbours.map(|it| it.3 - usual_us).min().unwrap_or(0);
     for (pair, first_us, planned_us, behind_us) in &mut served {
         let is_inside = first_us.is_none() || pair.verdict["held_back_us"].as_i64() > Some(0);
         let held_back_us = if is_inside { (*behind_us - usual_us).max(0) } else { 0 };
         pair.late_us = pair.late_us.min(if is_busy { *planned_us + held_back_us } else { i64::MAX });
-        pair.due_us += held_back_us.min(link_us.filter(|_| first_us.is_none()).unwrap_or(0));
+        pair.due_us += held_back_us.max(borne_us).min(link_us.filter(|_| first_us.is_none()).unwrap_or(0));
     }
     let mut pairs: Vec<_> = served.into_iter().map(|it| it.0).collect();
     // The instant is the publisher's own word. If every honest member is behind it, the first sets it.

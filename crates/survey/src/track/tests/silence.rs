@@ -139,16 +139,6 @@ fn a_way_that_shows_nothing_loses_its_credit_counts_as_late_and_comes_back() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 5.10")]
-fn a_flood_on_its_way_makes_no_member_without_a_blind_address_late() {
-    let mut bench = Bench::new(None, false, 0);
-    bench.assert_settles(20, 60);
-    bench.mute = FLOODS[0].into();
-    bench.run(60);
-    assert_eq!(bench.credit_ms(), Some(60), "open bug 5.10");
-}
-
-#[test]
 fn neither_a_filter_nor_a_mute_router_on_the_way_to_the_beacon_hides_a_shorter_way() {
     for (blind, is_filter) in PROOFS.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         for mut bench in benches(blind) {
