@@ -71,3 +71,18 @@ These name the instant for a batch's first copies, count late peers, look for le
 
 A node takes 3 MiB more. Hand-over was much worse in the third run, in which the cores waited 2.4 s for their host. The busiest node's head start and added delay at p99 were each worse in three pairs of four, which was not traced.
 Fixes that came after 7523168 were not timed.
+
+## On real routers
+`evencast routers run --seed 9401-9432 --members 8 --facts listed,none --busy`, once with the estimator of d957075 and once with that of 37cdecd. Nothing had been tuned to those seeds. Other work kept the machine's load at 40 to 160 on 32 cores, and the rig never fell behind.
+
+| Of 32 venues | Listed, before | Listed, after | Open, before | Open, after |
+|---|---|---|---|---|
+| Fair | 30 | 31 | 14 | 13 |
+| A liar gains | 0 | 0 | 8 | 2 |
+| An honest member is early | 0 | 0 | 7 | 1 |
+| An honest member is late | 2 | 1 | 13 | 19 |
+
+The two gains that are left were there before: 6.4 ms on seed 9420, and 4.7 ms on 9432. **The early read is new:** 1.1 ms on seed 9417, not traced. Three open venues that were fair now have a member 3 to 14 ms late.
+
+The two columns were not judged quite alike. An order's instant is now that of its first copies, so a sender's false margin counts as its neighbours being late, where it counted as the others being early. That probably explains seeds 9421, 9423 and 9424, and so one of the gains and three of the early reads that are gone.
+The fix of 5.2 was undone after 37cdecd, and the judge was reworked. Venues of 20 members were run only before, and the rig fell behind in 30 of those 64.

@@ -89,3 +89,42 @@ Another model that wrote none of them then read the later changes, and those tha
 | The subscriber of a removed node (E1) | It was weaker, since its new node made up for any stall at the old one. **Restored:** the old node owes all but the last 45 s again, as `a_stall_at_a_node_that_is_removed_later` shows. Its move still exempts it from the check that every steady subscriber hears of a fork |
 | The test of 14.2 | It ran only on a log written by hand. **Restored:** `the_proof_is_logged_while_an_opening_is_still_contested` sees the real core log the proof |
 | The survey's `is_done` | **Weaker**, slightly. It also takes a peer whose way has parted from its beacon's |
+
+## Tests that changed from 389702c to 4dbce81
+A model that wrote none of these changes read them, and built nothing. Three of its remarks were then worked in, and nobody has read those changes again.
+
+- The lab's test of a borrower wants `Lends` again. It passed 20 runs of 20 at a load of about 50.
+- The judge of real routers holds a liar next door to the margin that its honest neighbours bear.
+- The expected failure for a flood was deleted, since a passing test had held that case. The behaviour is still lost: it is [the price of fixing 18.5](../shown-ways.md), in which a member's own host gained 55 ms.
+
+| Test | Verdict |
+|---|---|
+| The survey's `routers_that_run_out_of_errors_take_no_credit_away` | **It is weaker.** Four of its nine cases remain. The other five now assert that a flood takes an honest member's credit from 60 ms to 0 or 1 ms, which is the price of the fix of 18.4 and 18.5. One of the five is also an expected failure under 5.10, although it passed at 389702c, and that goes against the rule on expected failures. The README states the cost. |
+| The judge of real routers | **It is slightly weaker.** It first excused a neighbour by the `held_back_us` that the daemon claimed, so with `--busy` a daemon that held neighbours back and reported nothing would have passed. Since 2096b3e it measures that time, and the claim excuses nothing. But it measures each neighbour apart, so a liar next door that escapes a margin which honest neighbours bear no longer shows a gain. It is stricter with far members, who may no longer read early by the margin. |
+| The same judge on a busy machine | **It may fail at random.** With `--busy`, a neighbour's lateness is no longer capped at its plan. A listed venue fails if even the quickest copy to one neighbour is 500 us further behind than the far members' are. The reader did not run it. |
+| The lab's `a_borrower_names_the_lenders_that_withhold_and_loses_no_order` | **It is weaker.** It takes `Late` for `Lends` in the two honest lenders, so daemons that called them late for good would pass, and that lateness alone can meet its check of `degraded`. It names the three that withhold as strictly as before. The core's own test still wants the exact states, in virtual time. |
+| The simulator's `restarted_after_a_shortening` | **Its set-up is weaker.** With forty members and two of its four links, it accepts nodes that are `degraded` for late peers, even where the roster vouches for every site. Its limits on early copies, refusals and spread are unchanged. |
+| The test of a slow greeting, in both libraries | **It is weaker by design.** After a slow greeting on one host, an order was `on_time` at once. It is now `late` until a quicker answer comes, which the fix of 20.2 needs. The test is stricter about a far link. |
+| Five tests of a parted way in the survey | **They are weaker by design.** They expect a credit of 1 ms where they expected 5 ms, so they accept a member that is 4 ms later. They are still exact, and they allow less gain. |
+| The scripts of 21.6 and 21.11 | **Their successors are weaker for an ordinary user.** The tests of ownership in crates/config/tests/owners.rs pass without checking anything unless they run as root. |
+| The simulator's warm-up | It is as strict again. It had counted a node that was `degraded` for late peers in `all_fair_s`, which three test files and the checker's campaign rely on. Since 2096b3e such a node ends the wait, but it is not counted as fair. |
+| The lab's tests of relays | They are as strict again. A share of a quarter had no floor, so one relayed batch of three would have passed. They now want over 40 relayed batches, or at most 14 direct ones. A batch holds at most eight of these orders, so either proves that over 40 were relayed. |
+| The store's `damage_anywhere_gives_no_wrong_record_and_no_silent_hole` | It is as strict again. Its first replacement took a rewound chain's end from the log under test. That end now comes from the replayed fork, and every other chain has the old checks. |
+| The store's model, and the core's `MemoryStore` | They are stricter. A fork now withdraws batches at once, so no read may return them. The stand-in for the core offers the last batch that peers have inside a hole, as the `Store` trait says. |
+| The store's tests of formats and retention | They are stricter, since they keep every assertion and check the new fields too. |
+| The checker's judge | It is stricter. It adds a check that a removed node had not stalled, with a planted fault that shows it, and it drops no check. |
+| tests/attacks | No existing test changed. It has two new expected failures, under 5.7 and 5.9, and neither replaces a passing test. |
+| `a_queue_that_outlasts_the_start_makes_no_copy_early` | It is unchanged from 389702c, where it was expected to fail. It passed for as long as a fix of 5.2 stood. That fix was undone, and the one test that had come with it was deleted. |
+| `silencing_the_hops_that_showed_a_shorter_way_lifts_no_cap` | It is as strict again. For a while it let silence lift a credit from 1 ms to 5 ms, and it now allows no rise. |
+| `a_few_stalled_replies_do_not_raise_a_cap_and_a_longer_way_does` | It is as strict. It has another way and two slow routers, but the same times, and it still wants no rise and then a rise of exactly 10 ms. |
+| The survey's `assert_starts_with` | It is stricter, since it wants `Done` again, and the tests that expect `Parted` say so. |
+| The expected failures of 3.16, 4.6 and 10.7 | They are stricter. Each now has a passing form, and the expected failure that remains is for a case that was already open. |
+| `four_colluders_get_no_more_history_than_thirty` | It is as strict. It has the same limits and one more honest datagram in each round, and it has a passing sibling. |
+| `a_late_node_that_was_given_another_order…` | It is stricter, since it wants the bar in every shape. |
+| The tests of an edit's owner, a file after a crash, and the choice of uplinks | They are stricter, since each has more cases or more assertions. The script `multipath-on-the-host.py` allows 2 ms where it allowed 7 ms. |
+| The default threshold of three signers | It is as strict, and it expects the new default of three. |
+| The other rigs, the simulator's disk, the fuzz target and the tests that moved | They are as strict. They only follow new fields, names and methods. |
+| The script of 22.3 | It is now replaced in full. Its first successor asserted nothing if `submit` failed. A second test stops the peers and wants that failure. |
+| The other scripts that were deleted from tests/open_bugs | Each has a test in its place that waits for no fixed time. The reader did not see those tests fail without their fixes. |
+| The runner of tests/open_bugs | A rig had been made executable, so CI would have run it as a script and failed. That is mended. |
+| Eight new tests of the commands, in clients/python/tests | Their 15 cases passed in 20 runs of 20 at cb95d10, at a load of about 100. The new tests in tests/operate have their own namespaces and wait for events, and no new test binds a port that it has released. |
