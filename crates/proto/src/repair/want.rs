@@ -190,8 +190,9 @@ impl Want {
     ) -> bool {
         let head = streams.head(publisher).end;
         // Witnesses answer only once they have started, so nodes that start together must not wait for their word.
+        // A genuine batch behind the hole is reached without it.
         let mut needs_witnesses = || {
-            self.retention.is_unprovable
+            self.retention.is_unprovable && !streams.has_waiting(publisher)
                 || streams.is_barred(publisher)
                 || streams.contested(publisher).is_some()
         };

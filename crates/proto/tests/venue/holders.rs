@@ -327,3 +327,25 @@ fn members_that_join_together_pass_a_gap_while_its_publisher_is_down() {
         assert!((4..members).all(|node| net.handed_over(node, 0).ends_with(&orders[65..])), "{members}");
     }
 }
+
+#[test]
+fn a_new_disk_takes_no_order_while_it_tries_one_peers_piece_under_an_ended_key() {
+    let mut net = Net::new(NODES, 3).started();
+    net.publish(0, 20, 1000, ms(4));
+    net.run(ms(500));
+    net.kill(KEEPER);
+    let orders = change_key(&mut net, 20);
+    wrap_all_but_the_keeper(&mut net);
+    net.start(KEEPER);
+    net.run(ms(15_000));
+    assert!(net.core(KEEPER).counters().gaps > 0);
+    replace_disk(&mut net, LATE);
+    for _ in 0..2000 {
+        net.run(ms(10));
+        if net.core(LATE).health().refusal.is_none() {
+            break;
+        }
+    }
+    assert_eq!(net.core(LATE).health().refusal, None);
+    assert_eq!(net.handed_over(LATE, 0).last(), orders.last());
+}
