@@ -1,0 +1,16 @@
+# 27.1: with `>> FILE 2>&1`, a start while the node is down makes a cut order pass for a whole one
+
+The seventh clients tester, a model, found it. Its grade is Wrong. It is a regression, which the fix of 24.4 caused.
+
+## The promise
+
+docs/client-api.md says that a file which the command appends to gets each order once, even after a crash, a power cut or a full disk.
+
+## How it shows
+
+Both outputs go to one file, and the disk fills within an order's text. The command is started again before its node is back, and its error goes behind the cut text, with a line end.
+The next run takes that line for the order, never prints the order, and exits with 0. `tests/open_bugs/client_finds/error-ends-a-cut-line.py` shows it.
+
+## The cause
+
+`Args::run` in src/commands/trade/subscribe/mod.rs now connects before it mends the last line, and reports a failure without regard to that line. `parse` in shown.rs reads only a line's first three words.
