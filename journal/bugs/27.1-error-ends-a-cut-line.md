@@ -9,8 +9,15 @@ docs/client-api.md says that a file which the command appends to gets each order
 ## How it shows
 
 Both outputs go to one file, and the disk fills within an order's text. The command is started again before its node is back, and its error goes behind the cut text, with a line end.
-The next run takes that line for the order, never prints the order, and exits with 0. `tests/open_bugs/client_finds/error-ends-a-cut-line.py` shows it.
+The next run takes that line for the order, never prints the order, and exits with 0.
 
 ## The cause
 
 `Args::run` in src/commands/trade/subscribe/mod.rs now connects before it mends the last line, and reports a failure without regard to that line. `parse` in shown.rs reads only a line's first three words.
+
+## The fix
+
+If the node cannot be reached and errors go to the same file, the cut line is removed before the error is written. `tail -f` then starts again, as in what is left of [24.4](24.4-cut-file-makes-tail-repeat-all.md).
+Anything else that is appended behind a cut line still makes it pass for a whole one, such as an error in the command's arguments, or a note of the user's. The text of an order has no length or end mark to tell by, so `--json` is the safer form.
+
+`test_an_error_does_not_end_a_cut_line` in clients/python/tests fails without the fix. The tester's script and its control passed. No tester has tried the fix.

@@ -9,8 +9,14 @@ docs/client-api.md says that a file which the command appends to gets each order
 ## How it shows
 
 A job runs as `flock FILE evencast subscribe --cursor place.json >> FILE`, so that no two overlap. The disk fills within an order. The next run prints that order behind its cut part, on one line, and exits with 0.
-So the order has a wrong text, as in 20.9. `tests/open_bugs/client_finds/lock-leaves-a-cut-line-joined.py` shows it.
+So the order has a wrong text, as in 20.9.
 
 ## The cause
 
 `Args::run` in src/commands/trade/subscribe/mod.rs takes any holder of a lock for a writer whose line is under way. It then neither mends nor ends the last line, even if the file does not grow.
+
+## The fix
+
+A command that is writing holds a shared lock. If somebody else has the lock alone, no such command is writing, so the line is mended. A cut line is still left alone while a second `subscribe` runs on the same file.
+
+`test_a_cut_line_is_finished_under_a_jobs_own_lock` in clients/python/tests fails without the fix. The tester's script and its control passed. No tester has tried the fix.

@@ -312,3 +312,30 @@ def test_a_line_that_another_command_is_writing_is_left_alone(node: StandIn, tmp
         output.write_text(before := output.read_text() + f"7 99 {99:032x} on_time")
         subprocess.run(command, stdout=file, timeout=PATIENCE_S, check=True)
     assert output.read_text().startswith(before)
+
+
+def test_a_cut_line_is_finished_under_a_jobs_own_lock(node: StandIn, tmp_path: Path) -> None:
+    command, output = subscribe_from(node, cursor := tmp_path / "cursor.json"), tmp_path / "orders"
+    with output.open("a") as file, output.open() as job:
+        cut_the_tenth_order(command, cursor, file)
+        fcntl.flock(job, fcntl.LOCK_EX)
+        subprocess.run([*command, "--count=1"], stdout=file, timeout=PATIENCE_S, check=True)
+    assert [int(it.split()[1]) for it in output.read_text().splitlines()] == list(range(11))
+
+
+def test_an_error_does_not_end_a_cut_line(node: StandIn, tmp_path: Path) -> None:
+    command, output = subscribe_from(node, cursor := tmp_path / "cursor.json"), tmp_path / "orders"
+    with output.open("a") as file:
+        cut_the_tenth_order(command, cursor, file)
+        away = [BINARY, "subscribe", f"--api=unix:{tmp_path / 'no.sock'}", f"--cursor={cursor}"]
+        assert subprocess.run(away, stdout=file, stderr=file, timeout=PATIENCE_S, check=False).returncode
+    orders = [it for it in output.read_text().splitlines() if it.startswith("7 ")]
+    assert [int(it.split()[1]) for it in orders] == list(range(9))
+
+
+def cut_the_tenth_order(command, cursor, file):
+    subprocess.run([*command, "--count=5"], stdout=file, timeout=PATIENCE_S, check=True)
+    saved = cursor.read_text()
+    subprocess.run([*command, "--count=5"], stdout=file, timeout=PATIENCE_S, check=True)
+    cursor.write_text(saved)
+    os.truncate(file.name, os.stat(file.name).st_size - 2)

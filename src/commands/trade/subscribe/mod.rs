@@ -5,6 +5,7 @@ mod place;
 mod shown;
 mod text;
 
+use std::fs::TryLockError;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -86,16 +87,27 @@ impl Args {
             self.cursor.is_none() || !out.is_remote(),
             "--cursor cannot see what the reader of a network socket has taken; write to a pipe or a file, or use a library"
         );
-        // Each command that writes to a file holds a shared lock, since its last line may be under way.
+        // Each command that writes to a file holds a shared lock, since its last line may be under way. So there is
+        // none if anybody can have the lock alone, such as `flock FILE`.
         let writing = out.open_file();
-        let is_alone = writing.as_ref().is_some_and(|file| file.try_lock().is_ok());
+        let is_alone = writing.as_ref().is_some_and(|file| {
+            file.try_lock().is_ok() || matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))
+        });
         let mut shown = Shown::default();
         if let (Start::At(cursor), Some(file)) = (&start, &writing) {
             shown = Shown::in_output(file, &cursor.positions()).context("standard output")?;
             if is_alone && shown.has_unended_line() {
                 let scout = printing.block_on(Subscriber::connect(self.node.target()?, start.clone()));
-                let next = printing.block_on(shown.first_missing(self.node.explain(scout)?, self.json));
-                shown.end_line(&out.file, &cursor.positions(), next, self.json).context("standard output")?;
+                let next =
+                    self.node.explain(scout).map(|it| printing.block_on(shown.first_missing(it, self.json)));
+                // An error that is written behind a cut line would make it pass for a whole one.
+                if next.is_ok() || out.is_standard_error_too().unwrap_or(false) {
+                    let next = next.as_ref().ok().cloned().flatten();
+                    shown
+                        .end_line(&out.file, &cursor.positions(), next, self.json)
+                        .context("standard output")?;
+                }
+                next?;
             }
         }
         writing.iter().for_each(|file| drop(file.try_lock_shared()));
