@@ -13,7 +13,7 @@ In a venue of five, member 1 equivocates and is barred. All four peers hold its 
 - If three or five members then join together, all or most of them never get those orders. They are told no `gap`.
 - If ten join together, none of them takes the bar, and the four founders lift theirs. Member 1 starts on its new key and a new disk, and trades again. The founders then give up its confirmed orders, which stand on no node.
 
-All is right if the same members join one at a time. `tests/open_bugs/core_finds/joiners-lose-a-barred-members-orders-and-bar.py` shows the first form, and the second with `JOIN=10`.
+All is right if the same members join one at a time. The tester's script shows the first form, and the second with `JOIN=10`.
 
 ## The cause
 
