@@ -91,7 +91,7 @@ Another model that wrote none of them then read the later changes, and those tha
 | The survey's `is_done` | **Weaker**, slightly. It also takes a peer whose way has parted from its beacon's |
 
 ## Tests that changed from 389702c to 4dbce81
-A model that wrote none of these changes read them, and built nothing. Three of its remarks were then worked in, and nobody has read those changes again.
+A model that wrote none of these changes read them, and built nothing. Three of its remarks were then worked in.
 
 - The lab's test of a borrower wants `Lends` again. It passed 20 runs of 20 at a load of about 50.
 - The judge of real routers holds a liar next door to the margin that its honest neighbours bear.
@@ -128,3 +128,11 @@ A model that wrote none of these changes read them, and built nothing. Three of 
 | The other scripts that were deleted from tests/open_bugs | Each has a test in its place that waits for no fixed time. The reader did not see those tests fail without their fixes. |
 | The runner of tests/open_bugs | A rig had been made executable, so CI would have run it as a script and failed. That is mended. |
 | Eight new tests of the commands, in clients/python/tests | Their 15 cases passed in 20 runs of 20 at cb95d10, at a load of about 100. The new tests in tests/operate have their own namespaces and wait for events, and no new test binds a port that it has released. |
+
+A further model then read the last forms, and took eight of the fixes out in turn.
+
+| Test | Verdict |
+|---|---|
+| `damage_anywhere…` | **It is weaker for a chain that has gone back**, so the row above says too much. Reads of such a chain may stop early or give nothing. It is stricter in that none may pass the rewind. The tests in rewinds.rs hold what such reads must give |
+| The judge of real routers | It is stricter about early readers, and counts a neighbouring liar's gain again. **It is looser** in that it excuses each neighbour's own lateness up to the link, and not one margin for all |
+| The tests of 1.15, 7.21, 16.2, 19.6, 19.7, 19.8, 23.4 and 26.2 | Each failed without its fix. **Two parts have no test:** `is_offer_final` for a hole that ends in a gap (19.6), and asking the elders for a barred member's closing (19.8) |
