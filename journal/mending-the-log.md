@@ -37,6 +37,22 @@ The storage tester's campaign of power cuts on ext4 ran four times after this wo
 missing from its publisher's disk after a cut. The campaign cuts power by shutting the file system down under a running process. A script with no Evencast in it, which only wrote and
 synced, lost a write that `fdatasync` had reported as durable in 550 of 6,753 such shutdowns. That is the likely cause, though no trace of that one commit exists.
 
+It failed again later, in 1 run of 4 on d957075 and in 2 of 5 on 8dbe794, by two or three orders each time. Twice, accepted orders were not on their publisher's disk, and in one of those runs two subscribers saw them twice.
+Once, confirmed orders were on two witnesses' disks, not three. No subscriber lacked a confirmed order. On that machine the script with no Evencast lost a synced append in 35 of 2,821 shutdowns.
+
+A real power cut leaves no process to hear that a sync has ended. So a copy of the campaign sends the nodes SIGKILL just before it shuts their file systems down, and changes nothing else. These runs of 8dbe794 took 240 s each, on another machine with Linux 7.3.
+
+| Run | Result |
+|---|---|
+| The script with no Evencast, written again, with the shutdown first | No synced append was lost in 12,208 shutdowns |
+| The same, with the kill first | None in 12,161 |
+| The campaign as written, on seeds 1 to 4 | No breach in 816,072 confirmed orders |
+| The campaign with the kill first, on seeds 1 to 8 | No breach in 1,667,303 confirmed orders |
+| The same, with syncs that do nothing | No node could start after a cut, so that cut does lose what is not synced |
+
+So the campaign has failed only where its own shutdown was seen to lose synced writes, and it passes where that shutdown loses none. I had expected the kill to make the difference, but the second machine showed no loss in either order, and why the machines differ is not known.
+The rig remains the likely cause, which is not a proof.
+
 ## What is left
 
 - Words and forks that are damaged before a start has read them cannot be fetched. The node is then as one with an old disk.

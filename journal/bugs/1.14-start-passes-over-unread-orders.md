@@ -10,6 +10,22 @@
 
 **Cost.** A sector that stays bad there holds up one start for a minute. So does any bad sector in a log that has no such note, as at an upgrade.
 
-**What is left.** An error that lasts longer counts as the loss of that part of the disk. To wait for ever would bring back [1.12](1.12-bad-sector-or-full-disk.md), and the only remedy, an empty folder, loses the same orders.
-
 **Tests.** `what_may_be_on_no_other_disk_is_waited_for_far_longer` in `crates/store/src/recover.rs`, and `the_ages_file_says_where_unconfirmed_own_batches_begin` in `crates/store/src/tests/retention.rs`.
+
+## An error that lasts over a minute
+
+That first fix went on after its minute, since to wait for ever would bring back [1.12](1.12-bad-sector-or-full-disk.md). On three real nodes, an error of 70 s then took three accepted orders from both peers for good, while their
+publisher said `fair` and showed them to its own subscribers.
+
+**Fix.** After the minute the start ends with an error that names the file. A service manager starts the node again until the disk reads. I had thought that the only remedy for a sector that stays bad was an empty folder. It is not:
+a copy made with `dd conv=noerror,sync` turns the error into damage, which costs only that sector.
+
+| Option | Why not |
+|---|---|
+| Start, serve as a witness, and take no orders until the error passes | The node would append behind records that it has not read, and would have to build its index again while it runs. It still needs a way to give up. |
+| Publish the orders under new numbers once they can be read | An accepted order is promised its number, and a trader's later orders would overtake it. |
+| Refuse only if `ages` knows of unconfirmed orders there | It still loses those of the last 2 s before a crash. |
+
+**Cost.** A sector that is bad for good, and lies where unconfirmed orders may, keeps the node down until its operator acts. After a crash that includes the last 2 s or so of the log, even if the node published nothing.
+
+**Test.** `a_lasting_read_error_stops_the_start_only_where_unconfirmed_orders_may_lie` in `crates/store/src/tests/sole_copies.rs`. On the real nodes, all three orders reached the peers after the next start.

@@ -10,3 +10,5 @@
 Refusing such a folder was the first idea, and became needless once damage could be mended.
 
 **Test.** `a_copy_whose_segments_fall_short_of_its_checkpoint_is_made_whole_unasked` in `crates/store/src/tests/damage.rs`.
+
+**In the campaigns.** With `--damage`, every old disk in the simulator is a copy of a running log, which lacks a stretch of up to 2,048 records. `a_copy_of_a_running_log_is_made_whole` in `testbed/sim/tests/faults.rs` shows that fault by itself.

@@ -28,6 +28,17 @@
 | Both copies in one file | The same for a deleted file, and a full disk would need room for four |
 
 **Cost.** Each checkpoint is written and kept twice, off the order's path. It is a few hundred bytes for each publisher and 2 MiB for each GiB of log, and up to 68 MiB more in a long partition.
-A disk with less than twice that free does without the spare, since it must still retire segments. A node that loses both copies is as one with an old disk.
+A disk with less than twice that free does without the spare, since it must still retire segments.
 
 **Test.** `words_and_own_batches_outlive_damage_to_either_copy_of_the_checkpoint_in_turn` in `crates/store/src/tests/retention.rs`.
+
+## Both copies
+
+**How it showed.** A publisher whose peers were down accepted 1,499 orders, and its log of 1 MiB wrapped. One bit flipped in each copy of its checkpoint while it was stopped. Its peers then got 99 of the orders.
+
+**Fix.** A start that finds no sound copy takes every sound frame from both, since each frame has its own checksum. It needs only those that are older than its first segment, and reads the rest from the segments as before. The same run then gave all 1,499.
+That option was too weak as the only guard, but it suits a second one.
+
+**What is left.** A record that is damaged in both copies is lost, and so are all if both files are deleted. The disk then has no copy of it, and no number of copies rules that out. The notes of old jumps have no checksum of their own, and are not saved.
+
+**Tests.** `words_and_own_batches_outlive_damage_to_both_copies_of_the_checkpoint` and `a_batch_that_is_damaged_in_both_copies_takes_no_other_with_it` in `crates/store/src/tests/sole_copies.rs`.

@@ -32,3 +32,23 @@ The same mistake made a passing read error in that batch look like more of the g
 
 **A slip.** Where peers held more of the gap than this log could keep, the mending stopped at the log's start, and readers then waited at the same damage for good. I found that by reading the fix again.
 The rest of such a hole now counts as given up, which `a_hole_that_is_mended_back_to_the_logs_start_stays_closed` shows.
+
+## When few peers hold the batch
+
+In a venue of five where only one peer still had a sound copy, the order stayed lost for the 120 s that I watched.
+
+The log did know that batch's hash, at the moment when it took the gap. It now writes that down, in the file `gaps`. When peers have nothing in the gap, the hole goes on with that batch, and one peer is enough, as for any damage.
+The same note mends [17.3](17.3-gap-turns-mended-damage-into-a-stall.md) and [26.3](26.3-damage-beside-an-earlier-gap-stalls-a-replay.md).
+
+| Where to keep the hash | Verdict |
+|---|---|
+| In the node's word | It changes the format of a frame, and lies beside the batch, so one bad sector takes both. |
+| In the checkpoint | That is made from the segments, so it knows nothing of damage in the last one. |
+| A second copy of the batch, after the gap | Its link back would be inexact, and every read across it would open a hole. |
+| Nowhere, and take one peer's signed batch | That may be a stray, or the other version of a fork. |
+| **In a file of its own** | Kept. Earlier builds ignore it, and a log without it behaves as before. |
+
+**What is left.** There is no note for a gap that an earlier build took, or one taken in the last half second before a crash. Nor is there one where damage to this log made the gap, as at a publisher that has lost an unconfirmed batch. If both batches are damaged at once, nothing names that hash.
+Those still need over a third of the peers.
+
+**Tests.** `one_peer_is_enough_to_mend_the_last_batch_before_a_gap` and `a_gap_that_has_since_been_filled_is_mended_like_any_other_part` in `crates/store/src/tests/gaps.rs`.

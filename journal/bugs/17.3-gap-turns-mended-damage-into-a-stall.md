@@ -24,3 +24,10 @@ It takes over a third of the peers asked to name a batch before a gap. So such a
 With over a third of them down it still waits, as for any damage, since they may hold a batch that was lost. Since the fix of [19.6](19.6-gap-and-one-peer-down-stall-a-restart.md) that happens only once for each damaged place, and not at every restart.
 
 `a_hole_over_a_gap_does_not_wait_for_too_few_peers_to_name_a_batch` in `crates/proto/tests/venue/holders.rs` shows it.
+
+## With over a third of the peers down
+
+The log now [notes the last batch before each gap](13.7-damage-just-before-a-gap-is-never-mended.md#when-few-peers-hold-the-batch). A reader that has that batch opens no hole at all, so it waits for nobody.
+With two of three peers down, the replay that had not ended after 30 s took under a second. A gap with no such note still waits as above.
+
+`damage_to_another_chain_opens_no_hole_over_a_gap` in `crates/store/src/tests/gaps.rs` shows it.

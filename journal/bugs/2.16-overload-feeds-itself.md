@@ -28,7 +28,19 @@ it fires a due timer before it reads a queued datagram, so a node that is busy s
 | A cold start of 560 nodes, 70 times slower, as if on eight cores | All were fair after 11.1 s, and no order was refused |
 | 512 nodes, 40 times slower, at 300 orders/s and then five times that for 4 s | 20% of the spike was refused. In the next 5 s 98.5% of the orders were timely, and then all |
 
-The case of 50 real daemons on one core needs a quiet machine, and had none. It missed its limit in one run and met it in another, and in both the daemons were starved before the spike began.
+**The tester's cases on real daemons.** Fifty daemons share one core of an otherwise idle machine. `no_recovery` gives them five times their load for 4 s, or pauses them, and `goodput` offers twice their capacity.
+
+| Build, and orders a second that were taken for its capacity | After the spike | After the pause | At twice that capacity |
+|---|---|---|---|
+| 44c44f3, 138 to 241 by the script's search, three runs | Over 4 s behind at the end in two runs | Recovered in two runs | The median order was 1.8 to 2.5 s old. Failed in all three |
+| a44a30d, given as 210 | Never behind | Recovered within 4 s | 25 ms old, but 118 orders a second were shown against 134, which is under the script's 90%. Failed |
+| a44a30d, given as 330 | Never behind | Recovered within 4 s | 31 ms old, and 181 shown against 126. Passed |
+| 8dbe794, 2,987 by the script's search, three runs | Recovered in two runs | Recovered in two runs, after 12 to 16 s | 4.7 to 8.8 s old. Failed in all three |
+
+The search takes a venue for sound while its median order is young. Rations now keep that so at any load, so the search runs to its top, and the last row is a venue that is offered over ten times what it shows, from its first order.
+It fell seconds behind before rations held. In the third run, in which the cores waited 15 s for their host, it was still 22 to 30 s behind at the end. That is open, and no fix was tried.
+
+At a capacity of 210 the venue showed about 135 of the 178 orders a second that it was offered, before any spike, where 44c44f3 showed 167 to 174. So rations cost such a venue about a quarter of its orders near its limit.
 
 **What is not shown.** The runs that first showed it have not been repeated with the present rules: 4,000 daemons on too few machines, a start of 560 daemons on eight cores, and a restart of 512.
 The causes of the last two were never found. They need many quiet machines, so no test plays them, and they may still fail.

@@ -16,12 +16,15 @@
 
 ## Open
 
-A fix was tried only for the stalled opening and the reserve.
+A fix was tried only for the stalled opening, the reserve and the volley.
 
 - Four colluders can spend the reserve for catching up, and take a third of a core thread that has it to spare, for 15 s in every 200. No source can stop that and keep the promise on [catching up](2.18-slow-catch-up.md).
   Four members that drop all that they get for 30 s, and then fetch it, send the very datagrams that four honest ones send after an absence, and those must be served at that pace. Without the reserve, `check absence` [took 13.5 s](../admission.md). A reserve for each peer would let many colluders take that third in turn for ever, and refusing repeats would stop none that walk a long log.
   `four_colluders_get_no_more_history_than_thirty` in `crates/proto/tests/venue/admission.rs` shows it, and is expected to fail. The rest have no such test.
 - A volley of datagrams overflows a node's socket, and timed copies are lost. Only a filter before the socket could stop that, and none was built. It could go only by a datagram's address and clear header, so it would not stop a member, or a stranger who forges a member's address.
+  The other remedy is a buffer that holds the volley, and that was tried with `bench node --role ordinary --hostile volley`, for 8 s on six cores of a busy machine. With 1 MiB, 125,862 of 199,950 orders were missing, as the benchmark's peers serve no repair.
+  With the present 4 MiB none was in three runs, but hand-over took 81 to 116 ms at p99, against 24 ms with idle colluders. So a buffer turns the loss into lateness, and a larger volley fills any buffer.
+  A request for 64 MiB got only the host's limit of 4, so that size was not measured. Nothing was changed.
 - Many members that each publish within their rations look like honest busy ones, and an honest publisher that sends as much is rationed with them.
   No rule can stop that. Take a run in which one of 601 equally busy publishers is honest, and the run in which another one is. Every node gets the same datagrams in both. So a rule that spares the honest one spares all 601, and the venue is overloaded.
 - Colluding witnesses can object falsely to an opening, and stall it at nodes that hold its stray, if the two groups together are over a third of the witnesses. The holder cannot tell that from a confirmed order,

@@ -35,7 +35,9 @@ So they do in the second. The runs differ only in the date, and no promise may r
 | A flag for the first start | Programs that follow the released docs would no longer start, and a flag that is left in a unit file protects nobody. |
 | A founding that lapses after some days | It rests on the clock, and a venue that was never amended could then not start from empty disks. |
 
-None was built. `founders_with_new_disks_that_hear_no_later_member_take_no_order` in `crates/proto/tests/venue/stalemates.rs` shows it, and is expected to fail.
+None was built. An endless wait was tried, in which a signed node with an empty log starts only once a started peer agrees with it. No signed venue could then be founded: 15 of the 33 tests that were run failed, and this bug's own could not be set up.
+
+`founders_with_new_disks_that_hear_no_later_member_take_no_order` in `crates/proto/tests/venue/stalemates.rs` shows it, and is expected to fail.
 
 **Tests.** `crates/proto/tests/venue/old_rosters.rs`. `a_member_that_lacks_the_newest_roster_says_so_and_then_gets_the_joiners_orders` had waited for such a member to take orders,
 which was this bug. It now asserts that the member refuses them.

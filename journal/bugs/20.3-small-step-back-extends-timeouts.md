@@ -22,6 +22,11 @@ An order that is already on its way at a step of any size also keeps its deadlin
 The libraries reckon by the last two heartbeats alone, where they took the best of all. So a step or a slew of any size is followed within a second. For the orders of that second, and those already on their way,
 the node compares its wall clock with its monotonic one before it reads. If the first has gone back by over 1 ms, it closes each connection that has sent terms, and the libraries send their orders again with new deadlines.
 
-So a step back costs each publisher a reconnection. After a pause of the trader, its deadlines can be up to half a second early until the next heartbeat, and an order that is refused for that is sent again.
+So a step back costs each publisher a reconnection. The reckoning by two heartbeats caused [24.3](24.3-stalled-trader-is-refused-as-expired.md) and [29.2](29.2-two-stalls-expire-fresh-orders.md), and a question to the node has replaced it.
 
-`a_clock_that_is_set_back_a_little_is_followed_after_two_heartbeats` in both libraries, and the test in crates/api/src/steps.rs, show it. The tester's script passed.
+Two kinds of order still had a deadline by the old time. One was the first of a connection that had sent no terms before the step. That connection is now closed if it sends some within a minute.
+The other was an order that the node had read, and that waited for its core at the step. Such an order now also has a deadline by the monotonic clock.
+
+`test_a_first_order_is_not_taken_after_its_deadline_once_the_nodes_clock_is_set_back` in clients/python/tests fails without the first fix, on a real node. The second has only the test in crates/api/src/steps.rs. The tester's script passed.
+
+A slew is no step, and a client learns of it only afterwards. So while the node's clock is slewed back by over a thousandth, a timeout is longer by what is slewed meanwhile. `a_slew_extends_no_timeout` in crates/client/src/publisher/deadlines.rs shows that.

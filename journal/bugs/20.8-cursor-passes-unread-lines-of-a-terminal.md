@@ -27,3 +27,5 @@ A terminal that is still open at the end counts as having shown everything. A pr
 `test_a_terminal_that_closes_loses_no_unread_order` and `test_a_cursor_is_refused_on_a_network_socket` in clients/python/tests show it. The tester's script passed with a terminal.
 
 `tests/open_bugs/client_finds/cursor-passes-unread-lines-of-a-terminal.py` now stops the command first, and shows what is left.
+
+A pseudo-terminal was tried with 50 lines unread, and with all of them read. Both gave zero for `TIOCOUTQ` and `FIONREAD`, were ready for writing, and ended `tcdrain` at once. `tcflush` took none of the unread lines back.

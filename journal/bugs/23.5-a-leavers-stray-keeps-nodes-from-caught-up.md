@@ -21,7 +21,11 @@ New disks have lost their promises, so they answer `is_new`. In `Inquiry::other_
 
 Where `departures` names the publisher, one holder alone no longer raises a doubt. Nor does a run of ids that leaves out the asker, if the asker has itself given the publisher a promise. A chain that becomes final ends any doubt.
 
-A first order that reached just the two or more lowest ids can still do it, at nodes with new disks, once under a third of the witnesses remember the publisher. Those nodes [hear what joiners would hear](7.3-joiners-never-get-a-leavers-orders.md#with-no-entry) of a confirmed order.
+The first of those hid the orders of a venue of two, and [23.7](23.7-joiners-miss-the-orders-of-one-of-two-founders.md) narrowed it. New disks now pass on that a stray was never confirmed, or that a chain is final.
+
+A stray at just the lowest ids can still raise the doubt, if nearly all others that ran with the publisher have lost their disks while its holders were away, so that nobody was offered it.
+`a_stray_whose_holders_were_away_while_all_other_disks_were_replaced_raises_no_doubt` in `crates/proto/tests/venue/elders.rs` shows it, and is expected to fail.
+Those nodes [hear what joiners would hear](7.3-joiners-never-get-a-leavers-orders.md#with-no-entry) of a confirmed order.
 To lower the entry's `last_id` to the highest holder gives everyone the order, and ends the doubt.
 
 `a_leavers_stray_at_the_lowest_id_keeps_nobody_from_being_caught_up` in `crates/proto/tests/venue/elders.rs` shows it.

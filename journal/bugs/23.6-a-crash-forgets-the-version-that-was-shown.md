@@ -22,4 +22,15 @@ A cursor holds a number and no hash, so `Subscription::open` in crates/api/src/s
 ## Why it stays open
 
 No node has the false version any more, and the subscriber's request is the same as that of one which read the confirmed version. So [no node can tell](2.9-dishonest-publisher.md) in client protocol 1.
-To show a batch only once it is on disk would mend the crash and not the lost disk, and would put a sync in the path of every order. That was not built.
+
+Committing every record at once, in place of after 2 s, was tried on real daemons with the tester's script.
+
+| Commits | Node 4 is killed | Runs of three with no `fork` |
+|---|---|---|
+| After 2 s, as released | 0.1 s after it showed the order | 3 |
+| At once | 0.1 s after | 0 |
+| At once | As soon as the subscriber has the order | 1 |
+| At once | 0.1 s after, and loses its disk | 3 |
+
+That only narrows the window, and every node would sync without pause, with its own orders waiting behind those syncs. It was undone.
+To show a batch only once it is on disk would close the window for a crash and not for a lost disk, and would put a sync in the path of every order. That was not built.

@@ -20,3 +20,5 @@ By reading, `Deadlines::after_heartbeat` in crates/client/src/publisher/deadline
 
 Only heartbeats that come half a second apart cut the reckoning short. Those that come late or in a bunch leave it as it was.
 `test_heartbeats_that_waited_for_a_stall_shorten_no_deadline` in Python, and the last test in crates/client/src/publisher/deadlines.rs, show it. The tester's script passed.
+
+That rule failed for [stalls of half a second](29.2-two-stalls-expire-fresh-orders.md), and has been replaced.

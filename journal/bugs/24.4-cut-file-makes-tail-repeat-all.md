@@ -22,3 +22,7 @@ The command now asks the node for the first order that the file lacks, and if th
 as when the command resumes at another node. `tail -f` then still starts again.
 
 `test_a_file_gets_each_order_once_after_a_crash` in clients/python/tests now checks that the file only grows. The tester's script passed.
+
+A full disk [no longer cuts a line](29.6-own-error-ends-a-cut-line.md) where the file system can reserve room, so the file is then never cut.
+
+`tests/open_bugs/client_finds/cut-line-makes-tail-repeat-all.py` shows what is left, for a line that was cut in another way. To leave that line in the file would give its order a wrong text.

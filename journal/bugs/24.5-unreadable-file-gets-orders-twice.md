@@ -18,4 +18,20 @@ All 50 orders since its last save come twice. The second run says nothing of tha
 ## Why it is open
 
 The cursor cannot be saved in one step with a write to another file, so after a crash only that file says which orders it has. A command that may not read it is in the same place as one that writes to a pipe
-([3.12](3.12-cursor-repeats-too-much.md)). To refuse such a file would stop services that release 0.2.0 ran. No fix was tried. The manual says that the file must be readable.
+([3.12](3.12-cursor-repeats-too-much.md)). To refuse such a file would stop services that release 0.2.0 ran. The manual says that the file must be readable.
+
+## An attempt
+
+The command kept a copy of its latest lines beside the cursor. Before each write it appended the lines to the copy, with the length that the output would then have. The next run kept the copy as far as the length that the output did have, and read that in its place.
+The tester's script passed. These are the extra lines in a file of 40,000 orders, after 20 kills in a backlog. No order was missing in any run.
+
+| The output | Without the copy | With it |
+|---|---|---|
+| May be read | 0 | 0 |
+| May only be written | 15,715 | 0 |
+| The same, with one failed start after each kill, and `2>&1` | 16,032 | 15,516 |
+| The same, with a supervisor's note after each kill | 15,458 | 15,256 |
+
+So it failed whenever anything else wrote to the file, the command's own errors included. To accept a longer file instead would lose orders, since a kill can fall between the two writes.
+By reading, even the exact length loses an order if such a kill is followed by a note as long as its line. One try to show that did not. It also needs a second file, whose old lines only a file system that punches holes can drop.
+A repeat is better than a loss, so it was undone. `tests/open_bugs/client_finds/unreadable-file-gets-orders-twice.py` still shows the bug.

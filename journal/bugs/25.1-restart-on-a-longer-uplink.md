@@ -25,3 +25,24 @@ The test is `an_uplink_that_grew_while_the_publisher_was_down_is_credited` in te
 
 The same lead of 15 ms under `fair` shows, at d957075 too, if the uplink grows under a running node of an open venue, or if a listed node's uplink has grown past its vouched length. The second outlasts restarts. That was one run of each on each build.
 In the first of those the sender now [says `degraded`](5.2-unseen-shortening.md#the-failover-again), if it has no neighbours.
+
+### What was really wrong
+The survey's fixer, a model, timed live subscribers on real routers, with a venue of four and an uplink that grew by 15 ms. The own subscriber was shown each order within 0.2 ms of its peers, in both kinds of venue.
+The 15 ms were in its `arrived_ns`, which was the instant. The node already waited for the least of its peers' round trips, and among four those rise within seconds.
+They rise by an eighth with each ping, though, and a node pings about seven peers a second. So by the code a larger venue's own subscribers did read first, for minutes.
+
+### The fix
+An estimator now tells the publisher its `uplink_lag`. That is half of the queue that the last eight checks have all met, if there is no neighbour and so no margin. It is just what the credits leave out.
+Own subscribers wait at least that long, and their stamp includes it. A listed sender is `degraded` while it is over 5 ms.
+
+| Option | |
+|---|---|
+| Give a margin with no neighbour too | It would rename the instant for every order of a lone sender whose uplink nothing vouches for |
+| Wait for the whole queue, in case it points outward | Own subscribers would be 15 ms late after a growth. With half, they are first by half of an outward queue, as on any asymmetric route |
+| Stamp own orders with all that they wait | One slow handshake would make a small venue's own orders `late` |
+| Go by the survey's own level of the queue | Tried. The stamp was still 15 ms early on real routers, probably because one fall in the noise hides that level for a minute |
+
+On real routers the stamp was then within 3 ms of the peers' in both kinds of venue, on a busy machine, and the node said `degraded`. The listed one did so after a restart too, and said `fair` once the link was back.
+The test is `own_subscribers_wait_for_an_uplink_that_has_grown_and_their_node_is_not_fair` in testbed/sim.
+
+`an_own_anchor_that_answers_only_by_the_spare_uplink_leaves_no_old_cap` had required `fair` of a sender on a spare uplink that is 25 ms longer, which is this bug. It now requires the same credits whenever that is the only trouble, or there is none.

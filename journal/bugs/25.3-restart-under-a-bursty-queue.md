@@ -13,13 +13,33 @@ In one run they read 71 ms apart under `fair`, and in another a peer had no cred
 At d957075 that was so after 4 of 13, by up to 14 ms, and where the direction was noted a peer was early. With restarts and no bursts they read within 0.3 ms.
 With bursts and no restart they were 5 and 20 ms apart in two runs of seven, both on a very busy machine, and within 1 ms in the rest. So a restart is not the only way in.
 
-## The cause
+## The first cause
 
 This is by reading. `true_round_trip` in crates/survey/src/track/replies.rs now takes the longest recent queue off the first reply of a saved anchor, although that reply may have met no queue.
 `take_back_rises` in uplink.rs can then take more off, since such an anchor is noted as raised whether or not it rose. The floor cannot rise again for the minute in which the queue is remembered, and it is saved meanwhile.
 A peer whose credit falls to nothing also passes for a neighbour, so that all others get a margin over it.
 
-## What was done, and what is left
+That fix of 5.2 was undone. Peers then still read 9 to 20 ms apart after 3 of 6 such restarts, under `fair`.
 
-That fix of 5.2 is undone, so the first reply of a saved anchor is treated as before. **The bug is still open.** Peers then read 9 to 20 ms apart after 3 of 6 such restarts, under `fair`.
-The cause of that was not traced. `take_back_rises` can still take a queue off a reply that met none. The script is in tests/open_bugs/fairness_finds.
+## The other causes
+
+The guess was that `take_back_rises` made peers late. The survey's fixer, a model, logged every sample on real routers, and in all three failures that it read a peer was **early**. The tracker's bench then showed two ways to be late as well.
+
+| Cause | Effect | Fix |
+|---|---|---|
+| Bursts make an anchor look as if it had ECMP branches. A peer's own flow that has met them twice is credited a slow branch, and is never timed again | 10 ms early | In a venue of up to 256, a flow with a credited branch is timed again in every second spare turn, up to 64 times. That can only lower it |
+| One burst can hold eight checks in a row, and so pass for a queue that stands. It is taken off replies that missed it, and the floor cannot rise while the queue is remembered | 10 or 20 ms late for a minute | Once three checks have met no queue, the floor goes back up to the anchor's quickest reply ever |
+| A burst caps a member with no blind address at its beacon's own depth. Only one comparison in four looked whether such a way is whole | The same | A comparison whose last hop is as far as the beacon always looks |
+
+Longer spacing of the eight checks was not built. It would delay a true fall under a standing queue, which makes a peer early, and a longer burst would still pass.
+
+## Results
+
+On real routers the tester's script failed in 5 of 6 runs before, and in none of 6 after, in which peers read within 0.7 ms after all 24 restarts.
+On the bench, 51 of 600 runs of three bursts each had left a wrong credit 10 s after one, and none does now. The test is `bursts_in_the_uplink_leave_no_mark_on_a_credit`.
+
+## What is left
+
+With 3,000 seeds, 19 of 54,000 such looks found the peer 10 ms late, and none found it early. In the one that was read, an anchor was still being sounded for the branches that the bursts had suggested, and its peer's cause was `waiting`.
+While the bursts last, copies meet different queues, and a credit can be off by half of one. A venue of over 256 does not time a flow again. A floor is given back only as far as the quickest reply since the node's start, so a route that has grown since waits its minute.
+`a_credit_is_right_soon_after_bursts_that_have_passed_for_branches` has one of those seeds, and is expected to fail.

@@ -1,6 +1,6 @@
 # 26.3: While one peer is down, damage beside any gap but a chain's last stalls a replay
 
-The seventh core tester, a model, found it. Its grade is Stuck, and it is open. It is a way round the fix for 19.6, and no regression: d957075 has it too.
+The seventh core tester, a model, found it. Its grade is Stuck. It is a way round the fix for 19.6, and no regression: d957075 has it too.
 
 ## The promise
 
@@ -13,8 +13,14 @@ By reading it waits for 90 s. With all peers up, or beside the last gap, it ends
 
 A publisher whose hole was given up by d957075 also refuses orders for 91 s at its first start on the new build, if one peer is down. It did so at two more starts, each after a kill just as it became ready, perhaps because `ages` had not been written yet.
 
-`tests/open_bugs/core_finds/damage-beside-an-earlier-gap-stalls-a-replay.py` shows the first form.
-
 ## The cause
 
-`Log::history_of` in crates/store/src/log.rs knows only of the chain's last gap, by the word's `whole_from`, and of holes that this build has given up. Any other hole is `History::Damaged`, for which `Mending::is_hopeless` waits for every peer.
+`Log::history_of` in crates/store/src/log.rs knew only of the chain's last gap, by the word's `whole_from`, and of holes that this build has given up. Any other hole is `History::Damaged`, for which `Mending::is_hopeless` waits for every peer.
+
+## The fix
+
+The log now [notes every gap that it takes](13.7-damage-just-before-a-gap-is-never-mended.md#when-few-peers-hold-the-batch). Mending that comes to one asks each peer once, and waits for none that is silent. The tester's script passed.
+
+The second form stays: an earlier build wrote down neither its gaps nor what it gave up, so the first start after it cannot tell them from new damage.
+
+`mending_waits_for_no_peer_at_any_gap_that_it_comes_to` in `crates/store/src/tests/gaps.rs` shows it.

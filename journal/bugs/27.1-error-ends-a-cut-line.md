@@ -21,3 +21,7 @@ If the node cannot be reached and errors go to the same file, the cut line is re
 Anything else that is appended behind a cut line still makes it pass for a whole one, such as an error in the command's arguments, or a note of the user's. The text of an order has no length or end mark to tell by, so `--json` is the safer form.
 
 `test_an_error_does_not_end_a_cut_line` in clients/python/tests fails without the fix. The tester's script and its control passed. No tester has tried the fix.
+
+[Since then](29.6-own-error-ends-a-cut-line.md) a full disk cuts no line, and one that was cut in another way no longer passes for its order.
+
+`tests/open_bugs/client_finds/writing-behind-a-cut-line-damages-it.py` shows what is left. To mend such a line, the command would have to rewrite or cut off what others have written.

@@ -20,3 +20,7 @@ So the order has a wrong text, as in 20.9.
 A command that is writing holds a shared lock. If somebody else has the lock alone, no such command is writing, so the line is mended. A cut line is still left alone while a second `subscribe` runs on the same file.
 
 `test_a_cut_line_is_finished_under_a_jobs_own_lock` in clients/python/tests fails without the fix. The tester's script and its control passed. No tester has tried the fix.
+
+The lock is now [one that no other program takes](29.3-readers-lock-leaves-a-cut-line-joined.md), and a full disk [cuts no line](29.6-own-error-ends-a-cut-line.md).
+
+`tests/open_bugs/client_finds/writing-behind-a-cut-line-damages-it.py` shows what is left. To mend such a line, the command would have to rewrite or cut off what others have written.

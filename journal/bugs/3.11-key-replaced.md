@@ -26,3 +26,13 @@ member. If one fails, subscriptions wait until the node has caught up. That cost
 ## Tests
 
 `at_every_start_on_a_roster_that_lacks_a_holder_subscriptions_wait_until_the_node_has_caught_up`, and the rest of holders.rs, in crates/api/tests/server.
+
+## Before the old holder's `gap`
+
+A later lead said that a replay from a wrapped log gives `key_replaced` before the old holder's `gap`. On four real nodes, with logs of 16 MiB and 150 s of trade before the revocation, a replay gave `key_replaced`, `gap`, `restart` and the new holder's order.
+The event went before all that the new holder's first batch in the log calls for, and that includes the gap.
+
+To put the gap first always would have made a worse bug. It may hide the new holder's own first orders, and a subscriber that stops just after it counts as told at a node that still has those.
+So the gap comes first only if the batch is an opening, and the opening before that one is not the new holder's. The log keeps the last eight openings past retention, with their signatures. Where it lacks that one, the event still comes first.
+
+`a_gap_comes_before_the_announcement_unless_it_may_hide_the_new_holders_orders` in holders.rs has both cases.

@@ -14,7 +14,7 @@ that was no longer on the way went on answering the pings that set the credit. T
 [Only replies end a trace](../silence.md), in `track/walk.rs` and `track/trace.rs`, and for listed sites in `listed/kept.rs`. In a venue of up to 256, a node does not start until it has checked such a way. That entry has the options and the costs.
 
 ## What is left
-A route that shortens still pays until each sender has timed or traced it again. That takes seconds in a small venue and a minute or two for an idle sender among 4,000, because routers answer only so many probes.
+A route that shortens still pays until each sender has timed or traced it again. That usually takes seconds in a small venue, though [at times most of a minute](37.1-shorter-route-stays-unseen-at-times.md), and a minute or two for an idle sender among 4,000, because routers answer only so many probes.
 
 A second tester found ways past the mend for listed sites, which are [10.2](10.2-failover-keeps-a-dead-hops-credit.md) and [10.3](10.3-hop-that-answers-only-ping-is-kept.md). Both are mended.
 

@@ -47,7 +47,7 @@ A probe's padding now repeats that half. Once a prober has seen an error with th
 
 Matching by the checksum alone was not built, since a member could guess 16 bits. Padding every probe from the start would have changed the branch by which each reply comes back, on every host, for the sake of a few.
 Routers that quote only 28 bytes still seem silent to such a host, so the members behind them are late, and `doctor` still does not name the firewall.
-The test is `a_firewall_that_replaces_ip_ids_costs_one_probe_and_half_a_tag_ends_none`.
+The test is `a_firewall_that_replaces_ip_ids_costs_one_probe_and_half_a_tag_ends_none`, and `a_router_that_quotes_28_bytes_is_heard_behind_a_firewall_that_replaces_ip_ids` is expected to fail.
 
 AF_XDP on real drivers was not run again.
 

@@ -136,3 +136,19 @@ A further model then read the last forms, and took eight of the fixes out in tur
 | `damage_anywhere…` | **It is weaker for a chain that has gone back**, so the row above says too much. Reads of such a chain may stop early or give nothing. It is stricter in that none may pass the rewind. The tests in rewinds.rs hold what such reads must give |
 | The judge of real routers | It is stricter about early readers, and counts a neighbouring liar's gain again. **It is looser** in that it excuses each neighbour's own lateness up to the link, and not one margin for all |
 | The tests of 1.15, 7.21, 16.2, 19.6, 19.7, 19.8, 23.4 and 26.2 | Each failed without its fix. **Two parts have no test:** `is_offer_final` for a hole that ends in a gap (19.6), and asking the elders for a barred member's closing (19.8) |
+
+## Tests that changed from 8dbe794 to a44a30d
+A model that wrote none of these changes read them, and built nothing. No passing test was turned into an expected failure, and no existing test changed its seeds or lightened its workload.
+
+| Test | Verdict |
+|---|---|
+| `a_clock_that_is_set_back_a_little_…`, in both libraries | **It is weaker by design.** Two heartbeats alone had to cut a deadline short, which is [29.2](29.2-two-stalls-expire-fresh-orders.md). Now the node's answer must, and the test gives that answer no time on its way. The deadline is still exact. A slew that the answer's round trip hides is not followed at first, and a new test looks only at its tenth heartbeat. The tests of a stall keep their case and add others |
+| `an_own_anchor_that_answers_only_by_the_spare_uplink_leaves_no_old_cap` | It is as strict about credits, and follows a change of behaviour. It no longer wants `fair` at the end, which was [25.1](25.1-restart-on-a-longer-uplink.md). **It takes either answer**, so it does not want `degraded` in its place. A new test in testbed/sim does, of an uplink that has grown |
+| `test_a_line_that_another_command_is_writing_is_left_alone` | It is as strict. A real second command holds the lock, where the test took a `flock` itself. That `flock` must now be ignored ([29.3](29.3-readers-lock-leaves-a-cut-line-joined.md)), so no test covers a second writer of an earlier build. **It may fail on a stalled machine,** since the stand-in never answers that command, whose limit on silence is 3 s |
+| The checker's test of damage | It is stricter. Its seeds, nodes and earlier faults are the same, since the new draws come last, and every old disk now also lacks a stretch. So it no longer plays a whole old disk together with damage |
+| The script of 25.3 | **Its successors are weaker, and part of the bug is open.** It ran on real routers, though not in CI. The passing test runs on the tracker's bench with seeds 0 to 99, and the expected failure has seed 122, so that pass rests on the choice of seeds. The bug's entry gives the rate |
+| The scripts of 23.2, 25.4 and 26.3 | Each bug has a passing test in its place, in the pure core, the tracker's bench or the store. None of the scripts ran in CI. The second form of 26.3 is open, and the script never showed it |
+| The new expected failures of 34.3 and 35.5 | **They show what a fix has cost.** Neither replaces a passing test. Their entries name the fixes of 34.3 and 25.1 as the causes. The script `own-port-leaves-a-peer-late.py` is such a case too, and peers read together there at 8dbe794 |
+| `a_thief_leaves_the_new_holder_numbers_however_high_it_goes`, and the tests of a job's lock, of `/health`, of a mark that picks the uplink, and of a step back in the API | They are stricter. Each keeps its cases and adds others |
+| The benches of both estimators, the sender's rig, the simulator's disk and the tests of elders | They are as strict. The new options are off in the old tests |
+| Three scripts of the clients' open bugs | They are stricter, since CI now runs them |

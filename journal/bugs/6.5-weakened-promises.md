@@ -40,3 +40,31 @@
 | W32 | A run through posts counts at 25 ms of added delay, where it was 10 | 5.9 |
 | W33 | Bursts are measured at 300 nodes, where it was 4,000 and then 1,000 | 2.16 |
 | W35 | The `stale` scenario pauses before each change | 5.2 |
+
+## Promises that changed from 8dbe794 to a44a30d
+A model that wrote none of these changes read them in docs/. In the first table, a fix has taken something away.
+
+| The promise | What stands | Bug |
+|---|---|---|
+| Nothing can be added after a closing | With signers, a node asks earlier rosters if under half of the witnesses have run with the publisher, where it was under a third that had known it. Two false founders of three can then add an order with the ended key, once nearly all others have joined or lost their disks. **The guarantees give the rule, and not that cost** | [34.3](34.3-joiners-that-restart-never-ask-for-the-rest.md) |
+| A node starts in spite of a bad sector | It refuses to, until its operator acts, if the sector lies where its own unconfirmed orders may. It used to start without them | [1.14](1.14-start-passes-over-unread-orders.md) |
+| The race of ports puts a peer on the quickest branch | A host that picks its uplink by port ignores the winner, so that peer is late and the node is `degraded` | [35.2](35.2-own-port-is-late-under-fair.md) |
+| A publisher's own subscribers read when its peers do | They also wait for a queue in its uplink. The manual does not say that one which points inward makes them late | [35.5](35.5-inward-queue-stamps-own-orders-late.md) |
+| A connection that has sent no terms outlives a step back of the node's clock | It is closed if it sends its first within a minute | [20.3](20.3-small-step-back-extends-timeouts.md) |
+
+In the second, the manual has gained a condition for what the product already did.
+
+| The promise | The new condition | Bug |
+|---|---|---|
+| Only what is past retention is a `gap` | Orders under an ended key are one too, unless a third of the witnesses hold them, or one holds them with the next key's first batch. The section on giving up does not say that the holder of a useless piece now counts as a vote | [28.8](28.8-piece-before-a-holders-gap-is-never-proven.md), [28.4](28.4-ended-keys-piece-and-one-peer-down-stall-a-new-disk.md) |
+| A tenant of a border router gains nothing | It gains if it has no blind address, or if only one of the two sites is listed. No fix was tried | [31.9](31.9-border-tenant-is-not-found.md) |
+| A rise counts when it has been seen twice | It takes forty samples where a branch could explain it | [31.4](31.4-rise-after-a-detour.md), [35.6](35.6-rise-after-flaps-with-no-anchor.md) |
+| A way that comes back gets its anchors back | It does so only after a cut | [31.6](31.6-way-that-comes-back-keeps-anchor-left.md) |
+| A queue in the sender's uplink is seen | It is not while no router answers the checks. Part of it is missed while the anchor is silent, if the last link is zero or not stated | [31.7](31.7-silent-check-lets-a-queue-pay.md), [35.7](35.7-far-anchor-that-dies-hides-a-queue.md) |
+| The peers of a `fair` node read together | Bursts in its uplink put a credit off by half a burst, and for longer in a venue of over 256 | [25.3](25.3-restart-under-a-bursty-queue.md) |
+| A file gets each order once | A cut line stays if something else has written behind it, and its order comes again | [27.2](27.2-lock-leaves-a-cut-line-joined.md) |
+| Damage is mended from any peer that has the batch | Just before a gap that the file `gaps` lacks, over a third of the peers must give it | [13.7](13.7-damage-just-before-a-gap-is-never-mended.md) |
+| A post follows the signed rosters | It must be handed the founding that first names signers | [30.7](30.7-post-never-hears-of-the-founding.md) |
+| A member that was removed can be admitted again | It needs a new key | [30.5](30.5-old-request-admits-a-removed-member.md) |
+
+docs/client-api.md still says that a node takes no order after its timeout, although [a slew](20.3-small-step-back-extends-timeouts.md) extends one.

@@ -348,3 +348,65 @@ fn tenants_who_were_told_the_same_facts_on_different_days_hold_up_no_later_reque
     let shown = venue.ok("venue propose requests --no-probes f1.request f3.request");
     assert!(shown.contains("2025-01-02") && !shown.contains("2025-01-01"), "{shown}");
 }
+
+#[test]
+fn a_founding_in_a_named_copy_undoes_no_later_change_beside_the_node() {
+    let venue = Venue::new(&["a", "b"]);
+    venue.shell("cp venue.toml copy.toml && cp a.toml node.toml");
+    let signer = venue.ok("keygen signer.key");
+    venue.ok(&format!("venue --venue copy.toml signers --threshold 1 --pinned-only false {signer}"));
+    venue.ok("venue --venue copy.toml propose founding");
+    venue.ok("venue --venue copy.toml sign");
+    venue.ok(&format!("venue revoke b {}", venue.ok("keygen new.key")));
+    assert!(venue.fails("venue --venue copy.toml submit").contains("would undo what has changed since"));
+}
+
+/// Each has written its request, with these further answers. The first is the signer.
+fn with_tenants(answers: [&str; 3]) -> Venue {
+    let venue = Venue::new(&[]);
+    for (n, answers) in (1..).zip(answers) {
+        let signer = if n == 1 { "--signer" } else { "" };
+        venue.ok(&format!("join test f{n} --address 192.0.2.{n} {signer} --config f{n}/node.toml"));
+        venue.shell(&format!(r#"printf 'subnet = "192.0.2.0/24"\n{answers}\n' >> f{n}.request"#));
+    }
+    venue
+}
+
+#[test]
+fn a_newcomer_may_add_a_fact_but_undoes_no_correction_with_old_answers() {
+    let old = r"last_link_us = 2400\nanswered = 2025-01-01";
+    let venue = with_tenants([old, old, r#"gateway = "192.0.2.254""#]);
+    venue.ok("venue propose requests --no-probes f1.request");
+    venue.ok("venue propose vouch 192.0.2.0/24 --last-link-us 100");
+    assert!(venue.fails("venue propose requests --no-probes f2.request").contains("would undo"));
+    assert!(venue.ok("venue propose requests --no-probes f3.request").contains("192.0.2.254"));
+}
+
+#[test]
+fn tenants_that_are_proposed_together_get_the_latest_date() {
+    let venue = with_tenants(["answered = 2025-01-02", "answered = 2025-01-01", ""]);
+    assert!(venue.ok("venue propose requests --no-probes f1.request f2.request").contains("2025-01-02"));
+}
+
+#[test]
+fn a_removed_members_request_does_not_admit_it_again() {
+    let venue = with_tenants(["", "", ""]);
+    for change in ["requests --no-probes f1.request f2.request", "remove f2"] {
+        venue.ok(&format!("venue propose {change}"));
+        venue.ok("venue sign --provider-asked");
+        venue.ok("venue submit");
+    }
+    assert!(venue.fails("venue propose requests --no-probes f2.request f3.request").contains("have removed"));
+}
+
+#[test]
+fn a_landmark_that_the_second_release_allowed_blocks_no_change_of_signers() {
+    let venue = Venue::new(&[]);
+    venue.ok(&format!("venue add a 192.0.2.7:7400 {}", venue.ok("keygen a.key")));
+    let site = "[[prefix]]\nprefix = '192.0.2.0/25'\npinned = true\nlandmarks = ['192.0.2.1']";
+    let signers = format!("[signers]\nthreshold = 1\nkeys = ['{}']", venue.ok("keygen signer.key"));
+    let text = fs::read_to_string(venue.path("venue.toml")).unwrap();
+    fs::write(venue.path("venue.toml"), format!("{text}{site}\n{signers}\n")).unwrap();
+    let shown = venue.ok(&format!("venue propose signers --threshold 1 {}", venue.ok("keygen new.key")));
+    assert!(shown.contains("makes the signers"), "{shown}");
+}

@@ -6,6 +6,7 @@ import os
 import select
 import signal
 import socket
+import struct
 import subprocess
 import time
 from collections.abc import Iterator
@@ -306,21 +307,35 @@ def test_a_last_line_that_is_no_part_of_a_new_order_is_kept(node: StandIn, tmp_p
 
 def test_a_line_that_another_command_is_writing_is_left_alone(node: StandIn, tmp_path: Path) -> None:
     command, output = [*subscribe_from(node, tmp_path / "cursor.json"), "--count=5"], tmp_path / "orders"
-    with output.open("a") as file, output.open() as other:
+    with output.open("a") as file:
         subprocess.run(command, stdout=file, timeout=PATIENCE_S, check=True)
-        fcntl.flock(other, fcntl.LOCK_SH)
-        output.write_text(before := output.read_text() + f"7 99 {99:032x} on_time")
-        subprocess.run(command, stdout=file, timeout=PATIENCE_S, check=True)
+        with subprocess.Popen([BINARY, "subscribe", "--api", node.endpoint], stdout=file) as other:
+            try:
+                deadline = time.monotonic() + PATIENCE_S
+                while len(node.streams) < 2:
+                    assert time.monotonic() < deadline
+                    time.sleep(0.01)
+                # Stopped, it cannot give up on a stand-in that never answers it.
+                other.send_signal(signal.SIGSTOP)
+                output.write_text(before := output.read_text() + f"7 99 {99:032x} on_time")
+                subprocess.run(command, stdout=file, timeout=PATIENCE_S, check=True)
+            finally:
+                other.kill()
     assert output.read_text().startswith(before)
 
 
-def test_a_cut_line_is_finished_under_a_jobs_own_lock(node: StandIn, tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("lock", "kind"),
+    [(fcntl.flock, fcntl.LOCK_EX), (fcntl.flock, fcntl.LOCK_SH), (fcntl.lockf, fcntl.LOCK_SH)],
+)
+def test_a_cut_line_is_finished_under_a_jobs_own_lock(node: StandIn, tmp_path: Path, lock, kind: int) -> None:
     command, output = subscribe_from(node, cursor := tmp_path / "cursor.json"), tmp_path / "orders"
     with output.open("a") as file, output.open() as job:
         cut_the_tenth_order(command, cursor, file)
-        fcntl.flock(job, fcntl.LOCK_EX)
+        lock(job, kind)
         subprocess.run([*command, "--count=1"], stdout=file, timeout=PATIENCE_S, check=True)
     assert [int(it.split()[1]) for it in output.read_text().splitlines()] == list(range(11))
+    assert all(it.split()[5:] == ["x" * 100] for it in output.read_text().splitlines())
 
 
 def test_an_error_does_not_end_a_cut_line(node: StandIn, tmp_path: Path) -> None:
@@ -331,6 +346,104 @@ def test_an_error_does_not_end_a_cut_line(node: StandIn, tmp_path: Path) -> None
         assert subprocess.run(away, stdout=file, stderr=file, timeout=PATIENCE_S, check=False).returncode
     orders = [it for it in output.read_text().splitlines() if it.startswith("7 ")]
     assert [int(it.split()[1]) for it in orders] == list(range(9))
+
+
+@pytest.mark.parametrize("notes", [1, 20_000])
+def test_lines_that_follow_a_cut_order_hide_neither_it_nor_those_before(
+    node: StandIn, tmp_path: Path, notes: int
+) -> None:
+    command, output = subscribe_from(node, cursor := tmp_path / "cursor.json"), tmp_path / "orders"
+    with output.open("a") as file:
+        cut_the_tenth_order(command, cursor, file)
+        print("a note\n" * notes, end="", file=file, flush=True)
+        subprocess.run([*command, "--count=2"], stdout=file, timeout=PATIENCE_S, check=True)
+    whole = [it for it in output.read_text().splitlines() if it.endswith(" " + "x" * 100)]
+    assert [int(it.split()[1]) for it in whole] == list(range(11))
+
+
+@pytest.mark.parametrize("order_bytes", [900, 4096])
+def test_a_full_disk_cuts_no_line(node: StandIn, tmp_path: Path, order_bytes: int) -> None:
+    command = subscribe_from(node, tmp_path / "cursor.json")
+    node.feed = [(it + 1, frame(0x31, order(it, it)[5:-100] + b"x" * order_bytes)) for it in range(100)]
+    (disk := tmp_path / "disk").mkdir()
+    script = 'mount -t tmpfs -o size=32k none "$0" && ! "$@" >> "$0/orders" && cat "$0/orders"'
+    done = subprocess.run(
+        ["unshare", "-rm", "sh", "-c", script, disk, *command], capture_output=True, timeout=PATIENCE_S
+    )
+    assert b"No space left" in done.stderr and done.stdout.endswith(b" " + b"x" * order_bytes + b"\n")
+
+
+def test_a_run_that_stops_early_at_another_node_forgets_no_order_of_the_file(
+    node: StandIn, tmp_path: Path
+) -> None:
+    command, output = subscribe_from(node, cursor := tmp_path / "cursor.json"), tmp_path / "orders"
+    first, second, third = node.feed[:3]
+    of_another = (9, frame(0x31, b"\x08" + order(0, 0)[6:]))
+
+    def append(*feed: tuple[int, bytes], count: int) -> None:
+        node.feed = list(feed)
+        with output.open("a") as file:
+            subprocess.run([*command, f"--count={count}"], stdout=file, timeout=PATIENCE_S, check=True)
+
+    append(of_another, first, count=2)
+    cursor.write_text('{"version":1,"cursor":{}}')
+    append(first, second, of_another, count=1)
+    append(of_another, third, count=1)
+    assert [it[:3] for it in output.read_text().splitlines()] == ["8 0", "7 0", "7 1", "7 2"]
+    assert "read_back_to" not in cursor.read_text()
+
+
+@pytest.mark.parametrize("stands_again", [False, True])
+def test_an_order_that_the_file_abandons_is_printed_again_only_if_it_stands(
+    node: StandIn, tmp_path: Path, stands_again: bool
+) -> None:
+    command, output = subscribe_from(node, cursor := tmp_path / "cursor.json"), tmp_path / "orders"
+    abandoned, restart = frame(0x35, struct.pack("<HQQ", 7, 0, 1)), frame(0x34, struct.pack("<HQ", 7, 50))
+    story = [order(0, 0), abandoned, restart, order(50, 0)]
+    for feed in story, [order(0, 0)] if stands_again else story:
+        cursor.write_text('{"version":1,"cursor":{}}')
+        node.feed = [(99, it) for it in (*feed, frame(0x32, b""))]
+        with output.open("a") as file:
+            subprocess.run([*command, "--json", "--until-live"], stdout=file, timeout=PATIENCE_S, check=True)
+    events = [json.loads(it) for it in output.read_text().splitlines()]
+    told = [it.get("sequence", "abandoned") for it in events if it["type"] in ("order", "abandoned")]
+    assert told == [0, "abandoned", 50] + [0] * stands_again
+    assert json.loads(cursor.read_text())["cursor"] == {"7": 1 if stands_again else 51}
+
+
+def test_a_plain_file_gets_no_retry_of_an_order_from_before_a_crash(node: StandIn, tmp_path: Path) -> None:
+    command, output = subscribe_from(node, cursor := tmp_path / "cursor.json"), tmp_path / "orders"
+    abandoned, restart = frame(0x35, struct.pack("<HQQ", 7, 1, 3)), frame(0x34, struct.pack("<HQ", 7, 50))
+    with output.open("a") as file:
+        subprocess.run([*command, "--count=3"], stdout=file, timeout=PATIENCE_S, check=True)
+        cursor.write_text('{"version":1,"cursor":{"7":3}}')
+        other_text = frame(0x31, order(51, 2)[5:] + b"y")
+        node.feed = [(99, it) for it in (abandoned, restart, order(50, 1), other_text)]
+        subprocess.run([*command, "--count=1"], stdout=file, timeout=PATIENCE_S, check=True)
+    assert [int(it.split()[1]) for it in output.read_text().splitlines()] == [0, 1, 2, 51]
+
+
+def test_nor_of_one_that_the_replay_leaves_out(node: StandIn, tmp_path: Path) -> None:
+    command, output = subscribe_from(node, cursor := tmp_path / "cursor.json"), tmp_path / "orders"
+    with output.open("a") as file:
+        subprocess.run([*command, "--count=2"], stdout=file, timeout=PATIENCE_S, check=True)
+        cursor.write_text('{"version":1,"cursor":{}}')
+        # The first order stands, so the last is another under its id.
+        restart = frame(0x34, struct.pack("<HQ", 7, 50))
+        node.feed = [(99, it) for it in (order(0, 0), restart, order(50, 1), order(51, 0))]
+        subprocess.run([*command, "--count=1"], stdout=file, timeout=PATIENCE_S, check=True)
+    assert [int(it.split()[1]) for it in output.read_text().splitlines()] == [0, 1, 51]
+
+
+def test_json_that_lacks_only_its_line_end_is_not_printed_again(node: StandIn, tmp_path: Path) -> None:
+    command, output = subscribe_from(node, cursor := tmp_path / "cursor.json"), tmp_path / "orders"
+    with output.open("a") as file:
+        subprocess.run([*command, "--json", "--count=1"], stdout=file, timeout=PATIENCE_S, check=True)
+        cursor.write_text('{"version":1,"cursor":{}}')
+        output.write_text(output.read_text().rstrip().replace('"arrived_ns":0', '"arrived_ns":1'))
+        subprocess.run([*command, "--json", "--count=1"], stdout=file, timeout=PATIENCE_S, check=True)
+    events = map(json.loads, output.read_text().splitlines())
+    assert [it["sequence"] for it in events if it["type"] == "order"] == [0, 1]
 
 
 def cut_the_tenth_order(command, cursor, file):

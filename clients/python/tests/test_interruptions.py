@@ -4,16 +4,18 @@ import itertools
 import os
 import struct
 import sys
+import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
-from types import FrameType
+from contextlib import closing, contextmanager, suppress
+from types import FrameType, SimpleNamespace
 
 import pytest
 from stand_in import StandIn, frame, order, stand_in
 from venue import PATIENCE_S
 
 import evencast
-from evencast import Abandoned, Disconnected, Order, Publisher, Restart, Subscriber
+from evencast import Abandoned, Disconnected, Live, Order, Publisher, Restart, Subscriber
+from evencast._connection import Connection, Target
 
 
 class Interrupt(BaseException):
@@ -149,3 +151,24 @@ def test_a_cursor_of_another_venue_is_refused(node: StandIn) -> None:
     assert saved["venue"] == "test"
     with pytest.raises(evencast.Rejected, match="staging"):
         Subscriber(node.endpoint, start=saved | {"venue": "staging"}, silence_limit_s=PATIENCE_S)
+
+
+def test_a_stall_after_an_empty_poll_does_not_pass_for_the_nodes_silence(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    with stand_in() as node, closing(Connection(Target(node.endpoint, None, 60))) as connection:
+        real_poll, real_s = connection._poll, time.monotonic
+
+        def poll_and_stall(timeout_ms: float) -> list:
+            monkeypatch.setattr(time, "monotonic", lambda: real_s() + 100)
+            connection._poll = real_poll
+            return []
+
+        connection._poll = SimpleNamespace(register=real_poll.register, poll=poll_and_stall)
+        connection.read(0)
+        node.streams[0].sendall(frame(0x32, b""))
+        connection.read(0)
+        assert connection.messages[-1] == Live()
+        with pytest.raises(ConnectionError, match="said nothing"):
+            monkeypatch.setattr(time, "monotonic", lambda: real_s() + 200)
+            connection.read(0)

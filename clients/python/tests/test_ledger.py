@@ -7,7 +7,7 @@ import pytest
 from evencast import Heartbeat, OutcomeUnknown, Pending, Refusal, Refused
 from evencast._ledger import Ledger
 from evencast._publisher import _age_s, _choose_id
-from evencast._wire import Refusing
+from evencast._wire import Refusing, Time, ask_time
 
 NODE_NS = 7 * 10**12
 
@@ -31,6 +31,10 @@ class Desk:
         orders = list(struct.iter_unpack("<5xQ?x5x16s3x", self.ledger.take_frames(self.now)))
         self.deadline_ns = orders[-1][0] if orders else 0
         return [(int.from_bytes(id), follows) for _, follows, id in orders]
+
+    def hear(self, now: float, node_ms: int) -> None:
+        self.now = now
+        self.ledger.handle(now, Heartbeat(NODE_NS + node_ms * 10**6))
 
     def refuse(self, id: int, reason: Refusal) -> None:
         self.ledger.handle(self.now, Refusing(id, reason))
@@ -119,13 +123,24 @@ def test_an_order_waits_behind_a_retry_that_is_being_sought() -> None:
     assert desk.sent() == [(0, False), (1, True)]
 
 
-def test_a_clock_that_is_set_back_a_little_is_followed_after_two_heartbeats() -> None:
+def test_a_clock_that_is_set_back_a_little_is_followed_after_one_question() -> None:
     desk = Desk()
-    for node_ms in 100, 600:
-        desk.now += 0.5
-        desk.ledger.handle(desk.now, Heartbeat(NODE_NS + node_ms * 10**6))
+    desk.hear(0.5, 100)
+    assert [desk.ledger.take_frames(desk.now) for _ in range(2)] == [ask_time(0), b""]
+    desk.ledger.handle(desk.now, Time(0, NODE_NS + 100 * 10**6))
     desk.add(0)
-    assert desk.sent() and desk.deadline_ns == NODE_NS + 1_599_000_000
+    assert desk.sent() and desk.deadline_ns == NODE_NS + 1_099_000_000
+
+
+def test_the_way_to_a_far_node_hides_the_slowing_of_its_clock_only_at_first() -> None:
+    desk = Desk()
+    for beat in range(1, 11):
+        desk.hear(beat / 2, node_ms := 480 * beat)
+        assert desk.ledger.take_frames(desk.now) == ask_time(0)
+        desk.now += 0.125
+        desk.ledger.handle(desk.now, Time(0, NODE_NS + (node_ms + 120) * 10**6))
+    desk.add(0)
+    assert desk.sent() and desk.deadline_ns == NODE_NS + 5_919_000_000
 
 
 def test_an_order_is_not_sent_again_after_its_host_has_slept_through_its_timeout() -> None:
@@ -139,10 +154,36 @@ def test_an_order_is_not_sent_again_after_its_host_has_slept_through_its_timeout
         order.confirmed()
 
 
-def test_heartbeats_that_waited_for_a_stall_shorten_no_deadline() -> None:
+@pytest.mark.parametrize("first_read", [1.4, 0.9])
+def test_heartbeats_that_waited_for_a_stall_shorten_no_deadline(first_read: float) -> None:
     desk = Desk()
-    desk.now = 1.4
-    for node_ms in 500, 1000:
-        desk.ledger.handle(desk.now, Heartbeat(NODE_NS + node_ms * 10**6))
+    desk.hear(first_read, 500)
+    desk.hear(1.4, 1000)
+    assert desk.ledger.take_frames(desk.now) == ask_time(0)
     desk.add(0)
     assert desk.sent() and desk.deadline_ns > NODE_NS + 2_390_000_000
+    desk.now = 1.9
+    desk.ledger.handle(desk.now, Time(0, NODE_NS + 1400 * 10**6))
+    desk.hear(1.9, 1500)
+    assert desk.ledger.take_frames(desk.now) == ask_time(0)
+    desk.now = 2.4
+    desk.ledger.handle(desk.now, Time(0, NODE_NS + 1900 * 10**6))
+    desk.add(1)
+    assert desk.sent() and desk.deadline_ns > NODE_NS + 3_390_000_000
+
+
+def test_the_refusal_of_a_first_attempt_does_not_pass_for_its_retrys() -> None:
+    desk = Desk()
+    desk.add(0)
+    desk.sent()
+    desk.wait(1)
+    desk.add(1)
+    desk.add(0, is_retry=True)
+    assert desk.sent() == [(1, True), (0, True)]
+    desk.refuse(0, Refusal.EXPIRED)
+    desk.add(2)
+    desk.wait(0)
+    assert desk.sent() == []
+    desk.refuse(1, Refusal.OUT_OF_TURN)
+    desk.refuse(0, Refusal.OUT_OF_TURN)
+    assert desk.sent() == [(1, False), (0, True), (2, True)]

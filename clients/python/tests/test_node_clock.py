@@ -1,16 +1,22 @@
 """Orders that have waited for the trader are not called on time."""
 
 import struct
+import subprocess
 import time
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
 
 import pytest
 from stand_in import frame, stand_in
-from venue import PATIENCE_S, Venue
+from venue import PATIENCE_S, ROOT, Venue
 
-from evencast import Arrival, Heartbeat, Order, Subscriber
+from evencast import Arrival, Heartbeat, Order, Publisher, Subscriber, _wire
+from evencast._connection import Connection, Target
 from evencast._node_clock import NodeClock
 
 MS = 1_000_000
+SHIM = ROOT / "tests/record/shim.c"
 
 
 def arrival(clock: NodeClock, node_ms: int, local_ms: int) -> Arrival:
@@ -93,3 +99,56 @@ def test_heartbeats_that_waited_for_a_poll_do_not_pass_for_a_difference_of_clock
         stale_ns = time.time_ns() - greeted_ns - 100 * MS
         node.streams[0].sendall(frame(0x31, struct.pack("<HQ16sQQB", 7, 0, b"", stale_ns, stale_ns, 0)))
         assert next(subscriber.orders()).arrival is Arrival.LATE
+
+
+def test_a_stale_order_is_late_though_the_traders_clock_has_just_been_set_back(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    with stand_in() as node, Subscriber(node.endpoint, start={}, silence_limit_s=60) as subscriber:
+        time.sleep(0.01)
+        real_ns = time.time_ns
+        monkeypatch.setattr(time, "time_ns", lambda: real_ns() - 3_600_000 * MS)
+        node.streams[0].sendall(frame(0x31, struct.pack("<HQ16sQQB", 7, 0, b"", 0, 0, 0)))
+        assert next(subscriber.orders()).arrival is Arrival.LATE
+
+
+@pytest.fixture
+def set_back(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Callable[[], None]:
+    """Sets back the clock of the nodes that the test starts."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "shim.so", SHIM], check=True)
+    (fault := tmp_path / "fault").write_bytes(bytes(16))
+    monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "shim.so"))
+    monkeypatch.setenv("FAULT_FILE", str(fault))
+
+    def step() -> None:
+        with fault.open("r+b") as file:
+            file.write(struct.pack("<q", -3_600_000 * MS))
+
+    return step
+
+
+def test_an_idle_publisher_connects_again_as_soon_as_the_nodes_clock_is_set_back(
+    set_back: Callable[[], None],
+) -> None:
+    with Venue(1) as venue, Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
+        first, deadline = publisher._link, time.monotonic() + PATIENCE_S
+        set_back()
+        while publisher._link is first:
+            assert time.monotonic() < deadline
+            time.sleep(0.01)
+
+
+def test_a_first_order_is_not_taken_after_its_deadline_once_the_nodes_clock_is_set_back(
+    set_back: Callable[[], None],
+) -> None:
+    with Venue(1) as venue, closing(Connection(Target(venue.unix(0), None, PATIENCE_S))) as connection:
+        times = (it.time_ns for it in iter(connection.receive, None) if isinstance(it, Heartbeat))
+        deadline_ns = next(times)
+        set_back()
+        assert any(it < deadline_ns for it in times)
+        connection.send(_wire.publish(1, b"buy", deadline_ns, False, False))
+        with pytest.raises(ConnectionError):
+            while not isinstance(connection.receive(), _wire.Acknowledgement):
+                pass
+        with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
+            publisher.publish(b"sell", id=1)

@@ -15,6 +15,7 @@ use crate::encoded::Encoded;
 use crate::mail::{Question, Submission};
 use crate::old_orders::OldOrders;
 use crate::silence::Listener;
+use crate::steps::Steps;
 
 pub struct Context {
     pub tally: Arc<Tally>,
@@ -30,6 +31,7 @@ pub struct Context {
     pub health: Health,
     pub marks: Watermarks,
     pub now: Instant,
+    pub steps: Steps,
     /// For the core, once this turn ends.
     pub submissions: Vec<Submission>,
     pub questions: Vec<Question>,

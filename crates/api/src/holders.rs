@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use evencast_client::{Event, Positions};
 use evencast_proto::Production;
-use evencast_proto::batch::{Batch, Header};
+use evencast_proto::batch::{Batch, Header, Receipt};
 use evencast_proto::store::{Record, Unreadable};
 use evencast_store::Reader;
 use evencast_types::{NodeId, Roster, Sequence};
@@ -38,6 +38,15 @@ pub struct Holders {
 struct Doubt {
     batches_left: usize,
     last_holder: Option<u32>,
+}
+
+pub struct Announcement {
+    /// Of the record whose events it goes before.
+    pub index: usize,
+    /// That record's `gap` is an earlier holder's, and comes first. Any other may hide this holder's first orders, and a
+    /// subscriber that has passed it would count as told at a node that has them.
+    pub follows_gap: bool,
+    pub event: Event,
 }
 
 impl Holders {
@@ -87,8 +96,8 @@ impl Holders {
         })
     }
 
-    /// The events that `records` call for, each with the index of the record that it goes before, the last first.
-    pub fn announce(&mut self, records: &[Record], feed: &Feed) -> Vec<(usize, Event)> {
+    /// What `records` call for, the last first.
+    pub fn announce(&mut self, records: &[Record], feed: &Feed, log: &Reader) -> Vec<Announcement> {
         let roster = self.roster.load();
         let mut unseen = FxHashMap::<NodeId, Vec<(usize, &Batch)>>::default();
         for (index, record) in records.iter().enumerate() {
@@ -117,14 +126,32 @@ impl Holders {
                     let first = before.partition_point(|(_, batch)| is_known(self, batch));
                     let (index, batch) = run[first];
                     let next = batch.header().first.0.max(feed.position(publisher));
-                    let event = |roster| (index, Event::KeyReplaced { publisher, next, roster });
+                    let follows_gap = feed.position(publisher) < batch.header().previous.end.0
+                        && self.opens_new_holder(&roster, log, batch);
+                    let event = |roster| Announcement {
+                        index,
+                        follows_gap,
+                        event: Event::KeyReplaced { publisher, next, roster },
+                    };
                     events.extend(self.learn(&roster, batch).map(event));
                     run = &run[first + 1..];
                 }
             }
         }
-        events.sort_unstable_by_key(|&(index, _)| std::cmp::Reverse(index));
+        events.sort_unstable_by_key(|it| std::cmp::Reverse(it.index));
         events
+    }
+
+    /// Whether all that precedes `batch` is of holders that the subscriber has been told of, though it is past retention.
+    fn opens_new_holder(&self, roster: &Roster, log: &Reader, batch: &Batch) -> bool {
+        let Header { publisher, previous, .. } = *batch.header();
+        let is_by_new_holder = |opening: Receipt| {
+            let new =
+                roster.replacements(publisher).filter(|it| Some(&it.roster) > self.told.get(&publisher));
+            opening.is_signed_by::<Production>(roster.name(), new.flat_map(|it| &it.keys))
+        };
+        batch.header().is_opening()
+            && log.opening_before(publisher, previous.end).is_some_and(|it| !is_by_new_holder(it))
     }
 
     fn learn_from_opening(&mut self, roster: &Roster, opening: &Batch, batches_passed: usize) {

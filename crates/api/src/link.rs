@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use evencast_client::{Endpoint, Fairness, Health, tells_its_age};
 use evencast_distance::Readiness;
@@ -35,6 +36,7 @@ pub struct Link {
     marks: Watermarks,
     /// The server has something to tell a client.
     has_news: bool,
+    is_moved: bool,
 }
 
 impl Link {
@@ -57,6 +59,7 @@ impl Link {
             answers,
             marks,
             has_news: false,
+            is_moved: false,
         }
     }
 
@@ -68,6 +71,11 @@ impl Link {
     /// Call it before the core takes the roster.
     pub fn set_roster(&self, roster: &Arc<Roster>) {
         self.shared.roster.store(Arc::clone(roster));
+    }
+
+    /// While the roster lists this node at another address than it runs at, `/health` fails.
+    pub fn set_moved(&mut self, is_moved: bool) {
+        self.is_moved = is_moved;
     }
 
     pub fn counters(&self) -> Counters {
@@ -96,8 +104,10 @@ impl Link {
             self.shared.has_submissions.store(!waiting.is_empty(), SeqCst);
             !waiting.is_empty()
         };
-        for Submission { connection, id, order, terms, finding, was_refused } in self.taken.drain(..) {
-            let is_expired = terms.deadline.is_some_and(|deadline| deadline < clock::wall());
+        for Submission { connection, id, order, terms, expires, finding, was_refused } in self.taken.drain(..)
+        {
+            let is_expired = terms.deadline.is_some_and(|deadline| deadline < clock::wall())
+                || expires.is_some_and(|moment| moment < Instant::now());
             let outcome = if terms.follows && was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)
             } else {
@@ -135,7 +145,7 @@ impl Link {
         for question in questions {
             let reply = match question {
                 Question::Node(query) => answer(query),
-                Question::Alive => String::new(),
+                Question::Alive => if self.is_moved { "moved" } else { "" }.into(),
             };
             self.tell(|news| news.replies.push((question, reply)));
         }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Instant;
 
 use bytes::Bytes;
 use evencast_client::Terms;
@@ -30,7 +31,7 @@ pub enum Query {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Question {
     Node(Query),
-    /// Any answer shows that the core thread runs.
+    /// Any answer shows that the core thread runs. It is empty, or names a trouble that the health does not show.
     Alive,
 }
 
@@ -40,6 +41,8 @@ pub(crate) struct Submission {
     /// A refusal of the server's own takes its turn too, so that the orders that follow it are refused.
     pub order: Result<Bytes, Refusal>,
     pub terms: Terms,
+    /// Its deadline by the monotonic clock, since the wall clock may be set back while it waits for the core.
+    pub expires: Option<Instant>,
     pub finding: Finding,
     /// Whether the connection's last order was refused. Only the core thread uses it.
     pub was_refused: Arc<AtomicBool>,

@@ -39,7 +39,6 @@ pub struct Server {
     connections: BTreeMap<usize, Arc<Mutex<Connection>>>,
     next_key: usize,
     next_tick: Instant,
-    steps: Steps,
     /// Questions that the core has yet to answer.
     asked: Vec<Question>,
     wake_core: Box<dyn Fn() + Send>,
@@ -78,6 +77,7 @@ impl Server {
             health: Health::STARTING,
             marks: Watermarks::default(),
             now: Instant::now(),
+            steps: Steps::default(),
             submissions: Vec::new(),
             questions: Vec::new(),
             unanswered: 0,
@@ -93,7 +93,6 @@ impl Server {
             connections: BTreeMap::new(),
             next_key: FIRST_CONNECTION,
             next_tick: context.now,
-            steps: Steps::default(),
             asked: Vec::new(),
             wake_core,
             shared,
@@ -147,7 +146,7 @@ impl Server {
         let mut is_busy = self.may_accept && self.accept();
         let context = &mut self.context;
         let wall = evencast_sys::host::clock::wall();
-        if self.steps.has_gone_back(context.now, wall, Instant::now()) {
+        if context.steps.has_gone_back(context.now, wall, Instant::now()) {
             self.connections.values().for_each(|connection| lock(connection).handle_step_back(context));
         }
         let tick = (context.now >= self.next_tick).then_some(wall);

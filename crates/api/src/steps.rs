@@ -14,6 +14,11 @@ pub struct Steps {
 }
 
 impl Steps {
+    /// When the wall clock would show `time`, if it did not step after the last call. It errs late.
+    pub fn moment_of(&self, time: WallTime) -> Option<Instant> {
+        self.last.and_then(|(wall, by)| by.checked_add(time - wall + LEAST_STEP))
+    }
+
     /// Whether it has been set back since the last call. It showed `wall` between `before` and `after`.
     pub fn has_gone_back(&mut self, before: Instant, wall: WallTime, after: Instant) -> bool {
         self.last
@@ -35,5 +40,6 @@ mod tests {
             steps.has_gone_back(start + ms(before), WallTime::ZERO + ms(wall), start + ms(after))
         });
         assert_eq!(noticed, [false, false, false, true, false]);
+        assert_eq!(steps.moment_of(WallTime::ZERO + ms(6090)), Some(start + ms(6101)));
     }
 }

@@ -149,23 +149,30 @@ impl Subscription {
         // What arrives during a replay waits behind it, so it is no more timely than the replay is.
         let is_replay = self.level_at.is_none();
         let wall = clock::wall();
-        let mut announcements = self.holders.announce(&self.records, &self.feed);
+        let mut announcements = self.holders.announce(&self.records, &self.feed, &self.log);
         for (index, mut record) in self.records.drain(..).enumerate() {
             self.feed.check_gap(
                 &record,
                 |publisher, next| self.log.jump_over(publisher, next),
                 |event| emit(wire, event),
             );
+            let mut after_gap = None;
             if let Record::Batch { batch, arrived, arrival } = &mut record {
                 if is_news(batch.header().instant, *arrived, *arrival, self.opened) {
                     self.feed.check_against_news(batch.header(), |event| emit(wire, event));
                 }
                 // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.
                 *arrival = arrival.when_had(wall, batch.header().instant, *arrived);
-                if let Some((_, event)) = announcements.pop_if(|(before, _)| *before == index) {
-                    emit(wire, event);
+                match announcements.pop_if(|it| it.index == index) {
+                    Some(it) if it.follows_gap => after_gap = Some(it.event),
+                    Some(it) => emit(wire, it.event),
+                    None => {}
                 }
             }
+            let mut tell = |wire: &mut Wire, event| {
+                let announcement = after_gap.take_if(|_| !matches!(event, Event::Gap { .. }));
+                announcement.into_iter().chain([event]).for_each(|event| emit(wire, event));
+            };
             let rewound = match &record {
                 Record::Fork { fork, rewind_to: Some(_) } => Some(fork.publisher()),
                 _ => None,
@@ -181,7 +188,7 @@ impl Subscription {
                         read = self.log.batch_after(publisher, end);
                         read.clone().ok().flatten()
                     };
-                    self.feed.replay(&record, batch_after, |event| emit(wire, event));
+                    self.feed.replay(&record, batch_after, |event| tell(wire, event));
                     // The record has been left out, so the subscriber must come again for it.
                     read.map_err(|_| CloseReason::SlowReader)?;
                 }
@@ -189,8 +196,9 @@ impl Subscription {
                     shared_orders += u64::from(batch.header().count);
                     self.encoded.send(wire, batch, arrived, arrival);
                 }
-                _ => self.feed.step(&record, |event| emit(wire, event)),
+                _ => self.feed.step(&record, |event| tell(wire, event)),
             }
+            after_gap.into_iter().for_each(|event| emit(wire, event));
             if let Some((publisher, refused)) = rewound.and_then(|it| Some((it, self.log.refused(it)?))) {
                 self.feed.check_refused(publisher, refused, |event| emit(wire, event));
             }

@@ -4,7 +4,7 @@
 //! A heartbeat that seems old may have waited, or a clock may have moved. Only a question tells which, since its answer
 //! cannot have been written before it was asked.
 
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use crate::{Event, WallTime};
 
@@ -25,6 +25,26 @@ pub(crate) struct NodeClock {
 
 pub(crate) fn wall_clock() -> WallTime {
     WallTime::ZERO + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
+/// This host's wall clock, less its steps back, which would make stale orders seem fresh. The monotonic clock would not
+/// do, since it stops while the host is suspended.
+#[derive(Default)]
+pub(crate) struct SteadyClock {
+    /// The wall clock had reached this time by this moment.
+    reached: Option<(WallTime, Instant)>,
+}
+
+impl SteadyClock {
+    pub fn now(&mut self) -> WallTime {
+        self.steadied(wall_clock(), Instant::now())
+    }
+
+    /// `wall` must be read before `moment`.
+    fn steadied(&mut self, wall: WallTime, moment: Instant) -> WallTime {
+        let now = self.reached.map_or(wall, |(time, by)| wall.max(time + (moment - by)));
+        self.reached.insert((now, moment)).0
+    }
 }
 
 impl NodeClock {
@@ -136,6 +156,14 @@ mod tests {
                 assert_eq!(arrival(clock, node_ms, node_ms + skew_ms + 50), Arrival::Late);
             }
         }
+    }
+
+    #[test]
+    fn this_hosts_clock_follows_a_sleep_and_no_step_back() {
+        let (mut clock, start) = (SteadyClock::default(), Instant::now());
+        let times = [(5000, 0), (4100, 100), (4200, 200), (9000, 300), (8000, 400)]
+            .map(|(wall, ms)| clock.steadied(at(wall), start + Duration::from_millis(ms)));
+        assert_eq!(times, [5000, 5100, 5200, 9000, 9100].map(at));
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::time::Instant;
 
-use crate::node_clock::{NodeClock, wall_clock};
+use crate::node_clock::{NodeClock, SteadyClock};
 use crate::{Connection, Cursor, Error, Event, Message, Positions, Request, Target, Welcome};
 
 #[derive(Clone, Debug)]
@@ -20,6 +20,7 @@ pub struct Subscriber {
     target: Target,
     cursor: Cursor,
     clock: NodeClock,
+    own_clock: SteadyClock,
     /// Events that came before the subscription was answered.
     early: std::vec::IntoIter<Event>,
     state: State,
@@ -49,12 +50,13 @@ impl Subscriber {
             return Err(Error::OtherVenue { cursor: other, node: welcome.venue });
         }
         connection.send(&Request::Subscribe { from: cursor.as_ref().map(Cursor::positions) });
-        let (mut early, mut clock) = (Vec::new(), NodeClock::default());
+        let (mut early, mut clock, mut own_clock) =
+            (Vec::new(), NodeClock::default(), SteadyClock::default());
         let positions = loop {
             match connection.receive().await? {
                 Message::Subscribed { cursor } => break cursor,
                 Message::Event(mut event) => {
-                    clock.handle_event(wall_clock(), &mut event);
+                    clock.handle_event(own_clock.now(), &mut event);
                     early.push(event);
                 }
                 _ => {}
@@ -62,11 +64,18 @@ impl Subscriber {
         };
         clock.round_trip = greeted.elapsed().min(greeted - began);
         if clock.seems_far() {
-            connection.send(&Request::AskTime { asked: wall_clock() });
+            connection.send(&Request::AskTime { asked: own_clock.now() });
         }
         let mut cursor = cursor.unwrap_or_else(|| positions.into());
         cursor.venue = Some(welcome.venue);
-        Ok(Self { target, cursor, clock, early: early.into_iter(), state: State::Open(connection) })
+        Ok(Self {
+            target,
+            cursor,
+            clock,
+            own_clock,
+            early: early.into_iter(),
+            state: State::Open(connection),
+        })
     }
 
     /// The next event. A lost connection is told as [`Event::Disconnected`], and then made again for
@@ -83,7 +92,7 @@ impl Subscriber {
                         if !self.cursor.admit(&mut event) {
                             continue;
                         }
-                        let now = wall_clock();
+                        let now = self.own_clock.now();
                         if self.clock.handle_event(now, &mut event) {
                             connection.send(&Request::AskTime { asked: now });
                         }
@@ -93,7 +102,7 @@ impl Subscriber {
                         return Ok(event);
                     }
                     Ok(Message::Time { asked, time }) => {
-                        let now = wall_clock();
+                        let now = self.own_clock.now();
                         if self.clock.handle_time(now, asked, time) {
                             connection.send(&Request::AskTime { asked: now });
                         }
@@ -104,7 +113,7 @@ impl Subscriber {
                 State::Reopening(reopening) => match reopening.await {
                     Ok((mut connection, welcome)) if self.cursor.venue.as_ref() == Some(&welcome.venue) => {
                         self.clock.must_time_again = true;
-                        connection.send(&Request::AskTime { asked: wall_clock() });
+                        connection.send(&Request::AskTime { asked: self.own_clock.now() });
                         connection.send(&Request::Subscribe { from: Some(self.cursor.positions()) });
                         self.state = State::Open(connection);
                     }

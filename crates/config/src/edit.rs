@@ -22,6 +22,8 @@ pub struct VenueEdit {
     path: PathBuf,
     document: DocumentMut,
     roster: Roster,
+    /// How the venue began, or would.
+    founding: Founding,
     /// Of a node that reads the file.
     data_dir: Option<PathBuf>,
     /// Two edits at once would each drop the other's change.
@@ -61,8 +63,9 @@ impl VenueEdit {
             }
         }
         let is_founded = venue.chain.is_some() && !venue.is_draft();
+        let founding = venue.chain.map_or(Founding::Signed, |it| it.founding().founding());
         Ok((
-            Self { path: path.to_owned(), document, roster: venue.roster, data_dir: None, _lock },
+            Self { path: path.to_owned(), document, roster: venue.roster, founding, data_dir: None, _lock },
             is_founded,
         ))
     }
@@ -95,6 +98,7 @@ impl VenueEdit {
         gateway: Option<Ipv4Addr>,
         site: Site,
     ) -> Result<NodeId, FileError> {
+        self.check_has_not_ended(key)?;
         let retired = self.document.get("retired_ids").and_then(Item::as_array).into_iter().flatten();
         let used =
             retired.filter_map(Value::as_integer).chain(self.roster.ids().iter().map(|id| id.0.into()));
@@ -157,10 +161,22 @@ impl VenueEdit {
             }
         }
         let before = self.roster.member(id).map(|member| member.keys.clone()).unwrap_or_default();
+        keys.iter().filter(|key| !before.contains(key)).try_for_each(|&key| self.check_has_not_ended(key))?;
         for ended in before.into_iter().filter(|key| !keys.contains(key)) {
             self.note_departure(id, Some(ended));
         }
         self.save()
+    }
+
+    fn check_has_not_ended(&self, key: PublicKey) -> Result<(), FileError> {
+        self.roster.departures().iter().find(|it| it.key == Some(key)).map_or(
+            Ok(()),
+            |Departure { id, .. }| {
+                let cause =
+                    format!("the key {key} was node {id}'s and has ended, and a key never comes back");
+                Err(FileError::new(&self.path, cause))
+            },
+        )
     }
 
     /// What the file says of exactly this prefix.
@@ -187,7 +203,7 @@ impl VenueEdit {
 
     /// With `pinned_only`, it sets that rule too.
     pub fn set_signers(mut self, signers: &Signers, pinned_only: Option<bool>) -> Result<(), FileError> {
-        self.document["signers"] = table_of(&WrittenSigners::new(signers, Founding::Signed)).into();
+        self.document["signers"] = table_of(&WrittenSigners::new(signers, self.founding)).into();
         if let Some(pinned_only) = pinned_only {
             set(
                 &mut self.document.entry("rules").or_insert(Table::new().into())["pinned_only"],

@@ -143,41 +143,59 @@ impl Requests {
         self.joinings.iter().filter_map(|it| Some((&*it.applicant.name, it.applicant.signer?)))
     }
 
-    /// No step deletes a request once it is taken. So a member's request must not ask for an address that it has left, nor
+    /// No step deletes a request once it is taken. So one must not bring back a member or an address that has left, nor
     /// change facts unless its answers are newer than those. `roster` is `chain`'s with the open proposal.
     pub fn check_none_is_spent(&self, chain: &Chain, roster: &Roster) -> Result<(), FileError> {
         let founding = chain.founding().roster();
         let changes = || chain.amendments().iter().flat_map(|it| &it.change);
         for joining @ Joining { path, applicant, answers } in &self.joinings {
-            let Some(member) = roster.member_with_key(&applicant.key.into()) else { continue };
-            let places = changes().filter_map(|change| match *change {
-                Change::Admit { id, address, .. } | Change::Move { id, address, .. } if id == member.id.0 => {
-                    Some(address)
-                }
-                _ => None,
+            let key = applicant.key.into();
+            let member = roster.member_with_key(&key);
+            let mut spans = roster.all_key_spans().iter();
+            if member.is_none() && spans.any(|it| it.key == key && roster.member(it.member).is_none()) {
+                let cause = format!(
+                    "its key is of a member that the signers have removed; delete it, and if {:?} is to come back, have it \
+                     run `evencast join` with a new key",
+                    applicant.name
+                );
+                return Err(FileError::new(path, cause));
+            }
+            let has_left = member.is_some_and(|member| {
+                let places = changes().filter_map(|change| match *change {
+                    Change::Admit { id, address, .. } | Change::Move { id, address, .. }
+                        if id == member.id.0 =>
+                    {
+                        Some(address)
+                    }
+                    _ => None,
+                });
+                let mut places = places.chain(founding.member(member.id).map(|it| it.address));
+                member.address != applicant.address && places.any(|it| it == applicant.address)
             });
-            let mut places = places.chain(founding.member(member.id).map(|it| it.address));
-            let has_left = member.address != applicant.address && places.any(|it| it == applicant.address);
 
             let prefix = joining.claims().prefix_for(*applicant.address.ip()).ok().flatten();
             let is_its = |note: &&PrefixNote| Some(note.prefix) == prefix;
-            let dates = changes().filter_map(|change| match change {
-                Change::SetPrefix(listing) if Some(listing.prefix) == prefix => Some(listing.checked),
+            let listed = roster.prefixes().iter().find(is_its);
+            let stated = changes().filter_map(|change| match change {
+                Change::SetPrefix(listing) if Some(listing.prefix) == prefix => Some(listing.clone().into()),
                 _ => None,
             });
-            let listed = roster.prefixes().iter().find(is_its);
-            let newest = dates
-                .chain(founding.prefixes().iter().find(is_its).into_iter().chain(listed).map(|it| it.checked))
-                .max();
-            let changes_facts = listed.is_none_or(|it| {
-                note_from(it.clone(), &[joining])
-                    .is_ok_and(|new| PrefixNote { checked: it.checked, ..new } != *it)
+            let stated: Vec<PrefixNote> = stated
+                .chain(founding.prefixes().iter().find(is_its).into_iter().chain(listed).cloned())
+                .collect();
+            let changes_facts = listed.cloned().or(prefix.map(PrefixNote::on)).is_some_and(|old| {
+                note_from(old.clone(), &[joining]).is_ok_and(|new| match member {
+                    Some(_) => listed.is_none() || PrefixNote { checked: old.checked, ..new } != old,
+                    // A newcomer may add what the signers have never spoken of.
+                    None => stated.iter().any(|it| alters_a_fact_of(it, &old, &new)),
+                })
             });
+            let newest = stated.iter().map(|it| it.checked).max();
             if has_left || changes_facts && newest.is_some_and(|newest| answers.checked <= newest) {
                 let cause = format!(
-                    "it would undo what the signers have said of {:?} since it was taken; delete it, or give it a newer \
+                    "it would undo what the signers have said of {:?} or its site; delete it, or give it a newer \
                      `answered`, or make the change with `propose move` or `propose vouch`",
-                    member.name
+                    applicant.name
                 );
                 return Err(FileError::new(path, cause));
             }
@@ -242,6 +260,14 @@ impl Requests {
     }
 }
 
+/// Whether `old` and `new` differ in anything of which `stated` speaks.
+fn alters_a_fact_of(stated: &PrefixNote, old: &PrefixNote, new: &PrefixNote) -> bool {
+    let mut added = new.anchors.iter().filter(|it| !old.anchors.contains(it));
+    stated.gateway.is_some() && old.gateway != new.gateway
+        || stated.last_link.is_some() && old.last_link != new.last_link
+        || added.any(|anchor| stated.anchors.iter().any(|it| it.address == anchor.address))
+}
+
 fn is_listed(roster: &Roster, host: Ipv4Addr) -> bool {
     roster.prefixes().iter().any(|note| note.lists() && note.prefix.contains(&host))
 }
@@ -253,6 +279,7 @@ fn note_from(listed: PrefixNote, tenants: &[&Joining]) -> Result<PrefixNote, Fil
         Err(FileError::new(&one.path, cause + "; ask the provider which are right"))
     };
     let mut note = tenants.iter().fold(listed.clone(), |note, it| it.answers.added_to(note));
+    note.checked = tenants.iter().filter_map(|it| it.answers.checked).max().or(note.checked);
     note.pinned |= tenants.iter().any(|it| it.claims().subnet.is_some());
     let is_settled = note.gateway.is_some();
     for (place, one) in tenants.iter().enumerate() {

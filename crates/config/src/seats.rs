@@ -16,6 +16,9 @@ pub struct Seats {
     /// None if the id was retired before this node saw who held it.
     holders: BTreeMap<u16, Option<Holder>>,
     retired: BTreeSet<u16>,
+    /// Those that any file has named in `departures`, whether or not this node saw them end.
+    #[serde(default)]
+    departed_keys: BTreeSet<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,7 +49,7 @@ impl Seats {
         let of_ids = |(venue, ids): (String, Vec<u16>)| Self {
             venue,
             holders: ids.into_iter().filter(|_| !roster.has_signers()).map(|id| (id, None)).collect(),
-            retired: BTreeSet::new(),
+            ..Self::default()
         };
         Ok(serde_json::from_slice(&bytes)
             .or_else(|_| serde_json::from_slice(&bytes).map(of_ids))
@@ -72,7 +75,8 @@ impl Seats {
             )),
             _ => None,
         };
-        let ended: HashSet<_> = self.holders.values().flatten().flat_map(|it| &it.ended_keys).collect();
+        let seen_to_end = self.holders.values().flatten().flat_map(|it| &it.ended_keys);
+        let ended: HashSet<_> = seen_to_end.chain(&self.departed_keys).collect();
         let returned = |member: &Member| {
             let held = self.holders.get(&member.id.0).and_then(Option::as_ref).map_or(&[][..], |it| &it.keys);
             let key = member
@@ -100,6 +104,7 @@ impl Seats {
         if self.venue != roster.name() {
             self = Self { venue: roster.name().to_owned(), ..Self::default() };
         }
+        self.departed_keys.extend(roster.departures().iter().filter_map(|it| Some(it.key?.to_string())));
         for id in roster.retired_ids() {
             self.holders.entry(id.0).or_default();
             self.retired.insert(id.0);

@@ -38,8 +38,9 @@ impl Site {
         note.slow_hop = self.slow_hop.or(note.slow_hop).filter(|it| !it.is_zero());
         note.last_router = self.last_router.or(note.last_router);
         note.checked = self.checked.or(note.checked);
-        note.anchors.retain(|old| self.anchors.iter().all(|new| new.address != old.address));
-        note.anchors.extend(&self.anchors);
+        note.anchors.retain(|old| self.anchors.iter().all(|new| new.address != old.address || new == old));
+        let added: Vec<_> = self.anchors.iter().filter(|new| !note.anchors.contains(new)).collect();
+        note.anchors.extend(added);
         note.anchors.sort_by_key(|anchor| anchor.length);
         note
     }

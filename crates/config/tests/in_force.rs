@@ -224,3 +224,26 @@ fn no_edit_leaves_a_draft_for_a_node_that_has_run() {
     let edit = VenueEdit::open(&node.path("venue.toml")).unwrap().for_node(Some(node.0.path()));
     assert!(edit.set_signers(&signers, None).unwrap_err().cause.contains("takes no draft"));
 }
+
+#[test]
+fn a_revoked_key_comes_back_neither_by_an_edit_nor_at_a_node_that_came_later() {
+    let (keeper, key) = (Node::new(), |number| SecretKey::from_bytes([number; 32]).public());
+    let (path, old) =
+        (keeper.path("venue.toml"), format!("{}{}{ENDING}", keeper.heading(), member(1, "a", 1)));
+    fs::write(&path, &old).unwrap();
+    let edit = || VenueEdit::open(&path).unwrap();
+    edit().set_keys(NodeId(1), &[key(2)], None).unwrap();
+    let (node, right) = (Node::new(), fs::read_to_string(&path).unwrap());
+    node.start(&right).unwrap();
+    node.refuses(&old, "a key never comes back");
+    node.start(&right).unwrap();
+
+    let address = "192.0.2.2:7400".parse().unwrap();
+    for outcome in [
+        edit().set_keys(NodeId(1), &[key(1)], None),
+        edit().set_keys(NodeId(1), &[key(2), key(1)], None),
+        edit().add("b", key(1), address, None, Site::default()).map(drop),
+    ] {
+        assert!(outcome.unwrap_err().to_string().contains("a key never comes back"));
+    }
+}

@@ -107,6 +107,12 @@ pub trait Estimator: Send {
         Duration::ZERO
     }
 
+    /// How long after the instant every copy lands, because a queue that stands in this host's uplink is left out of
+    /// the credits and no margin makes up for it. A link that has grown looks the same.
+    fn uplink_lag(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// How much more that queue may delay what leaves than it has done at its shortest of late.
     fn uplink_swing(&self) -> Duration {
         Duration::ZERO

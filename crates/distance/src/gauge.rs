@@ -1,6 +1,7 @@
 //! The round trip to one router, from samples that each take ECMP branches at random.
 
 use crate::Micros;
+use evencast_types::LATE_AFTER;
 use serde::{Deserialize, Serialize};
 
 /// With two branches each way, this many samples all land on one level once in 250 times at worst.
@@ -8,6 +9,10 @@ const TO_RULE_OUT_BRANCHES: u8 = 8;
 /// And this many all miss the lowest level once in 300.
 const TO_SEE_ALL_BRANCHES: u8 = 20;
 const TO_TAKE_A_CENSUS: u32 = 20;
+/// From a [`Gauge::late_run`] of this length, a small venue takes the next samples sooner.
+pub const RUN_TO_HURRY: u8 = 3;
+/// And from this one, a sender says that the route may have changed.
+pub const RUN_TO_DOUBT: u8 = 12;
 
 /// What a sample has shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -150,6 +155,12 @@ impl Gauge {
 
     pub fn suspects_a_rise(&self, census: &Census) -> bool {
         self.run > 0 && self.latest - self.floor > self.slack(census)
+    }
+
+    /// How many samples in a row have been so slow that its peers are plainly late, unless those met a slow branch.
+    /// Where a detour has passed for a branch, a rise is believed only after forty.
+    pub fn late_run(&self) -> u8 {
+        if (self.run_low - self.floor).one_way() > LATE_AFTER { self.run } else { 0 }
     }
 
     /// A fall counts at once. A rise counts when it has been seen too often for a stall or a slow branch.

@@ -370,6 +370,7 @@ impl Driver {
             subscribers,
         };
         self.reporter.sample(&view, link);
+        link.set_moved(view.shared.moved_to.load().is_some());
         link.answer_queries(|query| self.reporter.answer(&view, query));
     }
 

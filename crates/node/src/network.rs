@@ -60,8 +60,17 @@ impl Network {
             .collect();
         let source = *translation.map_or(public, |translation| translation.local).ip();
         let raw = Some((RawSocket::bind(source).context("cannot open a raw socket")?, source));
-        let uplinks = UplinkWatch::open(SocketAddrV4::new(source, socket.local_address()?.port()));
-        let wire = Arc::new(Wire { socket, twins, raw, links: Default::default(), queues });
+        let uplinks =
+            UplinkWatch::open(SocketAddrV4::new(source, socket.local_address()?.port()), !plan.on_link);
+        let wire = Arc::new(Wire {
+            socket,
+            twins,
+            raw,
+            keeps_own_port: false.into(),
+            has_passed_a_port_over: false.into(),
+            links: Default::default(),
+            queues,
+        });
         let links = routes.map(|routes| Links::new(routes, Arc::clone(&wire), public));
         Ok(Self { wire, plan, probing, links, uplinks })
     }

@@ -11,37 +11,64 @@ use evencast_types::Roster;
 /// About a millisecond of work.
 const MEMBERS_PER_TURN: usize = 64;
 
-pub const SEVERAL_UPLINKS: &str = "a multipath route or a firewall's mark picks this host's uplink, so its probes may \
-    not go the way of its copies; give its address one next hop, by an `ip rule from` that comes first";
+pub const SEVERAL_UPLINKS: &str = "a multipath route, a firewall's mark or a port picks this host's uplink, so its copies \
+    may not go the way that was timed; give its address one next hop, by an `ip rule from` that comes first";
 
 pub struct UplinkWatch {
     routes: Routes,
     from: SocketAddrV4,
+    several: Search,
+    /// None where copies go straight on the link, with no regard to ports.
+    by_port: Option<Search>,
+}
+
+/// Goes round the members, for one whose route is of some kind.
+#[derive(Default)]
+struct Search {
     /// A place among the roster's members.
     next: usize,
-    /// A member's address that has several uplinks.
     found: Option<SocketAddrV4>,
 }
 
+impl Search {
+    /// The one that was found, and some more.
+    fn targets(&mut self, roster: &Roster) -> impl Iterator<Item = SocketAddrV4> {
+        let addresses = || roster.members().map(|member| member.address);
+        let known = self.found.filter(|&found| addresses().any(|it| it == found));
+        let next = Some(self.next + MEMBERS_PER_TURN).filter(|&it| it < roster.ids().len()).unwrap_or(0);
+        let first = std::mem::replace(&mut self.next, next);
+        known.into_iter().chain(addresses().skip(first).take(MEMBERS_PER_TURN))
+    }
+}
+
 impl UplinkWatch {
-    /// `from` is what the node's datagrams leave this host from.
-    pub fn open(from: SocketAddrV4) -> Option<Self> {
+    /// `from` is what the node's datagrams leave this host from. They are routed by their ports if `follows_port`.
+    pub fn open(from: SocketAddrV4, follows_port: bool) -> Option<Self> {
         let routes = Routes::open().inspect_err(|error| {
             tracing::warn!("cannot see this host's uplinks, for want of netlink: {error}")
         });
-        Some(Self { routes: routes.ok()?, from, next: 0, found: None })
+        Some(Self {
+            routes: routes.ok()?,
+            from,
+            several: Search::default(),
+            by_port: follows_port.then(Search::default),
+        })
     }
 
     /// Looks at some more members, and again at the one that was found to have several.
     pub fn has_several(&mut self, roster: &Roster) -> bool {
-        let addresses = || roster.members().map(|member| member.address);
-        let known = self.found.filter(|&found| addresses().any(|it| it == found));
-        let targets = known.into_iter().chain(addresses().skip(self.next).take(MEMBERS_PER_TURN));
-        let found = self.routes.first_with_several_uplinks(self.from, targets);
-        self.next = Some(self.next + MEMBERS_PER_TURN).filter(|&it| it < roster.ids().len()).unwrap_or(0);
-        if std::mem::replace(&mut self.found, found).is_none() && found.is_some() {
+        let found = self.routes.first_with_several_uplinks(self.from, self.several.targets(roster));
+        if std::mem::replace(&mut self.several.found, found).is_none() && found.is_some() {
             tracing::warn!("{SEVERAL_UPLINKS}");
         }
+        found.is_some()
+    }
+
+    /// The same for a member to which the node's own port has another uplink than a copy from any other would take.
+    pub fn goes_by_port(&mut self, roster: &Roster) -> bool {
+        let Some(search) = &mut self.by_port else { return false };
+        let found = search.targets(roster).find(|&to| self.routes.uplink_by_ports(self.from, to).is_some());
+        search.found = found;
         found.is_some()
     }
 }
@@ -53,11 +80,7 @@ mod tests {
     use super::*;
     use crate::probing::tests::ip;
 
-    #[test]
-    fn a_hash_or_a_mark_that_picks_the_uplink_is_seen_until_a_rule_settles_it() {
-        if !evencast_netns::in_isolation() {
-            return;
-        }
+    fn on_a_link() -> (UplinkWatch, Roster) {
         ip("link add out type veth peer name far");
         ip("link set far up");
         ip("link set out up");
@@ -65,7 +88,33 @@ mod tests {
         let (keys, address) = (vec![PublicKey([1; 32])], "198.51.100.7:7400".parse().unwrap());
         let member = Member { id: NodeId(0), name: "a".into(), keys, address, gateway: None };
         let roster = Roster::new("test".into(), [0; 32], Rules::default(), vec![member], Vec::new()).unwrap();
-        let mut watch = UplinkWatch::open("192.0.2.9:7400".parse().unwrap()).unwrap();
+        (UplinkWatch::open("192.0.2.9:7400".parse().unwrap(), true).unwrap(), roster)
+    }
+
+    #[test]
+    fn a_rule_for_the_nodes_port_is_seen_while_other_ports_take_another_uplink() {
+        if !evencast_netns::in_isolation() {
+            return;
+        }
+        let (mut watch, roster) = on_a_link();
+        for (change, goes_by_port) in [
+            ("route add default via 192.0.2.1", false),
+            ("route add default via 192.0.2.1 table 100", false),
+            ("rule add ipproto udp sport 7400 table 100 priority 20", false),
+            ("route replace default via 192.0.2.2 table 100", true),
+            ("rule add from 192.0.2.9 table 100 priority 10", false),
+        ] {
+            ip(change);
+            assert_eq!(watch.goes_by_port(&roster), goes_by_port, "{change}");
+        }
+    }
+
+    #[test]
+    fn a_hash_or_a_mark_that_picks_the_uplink_is_seen_until_a_rule_settles_it() {
+        if !evencast_netns::in_isolation() {
+            return;
+        }
+        let (mut watch, roster) = on_a_link();
         for (change, has_several) in [
             ("route add default via 192.0.2.1", false),
             ("route replace default nexthop via 192.0.2.1 nexthop via 192.0.2.2", true),
@@ -75,7 +124,15 @@ mod tests {
             ("route replace default via 192.0.2.2 table 100", true),
             ("rule add from 192.0.2.9 table main priority 10", false),
             ("rule add not fwmark 0/0xff table 100 priority 9", true),
+            ("rule add fwmark 0x80/0x80 table main priority 8", true),
             ("rule del priority 9", false),
+            ("rule del priority 8", false),
+            ("rule add fwmark 0/1 table main priority 7", false),
+            ("rule add fwmark 0/2 table main priority 8", false),
+            ("rule add table 100 priority 9", true),
+            ("rule del priority 9", false),
+            ("rule del priority 8", false),
+            ("rule del priority 7", false),
             ("rule add fwmark 1 dport 7400 table 100 priority 9", true),
             ("rule del priority 9", false),
             ("route replace default table 100 nexthop via 192.0.2.1 nexthop via 192.0.2.2", false),

@@ -42,7 +42,7 @@ pub enum History {
     Damaged,
     /// It has long done without that batch, and asks for what may have been damaged before it.
     EndsInGap,
-    /// An earlier run gave all of it up.
+    /// An earlier run gave all of it up, or the log took its end as a gap and knows the batch before that.
     GivenUp,
 }
 
@@ -69,7 +69,7 @@ pub enum Record {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Word {
     pub publisher: NodeId,
-    /// The highest proposal that it has agreed to.
+    /// The highest proposal that it has agreed to. It is at least 1 once this node knows the chain as those do that ran with the publisher.
     pub promised: Sequence,
     /// The end of the last batch that it has acknowledged.
     pub acknowledged: Sequence,
@@ -89,6 +89,28 @@ pub struct Word {
     pub bars: bool,
     /// The publisher has left, and its witnesses have agreed that its chain ends with the last batch in this log.
     pub is_final: bool,
+}
+
+impl Word {
+    /// With an acknowledgement to the running publisher, whose start this node may have missed.
+    pub(crate) fn acknowledging(self, end: Sequence) -> Self {
+        Self { acknowledged: end, ..if end > Sequence::ZERO { self.as_if_there() } else { self } }
+    }
+
+    /// It knows what a witness of the publisher's start would. A promise of 1 notes that, and binds it to nothing.
+    pub(crate) fn as_if_there(self) -> Self {
+        Self { promised: self.promised.max(Sequence(1)), ..self }
+    }
+
+    /// It has given the publisher neither an acknowledgement nor a real promise.
+    pub(crate) fn is_blank(self) -> bool {
+        self.acknowledged == Sequence::ZERO && self.promised <= Sequence(1)
+    }
+
+    /// This node once ran with the publisher, or knows from those that did where its chain ends.
+    pub(crate) fn was_there(self) -> bool {
+        self.promised > Sequence::ZERO || self.is_final
+    }
 }
 
 /// The last branch of a chain that this node has followed and then left, because the witnesses refused it. A subscriber

@@ -184,6 +184,13 @@ impl Chain {
     /// The terms that a proposal would set, whoever has signed it so far.
     pub fn preview(&self, amendment: &Amendment) -> Result<Terms, Refusal> {
         let terms = self.amended(amendment)?;
+        // It is no rule of the terms, since a signed chain may hold such a change already.
+        for (place, change) in amendment.change.iter().enumerate() {
+            if let Some(key) = change.new_key().filter(|&key| terms.has_ended_before_founding(key)) {
+                let cause = format!("the key {key} ended before the founding, and a key never comes back");
+                return Err(Refusal::invalid(amendment.number, Fault { change: Some(place), cause }));
+            }
+        }
         let old = site_faults(&self.signed.roster());
         match site_faults(&terms.roster()).into_iter().find(|fault| !old.contains(fault)) {
             Some(fault) => Err(Refusal::invalid(amendment.number, fault.cause)),

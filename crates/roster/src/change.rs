@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use evencast_types::{PrefixNote, Rules};
+use evencast_types::{PrefixNote, PublicKey, Rules};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Deserializer, Serialize};
 use unicode_normalization::UnicodeNormalization;
@@ -118,6 +118,15 @@ pub enum Change {
 }
 
 impl Change {
+    /// The key that it gives to a member.
+    pub(crate) fn new_key(&self) -> Option<PublicKey> {
+        match self {
+            Self::Admit { key, .. } | Self::ReplaceKey { key, .. } => Some((*key).into()),
+            Self::Rotate { rotation } if !rotation.finishes() => Some(rotation.to.into()),
+            _ => None,
+        }
+    }
+
     /// Each of these sets all that the other does, so the later one replaces the earlier.
     pub fn has_the_subject_of(&self, other: &Self) -> bool {
         let prefix = |change: &Self| match change {

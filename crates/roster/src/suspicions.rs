@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use evencast_types::{Departure, Ending, KeySpan, NodeId, PublicKey};
+use evencast_types::{Departure, Ending, KeySpan, NodeId};
 
 use crate::amendment::Amendment;
 use crate::chain::Chain;
@@ -57,7 +57,7 @@ impl Chain {
         }
         for change in &changes {
             let is_older = |span: &&&KeySpan| span.from < amendment.number;
-            found.extend(new_key(change).and_then(|key| came_back(ended.get(&key).filter(is_older)?)));
+            found.extend(change.new_key().and_then(|key| came_back(ended.get(&key).filter(is_older)?)));
             if let Some((id, name)) = admission(change)
                 && let Some((other, like)) = names.insert(outline(name), (id, name))
             {
@@ -76,14 +76,6 @@ impl Chain {
 fn admission(change: &Change) -> Option<(u16, &String)> {
     match change {
         Change::Admit { id, name, .. } => Some((*id, name)),
-        _ => None,
-    }
-}
-
-fn new_key(change: &Change) -> Option<PublicKey> {
-    match change {
-        Change::Admit { key, .. } | Change::ReplaceKey { key, .. } => Some((*key).into()),
-        Change::Rotate { rotation } if !rotation.finishes() => Some(rotation.to.into()),
         _ => None,
     }
 }

@@ -113,6 +113,10 @@ impl Terms {
         &self.signers
     }
 
+    pub(crate) fn has_ended_before_founding(&self, key: PublicKey) -> bool {
+        self.departures.iter().any(|it| it.key == Some(key))
+    }
+
     pub(crate) fn members(&self) -> impl Iterator<Item = &Member> {
         self.entries.values().map(|entry| &entry.member)
     }
@@ -213,10 +217,11 @@ impl Terms {
                 return Err(format!("node {id} is {:?}, and a member's name cannot change", old.name));
             }
             // An outside source may know nothing of a member's own rotations, or of a replacement.
-            if !keys
-                .iter()
-                .all(|key| [&old.keys, former_keys, &self.withdrawn].iter().any(|it| it.contains(key)))
-            {
+            let is_old = |key: &PublicKey| {
+                [&old.keys, former_keys, &self.withdrawn].iter().any(|it| it.contains(key))
+                    || self.has_ended_before_founding(*key)
+            };
+            if !keys.iter().all(is_old) {
                 changes.push(Change::ReplaceKey { id, key: key()? });
             }
             if (old.address, old.gateway) != (address, gateway) {

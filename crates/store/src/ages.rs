@@ -62,11 +62,18 @@ impl Ages {
 
     pub fn note(&mut self, now: Instant, position: u64) {
         let is_due = self.samples.back().is_none_or(|last| last.age(now) >= self.span / SAMPLES);
-        if is_due && position > self.end() {
-            self.samples.push_back(Sample { position, age: Duration::ZERO, taken: now });
+        if is_due {
+            self.note_at_once(now, position);
         }
         while self.samples.get(1).is_some_and(|second| second.age(now) >= self.span) {
             self.samples.pop_front();
+        }
+    }
+
+    /// As `note`, however recent the last sample is.
+    pub fn note_at_once(&mut self, now: Instant, position: u64) {
+        if position > self.end() {
+            self.samples.push_back(Sample { position, age: Duration::ZERO, taken: now });
         }
     }
 
@@ -95,11 +102,7 @@ impl Ages {
     }
 
     pub fn decode(now: Instant, salt: Salt, patience: Patience, bytes: &[u8]) -> Option<(Self, Progress)> {
-        let (bytes, checksum) = bytes.split_last_chunk()?;
-        if u32::from_le_bytes(*checksum) != salt.checksum(0, bytes) {
-            return None;
-        }
-        let (bytes, own_from) = bytes.split_last_chunk()?;
+        let (bytes, own_from) = salt.checked(bytes)?.split_last_chunk()?;
         let (mut bytes, mut holes) = bytes.split_at_checked(GIVEN_UP_OFFSET)?;
         let hole = || {
             let publisher = NodeId(holes.try_get_u16_le().ok()?);

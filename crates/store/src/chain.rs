@@ -48,18 +48,23 @@ impl Shared {
         after: Sequence,
         visit: Visit<'_>,
     ) -> Result<(), Unreadable> {
+        let jump_over = |end| self.state.lock().index.missed_jump(publisher, end);
         let (after, mut reached) = (after.max(self.floor(publisher)), None);
-        let missed = self.state.lock().index.missed_jump(publisher, after + 1);
-        let after = missed.map_or(after, |jump| jump.to - 1);
+        let mut after = jump_over(after + 1).map_or(after, |jump| jump.to - 1);
         loop {
-            let mut stretch = self.standing_stretch(publisher, reached.unwrap_or(after))?;
-            let state = self.state.lock();
-            stretch.retain(|entry| state.index.missed_jump(publisher, entry.header().end()).is_none());
-            drop(state);
+            let stretch = self.standing_stretch(publisher, reached.unwrap_or(after))?;
             if stretch.is_empty() {
                 return Ok(());
             }
             for entry in stretch {
+                if let Some(jump) = jump_over(entry.header().end()) {
+                    if reached.is_some() {
+                        return Ok(());
+                    }
+                    // Retention has taken what the strays built on.
+                    after = jump.to - 1;
+                    break;
+                }
                 if reached.is_some_and(|end| end != entry.header().previous.end) || !show(&entry, visit) {
                     return Ok(());
                 }
@@ -148,7 +153,10 @@ impl Shared {
     fn check_before_gap(&self, after: Sequence, next: &Entry) -> Result<(), Unreadable> {
         let (publisher, last, mut state) = (next.publisher(), next.header().previous, self.state.lock());
         let chain = &state.index.chains[&publisher];
-        if state.damage.is_lost(publisher, last.end) {
+        let gap = state.damage.gaps.around(publisher, last.end);
+        if state.damage.is_lost(publisher, last.end)
+            || gap.is_some_and(|gap| gap.last_after(after, state.start()).is_none())
+        {
             return Ok(());
         }
         let skipped = chain.waypoint_after(after, 0).filter(|it| it.end <= last.end);
@@ -157,7 +165,7 @@ impl Shared {
         if (skipped.is_some() || span.is_some())
             && state.damage.lasting_holes().all(|it| it.publisher != publisher)
         {
-            state.damage.gaps.insert(publisher, last.end);
+            state.damage.searched_gaps.insert(publisher, last.end);
         }
         drop(state);
         let link = |position| Link { position, is_exact: true };

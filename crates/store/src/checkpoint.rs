@@ -1,6 +1,8 @@
 //! The index as it stood at one position. It spares a start from reading the segments before that,
 //! and it holds the records that outlive their segments.
 
+use std::collections::BTreeMap;
+
 use bytes::{Buf, BufMut};
 
 use evencast_proto::batch::Receipt;
@@ -67,10 +69,7 @@ impl Checkpoint {
 
     /// `index` is empty.
     pub fn decode(salt: Salt, bytes: &[u8], mut index: Index) -> Option<Self> {
-        let (mut bytes, checksum) = bytes.split_last_chunk()?;
-        if u32::from_le_bytes(*checksum) != salt.checksum(0, bytes) {
-            return None;
-        }
+        let mut bytes = salt.checked(bytes)?;
         let position = bytes.try_get_u64_le().ok().filter(|&position| position < POSITION_LIMIT)?;
         let earlier = |bytes: &mut &[u8]| bytes.try_get_u64_le().ok().filter(|&at| at < position);
         let waypoints = |bytes: &mut &[u8]| -> Option<Vec<Waypoint>> {
@@ -112,6 +111,24 @@ impl Checkpoint {
             }
         }
         Some(Self { position, index: Index { jumps, ..index } })
+    }
+
+    /// Stands in for one whose `copies` are all damaged, in a log whose segments begin at `start`. Each frame has its own
+    /// checksum, so an earlier record is lost only if it is damaged in every copy. `index` is empty.
+    pub fn salvage(salt: Salt, copies: impl Iterator<Item = Vec<u8>>, start: u64, mut index: Index) -> Self {
+        let mut entries = BTreeMap::new();
+        for copy in copies {
+            let mut rest = &copy[..];
+            while let Some((position, mut frame)) = rest.split_first_chunk() {
+                let position = Some(u64::from_le_bytes(*position)).filter(|&position| position < start);
+                let entry = position.and_then(|position| Entry::decode(salt, position, &mut frame));
+                rest = if entry.is_some() { frame } else { &rest[1..] };
+                entries.extend(entry.map(|entry| (entry.position, entry)));
+            }
+        }
+        entries.into_values().for_each(|entry| index.apply(entry));
+        index.chains.values_mut().for_each(|chain| chain.forget_before(start));
+        Self { position: 0, index }
     }
 }
 

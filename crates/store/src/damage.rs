@@ -11,6 +11,7 @@ use evencast_types::{NodeId, Sequence};
 use rustc_hash::FxHashMap;
 
 use crate::entry::{Entry, MAX_FRAME_BYTES};
+use crate::gaps::Gaps;
 use crate::segment::Fault;
 use crate::shared::{Shared, State};
 
@@ -50,7 +51,8 @@ pub struct Damage {
     /// The numbers that no peer could give back. That says nothing of earlier ones.
     lost: FxHashMap<NodeId, Vec<Range<Sequence>>>,
     /// The end of the last gap in each chain that a hole was opened over.
-    pub gaps: FxHashMap<NodeId, Sequence>,
+    pub searched_gaps: FxHashMap<NodeId, Sequence>,
+    pub gaps: Gaps,
     /// They outlive a restart, after which peers are asked once more, but are not waited for.
     pub given_up: Vec<GivenUp>,
 }

@@ -11,6 +11,7 @@ use evencast_types::NodeId;
 use crate::checkpoint::{Checkpoint, POSITION_LIMIT};
 use crate::disk::is_full;
 use crate::entry::Salt;
+use crate::gaps::Gaps;
 use crate::index::Index;
 use crate::segment::{OPEN_SEGMENTS, Segment, has_lost_name};
 
@@ -22,6 +23,7 @@ const CHECKPOINT: &str = "checkpoint";
 /// The same bytes again. No peer can give back this node's words, or its unconfirmed orders.
 const SPARE_CHECKPOINT: &str = "checkpoint-spare";
 const AGES: &str = "ages";
+const GAPS: &str = "gaps";
 const SEGMENT_SUFFIX: &str = ".log";
 
 #[derive(Debug, thiserror::Error)]
@@ -177,6 +179,11 @@ impl Directory {
         }
     }
 
+    /// The copies of the checkpoint that can be read, sound or not.
+    pub fn checkpoint_copies(&self) -> impl Iterator<Item = Vec<u8>> {
+        [CHECKPOINT, SPARE_CHECKPOINT].into_iter().filter_map(|name| fs::read(self.path.join(name)).ok())
+    }
+
     /// Whether the checkpoint and its spare are alike, or neither has been written.
     pub fn has_spare_checkpoint(&self) -> bool {
         let read = |name| fs::read(self.path.join(name)).map_err(|error| error.kind());
@@ -211,8 +218,23 @@ impl Directory {
         file.write_all_at(bytes, 0)
     }
 
+    /// As `write_ages`, for a note that must outlive a power cut.
+    pub fn keep_ages(&self, bytes: &[u8]) -> io::Result<()> {
+        self.write_ages(bytes)?;
+        File::open(self.path.join(AGES))?.sync_all()?;
+        self.sync()
+    }
+
     pub fn remove_ages(&self) -> io::Result<()> {
         fs::remove_file(self.path.join(AGES))
+    }
+
+    pub fn read_gaps(&self) -> Option<Gaps> {
+        Gaps::decode(self.salt, &fs::read(self.path.join(GAPS)).ok()?)
+    }
+
+    pub fn write_gaps(&self, bytes: &[u8]) -> io::Result<()> {
+        self.replace(GAPS, bytes)
     }
 
     pub fn sync(&self) -> io::Result<()> {

@@ -39,6 +39,12 @@ impl Salt {
         hasher.update(bytes);
         hasher.finalize()
     }
+
+    /// What a file holds before the checksum at its end, if that is right.
+    pub fn checked(self, file: &[u8]) -> Option<&[u8]> {
+        let (bytes, checksum) = file.split_last_chunk()?;
+        (u32::from_le_bytes(*checksum) == self.checksum(0, bytes)).then_some(bytes)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

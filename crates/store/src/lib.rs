@@ -15,6 +15,7 @@ mod damage;
 mod directory;
 mod disk;
 mod entry;
+mod gaps;
 mod index;
 mod log;
 mod own;

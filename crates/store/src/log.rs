@@ -136,6 +136,12 @@ impl Log {
 
     fn push(&self, mut state: MutexGuard<'_, State>, entry: Entry) {
         let shared = self.shared();
+        let State { index, damage, .. } = &mut *state;
+        match entry.batch().map(Batch::header) {
+            Some(header) if entry.is_mend => damage.gaps.handle_mend(header),
+            Some(header) => damage.gaps.handle_head(index, header, entry.position),
+            None => {}
+        }
         state.end = entry.after();
         state.recent.push_back(entry.clone());
         state.index.apply(entry);
@@ -237,9 +243,10 @@ impl Store for Log {
     fn history_of(&self, hole: Hole) -> History {
         let state = self.shared().state.lock();
         let word = state.index.words.get(&hole.publisher).map(|entry| &entry.record);
-        let is_gap = state.damage.gaps.get(&hole.publisher) == Some(&hole.last.end)
+        let is_gap = state.damage.searched_gaps.get(&hole.publisher) == Some(&hole.last.end)
             || matches!(word, Some(Record::Word(word)) if word.whole_from == hole.last.end);
         match state.damage.given_up_of(hole) {
+            _ if state.damage.gaps.around(hole.publisher, hole.last.end).is_some() => History::GivenUp,
             Some(given_up) if given_up.after <= hole.after => History::GivenUp,
             None if !is_gap => History::Damaged,
             _ => History::EndsInGap,
@@ -264,7 +271,12 @@ impl Store for Log {
     fn give_up(&mut self, hole: Hole, rest: Option<Place>) {
         let (publisher, end) = (hole.publisher, hole.last.end);
         tracing::warn!(%publisher, %end, "no peer has a batch that the log has lost; readers see a gap");
-        self.shared().change_damage(&mut self.shared().state.lock(), |damage| {
+        let mut state = self.shared().state.lock();
+        let gap = state.damage.gaps.around(publisher, end);
+        // The batch that the log had before a gap needs no peers to name it, and they may name none before it.
+        let known = gap.and_then(|gap| gap.last_after(hole.after, state.start()));
+        let rest = rest.into_iter().chain(known).max_by_key(|rest| rest.end);
+        self.shared().change_damage(&mut state, |damage| {
             damage.give_up(hole, rest);
             damage.remember(GivenUp { publisher, after: rest.map_or(hole.after, |rest| rest.end), end });
         });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use evencast_proto::batch::Batch;
+use evencast_proto::batch::{Batch, Receipt};
 use evencast_proto::fork::Fork;
 use evencast_proto::jumps::Jump;
 use evencast_proto::store::{Record, Refused, Unreadable, Visit};
@@ -76,6 +76,13 @@ impl Reader {
     /// The jump in `publisher`'s chain that strands `position`, even if its opening is past retention.
     pub fn jump_over(&self, publisher: NodeId, position: Sequence) -> Option<Jump> {
         self.shared.state.lock().index.jumps.over(publisher, position)
+    }
+
+    /// The opening of the epoch in which `publisher`'s chain reached `end`, even if it is past retention. Few are kept.
+    pub fn opening_before(&self, publisher: NodeId, end: Sequence) -> Option<Receipt> {
+        let jumps = &self.shared.state.lock().index.jumps;
+        let last = jumps.all.get(&publisher)?.iter().rfind(|jump| jump.to <= end)?;
+        jumps.openings.get(&publisher)?.iter().copied().rfind(|it| it.header.first == last.to)
     }
 
     /// The branch that `publisher`'s chain has last gone back from, and where the chain ends now.

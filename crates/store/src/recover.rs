@@ -1,5 +1,6 @@
 //! Rebuilding the index from the checkpoint and the segments after it.
 
+use std::fmt::Display;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -15,7 +16,7 @@ use crate::disk::{Disk, MAX_COMMIT_BYTES};
 use crate::entry::MAX_FRAME_BYTES;
 use crate::index::Index;
 use crate::log::Patience;
-use crate::segment::{Fault, Segment, Skip};
+use crate::segment::{self, Fault, Segment, Skip};
 
 /// How far back from a file's end its last commit can have begun.
 const LAST_COMMIT_BYTES: u64 = MAX_COMMIT_BYTES + MAX_FRAME_BYTES as u64;
@@ -87,6 +88,15 @@ impl Retries<'_> {
     }
 }
 
+/// A node that started would pass over its own orders for good, though the error may pass an hour later.
+fn refusal(file: impl Display, error: &io::Error) -> io::Error {
+    io::Error::other(format!(
+        "{file} cannot be read ({error}), and may hold accepted orders that no peer has; start the node \
+         again when the disk is sound, or give up what cannot be read by putting in the file's place a copy \
+         made with `dd bs=4096 conv=noerror,sync,fsync`"
+    ))
+}
+
 /// A bad frame that may be of the last commit is taken for a torn write, which nobody was told is durable, and the log
 /// is cut there. Any other is damage: the records after it count, and peers give back the batches that it held.
 pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Result<Recovered> {
@@ -95,6 +105,7 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
     let mut ages = ages.unwrap_or(Ages::new(patience));
     let Progress { confirmed, own_from, given_up, .. } = progress.clone().unwrap_or_default();
     let mut segments = directory.segments()?;
+    let first_start = segments.first().map_or(0, |first| first.start);
     // An empty file stands for first segments that retention did not take. If the note is stale, retention soon takes it.
     if let Some(Progress { start, .. }) =
         progress.filter(|it| segments.first().is_none_or(|first| it.start < first.start))
@@ -114,14 +125,18 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
         match directory.read_checkpoint(Index::new(me, confirmed)) {
             Ok(checkpoint) => break checkpoint,
             Err(_) if retries.allow_another(true)? => {}
+            Err(error) if own_from < first_start => return Err(refusal("the checkpoint", &error)),
             Err(error) => {
                 tracing::warn!(%error, "the log's checkpoint cannot be read, and will be made again");
                 break None;
             }
         }
     };
-    let mut state =
-        checkpoint.unwrap_or_else(|| Checkpoint { position: 0, index: Index::new(me, confirmed) });
+    let is_salvaged = checkpoint.is_none() && first_start > 0;
+    let mut state = checkpoint.unwrap_or_else(|| {
+        let copies = directory.checkpoint_copies();
+        Checkpoint::salvage(directory.salt, copies, first_start, Index::new(me, confirmed))
+    });
     if segments.is_empty() || file_end < state.position {
         segments.push(directory.closed_segment(state.position));
     }
@@ -136,14 +151,25 @@ pub fn recover(directory: &Directory, me: NodeId, patience: Patience) -> io::Res
         let from = state.position;
         match fault {
             Fault::Failed(_) if retries.allow_another(to > own_from)? => continue,
+            Fault::Failed(error) if to > own_from => {
+                // The operator's copy will have zeros there, which must not pass for a torn write.
+                let (now, start) = (Instant::now(), segments[0].start);
+                ages.note_at_once(now, file_end);
+                let progress = Progress { confirmed, start, own_from, given_up };
+                directory.keep_ages(&ages.encode(now, directory.salt, &progress))?;
+                let (segment, _) = segment::locate(&segments, from).expect("it has just been read");
+                return Err(refusal(segment.path.display(), &error));
+            }
             Fault::Damaged if from >= torn_from.max(ages.end()) && damaged_to != Some(from) => break,
             _ => skipped.push(from..to),
         }
         (state.position, damaged_to) = (to, Some(to));
     }
 
-    damaged_to.into_iter().for_each(|to| state.index.doubt_final_chains(to));
+    // A word may have been salvaged without its chain's last batch.
+    damaged_to.or(is_salvaged.then_some(0)).into_iter().for_each(|to| state.index.doubt_final_chains(to));
     let mut damage = Damage::default();
+    damage.gaps = directory.read_gaps().unwrap_or_default();
     given_up.into_iter().for_each(|it| damage.remember(it));
     if let Some(first) = skipped.first() {
         tracing::warn!(

@@ -101,13 +101,16 @@ impl Retention {
         self.finish();
         let job = self.plan().filter(|_| self.failed_at.is_none_or(|at| now >= at + RETRY_INTERVAL));
         let ages = (now >= self.saved.0 + SAVE_AGES_EVERY).then(|| self.unsaved_ages(now)).flatten();
-        let is_damaged = !self.shared.state.lock().damage.is_settled();
-        if job.is_none() && ages.is_none() && !is_damaged {
+        let state = self.shared.state.lock();
+        let (is_damaged, has_new_gaps) = (!state.damage.is_settled(), state.damage.gaps.is_unsaved);
+        drop(state);
+        if job.is_none() && ages.is_none() && !is_damaged && !has_new_gaps {
             return;
         }
         let (shared, directory) = (self.shared.clone(), self.directory.clone());
         let round = move || {
             ages.into_iter().for_each(|ages| drop(directory.write_ages(&ages)));
+            save_gaps(&shared, &directory);
             if is_damaged {
                 shared.look_into_damage(directory.check_readable().is_ok());
             }
@@ -192,6 +195,16 @@ impl Retention {
             keep_from,
             snapshot,
         })
+    }
+}
+
+fn save_gaps(shared: &Shared, directory: &Directory) {
+    let mut state = shared.state.lock();
+    let start = state.start();
+    let bytes = state.damage.gaps.take_unsaved(directory.salt, start);
+    drop(state);
+    if bytes.is_some_and(|bytes| directory.write_gaps(&bytes).is_err()) {
+        shared.state.lock().damage.gaps.is_unsaved = true;
     }
 }
 

@@ -122,7 +122,10 @@ impl Distances {
 
     fn tell_both(&mut self, mut input: impl FnMut(&mut dyn Estimator)) {
         input(&mut self.listed);
-        self.surveyed.iter_mut().for_each(|surveyed| input(&mut **surveyed));
+        if let Some(surveyed) = &mut self.surveyed {
+            surveyed.set_listed_neighbours(self.listed.has_listed_neighbours());
+            input(&mut **surveyed);
+        }
     }
 
     /// `None` for a member that earns no credit, where no survey runs.
@@ -235,6 +238,10 @@ impl Estimator for Distances {
 
     fn uplink_queue(&self) -> Duration {
         self.listed.uplink_queue().max(self.surveyed.as_ref().map_or(Duration::ZERO, |it| it.uplink_queue()))
+    }
+
+    fn uplink_lag(&self) -> Duration {
+        self.listed.uplink_lag().max(self.surveyed.as_ref().map_or(Duration::ZERO, |it| it.uplink_lag()))
     }
 
     fn uplink_swing(&self) -> Duration {

@@ -6,7 +6,9 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
-use evencast_config::{NodeConfig, Proposal, Venue, lock_directory_of, read_key, write_chain};
+use evencast_config::{
+    NodeConfig, Proposal, Venue, lock_directory_of, read_key, read_venue_file, write_chain,
+};
 use evencast_roster::{Amendment, Chain, Change, Terms};
 use evencast_types::{NodeId, Roster, Rules};
 
@@ -18,25 +20,28 @@ use super::text::{counted, plain};
 impl VenueFiles {
     /// The venue's chain or, if it has no signers yet, the draft that `proposal` carries.
     pub fn chain_for(&self, proposal: &Path) -> anyhow::Result<Option<Chain>> {
-        let unsigned = match self.venue.exists().then(|| self.newest()).transpose()? {
-            Some(Venue { chain: Some(chain), .. }) => return Ok(Some(chain)),
-            other => other.map(|venue| venue.roster),
-        };
-        let draft = if proposal.exists() { Proposal::read_draft(proposal)? } else { None };
-        if let Some((draft, unsigned)) = draft.as_ref().zip(unsigned) {
-            let (proposal, venue) = (proposal.display(), self.venue.display());
-            ensure!(
-                draft.founding().roster().name() == unsigned.name(),
-                "{proposal} is for another venue than {venue}"
-            );
-            if let Some(difference) = draft.founding().difference_from(&unsigned) {
-                bail!(
-                    "{proposal} was not drafted from {venue} as it stands, and would undo what has changed since: \
-                     {difference}. Start again from a new copy, and make any other change with `evencast venue propose`"
-                );
+        let venue = self.venue.exists().then(|| self.newest()).transpose()?;
+        let chain = match venue {
+            Some(Venue { chain: Some(chain), .. }) => chain,
+            _ if !proposal.exists() => return Ok(None),
+            unsigned => {
+                let Some(draft) = Proposal::read_draft(proposal)? else { return Ok(None) };
+                unsigned
+                    .iter()
+                    .try_for_each(|it| check_drafted_from(&draft, proposal, &it.roster, &self.venue))?;
+                draft
             }
+        };
+        // The file that was named may be a copy of the one that the node runs on.
+        if let Some(NodeConfig { venue_file, .. }) = &self.node
+            && chain.is_draft()
+            && venue_file.exists()
+            && let Venue { roster, chain: None } = read_venue_file(venue_file)?
+            && roster.name() == chain.founding().roster().name()
+        {
+            check_drafted_from(&chain, proposal, &roster, venue_file)?;
         }
-        Ok(draft)
+        Ok(Some(chain))
     }
 
     pub fn required_chain_for(&self, proposal: &Path) -> anyhow::Result<Chain> {
@@ -146,6 +151,21 @@ pub struct Signing {
     /// Sign although this key has signed another roster of this number, which has been given up
     #[arg(long)]
     instead: bool,
+}
+
+fn check_drafted_from(draft: &Chain, proposal: &Path, unsigned: &Roster, venue: &Path) -> anyhow::Result<()> {
+    let (proposal, venue) = (proposal.display(), venue.display());
+    ensure!(
+        draft.founding().roster().name() == unsigned.name(),
+        "{proposal} is for another venue than {venue}"
+    );
+    if let Some(difference) = draft.founding().difference_from(unsigned) {
+        bail!(
+            "{proposal} was not drafted from {venue} as it stands, and would undo what has changed since: \
+             {difference}. Start again from a new copy, and make any other change with `evencast venue propose`"
+        );
+    }
+    Ok(())
 }
 
 /// Peers open no session with a key or an address that they do not know. So a stopped node that alone holds the

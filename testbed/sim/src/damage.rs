@@ -12,6 +12,9 @@ pub enum ReadFault {
     Failing(bool),
     /// A few batches in a row are damaged, in each chain. `luck` picks them.
     Damage { luck: u64 },
+    /// The log is a copy that was taken while its node ran. One segment was copied before it was finished, so a stretch of
+    /// records is missing, whoever's they were, but for those that the checkpoint holds. `luck` picks the stretch.
+    RunningCopy { luck: u64 },
 }
 
 #[derive(Default)]
@@ -24,7 +27,7 @@ pub(crate) struct Damage {
     pub mended: u64,
 }
 
-fn name(batch: &Batch) -> (NodeId, Sequence) {
+pub(crate) fn name(batch: &Batch) -> (NodeId, Sequence) {
     (batch.header().publisher, batch.header().end())
 }
 

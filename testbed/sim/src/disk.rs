@@ -1,6 +1,6 @@
 //! A node's log in the simulator. It can crash, be wiped, be rolled back, fill up and be damaged.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use evencast_proto::batch::{Batch, Header, Place, Receipt};
 use evencast_proto::fork::Fork;
@@ -10,11 +10,13 @@ use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 
 use crate::archive::{BatchId, Desk};
-use crate::damage::{Damage, ReadFault};
+use crate::damage::{Damage, ReadFault, name};
 
 /// The kernel writes back by itself once this many records are waiting.
 const MOST_UNSYNCED: usize = 4096;
 const MOST_DAMAGED: usize = 8;
+/// In records: the longest stretch that a copy lacks, and how far before the log's end that may lie.
+const MOST_UNCOPIED: usize = 2048;
 
 /// How to take one record back.
 enum Undo {
@@ -110,15 +112,33 @@ impl Disk {
     }
 
     pub(crate) fn suffer(&mut self, fault: ReadFault) {
-        let luck = match fault {
+        let chains = (0..self.tips.len()).map(|id| self.retained(NodeId(id as u16), Sequence::ZERO));
+        let victims: Vec<_> = match fault {
             ReadFault::Failing(is_failing) => return self.damage.is_failing = is_failing,
-            ReadFault::Damage { luck } => luck as usize,
+            ReadFault::Damage { luck } => {
+                let (place, count) = (luck as usize, 1 + (luck >> 32) as usize % MOST_DAMAGED);
+                let run = |chain: Vec<_>| (place % chain.len().max(1), chain);
+                let ids =
+                    chains.map(run).flat_map(|(first, chain)| chain.into_iter().skip(first).take(count));
+                ids.map(|id| self.batch(id)).collect()
+            }
+            ReadFault::RunningCopy { luck } => {
+                let [later, count] = [luck, luck >> 32].map(|it| it as usize % MOST_UNCOPIED);
+                let stretch =
+                    self.records().iter().rev().skip(later % self.records().len().max(1)).take(1 + count);
+                let missing: BTreeSet<_> = stretch
+                    .filter_map(|record| match record {
+                        Record::Batch { batch, .. } => Some(name(batch)),
+                        _ => None,
+                    })
+                    .collect();
+                chains.flatten().map(|id| self.batch(id)).filter(|it| missing.contains(&name(it))).collect()
+            }
         };
-        for publisher in (0..self.tips.len()).map(|id| NodeId(id as u16)) {
-            let chain = self.retained(publisher, Sequence::ZERO);
-            let run = chain.iter().skip(luck % chain.len().max(1)).take(1 + (luck >> 32) % MOST_DAMAGED);
-            let run: Vec<_> = run.map(|&id| self.batch(id)).filter(|it| !self.is_in_memory(it)).collect();
-            run.into_iter().for_each(|batch| self.damage.add(batch));
+        for batch in victims {
+            if !self.is_in_memory(&batch) {
+                self.damage.add(batch);
+            }
         }
     }
 

@@ -93,3 +93,17 @@ fn a_damaged_batch_is_fetched_again() {
     wait(&mut simulation, 2);
     assert!(simulation.core(PEER).unwrap().health().disk_ok && simulation.disk(PEER).mended() == 1);
 }
+
+#[test]
+fn a_copy_of_a_running_log_is_made_whole() {
+    let mut simulation = venue();
+    (1..9).for_each(|id| _ = publish(&mut simulation, id));
+    simulation.apply(&Action::Restart { node: PEER, disk: Disk::RolledBack { by_ns: 2_500_000_000 } });
+    let held = logged(&simulation, PEER).len() as u64;
+    simulation.spoil_reads(PEER, ReadFault::RunningCopy { luck: 1000 << 32 });
+    assert!(!simulation.core(PEER).unwrap().health().disk_ok && (2..8).contains(&held));
+    wait(&mut simulation, 5);
+    // The last batch of a chain is in the checkpoint.
+    assert!(simulation.core(PEER).unwrap().health().disk_ok && simulation.disk(PEER).mended() == held - 1);
+    assert_eq!(logged(&simulation, PEER), Vec::from_iter(1..9));
+}

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use evencast_distance::Readiness;
 use evencast_netmodel::{Change, Detour, Network, Place};
 use evencast_proto::Record;
 use evencast_sim::{Config, Simulation, StandIn};
@@ -148,6 +149,67 @@ fn a_publisher_with_no_estimates_refuses_orders_until_it_can_send_them_fairly() 
         assert!(refusals.contains(&Refusal::Surveying));
         assert!(refusals.iter().all(|reason| matches!(reason, Refusal::Surveying | Refusal::CatchingUp)));
         assert!(earliest_us <= EARLY_LIMIT_US && spread_us <= SPREAD_LIMIT_US);
+    }
+}
+
+/// Of one order: by how much the publisher's own subscribers are shown it before any peer's, and stamp it sooner.
+fn own_lead_us(simulation: &mut Simulation<StandIn>) -> [i64; 2] {
+    let is_batch = |it: &&Record| matches!(it, Record::Batch { .. });
+    let mut unread: BTreeMap<_, _> =
+        simulation.nodes().map(|it| (it, simulation.disk(it).records().len())).collect();
+    simulation.submit(PUBLISHER, OrderId(simulation.now_ns().into()), b"buy").unwrap().unwrap();
+    let (mut own, mut first) = (None, None);
+    while own.is_none() || first.is_none() {
+        simulation.run_until(simulation.now_ns() + 100_000);
+        unread.retain(|&node, from| {
+            let Some(Record::Batch { arrived, .. }) =
+                simulation.disk(node).records()[*from..].iter().find(is_batch)
+            else {
+                return true;
+            };
+            let shown_ns = simulation.now_ns() as i64;
+            let stamp_ns = shown_ns - simulation.clocks(node).wall.nanos_after(*arrived);
+            if node == PUBLISHER { &mut own } else { &mut first }.get_or_insert([shown_ns, stamp_ns]);
+            false
+        });
+    }
+    [0, 1].map(|it| (first.unwrap()[it] - own.unwrap()[it]) / 1000)
+}
+
+/// The publisher has no neighbour, which would call for a margin.
+fn started_alone(vouch: Vouch) -> Simulation<StandIn> {
+    let is_alone = |Venue { network, .. }: &Venue| {
+        let home = network.city_of(PUBLISHER.into());
+        network.host_ids().filter(|&it| network.city_of(it) == home).count() == 1
+    };
+    let options = |seed| RunOptions { nodes: 20, seed, vouch, colluders: 0.0, ..RunOptions::default() };
+    started((1..).map(|seed| Venue::build(&options(seed)).unwrap()).find(is_alone).unwrap())
+}
+
+#[test]
+#[should_panic(expected = "open bug 35.5")]
+fn a_queue_into_a_publishers_site_does_not_hold_its_own_subscribers_back() {
+    let mut simulation = started_alone(Vouch::All);
+    let router = simulation.network().host(PUBLISHER.into()).router;
+    simulation.apply(&Action::Network(Change::Queue { router, up_ns: 0, down_ns: 28_000_000 }));
+    simulation.run_until(simulation.now_ns() + 15 * SECOND_NS);
+    let leads_us = own_lead_us(&mut simulation);
+    assert!(leads_us.iter().all(|&us| us > -2000), "open bug 35.5: {leads_us:?}");
+}
+
+#[test]
+fn own_subscribers_wait_for_an_uplink_that_has_grown_and_their_node_is_not_fair() {
+    for vouch in [Vouch::None, Vouch::All] {
+        let mut simulation = started_alone(vouch);
+        let place = links(simulation.network())[0];
+        for (extra_ns, fairness) in [(13_000_000, Readiness::Degraded), (0, Readiness::Fair)] {
+            let detour = Detour { extra_ns, extra_hop: false };
+            simulation.apply(&Action::Network(Change::Route { place, detour }));
+            simulation.run_until(simulation.now_ns() + 15 * SECOND_NS);
+            let leads_us = own_lead_us(&mut simulation);
+            assert!(leads_us.iter().all(|us| us.abs() < 2000), "{vouch:?}, {extra_ns}: {leads_us:?}");
+            assert_eq!(simulation.core(PUBLISHER).unwrap().estimator().readiness(), fairness, "{vouch:?}");
+        }
     }
 }
 

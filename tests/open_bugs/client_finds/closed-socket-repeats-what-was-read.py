@@ -3,8 +3,6 @@
 
 A program reads all 50 lines, closes its end, waits for the command, and runs it again. No order may come
 twice. Node.js gives a child a socket. In the control the output is a pipe.
-
-Not in CI: its set-up has not had 20 runs.
 """
 
 import os

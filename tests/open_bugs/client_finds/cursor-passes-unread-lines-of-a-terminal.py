@@ -3,8 +3,6 @@
 
 The command is stopped, its reader then dies without having read, and it is run again. Every order must be
 shown then. In the control the output is a pipe.
-
-Not in CI: its set-up has not had 20 runs.
 """
 
 import os

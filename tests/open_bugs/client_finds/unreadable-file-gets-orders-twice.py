@@ -3,8 +3,6 @@
 
 A supervisor opens the file, and runs the command without the right to read it. The command is killed before
 its next save. The file must get each order once, or a run must object. In the control it may read the file.
-
-Not in CI: its set-up has not had 20 runs.
 """
 
 import os

@@ -154,14 +154,16 @@ class Connection:
         if (descriptor := self._socket.fileno()) < 0:
             raise ConnectionError("the connection is closed")
         self._poll.register(descriptor, select.POLLIN | (select.POLLOUT if self.output else 0))
-        if dict(self._poll.poll(timeout_s * 1000)).get(descriptor, 0) & ~select.POLLOUT:
+        # Before the look at the socket, or a stall of this thread after it would pass for the node's silence.
+        is_overdue = time.monotonic() - self._heard >= self._silence_limit_s
+        if dict(self._poll.poll(0 if is_overdue else timeout_s * 1000)).get(descriptor, 0) & ~select.POLLOUT:
             reads = map(self._socket.recv, _ONE_READ)
             with suppress(BlockingIOError):
                 # One step reads the bytes and stores them, so no handler can run between the two.
                 self._input += reads
                 self._is_decoded = False
                 return True
-        if time.monotonic() - self._heard >= self._silence_limit_s:
+        if is_overdue:
             raise ConnectionError(f"the node has said nothing for {self._silence_limit_s} s")
         return False
 

@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from zlib import crc32
 
 from . import _wire
+from ._deadlines import Deadlines
 from ._errors import EvencastError, OutcomeUnknown, Refused
 from ._events import Heartbeat, Refusal
 from ._pending import Pending, State
@@ -16,8 +17,6 @@ from ._pending import Pending, State
 # A node surely knows an id for this long. An older order is only asked after, and never published.
 _SAFE_RETRY_AGE_S = 150.0
 _DOUBTS_KEPT_S = 300.0
-# The node's clock is taken to count at least so many nanoseconds in one of this host's seconds.
-_NODE_NS_PER_S = 999_000_000
 # No attempt can have published an order that is refused so.
 _FINAL = (Refusal.TOO_LARGE, Refusal.ID_REUSED)
 _OF_THE_ORDER = (*_FINAL, Refusal.OLD_ID, Refusal.EXPIRED)
@@ -39,7 +38,6 @@ class _Run:
     """Orders that were sent on one connection, each on the terms that the one before it is taken."""
 
     is_begun: bool = False
-    # The last order sent, until it has an answer.
     last: int | None = None
     # The refusal that ended the run. The node refuses the rest of it as out of turn.
     ended_by: Refusal | None = None
@@ -47,18 +45,6 @@ class _Run:
     is_cause_in_one_order: bool = False
     # A refused order is to be tried again, after the next sweep.
     is_resting: bool = False
-
-
-@dataclass(frozen=True, slots=True)
-class _Deadlines:
-    """The node's clock had reached `reached_ns` when this host's showed `heard`."""
-
-    heard: float
-    reached_ns: int
-    last_beat_ns: int
-
-    def at_node_ns(self, moment: float) -> int:
-        return self.reached_ns + int((moment - self.heard) * _NODE_NS_PER_S)
 
 
 class Ledger:
@@ -72,7 +58,9 @@ class Ledger:
         # A heap by turn, so that retries keep the order in which they were submitted.
         self._waiting: list[tuple[int, Pending]] = []
         self._run = _Run()
-        self._deadlines: _Deadlines | None = None
+        # How many attempts under each id are yet to be accepted or refused. A retry has the first one's id.
+        self._unanswered: dict[int, int] = {}
+        self._deadlines: Deadlines | None = None
         self._doubts: OrderedDict[int, _Doubt] = OrderedDict()
 
     def follow(self, node: int) -> bool:
@@ -105,9 +93,11 @@ class Ledger:
 
     def take_frames(self, now: float, wall: float = 0.0) -> bytes:
         """What is to be sent now. An order past its deadline is stale, and is not sent."""
-        run, frames = self._run, []
-        if not self._deadlines or (run.ended_by and (run.last is not None or run.is_resting)):
+        if not self._deadlines:
             return b""
+        run, frames = self._run, [_wire.ask_time(0)] if self._deadlines.ask(now) else []
+        if run.ended_by and (run.last in self._unanswered or run.is_resting):
+            return b"".join(frames)
         if run.ended_by:
             run = self._run = _Run()
         while self._waiting:
@@ -122,19 +112,19 @@ class Ledger:
                     _wire.publish(order.id, order._data, deadline_ns, run.is_begun, order._is_retry)
                 )
                 order._state, run.is_begun, run.last = State.IN_FLIGHT, True, order.id
+                self._unanswered[order.id] = self._unanswered.get(order.id, 0) + 1
         return b"".join(frames)
 
     def handle(self, now: float, message: _wire.Message) -> None:
         if isinstance(message, _wire.Acknowledgement):
-            if self._run.last == message.id and not message.is_confirmed:
-                self._run.last = None
+            if not message.is_confirmed:
+                self._count_answer(message.id)
             if order := self.open.get(message.id):
                 order._accept(message.sequence)
                 if message.is_confirmed:
                     self._finish(now, order, None)
         elif isinstance(message, _wire.Refusing):
-            if self._run.last == message.id:
-                self._run.last = None
+            self._count_answer(message.id)
             order = self.open.get(message.id)
             if not self._run.ended_by:
                 # A healthy node refuses a retry as `catching_up` while it searches its log.
@@ -144,14 +134,14 @@ class Ledger:
             if order:
                 self._handle_refusal(now, order, message.reason, self._run.ended_by)
         elif isinstance(message, Heartbeat):
-            # One that was held up says less than those before it. So do all after the node's clock is slowed,
-            # so while they come on the beat, only the last one counts beside this.
-            known, time_ns = self._deadlines, message.time_ns
-            reckoned_ns = 0
-            if known and known.last_beat_ns <= time_ns:
-                reached_ns = known.last_beat_ns if 0.4 <= now - known.heard < 0.6 else known.reached_ns
-                reckoned_ns = reached_ns + int((now - known.heard) * _NODE_NS_PER_S)
-            self._deadlines = _Deadlines(now, max(reckoned_ns, time_ns), time_ns)
+            self._deadlines = self._deadlines or Deadlines(now, message.time_ns)
+            self._deadlines.handle_heartbeat(now, message.time_ns)
+        elif isinstance(message, _wire.Time) and self._deadlines:
+            self._deadlines.handle_time(now, message.time_ns)
+
+    def _count_answer(self, id: int) -> None:
+        if (attempts := self._unanswered.pop(id, 0)) > 1:
+            self._unanswered[id] = attempts - 1
 
     def _handle_refusal(self, now: float, order: Pending, reason: Refusal, cause: Refusal) -> None:
         # What kept the node from taking an earlier order goes for this one too, unless it lay in that order.
@@ -173,7 +163,7 @@ class Ledger:
 
     def handle_disconnect(self) -> None:
         """Accepted orders are sent again too: that is how their confirmation finds the new stream."""
-        self._run, self._deadlines, self.must_reconnect = _Run(), None, False
+        self._run, self._unanswered, self._deadlines, self.must_reconnect = _Run(), {}, None, False
         self._connection += 1
         for order in self.open.values():
             order._is_in_doubt |= order._state is not State.WAITING

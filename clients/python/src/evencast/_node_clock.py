@@ -5,11 +5,30 @@ busy or stopped. A heartbeat that seems old may have waited, or a clock may have
 which, since its answer cannot have been written before it was asked.
 """
 
+import time
+
 from ._events import Arrival, Heartbeat, Order
 
 LATE_AFTER_NS = 5_000_000
 # A smaller doubt is not worth a question.
 _MOMENT_NS = 1_000_000
+
+
+class SteadyClock:
+    """This host's wall clock, less its steps back, which would make stale orders seem fresh.
+
+    The monotonic clock would not do, since it stops while the host is suspended.
+    """
+
+    def __init__(self) -> None:
+        # The most that the wall clock has been ahead of the monotonic one.
+        self._ahead_ns = time.time_ns() - time.monotonic_ns()
+
+    def now_ns(self) -> int:
+        wall_ns, moment_ns = time.time_ns(), time.monotonic_ns()
+        if wall_ns - moment_ns > self._ahead_ns:
+            self._ahead_ns = wall_ns - moment_ns
+        return moment_ns + self._ahead_ns
 
 
 class NodeClock:

@@ -9,7 +9,7 @@ from ._connection import RECONNECT_PAUSE_S, Attempt, Connection, Target
 from ._cursor import Cursor
 from ._errors import Rejected
 from ._events import Disconnected, Event, Heartbeat, Order
-from ._node_clock import NodeClock
+from ._node_clock import NodeClock, SteadyClock
 
 # Even a poll waits so long for the node's time, or the caller's own pause would pass for the way to the node.
 _NEAR_ANSWER_S = 0.001
@@ -38,7 +38,7 @@ class Subscriber:
         request = _wire.subscribe(None if start == "now" else self._cursor.positions)
         self._target = Target(endpoint, credential, silence_limit_s)
         self._is_closed = self._is_receiving = self._wants_time = False
-        self._clock = NodeClock()
+        self._clock, self._now_ns = NodeClock(), SteadyClock().now_ns
         began_ns = time.monotonic_ns()
         connection = Connection(self._target)
         greeted_ns = time.monotonic_ns()
@@ -52,7 +52,7 @@ class Subscriber:
             while not isinstance(message := connection.receive(), _wire.Subscribed):
                 early.append(message)
                 if isinstance(message, Heartbeat):
-                    self._clock.handle_heartbeat(time.time_ns(), message)
+                    self._clock.handle_heartbeat(self._now_ns(), message)
         except BaseException:
             connection.close()
             raise
@@ -111,7 +111,7 @@ class Subscriber:
             while isinstance(link, Connection) and link.messages:
                 event = link.messages[0]
                 if isinstance(event, Order):
-                    self._clock.judge(time.time_ns(), event)
+                    self._clock.judge(self._now_ns(), event)
                     is_news = self._cursor.admit_order(event)
                 else:
                     self._wants_time |= self._should_ask_time(event)
@@ -122,7 +122,7 @@ class Subscriber:
             left_s = 1.0 if deadline is None else min(max(deadline - time.monotonic(), 0), 1.0)
             if self._wants_time and isinstance(link, Connection):
                 self._wants_time = False
-                link.output += _wire.ask_time(time.time_ns())
+                link.output += _wire.ask_time(self._now_ns())
                 left_s = max(left_s, _NEAR_ANSWER_S)
             if has_waited and not left_s:
                 break
@@ -146,8 +146,8 @@ class Subscriber:
 
     def _should_ask_time(self, message: _wire.Message) -> bool:
         if isinstance(message, _wire.Time):
-            return self._clock.handle_time(time.time_ns(), message.asked_ns, message.time_ns)
-        return isinstance(message, Heartbeat) and self._clock.handle_heartbeat(time.time_ns(), message)
+            return self._clock.handle_time(self._now_ns(), message.asked_ns, message.time_ns)
+        return isinstance(message, Heartbeat) and self._clock.handle_heartbeat(self._now_ns(), message)
 
     def _reconnect(self, pause_s: float) -> None:
         self._link.close()
@@ -158,7 +158,7 @@ class Subscriber:
             outcome = Rejected("a node of another venue now answers at this address")
         if isinstance(outcome, Connection):
             self._clock.must_time_again = True
-            outcome.output += _wire.ask_time(time.time_ns()) + _wire.subscribe(self._cursor.positions)
+            outcome.output += _wire.ask_time(self._now_ns()) + _wire.subscribe(self._cursor.positions)
             self._link = outcome
         elif outcome:
             self._reconnect(RECONNECT_PAUSE_S)

@@ -101,6 +101,11 @@ def publish(id: int, data: bytes, deadline_ns: int, follows: bool, is_retry: boo
     return terms + _frame(_PUBLISH, id.to_bytes(16) + data)
 
 
+def no_terms() -> bytes:
+    """With these, a node whose clock is set back closes the connection at once, and not under an order."""
+    return _frame(_TERMS, _TERMS_BODY.pack(2**64 - 1, False, False))
+
+
 def subscribe(cursor: Mapping[int, int] | None) -> bytes:
     if cursor is None:
         return _frame(_SUBSCRIBE_NOW, b"")

@@ -31,6 +31,8 @@ const QUESTION_LIMIT: Duration = Duration::from_secs(2);
 const SLOW_READER_LIMIT: Duration = Duration::from_secs(5);
 /// A slow reader finds out why it was cut off only when it has read what came before.
 const LINGER_LIMIT: Duration = Duration::from_secs(60);
+/// Of an order of the libraries'.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Phase {
@@ -71,6 +73,8 @@ pub struct Connection {
     /// For the next order.
     terms: Terms,
     has_sent_terms: bool,
+    /// Until then, its orders may have deadlines by a time that the clock has been set back from.
+    stale_until: Option<Instant>,
     /// The last order could not be decoded, which counts as a refusal.
     was_invalid: bool,
     was_refused: Arc<AtomicBool>,
@@ -95,6 +99,7 @@ impl Connection {
             acks: Acks::default(),
             terms: Terms::default(),
             has_sent_terms: false,
+            stale_until: None,
             was_invalid: false,
             was_refused: Arc::default(),
             wanted_start: None,
@@ -194,9 +199,14 @@ impl Connection {
         }
     }
 
-    /// Its orders that are on their way have deadlines by the old time. It sends them again on a new connection.
     pub fn handle_step_back(&mut self, context: &mut Context) {
-        if self.has_sent_terms && self.phase == Phase::Streaming {
+        self.stale_until = self.is_streaming().then_some(context.now + LONGEST_TIMEOUT);
+        self.end_if_time_is_stale(context);
+    }
+
+    /// It sends its orders again on a new connection.
+    fn end_if_time_is_stale(&mut self, context: &mut Context) {
+        if self.has_sent_terms && self.is_streaming() && Some(context.now) < self.stale_until {
             self.acks.release(context.marks, |message| self.wire.send(&message));
             self.stop_streaming(context);
         }
@@ -220,7 +230,8 @@ impl Connection {
             Question::Node(Query::Metrics) => self.respond(http::OK, http::PROMETHEUS, reply, context),
             Question::Node(_) => self.respond(http::OK, http::JSON, reply, context),
             Question::Alive => {
-                let status = if context.health == Health::GOOD { http::OK } else { http::UNAVAILABLE };
+                let is_well = context.health == Health::GOOD && reply.is_empty();
+                let status = if is_well { http::OK } else { http::UNAVAILABLE };
                 let body = serde_json::to_string(&context.health).expect("health has a JSON form");
                 self.respond(status, http::JSON, &(body + "\n"), context);
             }

@@ -178,7 +178,8 @@ impl Connection {
                 self.close(CloseReason::BadStream, context);
             }
             (Incoming::Request(Request::Terms(terms)), _) => {
-                (self.terms, self.has_sent_terms) = (terms, true)
+                (self.terms, self.has_sent_terms) = (terms, true);
+                self.end_if_time_is_stale(context);
             }
             (Incoming::Request(Request::Publish { id, order }), _) => self.publish(id, order, context),
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
@@ -244,7 +245,16 @@ impl Connection {
             }
             _ => Finding::Absent,
         };
-        context.submissions.push(Submission { connection: self.key, id, order, terms, finding, was_refused });
+        let expires = terms.deadline.and_then(|deadline| context.steps.moment_of(deadline));
+        context.submissions.push(Submission {
+            connection: self.key,
+            id,
+            order,
+            terms,
+            expires,
+            finding,
+            was_refused,
+        });
     }
 
     pub(super) fn refuse(&mut self, id: OrderId, reason: Refusal, context: &Context) {

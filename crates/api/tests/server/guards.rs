@@ -88,6 +88,9 @@ async fn health_is_good_only_while_the_core_is_well_and_answering() {
     let rig = Rig::tcp(None);
     assert_eq!(status(&rig, "/health", "").await, "503");
     rig.core().link().set_health(evencast_client::Health::GOOD);
+    rig.core().link().set_moved(true);
+    assert_eq!(status(&rig, "/health", "").await, "503");
+    rig.core().link().set_moved(false);
     assert_eq!(status(&rig, "/health", "").await, "200");
     let target = rig.target.clone();
     let peers = tokio::task::spawn_blocking(move || evencast_client::http::get(&target, "/peers"));

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use evencast_client::{Connection, Event, Health, Message, NodeId, OrderId, Positions, Request};
 use evencast_proto::batch::Batch;
-use evencast_types::{KeySpan, Replacement, Roster};
+use evencast_proto::jumps::Jump;
+use evencast_proto::store::{Record, Word};
+use evencast_types::{KeySpan, Replacement, Roster, Sequence};
 
 use crate::damage::{damage, mend};
 use crate::rig::{Chain, Rig, handed_over, key};
@@ -166,5 +168,29 @@ async fn at_every_start_on_a_roster_that_lacks_a_holder_subscriptions_wait_until
                 _ => {}
             }
         }
+    }
+}
+
+#[tokio::test]
+async fn a_gap_comes_before_the_announcement_unless_it_may_hide_the_new_holders_orders() {
+    for hides_a_start in [false, true] {
+        let (rig, mut chain) = (with_holders(2), Chain::new(1));
+        append(&rig, epoch(&mut chain, 1, 1_000, 5).into_iter().take(2));
+        if hides_a_start {
+            epoch(&mut chain, 2, 1_500, 5);
+            let missed = Jump { from: Sequence(1_005), to: Sequence(1_500) };
+            rig.append(Record::Word(Word { publisher: PUBLISHER, missed, ..Word::default() }));
+        }
+        append(&rig, epoch(&mut chain, 2, 2_000, 1));
+        let (mut connection, mut told) = (subscribe(&rig, Some(1_001)).await, Vec::new());
+        loop {
+            match connection.receive().await.unwrap() {
+                Message::Event(Event::Gap { .. }) => told.push("gap"),
+                Message::Event(Event::KeyReplaced { .. }) => told.push("key_replaced"),
+                Message::Event(Event::Restart { .. }) => break,
+                _ => {}
+            }
+        }
+        assert_eq!(told, if hides_a_start { ["key_replaced", "gap"] } else { ["gap", "key_replaced"] });
     }
 }

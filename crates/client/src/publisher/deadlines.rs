@@ -1,6 +1,5 @@
-//! Puts a moment of this host's into the node's time, by its heartbeats alone. The two clocks need not agree.
+//! Puts a moment of this host's into the node's time, by what the node says alone. The two clocks need not agree.
 
-use std::ops::Range;
 use std::time::Duration;
 
 use evencast_types::WallTime;
@@ -8,8 +7,8 @@ use tokio::time::Instant;
 
 /// This host's clock is taken to gain at most one part in so many on the node's.
 const DRIFT: u32 = 1000;
-/// The pause between two heartbeats that have not waited for a stall to end.
-const ON_THE_BEAT: Range<Duration> = Duration::from_millis(400)..Duration::from_millis(600);
+/// A smaller doubt is not worth a question.
+const MOMENT: Duration = Duration::from_millis(1);
 
 /// It errs early, since a heartbeat is read only after it was written.
 #[derive(Clone, Copy)]
@@ -18,17 +17,41 @@ pub struct Deadlines {
     /// The node's clock had reached this at `heard`.
     reached: WallTime,
     last_beat: WallTime,
+    /// The last heartbeat said less than those before it. It may have waited, or the node's clock may have been slowed.
+    is_in_doubt: bool,
+    /// When the open question left.
+    asked: Option<Instant>,
+    /// An answer has shown that it was slowed, and every heartbeat since has raised the doubt again.
+    is_slowed: bool,
 }
 
 impl Deadlines {
     pub fn after_heartbeat(known: Option<Self>, now: Instant, time: WallTime) -> Self {
-        // A heartbeat that was held up says less than the ones before it. So do all after the node's clock is slowed, so
-        // while they come on the beat, only the last one counts beside this.
-        let reckoned = known.filter(|it| it.last_beat <= time).map(|it| {
-            let reached = if ON_THE_BEAT.contains(&(now - it.heard)) { it.last_beat } else { it.reached };
-            Self { reached, ..it }.at_node(now)
-        });
-        Self { heard: now, reached: reckoned.unwrap_or(time).max(time), last_beat: time }
+        let reckoned = known.filter(|it| it.last_beat <= time).map_or(time, |it| it.at_node(now));
+        let is_in_doubt = reckoned - time > MOMENT;
+        Self {
+            heard: now,
+            reached: reckoned.max(time),
+            last_beat: time,
+            is_in_doubt,
+            asked: known.and_then(|it| it.asked),
+            is_slowed: is_in_doubt && known.is_some_and(|it| it.is_slowed),
+        }
+    }
+
+    /// True if the node is to be asked the time now.
+    pub fn ask(&mut self, now: Instant) -> bool {
+        let asks = self.asked.is_none() && std::mem::take(&mut self.is_in_doubt);
+        self.asked = self.asked.or(asks.then_some(now));
+        asks
+    }
+
+    /// An answer may have waited too, but it cannot have been written before it was asked for.
+    pub fn handle_time(&mut self, now: Instant, time: WallTime) {
+        let Some(asked) = self.asked.take() else { return };
+        let reckoned = self.at_node(now);
+        self.is_slowed |= reckoned > time + (now - asked);
+        (self.heard, self.reached) = (now, if self.is_slowed { time } else { reckoned.max(time) });
     }
 
     pub fn at_node(self, moment: Instant) -> WallTime {
@@ -55,16 +78,65 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_clock_that_is_set_back_a_little_is_followed_after_two_heartbeats() {
-        let (start, ms) = (Instant::now(), Duration::from_millis);
-        let hear = |known, (local_ms, node_ms)| {
+    fn after_heartbeats(start: Instant, beats_ms: &[(u64, u64)]) -> Deadlines {
+        let ms = Duration::from_millis;
+        let hear = |known, &(local_ms, node_ms): &(u64, u64)| {
             Some(Deadlines::after_heartbeat(known, start + ms(local_ms), WallTime::ZERO + ms(node_ms)))
         };
-        let deadlines = [(0, 0), (500, 100), (1000, 600)].into_iter().fold(None, hear).unwrap();
-        assert_eq!(deadlines.at_node(start + ms(1000)), WallTime::ZERO + ms(600));
+        beats_ms.iter().fold(None, hear).unwrap()
+    }
 
-        let after_a_stall = [(0, 0), (1400, 500), (1400, 1000)].into_iter().fold(None, hear).unwrap();
-        assert!(after_a_stall.at_node(start + ms(1400)) > WallTime::ZERO + ms(1398));
+    #[test]
+    fn a_clock_that_is_set_back_a_little_is_followed_after_one_question() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        assert!(!after_heartbeats(start, &[(0, 0), (500, 500)]).ask(start + ms(500)));
+        let mut deadlines = after_heartbeats(start, &[(0, 0), (500, 100)]);
+        assert_eq!([(); 2].map(|()| deadlines.ask(start + ms(500))), [true, false]);
+        deadlines.handle_time(start + ms(500), WallTime::ZERO + ms(100));
+        assert_eq!(deadlines.at_node(start + ms(500)), WallTime::ZERO + ms(100));
+    }
+
+    #[test]
+    fn the_way_to_a_far_node_hides_the_slowing_of_its_clock_only_at_first() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let mut deadlines = after_heartbeats(start, &[(0, 0)]);
+        for (local_ms, node_ms) in (1..=10).map(|beat| (500 * beat, 480 * beat)) {
+            deadlines = Deadlines::after_heartbeat(
+                Some(deadlines),
+                start + ms(local_ms),
+                WallTime::ZERO + ms(node_ms),
+            );
+            assert!(deadlines.ask(start + ms(local_ms)));
+            deadlines.handle_time(start + ms(local_ms + 100), WallTime::ZERO + ms(node_ms + 96));
+        }
+        assert_eq!(deadlines.at_node(start + ms(5100)), WallTime::ZERO + ms(4896));
+    }
+
+    /// The node's clock is slewed back by a twentieth, as chrony may do.
+    #[test]
+    #[should_panic(expected = "open bug 20.3")]
+    fn a_slew_extends_no_timeout() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        let mut deadlines = after_heartbeats(start, &[(0, 0), (500, 475)]);
+        assert!(deadlines.ask(start + ms(500)));
+        deadlines.handle_time(start + ms(500), WallTime::ZERO + ms(475));
+        assert!(deadlines.at_node(start + ms(1000)) <= WallTime::ZERO + ms(950), "open bug 20.3");
+    }
+
+    #[test]
+    fn heartbeats_and_answers_that_waited_for_a_stall_shorten_no_deadline() {
+        let (start, ms) = (Instant::now(), Duration::from_millis);
+        for beats in [[(0, 0), (1400, 500), (1400, 1000)], [(0, 0), (900, 500), (1400, 1000)]] {
+            let mut deadlines = after_heartbeats(start, &beats);
+            assert!(deadlines.at_node(start + ms(1400)) > WallTime::ZERO + ms(1398));
+            assert!(deadlines.ask(start + ms(1400)));
+            deadlines.handle_time(start + ms(1900), WallTime::ZERO + ms(1400));
+            assert!(deadlines.at_node(start + ms(1900)) > WallTime::ZERO + ms(1898));
+            deadlines =
+                Deadlines::after_heartbeat(Some(deadlines), start + ms(1900), WallTime::ZERO + ms(1500));
+            assert!(deadlines.ask(start + ms(1900)));
+            deadlines.handle_time(start + ms(2400), WallTime::ZERO + ms(1900));
+            assert!(deadlines.at_node(start + ms(2400)) > WallTime::ZERO + ms(2397));
+        }
     }
 }

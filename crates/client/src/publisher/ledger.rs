@@ -125,7 +125,6 @@ impl Entry {
 #[derive(Default)]
 struct Run {
     is_begun: bool,
-    /// The last order sent, until it has an answer.
     last: Option<OrderId>,
     /// The refusal that ended the run. The node refuses the rest of it as out of turn.
     ended_by: Option<Refusal>,
@@ -150,6 +149,8 @@ pub struct Ledger {
     /// `None` until the connection's first heartbeat.
     deadlines: Option<Deadlines>,
     run: Run,
+    /// How many attempts under each id the connection has yet to accept or refuse. A retry has its first attempt's id.
+    unanswered: FxHashMap<OrderId, usize>,
     /// The end of the last order's spacing.
     next_send: Option<Instant>,
     doubts: Doubts,
@@ -220,9 +221,12 @@ impl Ledger {
         now: Instant,
         mut send: impl FnMut(Request),
     ) -> Option<Instant> {
-        let (deadlines, run) = (self.deadlines?, &mut self.run);
+        let (deadlines, run) = (self.deadlines.as_mut()?, &mut self.run);
+        if deadlines.ask(now) {
+            send(Request::AskTime { asked: wall });
+        }
         if run.ended_by.is_some() {
-            if run.last.is_some() || run.is_resting {
+            if run.last.is_some_and(|last| self.unanswered.contains_key(&last)) || run.is_resting {
                 return None;
             }
             *run = Run::default();
@@ -249,6 +253,7 @@ impl Ledger {
             send(Request::Terms(Terms { deadline, follows: run.is_begun, is_retry }));
             send(Request::Publish { id, order: bytes.clone() });
             (entry.state, run.is_begun, run.last) = (State::InFlight, true, Some(id));
+            *self.unanswered.entry(id).or_default() += 1;
             run.window.extend(self.is_patient.then_some(turn));
         }
         None
@@ -261,13 +266,16 @@ impl Ledger {
     }
 
     pub fn handle_message(&mut self, now: Instant, message: &Message) {
-        if let Message::Accepted { id, .. } | Message::Refused { id, .. } = *message {
-            self.run.last.take_if(|last| *last == id);
+        if let Message::Accepted { id, .. } | Message::Refused { id, .. } = *message
+            && let Some(attempts @ 2..) = self.unanswered.remove(&id)
+        {
+            self.unanswered.insert(id, attempts - 1);
         }
         match *message {
             Message::Event(Event::Heartbeat { time }) => {
                 self.deadlines = Some(Deadlines::after_heartbeat(self.deadlines, now, time));
             }
+            Message::Time { time, .. } => self.deadlines.iter_mut().for_each(|it| it.handle_time(now, time)),
             Message::Accepted { id, sequence } => {
                 self.held_by.take_if(|_| self.run.ended_by.is_none());
                 self.entry(id).into_iter().for_each(|entry| entry.accept(sequence));
@@ -319,7 +327,7 @@ impl Ledger {
 
     /// Accepted orders are sent again too: that is how their confirmation reaches the new connection.
     pub fn handle_disconnect(&mut self) {
-        (self.run, self.deadlines, self.must_reconnect) = Default::default();
+        (self.run, self.unanswered, self.deadlines, self.must_reconnect) = Default::default();
         self.connection += 1;
         for (&turn, entry) in &mut self.entries {
             entry.is_in_doubt |= std::mem::replace(&mut entry.state, State::Waiting) != State::Waiting;

@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use crate::node_clock::wall_clock;
-use crate::{Connection, Error, Event, Health, Message, Target, Welcome};
+use crate::{Connection, Error, Event, Health, Message, Request, Target, Terms, Welcome};
 pub use ids::tells_its_age;
 use ledger::{Entry, Ledger, Waiter};
 use submission::Outcome;
@@ -160,7 +160,7 @@ struct Submitter {
 
 impl Submitter {
     async fn run(mut self, connection: Connection) {
-        let mut connection = Some(connection);
+        let mut connection = Some(with_terms(connection));
         let mut reopening = Box::pin(reopen(self.target.clone(), Duration::ZERO));
         let mut sweeps = interval(SWEEP_PERIOD);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -191,7 +191,7 @@ impl Submitter {
                 reopened = &mut reopening, if connection.is_none() => {
                     let is_fit = |welcome: &Welcome| welcome.venue == self.venue;
                     let reopened = reopened.ok().filter(|(_, it)| is_fit(it) && self.ledger.follow(it.node));
-                    connection = reopened.map(|(connection, _)| connection);
+                    connection = reopened.map(|(connection, _)| with_terms(connection));
                     let pause = if connection.is_some() { Duration::ZERO } else { UNFIT_PAUSE };
                     reopening.set(reopen(self.target.clone(), pause));
                 }
@@ -205,6 +205,12 @@ impl Submitter {
         self.health.send_replace(None);
         self.ledger.handle_disconnect();
     }
+}
+
+/// A node whose clock is set back then closes the connection at once, and not under its first order.
+fn with_terms(mut connection: Connection) -> Connection {
+    connection.send(&Request::Terms(Terms::default()));
+    connection
 }
 
 /// Waits for a message, and takes in all that came with it.

@@ -245,3 +245,20 @@ fn an_order_is_not_sent_again_after_its_host_has_slept_through_its_timeout() {
     desk.pass(Duration::ZERO);
     assert_eq!(outcome.try_recv(), Ok(unknown(0, None)));
 }
+
+#[test]
+fn the_refusal_of_a_first_attempt_does_not_pass_for_its_retrys() {
+    let mut desk = Desk::new(false);
+    desk.order(0);
+    desk.sent();
+    desk.pass(SECOND);
+    desk.order(1);
+    desk.retry(0, "buy");
+    assert_eq!(desk.sent(), [(1, true), (0, true)]);
+    desk.refuse(0, Refusal::Expired);
+    desk.order(2);
+    desk.pass(Duration::ZERO);
+    assert_eq!(desk.sent(), []);
+    [1, 0].into_iter().for_each(|id| desk.refuse(id, Refusal::OutOfTurn));
+    assert_eq!(desk.sent(), [(1, false), (0, true), (2, true)]);
+}

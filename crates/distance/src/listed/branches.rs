@@ -11,6 +11,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use super::places::{Key, Least, Place, Station};
+use super::scouts::NEWS;
 use super::{Listed, PATIENCE, Task};
 use crate::Micros;
 use crate::probe::{Heard, Query};
@@ -33,7 +34,8 @@ pub(super) const LONGEST_SEARCH: Duration = Duration::from_secs(22);
 /// What datagrams to one router have shown.
 #[derive(Default)]
 pub(super) struct Flows {
-    pub least: Least<ALL_FLOWS>,
+    least: Least<ALL_FLOWS>,
+    lone: Option<Lone>,
     most: Micros,
     count: u8,
     /// How many have differed from the echoes.
@@ -43,9 +45,43 @@ pub(super) struct Flows {
     missed_at: Instant,
 }
 
+/// A round trip that is plainly quicker than any other. It is a branch, or a route that was shorter for a moment.
+#[derive(Clone, Copy)]
+struct Lone {
+    rtt: Micros,
+    query: Query,
+    /// How often the same datagram has since been slower. Its reply may take another branch.
+    slower: u8,
+}
+
 impl Flows {
-    pub fn sample(&mut self, rtt: Micros, by_echo: Option<Micros>) {
-        self.least.sample(rtt);
+    pub fn least(&self) -> Option<Micros> {
+        self.least.get().into_iter().chain(self.lone.map(|it| it.rtt)).min()
+    }
+
+    /// The cap rests on one round trip, which its flow has not shown again.
+    pub fn is_in_doubt(&self) -> bool {
+        self.lone.is_some_and(|it| it.slower >= 2)
+    }
+
+    /// The datagram to repeat, once the search for other branches can spare the errors.
+    fn repeat(&self) -> Option<Query> {
+        self.lone.filter(|_| self.count >= FLOWS && self.misses < MOST_MISSES).map(|it| it.query)
+    }
+
+    fn keep_least(&mut self, query: Query, rtt: Micros, by_echo: Option<Micros>) {
+        if self.least().into_iter().chain(by_echo).min().is_some_and(|least| rtt + NEWS < least) {
+            let outdone = self.lone.replace(Lone { rtt, query, slower: 0 });
+            return outdone.into_iter().for_each(|it| self.least.sample(it.rtt));
+        }
+        let borne_out = self.lone.take_if(|it| rtt <= it.rtt + NEWS);
+        self.least.sample(borne_out.map_or(rtt, |it| it.rtt.min(rtt)));
+        self.lone.iter_mut().for_each(|it| it.slower += u8::from(it.query == query));
+        self.lone.take_if(|it| it.slower >= FLOWS);
+    }
+
+    pub fn sample(&mut self, query: Query, rtt: Micros, by_echo: Option<Micros>) {
+        self.keep_least(query, rtt, by_echo);
         self.most = self.most.max(rtt);
         (self.count, self.misses) = (self.count.saturating_add(1), 0);
         let differs = by_echo.is_some_and(|floor| (rtt - floor).abs() > Micros::NOISE);
@@ -54,7 +90,7 @@ impl Flows {
 
     /// How far apart its branches lie, if it has shown any.
     pub fn width(&self) -> Micros {
-        self.least.get().filter(|_| self.deviant >= 2).map_or(Micros::ZERO, |least| self.most - least)
+        self.least().filter(|_| self.deviant >= 2).map_or(Micros::ZERO, |least| self.most - least)
     }
 
     pub fn are_wanted(&self) -> bool {
@@ -65,7 +101,7 @@ impl Flows {
     fn due(&self, is_gateway: bool, rng: &mut impl Rng) -> usize {
         match (self.count, self.misses) {
             (0, 0) if is_gateway => FIRST_BURST,
-            _ if self.are_wanted() => 1,
+            _ if self.are_wanted() || self.repeat().is_some() => 1,
             (..ALL_FLOWS, ..MOST_MISSES) => rng.random_ratio(1, 2).into(),
             _ => rng.random_ratio(1, RESTING).into(),
         }
@@ -80,6 +116,11 @@ impl Flows {
         if now > self.missed_at + SPREAD {
             (self.misses, self.missed_at) = (self.misses.saturating_add(1), now);
         }
+        // One that cannot be tried again ages like any other.
+        self.lone
+            .take_if(|_| self.misses >= MOST_MISSES)
+            .into_iter()
+            .for_each(|it| self.least.sample(it.rtt));
     }
 }
 
@@ -134,6 +175,8 @@ impl Listed {
                     true => (Query::closed_port(key, self.rng.random()), Task::GatewayFlow(key)),
                     false => (self.new_flow(key), Task::StationFlow(key)),
                 };
+                let flows = if is_gateway { &self.places[&key].flows } else { &self.stations[&key].flows };
+                let query = flows.repeat().unwrap_or(query);
                 // One that kept step with a router's errors would take them all, from traces and from `doctor` alike.
                 let wait = SPREAD.mul_f64(self.rng.random());
                 self.prober.send_after(self.now, wait, query, PATIENCE, task);
@@ -147,11 +190,15 @@ impl Listed {
         let Some(heard) = heard else { return station.flows.miss(self.now) };
         // No queue is taken off, since a cap that was once too low would stay so.
         let by_echo = station.gauge.filter(|_| !self.uplink.needs_watching(self.now));
-        station.flows.sample(heard.rtt, by_echo.map(|gauge| gauge.floor + self.uplink.queue(self.now)));
+        station.flows.sample(
+            query,
+            heard.rtt,
+            by_echo.map(|gauge| gauge.floor + self.uplink.queue(self.now)),
+        );
         self.review_station(key);
     }
 
-    pub(super) fn handle_gateway_flow(&mut self, key: Key, heard: Option<Heard>) {
+    pub(super) fn handle_gateway_flow(&mut self, key: Key, query: Query, heard: Option<Heard>) {
         let Some(place) = self.places.get_mut(&key) else { return };
         let Some(heard) = heard.filter(Heard::arrived) else {
             // An audit can take all its errors.
@@ -160,7 +207,7 @@ impl Listed {
             }
             return;
         };
-        place.flows.sample(heard.rtt, None);
+        place.flows.sample(query, heard.rtt, None);
         match place.station {
             Some(station) => self.review_places(station),
             None => self.review_place(key),

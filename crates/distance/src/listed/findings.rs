@@ -269,7 +269,7 @@ impl Listed {
     /// Brings a peer that has just started up to date.
     pub(super) fn tell_findings(&mut self, peer: NodeId) {
         let places = self.places.values().take_while(|_| self.findings.has_any_left);
-        let left = places.filter(|place| place.has_left_anchors);
+        let left = places.filter(|place| self.falls_short_of_anchors(place));
         let notes =
             left.map(|place| place.members[0]).filter(|&id| self.is_auditor_of(id)).map(Note::Outdated);
         let notes: Vec<_> = notes

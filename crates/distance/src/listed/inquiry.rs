@@ -126,7 +126,7 @@ impl Listed {
         }
         let place = self.peers[id.index()].place.filter(|&key| key == *query.to.ip() && self.pace.is_tiny());
         if let Some(key) = place.filter(|_| heard.is_some_and(|it| it.arrived())) {
-            self.handle_gateway_flow(key, heard);
+            self.handle_gateway_flow(key, query, heard);
         }
     }
 }

@@ -326,6 +326,23 @@ impl Listed {
         place.kept.fallen = credit.map(|credit| (credit, true));
     }
 
+    /// A probe that expires may have gone round a loop or met a queue, so the hop's own round trip must bear that out.
+    fn goes_to(&self, place: &Place, rtt: Micros) -> bool {
+        let floor = place.station.and_then(|station| self.stations[&station].floor());
+        let hop = place.way.and_then(|way| way.rtt).min(floor);
+        hop.is_some_and(|hop| hop + NEWS + self.census.widest(rtt) >= rtt)
+    }
+
+    fn goes_to_anchor(&self, place: &Place) -> bool {
+        let anchor = place.facts.anchors.first().and_then(|it| self.stations[&it.address].floor());
+        anchor.is_some_and(|rtt| self.goes_to(place, rtt))
+    }
+
+    /// Its way has left its anchors, and has not come back as far as the first.
+    pub(super) fn falls_short_of_anchors(&self, place: &Place) -> bool {
+        place.has_left_anchors && !self.goes_to_anchor(place)
+    }
+
     /// A trace has ended. If the way is as long as before it fell silent, it was only cut. Its anchors are good again
     /// if it goes as far as the first of them.
     pub(super) fn review_fall(&mut self, key: Key, has_reached_gateway: bool) {
@@ -333,14 +350,10 @@ impl Listed {
         let Some((credit, _)) = place.kept.fallen.filter(|_| place.landmarks.stranger.is_none()) else {
             return;
         };
-        // A probe that expires may have gone round a loop or met a queue, so the hop's own round trip must bear that out.
         let floor = place.station.and_then(|station| self.stations[&station].floor());
-        let hop = place.way.and_then(|way| way.rtt).min(floor);
-        let goes_to = |rtt: Micros| hop.is_some_and(|hop| hop + NEWS + self.census.widest(rtt) >= rtt);
         let longest = place.facts.anchors.iter().map(|it| Micros::there_and_back(it.length)).max();
-        let is_back = goes_to(credit - longest.unwrap_or_default().max(place.facts.last_link));
-        let anchor = place.facts.anchors.first().and_then(|it| self.stations[&it.address].floor());
-        let (passes_anchor, place) = (anchor.is_some_and(goes_to), self.place(key));
+        let is_back = self.goes_to(place, credit - longest.unwrap_or_default().max(place.facts.last_link));
+        let (passes_anchor, place) = (self.goes_to_anchor(place), self.place(key));
         place.kept.fallen.take_if(|_| is_back || (has_reached_gateway && floor.is_some()));
         if has_reached_gateway {
             place.kept.believe_fall();

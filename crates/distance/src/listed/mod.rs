@@ -170,8 +170,24 @@ impl Listed {
     /// The margin of the peers that lie past this host's exit.
     pub fn margin_outside(&self) -> Duration {
         // Copies that leave sooner than a queue needs would be early against those of posts.
-        let has_posts = self.me.is_none() || self.pace.budget.lent > 0.0;
-        if self.tally.has_neighbours() && !has_posts { self.published.0.whole() } else { Duration::ZERO }
+        if self.tally.has_neighbours() && self.sends_alone() {
+            self.published.0.whole()
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    /// Whether a member with a listed site is reached without passing this host's exit.
+    pub fn has_listed_neighbours(&self) -> bool {
+        self.tally.has_listed_neighbours()
+    }
+
+    fn is_outside(&self, peer: NodeId) -> bool {
+        self.peers.get(peer.index()).and_then(|it| it.place).is_some_and(|it| !self.places[&it].is_inside())
+    }
+
+    fn sends_alone(&self) -> bool {
+        self.me.is_some() && self.pace.budget.lent == 0.0
     }
 
     fn start(
@@ -337,7 +353,7 @@ impl Listed {
         match purpose {
             Task::Station(key) => self.handle_station(key, query, heard),
             Task::StationFlow(key) => self.handle_station_flow(key, query, heard),
-            Task::GatewayFlow(key) => self.handle_gateway_flow(key, heard),
+            Task::GatewayFlow(key) => self.handle_gateway_flow(key, query, heard),
             Task::Gateway(key) => self.handle_gateway(key, query, heard),
             Task::Glance(key) => self.handle_glance(key, query, heard),
             Task::Trace(key) => self.handle_trace(key, query, heard),
@@ -483,7 +499,9 @@ impl Estimator for Listed {
 
     fn handle_arrival(&mut self, now: Instant, publisher: NodeId, orders: u16, offset_ns: i64) {
         self.pace.budget.count_arrival(orders);
-        if let Some(credit) = self.tally.has_neighbours().then(|| self.credit_of(publisher)).flatten() {
+        // A neighbour's copies cross no uplink, and it could delay them to make its queue seem to point inward.
+        let is_witness = self.tally.has_neighbours() && self.is_outside(publisher);
+        if let Some(credit) = is_witness.then(|| self.credit_of(publisher)).flatten() {
             let is_queue = self.uplink.queue(now) > Micros::ZERO;
             self.direction.handle_arrival(now, publisher, offset_ns, credit.one_way(), is_queue);
         }
@@ -562,13 +580,15 @@ impl Estimator for Listed {
     }
 
     fn margin(&self, peer: NodeId) -> Duration {
-        let is_outside = |place: Key| !self.places[&place].is_inside();
-        let is_outside = self.peers.get(peer.index()).and_then(|it| it.place).is_some_and(is_outside);
-        if is_outside { self.margin_outside() } else { Duration::ZERO }
+        if self.is_outside(peer) { self.margin_outside() } else { Duration::ZERO }
     }
 
     fn uplink_queue(&self) -> Duration {
         self.uplink.queue_past_access(self.now).whole()
+    }
+
+    fn uplink_lag(&self) -> Duration {
+        self.unmet_queue().one_way()
     }
 
     fn uplink_swing(&self) -> Duration {

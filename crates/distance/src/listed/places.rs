@@ -130,7 +130,7 @@ impl Place {
 
     /// The round trip to its gateway, by the quickest branch that has been met.
     pub fn cap(&self) -> Option<Micros> {
-        self.gateway.get().into_iter().chain(self.flows.least.get()).min()
+        self.gateway.get().into_iter().chain(self.flows.least()).min()
     }
 
     pub fn anchor(&self) -> Option<&Anchor> {
@@ -197,7 +197,7 @@ impl Station {
     /// By the quickest branch that has been met.
     pub fn floor(&self) -> Option<Micros> {
         let floor = self.gauge?.floor;
-        Some(self.flows.least.get().map_or(floor, |least| least.min(floor)))
+        Some(self.flows.least().map_or(floor, |least| least.min(floor)))
     }
 
     /// The same, less what a quicker branch may save.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use evencast_types::{Anchor, Instant, NodeId};
+use evencast_types::{Anchor, Instant, LATE_AFTER, NodeId};
 
 use super::Listed;
 use super::branches::LONGEST_SEARCH;
@@ -11,8 +11,10 @@ use super::credit::{Evidence, TOLERANCE, credit};
 use super::places::{Key, Place, Station};
 use super::scouts::NEWS;
 use super::timing::MOST_MISSES;
+use crate::gauge::RUN_TO_DOUBT;
 use crate::{Cause, Micros, NOTICEABLE, Readiness, Verdict};
 
+pub(super) const LONG_UPLINK: &str = "its uplink holds a queue, or is longer than the roster says";
 /// A credit that moves by less is left as it is, since every change makes the sender plan afresh.
 const STEP: Micros = Micros(20);
 /// A fact that is off by more is false.
@@ -318,7 +320,7 @@ impl Listed {
         self.stations.keys().copied().collect::<Vec<_>>().into_iter().for_each(|key| self.review_places(key));
     }
 
-    /// After a change of roster.
+    /// After a change of roster, or of who is behind this host's own router.
     pub(super) fn recount(&mut self) {
         self.tally.by_progress = [0; 4];
         self.tally.doubts = self.places.values().map(|place| place.doubts).max().unwrap_or(0);
@@ -328,7 +330,7 @@ impl Listed {
         self.tally.next_door = self.peers.iter().filter(|peer| peer.is_next_door).count();
         self.tally.contradicted = self.places.values().filter(|it| it.standing.is_contradicted).count();
         self.tally.unmet = self.places.values().filter(|it| it.standing.is_unmet).count();
-        let inside = self.places.values().filter(|place| place.facts.is_inside);
+        let inside = self.places.values().filter(|place| place.is_inside());
         self.tally.inside = inside.map(|place| place.members.len()).sum();
         let is_unlisted =
             |&&id: &&NodeId| self.me.is_some_and(|me| me != id) && self.roster.site(id).is_none();
@@ -396,6 +398,11 @@ impl Listed {
             ),
             (self.has_grave_audit() || self.tally.doubts >= GRAVE_DOUBTS, "a way is not as the roster says"),
             (self.tally.unmet > 0, "a way no longer meets the router that is timed for it"),
+            (
+                self.may_have_unseen_queue(),
+                "most ways have grown, and no router answers that would show a neighbour's queue in its uplink",
+            ),
+            (self.unmet_queue().one_way() > LATE_AFTER, LONG_UPLINK),
         ];
         self.tally.trouble = doubts.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble));
         self.readiness = match self.has_started && deaf_to < BLIND_SHARE {
@@ -403,6 +410,17 @@ impl Listed {
             true if self.tally.trouble.is_some() => Readiness::Degraded,
             true => Readiness::Fair,
         };
+    }
+
+    /// With no check of the uplink, all that a neighbour's queue shows is that most ways have grown.
+    fn may_have_unseen_queue(&self) -> bool {
+        if !self.uplink.is_unchecked() || !self.tally.has_listed_neighbours() || self.me.is_none() {
+            return false;
+        }
+        let outside =
+            self.stations.values().filter(|it| it.places.iter().any(|key| !self.places[key].is_inside()));
+        let rises = outside.filter_map(|it| Some(it.gauge?.floor - it.nearest?));
+        2 * rises.clone().filter(|&it| it > NOTICEABLE * 2).count() > rises.count()
     }
 
     /// How much a quicker ECMP branch that has not been met may have taken from the place's credit.
@@ -416,7 +434,12 @@ impl Listed {
             let is_waiting = place.standing.progress == Progress::Waiting;
             return Some(if is_waiting { Cause::Waiting } else { Cause::AnchorSilent });
         };
-        if place.standing.progress == Progress::Waiting && self.has_started {
+        let timed = place.station.map(|it| &self.stations[&it]);
+        let may_have_grown = place.flows.is_in_doubt()
+            || timed.is_some_and(|it| {
+                it.flows.is_in_doubt() || it.gauge.is_some_and(|it| it.late_run() >= RUN_TO_DOUBT)
+            });
+        if (place.standing.progress == Progress::Waiting && self.has_started) || may_have_grown {
             return Some(Cause::Waiting);
         }
         let station = place.station.and_then(|station| self.station_round_trip(station));
@@ -427,10 +450,10 @@ impl Listed {
         let is_capped = vouched.is_some_and(|vouched| vouched - credited > CONTRADICTION + TOLERANCE);
         match uncredited {
             // A traced hop may answer by another way back, which is no fault of the roster's.
-            _ if place.has_left_anchors => Some(Cause::AnchorLeft),
+            _ if self.falls_short_of_anchors(place) => Some(Cause::AnchorLeft),
             _ if place.standing.progress == Progress::Doubted => self.doubted(place),
             _ if self.hearing.is_deaf() => Some(Cause::AnchorSilent),
-            _ if place.facts.is_inside && queue > NOTICEABLE => Some(Cause::Uplink),
+            _ if place.is_inside() && queue > NOTICEABLE => Some(Cause::Uplink),
             _ if place.has_unseen_link() => Some(Cause::Silent),
             _ if is_capped && place.anchor().is_some() => Some(Cause::FalseLink),
             _ if is_short && place.hint.flatten() > place.way.map(|way| way.depth) => Some(Cause::Silent),

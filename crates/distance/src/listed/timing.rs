@@ -12,7 +12,7 @@ use super::scouts::NEWS;
 use super::trace::{Way, is_local, probe_of};
 use super::uplink::During;
 use super::{Listed, Task};
-use crate::gauge::{Census, Gauge, Shift};
+use crate::gauge::{Census, Gauge, RUN_TO_DOUBT, RUN_TO_HURRY, Shift};
 use crate::probe::{Heard, Query, Sweep};
 use crate::{Micros, Ttl};
 
@@ -309,6 +309,14 @@ impl Listed {
         queue - self.detour.map_or(Micros::ZERO, |it| it.length)
     }
 
+    /// A queue that stands, and so is taken off every round trip, where no neighbour calls for a margin.
+    pub(super) fn unmet_queue(&self) -> Micros {
+        if self.tally.has_neighbours() || !self.sends_alone() {
+            return Micros::ZERO;
+        }
+        (self.uplink.standing_queue() - self.detour.map_or(Micros::ZERO, |it| it.length)).max(Micros::ZERO)
+    }
+
     /// A router past the exit has answered.
     pub(super) fn offer_to_uplink(&mut self, query: Query, heard: Heard) {
         if self.uplink.handle_router(query, heard) {
@@ -362,7 +370,15 @@ impl Listed {
         let before = *gauge;
         let shift = gauge.sample(rtt, &census);
         self.census.count(&before, rtt, shift, gauge);
+        let late_run = gauge.late_run();
+        if late_run >= RUN_TO_DOUBT {
+            self.count_moved(self.stations[&key].places.iter().map(|it| self.places[it].members.len()).sum());
+        }
         match shift {
+            Shift::None if late_run >= RUN_TO_HURRY && self.pace.is_small() => {
+                self.uplink.suspect();
+                self.hasten_station(key, self.sweeps.stations.period / 4);
+            }
             Shift::None if rtt + NEWS < before.floor => self.uplink.suspect(),
             Shift::None => {}
             Shift::Suspected => {

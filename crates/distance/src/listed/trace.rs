@@ -256,8 +256,12 @@ impl Listed {
         }
         let (trace, is_anchored) =
             (place.trace.take().expect("it has just been answered"), place.anchor().is_some());
-        let (way, is_beside) =
-            (trace.conclude(place.way), trace.arrives == Some(Ttl::FIRST) && !trace.is_refused);
+        let (way, was_beside) = (trace.conclude(place.way), place.standing.is_beside);
+        // A neighbour can silence its gateway by a flood, and must not get the margin by that.
+        let is_beside = match trace.arrives {
+            Some(depth) => depth == Ttl::FIRST && !trace.is_refused,
+            None => was_beside && trace.deepest.is_none(),
+        };
         place.was_refused = trace.is_refused;
         let is_fresh = trace.deepest.is_some();
         let has_reached_gateway = trace.arrives.is_some() && !trace.is_refused;
@@ -268,6 +272,9 @@ impl Listed {
         let tries_again = is_short && place.short_traces < MOST_SHORT_TRACES;
         (place.standing.is_traced, place.standing.is_beside) =
             (place.standing.is_traced || !tries_again, is_beside);
+        if is_beside != was_beside {
+            self.recount();
+        }
         if tries_again {
             self.trace_again(key);
         }

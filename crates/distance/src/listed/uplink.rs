@@ -36,8 +36,11 @@ const RECENT: usize = 12;
 const MOST_SPARE: u8 = 3;
 /// A queue below the noise shows only in the least of this many checks. It is counted in steps of this size.
 const FAINT: (usize, Micros) = (8, Micros(50));
+pub const CHECKS_TO_STAND: usize = 8;
 const CHECKS_KEPT: usize = 64;
 const MOST_MISSES: u8 = 3;
+/// No cut or stall explains this many misses in a row, each while a router past the exit has answered.
+const MOST_LONE_MISSES: u8 = 6;
 const SECOND_HOP: Ttl = Ttl(2);
 /// So many other ways are tried for a nearer hop while a queue seems to have always stood. They go one with each check.
 const OTHER_WAYS: u8 = 16;
@@ -90,14 +93,19 @@ pub struct Uplink {
     by_expiry: bool,
     /// The last hop that has not. It is asked again after a cut, since a probe that expires may meet another.
     pinged: Option<Ipv4Addr>,
-    /// The anchor or the exit's router, if it never answered. It is taken up again once at most.
+    /// The anchor or the exit's router, if it is silent. One that had never answered is taken up again once at most.
     given_up: Option<Ipv4Addr>,
+    /// If it had answered: its least round trip, and the one that was vouched for.
+    dead_anchor: Option<(Micros, Option<Micros>)>,
     has_started_over: bool,
     access: Option<Micros>,
     least: Option<Micros>,
     checks: VecDeque<Check>,
     sent: u32,
     misses: u8,
+    /// How many of them came while a router past the exit was heard, and whether one has been since the last.
+    lone_misses: u8,
+    has_heard_past: bool,
     /// Checks that are owed to a new queue, which may be flickering.
     follow_ups: usize,
     spare: u8,
@@ -137,6 +145,11 @@ impl Uplink {
         self.least.is_some() || self.misses >= MOST_MISSES
     }
 
+    /// The link works, but no check of it is answered. A queue there would pass for distance.
+    pub fn is_unchecked(&self) -> bool {
+        self.lone_misses >= MOST_LONE_MISSES
+    }
+
     /// How many other ways out have been tried, if more are to be.
     pub fn search(&self) -> Option<usize> {
         let has_ways_left = self.ways_heard < OTHER_WAYS * 2 && self.other_ways < MOST_OTHER_WAYS;
@@ -158,6 +171,12 @@ impl Uplink {
         let access = self.allowed().zip(self.vouched).filter(|_| self.has_always_stood());
         (self.queue(now) - access.map_or(Micros::ZERO, |(allowed, vouched)| allowed - vouched))
             .max(Micros::ZERO)
+    }
+
+    /// The queue that the latest checks have all met, unless it is as slight as an access link.
+    pub fn standing_queue(&self) -> Micros {
+        let latest = self.checks.iter().rev().filter_map(|check| check.queue.flatten()).take(CHECKS_TO_STAND);
+        latest.min().filter(|&it| it > SLIGHT).unwrap_or_default()
     }
 
     /// A queue that is too short for any one check to show. Only a vigilant host checks often enough to follow one.
@@ -249,7 +268,8 @@ impl Uplink {
         let gateway =
             self.exit.gateway.filter(|_| self.sent.is_power_of_two() || self.sent.is_multiple_of(64));
         let mut probes = Vec::from_iter(gateway.map(|gateway| (Query::echo(gateway), Errand::Gateway)));
-        let recalls = !self.has_started_over && self.sent.is_multiple_of(if self.sent < 64 { 2 } else { 64 });
+        let recalls = (!self.has_started_over || self.dead_anchor.is_some())
+            && self.sent.is_multiple_of(if self.sent < 64 || self.is_unchecked() { 2 } else { 64 });
         probes.extend(self.given_up.filter(|_| recalls).map(|router| (Query::echo(router), Errand::Recall)));
         // A flood stops a router's errors but not its echoes, and some routers ignore echoes.
         let check = match (self.router, self.depth, outside, self.exit.router) {
@@ -301,6 +321,16 @@ impl Uplink {
 
     /// The router that was given up has answered. True if the checks begin afresh.
     pub fn handle_recall(&mut self, now: Instant) -> bool {
+        // Any queue is as true as it was, and so is what has been taken off for it.
+        if let Some((least, vouched)) = self.dead_anchor.take() {
+            (self.router, self.least, self.vouched) = (self.given_up.take(), Some(least), vouched);
+            (self.is_anchor, self.by_expiry, self.pinged, self.misses, self.lone_misses) =
+                (true, false, None, 0, 0);
+            return false;
+        }
+        if self.given_up.is_none() {
+            return false;
+        }
         let Self { access, rest, is_vigilant, has_started_over, .. } = *self;
         if !has_started_over {
             *self = Self {
@@ -346,7 +376,15 @@ impl Uplink {
         self.misses = self.misses.saturating_add(1);
         self.by_expiry ^= self.router.is_some() && self.misses.is_multiple_of(2);
         self.demand();
-        if self.is_anchor && self.least.is_none() && self.misses == MOST_MISSES {
+        self.lone_misses = self.lone_misses.saturating_add(std::mem::take(&mut self.has_heard_past).into());
+        if let Some(least) = self.least.filter(|_| self.is_anchor && self.is_unchecked()) {
+            // The roster may state no length for the hop, which is no farther than the anchor. A queue may stand already.
+            let to_hop = self.exit.to_hop.filter(|_| self.exit.length > Some(Micros::ZERO));
+            self.dead_anchor = Some((least, self.vouched));
+            (self.given_up, self.vouched) = (self.router.take(), to_hop.or(self.vouched).or(Some(least)));
+            (self.is_anchor, self.least, self.by_expiry, self.misses) = (false, None, false, 0);
+            self.demand();
+        } else if self.is_anchor && self.least.is_none() && self.misses == MOST_MISSES {
             (self.is_anchor, self.router, self.vouched, self.misses) = (false, None, self.exit.to_hop, 0);
             self.given_up = self.exit.anchor;
             self.demand();
@@ -357,6 +395,7 @@ impl Uplink {
     /// A router past the exit has answered `query`. If it leaves less room for a queue than the one that is asked ever
     /// has, then that one is slow or lies another way. True if this one is now asked in its place.
     pub fn handle_router(&mut self, query: Query, heard: Heard) -> bool {
+        self.has_heard_past |= heard.hops_back > 0;
         let Some(least) = self.least.filter(|_| heard.hops_back > 0 && self.router != Some(heard.from))
         else {
             return false;
@@ -388,7 +427,7 @@ impl Uplink {
     }
 
     fn sample(&mut self, now: Instant, heard: Heard) -> Micros {
-        self.misses = 0;
+        (self.misses, self.lone_misses) = (0, 0);
         if heard.expired() && !self.is_anchor {
             self.router = Some(heard.from);
         }
@@ -472,6 +511,49 @@ mod tests {
     fn a_queue_that_has_always_stood_is_a_queue() {
         assert_eq!(queue_after(&[2_400; 4]), Micros::ZERO);
         assert_eq!(queue_after(&[32_900; 4]), Micros(30_900));
+    }
+
+    /// Every queue that is believed while the anchor answers, is silent and answers again. It is 30 ms away, and so is
+    /// the hop before it unless the exit says otherwise. `queue_us` is added from just before the silence.
+    fn queues_through_a_silence(exit: Exit, queue_us: i32) -> Vec<i32> {
+        const HOP: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 9);
+        let (mut uplink, mut queues) = (Uplink::new(Instant::ZERO, exit, 1, 0.0), Vec::new());
+        for nth in 0..400 {
+            let (now, rtt) = (uplink.poll_timeout(), Micros(30_000 + if nth < 10 { 0 } else { queue_us }));
+            let heard = |from, kind| Heard { from, kind, rtt, hops_back: 1, serial: None, depth: None };
+            uplink.has_heard_past = true;
+            for (query, errand) in uplink.poll(now, Some(Ipv4Addr::BROADCAST), 0.5) {
+                let reply = match *query.to.ip() {
+                    ANCHOR => (!(20..200).contains(&nth)).then(|| heard(ANCHOR, ReplyKind::Echo)),
+                    to => {
+                        let kind = if to == HOP { ReplyKind::Echo } else { ReplyKind::Expired };
+                        let nearer = exit.length.map_or(Micros::ZERO, |it| Micros(30_000) - it);
+                        Some(Heard { rtt: rtt - nearer, ..heard(HOP, kind) })
+                    }
+                };
+                match errand {
+                    Errand::Check(sent) => _ = uplink.handle_check(now, sent, reply),
+                    _ => assert!(reply.is_none() || !uplink.handle_recall(now)),
+                }
+            }
+            assert!(nth % 100 != 99 || uplink.router == Some(if nth < 200 { HOP } else { ANCHOR }), "{nth}");
+            queues.push(uplink.queue(now).0);
+        }
+        queues.dedup();
+        queues
+    }
+
+    #[test]
+    fn a_silent_anchor_neither_makes_a_queue_nor_hides_one() {
+        let unvouched = Exit { anchor: Some(ANCHOR), ..Exit::default() };
+        let with_no_last_link =
+            Exit { to_anchor: Some(Micros(30_000)), to_hop: Some(Micros::ZERO), ..unvouched };
+        let short = Some(Micros(1000));
+        let with_a_short_one = Exit { length: short, to_hop: short, ..with_no_last_link };
+        for exit in [unvouched, with_no_last_link, with_a_short_one] {
+            assert_eq!(queues_through_a_silence(exit, 0), [0]);
+            assert_eq!(queues_through_a_silence(exit, 28_000), [0, 28_000]);
+        }
     }
 
     #[test]

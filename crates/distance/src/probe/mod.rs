@@ -294,4 +294,13 @@ mod tests {
             assert!(!is_matched(&mut prober, repeat, 28), "{repeat}");
         }
     }
+
+    /// A fix must put a whole secret into those bytes, and will then change the test above.
+    #[test]
+    #[should_panic(expected = "open bug 5.8")]
+    fn a_router_that_quotes_28_bytes_is_heard_behind_a_firewall_that_replaces_ip_ids() {
+        let mut prober = Prober::new("192.0.2.2:7400".parse().unwrap(), &[7; 32]);
+        assert!((0..2).any(|_| is_matched(&mut prober, 0, 576)));
+        assert!((0..8).any(|repeat| is_matched(&mut prober, repeat, 28)), "open bug 5.8: it seems silent");
+    }
 }

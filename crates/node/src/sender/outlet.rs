@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::os::fd::AsFd;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
 use arc_swap::ArcSwap;
@@ -30,9 +31,21 @@ pub struct Wire {
     pub twins: Vec<UdpSocket>,
     /// For copies that leave from another port, and the address that they leave from.
     pub raw: Option<(RawSocket, Ipv4Addr)>,
+    /// The host picks its uplink by port, so a copy from another port would leave the way that was timed.
+    pub keeps_own_port: AtomicBool,
+    /// Since then, a copy has not left from the port that would have taken it by its quickest branch.
+    pub has_passed_a_port_over: AtomicBool,
     pub links: ArcSwap<LinkTable>,
     /// By rank.
     pub queues: Vec<Queue>,
+}
+
+impl Wire {
+    /// Whether the host now picks its uplink by port. True if that has kept a copy off its quickest branch.
+    pub fn handle_routes(&self, goes_by_port: bool) -> bool {
+        self.keeps_own_port.store(goes_by_port, Ordering::Relaxed);
+        self.has_passed_a_port_over.fetch_and(goes_by_port, Ordering::Relaxed) && goes_by_port
+    }
 }
 
 /// A transmit queue of the link that one thread has to itself, if the link has one to spare.
@@ -115,10 +128,14 @@ impl Outlet {
 
     pub fn seal(&mut self, copies: &impl Copies, departures: &[Departure]) {
         let links = self.wire.links.load();
+        let keeps_own_port = self.wire.keeps_own_port.load(Ordering::Relaxed);
         for departure in departures {
             let (to, length) = copies.seal(departure, &mut self.datagram);
             let datagram = &self.datagram[..length];
-            let port = copies.source_port(departure);
+            let mut port = copies.source_port(departure);
+            if port.take_if(|_| keeps_own_port).is_some() {
+                self.wire.has_passed_a_port_over.store(true, Ordering::Relaxed);
+            }
             let other_source =
                 self.wire.raw.as_ref().zip(port).map(|(raw, port)| SocketAddrV4::new(raw.1, port));
             match (links.from, links.hops.get(departure.peer.index()), other_source) {

@@ -4,13 +4,14 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use evencast_proto::{BurstId, Departure, WireCosts};
-use evencast_sys::host::{NextHop, UdpSocket, XdpSocket, clock};
+use evencast_sys::host::{NextHop, RawSocket, UdpSocket, XdpSocket, clock};
 use evencast_types::{Instant, NodeId, Sequence};
 
 use super::copies::{Copies, Datagram};
-use super::outlet::GROUP;
+use super::outlet::{GROUP, Outlet};
 use super::{LinkTable, Plan, Queue, Sender, Wire};
 
+const RACED_PORT: u16 = 61_000;
 const PATIENCE: Duration = Duration::from_secs(30);
 
 /// Each datagram holds its burst, its peer and its booked time.
@@ -43,6 +44,11 @@ impl Copies for Numbered {
         out[..24].copy_from_slice(words.as_flattened());
         (self.to, 24)
     }
+
+    /// Only a wire with a raw socket heeds it.
+    fn source_port(&self, _: &Departure) -> Option<u16> {
+        Some(RACED_PORT)
+    }
 }
 
 struct Rig {
@@ -66,6 +72,8 @@ impl Rig {
         let any_port = SocketAddrV4::new(Ipv4Addr::LOCALHOST, 0);
         let wire = Arc::new(Wire {
             raw: None,
+            keeps_own_port: false.into(),
+            has_passed_a_port_over: false.into(),
             socket: UdpSocket::bind(any_port).unwrap(),
             links: Default::default(),
             queues,
@@ -114,6 +122,37 @@ impl Rig {
 fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
     items.sort();
     items
+}
+
+#[test]
+fn no_copy_leaves_from_a_raced_port_where_the_host_picks_its_uplink_by_port() {
+    if !evencast_netns::in_isolation() {
+        return;
+    }
+    crate::probing::tests::ip("link set lo up");
+    let home = Ipv4Addr::LOCALHOST;
+    let receiver = std::net::UdpSocket::bind((home, 7401)).unwrap();
+    receiver.set_read_timeout(Some(PATIENCE)).unwrap();
+    for (keeps_own_port, port) in [(false, RACED_PORT), (true, 7400)] {
+        let wire = Wire {
+            raw: Some((RawSocket::bind(home).unwrap(), home)),
+            keeps_own_port: keeps_own_port.into(),
+            has_passed_a_port_over: false.into(),
+            socket: UdpSocket::bind(SocketAddrV4::new(home, 7400)).unwrap(),
+            links: Default::default(),
+            queues: Vec::new(),
+            twins: Vec::new(),
+        };
+        let departures = vec![Departure { at: clock::mono(), peer: NodeId(1), payload: 0, timed: true }];
+        let burst = Numbered { id: 0, to: SocketAddrV4::new(home, 7401), departures, gate: Arc::default() };
+        let wire = Arc::new(wire);
+        let mut outlet = Outlet::new(Arc::clone(&wire), 0, None);
+        outlet.seal(&burst, &burst.departures);
+        outlet.flush();
+        assert_eq!(receiver.recv_from(&mut [0; 24]).unwrap().1.port(), port);
+        assert_eq!(wire.handle_routes(true), keeps_own_port);
+        assert!(!wire.handle_routes(false) && !wire.handle_routes(true));
+    }
 }
 
 #[test]

@@ -138,7 +138,7 @@ impl Attester {
                 let damaged =
                     damaged.iter().filter(|hole| hole.publisher == publisher).map(|hole| hole.last.end);
                 let whole_from = damaged.fold(refills.whole_from(&word), Sequence::max);
-                streams.give_word(Word { acknowledged: end, ..streams.word(publisher) });
+                streams.give_word(streams.word(publisher).acknowledging(end));
                 self.syncing.push_back((publisher, Answer::Ack { end, whole_from }));
             }
         }

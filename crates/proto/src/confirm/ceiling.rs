@@ -10,7 +10,7 @@ const STEP: u64 = 1 << 44;
 /// A venue that names signers forgets its earlier revocations, so its ceilings begin above any that those have raised.
 const MOST_UNSIGNED_STEPS: usize = 32;
 
-/// The highest promise that `id` tries to outbid. It is the ceiling that its last revoked key had.
+/// The highest number that a thief can have left `id` to outbid. It is the ceiling that its last revoked key had.
 pub(crate) fn highest_to_clear(roster: &Roster, id: NodeId) -> Sequence {
     let steps = if roster.has_signers() {
         MOST_UNSIGNED_STEPS + roster.replacements(id).count()

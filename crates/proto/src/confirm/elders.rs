@@ -19,7 +19,12 @@ pub(crate) struct Elders {
 impl Elders {
     /// For what is said of a member that has equivocated.
     pub fn by_two_thirds(self) -> Self {
-        Self { needed: quorum(self.ids.len()).max(self.needed), ..self }
+        let needed = quorum(self.ids.len());
+        self.by_at_least(needed)
+    }
+
+    pub fn by_at_least(self, needed: usize) -> Self {
+        Self { needed: needed.max(self.needed), ..self }
     }
 }
 

@@ -10,11 +10,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, PublicKey, Roster, Sequence};
+use evencast_types::{Instant, NodeId, PublicKey, Sequence};
 use rand::seq::IndexedRandom;
 
 use crate::confirm::elders::{Elders, earlier_elders_of, elders_of, keys_of};
-use crate::confirm::jury::{MOST_WITNESSES, believable, decisive, witnesses_of};
+use crate::confirm::jury::{MOST_WITNESSES, believable, blocking, decisive, witnesses_of};
 use crate::context::{Context, quorum};
 use crate::crypto::Suite;
 use crate::session::seal::first_word;
@@ -36,12 +36,15 @@ pub(crate) struct Inquiry {
     /// This node's head. Only a later place is of use.
     after: Sequence,
     round: Round,
-    /// This node has given the publisher a promise, so the two once ran together.
+    /// This node and the publisher once ran together.
     was_there: bool,
     /// Who is asked next, the last first, if these name no closing.
     juries: Vec<Jury>,
     /// What the present witnesses found, once others are being asked.
     finding: Option<Finding>,
+    changes_of_key: Vec<(NodeId, Sequence)>,
+    /// The present witnesses have shown that nothing past this node's head was confirmed.
+    pub finds_no_more_confirmed: bool,
     /// When to call [`Self::conclude`].
     pub due: Instant,
 }
@@ -52,8 +55,10 @@ enum Jury {
     /// A barred member's chain has two versions, so it also takes enough witnesses to rule the other out.
     OfBarred(Split),
     Elders(Elders),
-    /// The lowest ids, where the roster does not say who the elders are. They are not believed.
-    Earliest,
+    /// The lowest ids, where the roster does not say who the elders are. They are not believed, but so many holders raise a doubt.
+    Earliest {
+        holders: usize,
+    },
 }
 
 /// The search for a batch of a barred member's whose rivals cannot have been confirmed.
@@ -86,7 +91,7 @@ pub(crate) enum Finding {
     Unclosed,
     /// Nor will they ever.
     Final,
-    /// Most never knew the publisher. The earliest members hold more, but the roster does not say that they were once all.
+    /// Most never ran with the publisher. The earliest members hold more, but the roster does not say that they were once all.
     Unvouched(Doubt),
     Unanswered,
 }
@@ -122,7 +127,7 @@ impl Round {
                 let others = ids.iter().filter(|&&elder| elder != context.me).count();
                 (ids.clone(), *needed, (others + 1).saturating_sub(*needed))
             }
-            Jury::Earliest => (earliest(context, publisher).collect(), usize::MAX, usize::MAX),
+            Jury::Earliest { .. } => (earliest(context, publisher).collect(), usize::MAX, usize::MAX),
             Jury::Present | Jury::OfBarred(_) => {
                 let witnesses = witnesses_of(&context.roster, publisher);
                 let count = witnesses.len();
@@ -159,9 +164,11 @@ impl Inquiry {
             publisher,
             after,
             round,
-            was_there: streams.word(publisher).promised > Sequence::ZERO,
+            was_there: streams.word(publisher).was_there(),
             juries: Vec::new(),
             finding: None,
+            changes_of_key: Vec::new(),
+            finds_no_more_confirmed: false,
             due: now + PATIENCE,
         }
     }
@@ -180,6 +187,9 @@ impl Inquiry {
         {
             split.neutral.push(from);
         }
+        if until == Sequence::MAX && closing.goes_on && place.end > self.after {
+            self.changes_of_key.push((from, place.end));
+        }
         // The batch may be a new holder's, and subscribers can be told so only once this node knows its key.
         if theirs <= newest_roster(context, self.publisher) {
             round.answers.push((from, closing));
@@ -187,6 +197,11 @@ impl Inquiry {
         // What elders say may yet fail for its signature, and a false one must not end the wait for the true.
         let is_checked = matches!(round.jury, Jury::Elders(Elders { keys: Some(_), .. }));
         self.round.unanswered.is_empty() || (!is_checked && self.is_agreed(place))
+    }
+
+    /// Where `witness` has said that the ended keys closed, if a listed key has built on that.
+    pub fn change_of_key_at(&self, witness: NodeId) -> Option<Sequence> {
+        self.changes_of_key.iter().find(|(from, _)| *from == witness).map(|&(_, end)| end)
     }
 
     fn is_agreed(&self, place: Place) -> bool {
@@ -211,13 +226,16 @@ impl Inquiry {
     ) -> Option<Finding> {
         self.due = now + PATIENCE;
         if self.finding.is_none() && self.round.questions == 1 {
-            // Those that get a first part of the chain no longer say that they are new, so it is remembered.
+            self.finds_no_more_confirmed = self.shows_no_more_confirmed(context);
+            // That shows only until they get a first part of the chain, so it is remembered.
             let (round, publisher) = (&self.round, self.publisher);
-            if round.count(|it| it.is_new) >= round.needed && round.count(|it| !it.is_new) < round.needed {
+            let knowing = round.count(|it| !it.is_new || holds_some(it));
+            let is_unknown = knowing < round.needed && round.answers.len() - knowing >= round.needed;
+            if is_unknown && self.after == Sequence::ZERO {
                 unknown.insert(publisher);
             }
             self.juries = self.other_juries::<S>(
-                &context.roster,
+                context,
                 streams.head_receipt(publisher),
                 unknown.contains(&publisher),
             );
@@ -236,15 +254,50 @@ impl Inquiry {
         None
     }
 
+    /// Too many ran with the publisher and hold nothing more. Against a lone holder, one is too many.
+    fn shows_no_more_confirmed(&self, context: &Context) -> bool {
+        let round = &self.round;
+        let witnesses = witnesses_of(&context.roster, self.publisher);
+        let others = witnesses.len() - usize::from(witnesses.contains(&context.me));
+        let may_hold = others.saturating_sub(round.count(|it| !holds_some(it)));
+        let needed = if may_hold <= 1 { 1 } else { blocking(witnesses.len()) };
+        round.count(|it| !it.is_new && !holds_some(it)) >= needed
+    }
+
+    /// How few may hold a confirmed order, if that is too few for the present witnesses to name it. They are two thirds
+    /// of those that ran with the publisher.
+    fn fewest_holders(&self, context: &Context) -> Option<usize> {
+        let round = &self.round;
+        let is_witness = witnesses_of(&context.roster, self.publisher).contains(&context.me);
+        let there = round.count(|it| !it.is_new) + usize::from(self.was_there && is_witness);
+        let holders = quorum(there).max(2);
+        (holders < round.needed && round.count(|it| it.is_new) >= round.needed).then_some(holders)
+    }
+
     /// Whom to ask if the present witnesses, who have just answered, name no closing.
-    fn other_juries<S: Suite>(&self, roster: &Roster, head: Option<Receipt>, is_unknown: bool) -> Vec<Jury> {
-        let (publisher, round) = (self.publisher, &self.round);
+    fn other_juries<S: Suite>(
+        &self,
+        context: &Context,
+        head: Option<Receipt>,
+        is_unknown: bool,
+    ) -> Vec<Jury> {
+        let (roster, publisher, round) = (&*context.roster, self.publisher, &self.round);
         if round.count(|it| it.goes_on) >= round.needed {
             return Vec::new();
         }
         let mut elders = elders_of(roster, publisher);
-        if is_unknown {
-            elders.extend(earlier_elders_of(roster, publisher));
+        let may_have_ended = || !head.is_some_and(|head| head.is_signed::<S>(roster));
+        let holders =
+            if is_unknown { Some(1) } else { self.fewest_holders(context).filter(|_| may_have_ended()) };
+        // A first part spreads among the present witnesses only if a third of them ran with the publisher.
+        let floor = if is_unknown { 1 } else { quorum(round.needed) };
+        if let Some(holders) = holders {
+            // It may also have come from an earlier roster, before a restart. Then it takes two thirds of that.
+            let raise = |it: Elders| {
+                let needed = holders.max(floor.min(quorum(it.ids.len())));
+                it.by_at_least(needed)
+            };
+            elders.extend(earlier_elders_of(roster, publisher).into_iter().map(raise));
         }
         // An ended key signs nothing after a later one.
         let is_past = |keys: &Vec<PublicKey>| {
@@ -252,7 +305,7 @@ impl Inquiry {
             head.is_some_and(|head| head.is_signed_by::<S>(roster.name(), later.iter()))
         };
         elders.retain(|it| !it.keys.as_ref().is_some_and(is_past));
-        // Unless few know the publisher, earlier rosters are believed about no key. They can still keep its chain from being final.
+        // Where many know the publisher, a third of an earlier roster is not believed. It can still keep the chain from being final.
         if !is_unknown && roster.member(publisher).is_none() {
             let unbelieved = |it| Elders { keys: Some(Vec::new()), ..it };
             elders.extend(earlier_elders_of(roster, publisher).into_iter().map(unbelieved));
@@ -262,13 +315,15 @@ impl Inquiry {
         }
         let has_history =
             roster.has_signers() && roster.key_spans(publisher).iter().any(|it| it.end.is_some());
-        let is_in_doubt = is_unknown && !has_history;
-        elders.into_iter().map(Jury::Elders).chain(is_in_doubt.then_some(Jury::Earliest)).rev().collect()
+        // A node that was there needs no other sign of how many were, since the run that it doubts reaches its own id.
+        let holders = holders.map(|it| if self.was_there { it.min(2) } else { it.max(floor) });
+        let earliest = holders.filter(|_| !has_history).map(|holders| Jury::Earliest { holders });
+        elders.into_iter().map(Jury::Elders).chain(earliest).rev().collect()
     }
 
     fn conclude_with_this_jury<S: Suite>(&mut self, context: &mut Context) -> Option<Finding> {
-        if matches!(self.round.jury, Jury::Earliest) {
-            return Some(self.doubt(context).map_or(Finding::Unclosed, Finding::Unvouched));
+        if let Jury::Earliest { holders } = self.round.jury {
+            return Some(self.doubt(context, holders).map_or(Finding::Unclosed, Finding::Unvouched));
         }
         self.round.answers.sort_unstable_by_key(|(_, answer)| std::cmp::Reverse(answer.place.end));
         let Round { jury, answers, needed, questions, until, short_of_final, .. } = &self.round;
@@ -309,20 +364,27 @@ impl Inquiry {
 
     /// Ids rise as members join, so the elders are some run of the lowest. It reaches the publisher's own, and this node's if
     /// that was there.
-    fn doubt(&self, context: &Context) -> Option<Doubt> {
+    fn doubt(&self, context: &Context, fewest: usize) -> Option<Doubt> {
         let mut holders: Vec<_> =
             self.round.answers.iter().filter(|(_, it)| it.place.end > self.after).collect();
         holders.sort_unstable_by_key(|(from, _)| from);
         let ids: Vec<_> = earliest(context, self.publisher).collect();
         let reached = if self.was_there { self.publisher.max(context.me) } else { self.publisher };
-        // One holder alone is likelier to have a stray than to have been the whole venue, unless the file says nothing.
+        // One holder alone has a stray if others ran with the publisher too, unless the file says nothing.
         let is_recorded = context.roster.departures().iter().any(|it| it.id == self.publisher);
-        let shortest = ids.partition_point(|&id| id <= reached).max(1 + usize::from(is_recorded));
-        let is_held = |&run: &usize| holders.partition_point(|(id, _)| *id <= ids[run - 1]) >= quorum(run);
+        let has_company = is_recorded && self.round.count(|it| !it.is_new && !holds_some(it)) > 0;
+        let shortest = ids.partition_point(|&id| id <= reached).max(1 + usize::from(has_company));
+        let is_held =
+            |&run: &usize| holders.partition_point(|(id, _)| *id <= ids[run - 1]) >= quorum(run).max(fewest);
         let run = (shortest..=ids.len()).rfind(is_held)?;
         let (holder, Closing { place, .. }) = *holders[0];
         Some(Doubt { holder, end: place.end, is_firm: run > 1 })
     }
+}
+
+/// Whether an answer tells of anything past the asker's head.
+fn holds_some(answer: &Closing) -> bool {
+    answer.goes_on || answer.place.end > Sequence::ZERO
 }
 
 fn earliest(context: &Context, publisher: NodeId) -> impl Iterator<Item = NodeId> {
@@ -372,6 +434,6 @@ pub(crate) fn answer<S: Suite, L: Store>(
         roster: newest_roster(context, publisher),
         is_final: is_level && has_left(context, publisher) && streams.head(publisher).end <= after,
         goes_on: after.max(end) < released,
-        is_new: released.max(streams.word(publisher).promised) == Sequence::ZERO,
+        is_new: !streams.word(publisher).was_there(),
     })
 }

@@ -127,9 +127,7 @@ impl Reviews {
 
     /// A promise makes it harder to stand by a chain, so a witness that has just come by one does not give it at once.
     pub fn holds_up_promise(&self, now: Instant, word: Word, head: Sequence) -> bool {
-        (word.acknowledged, word.promised) == (Sequence::ZERO, Sequence::ZERO)
-            && head > Sequence::ZERO
-            && self.began.is_none_or(|began| now < began + FIRST_REVIEW)
+        word.is_blank() && head > Sequence::ZERO && self.began.is_none_or(|began| now < began + FIRST_REVIEW)
     }
 
     pub fn follow_roster(&mut self, now: Instant, context: &Context, former: Option<Arc<Roster>>) {
@@ -266,8 +264,8 @@ pub(crate) fn answer<L: Store>(
     until: Sequence,
 ) -> Result<Canvassed, Unreadable> {
     let released = streams.released(now, publisher, embargo_for(context.rtt(to)));
-    let Word { acknowledged, promised, .. } = streams.word(publisher);
-    let receipt = streams.receipt_by(publisher, until.min(released).min(acknowledged))?;
+    let word = streams.word(publisher);
+    let receipt = streams.receipt_by(publisher, until.min(released).min(word.acknowledged))?;
     let place = receipt.map(|it| it.place()).unwrap_or_default();
-    Ok(Canvassed { publisher, place, is_new: acknowledged.max(promised) == Sequence::ZERO })
+    Ok(Canvassed { publisher, place, is_new: word.is_blank() })
 }

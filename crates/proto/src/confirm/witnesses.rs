@@ -226,9 +226,11 @@ impl Witnesses {
         };
         self.next_request = now.mono + RECOVER_EVERY;
 
+        // Its own unfinished starts lie a little above all that it, or a thief, can have signed.
+        let most = highest_to_clear(&context.roster, context.me).max(signed) + DOUBTFUL_STEP;
         let promised =
             highest_promise(&self.all, recovery.proposal, head, now.mono >= recovery.since + STRAYS_GRACE)
-                .min(highest_to_clear(&context.roster, context.me));
+                .min(most);
         let floor = (signed.max(promised) + OPENING_JUMP).max(better_guess(&self.all, recovery, now.mono));
         if recovery.proposal < floor {
             // The lot tells apart two starts that know the same, so that one promise cannot serve both.

@@ -355,7 +355,8 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.advance_contests(now);
         self.has_started |= !self.anti_entropy.is_sweeping()
             && (!self.repair.holds_up_start()
-                || (now.mono > self.started + LONGEST_CATCH_UP && !self.repair.has_lagged(now.mono)));
+                || (now.mono > self.started + LONGEST_CATCH_UP
+                    && !self.repair.may_have_lagged(now.mono, self.streams.present_since)));
         if self.has_started
             && let Some(mark) = self.attester.handle_timeout(
                 now,

@@ -4,6 +4,7 @@ pub(crate) mod audience;
 pub(crate) mod booking;
 pub(crate) mod burst;
 pub(crate) mod calendar;
+mod earlier_ids;
 pub(crate) mod filling;
 pub(crate) mod link_use;
 pub(crate) mod order_ids;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use evencast_types::{Instant, OrderId, Refusal, Sequence};
 
+use crate::publish::earlier_ids::{EarlierIds, Known};
 use crate::session::seal::first_word;
 
 /// For this long, the same order under the same id is taken for a retry, whether or not it says so.
@@ -21,47 +22,56 @@ pub(crate) struct OrderIds {
     known: BTreeMap<OrderId, (Sequence, u64)>,
     /// Each id, with its number and the end of its [`ID_MEMORY`], in the order of their numbers.
     ages: VecDeque<(Instant, Sequence, [u8; 16])>,
+    earlier: EarlierIds,
     /// The age of an order from before this start rests on the wall clock, so none is forgotten by it.
-    keeps_all_until: Instant,
+    keeps_earlier_until: Instant,
 }
 
 impl OrderIds {
     /// For an order that may be new. Under an old id it is not published, since it may be a late retry, and it does
     /// not get the old number, since it may not be.
     pub fn find(&self, now: Instant, id: OrderId, order: &[u8]) -> Option<Result<Sequence, Refusal>> {
-        Some(self.recall(id, order)?.and_then(|sequence| {
-            let age = self.ages.get(self.ages.partition_point(|&(_, earlier, _)| earlier < sequence));
-            if age.is_some_and(|&(old_at, ..)| now < old_at) { Ok(sequence) } else { Err(Refusal::OldId) }
-        }))
+        let known = self.look_up(id, order)?;
+        Some(number_of(known).and_then(|it| if now < known.old_at { Ok(it) } else { Err(Refusal::OldId) }))
     }
 
     /// For an order that says that it is a retry.
     pub fn recall(&self, id: OrderId, order: &[u8]) -> Option<Result<Sequence, Refusal>> {
-        let &(sequence, sum) = self.known.get(&id)?;
-        Some(if sum == checksum(order) { Ok(sequence) } else { Err(Refusal::IdReused) })
+        self.look_up(id, order).map(number_of)
+    }
+
+    fn look_up(&self, id: OrderId, order: &[u8]) -> Option<Known> {
+        let Some(&(sequence, sum)) = self.known.get(&id) else { return self.earlier.find(id, order) };
+        let age = self.ages.get(self.ages.partition_point(|&(_, earlier, _)| earlier < sequence));
+        let old_at = age.map_or(Instant::ZERO, |&(old_at, ..)| old_at);
+        Some(Known { sequence, old_at, is_same_order: sum == checksum(order) })
     }
 
     /// `age` is zero, except for an order from before this start.
     pub fn insert(&mut self, now: Instant, age: Duration, id: OrderId, order: &[u8], sequence: Sequence) {
         if !age.is_zero() {
-            self.keeps_all_until = now + RETRY_MEMORY;
+            self.keeps_earlier_until = now + RETRY_MEMORY;
+            return self.earlier.insert(id, order, sequence, now + ID_MEMORY.saturating_sub(age));
+        }
+        if self.ages.len() >= IDS_KEPT && now >= self.keeps_earlier_until {
+            self.earlier.forget();
         }
         // Two for one drains a backlog without ever taking long.
         for _ in 0..2 {
             if self.ages.len() > IDS_KEPT
-                && now >= self.keeps_all_until
-                && let Some((_, number, old)) =
+                && let Some((_, _, old)) =
                     self.ages.pop_front_if(|(old_at, ..)| now - *old_at > RETRY_MEMORY - ID_MEMORY)
-                && let old = OrderId(u128::from_le_bytes(old))
-                // A log can hold an id twice, and the later use then stays.
-                && self.known.get(&old).is_some_and(|&(latest, _)| latest == number)
             {
-                self.known.remove(&old);
+                self.known.remove(&OrderId(u128::from_le_bytes(old)));
             }
         }
         self.known.insert(id, (sequence, checksum(order)));
-        self.ages.push_back((now + ID_MEMORY.saturating_sub(age), sequence, id.0.to_le_bytes()));
+        self.ages.push_back((now + ID_MEMORY, sequence, id.0.to_le_bytes()));
     }
+}
+
+fn number_of(known: Known) -> Result<Sequence, Refusal> {
+    if known.is_same_order { Ok(known.sequence) } else { Err(Refusal::IdReused) }
 }
 
 fn checksum(order: &[u8]) -> u64 {
@@ -98,6 +108,31 @@ mod tests {
             ids.insert(at(number / 100), Duration::ZERO, OrderId(number.into()), b"", Sequence(number));
             assert_eq!(ids.recall(ID, b"buy").is_some(), number / 100 < 160, "{number}");
         }
+    }
+
+    #[test]
+    fn ids_from_before_a_start_keep_their_numbers_and_ages_and_stay_out_of_the_tree() {
+        // Batches of ten, with a jump after every seventh.
+        let (mut ids, number) = (OrderIds::default(), |it: u64| Sequence(it + it / 70 * 1000));
+        let age_s = |it: u64| 120 - it / 1000;
+        for it in 0..100_000 {
+            let age = Duration::from_secs(age_s(it));
+            ids.insert(at(0), age, OrderId(it.into()), &it.to_le_bytes(), number(it));
+        }
+        assert!(ids.known.is_empty() && ids.ages.is_empty());
+        for it in 0..100_000u64 {
+            let (id, order) = (OrderId(it.into()), it.to_le_bytes());
+            let unmarked = if age_s(it) < 80 { Ok(number(it)) } else { Err(Refusal::OldId) };
+            assert_eq!(
+                (ids.recall(id, &order), ids.find(at(10), id, &order)),
+                (Some(Ok(number(it))), Some(unmarked))
+            );
+            assert_eq!(ids.recall(id, b"other"), Some(Err(Refusal::IdReused)));
+            assert_eq!(ids.recall(OrderId((it + 100_000).into()), &order), None);
+        }
+        ids.insert(at(0), Duration::from_secs(1), OrderId(5), b"again", number(100_000));
+        ids.insert(at(9000), Duration::ZERO, ID, b"", number(100_001));
+        assert_eq!(ids.recall(OrderId(5), b"again"), Some(Ok(number(100_000))));
     }
 
     #[test]

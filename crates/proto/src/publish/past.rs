@@ -67,7 +67,8 @@ impl Past {
     }
 
     pub fn remember(&mut self, now: Now, batch: &Batch) {
-        let age = now.wall - batch.header().instant;
+        // It is from before this start, whatever the clock says.
+        let age = (now.wall - batch.header().instant).max(Duration::from_nanos(1));
         batch.orders().for_each(|it| self.ids.insert(now.mono, age, it.id, it.bytes, it.sequence));
     }
 }

@@ -75,6 +75,8 @@ pub(crate) struct Publisher {
     flying: VecDeque<Flying>,
     /// How long after its instant the first copy of the last batch booked should land.
     first_landing: Duration,
+    /// The part of it that this host's own uplink adds to every copy.
+    uplink_lag: Duration,
     pub ids: OrderIds,
     past: Past,
     rate: Pace,
@@ -111,6 +113,7 @@ impl Publisher {
             booking: None,
             flying: VecDeque::new(),
             first_landing: Duration::ZERO,
+            uplink_lag: Duration::ZERO,
             ids: OrderIds::default(),
             past: Past::default(),
             rate: Pace::default(),
@@ -306,7 +309,8 @@ impl Publisher {
                 Route::Split => &mut counters.batches_split,
             } += 1;
             // It is stamped with the instant that it was sent for, as it would be at a peer.
-            let arrived = Now { mono: now.mono, wall: now.wall_at(instant) };
+            let arrived =
+                Now { mono: now.mono, wall: now.wall_at((instant + self.uplink_lag).min(now.mono)) };
             signing.streams.hand_over(arrived, signing.context, Checked { batch, hash, timed: true });
         }
     }
@@ -352,7 +356,7 @@ impl Publisher {
         self.sync_time = (self.sync_time * 7 + (now - synced.signed_at).min(LONGEST_SYNC_ALLOWANCE)) / 8;
         self.accepted = synced.batch.header().end();
         self.planner.refresh(context, estimator);
-        Some(self.begin_booking(now, synced, context, sessions))
+        Some(self.begin_booking(now, synced, context, sessions, estimator))
     }
 
     /// Starts booking the next batch though it is not yet on disk, and says which mark its burst must wait for. That
@@ -371,7 +375,7 @@ impl Publisher {
         self.planner.refresh(context, estimator);
         let signed = self.syncing.pop_front_if(|_| !self.planner.audience.peers.is_empty())?;
         let &mut (_, mark) = self.ahead.insert((signed.batch.header().end(), signed.mark));
-        Some((self.begin_booking(now, signed, context, sessions), mark))
+        Some((self.begin_booking(now, signed, context, sessions, estimator), mark))
     }
 
     fn begin_booking<S: Suite>(
@@ -380,8 +384,11 @@ impl Publisher {
         signed: Syncing,
         context: &mut Context,
         sessions: &mut Sessions<S>,
+        estimator: &dyn Estimator,
     ) -> Booking<S> {
-        self.first_landing = self.planner.audience.first_landing(context);
+        // The peers' answers show a link that has grown only once each of them has been asked many times.
+        self.uplink_lag = estimator.uplink_lag().min(context.roster.rules().max_delay);
+        self.first_landing = self.planner.audience.first_landing(context).max(self.uplink_lag);
         context.link_use = self.planner.link_use;
         let Syncing { batch, route, instant, .. } = self.booking.insert(signed);
         self.planner.prepare(now, context, sessions.links(context), batch, *route, *instant)

@@ -114,6 +114,13 @@ impl CatchUp {
         (self.stalls, self.torn, self.has_met_retention) = (0, 0, false);
     }
 
+    /// Rounds that failed while this node was out of touch say nothing of the chain.
+    pub fn forget_stalls_before(&mut self, present_since: Instant) {
+        if self.stalls > 0 && self.stalled_at < present_since {
+            self.resume();
+        }
+    }
+
     /// The source is a round trip of `rtt` away.
     pub fn widen(&mut self, rtt: Duration) {
         let most = (rtt.as_millis() as u32).saturating_mul(WINDOW_BYTES_PER_MS);

@@ -27,6 +27,10 @@ pub(super) struct EndedKeys {
     /// Whose batches the witnesses did not explain. It is asked for its last batch, to walk back from.
     pub unexplained: Option<NodeId>,
     pub has_asked_for_last: bool,
+    /// Where it says that a listed key took over. The batch there is asked for instead, since its last may follow a gap.
+    pub change_of_key: Option<Sequence>,
+    /// Too few witnesses answered the last inquiry for it to show anything.
+    pub is_unanswered: bool,
     /// When the walk last moved, or was last put to the witnesses.
     pub trusted_at: Instant,
 }
@@ -74,8 +78,14 @@ impl Want {
         let Some(finding) = inquiry.conclude::<S, L>(now, context, streams, &mut unvouched.unknown) else {
             return Some(inquiry.due);
         };
-        (self.ended_keys.inquiry, self.ended_keys.trusted_at) = (None, now);
+        // New disks pass that on, or the last of them could not tell a stray from a confirmed order.
+        if inquiry.finds_no_more_confirmed {
+            streams.give_word(streams.word(publisher).as_if_there());
+        }
         let source = self.ended_keys.suspects.first().copied();
+        let change_of_key = source.and_then(|source| inquiry.change_of_key_at(source));
+        (self.ended_keys.inquiry, self.ended_keys.trusted_at) = (None, now);
+        self.ended_keys.is_unanswered = finding == Finding::Unanswered;
         match finding {
             Finding::Closed(closing) => {
                 for suspect in self.ended_keys.suspects.drain(..) {
@@ -96,6 +106,7 @@ impl Want {
                 streams.rest_if_barred(now, publisher);
             }
             Finding::Unclosed => {
+                source.into_iter().for_each(|source| self.retention.find_useless(source));
                 streams.forget_walk(publisher);
                 streams.rest_if_barred(now, publisher);
             }
@@ -112,6 +123,7 @@ impl Want {
         };
         self.ended_keys.unexplained =
             source.filter(is_believed).filter(|_| !self.ended_keys.has_asked_for_last);
+        self.ended_keys.change_of_key = change_of_key.filter(|_| self.ended_keys.unexplained.is_some());
         self.walk_from_signed_batch(now, streams, publisher);
         None
     }
@@ -128,6 +140,7 @@ impl Want {
         // A holder whose chain ends before that batch is asked for its own last one first.
         let reaches = |source, end| self.retention.holders_end(source, head).is_none_or(|its| its >= end);
         if let Some(closing) = named.filter(|it| it.end > head)
+            && self.ended_keys.change_of_key.is_none_or(|end| closing.end <= end)
             && let Some(source) = self.ended_keys.unexplained.take_if(|it| reaches(*it, closing.end))
             && streams.frontier(publisher).is_none()
         {

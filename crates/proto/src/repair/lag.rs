@@ -12,7 +12,7 @@ use crate::stream::Streams;
 use crate::wire::{Fetch, Fetched, Frame};
 
 const EVERY: Duration = Duration::from_secs(1);
-const REMEMBERED: Duration = Duration::from_secs(3);
+pub(super) const REMEMBERED: Duration = Duration::from_secs(3);
 const CHAINS: usize = 8;
 const PEERS: usize = 12;
 /// A fetch from past every end brings nothing but the head.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use evencast_types::{Instant, NodeId, Now};
+use evencast_types::{Instant, NodeId, Now, Sequence};
 
 use crate::ID_MEMORY;
 use crate::context::{Context, quorum};
@@ -35,6 +35,9 @@ struct Mending {
     /// The latest batch in the hole that it has given.
     offer: Option<Place>,
     has_helped: bool,
+    /// What it has given before its turn, by end. One datagram that is overtaken must not waste the rest of a fetch.
+    early: BTreeMap<Sequence, Batch>,
+    early_bytes: usize,
     round: Round,
 }
 
@@ -84,16 +87,23 @@ impl Mender {
         if is_latest && mending.asked == Some(from) {
             mending.offer = Some(batch.receipt().place());
         }
-        if end != last.end || batch.receipt().place() != last {
-            return false;
+        let is_early = after < end && end < last.end && mending.asked == Some(from);
+        if is_early && mending.early_bytes < FETCH_BYTES as usize {
+            mending.early_bytes += batch.bytes().len();
+            mending.early.insert(end, batch.clone());
         }
-        if !mending.is_refill {
-            streams.store.mend(batch.clone(), now.wall);
-        } else if self.refills.hole(header.publisher) == Some(mending.hole) {
-            self.refills.take(now.wall, streams, batch);
+        let mut next = (end == last.end).then(|| batch.clone());
+        while let Some(batch) = next.filter(|batch| batch.receipt().place() == mending.hole.last) {
+            let previous = batch.header().previous;
+            if !mending.is_refill {
+                streams.store.mend(batch, now.wall);
+            } else if self.refills.hole(header.publisher) == Some(mending.hole) {
+                self.refills.take(now.wall, streams, &batch);
+            }
+            (mending.hole.last, mending.progress_at, mending.has_helped) = (previous, now.mono, true);
+            next = mending.early.remove(&previous.end);
         }
-        (mending.hole.last, mending.progress_at, mending.has_helped) = (header.previous, now.mono, true);
-        true
+        mending.hole.last != last
     }
 
     pub fn handle_fetched(&mut self, now: Instant, from: NodeId, fetched: Fetched) {
@@ -171,6 +181,8 @@ impl Mending {
             asked: None,
             offer: None,
             has_helped: false,
+            early: BTreeMap::new(),
+            early_bytes: 0,
             round: Round {
                 left: is_refill.then_some(hole.publisher).into_iter().collect(),
                 ..Round::default()
@@ -180,7 +192,7 @@ impl Mending {
 
     /// A peer that has helped is asked again, and what others said of later batches no longer counts.
     fn end_fetch(&mut self) {
-        self.offer = None;
+        (self.offer, self.early, self.early_bytes) = Default::default();
         if let Some(source) = self.asked.take().filter(|_| std::mem::take(&mut self.has_helped)) {
             self.round = Round { left: vec![source], ..Round::default() };
         }

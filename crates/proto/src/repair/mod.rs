@@ -18,6 +18,7 @@ mod famine;
 mod lag;
 mod live;
 mod mend;
+mod missed;
 mod retention;
 mod roster_check;
 mod serve;
@@ -76,9 +77,10 @@ impl Repair {
         !self.lag.behind.is_empty()
     }
 
-    /// The same for any time in the last few seconds, since only a few chains are asked about at once.
-    pub fn has_lagged(&self, now: Instant) -> bool {
-        now < self.lag.remembered_until
+    /// The same for any time in the last few seconds, since only a few chains are asked about at once. A node that has
+    /// not been in touch for so long cannot rule it out.
+    pub fn may_have_lagged(&self, now: Instant, present_since: Option<Instant>) -> bool {
+        now < self.lag.remembered_until || present_since.is_none_or(|since| now < since + lag::REMEMBERED)
     }
 
     /// Whether peers reported more of `publisher`'s chain, as this node started, than it has now.
@@ -115,8 +117,9 @@ impl Repair {
     }
 
     pub fn handle_closing(&mut self, now: Instant, context: &Context, from: NodeId, closing: Closing) {
-        let inquiry =
-            self.wants.get_mut(&closing.publisher).and_then(|want| want.ended_keys.inquiry.as_mut());
+        let Some(want) = self.wants.get_mut(&closing.publisher) else { return };
+        want.retention.handle_closing(from, closing);
+        let inquiry = want.ended_keys.inquiry.as_mut();
         if inquiry.is_some_and(|inquiry| inquiry.handle_closing(context, from, closing)) {
             self.wake(now, closing.publisher);
         }
@@ -254,8 +257,10 @@ impl Repair {
         let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
         want.retention.is_new |= head == Sequence::ZERO
             || want.claims.at_start(head) > 0 && streams.word(publisher).whole_from > Sequence::ZERO;
+        want.retention.was_there = streams.word(publisher).was_there();
         // To a node that is cut off, every holder is silent.
         let present_since = streams.present_since;
+        present_since.into_iter().for_each(|since| want.catch_up.forget_stalls_before(since));
         let mut is_gone = |end: Sequence| {
             head < end
                 && present_since.is_some_and(|since| {
@@ -286,15 +291,14 @@ impl Repair {
         {
             return Some(now.mono + DRAIN_EVERY);
         }
-        let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
-        want.review(now.mono, context, head, frontier, neighbours, &mut self.trust);
+        want.review(now.mono, context, streams, publisher, neighbours, &mut self.trust);
         if want.holds_up_start && want.lets_node_start(now.mono, context, streams, publisher) {
             self.holding_up_start -= usize::from(std::mem::take(&mut want.holds_up_start));
         }
         if streams.has_ended(publisher) || (want.claims.is_empty() && !streams.has_waiting(publisher)) {
             return None;
         }
-        if frontier.is_some() && want.doubts_walk(now.mono) {
+        if streams.frontier(publisher).is_some() && want.doubts_walk(now.mono) {
             return Some(want.inquire(now.mono, context, streams, publisher));
         }
 

@@ -11,7 +11,8 @@ use evencast_types::{Instant, NodeId, Sequence};
 use crate::confirm::jury::witnesses_of;
 use crate::context::{Context, quorum};
 use crate::jumps::JUMPS_KEPT;
-use crate::wire::{Fetch, Fetched, Frame, Jump};
+use crate::repair::missed::Reports;
+use crate::wire::{Closing, Fetch, Fetched, Frame, Jump, Question};
 
 const POLL_SIZE: usize = 12;
 const POLL_AFTER_REFUSALS: u32 = 8;
@@ -34,6 +35,8 @@ struct Poll {
     drawn: Vec<(NodeId, Option<Fetched>)>,
     /// The jumps past `after` that each has named.
     jumps: BTreeMap<NodeId, Vec<Jump>>,
+    /// Those that have said that they never ran with the publisher.
+    strangers: Vec<NodeId>,
     /// Where retention begins at the publisher, if it no longer has the hole either.
     publishers_floor: Option<Sequence>,
     /// How often this hole has been asked about, and when that is due again.
@@ -59,18 +62,21 @@ impl Poll {
         self.drawn.iter().filter_map(whole).filter(|(_, it)| it.roster.members == self.members)
     }
 
+    fn votes_for(&self, end: Sequence) -> usize {
+        self.answers().filter(|answer| answer.floor >= end).count()
+    }
+
     fn ending_by(&self, end: Sequence) -> usize {
         self.answers().filter(|answer| answer.head <= end).count()
     }
 
-    /// How many have not got past `hole` either, and joined after its publisher and after a peer that has retired `hole`.
+    /// Those that have not got past `hole` either, and joined after its publisher and after a peer that has retired `hole`.
     /// They would wait for each other for as long as the publisher is down.
-    fn newcomers(&self, publisher: NodeId, hole: &Range<Sequence>) -> usize {
+    fn newcomers(&self, publisher: NodeId, hole: &Range<Sequence>) -> impl Iterator<Item = NodeId> {
         let answers = || self.answers_by_peer();
-        let Some(elder) = answers().filter(|(_, it)| it.floor >= hole.end).map(|(peer, _)| peer).min() else {
-            return 0;
-        };
-        answers().filter(|&(peer, it)| it.head < hole.end && peer > elder.max(publisher)).count()
+        let elder = answers().filter(|(_, it)| it.floor >= hole.end).map(|(peer, _)| peer).min();
+        let is_later = move |peer| elder.is_some_and(|elder| peer > elder.max(publisher));
+        answers().filter(move |&(peer, it)| it.head < hole.end && is_later(peer)).map(|(peer, _)| peer)
     }
 
     /// Each draw is given twice as long as the last, since its votes may only be slow to come.
@@ -100,6 +106,7 @@ struct Search {
     calls: u8,
     due: Instant,
     holders: Vec<Holder>,
+    reports: Reports,
 }
 
 impl Search {
@@ -107,11 +114,12 @@ impl Search {
         &mut self,
         now: Instant,
         peer: NodeId,
-        Fetched { publisher, after, floor, head, .. }: Fetched,
+        fetched @ Fetched { publisher, after, floor, head, .. }: Fetched,
     ) {
         if after != self.after {
             return;
         }
+        self.reports.handle_fetched(peer, fetched);
         if self.unanswered.extract_if(.., |other| *other == peer).count() > 0 {
             self.holders.push(Holder { peer, kept: floor..head, since: now, tries: 0 });
         }
@@ -136,6 +144,10 @@ struct Excused {
 pub(super) struct Retention {
     /// Since the head last moved, a source has given batches that no witness stood behind.
     pub is_unprovable: bool,
+    /// Sources that have shown that they hold only a piece under an ended key, which is of no use.
+    useless: Vec<NodeId>,
+    /// This node once ran with the publisher.
+    pub was_there: bool,
     /// This node has never had the chain whole, and has not stopped fetching it since it had nothing, or since its start.
     pub is_new: bool,
     /// The last source no longer keeps what follows the head.
@@ -149,13 +161,22 @@ pub(super) struct Retention {
 
 impl Retention {
     pub fn start_afresh(&mut self) {
-        *self = Self { excused: std::mem::take(&mut self.excused), is_new: self.is_new, ..Self::default() };
+        let Self { was_there, is_new, .. } = *self;
+        *self = Self { excused: std::mem::take(&mut self.excused), was_there, is_new, ..Self::default() };
     }
 
     pub fn record(&mut self, has_helped: bool, answer: Option<Fetched>) {
         self.is_met = answer.is_some_and(|answer| answer.is_trimmed());
         self.is_unprovable &= !has_helped;
+        self.useless.retain(|_| !has_helped);
         self.refusals = if has_helped { 0 } else { self.refusals + 1 };
+    }
+
+    /// No witness stands behind what `source` gave, or it lacks the batch that a walk needs. Silence shows neither.
+    pub fn find_useless(&mut self, source: NodeId) {
+        if !self.useless.contains(&source) {
+            self.useless.push(source);
+        }
     }
 
     /// Polls the venue about `fetch`, if there is cause to and no poll is under way.
@@ -168,15 +189,18 @@ impl Retention {
             return;
         }
         let calls = last.map_or(0, |poll| poll.calls) + 1;
-        let (drawn, jumps, publishers_floor) = match last.filter(|it| it.members == members && !it.is_spent())
-        {
-            Some(poll) => (poll.drawn.clone(), poll.jumps.clone(), poll.publishers_floor),
-            None => (
-                context.sample(POLL_SIZE).into_iter().map(|peer| (peer, None)).collect(),
-                BTreeMap::new(),
-                None,
-            ),
-        };
+        let (drawn, jumps, strangers, publishers_floor) =
+            match last.filter(|it| it.members == members && !it.is_spent()) {
+                Some(poll) => {
+                    (poll.drawn.clone(), poll.jumps.clone(), poll.strangers.clone(), poll.publishers_floor)
+                }
+                None => (
+                    context.sample(POLL_SIZE).into_iter().map(|peer| (peer, None)).collect(),
+                    BTreeMap::new(),
+                    Vec::new(),
+                    None,
+                ),
+            };
         let peers = || drawn.iter().map(|&(peer, _)| peer);
         // A node that has just started reaches too few, and a poll that must fail would hold up the next.
         if peers().filter(|&peer| context.is_up(peer)).count() < quorum(drawn.len()) {
@@ -186,11 +210,20 @@ impl Retention {
         let publisher = Some(fetch.publisher).filter(|&id| peers().all(|peer| peer != id));
         let question = Frame::Fetch { fetch: Fetch { limit_bytes: 0, gap_us: 0, ..fetch } };
         context.send_to_all(peers().chain(publisher), &question);
+        let has_met = self.is_met || last.is_some_and(|poll| poll.answers().any(|it| it.is_trimmed()));
+        if has_met && publishers_floor.is_none() && (calls > 1 || !context.is_up(fetch.publisher)) {
+            // It asks for no batch, but the answer says whether its sender ever ran with the publisher.
+            let question =
+                Question { publisher: fetch.publisher, after: Sequence::MAX, until: Sequence::ZERO, keys: 0 };
+            context
+                .send_to_all(peers().filter(|peer| !strangers.contains(peer)), &Frame::Inquire { question });
+        }
         self.poll = Some(Poll {
             after: fetch.after,
             members,
             drawn,
             jumps,
+            strangers,
             publishers_floor,
             calls,
             until: now + POLL_LIFE,
@@ -211,27 +244,48 @@ impl Retention {
         }
     }
 
+    pub fn handle_closing(&mut self, from: NodeId, closing: Closing) {
+        if let Some(poll) = &mut self.poll
+            && closing.is_new
+            && poll.drawn.iter().any(|&(peer, _)| peer == from)
+            && !poll.strangers.contains(&from)
+        {
+            poll.strangers.push(from);
+        }
+    }
+
     pub fn handle_jumps(&mut self, from: NodeId, after: Sequence, mut jumps: Vec<Jump>) {
+        jumps.truncate(JUMPS_KEPT);
+        jumps.retain(|jump| after < jump.to && jump.from < jump.to);
+        jumps.sort_unstable_by_key(|jump| jump.to);
+        jumps.dedup_by_key(|jump| jump.to);
+        if self.search.after == after {
+            self.search.reports.handle_jumps(from, &jumps);
+        }
         if let Some(poll) = self
             .poll
             .as_mut()
             .filter(|it| it.after == after && it.drawn.iter().any(|&(peer, _)| peer == from))
         {
-            jumps.truncate(JUMPS_KEPT);
-            jumps.retain(|jump| after < jump.to && jump.from < jump.to);
-            jumps.sort_unstable_by_key(|jump| jump.to);
-            jumps.dedup_by_key(|jump| jump.to);
             poll.jumps.insert(from, jumps);
         }
     }
 
-    /// The jumps past this node's head that most of the poll name, in order.
+    /// The jumps past this node's head that most of the poll name, in order. Peers that are stuck too name none, so where
+    /// the vote needed them, those that the search agreed on count as well.
     pub fn missed_jumps(&self) -> Vec<Jump> {
         let Some(poll) = &self.poll else { return Vec::new() };
         let drawn = poll.drawn.len();
         let mut named: Vec<_> = poll.jumps.values().flatten().copied().collect();
         named.sort_unstable_by_key(|jump| (jump.to, jump.from));
-        named.chunk_by(|a, b| a == b).filter(|votes| 2 * votes.len() > drawn).map(|votes| votes[0]).collect()
+        let voted = named.chunk_by(|a, b| a == b).filter(|votes| 2 * votes.len() > drawn);
+        let mut missed: Vec<_> = voted.map(|votes| votes[0]).collect();
+        if poll.votes_for(self.search.until) < poll.needed() {
+            missed.extend(self.search.reports.agreed());
+            missed.sort_by_key(|jump| jump.to);
+            missed.dedup_by_key(|jump| jump.to);
+        }
+        missed
     }
 
     /// Whether most peers have nothing past `head` either. What too few witnesses hold to prove it, two thirds of them
@@ -282,7 +336,15 @@ impl Retention {
             unanswered.push(publisher);
             // One that has no session yet is waited for like any that is silent, since its hello may only be lost.
             unanswered.retain(|&peer| peer != context.me && context.roster.member(peer).is_some());
-            *search = Search { after: hole.start, until: hole.end, footing, unanswered, ..Search::default() };
+            let reports = Reports::of(&unanswered);
+            *search = Search {
+                after: hole.start,
+                until: hole.end,
+                footing,
+                unanswered,
+                reports,
+                ..Search::default()
+            };
         }
         if hole.end < search.until {
             search.until = hole.end;
@@ -317,7 +379,7 @@ impl Retention {
 
     /// Call it when a hole has just been found gone. Whether the same answers show that of a later one, up to `end`.
     pub fn is_gone_too(&self, end: Sequence) -> bool {
-        let is_voted = |poll: &Poll| poll.answers().filter(|it| it.floor >= end).count() >= poll.needed();
+        let is_voted = |poll: &Poll| poll.votes_for(end) >= poll.needed();
         // A holder that has failed to give one hole may yet give another.
         self.poll.as_ref().is_some_and(is_voted) && self.search.holders.iter().all(|it| it.kept.start >= end)
     }
@@ -328,15 +390,26 @@ impl Retention {
         let is_current =
             |poll: &&Poll| (poll.after, poll.members) == (hole.start, context.roster_print.members);
         self.poll.as_ref().filter(is_current).is_some_and(|poll| {
-            let votes = poll.answers().filter(|answer| answer.floor >= hole.end).count();
+            let votes = poll.votes_for(hole.end);
             // Peers that are stuck at the same hole count too, once the publisher cannot fill it either.
             let cannot_be_asked = publisher == context.me || context.roster.member(publisher).is_none();
             let is_hopeless =
                 poll.publishers_floor.map_or(cannot_be_asked && votes > 0, |floor| floor >= hole.end);
             // So do those that are farther into it, if what they have beyond this node cannot be proven.
             let stuck = poll.ending_by(if self.is_unprovable { hole.end - 1 } else { hole.start });
-            let newcomers = if self.is_new { poll.newcomers(publisher, hole) } else { 0 };
-            votes + if is_hopeless { stuck.max(newcomers) } else { newcomers } >= poll.needed()
+            // Members that ran with the publisher wait for it, since it may hold accepted orders that only they missed.
+            let counts = |peer: &NodeId| is_hopeless || !self.was_there && poll.strangers.contains(peer);
+            let newcomers =
+                poll.newcomers(publisher, hole).filter(|peer| self.is_new && counts(peer)).count();
+            // Holders of a useless piece are left to the search, unless they outnumber the votes.
+            let is_useless = |(peer, it): &(NodeId, Fetched)| {
+                it.floor < hole.end && hole.end <= it.head && self.useless.contains(peer)
+            };
+            let unproven = poll.answers_by_peer().filter(is_useless).count().min(votes);
+            // Nobody waits for those that joined since, who cannot have confirmed anything.
+            let strangers = poll.newcomers(publisher, hole).filter(|it| poll.strangers.contains(it)).count();
+            votes + unproven + if is_hopeless { stuck.max(newcomers) } else { newcomers } >= poll.needed()
+                || votes >= quorum(poll.drawn.len() - strangers).max(2)
         })
     }
 }

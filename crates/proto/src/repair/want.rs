@@ -188,29 +188,33 @@ impl Want {
         streams: &mut Streams<L>,
         publisher: NodeId,
     ) -> bool {
-        let head = streams.head(publisher).end;
+        let (head, is_present) = (streams.head(publisher).end, streams.present_since.is_some());
         // Witnesses answer only once they have started, so nodes that start together must not wait for their word.
-        // A genuine batch behind the hole is reached without it.
+        // A genuine batch behind the hole is reached without it. Where many claim the chain, silence may only be loss.
+        let is_firm = self.is_firm(context, head);
+        let is_unprovable = self.retention.is_unprovable && !(is_firm && self.ended_keys.is_unanswered);
         let mut needs_witnesses = || {
-            self.retention.is_unprovable && !streams.has_waiting(publisher)
+            is_unprovable && !streams.has_waiting(publisher)
                 || streams.is_barred(publisher)
                 || streams.contested(publisher).is_some()
         };
         self.claims.at_start(head) == 0
-            || self.catch_up.is_stuck()
-                && (needs_witnesses() || !self.catch_up.has_hope(now, self.is_firm(context, head)))
+            || is_present
+                && self.catch_up.is_stuck()
+                && (needs_witnesses() || !self.catch_up.has_hope(now, is_firm))
     }
 
-    /// Judges the last round, now that the chain has reached `head`, and any walk `frontier`.
-    pub fn review(
+    /// Judges the last round by how far the chain, and any walk, have now come.
+    pub fn review<L: Store>(
         &mut self,
         now: Instant,
         context: &Context,
-        head: Sequence,
-        frontier: Option<Sequence>,
+        streams: &Streams<L>,
+        publisher: NodeId,
         neighbours: &mut Neighbours,
         trust: &mut Trust,
     ) {
+        let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
         self.claims.prune(now, head, trust);
         self.ended_keys.unexplained.take_if(|_| std::mem::take(&mut self.ended_keys.has_asked_for_last));
         if self.retention.do_most_lack(head) {
@@ -246,10 +250,16 @@ impl Want {
             self.catch_up.speed_up();
         }
         if !has_helped {
+            // An empty answer may be to a poll, so only a source that gave earlier batches is known to lack the next.
+            if walked_to.is_some() && answer.is_some_and(|it| it.after < it.sent && it.sent < last.until) {
+                self.retention.find_useless(peer);
+            }
             self.turn += 1;
             self.catch_up.stall(now, answer.is_some(), self.retention.is_met);
             // A peer whose log has wrapped is not false, and a poll is under way that would show it if it were.
-            let is_excused = self.retention.is_met && self.claims.at_start(head) > 0;
+            // Nor is any peer, for all that a node can tell which is out of touch.
+            let is_excused =
+                (self.retention.is_met || streams.present_since.is_none()) && self.claims.at_start(head) > 0;
             if self.claims.is_from(peer) && !is_excused && !self.is_firm(context, head) {
                 self.live.let_down_by.get_or_insert(peer);
                 if head == before && !self.retention.is_met {
@@ -291,6 +301,8 @@ impl Want {
         let (head, frontier) = (streams.head(publisher).end, streams.frontier(publisher));
         self.ended_keys.has_asked_for_last = self.ended_keys.unexplained.is_some();
         let unexplained = self.ended_keys.unexplained.filter(|_| frontier.is_none());
+        let change_of_key =
+            self.ended_keys.change_of_key.take().filter(|&end| unexplained.is_some() && end > head);
         let source = unexplained.or(self.catch_up.source.take()).or_else(|| {
             let waiting_after = streams.first_waiting(publisher).map(|batch| batch.header().previous.end);
             self.retention.next_holder(head..frontier.or(waiting_after)?)
@@ -316,11 +328,19 @@ impl Want {
         };
         let (fetches, is_cut_short) = match frontier {
             Some(frontier) => plan(&mut streams.holes_before(publisher, frontier), window_bytes),
-            None if unexplained.is_some() => plan(&mut std::iter::once(head..Sequence::MAX), 1),
+            None if unexplained.is_some() => {
+                plan(&mut std::iter::once(change_of_key.unwrap_or(head)..Sequence::MAX), 1)
+            }
             None => plan(&mut streams.holes(publisher), window_bytes),
         };
         let goes_back = frontier.is_some() || unexplained.is_some();
-        let frame = |fetch| if goes_back { Frame::FetchBack { fetch } } else { Frame::Fetch { fetch } };
+        let frame = |fetch| {
+            if goes_back && change_of_key.is_none() {
+                Frame::FetchBack { fetch }
+            } else {
+                Frame::Fetch { fetch }
+            }
+        };
         let (first, last) = (fetches[0], fetches[fetches.len() - 1]);
         if first.until != Sequence::MAX || self.claims.at_start(first.after) > 0 {
             self.retention.doubt(now, context, Fetch { after: head, ..first });

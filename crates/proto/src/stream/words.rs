@@ -49,7 +49,7 @@ impl<L: Store> Streams<L> {
     /// A log of format 1 does not say what was acknowledged, so any of it may have been.
     pub(super) fn stand_by_all_that_is_held(&mut self) {
         for publisher in (0..self.streams.len()).map(|id| NodeId(id as u16)) {
-            self.give_word(Word { acknowledged: self.head(publisher).end, ..self.word(publisher) });
+            self.give_word(self.word(publisher).acknowledging(self.head(publisher).end));
         }
     }
 }

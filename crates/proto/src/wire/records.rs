@@ -256,7 +256,7 @@ record! {
         is_final: bool,
         /// Past the asker's head, a listed key has built on the chain.
         goes_on: bool,
-        /// The witness holds none of the chain, and has never given the publisher a promise.
+        /// The witness has never run with the publisher, nor found its chain final. It may have fetched some of that chain.
         is_new: bool,
     }
 }

@@ -5,10 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use evencast_proto::Store;
+use evencast_proto::wire::Frame;
 use evencast_types::{Rules, Sequence};
 
 use crate::faults::{heal, split};
 use crate::net::{Net, id, member, ms, roster};
+use crate::strays::Losing;
 
 const PUBLISHER: usize = 0;
 const LATE: usize = 3;
@@ -114,6 +116,52 @@ fn a_node_takes_no_order_while_most_peers_hold_history_that_it_lacks() {
     assert!(lacks(&mut net) > 0, "the link is too good for this test");
     net.wait_until_open();
     assert_eq!(lacks(&mut net), 0);
+}
+
+#[test]
+fn a_cut_does_not_let_a_node_start_without_the_history() {
+    for cut_s in [12, 50] {
+        let mut net = long_history(1, 1000);
+        while head(&mut net, LATE) == Sequence::ZERO {
+            net.run(ms(1));
+        }
+        split(&mut net, &[&[0, 1, 2]]);
+        net.run(ms(cut_s * 1000));
+        for _ in 0..6 {
+            run_policed(&mut net, 100, ms(4), 1);
+            let health = net.core(LATE).health();
+            assert!(!health.caught_up && health.refusal.is_some(), "{cut_s} s: {health:?}");
+        }
+        assert!(lacks(&mut net) > 0, "the link is too good for this test");
+        net.wait_until_open();
+        assert_eq!(lacks(&mut net), 0);
+    }
+}
+
+#[test]
+fn nor_does_a_cut_that_comes_when_only_some_peers_have_told_of_the_history() {
+    for first_heard in [&[0, LATE][..], &[0, 1, LATE]] {
+        let mut net = Net::new(5, 1);
+        (net.places_us, net.is_tapped) = (vec![0; 5], false);
+        let mut net = net.started();
+        net.kill(LATE);
+        net.publish(PUBLISHER, 2000, 4000, ms(2));
+        split(&mut net, &[&[0, 1, 2, 4], first_heard]);
+        net.start(LATE);
+        while head(&mut net, LATE) == Sequence::ZERO {
+            net.run(ms(1));
+        }
+        split(&mut net, &[&[0, 1, 2, 4]]);
+        net.run(ms(12_000));
+        net.kill(4);
+        for node in 0..LATE {
+            net.core(node).set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Repair { .. }))));
+        }
+        heal(&mut net);
+        net.run(ms(5000));
+        assert!(lacks(&mut net) > 0, "the link is too good for this test");
+        assert!(net.core(LATE).health().refusal.is_some(), "{first_heard:?}");
+    }
 }
 
 #[test]

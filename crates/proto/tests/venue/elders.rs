@@ -1,5 +1,6 @@
 //! A key of node 0 ends in a venue of four, and seven members then start at once.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use evencast_proto::batch::Batch;
@@ -29,12 +30,16 @@ enum Keeper {
 }
 
 fn after(steps: &[Step], keeper: Keeper) -> Arc<Roster> {
+    after_admitting(4..11, steps, keeper)
+}
+
+fn after_admitting(joiners: Range<usize>, steps: &[Step], keeper: Keeper) -> Arc<Roster> {
     let (mut members, mut departures): (Vec<_>, _) = ((0..4).map(member).collect(), Vec::new());
     let mut spans: Vec<_> = (0..4).map(|node| KeySpan::open(id(node), key(node).public(), 0)).collect();
     for (&step, number) in steps.iter().zip(1..) {
         if step == Admit {
-            members.extend((4..11).map(member));
-            spans.extend((4..11).map(|node| KeySpan::open(id(node), key(node).public(), number)));
+            members.extend(joiners.clone().map(member));
+            spans.extend(joiners.clone().map(|node| KeySpan::open(id(node), key(node).public(), number)));
             continue;
         }
         let cause = if step == Revoke { Ending::Replaced } else { Ending::Removed };
@@ -58,11 +63,15 @@ fn after(steps: &[Step], keeper: Keeper) -> Arc<Roster> {
 }
 
 fn founded(keeper: Keeper) -> (Net, Vec<(Sequence, u128)>) {
+    founded_with(3, keeper)
+}
+
+fn founded_with(orders: usize, keeper: Keeper) -> (Net, Vec<(Sequence, u128)>) {
     let mut net = Net::new(11, 6);
     net.roster = after(&[], keeper);
     (0..4).for_each(|node| net.start(node));
     net.wait_until_open();
-    let orders = net.publish(0, 3, 10, ms(500));
+    let orders = net.publish(0, orders, 10, ms(500));
     (net, orders)
 }
 
@@ -142,14 +151,14 @@ impl Conduct<Production> for Forger {
     }
 }
 
-fn forge(net: &mut Net, forged: Batch) {
+fn forge(net: &mut Net, node: usize, forged: Batch) {
     let record =
-        Record::Batch { batch: forged.clone(), arrived: net.clock(1).wall, arrival: Arrival::Repaired };
-    let disk = [&net.core(1).store().records[..], &[record]].concat();
-    net.kill(1);
-    net.nodes[1].disk = disk;
-    net.start(1);
-    net.core(1).set_conduct(Box::new(Forger(forged)));
+        Record::Batch { batch: forged.clone(), arrived: net.clock(node).wall, arrival: Arrival::Repaired };
+    let disk = [&net.core(node).store().records[..], &[record]].concat();
+    net.kill(node);
+    net.nodes[node].disk = disk;
+    net.start(node);
+    net.core(node).set_conduct(Box::new(Forger(forged)));
 }
 
 #[test]
@@ -165,7 +174,7 @@ fn a_false_founder_adds_nothing_without_the_ended_key_or_after_the_new_one() {
         }
         let previous = head(&mut net, 1);
         let forged = batch(&net, previous, previous.end, b"forged");
-        forge(&mut net, if has_the_key { forged } else { forged.with_signature(&[7; 64]) });
+        forge(&mut net, 1, if has_the_key { forged } else { forged.with_signature(&[7; 64]) });
         replace_disk(&mut net, 5);
         net.run(ms(20_000));
         net.kill(1);
@@ -271,4 +280,218 @@ fn a_leavers_stray_at_the_lowest_id_keeps_nobody_from_being_caught_up() {
         net.run(ms(10_000));
         assert!((1..5).all(|node| net.core(node).health().caught_up));
     }
+}
+
+/// With so many joiners, the three founders are a third of the witnesses, and two of them are not.
+const SIX: Range<usize> = 4..10;
+
+/// Node 3 misses the last confirmed order. Six members are listed before the key ends, and start after it.
+fn grow_past_a_missed_order(end: Step, keeper: Keeper, earlier: usize) -> (Net, Vec<(Sequence, u128)>) {
+    let (mut net, mut orders) = founded_with(earlier, keeper);
+    net.kill(3);
+    orders.extend(net.publish(0, 1, 10, ms(500)));
+    assert!(net.core(0).confirmed() > orders[orders.len() - 1].0);
+    net.kill(0);
+    net.set_roster(after_admitting(SIX, &[Admit, end], keeper));
+    net.run(ms(4000));
+    // Each joiner first hears only the founders, so that nobody finds that most witnesses know nothing.
+    net.passes = Box::new(|from, to| SIX.contains(&from) != SIX.contains(&to));
+    (3..10).for_each(|node| net.start(node));
+    net.run(ms(5000));
+    heal(&mut net);
+    net.run(ms(15_000));
+    (net, orders)
+}
+
+#[test]
+fn signed_joiners_get_the_last_order_of_an_ended_key_though_a_founder_missed_it() {
+    for (end, earlier) in [(Remove, 3), (Revoke, 3), (Remove, 0), (Revoke, 0)] {
+        let (mut net, orders) = grow_past_a_missed_order(end, Keeper::Signers, earlier);
+        net.assert_everyone_has(0, &orders);
+        assert!((1..10).all(|node| net.core(node).health().caught_up));
+    }
+}
+
+#[test]
+fn joiners_are_not_caught_up_without_the_last_order_of_an_ended_key_though_a_founder_missed_it() {
+    for keeper in [Keeper::Commands, Keeper::Hand] {
+        for (end, earlier) in [(Remove, 3), (Revoke, 3), (Remove, 0), (Revoke, 0)] {
+            let (mut net, orders) = grow_past_a_missed_order(end, keeper, earlier);
+            net.kill(4);
+            net.start(4);
+            net.run(ms(10_000));
+            let caught_up: Vec<_> = (1..10).filter(|&node| net.core(node).health().caught_up).collect();
+            assert_eq!(caught_up, [1, 2], "{end:?} after {earlier} by {keeper:?}");
+            net.set_roster(after_admitting(SIX, &[end, Admit], Keeper::Commands));
+            net.run(ms(10_000));
+            net.assert_everyone_has(0, &orders);
+            assert!((1..10).all(|node| net.core(node).health().caught_up));
+        }
+    }
+}
+
+#[test]
+fn no_new_disk_opens_past_a_confirmed_order_that_a_founder_missed() {
+    let (mut net, mut orders) = grow_past_a_missed_order(Revoke, Keeper::Commands, 3);
+    net.nodes[0].secret = key(NEW_KEY);
+    replace_disk(&mut net, 0);
+    net.run(ms(20_000));
+    assert!(net.core(0).health().refusal.is_some());
+    net.set_roster(after_admitting(SIX, &[Revoke, Admit], Keeper::Commands));
+    net.wait_until_open();
+    orders.extend(net.publish(0, 1, 10, ms(10_000)));
+    net.assert_everyone_has(0, &orders);
+}
+
+/// The joiners start after node 0 has opened, and trade with it.
+fn grown_while_trading(keeper: Keeper) -> (Net, Vec<(Sequence, u128)>) {
+    let (mut net, mut orders) = founded(keeper);
+    net.set_roster(after_admitting(SIX, &[Admit], keeper));
+    SIX.for_each(|node| net.start(node));
+    net.run(ms(10_000));
+    orders.extend(net.publish(0, 1, 10, ms(3000)));
+    (net, orders)
+}
+
+#[test]
+fn a_stray_at_the_two_lowest_ids_raises_no_doubt_while_others_remember_its_publisher() {
+    for (end, replaced) in [(Remove, 3..10), (Revoke, 3..8)] {
+        let (mut net, _) = grown_while_trading(Keeper::Commands);
+        split(&mut net, &[&[0, 1, 2], &Vec::from_iter(3..10)]);
+        net.publish(0, 1, 10, ms(500));
+        net.kill(0);
+        net.set_roster(after_admitting(SIX, &[Admit, end], Keeper::Commands));
+        net.run(ms(4000));
+        heal(&mut net);
+        net.run(ms(10_000));
+        for node in replaced {
+            replace_disk(&mut net, node);
+            net.run(ms(10_000));
+            assert!((1..10).all(|node| net.core(node).health().caught_up), "{end:?}, disk {node}");
+        }
+    }
+}
+
+/// Nodes 1 and 2 add an order under the ended key, after these have replaced their disks. Says whether any node took it.
+fn is_forgery_taken(end: Step, replaced: Range<usize>) -> bool {
+    let (mut net, orders) = grown_while_trading(Keeper::Signers);
+    net.kill(0);
+    net.set_roster(after_admitting(SIX, &[Admit, end], Keeper::Signers));
+    net.run(ms(4000));
+    for node in replaced {
+        replace_disk(&mut net, node);
+        net.run(ms(8000));
+    }
+    net.assert_everyone_has(0, &orders);
+    let previous = head(&mut net, 1);
+    let forged = batch(&net, previous, previous.end, b"forged");
+    (1..3).for_each(|node| forge(&mut net, node, forged.clone()));
+    net.run(ms(20_000));
+    (3..10).any(|node| net.handed_over(node, 0) != orders)
+}
+
+#[test]
+fn two_false_founders_add_nothing_with_the_ended_key_while_others_remember_its_publisher() {
+    assert!(!is_forgery_taken(Remove, 3..8) && !is_forgery_taken(Revoke, 3..8));
+}
+
+#[test]
+#[should_panic(expected = "open bug 34.3")]
+fn two_false_founders_add_nothing_with_the_ended_key_once_nobody_remembers_its_publisher() {
+    assert!(!is_forgery_taken(Revoke, 3..10), "open bug 34.3");
+}
+
+#[test]
+fn joiners_are_not_caught_up_without_the_orders_of_one_of_two_founders() {
+    let mut net = Net::new(6, 1);
+    net.roster = roster((0..2).map(member).collect(), Rules::default());
+    (0..2).for_each(|node| net.start(node));
+    net.wait_until_open();
+    let orders = net.publish(0, 3, 10, ms(500));
+    net.kill(0);
+    let left = |last: usize| {
+        let rest = Roster::clone(&roster((1..6).map(member).collect(), Rules::default()));
+        let departure = Departure { id: id(0), last_id: id(last), key: None };
+        Arc::new(rest.with_retired_ids(vec![id(0)]).with_departures(vec![departure]))
+    };
+    net.set_roster(left(5));
+    net.run(ms(4000));
+    (2..6).for_each(|node| net.start(node));
+    net.run(ms(15_000));
+    assert!((2..6).all(|node| !net.core(node).health().caught_up));
+    net.set_roster(left(1));
+    net.run(ms(10_000));
+    net.assert_everyone_has(0, &orders);
+}
+
+#[test]
+fn a_stray_at_the_two_lowest_ids_raises_no_doubt_though_every_other_disk_is_replaced() {
+    for (members, earlier) in [(10, 0), (8, 0), (8, 3)] {
+        for end in [Remove, Revoke] {
+            let mut net = Net::new(members, 1);
+            net.roster = after_admitting(4..members, &[Admit], Keeper::Commands);
+            let mut net = net.started();
+            net.publish(0, earlier, 10, ms(500));
+            split(&mut net, &[&[0, 1, 2], &Vec::from_iter(3..members)]);
+            net.publish(0, 1, 10, ms(500));
+            net.kill(0);
+            net.set_roster(after_admitting(4..members, &[Admit, end], Keeper::Commands));
+            net.run(ms(4000));
+            heal(&mut net);
+            for node in 3..members {
+                replace_disk(&mut net, node);
+                net.run(ms(10_000));
+                let are_caught_up = (1..members).all(|node| net.core(node).health().caught_up);
+                assert!(are_caught_up, "{end:?} among {members} after {earlier}, disk {node}");
+            }
+        }
+    }
+}
+
+#[test]
+fn signed_joiners_that_restart_with_a_first_part_still_ask_for_the_rest() {
+    for end in [Remove, Revoke] {
+        let mut net = Net::new(20, 6);
+        net.roster = after(&[], Keeper::Signers);
+        (0..4).for_each(|node| net.start(node));
+        net.wait_until_open();
+        let mut orders = net.publish(0, 3, 10, ms(500));
+        split(&mut net, &[&[0, 1, 2]]);
+        orders.extend(net.publish(0, 1, 10, ms(500)));
+        net.kill(0);
+        net.set_roster(after_admitting(4..20, &[Admit, end], Keeper::Signers));
+        split(&mut net, &[&Vec::from_iter(3..20)]);
+        net.run(ms(4000));
+        (4..20).for_each(|node| net.start(node));
+        net.run(ms(10_000));
+        assert_eq!(net.handed_over(4, 0), orders[..3]);
+        for node in 3..20 {
+            let disk = net.core(node).store().records.clone();
+            net.kill(node);
+            net.nodes[node].disk = disk;
+            net.start(node);
+            net.run(ms(1000));
+        }
+        heal(&mut net);
+        net.run(ms(20_000));
+        net.assert_everyone_has(0, &orders);
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug 23.5")]
+fn a_stray_whose_holders_were_away_while_all_other_disks_were_replaced_raises_no_doubt() {
+    let (mut net, _) = grown_while_trading(Keeper::Commands);
+    split(&mut net, &[&[0, 1, 2], &Vec::from_iter(3..10)]);
+    net.publish(0, 1, 10, ms(500));
+    net.kill(0);
+    net.set_roster(after_admitting(SIX, &[Admit, Remove], Keeper::Commands));
+    for node in 3..10 {
+        replace_disk(&mut net, node);
+        net.run(ms(8000));
+        assert!(net.core(node).health().caught_up);
+    }
+    heal(&mut net);
+    net.run(ms(15_000));
+    assert!((1..10).all(|node| net.core(node).health().caught_up), "open bug 23.5");
 }

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use evencast_proto::Store;
 use evencast_proto::store::History;
-use evencast_types::{Rules, Sequence};
+use evencast_proto::wire::Frame;
+use evencast_types::{Roster, Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::revoke;
 use crate::net::{Net, id, member, ms, roster};
+use crate::strays::Losing;
 
 const NODES: usize = 7;
 const KEEPER: usize = 4;
@@ -348,4 +350,181 @@ fn a_new_disk_takes_no_order_while_it_tries_one_peers_piece_under_an_ended_key()
     }
     assert_eq!(net.core(LATE).health().refusal, None);
     assert_eq!(net.handed_over(LATE, 0).last(), orders.last());
+}
+
+#[test]
+fn a_new_disk_passes_one_peers_piece_under_an_ended_key_while_another_peer_is_down() {
+    for down in [0, 1] {
+        let mut net = Net::new(5, 3).started();
+        net.publish(0, 20, 1000, ms(4));
+        net.run(ms(500));
+        net.kill(KEEPER);
+        let orders = change_key(&mut net, 20);
+        (0..KEEPER).for_each(|node| net.core(node).store_mut().retain_last(3));
+        net.start(KEEPER);
+        net.run(ms(15_000));
+        assert!(net.core(KEEPER).counters().gaps > 0);
+        net.kill(down);
+        replace_disk(&mut net, 2);
+        net.run(ms(20_000));
+        assert_eq!(net.handed_over(2, 0).last(), orders.last(), "node {down} is down");
+    }
+}
+
+#[test]
+fn members_that_ran_with_a_publisher_wait_for_the_orders_that_it_accepted_during_a_cut() {
+    for form in ["first orders", "new disk", "restart after a gap"] {
+        let mut net = Net::new(4, 2).started();
+        if form != "first orders" {
+            net.publish(0, 10, 10, ms(100));
+        }
+        if form == "restart after a gap" {
+            (0..4).for_each(|node| net.core(node).store_mut().retain_last(3));
+            replace_disk(&mut net, 2);
+            net.run(ms(10_000));
+            net.publish(0, 1, 10, ms(500));
+        }
+        split(&mut net, &[&[0, 1], &[2, 3]]);
+        let orders = net.publish(0, 20, 10, ms(10));
+        net.run(ms(1000));
+        net.core(1).store_mut().retain_last(3);
+        net.kill(0);
+        heal(&mut net);
+        if form == "new disk" {
+            replace_disk(&mut net, 2);
+        } else if form == "restart after a gap" {
+            net.kill(2);
+            net.start(2);
+        }
+        net.run(ms(10_000));
+        net.start(0);
+        net.run(ms(15_000));
+        assert!((2..4).all(|node| net.handed_over(node, 0).ends_with(&orders)), "{form}");
+    }
+}
+
+#[test]
+fn a_new_disk_passes_one_peers_piece_of_a_leavers_chain_while_another_peer_is_down() {
+    let mut net = Net::new(5, 3).started();
+    net.publish(0, 20, 1000, ms(4));
+    net.run(ms(500));
+    net.kill(KEEPER);
+    let orders = net.publish(0, 20, 1000, ms(50));
+    net.run(ms(1000));
+    (0..KEEPER).for_each(|node| net.core(node).store_mut().retain_last(3));
+    net.start(KEEPER);
+    net.run(ms(15_000));
+    net.kill(0);
+    let rest = Roster::clone(&roster((1..5).map(member).collect(), Rules::default()));
+    net.set_roster(rest.with_retired_ids(vec![id(0)]).into());
+    net.run(ms(4000));
+    net.kill(1);
+    replace_disk(&mut net, 2);
+    net.run(ms(20_000));
+    assert_eq!(net.handed_over(2, 0).last(), orders.last());
+}
+
+#[test]
+fn a_new_disk_takes_no_order_because_the_answers_about_an_ended_key_were_lost() {
+    let mut net = Net::new(5, 3);
+    net.places_us.fill(0);
+    let mut net = net.started();
+    let orders = net.publish(0, 20, 1000, ms(4));
+    net.run(ms(500));
+    revoke(&mut net);
+    for node in 1..KEEPER {
+        let is_lost = |frame: &Frame| matches!(frame, Frame::Closing { .. });
+        net.core(node).set_conduct(Box::new(Losing(is_lost)));
+    }
+    replace_disk(&mut net, KEEPER);
+    for _ in 0..600 {
+        net.run(ms(10));
+        assert!(net.core(KEEPER).health().refusal.is_some() || net.handed_over(KEEPER, 0) == orders);
+    }
+    (1..KEEPER).for_each(|node| net.core(node).set_conduct(Box::new(Losing(|_| false))));
+    net.wait_until_open();
+    assert_eq!(net.handed_over(KEEPER, 0), orders);
+}
+
+#[test]
+fn a_piece_that_begins_under_an_ended_key_and_ends_at_its_holders_gap_is_proven_by_the_next_key() {
+    for seed in 0..12 {
+        let mut net = Net::new(NODES, seed).started();
+        let held = change_key(&mut net, 50);
+        net.kill(KEEPER);
+        let later = net.publish(0, 10, 10, ms(100));
+        net.run(ms(1000));
+        wrap_all_but_the_keeper(&mut net);
+        net.start(KEEPER);
+        net.run(ms(15_000));
+        assert!(net.core(KEEPER).counters().gaps > 0);
+        replace_disk(&mut net, LATE);
+        net.run(ms(20_000));
+        assert!(net.handed_over(LATE, 0) == [&held[..], &later[7..]].concat(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_founder_that_was_away_and_those_that_join_then_pass_a_gap_while_its_publisher_is_down() {
+    for members in [5, 6, 7, 12] {
+        let mut net = Net::new(members, 6);
+        let of = |members: usize| roster((0..members).map(member).collect(), Rules::default());
+        net.roster = of(4);
+        (0..4).for_each(|node| net.start(node));
+        net.wait_until_open();
+        net.publish(0, 1, 10, ms(1000));
+        net.kill(3);
+        let orders = net.publish(0, 40, 1000, ms(20));
+        net.run(ms(500));
+        net.kill(0);
+        (1..3).for_each(|node| net.core(node).store_mut().retain_last(20));
+        net.set_roster(of(members));
+        (3..members).for_each(|node| net.start(node));
+        net.run(ms(20_000));
+        assert!((3..members).all(|node| net.handed_over(node, 0).ends_with(&orders[25..])), "{members}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug 28.1")]
+fn members_with_new_disks_wait_for_the_orders_that_a_publisher_accepted_during_a_cut() {
+    let mut net = Net::new(4, 2).started();
+    split(&mut net, &[&[0, 1], &[2, 3]]);
+    let orders = net.publish(0, 20, 10, ms(10));
+    net.run(ms(1000));
+    net.core(1).store_mut().retain_last(3);
+    net.kill(0);
+    heal(&mut net);
+    (2..4).for_each(|node| replace_disk(&mut net, node));
+    net.run(ms(10_000));
+    net.start(0);
+    net.run(ms(15_000));
+    assert_eq!(net.handed_over(3, 0).last(), orders.last());
+    assert!(net.handed_over(3, 0) == orders, "open bug 28.1");
+}
+
+#[test]
+fn a_walk_back_waits_for_holders_whose_batches_do_not_come_while_too_few_have_retired_the_orders() {
+    for (seed, cut_after) in [(0, 400), (1, 3500), (2, 8000)] {
+        let mut net = Net::new(8, seed).started();
+        let orders = net.publish(0, 300, 2000, ms(2));
+        net.run(ms(1000));
+        net.kill(0);
+        let rest = Roster::clone(&roster((1..8).map(member).collect(), Rules::default()));
+        net.set_roster(rest.with_retired_ids(vec![id(0)]).into());
+        net.run(ms(4000));
+        (1..4).for_each(|node| net.core(node).store_mut().retain_last(50));
+        // The holders answer questions, but their batches are lost. Then they are cut off.
+        for node in 4..7 {
+            net.core(node).set_conduct(Box::new(Losing(|frame| matches!(frame, Frame::Repair { .. }))));
+        }
+        replace_disk(&mut net, 7);
+        net.run(ms(1000 + cut_after));
+        split(&mut net, &[&[1, 2, 3, 4, 5, 6], &[1, 2, 3, 7]]);
+        (4..7).for_each(|node| net.core(node).set_conduct(Box::new(Losing(|_| false))));
+        net.run(ms(8000));
+        heal(&mut net);
+        net.run(ms(15_000));
+        assert!(net.handed_over(7, 0) == orders, "seed {seed}, cut after {cut_after} ms");
+    }
 }

@@ -3,10 +3,10 @@
 use evencast_proto::jumps::Jump;
 use evencast_proto::wire::{Fetched, Frame};
 use evencast_proto::{Conduct, Output, Production, Record, Store};
-use evencast_types::{Instant, Now, Sequence};
+use evencast_types::{Instant, Now, Rules, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
-use crate::net::{Net, id, ms};
+use crate::net::{Net, id, member, ms, roster};
 
 /// Node 1 is away while node 0 publishes, and returns once the others keep only the last of that.
 fn return_after_retention(net: &mut Net) {
@@ -142,4 +142,52 @@ fn the_holder_of_a_stray_has_the_proof_before_it_withdraws_the_order_though_the_
     let before = net.records(1).len();
     return_after_retention(&mut net);
     assert!(matches!(net.records(1)[before], Record::Fork { .. }));
+}
+
+/// Node 0 of four starts twice, and the logs wrap. Others then join together. Returns the jumps that the founders know.
+fn join_after_retention(net: &mut Net, is_publisher_down: bool, liars: &[usize]) -> Vec<Jump> {
+    let of = |members: usize| roster((0..members).map(member).collect(), Rules::default());
+    net.roster = of(4);
+    (0..4).for_each(|node| net.start(node));
+    net.wait_until_open();
+    net.publish(0, 1, 10, ms(500));
+    replace_disk(net, 0);
+    net.wait_until_open();
+    let orders = net.publish(0, 10, 10, ms(100));
+    net.run(ms(1000));
+    (0..4).for_each(|node| net.core(node).store_mut().retain_last(2));
+    if is_publisher_down {
+        net.kill(0);
+    }
+    let members = net.nodes.len();
+    net.set_roster(of(members));
+    (4..members).for_each(|node| net.start(node));
+    liars.iter().for_each(|&node| net.core(node).set_conduct(Box::new(Denying)));
+    net.run(ms(20_000));
+    assert!((4..members).all(|node| net.handed_over(node, 0).last() == orders.last()));
+    net.core(3).store().jumps(id(0))
+}
+
+#[test]
+fn members_that_join_together_learn_the_jumps_in_their_gaps_and_no_false_ones() {
+    for (members, is_publisher_down, liars) in
+        [(9, false, &[][..]), (7, true, &[]), (20, true, &[]), (9, true, &[1]), (20, true, &[4, 5, 6, 7])]
+    {
+        let mut net = Net::new(members, 1);
+        let jumps = join_after_retention(&mut net, is_publisher_down, liars);
+        assert_eq!(jumps.len(), 2);
+        for node in (4..members).filter(|node| !liars.contains(node)) {
+            let known = net.core(node).store().jumps(id(0));
+            assert!(known.iter().all(|it| jumps.contains(it)), "node {node} of {members}");
+            assert!(known == jumps || !liars.is_empty(), "node {node} of {members}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug 28.2")]
+fn members_that_join_together_learn_the_jumps_that_the_founder_with_the_lowest_id_denies() {
+    let mut net = Net::new(9, 1);
+    let jumps = join_after_retention(&mut net, true, &[1]);
+    assert!((4..9).all(|node| net.core(node).store().jumps(id(0)) == jumps), "open bug 28.2");
 }

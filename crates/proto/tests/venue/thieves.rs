@@ -1,5 +1,6 @@
 //! What the thief of a key has sent before the revocation does not bind the new holder.
 
+use evencast_proto::Store;
 use evencast_proto::wire::Frame;
 use evencast_types::{Departure, Replacement, Roster, Sequence};
 
@@ -8,8 +9,34 @@ use crate::keys::{NEW_KEY, revoke, with_keys};
 use crate::net::{Net, id, key, ms};
 use crate::withdrawals::{batch, head, send_copy};
 
+/// Node 0 starts, is promised a number above `ceiling`, and starts again before it has opened.
+fn stop_between_promise_and_opening(net: &mut Net, ceiling: Sequence) {
+    let promised = |net: &mut Net, node: usize| {
+        net.core(node).store().words().iter().find(|it| it.publisher == id(0)).unwrap().promised
+    };
+    let before = promised(net, 1).max(ceiling);
+    net.kill(0);
+    net.start(0);
+    while (1..5).any(|node| promised(net, node) <= before) {
+        net.run(ms(1));
+    }
+    assert!(net.core(0).health().refusal.is_some());
+    net.kill(0);
+    net.run(ms(100));
+    net.start(0);
+}
+
 #[test]
 fn a_thief_leaves_the_new_holder_numbers_however_high_it_goes() {
+    follow_a_thief_to_the_ceiling(false);
+}
+
+#[test]
+fn a_new_holder_above_its_thiefs_ceiling_outbids_the_promises_of_its_own_unfinished_starts() {
+    follow_a_thief_to_the_ceiling(true);
+}
+
+fn follow_a_thief_to_the_ceiling(has_unfinished_starts: bool) {
     for (has_signers, signs) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut net = Net::new(5, 1);
         if has_signers {
@@ -54,9 +81,14 @@ fn a_thief_leaves_the_new_holder_numbers_however_high_it_goes() {
         );
         net.nodes[0].secret = key(NEW_KEY);
         replace_disk(&mut net, 0);
-        net.wait_until_open();
-        let (order, _) = net.publish(0, 1, 10, ms(1000))[0];
-        assert!(order > ceiling && net.core(0).confirmed() > order, "{has_signers}, {signs}");
+        for _ in 0..2 {
+            if has_unfinished_starts {
+                stop_between_promise_and_opening(&mut net, ceiling);
+            }
+            net.wait_until_open();
+            let (order, _) = net.publish(0, 1, 10, ms(1000))[0];
+            assert!(order > ceiling && net.core(0).confirmed() > order, "{has_signers}, {signs}");
+        }
     }
 }
 

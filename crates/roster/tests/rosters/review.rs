@@ -1,4 +1,5 @@
-use evencast_roster::{Chain, Change, Founding};
+use evencast_roster::{Chain, Change, Founding, Terms};
+use evencast_types::{Departure, NodeId};
 
 use crate::venue::*;
 
@@ -57,4 +58,21 @@ fn a_name_that_looks_like_a_present_or_past_members_is_flagged() {
 fn a_key_that_one_roster_both_expels_and_admits_is_flagged() {
     let found = suspicions(&founded(3), vec![Change::Remove { id: 2 }, named(3, "newcomer", 2)]);
     assert!(found.len() == 1 && found[0].contains("node 2's, and roster 1 expelled it"), "{found:?}");
+}
+
+#[test]
+fn a_key_that_was_revoked_before_the_founding_is_in_no_new_roster() {
+    let stolen = key(7).public();
+    let departure = Departure { id: NodeId(1), last_id: NodeId(2), key: Some(stolen) };
+    let roster = founded(3).terms().roster().with_departures(vec![departure]);
+    let mut chain = Chain::found(Terms::new(&roster, signers(SIGNERS), Founding::Unsigned));
+    let replacement = Change::ReplaceKey { id: 1, key: stolen.into() };
+    for change in [named(3, "newcomer", 7), replacement.clone()] {
+        assert!(chain.propose(vec![change.clone()]).unwrap_err().to_string().contains("never comes back"));
+        assert!(chain.enact(&next(&chain, vec![change], &SIGNERS)).is_err());
+    }
+    // A chain that holds such a change already still loads.
+    let before = chain.terms().clone();
+    amend(&mut chain, vec![replacement]);
+    assert_eq!(before.changes_to(chain.terms()), Ok(Vec::new()));
 }

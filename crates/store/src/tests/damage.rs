@@ -227,6 +227,25 @@ fn strays_before_a_gap_are_not_given_to_peers() {
 }
 
 #[test]
+fn strays_that_are_all_that_retention_has_left_before_a_gap_hide_nothing_after_it() {
+    use evencast_proto::jumps::Jump;
+    use evencast_proto::store::Word;
+    let dir = tempfile::tempdir().unwrap();
+    let (mut log, mut script) = (open(dir.path(), 128 << 10), Script::default());
+    script.extend(&mut log, 1, 4000, 60);
+    let [from, head] = [5, 59].map(|it| script.chain(NodeId(1))[it].header().end());
+    let word = Word { publisher: NodeId(1), keeps_past: true, whole_from: head + 50, ..Word::default() };
+    log.append(Record::Word(Word { missed: Jump { from, to: head + 20 }, ..word }));
+    script.play(&mut log, Step::Afresh { publisher: 1 });
+    script.extend(&mut log, 1, 500, 3);
+    drop(log);
+    let log = open(dir.path(), AMPLE_BYTES);
+    let oldest = log.reader().batch_after(NodeId(1), Sequence::ZERO).unwrap().unwrap();
+    assert!((from + 1..head).contains(&oldest.header().end()));
+    assert!(chain(&log, NodeId(1), Sequence::ZERO) == script.chain(NodeId(1)));
+}
+
+#[test]
 fn a_reader_finds_nothing_past_a_rewind_before_the_next_batch_comes() {
     use evencast_proto::store::{Record, Store};
     let dir = tempfile::tempdir().unwrap();

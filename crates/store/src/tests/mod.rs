@@ -4,12 +4,14 @@ mod crashes;
 mod damage;
 mod disks;
 mod format;
+mod gaps;
 mod model;
 mod readers;
 mod refills;
 mod retention;
 mod rewinds;
 mod script;
+mod sole_copies;
 
 use std::fs;
 use std::ops::ControlFlow;

@@ -109,6 +109,11 @@ impl Surveyed {
         self.settle(now);
     }
 
+    /// Members with listed sites are not surveyed, so only the other estimator finds one behind this node's router.
+    pub fn set_listed_neighbours(&mut self, has_any: bool) {
+        self.tracker.uplink.has_listed_neighbours = has_any;
+    }
+
     #[cfg(feature = "testbed")]
     pub fn remove(&mut self, defence: Defence) {
         self.panels.iter_mut().for_each(|panels| panels.defences.remove(defence));
@@ -345,6 +350,10 @@ impl Estimator for Surveyed {
 
     fn uplink_queue(&self) -> Duration {
         self.tracker.uplink.lasting_queue.whole()
+    }
+
+    fn uplink_lag(&self) -> Duration {
+        if self.budget.lent == 0.0 { self.tracker.uplink.lag } else { Duration::ZERO }
     }
 
     fn revision(&self) -> u64 {

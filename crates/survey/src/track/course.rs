@@ -25,6 +25,8 @@ const GAPS: [Duration; 3] = [Duration::from_secs(20), Duration::from_secs(2), Du
 const GLANCE_GAP: Duration = Duration::from_millis(500);
 /// One comparison in this many asks again where the way is known to part.
 const THOROUGH: u32 = 4;
+/// After a cut, this many comparisons of a capped way yield to no survey. Two lift the cap, and one may be lost.
+const AFTER_A_CUT: u8 = 3;
 /// The height of a way that is shown to go as far as its beacon.
 const WHOLE: u8 = u8::MAX;
 
@@ -32,7 +34,8 @@ const WHOLE: u8 = u8::MAX;
 #[derive(Default)]
 pub(crate) struct Comparisons {
     waiting: VecDeque<NodeId>,
-    next_at: Instant,
+    /// For any, and for one that yields to no survey.
+    next_at: [Instant; 2],
     routine_at: Instant,
     glance_at: Instant,
     /// The last that had no reason.
@@ -72,6 +75,8 @@ pub(super) struct Course {
     /// Another height that the last comparison showed, with its round trip. One could be a lost reply, or a lucky guess at an IP id.
     pending: Option<(u8, Micros)>,
     reach: Reach,
+    /// Comparisons that it is owed since its beacon came back, should it be capped.
+    owed: u8,
 }
 
 impl Default for Course {
@@ -84,6 +89,7 @@ impl Default for Course {
             height: WHOLE,
             pending: None,
             reach: Reach::default(),
+            owed: 0,
         }
     }
 }
@@ -173,6 +179,18 @@ impl Tracker {
         }
     }
 
+    /// The beacon answers again. The cut may have capped the members behind it, and begun surveys that take a while.
+    pub(super) fn compare_after_cut(&mut self, beacon: AnchorId) {
+        let subnets = self.anchors[&beacon].subnets.iter().map(|it| &self.subnets[it]);
+        for &peer in subnets.filter(|it| it.finding.blind().is_none()).flat_map(|it| &it.peers) {
+            let course = &mut self.peers[peer.index()].course;
+            if course.height != WHOLE || course.pending.is_some() {
+                course.owed = AFTER_A_CUT;
+                self.comparisons.book(peer);
+            }
+        }
+    }
+
     fn is_as_far(&self, rtt: Micros, beacon: Gauge) -> bool {
         rtt - self.uplink.standing_queue(Instant::ZERO) + NEWS + self.census.widest(beacon.floor)
             >= beacon.floor
@@ -209,7 +227,12 @@ impl Tracker {
             self.comparisons.routine_at = now + gap;
         }
         let Comparisons { waiting, next_at, .. } = &mut self.comparisons;
-        let Some(peer) = waiting.pop_front_if(|_| now >= *next_at) else { return false };
+        let is_due = |it: &NodeId| now >= next_at[usize::from(self.peers[it.index()].course.owed > 0)];
+        let Some(peer) = waiting.iter().position(is_due).and_then(|it| waiting.remove(it)) else {
+            return false;
+        };
+        let owed = &mut self.peers[peer.index()].course.owed;
+        *owed = owed.saturating_sub(1);
         let Some(((subnet, beacon), member)) = self.beacon_of(peer).zip(self.roster.member(peer)) else {
             return true;
         };
@@ -226,8 +249,8 @@ impl Tracker {
         );
         let is_thorough =
             !course.is_checked || course.pending.is_some() || self.rng.random_ratio(1, THOROUGH);
-        self.comparisons.next_at =
-            now + GAPS[usize::from(!self.comparisons.yields_to_surveys || !course.is_checked)];
+        let gap = GAPS[usize::from(!self.comparisons.yields_to_surveys || !course.is_checked)];
+        self.comparisons.next_at = [now + gap, now + GAPS[1]];
         let queries = ladder.first_round();
         self.send_volley(Aim::Course(Comparison { subnet, peer, beacon, ladder, is_thorough }), queries);
         true
@@ -244,7 +267,9 @@ impl Tracker {
         let Some(gauge) = gauge.filter(|_| self.peers[peer.index()].subnet == Some(subnet)) else { return };
         ladder.take(replies);
         let held = usize::from(self.peers[peer.index()].course.height);
-        let is_as_before = !is_thorough && ladder.chain() == held;
+        // A way whose last sure hop is as far as the beacon was capped by a burst in the uplink, and has not parted.
+        let is_as_before =
+            !is_thorough && ladder.chain() == held && !self.is_as_far(ladder.round_trip(held), gauge);
         let height = if is_as_before { held } else { ladder.height() };
         let rtt = ladder.round_trip(height);
         let is_whole = self.is_as_far(rtt, gauge);
@@ -284,6 +309,11 @@ impl Tracker {
             }
         };
         (course.height, course.is_checked) = (height, true);
+        match height {
+            WHOLE => course.owed = 0,
+            _ if course.owed > 0 => self.comparisons.book(id),
+            _ => {}
+        }
         // Its neighbours have likely moved too.
         self.subnet_mut(subnet).doubts |= u8::from(side == Ordering::Less);
     }

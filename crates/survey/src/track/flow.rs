@@ -20,6 +20,7 @@ pub(super) struct Flow {
 
 impl Flow {
     const MOST_SAMPLES: u8 = 13;
+    const MOST_SAMPLES_IF_CREDITED: u8 = 64;
     pub const MOST_STRAYS: u8 = 3;
 
     pub fn sample(&mut self, rtt: Micros) {
@@ -42,6 +43,13 @@ impl Flow {
 
     pub fn needs_probes(&self, anchor: &Gauge) -> bool {
         !self.is_resolved(anchor) && self.strays < Self::MOST_STRAYS && self.misses < Self::MOST_SAMPLES
+    }
+
+    /// Stalls, and bursts in this node's uplink, pass for a slow branch until a probe has missed them.
+    pub fn may_be_overrated(&self, anchor: &Gauge) -> bool {
+        self.branch(anchor) > Micros::ZERO
+            && self.strays < Self::MOST_STRAYS
+            && self.samples.saturating_add(self.misses) < Self::MOST_SAMPLES_IF_CREDITED
     }
 
     /// What the flow's branch adds to the anchor's floor: never more than blind probes have shown one can.

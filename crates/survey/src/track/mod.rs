@@ -72,6 +72,10 @@ struct Anchor {
     misses: u8,
     /// When its last reply came and how long that took, if it showed a fall that a standing queue in the uplink hid.
     hidden_fall: Option<(Instant, Micros)>,
+    /// Its quickest reply, with no queue taken off.
+    quickest: Option<Micros>,
+    /// Since when its replies have been plainly slower than its floor, with no queue in the uplink to explain that.
+    unexplained_since: Option<Instant>,
     ways: lopsided::Ways,
     /// The last probe expired elsewhere, as one on a branch of another length does.
     has_strayed: bool,
@@ -166,6 +170,8 @@ enum Task {
     Trace(SubnetId, trace::Search),
     Climb(SubnetId, steep::Climb),
     Flow(NodeId),
+    /// The flow's branch is credited already.
+    FlowAgain(NodeId),
     Greet(NodeId),
     Uplink(Instant),
     ThirdHop,
@@ -428,6 +434,8 @@ impl Tracker {
             misses: 0,
             has_strayed: false,
             hidden_fall: None,
+            quickest: None,
+            unexplained_since: None,
             ways: Default::default(),
             is_doubted: false,
             subnets: SmallVec::new(),

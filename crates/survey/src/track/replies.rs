@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_distance::gauge::{Gauge, Shift};
+use evencast_distance::gauge::{Gauge, RUN_TO_DOUBT, Shift};
 use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, NodeId};
@@ -15,6 +15,8 @@ use super::{AnchorId, Errand, SubnetId, Task, Tracker, Way};
 /// A probe that went unanswered, or showed a jump, is repeated within this time. Senders come to that a
 /// whole sweep apart, so it starts no rush.
 const FOLLOW_UP: Duration = Duration::from_secs(4);
+/// No flood stops echoes, so a beacon that has missed this many in a row was likely cut off.
+const MISSES_OF_A_CUT: u8 = 2;
 
 impl Tracker {
     pub fn handle_answer(&mut self, now: Instant, Errand(task): Errand, query: Query, heard: Option<Heard>) {
@@ -36,6 +38,7 @@ impl Tracker {
                 self.handle_climb(now, id, climb, heard)
             }
             Task::Flow(peer) => self.handle_flow(now, peer, heard),
+            Task::FlowAgain(peer) => self.handle_flow_again(peer, heard),
             Task::Greet(peer) => self.handle_greeting(now, peer, *query.to.ip(), arrival),
             Task::Outrun(id) => self.handle_outrun(id, arrival.is_some()),
             Task::Volley(id, place) => self.handle_volley(now, id, place, heard),
@@ -156,6 +159,10 @@ impl Tracker {
 
     pub(super) fn sample_anchor(&mut self, now: Instant, id: AnchorId, heard: Heard) {
         self.compare_ways(id, heard);
+        self.give_back_queue(now, id, heard.rtt);
+        if self.anchors[&id].misses >= MISSES_OF_A_CUT {
+            self.compare_after_cut(id);
+        }
         let (mut census, rtt) = (self.census, self.true_round_trip(now, id, heard.rtt));
         let anchor = self.anchor_mut(id);
         let (is_first, is_back) = (anchor.depth != heard.place(), anchor.is_lost());
@@ -191,6 +198,9 @@ impl Tracker {
         self.turns.count_watched(address, id);
         self.share_soundings(id, floor);
         let old = std::mem::replace(&mut self.census, census);
+        if self.anchors[&id].gauge.is_some_and(|it| it.late_run() >= RUN_TO_DOUBT) {
+            self.standings.count_moved(now, self.members_behind(id).count());
+        }
         let may_have_fallen = self.anchors[&id].hidden_fall.is_some();
         self.check_uplink(now, id, shift != Shift::None || may_have_fallen);
         match shift {
@@ -239,7 +249,7 @@ impl Tracker {
     }
 
     /// What was measured against the old round trip means nothing against the new.
-    fn forget_old_route(&mut self, id: AnchorId, has_risen: bool) {
+    pub(super) fn forget_old_route(&mut self, id: AnchorId, has_risen: bool) {
         self.anchor_mut(id).beyond.take_if(|_| has_risen);
         for subnet in self.anchors[&id].subnets.clone() {
             self.subnets[&subnet]
@@ -352,7 +362,22 @@ impl Tracker {
         // The peer is late meanwhile if the anchor was only out of errors, so this does not wait for a turn.
         let is_open = flow.prompter.is_some() && flow.strays == 1 && flow.misses < Flow::MOST_STRAYS;
         if let Some(subnet) = self.peers[id.index()].subnet.filter(|_| is_open && self.is_small()) {
-            self.time_flow(subnet, id);
+            self.time_flow(subnet, id, Task::Flow(id));
+        }
+        self.refresh_peer(id);
+    }
+
+    /// It can only lower the credit. No queue is taken off, or a neighbour's pulse would cost the peer its true branch.
+    fn handle_flow_again(&mut self, id: NodeId, heard: Option<Heard>) {
+        let peer = &mut self.peers[id.index()];
+        let anchor = peer.subnet.and_then(|it| self.subnets[&it].own_anchor()).map(|it| &self.anchors[&it]);
+        let Some(anchor) = anchor.filter(|it| it.gauge.is_some_and(|it| peer.flow.may_be_overrated(&it)))
+        else {
+            return;
+        };
+        match heard.filter(|it| it.expired() && it.from == anchor.address) {
+            Some(heard) => peer.flow.sample(heard.rtt),
+            None => peer.flow.samples += 1,
         }
         self.refresh_peer(id);
     }

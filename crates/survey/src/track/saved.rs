@@ -52,7 +52,7 @@ impl Tracker {
                 }
             }
             if let Some(anchor) = id.and_then(|id| self.anchors.get_mut(&id)) {
-                (anchor.gauge, anchor.is_stale) = (Some(gauge), true);
+                (anchor.gauge, anchor.quickest, anchor.is_stale) = (Some(gauge), Some(gauge.floor), true);
             }
         }
         // A router answers its pings wherever the way has gone since.

@@ -93,7 +93,7 @@ impl Tracker {
         self.awaits_trace(subnet) || self.may_turn_early(subnet, OWN_SITE - 1)
     }
 
-    fn members_behind(&self, id: AnchorId) -> impl Iterator<Item = NodeId> {
+    pub(super) fn members_behind(&self, id: AnchorId) -> impl Iterator<Item = NodeId> {
         self.anchors[&id].subnets.iter().flat_map(|it| self.subnets[it].peers.iter().copied())
     }
 

@@ -336,6 +336,23 @@ impl Tracker {
         flows.filter(|it| it.1.needs_probes(gauge)).min_by_key(|it| it.1.samples).map(|it| it.0)
     }
 
+    /// An anchor that is pinged has an error to spare in that turn. Any other pays with its next.
+    fn time_a_branch_again(&mut self, id: AnchorId) {
+        let anchor = &self.anchors[&id];
+        let Some(gauge) = anchor.live_gauge().filter(|it| it.is_uneven()) else { return };
+        let subnets = anchor.subnets.iter().filter(|it| self.subnets[it].own_anchor() == Some(id));
+        let peers =
+            subnets.flat_map(|&subnet| self.subnets[&subnet].peers.iter().map(move |&it| (subnet, it)));
+        let flow = |peer: NodeId| self.peers[peer.index()].flow;
+        let doubted = peers.filter(|it| flow(it.1).may_be_overrated(gauge));
+        if let Some((subnet, peer)) = doubted.min_by_key(|it| flow(it.1).samples) {
+            if !anchor.is_beacon || anchor.by_port {
+                self.turns.charge(anchor.address);
+            }
+            self.time_flow(subnet, peer, Task::FlowAgain(peer));
+        }
+    }
+
     fn start(&mut self, job: Job, need: Need, turn: u32) {
         match job {
             Job::Watch(id) => {
@@ -362,11 +379,14 @@ impl Tracker {
                         .into_iter()
                         .for_each(|query| self.send(query, Task::Watch(id)));
                 }
+                if need == Need::Routine && turn % 2 == 1 && self.is_small() {
+                    self.time_a_branch_again(id);
+                }
             }
             Job::Trace(id) => match (self.untimed_flow(&self.subnets[&id]), self.subnets[&id].gap) {
                 _ if need > Need::Wanted || turn.is_multiple_of(61) => self.start_trace(id),
                 (_, Some(depth)) => self.hunt(id, depth),
-                (Some(peer), _) => self.time_flow(id, peer),
+                (Some(peer), _) => self.time_flow(id, peer, Task::Flow(peer)),
                 _ => self.start_trace(id),
             },
             Job::Gateway(id) => self.ping_gateway(id),
@@ -402,14 +422,11 @@ impl Tracker {
     }
 
     /// The peer's branch may be a hop shorter or longer than the traced one.
-    pub(super) fn time_flow(&mut self, id: SubnetId, peer: NodeId) {
+    pub(super) fn time_flow(&mut self, id: SubnetId, peer: NodeId, task: Task) {
         let flow = self.peers[peer.index()].flow;
         if let (Way::By(_, ttl), Some(member)) = (self.subnets[&id].way, self.roster.member(peer)) {
             let ttl = [ttl, ttl + 1, ttl - 1][usize::from(flow.strays)];
-            self.send(
-                Query::udp(member.address).at(ttl).repeated(flow.samples + flow.misses),
-                Task::Flow(peer),
-            );
+            self.send(Query::udp(member.address).at(ttl).repeated(flow.samples + flow.misses), task);
         }
     }
 }

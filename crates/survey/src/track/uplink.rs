@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use evencast_distance::listed::direction::Direction;
 use evencast_distance::listed::exit::Exit;
-use evencast_distance::listed::uplink::{self as checks, Errand};
+use evencast_distance::listed::uplink::{self as checks, CHECKS_TO_STAND, Errand};
 use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, LATE_AFTER, NodeId};
@@ -25,7 +25,8 @@ const REST: Duration = Duration::from_millis(200);
 const CROWD_SHARE: usize = 10;
 /// The checks go on until this many in a row have found no queue.
 const CHECKS_TO_CLEAR: u8 = 8;
-const CHECKS_TO_STAND: usize = 8;
+/// A queue has ended when this many checks in a row have missed it.
+const CHECKS_TO_END: usize = 3;
 /// A check that leaves this soon after an anchor's round trip has risen may explain that.
 const EXPLAINS: Duration = Duration::from_secs(10);
 const BUSY_SHARE: f64 = 0.01;
@@ -44,6 +45,7 @@ pub(crate) struct Uplink {
     hop: Option<SecondHop>,
     /// The second hop as this node's panel saw it. Its voters can hunt through a flood that hides it from here.
     pub parent: Option<Ipv4Addr>,
+    pub has_listed_neighbours: bool,
     /// That hop's budget must serve traces too, so a sender that is not vigilant checks only while it has a reason.
     checks_owed: u8,
     /// Between two checks of a vigilant sender, and when that began.
@@ -59,6 +61,8 @@ pub(crate) struct Uplink {
     pub lasting_queue: Micros,
     /// A queue stands, as when the link has grown, and with no neighbours there is no margin for it.
     pub delays_every_copy: bool,
+    /// By how much it does, one way, even if that is too little to tell of.
+    pub lag: Duration,
     pub revision: u64,
 }
 
@@ -173,8 +177,10 @@ impl Tracker {
         let margin = Micros::of((unproven - NEXT_DOOR - Micros::NOISE).one_way()) + outward;
         let margin = if margin > Micros::ZERO && self.has_neighbours() { margin } else { Micros::ZERO };
         self.uplink.revision += u64::from(std::mem::replace(&mut self.uplink.margin, margin) != margin);
-        self.uplink.delays_every_copy =
-            self.uplink.level.standing().whole() > LATE_AFTER && !self.has_neighbours();
+        let unmet = Some(self.uplink.checks.standing_queue())
+            .filter(|&it| it > Micros::ZERO && !self.has_neighbours());
+        self.uplink.delays_every_copy = unmet.is_some_and(|it| it.whole() > LATE_AFTER);
+        self.uplink.lag = unmet.unwrap_or_default().one_way();
         self.ask_third_hop();
     }
 
@@ -184,7 +190,7 @@ impl Tracker {
             Some(_) => id != me && self.roster.site(me).is_some(),
             None => id != me && self.standings.one_way(id) <= Some(self.uplink.inside().one_way()),
         };
-        self.roster.ids().iter().any(is_inside)
+        self.uplink.has_listed_neighbours || self.roster.ids().iter().any(is_inside)
     }
 
     /// A busy sender that has neighbours checks without a reason, as often as its share of the orders allows.
@@ -295,6 +301,26 @@ impl Tracker {
                 gauge.floor = (gauge.floor - (queue - allowed)).max(old.min(gauge.floor));
                 self.refresh_anchor(now, id);
             }
+        }
+    }
+
+    /// A queue that comes and goes may have been taken off a reply that had missed it. Once it has ended, the floor goes
+    /// back up to the anchor's quickest reply. That takes two replies with a check in between, and no pulse can slow a
+    /// reply that has already come.
+    pub(super) fn give_back_queue(&mut self, now: Instant, id: AnchorId, rtt: Micros) {
+        let level = self.uplink.level;
+        let has_ended =
+            self.uplink.checks.is_wary(now) && level.latest[..CHECKS_TO_END] == [Micros::ZERO; CHECKS_TO_END];
+        let anchor = self.anchor_mut(id);
+        let quickest = *anchor.quickest.insert(anchor.quickest.map_or(rtt, |it| it.min(rtt)));
+        let since = anchor.unexplained_since.take().unwrap_or(now);
+        match anchor.gauge.as_mut().filter(|it| has_ended && it.floor + NEWS < quickest) {
+            Some(gauge) if level.sent >= since && since < now => {
+                gauge.floor = quickest;
+                self.forget_old_route(id, false);
+            }
+            Some(_) => anchor.unexplained_since = Some(since),
+            None => {}
         }
     }
 

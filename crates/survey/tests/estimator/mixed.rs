@@ -89,6 +89,30 @@ fn a_member_that_the_venue_leaves_out_starts_no_survey_and_is_told() {
 }
 
 #[test]
+fn an_unlisted_sender_sets_a_listed_neighbour_back_by_a_queue() {
+    let mut network = harness::network(Profile::CLEAN, MEMBERS - 2, 1);
+    let router = network.add_last_hop(network.city_of(HostId(0)), 300_000);
+    let [neighbour, sender] = [(); 2].map(|()| {
+        let subnet = network.add_subnet(router);
+        network.add_host(subnet, 150_000).unwrap()
+    });
+    assert_eq!(sender, LONER);
+    let surveyed = network.host_ids().max_by_key(|&it| network.one_way_ns(sender, it)).unwrap();
+    let listed = HostId(0);
+    let address = network.host(surveyed).address;
+    let mut venue = started(network, |network| {
+        roster(network, |site, is_loner| {
+            let is_listed = !is_loner && !site.prefix.contains(&address);
+            Some(PrefixNote { gateway: site.gateway.filter(|_| is_listed), ..site })
+        })
+    });
+    venue.network.apply(&Change::Queue { router, up_ns: 28_000_000, down_ns: 0 });
+    venue.run(seconds(15));
+    let margin_ms = |to: HostId| venue.node(sender.index()).margin(NodeId(to.0 as u16)).as_millis();
+    assert_eq!([neighbour, listed, surveyed].map(margin_ms), [0, 28, 28]);
+}
+
+#[test]
 fn one_hidden_member_does_not_stop_a_listed_venue() {
     let mut network = network();
     let behaviour = Behaviour { silent: true, ignores_ping: true, ..Behaviour::default() };

@@ -128,7 +128,7 @@ impl Routes {
     fn marks(&self) -> BTreeSet<u32> {
         let mut request = RuleMessage::default();
         request.header.family = AddressFamily::Inet;
-        let (mut marks, mut bytes) = (BTreeSet::new(), vec![0; DUMP_BYTES]);
+        let (mut marks, mut masks, mut bytes) = (BTreeSet::new(), Vec::new(), vec![0; DUMP_BYTES]);
         self.send(Message::GetRule(request), NLM_F_REQUEST | NLM_F_DUMP);
         // Each read makes the kernel queue the next part, until the last.
         while let Ok(length) = (&self.queries).read(&mut bytes) {
@@ -147,12 +147,16 @@ impl Routes {
                             _ => {}
                         }
                     }
-                    // A rule that compares with zero names no mark, and its mask is one that takes the other way.
-                    marks.extend(mark.or(mask));
+                    marks.extend(mark);
+                    masks.extend(mask.filter(|_| mark.is_none()));
                 }
                 rest = rest.get(length.max(1).next_multiple_of(4)..).unwrap_or_default();
             }
         }
+        // A rule that compares with zero names no mark, and any bits of its mask take the other way. An earlier rule
+        // may catch those that it names, or every mark that lacks its own.
+        let (named, all) = (marks.iter().fold(0, |a, b| a | b), masks.iter().fold(0, |a, b| a | b));
+        marks.extend(masks.into_iter().chain([all]).flat_map(|it| [it, it & !named]).filter(|&it| it != 0));
         marks
     }
 

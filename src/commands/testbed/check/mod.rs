@@ -49,7 +49,7 @@ pub enum Check {
         /// First have a publisher lose two disks, and build on orders that it had passed over
         #[arg(long, conflicts_with = "gaps")]
         revival: bool,
-        /// Have reads of logs fail for a while, and batches in them damaged
+        /// Have reads of logs fail for a while, batches damaged, and old disks copied from running nodes
         #[arg(long)]
         damage: bool,
         /// Use the product's estimator, so that a node with a new disk must survey again

@@ -5,7 +5,6 @@ mod place;
 mod shown;
 mod text;
 
-use std::fs::TryLockError;
 use std::io::{self, BufWriter, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -18,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
-use output::{Output, Pace, WRITE_BYTES, has_room};
+use output::{Output, Pace, WRITE_BYTES, has_room, join_writers};
 use place::{Place, Printed};
 use shown::Shown;
 
@@ -77,30 +76,27 @@ enum Origin {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let start = match (self.cursor.as_deref().map(place::load).transpose()?.flatten(), self.from) {
-            (Some(cursor), _) => Start::At(cursor),
-            (None, Origin::Now) => Start::Now,
-            (None, Origin::Beginning) => Start::Beginning,
+        let saved = self.cursor.as_deref().map(place::load).transpose()?.flatten();
+        let (start, read_back_to) = match (saved, self.from) {
+            (Some((cursor, read_back_to)), _) => (Start::At(cursor), read_back_to),
+            (None, Origin::Now) => (Start::Now, None),
+            (None, Origin::Beginning) => (Start::Beginning, None),
         };
         let (printing, keeping, out) = (runtime()?, runtime()?, Arc::new(Output::standard()?));
         ensure!(
             self.cursor.is_none() || !out.is_remote(),
             "--cursor cannot see what the reader of a network socket has taken; write to a pipe or a file, or use a library"
         );
-        // Each command that writes to a file holds a shared lock, since its last line may be under way. So there is
-        // none if anybody can have the lock alone, such as `flock FILE`.
         let writing = out.open_file();
-        let is_alone = writing.as_ref().is_some_and(|file| {
-            file.try_lock().is_ok() || matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))
-        });
+        let is_alone = writing.as_ref().is_some_and(join_writers);
         let mut shown = Shown::default();
         if let (Start::At(cursor), Some(file)) = (&start, &writing) {
-            shown = Shown::in_output(file, &cursor.positions()).context("standard output")?;
+            shown = Shown::in_output(file, &cursor.positions(), read_back_to).context("standard output")?;
             if is_alone && shown.has_unended_line() {
                 let scout = printing.block_on(Subscriber::connect(self.node.target()?, start.clone()));
                 let next =
                     self.node.explain(scout).map(|it| printing.block_on(shown.first_missing(it, self.json)));
-                // An error that is written behind a cut line would make it pass for a whole one.
+                // An error that is written behind a cut line would damage it for good.
                 if next.is_ok() || out.is_standard_error_too().unwrap_or(false) {
                     let next = next.as_ref().ok().cloned().flatten();
                     shown
@@ -110,12 +106,14 @@ impl Args {
                 next?;
             }
         }
-        writing.iter().for_each(|file| drop(file.try_lock_shared()));
         let mut subscriber =
             self.node.explain(printing.block_on(Subscriber::connect(self.node.target()?, start)))?;
         let signals = keeping.block_on(async { StopRequests::new() })?;
         let (log, printed) = mpsc::channel();
-        let place = self.cursor.clone().map(|path| Place::new(path, subscriber.cursor().clone(), printed));
+        let place = self
+            .cursor
+            .clone()
+            .map(|path| Place::new(path, subscriber.cursor().clone(), printed, shown.extent()));
         place.iter().try_for_each(|place| place.save_whole(&out.file))?;
 
         let ((stop, stopped), (end, ended)) = (watch::channel(()), oneshot::channel());
@@ -151,17 +149,20 @@ impl Args {
         let has_one_output = out.get_ref().is_standard_error_too().unwrap_or(false);
         // A backlog never waits, so it would not hear the stop otherwise.
         while self.count != Some(orders) && stopped.has_changed().is_ok() {
-            let event = tokio::select! {
-                biased;
-                event = subscriber.next() => Some(event),
-                () = std::future::ready(()) => None,
+            let Some((mut event, is_shown)) = shown.poll_event() else {
+                let event = tokio::select! {
+                    biased;
+                    event = subscriber.next() => Some(event),
+                    () = std::future::ready(()) => None,
+                };
+                let event = match event {
+                    Some(event) => event,
+                    None if unless_closed(out.flush())? => subscriber.next().await,
+                    None => break,
+                };
+                shown.handle_event(self.node.explain(event)?).context("standard output")?;
+                continue;
             };
-            let event = match event {
-                Some(event) => event,
-                None if unless_closed(out.flush())? => subscriber.next().await,
-                None => break,
-            };
-            let mut event = self.node.explain(event)?;
             let now = std::time::Instant::now();
             if pace.is_behind(now, || out.get_ref().taken_bytes())
                 && let Event::Order(order) = &mut event
@@ -170,7 +171,6 @@ impl Args {
                 order.arrival = Arrival::Late;
             }
             line.clear();
-            let is_shown = shown.has(&event);
             match &event {
                 Event::Heartbeat { .. } => continue,
                 _ if is_shown => {}

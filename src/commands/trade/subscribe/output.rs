@@ -10,7 +10,9 @@ use std::time::Instant;
 
 use evencast_sys::host::queues;
 use evencast_types::LATE_AFTER;
-use nix::fcntl::{FcntlArg, OFlag, fcntl};
+use nix::errno::Errno;
+use nix::fcntl::{FallocateFlags, FcntlArg, OFlag, fallocate, fcntl};
+use nix::libc;
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{SockaddrStorage, getsockname};
 
@@ -20,9 +22,12 @@ const ROOM_POLL_MS: u8 = 20;
 const LONGEST_LINE_BYTES: i32 = 32 << 10;
 /// Several times what the kernel holds for a terminal's reader.
 const TERMINAL_BYTES: u64 = 64 << 10;
+/// Each command that writes to a file has a lock on this byte. No file is so long, and no other program locks it alone.
+const WRITERS_BYTE: libc::off_t = libc::off_t::MAX - 1;
 
 pub struct Output {
     pub file: File,
+    is_file: bool,
     is_terminal: bool,
     written_bytes: AtomicU64,
     taken_bytes: AtomicU64,
@@ -32,9 +37,10 @@ pub struct Output {
 
 impl Output {
     pub fn standard() -> io::Result<Self> {
-        let file = io::stdout().as_fd().try_clone_to_owned()?.into();
+        let file = File::from(io::stdout().as_fd().try_clone_to_owned()?);
         let (written_bytes, taken_bytes, is_given_up, is_mid_line) = Default::default();
         Ok(Self {
+            is_file: file.metadata()?.is_file(),
             file,
             is_terminal: io::stdout().is_terminal(),
             written_bytes,
@@ -59,7 +65,16 @@ impl Output {
 
     /// For reading, if it is a file that this user may read.
     pub fn open_file(&self) -> Option<File> {
-        self.file.metadata().ok()?.is_file().then(|| File::open(self.path()).ok())?
+        self.is_file.then(|| File::open(self.path()).ok())?
+    }
+
+    /// So that a full disk refuses the next write to a file whole, and cuts no line. Not every file system can.
+    fn reserve(&self, bytes: usize) -> io::Result<()> {
+        let end = self.file.metadata()?.len();
+        match fallocate(&self.file, FallocateFlags::FALLOC_FL_KEEP_SIZE, end as _, bytes as _) {
+            Err(full @ (Errno::ENOSPC | Errno::EDQUOT)) => Err(full.into()),
+            _ => Ok(()),
+        }
     }
 
     pub fn open_pipe(&self) -> io::Result<File> {
@@ -138,6 +153,23 @@ impl Output {
     }
 }
 
+/// Marks this command as one that writes to `file`, while that is open. False if another does, whose last line may be
+/// under way.
+pub fn join_writers(file: &File) -> bool {
+    let lock = |kind: libc::c_int| libc::flock {
+        l_type: kind as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start: WRITERS_BYTE,
+        l_len: 1,
+        l_pid: 0,
+    };
+    let mut other = lock(libc::F_WRLCK);
+    let is_held = fcntl(file, FcntlArg::F_OFD_GETLK(&mut other)).is_ok()
+        && other.l_type != libc::F_UNLCK as libc::c_short;
+    let _ = fcntl(file, FcntlArg::F_OFD_SETLK(&lock(libc::F_RDLCK)));
+    !is_held || other.l_start != WRITERS_BYTE
+}
+
 /// Tells whether the reader keeps up, since an order that goes behind stale lines will wait as they have.
 #[derive(Default)]
 pub struct Pace {
@@ -172,7 +204,8 @@ impl Write for &Output {
                 return Err(io::ErrorKind::BrokenPipe.into());
             }
         }
-        let count = (&self.file).write(&bytes[..bytes.len().min(WRITE_BYTES)])?;
+        let most = if self.is_file { self.reserve(bytes.len()).map(|()| bytes.len())? } else { WRITE_BYTES };
+        let count = (&self.file).write(&bytes[..bytes.len().min(most)])?;
         self.is_mid_line.store(!bytes[..count].ends_with(b"\n"), SeqCst);
         self.written_bytes.fetch_add(count as u64, SeqCst);
         Ok(count)

@@ -10,6 +10,10 @@ use anyhow::Context;
 use evencast_client::{Cursor, Event};
 
 use super::output::Output;
+use super::shown::Extent;
+
+/// The field of a cursor file that gives [`Extent::start_bytes`].
+const READ_BACK_TO: &str = "read_back_to";
 
 pub struct Printed {
     pub event: Event,
@@ -24,11 +28,12 @@ pub struct Place {
     printed: Receiver<Printed>,
     untaken: VecDeque<Printed>,
     has_moved: bool,
+    shown: Extent,
 }
 
 impl Place {
-    pub fn new(path: PathBuf, cursor: Cursor, printed: Receiver<Printed>) -> Self {
-        Self { path, cursor, printed, untaken: VecDeque::new(), has_moved: false }
+    pub fn new(path: PathBuf, cursor: Cursor, printed: Receiver<Printed>, shown: Extent) -> Self {
+        Self { path, cursor, printed, untaken: VecDeque::new(), has_moved: false, shown }
     }
 
     pub fn advance(&mut self, taken_bytes: u64) {
@@ -76,22 +81,30 @@ impl Place {
         self.write(self.cursor.save(), out)
     }
 
-    fn write(&self, text: String, out: &File) -> anyhow::Result<()> {
+    fn write(&self, mut text: String, out: &File) -> anyhow::Result<()> {
         // After a power cut, the cursor must not be ahead of an output file either.
         if out.metadata()?.is_file() {
             out.sync_data().context("standard output")?;
+        }
+        if let Some(start_bytes) = self.shown.start_bytes(&self.cursor) {
+            text.insert_str(text.len() - 1, &format!(r#","{READ_BACK_TO}":{start_bytes}"#));
         }
         evencast_config::replace(&self.path, &(text + "\n")).context("cannot save the cursor")
     }
 }
 
-pub fn load(path: &Path) -> anyhow::Result<Option<Cursor>> {
+/// The cursor, and where in the output file the orders may begin that it has yet to pass.
+pub fn load(path: &Path) -> anyhow::Result<Option<(Cursor, Option<u64>)>> {
     let read = || {
         let text = match std::fs::read_to_string(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text?,
         };
-        anyhow::Ok(Some(Cursor::load(text.trim_start_matches('\u{feff}'))?))
+        let text = text.trim_start_matches('\u{feff}');
+        anyhow::Ok(Some((
+            Cursor::load(text)?,
+            serde_json::from_str::<serde_json::Value>(text)?[READ_BACK_TO].as_u64(),
+        )))
     };
     read().with_context(|| format!("cannot resume from {}", path.display()))
 }

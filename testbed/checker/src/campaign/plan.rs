@@ -102,7 +102,8 @@ pub fn weave_posts(cues: &mut Vec<Cue>, venue: &Venue, rounds: u64) {
     cues.sort_by_key(|cue| cue.at_ms);
 }
 
-/// In each round, some nodes' reads fail for a while, and one node's log is damaged a few times.
+/// In each round, some nodes' reads fail for a while, and one node's log is damaged a few times. Every old disk is a
+/// copy that was taken from a running node.
 pub fn weave_read_faults(cues: &mut Vec<Cue>, seed: u64, nodes: &[NodeId], rounds: u64) {
     let rng = &mut ChaCha8Rng::seed_from_u64(seed ^ 0x7265_6164);
     for start_ms in (0..rounds).map(|round| round * ROUND_MS) {
@@ -119,6 +120,15 @@ pub fn weave_read_faults(cues: &mut Vec<Cue>, seed: u64, nodes: &[NodeId], round
             );
         }
     }
+    let tear = |cue: &Cue| match cue.what {
+        Move::Do(Action::Restart { node, disk: Disk::RolledBack { .. } }) => {
+            let fault = ReadFault::RunningCopy { luck: rng.random() };
+            Some(Cue { at_ms: cue.at_ms, what: Move::Reads(node, fault) })
+        }
+        _ => None,
+    };
+    let tears: Vec<_> = cues.iter().filter_map(tear).collect();
+    cues.extend(tears);
     cues.sort_by_key(|cue| cue.at_ms);
 }
 

@@ -100,6 +100,29 @@ fn a_wide_netmask_is_believed_only_once_the_panels_have_had_their_time() {
     assert_eq!(node.readiness(), Readiness::Fair);
 }
 
+#[test]
+#[should_panic(expected = "open bug 15.9")]
+fn a_node_with_a_wide_netmask_is_not_fair_before_a_far_joiners_panel_has_spoken() {
+    let mut now = Instant::from_nanos(1 << 40);
+    let mut node = Distances::new(NodeId(0), roster(&sites(&[2]), Mode::Open), [0; 32], None, now);
+    node.set_own_subnet(now, "240.0.0.0/8".parse().unwrap());
+    let mut readiness_after_10_s = |node: &mut Distances, world: &World| {
+        node.set_roster(now, roster(world, Mode::Open));
+        let end = now + Duration::from_secs(10);
+        while let Some(at) = node.poll_timeout().filter(|&at| at < end) {
+            node.handle_timeout(at);
+            while node.poll_output().is_some() {}
+        }
+        now = end;
+        node.readiness()
+    };
+    assert_eq!(readiness_after_10_s(&mut node, &sites(&[2])), Readiness::Fair);
+    // The joiner is 10 ms away, and ignores pings.
+    let readiness = readiness_after_10_s(&mut node, &sites(&[2, 1]));
+    let credit = node.one_way(NodeId(2)).unwrap_or_default();
+    assert!(readiness != Readiness::Fair || !credit.is_zero(), "open bug 15.9: fair, with no credit");
+}
+
 /// How long a node takes to start, if the members of its own /24 answer only pings, and those after `rtt`.
 fn start_beside_members_at(rtt: Duration) -> Duration {
     let (world, began) = (sites(&[4]), Instant::from_nanos(1 << 40));

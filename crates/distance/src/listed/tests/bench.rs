@@ -98,6 +98,7 @@ impl Bench {
         let (to, is_echo) = (Ipv4Addr::from(header.destination), header.protocol == IpNumber::ICMP);
         let (way, answers): (&[Hop], _) = match to.octets() {
             [198, 51, 100, host] => (&[], host == 1),
+            [198, 51, 101, host] if self.way.is_empty() => (&[], host == 1 && self.gateway_answers),
             [198, 51, 101, 1] => (self.way, self.gateway_answers),
             [198, 51, 101, host] => (self.way, self.member_answers && host == 2),
             [198, 51, 102, host] => (&OTHER, host == 1),
@@ -129,7 +130,25 @@ impl Bench {
 
     /// Every value that `watch` has had in that time.
     pub fn watch<T: PartialEq>(&mut self, seconds: u64, watch: impl Fn(&Listed) -> T) -> Vec<T> {
-        let (end, mut values) = (self.now + Duration::from_secs(seconds), Vec::new());
+        self.watch_for(Duration::from_secs(seconds), watch)
+    }
+
+    /// The far site's routers are this much farther, there and back, for so many milliseconds.
+    pub fn detour<const MICROS: u64>(&mut self, ms: u64) {
+        self.added = |router| if [6, 7, 8, 108].contains(&router) { MICROS } else { 0 };
+        self.watch_for(Duration::from_millis(ms), |_| ());
+    }
+
+    /// The far peer's copies come this long after their instants, every 50 ms.
+    pub fn take_copies(&mut self, seconds: u64, offset_ms: i64) {
+        for _ in 0..20 * seconds {
+            self.listed.handle_arrival(self.now, NodeId(1), 1, offset_ms * 1_000_000);
+            self.watch_for(Duration::from_millis(50), |_| ());
+        }
+    }
+
+    fn watch_for<T: PartialEq>(&mut self, span: Duration, watch: impl Fn(&Listed) -> T) -> Vec<T> {
+        let (end, mut values) = (self.now + span, Vec::new());
         while self.now < end {
             self.listed.handle_timeout(self.now);
             if let Some(wait) = self.node_answers.filter(|_| self.now >= self.echo_at) {

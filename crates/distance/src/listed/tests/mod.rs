@@ -297,9 +297,11 @@ fn an_own_anchor_that_answers_only_by_the_spare_uplink_leaves_no_old_cap() {
     for mut bench in started_as(true, hide_anchor) {
         bench.flooded = &[];
         bench.added = |router| [0, 0, 80_000, 50_000].get(usize::from(router)).copied().unwrap_or(60_000);
-        let fair = |it: &Listed| gap_ms(it).filter(|_| it.readiness() == Readiness::Fair);
+        // That trouble is named only if there is no other.
+        let sure =
+            |it: &Listed| gap_ms(it).filter(|_| it.trouble().is_none_or(|it| it == standing::LONG_UPLINK));
         bench.run(10);
-        let gaps = bench.watch(200, fair);
+        let gaps = bench.watch(200, sure);
         assert!(gaps.iter().flatten().all(|&ms| ms == 48) && gaps.ends_with(&[Some(48)]), "{gaps:?}");
     }
 }
@@ -310,6 +312,111 @@ fn a_station_that_a_queue_spares_does_not_disprove_it() {
         bench.added = |router| if [0, 1, 30, 31, 131].contains(&router) { 0 } else { 50_000 };
         bench.run(10);
         assert_eq!(bench.run(60), [Some(60)]);
+    }
+}
+
+#[test]
+fn a_neighbour_that_only_a_trace_has_found_is_set_back_by_a_queue() {
+    for seed in 0..16 {
+        let mut bench = Bench::new(Shape { has_anchors: seed % 2 == 0, has_others: true }, seed);
+        (bench.way, bench.gateway_answers) = (&[], true);
+        bench.run(30);
+        bench.added = |router| if router > 1 { 28_000 } else { 0 };
+        for gateway_answers in [true, false] {
+            bench.run(5);
+            bench.gateway_answers = gateway_answers;
+            let margins = |it: &Listed| [1, 2].map(|peer| it.margin(NodeId(peer)).as_millis());
+            assert_eq!(bench.watch(60, margins), [[0, 28]], "seed {seed}, {gateway_answers}");
+            assert_eq!(bench.listed.verdict(NodeId(1)).cause, Some(Cause::Uplink));
+        }
+    }
+}
+
+#[test]
+fn a_neighbour_cannot_pass_its_queue_off_as_inward_by_delaying_its_own_copies() {
+    for mut bench in (0..16).map(|seed| beside_mute(&[], seed % 2 == 0, seed)) {
+        bench.take_copies(2, 0);
+        bench.added = |router| if router > 1 { 28_000 } else { 0 };
+        bench.take_copies(70, 100);
+        assert_eq!(bench.listed.margin(NodeId(2)).as_millis(), 28);
+    }
+}
+
+/// The far peer is next door, and these routers fall silent.
+fn beside_mute(routers: &'static [u8], has_anchors: bool, seed: u8) -> Bench {
+    let mut bench = Bench::new(Shape { has_anchors, has_others: true }, seed);
+    (bench.way, bench.gateway_answers) = (&[], true);
+    bench.run(30);
+    (bench.flooded, bench.are_policed) = (routers, true);
+    bench.run(30);
+    bench
+}
+
+#[test]
+fn a_queue_is_seen_though_the_own_anchor_has_fallen_silent() {
+    for mut bench in (0..16).map(|seed| beside_mute(&[3], true, seed)) {
+        bench.added = |router| if router > 1 { 28_000 } else { 0 };
+        bench.run(5);
+        assert_eq!(bench.watch(60, |it| it.margin(NodeId(2)).as_millis()), [28]);
+    }
+}
+
+#[test]
+fn a_sender_with_a_neighbour_is_degraded_if_its_ways_grow_while_it_cannot_check_its_uplink() {
+    for mut bench in (0..16).map(|seed| beside_mute(&[2, 3], seed % 2 == 0, seed)) {
+        assert_eq!(bench.watch(10, Listed::readiness), [Readiness::Fair]);
+        bench.added = |router| if router > 1 { 28_000 } else { 0 };
+        bench.run(5);
+        assert_eq!(bench.watch(60, Listed::readiness), [Readiness::Degraded]);
+        bench.flooded = if bench.listed.exit.anchor.is_some() { &[2] } else { &[] };
+        bench.run(15);
+        assert_eq!(bench.listed.margin(NodeId(2)).as_millis(), 28);
+    }
+}
+
+#[test]
+fn a_way_that_has_come_back_to_its_anchor_is_no_longer_said_to_have_left_it() {
+    for seed in 0..16 {
+        let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, seed);
+        bench.gateway_answers = true;
+        for (way, credit_ms, cause) in
+            [(&TRANSIT[..], 60, None), (&PEERING, 5, Some(Cause::AnchorLeft)), (&TRANSIT, 60, None)]
+        {
+            bench.way = way;
+            assert_eq!(bench.run(90).last(), Some(&Some(credit_ms)));
+            assert_eq!(bench.listed.verdict(NodeId(1)).cause, cause, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_route_that_is_shorter_for_a_moment_leaves_no_cap() {
+    for mut bench in started_as(true, |it| it.gateway_answers = true) {
+        bench.detour::<60_000>(30_000);
+        for _ in 0..12 {
+            bench.detour::<0>(300);
+            bench.detour::<60_000>(30_000);
+            assert_eq!(bench.run(1), [Some(90)]);
+        }
+    }
+}
+
+#[test]
+fn a_rise_is_soon_believed_though_detours_have_passed_for_a_branch() {
+    for mut bench in started_as(true, |it| it.gateway_answers = true) {
+        // Each is too short to be believed.
+        let is_uneven =
+            |it: &Listed| it.stations.values().any(|it| it.gauge.is_some_and(|it| it.is_uneven()));
+        for _ in 0..2000 {
+            if !is_uneven(&bench.listed) {
+                bench.detour::<100_000>(250);
+                bench.detour::<0>(400);
+            }
+        }
+        assert!(is_uneven(&bench.listed));
+        bench.detour::<60_000>(6000);
+        assert!(bench.run_fairly(9).iter().all(|&it| it == Some(90)));
+        assert_eq!(bench.run(30), [Some(90)]);
     }
 }
 

@@ -63,3 +63,40 @@ fn a_check_that_meets_a_deeper_burst_takes_back_no_more_than_the_rise() {
     bench.run(2);
     assert_eq!(bench.credit_ms(), Some(60));
 }
+
+/// The credit ten seconds after each of three spells of bursts.
+fn credits_after_bursts(blind: Option<Blind>, seed: u64, restarts: bool) -> [Option<u128>; 3] {
+    let mut bench = Bench::new(blind, false, seed);
+    bench.run(20);
+    [(); 3].map(|()| {
+        if restarts {
+            bench.restart();
+        }
+        bench.bursts_until = bench.now + Duration::from_secs(6);
+        bench.run(2);
+        bench.tracker.standings.is_trusted = true;
+        bench.run(14);
+        bench.credit_ms()
+    })
+}
+
+/// They can pass for an ECMP branch, which makes the peer early, or for a queue that stands, which makes it late.
+#[test]
+fn bursts_in_the_uplink_leave_no_mark_on_a_credit() {
+    for blind in [Some(GATEWAY), Some(BROADCAST), None] {
+        for (seed, restarts) in (0..100).flat_map(|seed| [(seed, true), (seed, false)]) {
+            assert_eq!(
+                credits_after_bursts(blind, seed, restarts),
+                [Some(60); 3],
+                "{blind:?}, {seed}, {restarts}"
+            );
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "open bug 25.3")]
+fn a_credit_is_right_soon_after_bursts_that_have_passed_for_branches() {
+    let credits = credits_after_bursts(Some(GATEWAY), 122, true).map(Option::unwrap);
+    assert_eq!(credits, [60; 3], "open bug 25.3");
+}

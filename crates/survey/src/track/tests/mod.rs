@@ -15,7 +15,7 @@ use evencast_distance::packet::{NET_UNREACHABLE, PORT_UNREACHABLE, ReplyKind};
 use evencast_distance::probe::{Heard, Query};
 use evencast_distance::{Micros, Ttl};
 use evencast_types::{Instant, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
-use rand::SeedableRng;
+use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::{Errand, Progress, Tracker};
@@ -58,6 +58,8 @@ struct Bench {
     member_hops: Option<u8>,
     /// A queue in the sender's uplink adds this much in three seconds of every six.
     pulse: Micros,
+    /// Until then, that uplink adds 20 ms or nothing to each packet, as is drawn every 150 ms.
+    bursts_until: Instant,
     /// The sender's uplink has grown by this much, and adds up to this much more to each reply.
     growth: (Micros, Micros),
     /// Datagrams for routers' own addresses are dropped after this router.
@@ -114,6 +116,7 @@ impl Bench {
             refuses: false,
             member_hops: None,
             pulse: Micros::ZERO,
+            bursts_until: Instant::ZERO,
             growth: Default::default(),
             filter_after: None,
             forge: |_| None,
@@ -137,6 +140,15 @@ impl Bench {
         self.tracker = Self::tracker(&self.roster, &self.finding, self.seed, self.now);
         self.tracker.restore(self.now, saved);
         self.answers.clear();
+    }
+
+    /// What they add to a probe that leaves now for a router so many milliseconds away.
+    fn bursts(&self, ms: i32) -> Micros {
+        let met = |at: Instant| {
+            let mut dice = ChaCha8Rng::seed_from_u64(self.seed << 32 | (at.as_nanos() / 150_000_000));
+            Micros(20_000) * i32::from(at < self.bursts_until && dice.random())
+        };
+        met(self.now) + met(self.now + met(self.now).whole() + Micros(ms * 2000).whole())
     }
 
     fn answer(&self, query: Query) -> Option<Heard> {
@@ -167,7 +179,7 @@ impl Bench {
                 kind,
                 rtt: Micros(ms * 2000 + 50 + 20_000 * i32::from(self.slow.contains(&router)))
                     + self.pulse * i32::from(depth > 1 && is_full)
-                    + (self.growth.0 + jitter) * i32::from(depth > 1),
+                    + (self.growth.0 + jitter + self.bursts(ms)) * i32::from(depth > 1),
                 hops_back: depth - 1,
                 serial: (self.serial)(self.sent),
                 depth: (!is_echo).then_some(Ttl(depth)),

@@ -97,6 +97,19 @@ fn a_credit_comes_back_after_an_outage() {
 }
 
 #[test]
+fn a_cap_from_a_cut_does_not_wait_for_the_surveys_that_the_cut_began() {
+    for mut bench in benches(None) {
+        bench.assert_settles(20, 60);
+        bench.cut_after = Some(5);
+        bench.run(4);
+        bench.tracker.comparisons.yields_to_surveys = true;
+        bench.run(20 + 3 * bench.seed);
+        bench.cut_after = None;
+        bench.assert_settles(10, 60);
+    }
+}
+
+#[test]
 fn a_mute_router_where_the_trace_starts_costs_nothing() {
     for (mute, member_hops) in [(5, Some(6)), (4, Some(5)), (1, Some(1)), (BEACON, None)] {
         for mut bench in benches(Some(BROADCAST)) {

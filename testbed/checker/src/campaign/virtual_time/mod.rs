@@ -63,7 +63,7 @@ pub struct Setup {
     pub has_gaps: bool,
     /// A publisher first loses two disks in a row, and builds on orders that its first restart passed over.
     pub has_revival: bool,
-    /// Reads of logs fail for a while, and batches in them are damaged.
+    /// Reads of logs fail for a while, batches in them are damaged, and old disks are copies of running logs.
     pub has_damage: bool,
     /// Members join, leave, and have their keys rotated and revoked.
     pub has_roster_changes: bool,

@@ -1,0 +1,33 @@
+# 31.4: After a short detour, a way that grows keeps its old credit for 40 samples
+
+The fifth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Wrong.
+
+## The promise
+
+docs/distance.md says that a round trip that rises counts when it has been seen twice, that a node is `degraded` while routes have just changed, and that `peers` gives the cause for a peer that is late.
+
+## How it shows
+
+The venue is listed, and nobody lies. The way to a member is 70 ms for 2.5 s, and then 20 again. About ten seconds later it grows to 50 for good.
+The member reads 30 ms late for about 30 s, while the sender says `fair` and `peers` says `on time`. It showed in 5 tries of 5 after two detours and in 5 of 6 after one, with and without anchors.
+With no detour the credit had followed by the first look, 15 s later, in 3 runs of 3. A way that is shorter for half a second, and then as before, often leaves its member late for as long.
+
+## The cause, before the fix
+
+By the code, `Gauge::sample` in crates/distance/src/gauge.rs takes the end of a detour for an ECMP branch, since a gauge that has just restarted is not sounded. Its width and the census's then hold the whole detour.
+Any later rise within that slack needs 40 samples in a row, and is not even `Suspected`. That is 30 s in a small venue. An idle sender among 4,000 takes a sample every 100 s, and nothing was measured there.
+Meanwhile `cause` in listed/standing.rs says nothing as long as a cap from before the rise stands, and readiness does not look at the run of slow samples.
+
+## The fix
+
+A route that flaps and a route with two branches draw the same few samples, so the rise still needs its forty. But once three in a row are over 5 ms late, a listed sender in a small venue takes the rest out of turn.
+From the twelfth, any sender says that routes have changed, and a listed one gives the peer the cause `waiting`.
+
+| Option | |
+|---|---|
+| Believe a wide rise after twelve samples | A true branch gives such a run once in 30 to 4,000 tries, and each would make peers early |
+| Remember the floor from before a detour, and take a return to it for a change of route | A way that has truly gained a branch would be believed slow again and again |
+
+The tester's script then had the peers within 0.6 ms at its first look. The test is `a_rise_is_soon_believed_though_detours_have_passed_for_a_branch`.
+In a large or an open venue the member is late for all forty samples, and its sender says `fair` for the first twelve.
+A listed site with no anchor can still be late under `fair` ([35.6](35.6-rise-after-flaps-with-no-anchor.md)).

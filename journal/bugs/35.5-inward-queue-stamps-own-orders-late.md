@@ -1,0 +1,24 @@
+# 35.5: A queue into a sender's site stamps its own orders late
+
+The sixth fairness tester, a model, found it on real daemons and Linux routers. Its grade is Promise. It came with the fix of 25.1.
+
+## The promise
+
+Each order lands on every peer at the same instant, the publisher's own node included.
+
+## How it shows
+
+The sender has no neighbours. A far member pings its gateway until the link into that router holds a queue of about 28 ms. Copies leave by the other direction, and land on time.
+But `arrived_ns` at the sender's own node is then up to 13 ms behind its peers', in a listed venue and in an open one, and the node says `degraded`. At 8dbe794 the stamps were within 2 ms, and the listed node said `fair`.
+That was one run of each. When live subscribers were shown the orders was not measured, and no peer read early.
+
+The set-up is that of [35.4](35.4-far-listed-member-wins-the-margin.md), with every site listed or none, and `lead(1)` as the measure.
+
+## The cause
+
+This is by reading. `uplink_lag` is half of any queue that stands, whichever way it points.
+
+## What is left
+
+It is open, and no fix was tried. Only other publishers' copies show which way a queue points, and a sender with no neighbours does not follow them. The fix of 25.1 stays, since it errs late for the publisher's own subscribers where the old bug erred early.
+`a_queue_into_a_publishers_site_does_not_hold_its_own_subscribers_back` in testbed/sim is expected to fail.

@@ -1,0 +1,26 @@
+# 37.1: In a venue of four, a route that has shortened can stay unseen for most of a minute
+
+The lead, a model, found it when a script for [5.1](5.1-lying-pays.md) failed in the last run of the testers' cases. Its grade is Wrong, and it is open.
+
+## The promise
+
+A member with only its own host gains nothing, and a small venue sees a shorter route within seconds.
+
+## How it shows
+
+Every subnet is vouched for, with no gateway or anchor. A member's gateway answers nothing, and the member stops answering pings. Its route then shortens from 60 ms to 5, by a way with two routers fewer.
+In some runs it still reads 55 ms early 20 s later, mostly under `fair`. The tester's script then watches for 30 s. These runs were on a busy machine, many at once.
+
+| Build | Runs in which it was still early after 20 s | For how much longer |
+|---|---|---|
+| 8dbe794 | 6 of 46 | 1 to 26 s |
+| a44a30d | 11 of 46 | 1 to 27 s, and in two runs for all 30 |
+
+So the last fixes did not cause it, though they may have made it more frequent: so few runs cannot tell. Earlier runs of the cases played that script once each, and passed by chance.
+
+tests/open_bugs/fairness_finds/shorter-route-stays-unseen-at-times.py showed it in 3 runs of 20.
+
+## The cause
+
+It was not traced, and no fix was tried. The sender goes on timing a router of the old way, which still answers pings. A guess from reading is that `compare_ways_in_turn` in crates/survey/src/track/course.rs
+makes no routine comparison while a survey runs, and leaves 20 s between the others.
