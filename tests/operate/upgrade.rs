@@ -123,3 +123,51 @@ fn status_does_not_call_a_founding_of_the_second_release_signed() {
     let page = venue.run("status --api unix:ams.sock").stdout;
     assert!(String::from_utf8_lossy(&page).contains("number 0, which nobody has signed"));
 }
+
+/// Starts a venue of the third release, and checks its logs and every kind of saved place.
+fn third_release(folder: &str, names: &[&str], orders_in_all: usize, orders_saved: usize) -> Venue {
+    let mut venue = left_by(&format!("0.3.0/{folder}"));
+    names.iter().for_each(|name| venue.start(name));
+    names.iter().for_each(|name| venue.wait_until_healthy(name));
+
+    let before = fs::read_to_string(venue.path("events.jsonl")).unwrap();
+    assert_eq!(orders(&before).len(), orders_in_all);
+    let replay = "subscribe --api unix:ams.sock --json --until-live";
+    assert_eq!(orders(&venue.ok(&format!("{replay} --from beginning"))), orders(&before));
+    venue.shell(r#"echo "{\"version\":1,\"cursor\":$(cat positions.json)}" >bare.json"#);
+    for cursor in ["cursor.json", "python-cursor.json", "python-brief.json", "bare.json"] {
+        let resumed = venue.ok(&format!("{replay} --cursor {cursor}"));
+        assert_eq!(orders(&resumed), orders(&before)[orders_saved..], "{cursor}");
+    }
+    venue
+}
+
+#[test]
+fn an_unsigned_venue_of_the_third_release_goes_on_from_its_files() {
+    let mut venue = third_release("unsigned", &NAMES, 8, 4);
+    venue.stop("nyc", "TERM");
+    fs::remove_dir_all(venue.path("nyc")).unwrap();
+    venue.start("nyc");
+    venue.wait_until_healthy("nyc");
+    venue.publish("nyc", "upgraded");
+    let all = "first old-key leaver old-disk new-key restarted new-disk last upgraded";
+    NAMES.iter().for_each(|name| venue.wait_for_orders(name, &all.split(' ').collect::<Vec<_>>()));
+}
+
+#[test]
+fn a_signed_venue_of_the_third_release_goes_on_from_its_files() {
+    const NAMES: [&str; 4] = ["ams", "fra", "nyc", "lon"];
+    let venue = third_release("signed", &NAMES, 7, 3);
+    venue.ok("venue sign --key s2.key");
+    venue.ok("venue submit");
+    NAMES.iter().for_each(|name| wait_until(|| venue.status(name)["roster_number"] == 4));
+    venue.publish("lon", "amended");
+    let all = "first old-key second joiner new-key restarted last amended";
+    NAMES.iter().for_each(|name| venue.wait_for_orders(name, &all.split(' ').collect::<Vec<_>>()));
+
+    assert_eq!(read_venue(&venue.path("founding.toml")).unwrap().members().count(), 3);
+    let lending = read_posts(&venue.path("posts/posts.toml")).unwrap();
+    assert!(lending.lends && lending.posts.iter().map(|post| &post.name).eq(["tokyo"]));
+    assert_eq!(read_posts(&venue.path("posts/borrowing.toml")).unwrap().lenders, ["fra", "nyc", "lon"]);
+    assert_eq!(PostConfig::read(&venue.path("posts/post.toml")).unwrap().owners, ["ams"]);
+}
