@@ -44,4 +44,4 @@ pub use publish::planner::{BATCH_EVERY, RoutePolicy};
 pub use session::{keys, seal};
 pub use status::{Counters, Health, PeerInfo};
 pub use store::{Mark, Record, Store, Word};
-pub use wire::{MAX_DATAGRAM_BYTES, batch, body, fork};
+pub use wire::{MAX_DATAGRAM_BYTES, batch, body, fork, notice};

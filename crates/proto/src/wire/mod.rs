@@ -4,6 +4,7 @@ pub mod batch;
 pub mod body;
 pub mod fork;
 pub mod hello;
+pub mod notice;
 
 mod field;
 mod frames;
@@ -19,7 +20,7 @@ pub use field::Field;
 pub use frames::Frame;
 pub use records::*;
 
-pub const WIRE_VERSION: u8 = 3;
+pub const WIRE_VERSION: u8 = 4;
 /// With its IP and UDP headers it fills an MTU of 1,280. It is fixed, so that no ICMP message can change it.
 pub const MAX_DATAGRAM_BYTES: usize = 1252;
 pub const ENVELOPE_BYTES: usize = 12;
