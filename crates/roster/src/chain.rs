@@ -258,9 +258,7 @@ impl Chain {
         let Some(amendment) = self.endorsed(amendment)? else { return Ok(()) };
         self.check_form(&amendment)?;
         let (founding, number) = (self.founding_digest(), amendment.number);
-        self.signed
-            .apply_all(founding, number, &amendment.change)
-            .map_err(|it| Refusal::invalid(number, it))?;
+        self.signed.apply_all(founding, &amendment).map_err(|it| Refusal::invalid(number, it))?;
         self.link(amendment);
         Ok(())
     }
@@ -334,7 +332,7 @@ impl Chain {
 
     fn amended(&self, amendment: &Amendment) -> Result<Terms, Refusal> {
         self.check_form(amendment)?;
-        let terms = self.signed.amended(self.founding_digest(), amendment.number, &amendment.change);
+        let terms = self.signed.amended(self.founding_digest(), amendment);
         terms.map_err(|fault| Refusal::invalid(amendment.number, fault))
     }
 

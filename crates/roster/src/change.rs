@@ -4,7 +4,7 @@ use std::fmt;
 use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
-use evencast_types::{PrefixNote, PublicKey, Rules};
+use evencast_types::{PrefixNote, PublicKey, Rules, TapeRules};
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Deserializer, Serialize};
 use unicode_normalization::UnicodeNormalization;
@@ -115,6 +115,14 @@ pub enum Change {
     SetSigners {
         signers: Signers,
     },
+    SetClerks {
+        ids: Vec<u16>,
+    },
+    SetTape {
+        receipt_lead_ms: u32,
+        hold_ms: Option<u32>,
+        auction_ms: u32,
+    },
 }
 
 impl Change {
@@ -135,6 +143,8 @@ impl Change {
         };
         match (self, other) {
             (Self::SetRules { .. }, Self::SetRules { .. })
+            | (Self::SetClerks { .. }, Self::SetClerks { .. })
+            | (Self::SetTape { .. }, Self::SetTape { .. })
             | (Self::SetSigners { .. }, Self::SetSigners { .. }) => true,
             (Self::Move { id, .. }, Self::Move { id: other, .. }) => id == other,
             _ => prefix(self).is_some_and(|it| prefix(other) == Some(it)),
@@ -154,6 +164,13 @@ impl From<Rules> for Change {
         let (max_delay_ms, max_last_link_us) =
             (max_delay.as_millis() as u32, max_last_link.as_micros() as u32);
         Self::SetRules { max_delay_ms, max_last_link_us, pinned_only, max_orders_per_s, max_bytes_per_s }
+    }
+}
+
+impl From<TapeRules> for Change {
+    fn from(TapeRules { receipt_lead, hold, auction }: TapeRules) -> Self {
+        let ms = |time: Duration| time.as_millis() as u32;
+        Self::SetTape { receipt_lead_ms: ms(receipt_lead), hold_ms: hold.map(ms), auction_ms: ms(auction) }
     }
 }
 
@@ -202,6 +219,14 @@ impl fmt::Display for Change {
             ),
             Self::Reseed { seed } => {
                 write!(f, "draws new panels and witnesses, by the seed {}", hex::encode(seed))
+            }
+            Self::SetClerks { ids } => {
+                f.write_str("names as the clerks the nodes")?;
+                ids.iter().try_for_each(|id| write!(f, " {id}"))
+            }
+            Self::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
+                let hold = hold_ms.map_or("no hold_ms".into(), |ms| format!("hold_ms = {ms}"));
+                write!(f, "sets receipt_lead_ms = {receipt_lead_ms}, {hold} and auction_ms = {auction_ms}")
             }
             Self::SetSigners { signers } => {
                 write!(f, "makes the signers any {} of", signers.threshold)?;

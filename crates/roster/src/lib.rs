@@ -9,6 +9,7 @@ mod amendment;
 mod application;
 mod chain;
 mod change;
+mod clerks;
 mod gossip;
 mod listing;
 mod rotation;

@@ -1,17 +1,24 @@
 //! All that one roster says, and the rules by which it may change.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use evencast_proto::crypto::is_usable;
 use evencast_types::{
     Departure, Ending, KeyEnd, KeySpan, Member, NodeId, PrefixNote, PublicKey, Replacement, Roster, Rules,
+    TapeRules,
 };
 use ipnet::Ipv4Net;
 
+use crate::amendment::Amendment;
 use crate::change::{Change, Signers, micros};
+use crate::clerks::Clerks;
 use crate::rotation::Rotation;
 use crate::signature::{Digest, Key};
 use crate::site_faults::site_faults;
+
+/// No term of the tape is longer, so that a slip of the unit cannot stop a venue for hours.
+const LONGEST_TAPE_TERM_MS: u32 = 5000;
 
 /// How a venue began. Its founding digest covers this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +65,9 @@ pub struct Terms {
     withdrawn: Vec<PublicKey>,
     number: u32,
     key_spans: Vec<KeySpan>,
+    digests: Vec<[u8; 32]>,
+    clerks: Clerks,
+    tape: TapeRules,
 }
 
 impl Terms {
@@ -77,6 +87,9 @@ impl Terms {
             replacements: Vec::new(),
             withdrawn: Vec::new(),
             number: 0,
+            digests: vec![roster.digest()],
+            clerks: Clerks::found(roster),
+            tape: roster.tape(),
             key_spans: roster.all_key_spans().to_vec(),
             retired: roster.retired_ids().iter().copied().collect(),
             departures: roster.departures().to_vec(),
@@ -85,7 +98,8 @@ impl Terms {
 
     /// These terms with the members and prefixes of `roster`.
     pub fn with_members_of(&self, roster: &Roster) -> Self {
-        Self { seed: self.seed, rules: self.rules, ..Self::new(roster, self.signers.clone(), self.founding) }
+        let Self { seed, rules, tape, .. } = *self;
+        Self { seed, rules, tape, ..Self::new(roster, self.signers.clone(), self.founding) }
     }
 
     /// One way in which these founding terms are not `roster` with signers named, which may set `pinned_only`.
@@ -143,6 +157,9 @@ impl Terms {
         .map(|roster| {
             roster
                 .with_history(self.number, self.key_spans.clone())
+                .with_digests(self.digests.clone())
+                .with_committees(self.clerks.committees().to_vec())
+                .with_tape(self.tape)
                 .with_replacements(self.replacements.clone())
                 .with_former_keys(former.collect())
                 .with_retired_ids(self.retired.iter().copied().collect())
@@ -233,15 +250,17 @@ impl Terms {
         let listed = target.prefixes.values().filter(|&note| self.prefixes.get(&note.prefix) != Some(note));
         changes.extend(listed.map(Change::from));
         changes.extend((target.rules != self.rules).then(|| target.rules.into()));
+        changes.extend((target.tape != self.tape).then(|| target.tape.into()));
+        changes.extend(self.clerks.change_to(&target.clerks, |id| target.has_member(id)));
         changes.extend((target.seed != self.seed).then_some(Change::Reseed { seed: target.seed }));
         let signers = (target.signers != self.signers).then(|| target.signers.clone());
         changes.extend(signers.map(|signers| Change::SetSigners { signers }));
         Ok(changes)
     }
 
-    pub(crate) fn amended(&self, founding: Digest, number: u32, changes: &[Change]) -> Result<Self, Fault> {
-        let mut terms = self.clone();
-        terms.apply_all(founding, number, changes)?;
+    pub(crate) fn amended(&self, founding: Digest, amendment: &Amendment) -> Result<Self, Fault> {
+        let (mut terms, changes) = (self.clone(), &amendment.change);
+        terms.apply_all(founding, amendment)?;
         let roster = terms.try_roster()?;
         for (place, change) in changes.iter().enumerate().filter(|_| terms.rules.pinned_only) {
             let (Change::Admit { id, .. } | Change::Move { id, .. }) = *change else { continue };
@@ -262,16 +281,15 @@ impl Terms {
     }
 
     /// It does not check the roster as a whole, and after an error the terms are half changed.
-    pub(crate) fn apply_all(
-        &mut self,
-        founding: Digest,
-        number: u32,
-        changes: &[Change],
-    ) -> Result<(), Fault> {
+    pub(crate) fn apply_all(&mut self, founding: Digest, amendment: &Amendment) -> Result<(), Fault> {
+        let number = amendment.number;
         self.number = number;
-        changes.iter().enumerate().try_for_each(|(place, change)| {
+        self.digests.push(amendment.digest().0);
+        amendment.change.iter().enumerate().try_for_each(|(place, change)| {
             self.apply(founding, number, change).map_err(|cause| Fault { change: Some(place), cause })
-        })
+        })?;
+        let members = self.entries.values().map(|entry| &entry.member);
+        Ok(self.clerks.settle(number, members, number == 1 && self.founding == Founding::Signed)?)
     }
 
     fn apply(&mut self, founding: Digest, number: u32, change: &Change) -> Result<(), String> {
@@ -331,6 +349,21 @@ impl Terms {
             Change::SetSigners { signers } => {
                 signers.check()?;
                 self.signers = signers;
+            }
+            Change::SetClerks { ids } => {
+                ids.iter().try_for_each(|&id| self.entry(id).map(drop))?;
+                self.clerks.name(&ids)?;
+            }
+            Change::SetTape { receipt_lead_ms, hold_ms, auction_ms } => {
+                if receipt_lead_ms.max(auction_ms).max(hold_ms.unwrap_or(0)) > LONGEST_TAPE_TERM_MS {
+                    return Err(format!("no term of the tape may be over {LONGEST_TAPE_TERM_MS} ms"));
+                }
+                let ms = |ms: u32| Duration::from_millis(ms.into());
+                self.tape = TapeRules {
+                    receipt_lead: ms(receipt_lead_ms),
+                    hold: hold_ms.map(ms),
+                    auction: ms(auction_ms),
+                };
             }
         }
         Ok(())

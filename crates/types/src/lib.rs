@@ -1,5 +1,6 @@
 //! Time, identities and the roster: the vocabulary of Evencast.
 
+mod clerks;
 mod key_span;
 mod order;
 mod roster;
@@ -7,6 +8,7 @@ mod sequence;
 mod site;
 mod time;
 
+pub use clerks::{Clerk, Committee, MAX_CLERKS, TapeRules, USUAL_CLERKS};
 pub use key_span::{Ending, KeyEnd, KeySpan};
 pub use order::{Arrival, LATE_AFTER, MAX_ORDER_BYTES, OrderId, Refusal};
 pub use roster::{Departure, Member, NodeId, PublicKey, Replacement, Roster, RosterError, Rules};

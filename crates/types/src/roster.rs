@@ -9,7 +9,7 @@ use std::time::Duration;
 use ipnet::Ipv4Net;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ending, KeyEnd, KeySpan, PrefixNote};
+use crate::{Committee, Ending, KeyEnd, KeySpan, PrefixNote, TapeRules, USUAL_CLERKS};
 
 /// A member's number. It outlives key rotations, and names the member's stream of orders.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -138,6 +138,11 @@ pub struct Roster {
     number: Option<u32>,
     /// In order of member.
     key_spans: Vec<KeySpan>,
+    /// Of each roster up to this one, by number.
+    digests: Vec<[u8; 32]>,
+    clerks: Vec<NodeId>,
+    committees: Vec<Committee>,
+    tape: TapeRules,
 }
 
 impl Roster {
@@ -173,7 +178,8 @@ impl Roster {
             }
             by_id[id.index()] = Some(member);
         }
-        let ids = by_id.iter().flatten().map(|member| member.id).collect();
+        let ids: Vec<_> = by_id.iter().flatten().map(|member| member.id).collect();
+        let founders: Vec<_> = ids.iter().copied().take(USUAL_CLERKS).collect();
         let places: HashMap<_, _> = prefixes.iter().map(|note| note.prefix.trunc()).zip(0..).collect();
         let note_on = |member: &Member| {
             let mut holding =
@@ -184,6 +190,10 @@ impl Roster {
         let listed = notes.iter().flatten().filter(|&&place| prefixes[place as usize].lists()).count();
         let members = by_id.iter().flatten().count();
         Ok(Self {
+            digests: vec![first_digest(&name, &seed, by_id.iter().flatten())],
+            clerks: Vec::new(),
+            committees: Vec::new(),
+            tape: TapeRules::default(),
             lists_most: members > FEW_MEMBERS && listed * 6 >= members * 5,
             name,
             seed,
@@ -199,7 +209,65 @@ impl Roster {
             number: None,
             key_spans: Vec::new(),
         }
-        .with_former_keys(Vec::new()))
+        .with_former_keys(Vec::new())
+        .with_clerks(&founders))
+    }
+
+    /// Makes these members the clerks since the founding.
+    #[must_use]
+    pub fn with_clerks(self, ids: &[NodeId]) -> Self {
+        let clerks: Vec<_> = self.members().filter(|it| ids.contains(&it.id)).map(Into::into).collect();
+        self.with_committees(
+            (!clerks.is_empty()).then_some(Committee { from: 0, clerks }).into_iter().collect(),
+        )
+    }
+
+    /// See [`Self::committees`].
+    #[must_use]
+    pub fn with_committees(self, committees: Vec<Committee>) -> Self {
+        let present = committees.last().into_iter().flat_map(|it| &it.clerks).map(|it| it.id);
+        Self { clerks: present.filter(|&id| self.member(id).is_some()).collect(), committees, ..self }
+    }
+
+    /// In ascending order. Each is a member, and a venue that has a member has a clerk.
+    pub fn clerks(&self) -> &[NodeId] {
+        &self.clerks
+    }
+
+    /// Every committee that the venue has had, the founding one first and the present one last.
+    pub fn committees(&self) -> &[Committee] {
+        &self.committees
+    }
+
+    /// None for a roster later than this one.
+    pub fn committee_of(&self, number: u32) -> Option<&Committee> {
+        self.committees.iter().rfind(|it| it.from <= number).filter(|_| number <= self.number())
+    }
+
+    #[must_use]
+    pub fn with_tape(self, tape: TapeRules) -> Self {
+        Self { tape, ..self }
+    }
+
+    pub fn tape(&self) -> TapeRules {
+        self.tape
+    }
+
+    /// `digests` has one for each roster up to this one.
+    #[must_use]
+    pub fn with_digests(self, digests: Vec<[u8; 32]>) -> Self {
+        Self { digests, ..self }
+    }
+
+    /// See [`Self::digest_of`].
+    pub fn digest(&self) -> [u8; 32] {
+        *self.digests.last().expect("there is a roster 0")
+    }
+
+    /// What the signers signed. For roster 0 it covers the venue's name, its seed and its members' keys, so it stays
+    /// the same when a running venue names signers.
+    pub fn digest_of(&self, number: u32) -> Option<[u8; 32]> {
+        self.digests.get(number as usize).copied()
     }
 
     /// Makes this roster `number` of a venue with signers. `key_spans` has every key that the venue has ever listed.
@@ -360,4 +428,15 @@ impl Roster {
         ranked.sort_unstable();
         ranked.into_iter().map(|(_, id)| id).collect()
     }
+}
+
+fn first_digest<'a>(name: &str, seed: &[u8; 32], members: impl Iterator<Item = &'a Member>) -> [u8; 32] {
+    let mut hasher = blake3::Hasher::new_derive_key("evencast first roster 1");
+    hasher.update(blake3::hash(name.as_bytes()).as_bytes()).update(seed);
+    for member in members {
+        for key in &member.keys {
+            hasher.update(&member.id.0.to_le_bytes()).update(&key.0);
+        }
+    }
+    hasher.finalize().into()
 }

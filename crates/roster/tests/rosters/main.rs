@@ -1,4 +1,5 @@
 mod chain;
+mod clerks;
 mod forks;
 mod letters;
 mod review;

@@ -1,0 +1,71 @@
+//! Which members are the clerks, roster by roster.
+
+use std::collections::BTreeSet;
+
+use evencast_types::{Clerk, Committee, MAX_CLERKS, Member, NodeId, Roster, USUAL_CLERKS};
+
+use crate::change::Change;
+
+/// The clerks are those that the signers last named or, if they never have, the founders. One that leaves is a clerk
+/// no more, and nobody becomes one by joining. If the last founder leaves, the members of that day are the founders.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Clerks {
+    named: Option<BTreeSet<NodeId>>,
+    founders: BTreeSet<NodeId>,
+    committees: Vec<Committee>,
+}
+
+impl Clerks {
+    pub fn found(roster: &Roster) -> Self {
+        let is_usual = roster.clerks().iter().eq(roster.ids().iter().take(USUAL_CLERKS));
+        Self {
+            named: (!is_usual).then(|| roster.clerks().iter().copied().collect()),
+            founders: roster.ids().iter().copied().collect(),
+            committees: roster.committees().to_vec(),
+        }
+    }
+
+    pub fn committees(&self) -> &[Committee] {
+        &self.committees
+    }
+
+    pub fn name(&mut self, ids: &[u16]) -> Result<(), String> {
+        let named: BTreeSet<_> = ids.iter().map(|&id| NodeId(id)).collect();
+        if named.len() != ids.len() || !(1..=MAX_CLERKS).contains(&ids.len()) {
+            return Err(format!("a venue has 1 to {MAX_CLERKS} clerks, each named once"));
+        }
+        self.named = Some(named);
+        Ok(())
+    }
+
+    /// None if `target` names no clerks, or only those of these that stay.
+    pub fn change_to(&self, target: &Self, stays: impl Fn(NodeId) -> bool) -> Option<Change> {
+        let staying = self.named.iter().flatten().filter(|&&id| stays(id));
+        let named = target.named.as_ref().filter(|named| !named.iter().eq(staying))?;
+        Some(Change::SetClerks { ids: named.iter().map(|id| id.0).collect() })
+    }
+
+    /// Call it once roster `number` has all its changes. `members` come in order of id.
+    pub fn settle<'a>(
+        &mut self,
+        number: u32,
+        members: impl Iterator<Item = &'a Member> + Clone,
+        is_founding: bool,
+    ) -> Result<(), String> {
+        if is_founding || !members.clone().any(|it| self.founders.contains(&it.id)) {
+            self.founders = members.clone().map(|it| it.id).collect();
+        }
+        let (pool, most) = self.named.as_ref().map_or((&self.founders, USUAL_CLERKS), |it| (it, MAX_CLERKS));
+        let clerks: Vec<_> = members.filter(|it| pool.contains(&it.id)).take(most).map(Clerk::from).collect();
+        if let Some(named) = &mut self.named {
+            *named = clerks.iter().map(|it| it.id).collect();
+            if named.is_empty() {
+                return Err("it removes the last clerk; name others in the same roster".into());
+            }
+        }
+        if !clerks.is_empty() && self.committees.last().is_none_or(|it| it.clerks != clerks) {
+            self.committees.push(Committee { from: number, clerks });
+        }
+        Ok(())
+    }
+}

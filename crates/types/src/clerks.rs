@@ -1,0 +1,49 @@
+//! Who keeps the tape, and on what terms.
+
+use std::time::Duration;
+
+use crate::{Member, NodeId, PublicKey};
+
+/// A roster that names no clerks has its founders for them, up to this many, the lowest ids first.
+pub const USUAL_CLERKS: usize = 31;
+/// The most that a roster may name. Each clerk sends its votes to every other.
+pub const MAX_CLERKS: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Clerk {
+    pub id: NodeId,
+    /// One key, or the old and the new while it rotates.
+    pub keys: Vec<PublicKey>,
+}
+
+impl From<&Member> for Clerk {
+    fn from(member: &Member) -> Self {
+        Self { id: member.id, keys: member.keys.clone() }
+    }
+}
+
+/// The clerks and their keys, from one roster until the next that changes either.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Committee {
+    /// The number of the first roster that has them.
+    pub from: u32,
+    /// In order of id. It is never empty.
+    pub clerks: Vec<Clerk>,
+}
+
+/// The terms of the tape, which hold for the whole venue.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TapeRules {
+    /// How long before its instant a batch's receipt must reach the clerks.
+    pub receipt_lead: Duration,
+    /// How long every publisher holds an order. None if the roster leaves that to the nodes to work out.
+    pub hold: Option<Duration>,
+    /// The step of the grid on which instants lie. Zero if the venue has no auctions.
+    pub auction: Duration,
+}
+
+impl Default for TapeRules {
+    fn default() -> Self {
+        Self { receipt_lead: Duration::from_millis(10), hold: None, auction: Duration::ZERO }
+    }
+}
