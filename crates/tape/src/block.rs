@@ -1,0 +1,83 @@
+//! A block: some batches, in their final order.
+
+use evencast_proto::batch::{Batch, Place};
+use evencast_proto::crypto::Hash;
+use evencast_types::{NodeId, Sequence, WallTime};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::hash_of;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RosterMark {
+    pub number: u32,
+    pub digest: Hash,
+}
+
+/// One batch's place on the tape.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub publisher: NodeId,
+    /// One past the batch's last order.
+    pub end: Sequence,
+    pub hash: Hash,
+    /// The batch's instant, unless it is late.
+    pub time: WallTime,
+}
+
+impl Entry {
+    pub fn place(&self) -> Place {
+        Place { end: self.end, hash: self.hash }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    /// Blocks count from 0, with no gaps.
+    pub number: u64,
+    /// No entry here has a later time, and no entry of a later block has an earlier one.
+    pub end: WallTime,
+    /// The hash of the block before. That of block 0 names the venue.
+    pub parent: Hash,
+    /// The roster in force from this block on.
+    pub roster: RosterMark,
+    /// The highest hold that a third of the clerks ask for.
+    pub hold_us: u32,
+    /// In the tape's order.
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Placed {
+    pub batch: Batch,
+    pub time: WallTime,
+    pub late: bool,
+}
+
+impl Block {
+    /// It covers every block before too.
+    pub fn hash(&self) -> Hash {
+        hash_of("evencast tape block", self)
+    }
+
+    /// Picks this block's batches from `batches`, in the tape's order. None if one is missing.
+    pub fn arrange(&self, batches: impl IntoIterator<Item = Batch>) -> Option<Vec<Placed>> {
+        let mut by_hash: FxHashMap<_, _> = batches.into_iter().map(|it| (it.receipt().hash(), it)).collect();
+        let placed = self.entries.iter().map(|entry| {
+            let batch = by_hash.remove(&entry.hash)?;
+            Some(Placed { time: entry.time, late: entry.time != batch.header().instant, batch })
+        });
+        placed.collect()
+    }
+
+    /// Puts the entries in order of time. Publishers that tie go by a lot that is drawn from the whole block, and each
+    /// one's own batches stay in sequence.
+    pub(crate) fn sort(&mut self) {
+        self.entries.sort_unstable_by_key(|it| (it.publisher, it.end));
+        let lot = self.hash();
+        self.entries.sort_by_key(|it| it.time);
+        for tied in self.entries.chunk_by_mut(|a, b| a.time == b.time).filter(|it| it.len() > 1) {
+            tied.sort_by_cached_key(|it| *blake3::keyed_hash(&lot, &it.publisher.0.to_le_bytes()).as_bytes());
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The proof that a quorum of the clerks made a stretch of the tape final. Checking it needs only the roster.
+
+use evencast_proto::Suite;
+use evencast_proto::crypto::Hash;
+use evencast_types::{Roster, WallTime};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::{decode, encode, hash_of};
+use crate::{Bench, Block, RosterMark, Signature};
+
+/// Ends an epoch.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    /// The next epoch's clerks, by the number of the roster that first named them.
+    pub committee: u32,
+    /// Random numbers that clerks drew when they started. A clerk that finds its own here knows that the next epoch
+    /// is younger than its start, and so that it cannot have forgotten a vote in it.
+    pub welcomed: Vec<u64>,
+}
+
+/// All that the clerks have agreed on, up to some block.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tip {
+    pub epoch: u64,
+    /// This epoch's clerks, by the number of the roster that first named them.
+    pub committee: u32,
+    /// How many blocks there are, which is the number of the next.
+    pub blocks: u64,
+    /// The last block's hash and end.
+    pub hash: Hash,
+    pub end: WallTime,
+    pub roster: RosterMark,
+    /// The hash of the [`Cut`](crate::Cut), so that every certificate can start a joiner off.
+    pub cut: Hash,
+    pub next: Option<Handover>,
+}
+
+impl Tip {
+    /// The epoch that makes the next block, and its committee.
+    pub fn term(&self) -> (u64, u32) {
+        self.next.as_ref().map_or((self.epoch, self.committee), |next| (self.epoch + 1, next.committee))
+    }
+
+    /// Whether `blocks` are linked by their hashes, and end here.
+    pub(crate) fn ends(&self, blocks: &[Block]) -> bool {
+        let mut expected = (self.blocks, self.hash);
+        blocks.iter().rev().all(|block| {
+            let fits = (block.number.checked_add(1), block.hash()) == (Some(expected.0), expected.1);
+            expected = (block.number, block.parent);
+            fits
+        })
+    }
+}
+
+/// What the consensus engine votes on. A member sees a proposal only in this form, without its reports.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    /// The proposal's number in its epoch.
+    pub height: u64,
+    /// The digest of the ballot before.
+    pub parent: Hash,
+    /// The hash of the proposal's reports.
+    pub grounds: Hash,
+    pub tip: Tip,
+}
+
+impl Ballot {
+    pub fn digest(&self) -> Hash {
+        hash_of("evencast tape ballot", self)
+    }
+}
+
+/// The three things that a clerk can say in one view of the engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub enum Vote {
+    Notarize { view: u64, parent_view: u64, ballot: Hash },
+    Nullify { view: u64 },
+    Finalize { view: u64, parent_view: u64, ballot: Hash },
+}
+
+impl Vote {
+    /// What a clerk signs.
+    pub fn digest(&self, bench: &Bench, epoch: u64) -> Hash {
+        hash_of("evencast tape vote", &(bench.venue(), bench.committee(), epoch, self))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate {
+    pub ballot: Ballot,
+    pub view: u64,
+    pub parent_view: u64,
+    /// Votes to finalize, by seat, in rising order.
+    pub signatures: Vec<(u8, Signature)>,
+}
+
+impl Certificate {
+    pub fn tip(&self) -> &Tip {
+        &self.ballot.tip
+    }
+
+    /// Whether a quorum of the committee that it names has signed it. A roster that is too old to know them says no.
+    pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
+        let Some(bench) = Bench::of(roster, self.tip().committee) else { return false };
+        let vote =
+            Vote::Finalize { view: self.view, parent_view: self.parent_view, ballot: self.ballot.digest() };
+        let digest = vote.digest(&bench, self.tip().epoch);
+        bench.is_quorum(self.signatures.iter().map(|it| it.0.into()))
+            && self.signatures.iter().all(|&(seat, it)| bench.is_signed::<S>(seat.into(), &digest, it))
+    }
+}
+
+/// Blocks in a row, and the certificate of the last. Two nodes may cut the same tape into different stretches.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certified {
+    pub blocks: Vec<Block>,
+    pub certificate: Certificate,
+}
+
+impl Certified {
+    pub fn tip(&self) -> &Tip {
+        self.certificate.tip()
+    }
+
+    pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
+        self.tip().ends(&self.blocks) && self.certificate.is_genuine::<S>(roster)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    /// Checks only the form.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        decode(bytes)
+    }
+}

@@ -1,0 +1,125 @@
+//! How far one node's tape has got. Every certificate commits to the cut, so every ledger is also a checkpoint.
+
+use evencast_proto::Suite;
+use evencast_types::{Roster, WallTime};
+use serde::{Deserialize, Serialize};
+
+use crate::bench::venue_of;
+use crate::codec::{decode, encode};
+use crate::{Bench, Block, Certificate, Certified, Cut, RosterMark, Tip};
+
+/// Why a stretch of blocks was not appended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    #[error("blocks before these are missing")]
+    Gap,
+    #[error("their clerks were named by a roster that this node does not have yet")]
+    RosterBehind,
+    #[error("their certificate is not signed by a quorum of the clerks in office")]
+    Uncertified,
+    #[error("they are certified, but do not follow this node's last block")]
+    Fork,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    tip: Tip,
+    cut: Cut,
+    certificate: Option<Certificate>,
+}
+
+impl Ledger {
+    /// A tape with no blocks. Every roster of a venue gives the same.
+    pub fn genesis(roster: &Roster) -> Self {
+        let cut = Cut::default();
+        let tip = Tip {
+            epoch: 0,
+            committee: roster.committees().first().map_or(0, |it| it.from),
+            blocks: 0,
+            hash: venue_of(roster),
+            end: WallTime::ZERO,
+            roster: RosterMark { number: 0, digest: roster.digest_of(0).unwrap_or_default() },
+            cut: cut.hash(),
+            next: None,
+        };
+        Self { tip, cut, certificate: None }
+    }
+
+    pub fn tip(&self) -> &Tip {
+        &self.tip
+    }
+
+    /// The number of the next block.
+    pub fn blocks(&self) -> u64 {
+        self.tip.blocks
+    }
+
+    pub fn cut(&self) -> &Cut {
+        &self.cut
+    }
+
+    /// None before the first block.
+    pub fn certificate(&self) -> Option<&Certificate> {
+        self.certificate.as_ref()
+    }
+
+    /// The clerks who make the next block. None if `roster` is too old to name them.
+    pub fn bench(&self, roster: &Roster) -> Option<Bench> {
+        Bench::acting(roster, self.tip.term().1)
+    }
+
+    /// Checks the stretch and appends it. Returns the blocks that were new.
+    pub fn append<'a, S: Suite>(
+        &mut self,
+        certified: &'a Certified,
+        roster: &Roster,
+    ) -> Result<&'a [Block], Rejection> {
+        if self.unseen(certified)?.is_empty() {
+            return Ok(&[]);
+        }
+        let ((epoch, committee), tip) = (self.tip.term(), certified.tip());
+        let acting = self.bench(roster).filter(|_| tip.committee <= roster.number());
+        let in_office = committee..=acting.ok_or(Rejection::RosterBehind)?.committee();
+        if tip.epoch != epoch || !in_office.contains(&tip.committee) || !certified.is_genuine::<S>(roster) {
+            return Err(Rejection::Uncertified);
+        }
+        self.replay(certified)
+    }
+
+    /// Appends a stretch whose certificate has been checked before, such as one from this node's own disk.
+    pub fn replay<'a>(&mut self, certified: &'a Certified) -> Result<&'a [Block], Rejection> {
+        let blocks = self.unseen(certified)?;
+        let Some(first) = blocks.first() else { return Ok(blocks) };
+        if first.parent != self.tip.hash {
+            return Err(Rejection::Fork);
+        }
+        blocks.iter().for_each(|block| self.cut.advance(block));
+        self.tip = certified.tip().clone();
+        self.certificate = Some(certified.certificate.clone());
+        Ok(blocks)
+    }
+
+    fn unseen<'a>(&self, certified: &'a Certified) -> Result<&'a [Block], Rejection> {
+        let wanted = certified.tip().blocks.saturating_sub(self.tip.blocks);
+        let first = (certified.blocks.len() as u64).checked_sub(wanted).ok_or(Rejection::Gap)?;
+        Ok(&certified.blocks[first as usize..])
+    }
+
+    /// Whether a node with no tape may start from this checkpoint. Only the roster's present clerks are believed, or
+    /// those who hand over to them, since the keys of earlier ones may be in anybody's hands by now.
+    pub fn is_genuine<S: Suite>(&self, roster: &Roster) -> bool {
+        let recent = roster.committees().iter().rev().take(2);
+        self.certificate.as_ref().is_some_and(|it| *it.tip() == self.tip && it.is_genuine::<S>(roster))
+            && recent.into_iter().any(|it| it.from == self.tip.committee)
+            && self.cut.hash() == self.tip.cut
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self)
+    }
+
+    /// Checks only the form.
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        decode(bytes)
+    }
+}
