@@ -108,6 +108,11 @@ impl Listed {
             Claim::Outdated(_) if self.places[&key].facts.has_gateway => {
                 // The way may change again, which will take as many new reports.
                 self.reports.withdraw(claim);
+                // The quorum ends this auditor's own trace. If it kept quiet, no more than a quorum would ever be
+                // sent, and a sender that lost one of them would wait for good.
+                if self.places[&key].anchor().is_some() && self.is_auditor_of(claim.member()) {
+                    self.tell_everyone(Note::Outdated(claim.member()));
+                }
                 self.handle_outdated(key);
             }
             _ => {}

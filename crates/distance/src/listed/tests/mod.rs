@@ -420,6 +420,17 @@ fn a_rise_is_soon_believed_though_detours_have_passed_for_a_branch() {
     }
 }
 
+#[test]
+fn an_auditor_that_has_had_a_quorum_still_sends_its_own_report() {
+    let mut bench = Bench::new(Shape { has_anchors: true, has_others: true }, 0);
+    bench.gateway_answers = true;
+    bench.run(30);
+    let report = Note::Outdated(NodeId(1)).encode();
+    [1, 2].into_iter().for_each(|author| bench.listed.handle_note(Instant::ZERO, NodeId(author), &report));
+    let mut outputs = std::iter::from_fn(|| bench.listed.poll_output());
+    assert!(outputs.any(|it| it == Output::Note { to: NodeId(2), bytes: report.clone() }));
+}
+
 /// By how much the far peer is credited more than the other.
 fn gap_ms(listed: &Listed) -> Option<u128> {
     Some((listed.one_way(NodeId(1))?.checked_sub(listed.one_way(NodeId(2))?)?).as_millis())
