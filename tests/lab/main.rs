@@ -1,5 +1,6 @@
 //! The lab, through the `evencast` command. Nothing here asserts how long anything took.
 
+mod demo;
 mod posts;
 mod relays;
 

@@ -40,8 +40,8 @@ struct Roll {
     unready: usize,
     /// Founders that do not answer.
     silent: usize,
-    /// What one of those says, once time is up.
-    complaint: Option<String>,
+    /// Once time is up, what is wrong with one of those, and the end of its log.
+    complaint: Option<(String, String)>,
 }
 
 pub(crate) fn await_ready(
@@ -73,11 +73,11 @@ pub(crate) fn await_ready(
         let now = Duration::from_nanos(lab.clock().now_ns());
         greeted = greeted.or((roll.strangers == 0).then_some(now));
         let started = Started { greeted, ready: now, unready: roll.unready, was_warm: false };
-        if let Some(complaint) = roll.complaint {
+        if let Some((complaint, log)) = roll.complaint {
             let Patience { start_limit, start_anyway, .. } = patience;
             ensure!(
                 start_anyway,
-                "{} nodes were not ready within {start_limit:?}. {complaint}",
+                "{} nodes were not ready within {start_limit:?}. {complaint} It last wrote:\n{log}",
                 roll.unready
             );
             eprintln!("Starting with {} nodes not ready. {complaint}", roll.unready);
@@ -99,8 +99,12 @@ fn call_roll(lab: &Lab, book: &Book, honest: &[NodeId], limit: Duration) -> Roll
     let late =
         unready.first().or(silent.first()).filter(|_| Duration::from_nanos(lab.clock().now_ns()) > limit);
     let complaint = late.map(|&node| {
-        let health = book.desks[node.index()].health();
-        format!("Node {node} says {health:?}, and last wrote:\n{}", lab.log_tail(node))
+        let state = match book.desks[node.index()].health().map(|health| health.refusal) {
+            None => "does not answer".into(),
+            Some(Some(refusal)) => format!("refuses orders: {refusal}"),
+            Some(None) => "takes orders, but does not say that it is fair".into(),
+        };
+        (format!("Node {node} {state}."), lab.log_tail(node))
     });
     Roll { honest: honest.len(), strangers: 0, unready: unready.len(), silent: silent.len(), complaint }
 }

@@ -6,7 +6,6 @@
 
 mod clock;
 mod floor;
-mod liars;
 mod shortfall;
 mod spread;
 mod standing;
@@ -14,6 +13,7 @@ mod window;
 
 use std::time::Duration;
 
+use evencast_distance::liars::most_liars;
 use evencast_distance::{Cause, Estimator};
 use evencast_types::{Instant, NodeId, Now, WallTime};
 use rand::SeedableRng;
@@ -24,7 +24,6 @@ use serde::{Deserialize, Serialize};
 
 use self::clock::{Clocks, Correction};
 use self::floor::Floor;
-use self::liars::most_liars;
 use self::shortfall::Shortfall;
 pub use self::spread::Spread;
 pub(crate) use self::spread::Way;

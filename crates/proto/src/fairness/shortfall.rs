@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use evencast_distance::liars::liars_among;
 use evencast_distance::{Estimator, Readiness};
 use evencast_types::{Instant, LATE_AFTER, NodeId};
 
-use super::liars::liars_among;
 use crate::context::Context;
 
 /// Besides those that may be lying, this share of the peers may be late. Each of them is told so.

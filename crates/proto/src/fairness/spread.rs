@@ -7,12 +7,12 @@
 use std::mem::replace;
 use std::time::Duration;
 
+use evencast_distance::liars::most_liars;
 use evencast_types::{Instant, NodeId};
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use super::liars::most_liars;
 use super::window::LIFE;
 use super::{ANSWER_WITHIN, ASK_EVERY, Note, TOLERANCE_US, send};
 use crate::context::Context;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use evencast_distance::Readiness;
+use evencast_distance::liars::liars_among;
 use evencast_types::Instant;
 
 use super::Surveyed;
@@ -35,8 +36,11 @@ impl Surveyed {
         // Shares are of the whole venue, or one unlisted member could keep a listed venue from starting.
         let peers = self.roster.ids().len().saturating_sub(1);
         let share = |progress| standings.count(progress) as f64 / peers.max(1) as f64;
-        let [waiting, unsounded, unproven, tunnelled] =
-            [Progress::Waiting, Progress::Unsounded, Progress::Unproven, Progress::Tunnelled].map(share);
+        let [waiting, unsounded, unproven] =
+            [Progress::Waiting, Progress::Unsounded, Progress::Unproven].map(share);
+        // Only a peer's own slow answers show a tunnel, so as many as may be lying show nothing.
+        let from_afar = standings.count(Progress::Tunnelled).saturating_sub(liars_among(peers + 1));
+        let tunnelled = from_afar as f64 / peers.max(1) as f64;
         let beyond_reach = tunnelled + share(Progress::Parted);
         let is_contradicted = standings.count(Progress::Contradicted) > 0;
         let unsettled_until = standings.unsettled_until(peers).filter(|&until| until > now);

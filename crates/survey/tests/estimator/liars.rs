@@ -3,7 +3,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_distance::Estimator;
+use evencast_distance::{Cause, Estimator, Readiness};
 use evencast_netmodel::packet::{self, IcmpError, Quote};
 use evencast_netmodel::{Behaviour, Broadcast, HostId, Profile};
 use evencast_survey::note::{Note, Vote};
@@ -129,4 +129,30 @@ fn alarms_from_every_colluder_at_once_start_no_storm() {
         venue.run(Duration::from_secs(1));
     }
     assert!((1..=100).contains(&venue.busiest_router_second()), "{}", venue.busiest_router_second());
+}
+
+/// Whether node 0 of 20 is fair once `liars` of the members on its own link answer late, and how many it says are late.
+fn beside_slow_answers(liars: usize) -> (Readiness, usize) {
+    let network = harness::network(Profile::CROWDED, 40, 1);
+    let is_beside =
+        |&host: &HostId| host != PROBER && network.host(host).subnet == network.host(PROBER).subnet;
+    let slow: Vec<_> = network.host_ids().filter(is_beside).take(liars).collect();
+    assert_eq!(slow.len(), liars);
+    let others = network.host_ids().filter(|host| !is_beside(host));
+    let members = slow.iter().copied().chain(others).take(20).map(|host| host.index());
+    let roster = harness::bare_roster(&network, members);
+    let (mut venue, late) = (Venue::idle(network, roster), slow.clone());
+    venue.host = Box::new(move |host, probe, _| {
+        Some((packet::host_reply(probe)?, if slow.contains(&host) { LIE } else { Duration::ZERO }))
+    });
+    venue.start_all(|distances| distances);
+    venue.run(Duration::from_secs(60));
+    let is_told = |host: &&HostId| venue.node(0).verdict(NodeId(host.0 as u16)).cause == Some(Cause::Hidden);
+    (venue.node(0).readiness(), late.iter().filter(is_told).count())
+}
+
+#[test]
+fn neighbours_that_answer_late_degrade_a_node_only_if_they_outnumber_the_liars() {
+    assert_eq!(beside_slow_answers(3), (Readiness::Fair, 3));
+    assert_ne!(beside_slow_answers(4).0, Readiness::Fair);
 }

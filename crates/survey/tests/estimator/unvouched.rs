@@ -299,5 +299,5 @@ fn a_peer_that_seems_next_door_and_answers_from_afar_is_told_that_it_is_hidden()
     let mut venue = Venue::bare(network, 8);
     venue.run(seconds(90));
     assert_eq!(venue.node(0).verdict(NodeId(far.0 as u16)).cause, Some(evencast_distance::Cause::Hidden));
-    assert_eq!(venue.node(0).readiness(), Readiness::Degraded);
+    assert_eq!(venue.node(0).readiness(), Readiness::Fair, "one member of eight may be lying");
 }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use evencast_lab::{Pace, Patience, Progress, Run, Script, Setup};
-use evencast_measure::{Micros, Report, Variant};
+use evencast_measure::{Micros, Report};
 use evencast_sim::{SimOptions, Stage};
 use evencast_world::{EstimatorName, RunOptions, Vouch};
 
@@ -20,8 +20,11 @@ const ESTIMATORS: [(EstimatorName, &str); 4] = [
     (EstimatorName::Anchor, "Evencast"),
 ];
 const SECONDS: f64 = 3.0;
+/// A busy machine can keep a node from saying `fair`, and the table then shows what that costs.
 const PATIENCE: Patience =
-    Patience { settle: Duration::from_secs(2), start_limit: Duration::from_secs(300), start_anyway: false };
+    Patience { settle: Duration::from_millis(500), start_limit: Duration::from_secs(25), start_anyway: true };
+/// Members whose sites are not listed must be surveyed, and liars drag that out.
+const SURVEY_LIMIT: Duration = Duration::from_secs(150);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,26 +37,35 @@ pub struct Args {
     /// Draws the network, the liars and the orders
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// Whose subnet and last link the venue file vouches for, with lengths that it takes from the model
-    #[arg(long, value_enum, default_value_t)]
+    /// Whose subnet and last link the venue file vouches for, with lengths that it takes from the model.
+    /// With less than all, nodes survey their peers, which takes a minute more
+    #[arg(long, value_enum, default_value_t = Vouch::All)]
     vouch: Vouch,
+    /// Simulate the nodes, so that the figures are the same on any machine
+    #[arg(long)]
+    simulate: bool,
+    /// Leave out the second part, which shows posts on asymmetric routes
+    #[arg(long)]
+    no_posts: bool,
 }
 
 impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let options = RunOptions {
-            nodes: self.nodes.unwrap_or((4 * cores).clamp(20, 100)),
-            rate: (12 * cores).clamp(50, 400) as f64,
+            nodes: self.nodes.unwrap_or((2 * cores).clamp(20, 40)),
+            rate: (6 * cores).clamp(50, 200) as f64,
             seconds: SECONDS,
             seed: self.seed,
             vouch: self.vouch,
+            pin_subnets: self.vouch == Vouch::All,
             attack: Some(ATTACK.into()),
             ..RunOptions::default()
         };
         let liars = Script::single(options.clone()).cast()?.venue.colluders().len();
-        let entered =
-            evencast_lab::enter().inspect_err(|why| println!("Using the simulator, because {why}.")).ok();
+        let enter =
+            || evencast_lab::enter().inspect_err(|why| println!("Using the simulator, because {why}.")).ok();
+        let entered = if self.simulate { None } else { enter() };
         println!(
             "{} {} nodes around the world, {} orders a second. {liars} of the nodes lie about their distance,\n\
              by answering late and by forging routers, to be sent their copies early.\n",
@@ -72,26 +84,17 @@ impl Args {
             let setup = Setup { pace, ..Setup::new(Script::single(with(estimator))) };
             runs.extend(entered.map(|entered| Run::start(entered, setup)).transpose()?);
         }
-        // The same venue with the liars behaving, against which Evencast's gain from lying is measured.
-        let honest = Script { options: with(EstimatorName::Anchor), variant: Variant::Honest };
-        let twin = Setup { pace: Pace::Relaxed, ..Setup::new(honest) };
-        let mut twin = entered.map(|entered| Run::start(entered, twin)).transpose()?;
+        let start_limit = if options.pin_subnets { PATIENCE.start_limit } else { SURVEY_LIMIT };
         let finish = |run: Run| {
-            let findings = run.finish(PATIENCE, &|progress| line.show(progress))?;
-            anyhow::Ok(findings.expect("this is the only machine").outcome)
+            let findings =
+                run.finish(Patience { start_limit, ..PATIENCE }, &|progress| line.show(progress))?;
+            anyhow::Ok(findings.expect("this is the only machine").outcome.report)
         };
         let (mut reports, mut page) = (Vec::new(), PathBuf::new());
         for (estimator, _) in ESTIMATORS {
             line.label(&estimator.to_string());
             let report = match runs.pop() {
-                Some(run) => {
-                    let mut attacked = finish(run)?;
-                    if let Some(twin) = twin.take_if(|_| estimator == EstimatorName::Anchor) {
-                        line.label("the same with no lies");
-                        attacked.report.compare(&attacked.leads, &finish(twin)?.leads, None);
-                    }
-                    attacked.report
-                }
+                Some(run) => finish(run)?,
                 None => simulate(&with(estimator), Some(&line))?,
             };
             page = evencast_report::write(&self.out.join(estimator.to_string()), &report)?;
@@ -99,16 +102,22 @@ impl Args {
         }
         drop(line);
         print_side_by_side(&reports);
-        println!("\nThe head start is how long the first reader has an order before nearly everyone has it.");
+        let [ping, evencast] = [&reports[1], &reports[3]].map(|report| Micros(liars_lead(report)));
+        println!(
+            "\nAgainst a ping, the best liar read {ping} before most members. Against Evencast, {evencast}."
+        );
+        println!("The head start is how long the first reader has an order before nearly everyone has it.");
         if self.vouch == Vouch::None {
             println!(
                 "Most of Evencast's is remote sites, which are late by a last link that no probe can prove.\n\
-                 `--vouch remote` shows a venue file that vouches for those links."
+                 `--vouch all` shows a venue file that vouches for those links."
             );
         }
         reports.last().iter().flat_map(|report| &report.notes).for_each(|note| println!("note: {note}"));
         println!("report: {} (the other three are beside it)", page.display());
-        super::lopsided::show(&options, &self.out)?;
+        if !self.no_posts {
+            super::lopsided::show(&options, &self.out)?;
+        }
         Ok(ExitCode::SUCCESS)
     }
 }
@@ -122,6 +131,10 @@ pub(super) fn simulate(options: &RunOptions, line: Option<&Line>) -> anyhow::Res
             Stage::Measuring => Progress::Trading { done: of.mul_f64(progress.share), of },
         });
     })
+}
+
+fn liars_lead(report: &Report) -> Option<f64> {
+    Some(report.bias_us.best_colluder.unwrap_or_default().max(0.0))
 }
 
 fn print_side_by_side(reports: &[Report]) {
@@ -138,7 +151,7 @@ fn print_side_by_side(reports: &[Report]) {
     row("head start, median", spans(|report| report.head_start_us.p50));
     row("head start, 99th percentile", spans(|report| report.head_start_us.p99));
     row("first reader's lead, median", spans(|report| report.early_side_us.p50));
-    row("best liar's lead on the median", spans(|report| report.bias_us.best_colluder.or(Some(0.0))));
+    row("best liar's lead on the median", spans(liars_lead));
     row(
         "copies delivered",
         reports

@@ -13,7 +13,13 @@ const POSTS: u8 = 60;
 
 /// It is simulated, since a hundred more daemons would need a larger machine and a few minutes.
 pub fn show(demo: &RunOptions, out: &Path) -> anyhow::Result<()> {
-    let without = RunOptions { nodes: 60, profile: ProfileName::Internet, vouch: Vouch::All, ..demo.clone() };
+    let without = RunOptions {
+        nodes: 60,
+        profile: ProfileName::Internet,
+        vouch: Vouch::All,
+        pin_subnets: true,
+        ..demo.clone()
+    };
     let with = RunOptions { posts: POSTS, ..without.clone() };
     let line = Line::new();
     line.label("asymmetric routes");

@@ -3,12 +3,12 @@
 /// The share of the venue that may collude.
 const PERCENT: usize = 15;
 
-pub(super) fn liars_among(members: usize) -> usize {
+pub fn liars_among(members: usize) -> usize {
     members * PERCENT / 100
 }
 
 /// The most liars among `sample` members drawn at random from `members`, but for one draw in `odds`.
-pub(super) fn most_liars(sample: usize, members: usize, odds: u32) -> usize {
+pub fn most_liars(sample: usize, members: usize, odds: u32) -> usize {
     let (in_venue, share) = (liars_among(members), PERCENT as f64 / 100.0);
     let mut exactly = (1.0 - share).powi(sample as i32);
     let (mut liars, mut more) = (0, 1.0 - exactly);
