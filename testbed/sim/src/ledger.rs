@@ -57,8 +57,12 @@ fn submitted(world: &World, order: usize) -> Instant {
 }
 
 impl Row {
+    fn age_ns(&self, now_ns: u64) -> u64 {
+        now_ns.saturating_sub(self.submitted[0].as_nanos())
+    }
+
     fn is_complete(&self, meter: &Meter, now_ns: u64) -> bool {
-        let age_ns = now_ns.saturating_sub(self.submitted[0].as_nanos());
+        let age_ns = self.age_ns(now_ns);
         let is_settled = |(index, cell): (usize, &AtomicU64)| {
             Cell(cell.load(Relaxed)).is_read()
                 || index == self.publisher.index()
@@ -92,8 +96,12 @@ impl Ledger {
         Self { meter, entries: Vec::new(), open: Vec::new(), progress: vec![Progress::NotTaken; orders] }
     }
 
-    pub fn is_settled(&self) -> bool {
-        self.open.is_empty()
+    /// Whether no measure can change any more. A colluder's batch may never be read, as when it has been barred.
+    pub fn is_settled(&self, now_ns: u64) -> bool {
+        let is_given_up = |row: &Row| {
+            self.meter.plan().peers[row.publisher.index()].colluder && row.age_ns(now_ns) > WAIT_FOR_ANYONE_NS
+        };
+        self.open.iter().all(|&number| matches!(&self.entries[number], Entry::Open(row) if is_given_up(row)))
     }
 
     /// Takes in what the shards have noted, and measures every batch that is complete.

@@ -61,7 +61,7 @@ impl<S: Suite> Simulation<S> {
             }
             let Some(overtime_ns) = elapsed_ns.checked_sub(venue.duration_ns) else { continue };
             spent.get_or_insert_with(|| reading.ordinary_and_busiest(self));
-            if overtime_ns >= DRAIN_NS.1 || (overtime_ns >= DRAIN_NS.0 && ledger.is_settled()) {
+            if overtime_ns >= DRAIN_NS.1 || (overtime_ns >= DRAIN_NS.0 && ledger.is_settled(self.now_ns())) {
                 break;
             }
         }
