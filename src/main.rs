@@ -1,5 +1,8 @@
 //! The `evencast` command: arguments and printing only.
 
+#[macro_use]
+mod printing;
+
 mod commands;
 
 use std::io::Write;

@@ -7,7 +7,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     match Datagram::decode(bytes) {
         Some(Datagram::Hello(hello)) => assert!(bytes.starts_with(&hello.encode())),
         Some(Datagram::Sealed(envelope)) => assert!(bytes.starts_with(&envelope.encode())),
-        Some(Datagram::OtherVersion) | None => {}
+        Some(Datagram::OtherVersion { .. }) | None => {}
     }
     let mut rest = bytes;
     while let Some(frame) = Frame::decode(&mut rest) {

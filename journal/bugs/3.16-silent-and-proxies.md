@@ -29,8 +29,12 @@ process of the same group which sends the same bytes. A node that refused the on
 
 The API is still not encrypted. Clients of protocol 1 send the credential in their first frame, before the node has said anything, so no change to a node can hide it. TLS beside that protocol would be a new feature.
 
+## The option is gone
+
+The argument above kept a hole open by default, for the sake of old local clients. Now a node that has a credential asks every client for it. That deleted the guessing from proxies' headers,
+and it costs such clients one upgrade step. `credential_on_socket` still parses, and means nothing. Only the want of encryption is left.
+
 ## Tests
 
-`a_publisher_that_stopped_before_the_subscriber_came_is_reported` and
-`a_proxy_in_front_of_the_unix_socket_needs_the_credential_and_a_local_client_does_not`, in crates/api.
-In its guards.rs, `a_proxy_that_leaves_no_trace_is_asked_for_the_credential` shows the fix, and the two expected failures show what is left.
+`a_publisher_that_stopped_before_the_subscriber_came_is_reported` and `a_client_of_the_unix_socket_is_asked_for_the_credential`, in crates/api.
+The expected failure in its guards.rs shows that the credential travels in the clear.

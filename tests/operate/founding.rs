@@ -199,6 +199,6 @@ fn the_commands_write_configs_that_are_safe_from_a_proxy_and_from_an_unsigned_fi
     for config in
         ["f1/node.toml", "own.toml"].map(|it| evencast_config::NodeConfig::read(&venue.path(it)).unwrap())
     {
-        assert!(config.signed_only && config.api.credential_on_socket);
+        assert!(config.signed_only);
     }
 }

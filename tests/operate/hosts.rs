@@ -106,3 +106,49 @@ fn a_removed_member_says_so() {
         page.contains("removed from the venue") && page.contains("0 of 2 up")
     });
 }
+
+#[test]
+fn a_reload_withdraws_the_old_credential_and_names_what_needs_a_restart() {
+    let mut venue = Venue::new(&["ann"]);
+    venue.ok(
+        "config own.toml --key-file ann.key --data-dir ann --listen unix:ann.sock --credential-file secret",
+    );
+    venue.start_with("ann", venue.command("node --config own.toml"));
+    let status =
+        |file: &str| venue.run(&format!("status --json --api unix:ann.sock --credential-file {file}"));
+    wait_until(|| status("secret").status.success());
+
+    venue.shell("cp -p secret leaked && echo another-credential-that-is-long >secret");
+    venue.shell("sed -i 's/^retention_mib.*/retention_mib = 77/' own.toml");
+    venue.signal("ann", "HUP");
+    wait_until(|| String::from_utf8_lossy(&status("secret").stdout).contains("take up log.retention_mib"));
+    venue.fails("publish --api unix:ann.sock --credential-file leaked order");
+    assert!(venue.ok("publish --api unix:ann.sock --credential-file secret order").contains("confirmed"));
+}
+
+#[test]
+fn a_peer_on_another_version_of_the_wire_is_named_until_it_upgrades() {
+    let mut venue = Venue::new(&["ann", "bob"]);
+    venue.start("ann");
+    let hello = "import socket; socket.socket(type=socket.SOCK_DGRAM).sendto(bytes([3, 0, 2, 0]) + bytes(100), \
+                 ('127.0.0.1', 7001))";
+    wait_until(|| {
+        assert!(venue.inside("python3").args(["-c", hello]).status().unwrap().success());
+        venue.status("ann")["peers_on_other_wire"] == 1
+    });
+    assert!(venue.ok("peers --api unix:ann.sock").contains("wire-version-3"));
+    assert!(venue.fails("doctor --config ann.toml").contains("another version of the wire"));
+
+    venue.start("bob");
+    venue.wait_until_healthy("ann");
+    assert_eq!(venue.status("ann")["peers_on_other_wire"], 0);
+}
+
+#[test]
+fn a_reader_that_has_gone_is_no_failure() {
+    let venue = Venue::new(&[]);
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let output = venue.command("sim attacks --list").stdout(writer).output().unwrap();
+    assert!(output.status.success() && output.stderr.is_empty(), "{output:?}");
+}

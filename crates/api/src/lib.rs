@@ -8,6 +8,7 @@ mod acks;
 mod connection;
 mod context;
 mod counters;
+mod credential;
 mod encoded;
 mod feed;
 mod holders;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 use evencast_store::Reader;
 
 pub use counters::Counters;
+pub use credential::Credential;
 pub use feed::Feed;
 pub use link::{Link, client_health};
 pub use mail::{Errand, Query};
@@ -46,7 +48,7 @@ pub fn start(
     log: Reader,
     wake_core: impl Fn() + Send + 'static,
 ) -> Result<Link, StartError> {
-    let is_open = settings.credential.as_deref().is_none_or(str::is_empty);
+    let is_open = settings.credential.gate().is_open();
     if let Some(endpoint) = settings.listen.iter().find(|endpoint| is_open && !endpoint.is_local()) {
         return Err(StartError::NeedsCredential(endpoint.clone()));
     }

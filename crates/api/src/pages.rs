@@ -4,7 +4,8 @@ use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
-use crate::http::{self, Gate, Route};
+use crate::credential::{Credential, Gate};
+use crate::http::{self, Head, Route};
 use crate::mail::{Query, Question};
 
 const MOST_HEAD_BYTES: usize = 8192;
@@ -15,15 +16,14 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// `page` gives none while the daemon is stuck, and `trouble` says why a daemon that runs cannot do its work.
 pub fn serve_pages(
     listener: TcpListener,
-    credential: Option<&str>,
+    credential: Credential,
     page: impl Fn(Query) -> Option<String> + Send + 'static,
     trouble: impl Fn() -> Option<String> + Send + 'static,
 ) -> io::Result<()> {
-    let gate = Gate::new(credential, false);
     let serve = move || {
         for stream in listener.incoming() {
             // A client that fails has only itself to tell, but a want of descriptors must not spin.
-            if stream.map(|stream| answer(stream, gate, &page, &trouble)).is_err() {
+            if stream.map(|stream| answer(stream, credential.gate(), &page, &trouble)).is_err() {
                 std::thread::sleep(PATIENCE);
             }
         }
@@ -38,14 +38,14 @@ fn answer(
     trouble: &impl Fn() -> Option<String>,
 ) -> io::Result<()> {
     let (mut head, mut length, deadline) = ([0; MOST_HEAD_BYTES], 0, Instant::now() + PATIENCE);
-    let route = loop {
+    let Head { route, wants_body, .. } = loop {
         stream.set_read_timeout(Some(deadline.saturating_duration_since(Instant::now())))?;
         match stream.read(&mut head[length..])? {
             0 => return Ok(()),
             more => length += more,
         }
-        if let Some((route, _)) = http::route(&head[..length], gate) {
-            break route;
+        if let Some(head) = http::route(&head[..length], gate) {
+            break head;
         }
     };
     let found = |kind, body: Option<String>| match body {
@@ -58,10 +58,11 @@ fn answer(
         Route::Ask(Question::Alive) if let Some(why) = trouble() => (http::UNAVAILABLE, http::TEXT, why),
         Route::Ask(Question::Alive) => found(http::TEXT, page(Query::Status).map(|_| "ok".into())),
         Route::Denied(status, why) => (status, http::TEXT, why.into()),
+        Route::Mistaken(status, why) if status.starts_with("405") => (status, http::TEXT, why.into()),
         _ => ("404 Not Found", http::TEXT, "The paths are /status, /metrics and /health.".into()),
     };
     let mut out = Vec::new();
-    http::respond(&mut out, status, kind, &body);
+    http::respond(&mut out, status, kind, &body, wants_body);
     stream.set_write_timeout(Some(PATIENCE))?;
     stream.write_all(&out)
 }

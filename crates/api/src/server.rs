@@ -13,8 +13,8 @@ use mio::{Events, Interest, Poll, Token};
 use crate::acks::Watermarks;
 use crate::connection::Connection;
 use crate::context::Context;
+use crate::credential::{Credential, Gate};
 use crate::holders::is_roster_behind_log;
-use crate::http::Gate;
 use crate::mail::Question;
 use crate::old_orders::OldOrders;
 use crate::room;
@@ -32,7 +32,10 @@ const FIRST_CONNECTION: usize = 2;
 
 pub struct Server {
     poll: Poll,
-    listeners: Vec<(Listener, Gate)>,
+    listeners: Vec<Listener>,
+    credential: Credential,
+    /// What every connection was made under.
+    gate: Gate,
     may_accept: bool,
     /// The last try failed, and that has been logged.
     cannot_accept: bool,
@@ -55,12 +58,10 @@ impl Server {
         let poll = Poll::new()?;
         let mut listeners = Vec::new();
         for endpoint in settings.listen {
-            let trusts_locals = matches!(endpoint, Endpoint::Unix(_)) && !settings.credential_on_socket;
-            let gate = Gate::new(settings.credential.as_deref(), trusts_locals);
             let mut listener =
                 Listener::bind(&endpoint).map_err(|error| StartError::Listen(endpoint, error))?;
             poll.registry().register(listener.source(), LISTENER, Interest::READABLE)?;
-            listeners.push((listener, gate));
+            listeners.push(listener);
         }
         let shared =
             Arc::new(Shared::new(mio::Waker::new(poll.registry(), WAKER)?, Arc::clone(&settings.roster)));
@@ -88,6 +89,8 @@ impl Server {
         Ok(Self {
             poll,
             listeners,
+            gate: settings.credential.gate(),
+            credential: settings.credential,
             may_accept: false,
             cannot_accept: false,
             connections: BTreeMap::new(),
@@ -105,7 +108,7 @@ impl Server {
     }
 
     pub fn endpoints(&self) -> io::Result<Vec<Endpoint>> {
-        self.listeners.iter().map(|(listener, _)| listener.endpoint()).collect()
+        self.listeners.iter().map(Listener::endpoint).collect()
     }
 
     pub fn run(mut self) {
@@ -143,6 +146,7 @@ impl Server {
     /// True if there is more to do at once.
     fn turn(&mut self) -> bool {
         self.hear_core();
+        self.follow_credential();
         let mut is_busy = self.may_accept && self.accept();
         let context = &mut self.context;
         let wall = evencast_sys::host::clock::wall();
@@ -173,6 +177,13 @@ impl Server {
         is_busy |= self.context.old_orders.take_turn(self.context.now);
         // While the list changes, the core and the writers can each leave a subscriber to the other.
         self.list_subscribers() || is_busy
+    }
+
+    fn follow_credential(&mut self) {
+        let gate = self.credential.gate();
+        if gate != std::mem::replace(&mut self.gate, gate) {
+            self.connections.values().for_each(|it| lock(it).handle_new_gate(gate, &mut self.context));
+        }
     }
 
     fn hear_core(&mut self) {
@@ -241,8 +252,8 @@ impl Server {
     fn accept(&mut self) -> bool {
         let (mut has_accepted, mut has_failed) = (false, false);
         for index in 0..self.listeners.len() {
-            let (listener, gate) = &self.listeners[index];
-            let (key, gate) = (self.next_key, *gate);
+            let listener = &self.listeners[index];
+            let (key, gate) = (self.next_key, self.gate);
             match listener.accept().and_then(|stream| Connection::new(key, stream, gate, &self.context)) {
                 Ok(connection) => {
                     has_accepted = true;

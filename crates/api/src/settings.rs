@@ -6,12 +6,12 @@ use std::sync::Arc;
 use evencast_client::Endpoint;
 use evencast_types::{NodeId, Roster};
 
+use crate::credential::Credential;
+
 #[derive(Clone)]
 pub struct Settings {
     pub listen: Vec<Endpoint>,
-    pub credential: Option<String>,
-    /// If not, a Unix socket is guarded by its file's permissions, and only what looks like a proxy is asked there.
-    pub credential_on_socket: bool,
+    pub credential: Credential,
     pub node: NodeId,
     /// The one in force at the start. A client may subscribe before the core has begun to run.
     pub roster: Arc<Roster>,

@@ -39,9 +39,6 @@ pub struct ApiConfig {
     pub listen: Vec<Endpoint>,
     /// Required if any listener is not on loopback.
     pub credential_file: Option<PathBuf>,
-    /// Clients of a Unix socket must show the credential too. The commands write it, and configs of release 0.2.0 lack it.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub credential_on_socket: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -69,7 +66,7 @@ pub enum SendPath {
 
 impl Default for ApiConfig {
     fn default() -> Self {
-        Self { listen: vec![Endpoint::default()], credential_file: None, credential_on_socket: false }
+        Self { listen: vec![Endpoint::default()], credential_file: None }
     }
 }
 
@@ -212,8 +209,9 @@ struct Written {
 struct WrittenApi {
     listen: Option<Vec<Spanned<Endpoint>>>,
     credential_file: Option<PathBuf>,
-    #[serde(default)]
-    credential_on_socket: bool,
+    /// Stored configs have it. A credential is now asked of every client.
+    #[serde(default, rename = "credential_on_socket")]
+    _credential_on_socket: bool,
 }
 
 #[derive(Default, Deserialize)]
@@ -269,7 +267,6 @@ impl Written {
             api: ApiConfig {
                 listen: api.listen.map_or(default.api.listen, |all| all.into_iter().map(place).collect()),
                 credential_file: api.credential_file.map(beside),
-                credential_on_socket: api.credential_on_socket,
             },
             log: LogConfig { retention_mib: retention_mib.unwrap_or(default.log.retention_mib) },
             sender,

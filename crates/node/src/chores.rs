@@ -10,6 +10,7 @@ use evencast_roster::{Contact, Letters};
 use evencast_sys::host::{Request, Signals, clock, unresolved_neighbours, wait_readable};
 use evencast_types::{Instant, Member, PublicKey};
 
+use crate::config_watch::ConfigWatch;
 use crate::estimates::EstimatesFile;
 use crate::links::Links;
 use crate::post::fleet_watch::FleetWatch;
@@ -24,6 +25,7 @@ const KEYS_PER_TURN: usize = 16;
 pub struct Chores {
     pub shared: Arc<Shared>,
     pub signals: Signals,
+    pub config: ConfigWatch,
     pub venue: VenueWatch,
     pub letters: Letters,
     /// Present if copies may go straight on the link.
@@ -62,7 +64,10 @@ impl Chores {
             self.pass_notes();
             match self.signals.take() {
                 Some(Request::Stop) => break,
-                Some(Request::Reload) => self.reload(),
+                Some(Request::Reload) => {
+                    self.reload_config();
+                    self.reload();
+                }
                 None => {}
             }
             if routes_changed || self.links.as_ref().is_some_and(Links::is_due) {
@@ -141,6 +146,12 @@ impl Chores {
         if has_news {
             self.adopt_roster();
         }
+    }
+
+    fn reload_config(&mut self) {
+        let error =
+            self.config.reload().inspect(|why| tracing::warn!("the config is not wholly in use: {why}"));
+        self.shared.config_error.store(error.map(Arc::new));
     }
 
     fn reload(&mut self) {

@@ -14,6 +14,7 @@
 
 mod checkers;
 mod chores;
+mod config_watch;
 mod dispatch;
 mod driver;
 mod estimates;
@@ -43,11 +44,10 @@ mod waker;
 
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
-
-use evencast_config::NodeConfig;
 
 pub use logging::{init_logging, last_words};
 pub use parts::{EstimatorSetup, Parts};
@@ -55,9 +55,9 @@ pub use tuning::SPIN;
 
 /// Runs a node until SIGTERM or SIGINT. It takes over the process's signals and panics, so call
 /// it from the main thread before any other has started.
-pub fn run(config: &NodeConfig, parts: Parts) -> anyhow::Result<()> {
+pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
     abort_on_panic();
-    let (driver, mut chores) = start::assemble(config, parts)?;
+    let (driver, mut chores) = start::assemble(config_file, parts)?;
     supervise(&mut chores, || driver.run())
 }
 

@@ -42,7 +42,8 @@ impl View<'_> {
     fn peer(&self, id: NodeId) -> Option<(PeerInfo, bool)> {
         let (info, reach) = (self.core.peer(id)?, self.presence.reach(id));
         let is_narrow = info.up && reach == Reach::Narrow;
-        Some((PeerInfo { up: info.up && reach == Reach::Whole, ..info }, is_narrow))
+        let up = info.up && reach == Reach::Whole;
+        Some((PeerInfo { up, other_wire: info.other_wire.filter(|_| !up), ..info }, is_narrow))
     }
 }
 
@@ -154,6 +155,7 @@ impl Reporter {
                 .filter(|(info, _)| info.up && roster.member(me).is_some())
                 .count(),
             peers_narrow: peers().filter_map(|id| view.peer(id)).filter(|&(_, is_narrow)| is_narrow).count(),
+            peers_on_other_wire: peers().filter_map(|id| view.peer(id)?.0.other_wire).count(),
             peers_estimated: estimates().count(),
             farthest_one_way_us: estimates().max().unwrap_or_default().as_micros() as u64,
             roster_number: view.shared.roster_number.load().as_deref().copied(),
@@ -161,6 +163,7 @@ impl Reporter {
             moved_to: view.shared.moved_to.load().as_deref().copied(),
             roster_alarm: view.shared.roster_alarm.load().as_deref().cloned(),
             roster_error: view.shared.roster_error.load().as_deref().cloned(),
+            config_error: view.shared.config_error.load().as_deref().cloned(),
             fleet: core.fleet(),
             posts_error: view.shared.posts_error.load().as_deref().cloned(),
             costs: view.dispatch.outgoing().sender.costs(),

@@ -25,6 +25,8 @@ pub struct Shared {
     pub roster: ArcSwapOption<Roster>,
     /// Why the venue file as it stands is not in use.
     pub roster_error: ArcSwapOption<String>,
+    /// Why the config, as the last reload found it, is not wholly in use.
+    pub config_error: ArcSwapOption<String>,
     /// Present if the venue names signers.
     pub roster_number: ArcSwapOption<u32>,
     pub roster_passed_on: ArcSwapOption<u32>,
@@ -56,6 +58,7 @@ impl Shared {
             has_several_uplinks: AtomicBool::new(false),
             roster,
             roster_error,
+            config_error: Default::default(),
             roster_number: Default::default(),
             roster_passed_on: Default::default(),
             moved_to: Default::default(),

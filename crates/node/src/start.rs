@@ -1,5 +1,6 @@
 //! Opens a node's files and sockets, and joins its parts.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -12,6 +13,7 @@ use evencast_types::NodeId;
 
 use crate::checkers::Checkers;
 use crate::chores::{Chores, NodeChores};
+use crate::config_watch::{ConfigWatch, Reading};
 use crate::dispatch::Dispatch;
 use crate::driver::{Driver, Pieces, read_clocks};
 use crate::estimates::EstimatesFile;
@@ -23,10 +25,12 @@ use crate::shared::Shared;
 use crate::tuning;
 use crate::venue_watch::VenueWatch;
 
-pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Chores)> {
+pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Chores)> {
     let signals = Signals::catch()?;
     evencast_sys::host::checks::raise_descriptor_limit();
+    let config = &NodeConfig::read(config_file)?;
     let secret = config.secret()?;
+    let config_watch = ConfigWatch::open(config_file, Reading::of_node)?;
     let mut venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
     let roster = Arc::clone(venue.roster());
     let member = roster.member_with_key(&secret.public()).cloned().with_context(|| {
@@ -50,8 +54,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     venue.update_own_entry(&member);
     let settings = evencast_api::Settings {
         listen: config.api.listen.clone(),
-        credential: config.api.credential()?,
-        credential_on_socket: config.api.credential_on_socket,
+        credential: config_watch.credential.clone(),
         node: me,
         roster: Arc::clone(&roster),
     };
@@ -86,6 +89,7 @@ pub fn assemble(config: &NodeConfig, parts: Parts) -> anyhow::Result<(Driver, Ch
     let chores = Chores {
         shared: Arc::clone(&shared),
         signals,
+        config: config_watch,
         venue,
         letters,
         links,

@@ -42,11 +42,16 @@ pub struct Status {
     pub peers_up: usize,
     /// The peers that answer only small datagrams: the path's MTU is under 1,280.
     pub peers_narrow: usize,
+    /// The peers that are down and send datagrams of another version of the wire.
+    #[serde(default)]
+    pub peers_on_other_wire: usize,
     /// The peers whose distance earns them some credit.
     pub peers_estimated: usize,
     pub farthest_one_way_us: u64,
     /// Why the venue file as it stands is not in use.
     pub roster_error: Option<String>,
+    /// Why the config, as the last reload found it, is not wholly in use.
+    pub config_error: Option<String>,
     /// The number of the signed roster in force. None if the venue names no signers, and one party can rewrite it.
     #[serde(default)]
     pub roster_number: Option<u32>,

@@ -39,6 +39,8 @@ pub(crate) struct Peer {
     pub up: bool,
     /// It wants this node's acknowledgements.
     pub witnessed: bool,
+    /// As in [`crate::PeerInfo`].
+    pub other_wire: Option<u8>,
     pub locality: Option<NodeId>,
     pub guest: Guest,
     /// How long after the instant its copies land, if one of this node's posts serves it.

@@ -30,6 +30,9 @@ pub struct PeerInfo {
     pub witness: bool,
     /// It signed two versions of a batch.
     pub barred: bool,
+    /// The version of the wire that has come in its name since its last handshake, if it is not this node's.
+    /// Anyone can forge that, so it only explains why a peer is down.
+    pub other_wire: Option<u8>,
 }
 
 /// Totals since the node started. None moves for an order before its instant.

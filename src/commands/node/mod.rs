@@ -1,14 +1,12 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use evencast_config::NodeConfig;
-
 const NODE_HELP: &str = "\
 Example:
   evencast node --config /etc/evencast/node.toml
 
-The venue file is read again when it changes, and on SIGHUP. SIGTERM and Ctrl-C stop the node once
-the orders that it has taken are out. Set EVENCAST_LOG to off, error, warn, info or debug.";
+The venue file is read again when it changes. SIGHUP reads it at once, and the credential too. SIGTERM and
+Ctrl-C stop the node once the orders that it has taken are out. Set EVENCAST_LOG to off, error, warn, info or debug.";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -26,7 +24,6 @@ impl Command {
         match self {
             Self::Node { config } => {
                 evencast_node::init_logging()?;
-                let config = NodeConfig::read(&config)?;
                 if let Err(error) = evencast_node::run(&config, evencast_node::Parts::production()) {
                     evencast_node::last_words(&format!("error: {error:#}\n"));
                     return Ok(ExitCode::FAILURE);

@@ -109,7 +109,7 @@ fn write_config(path: &Path, translated_port: Option<u16>) -> anyhow::Result<()>
     let data_dir = if home == Path::new(SERVICE_CONFIG_DIR) { SERVICE_DATA_DIR } else { "data" };
     let mut config = NodeConfig::new("node.key", "venue.toml", data_dir);
     config.bind = translated_port.map(|port| SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, port));
-    (config.signed_only, config.api.credential_on_socket) = (true, true);
+    config.signed_only = true;
     Ok(config.write(path)?)
 }
 

@@ -65,6 +65,7 @@ fn row(
     PeerStatus { id, name, address, info, narrow, post, verdict }: &PeerStatus,
     causes: &[&String],
 ) -> [String; 7] {
+    let other_wire = info.other_wire.map(|version| format!("wire-version-{version}"));
     let flags = [
         (info.up, "up"),
         (!info.up, "down"),
@@ -73,7 +74,11 @@ fn row(
         (info.feeder, "feeder"),
         (info.witness, "witness"),
     ];
-    let state: Vec<_> = flags.into_iter().filter_map(|(is_set, word)| is_set.then_some(word)).collect();
+    let state: Vec<_> = flags
+        .into_iter()
+        .filter_map(|(is_set, word)| is_set.then_some(word))
+        .chain(other_wire.as_deref())
+        .collect();
     let cause = causes.iter().position(|&cause| Some(cause) == verdict.late_because.as_ref());
     let mut served = cause.map_or("on time".into(), |place| format!("LATE ({})", place + 1));
     if let Some((name, credit_us)) = post {

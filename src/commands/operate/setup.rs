@@ -99,7 +99,6 @@ impl Config {
         );
         config.bind = self.bind;
         config.api.credential_file = self.credential_file.as_deref().map(place).transpose()?;
-        config.api.credential_on_socket = self.credential_file.is_some();
         // Otherwise a node with a new disk would run a file from which somebody has cut the signers.
         config.signed_only = read_venue_file(&home.join(&config.venue_file))
             .is_ok_and(|it| it.is_draft() || it.roster.number() > 0);

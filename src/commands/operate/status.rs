@@ -181,6 +181,8 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
         ("log", log(&totals.log, &status.recent)),
     ];
     rows.extend((status.peers_narrow > 0).then(|| ("paths", super::text::narrow(status.peers_narrow))));
+    let other_wire = status.peers_on_other_wire;
+    rows.extend((other_wire > 0).then(|| ("releases", super::text::other_wire(other_wire))));
     let turned_away = status.recent.connections_shed;
     rows.extend((turned_away > 0).then(|| {
         let limit = "the limit is 256 clients, or fewer if `ulimit -n` is low";
@@ -196,6 +198,7 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
         )
     }));
     rows.extend(status.roster_alarm.as_ref().map(|alarm| ("signers", format!("ALARM: {alarm}"))));
+    rows.extend(status.config_error.as_ref().map(|error| ("config", format!("NOT IN USE: {error}"))));
     rows.extend(status.roster_error.as_ref().map(|error| ("venue file", format!("NOT IN USE: {error}"))));
 
     let name = status.name.as_deref().unwrap_or("(no longer in the roster)");

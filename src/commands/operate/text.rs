@@ -2,6 +2,8 @@
 
 use std::io::{self, Write};
 
+use evencast_proto::wire::WIRE_VERSION;
+
 /// Prints a line or more. Returns false if the reader has had enough, as `head` does.
 pub fn print(text: &str) -> io::Result<bool> {
     match writeln!(io::stdout(), "{text}") {
@@ -37,6 +39,14 @@ pub fn counted(count: usize, noun: &str) -> String {
 
 pub fn narrow(peers: usize) -> String {
     format!("only small datagrams reach {}: the path's MTU is under 1280", counted(peers, "peer"))
+}
+
+pub fn other_wire(peers: usize) -> String {
+    format!(
+        "datagrams of another version of the wire come from {}; this node's is {WIRE_VERSION}, and all must \
+         run the same release",
+        counted(peers, "peer")
+    )
 }
 
 #[cfg(test)]

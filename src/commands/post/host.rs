@@ -69,8 +69,8 @@ impl Args {
             Some(Action::Doctor) => return doctor::of_post(&self.config),
             None => {
                 evencast_node::init_logging()?;
-                let config = PostConfig::read(&self.config)?;
-                if let Err(error) = evencast_node::post::run(&config, evencast_node::Parts::production()) {
+                if let Err(error) = evencast_node::post::run(&self.config, evencast_node::Parts::production())
+                {
                     evencast_node::last_words(&format!("error: {error:#}\n"));
                     return Ok(ExitCode::FAILURE);
                 }

@@ -189,7 +189,7 @@ impl<'a> Responder<'a> {
                 let end = self.peers.ends.lock().expect("no holder panics").get(&(counter as u32)).copied();
                 end.into_iter().for_each(|end| self.acknowledge(now, peer, Sequence(end)));
             }
-            Datagram::Sealed(_) | Datagram::OtherVersion => {}
+            Datagram::Sealed(_) | Datagram::OtherVersion { .. } => {}
         }
     }
 

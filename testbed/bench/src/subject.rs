@@ -6,7 +6,6 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 
 use bytes::{Buf, BufMut};
-use evencast_config::NodeConfig;
 use evencast_distance::FixedDelays;
 use evencast_node::Parts;
 use evencast_proto::{Burst, Production};
@@ -26,7 +25,7 @@ pub fn run(dir: &Path) -> anyhow::Result<()> {
         on_burst: Some(Box::new(move |burst| telling.tell(burst))),
         ..Parts::with_estimator(|_| Box::new(delays))
     };
-    evencast_node::run(&NodeConfig::read(&dir.join(CONFIG_FILE))?, parts)
+    evencast_node::run(&dir.join(CONFIG_FILE), parts)
 }
 
 /// Writes each burst's booking to standard output, from a thread of its own, and changes nothing.

@@ -9,7 +9,6 @@ use std::time::Duration;
 
 use anyhow::Context;
 use evencast_baselines::EstimatorKind;
-use evencast_config::{NodeConfig, PostConfig};
 use evencast_node::{EstimatorSetup, Parts};
 use evencast_proto::{Burst, BurstId, Production};
 use evencast_sys::host::Signals;
@@ -71,7 +70,7 @@ pub fn run_host(directory: &Path, node: NodeId, colludes: bool) -> anyhow::Resul
         // The thread must inherit that these are blocked, or it would take the daemon's signals.
         let _signals = Signals::catch()?;
         std::thread::spawn(move || while obey_next().is_ok() {});
-        return evencast_node::post::run(&PostConfig::read(&files.post_config(node))?, kept);
+        return evencast_node::post::run(&files.post_config(node), kept);
     }
 
     let conduct = coalition.as_ref().and_then(|coalition| coalition.conduct(node));
@@ -91,5 +90,5 @@ pub fn run_host(directory: &Path, node: NodeId, colludes: bool) -> anyhow::Resul
     let prepares_keys =
         script.options.nodes.pow(2) / usize::from(script.options.districts) <= MOST_KEY_TABLES;
     let parts = Parts { estimator, conduct, is_tapped: true, prepares_keys, ..kept };
-    evencast_node::run(&NodeConfig::read(&files.config(node))?, parts)
+    evencast_node::run(&files.config(node), parts)
 }

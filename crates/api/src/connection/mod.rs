@@ -15,7 +15,8 @@ use mio::{Interest, Token};
 use crate::acks::Acks;
 use crate::context::Context;
 use crate::counters::Tally;
-use crate::http::{self, Gate};
+use crate::credential::Gate;
+use crate::http;
 use crate::mail::{Answer, Query, Question};
 use crate::socket::Stream;
 use crate::subscription::Subscription;
@@ -62,6 +63,7 @@ pub struct Connection {
     key: usize,
     stream: Box<dyn Stream>,
     gate: Gate,
+    wants_body: bool,
     phase: Phase,
     phase_began: Instant,
     input: Input,
@@ -90,6 +92,7 @@ impl Connection {
             key,
             stream,
             gate,
+            wants_body: true,
             phase: Phase::Opening,
             phase_began: context.now,
             input: Input::Ready,
@@ -193,6 +196,14 @@ impl Connection {
         }
     }
 
+    /// A client that got in by the old credential must show the new one.
+    pub fn handle_new_gate(&mut self, gate: Gate, context: &mut Context) {
+        self.gate = gate;
+        if self.is_streaming() {
+            self.close(CloseReason::Unauthorized, context);
+        }
+    }
+
     pub fn handle_health(&mut self, health: Health) {
         if self.phase == Phase::Streaming {
             self.wire.send(&Message::Event(Event::Health(health)));
@@ -289,7 +300,7 @@ impl Connection {
     }
 
     fn respond(&mut self, status: &str, content_type: &str, body: &str, context: &Context) {
-        http::respond(&mut self.wire.buffers.output, status, content_type, body);
+        http::respond(&mut self.wire.buffers.output, status, content_type, body, self.wants_body);
         self.enter(Phase::Closing, context.now);
     }
 

@@ -121,8 +121,11 @@ impl Connection {
             return true;
         }
         let head = &input[..input.len().min(MAX_GREETING_BYTES)];
-        let Some((route, head_bytes)) = http::route(head, self.gate) else { return false };
-        input.advance(head_bytes);
+        let Some(http::Head { route, bytes, wants_body }) = http::route(head, self.gate) else {
+            return false;
+        };
+        input.advance(bytes);
+        self.wants_body = wants_body;
         let tally = &context.tally;
         match route {
             Route::Ask(question) => {

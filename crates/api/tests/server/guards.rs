@@ -1,6 +1,6 @@
 use std::net::SocketAddr;
 
-use evencast_api::{Settings, StartError};
+use evencast_api::{Credential, Settings, StartError};
 use evencast_client::binary::{PREAMBLE, encode_request};
 use evencast_client::{CloseReason, Connection, Error, OrderId, Publisher, Request, Target};
 use proptest::collection::vec;
@@ -12,6 +12,7 @@ use tokio::net::TcpStream;
 use crate::rig::{Rig, until};
 
 const CREDENTIAL: &str = "correct-horse-battery";
+const HOST: &str = "Host: localhost\r\n";
 const UPGRADE: &str = "Upgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n\
                        Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
 
@@ -127,7 +128,7 @@ async fn idle_strangers_cannot_keep_a_trader_out() {
 #[tokio::test]
 async fn no_bytes_at_any_stage_harm_the_server() {
     let rig = Rig::tcp(None);
-    let upgrade = format!("GET /v1/stream HTTP/1.1\r\n{UPGRADE}\r\n").into_bytes();
+    let upgrade = format!("GET /v1/stream HTTP/1.1\r\n{HOST}{UPGRADE}\r\n").into_bytes();
     let openings = vec![Vec::new(), b"GET /".to_vec(), PREAMBLE.to_vec(), hello(), upgrade];
     // Subscriptions are left out, since nothing but a failed write would end them.
     let framed =
@@ -185,7 +186,7 @@ async fn a_full_node_names_its_limit_and_still_answers_operators() {
     let refusal = Connection::open(&rig.target).await.err().unwrap();
     assert!(matches!(refusal, Error::Closed(CloseReason::Full)) && !refusal.is_final());
     assert_eq!(
-        [status(&rig, "/v1/stream", UPGRADE).await, status(&rig, "/status", "").await],
+        [status(&rig, "/v1/stream", &format!("{HOST}{UPGRADE}")).await, status(&rig, "/status", "").await],
         ["503", "200"]
     );
     clients.clear();
@@ -205,24 +206,70 @@ async fn whoever_is_on_the_path_cannot_read_the_credential() {
     assert!(!seen.windows(CREDENTIAL.len()).any(|it| it == CREDENTIAL.as_bytes()), "open bug 3.16");
 }
 
-/// Whether a client of the Unix socket gets in without the credential, and with it. A proxy that only passes bytes on
-/// looks like that client.
-async fn socket_admits(credential_on_socket: bool) -> [bool; 2] {
+/// A proxy that only passes bytes on looks like any other client of the socket.
+#[tokio::test]
+async fn a_client_of_the_unix_socket_is_asked_for_the_credential() {
     let mut rig = Rig::unix();
-    (rig.settings.credential, rig.settings.credential_on_socket) =
-        (Some(CREDENTIAL.into()), credential_on_socket);
+    rig.settings.credential = Credential::new(Some(CREDENTIAL));
     rig.restart();
+    assert!(matches!(Connection::open(&rig.target).await, Err(Error::Closed(CloseReason::Unauthorized))));
     let knowing = Target { credential: Some(CREDENTIAL.into()), ..rig.target.clone() };
-    [Connection::open(&rig.target).await.is_ok(), Connection::open(&knowing).await.is_ok()]
+    assert!(Connection::open(&knowing).await.is_ok());
 }
 
 #[tokio::test]
-async fn a_proxy_that_leaves_no_trace_is_asked_for_the_credential() {
-    assert_eq!(socket_admits(true).await, [false, true]);
+async fn a_replaced_credential_ends_the_connections_that_it_let_in() {
+    let rig = Rig::tcp(Some(CREDENTIAL));
+    let inside = Publisher::connect(rig.target.clone()).await.unwrap();
+    assert!(!rig.settings.credential.replace(CREDENTIAL));
+    assert!(inside.publish("before").await.is_ok());
+
+    assert!(rig.settings.credential.replace("another-credential"));
+    assert!(inside.publish("after").await.is_err());
+    assert_eq!(rig.core().submissions, 1);
+    assert!(matches!(Connection::open(&rig.target).await, Err(Error::Closed(CloseReason::Unauthorized))));
+    let knowing = Target { credential: Some("another-credential".into()), ..rig.target.clone() };
+    assert!(Connection::open(&knowing).await.is_ok());
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug 3.16")]
-async fn so_is_one_under_a_config_of_an_earlier_release() {
-    assert!(!socket_admits(false).await[0], "open bug 3.16");
+async fn a_balancer_may_check_health_by_head_or_options() {
+    let rig = Rig::tcp(None);
+    let ask = async |method: &str| {
+        let answer = exchange(rig.address(), format!("{method} /health HTTP/1.0\r\n\r\n").as_bytes()).await;
+        String::from_utf8(answer).unwrap()
+    };
+    assert!(
+        ask("HEAD").await.starts_with("HTTP/1.1 503") && ask("OPTIONS").await.starts_with("HTTP/1.1 503")
+    );
+    rig.core().link().set_health(evencast_client::Health::GOOD);
+    let (whole, head) = (ask("GET").await, ask("HEAD").await);
+    assert!(head.starts_with("HTTP/1.1 200") && head.ends_with("\r\n\r\n"), "{head}");
+    assert!(whole.starts_with(&head) && whole.len() > head.len());
+    assert!(ask("OPTIONS").await.starts_with("HTTP/1.1 200"));
+    let refused = ask("POST").await;
+    assert!(refused.starts_with("HTTP/1.1 405") && refused.contains("\r\nAllow: GET, HEAD, OPTIONS\r\n"));
+}
+
+#[tokio::test]
+async fn a_handshake_that_the_websocket_standard_refuses_is_refused() {
+    let rig = Rig::tcp(None);
+    let good = format!("GET /v1/stream HTTP/1.1\r\n{HOST}{UPGRADE}\r\n");
+    assert_eq!(&exchange(rig.address(), good.as_bytes()).await[9..12], b"101");
+    for (right, wrong) in [
+        ("GET", "HEAD"),
+        ("HTTP/1.1", "HTTP/1.0"),
+        (HOST, ""),
+        ("Connection: Upgrade", "Connection: close"),
+        ("Upgrade: websocket", "Upgrade: h2c"),
+        ("Version: 13", "Version: 8"),
+        ("AAAAAAAAAAAAAAAAAAAAAA==", "short"),
+    ] {
+        let answer = exchange(rig.address(), good.replace(right, wrong).as_bytes()).await;
+        let answer = String::from_utf8_lossy(&answer);
+        assert!(
+            answer.starts_with("HTTP/1.1 400") && answer.contains("Sec-WebSocket-Version: 13"),
+            "{wrong}"
+        );
+    }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-use evencast_api::{Link, Settings};
+use evencast_api::{Credential, Link, Settings};
 use evencast_client::{Endpoint, Event, Order, Subscriber, Target};
 use evencast_proto::batch::{Batch, Draft, Header, Place};
 use evencast_proto::crypto::{Production, SecretKey};
@@ -62,19 +62,17 @@ impl Rig {
         let log =
             Log::open(Options { dir, venue: venue.clone(), node: ME, retention_bytes: 1 << 30 }, |_| {})
                 .unwrap();
-        let credential = credential.map(String::from);
         let roster = Arc::new(Roster::new(venue, [0; 32], Rules::default(), Vec::new(), Vec::new()).unwrap());
         let settings = Settings {
             listen: vec![endpoint(directory.path())],
-            credential,
-            credential_on_socket: false,
+            credential: Credential::new(credential),
             node: ME,
             roster,
         };
         let link = evencast_api::start(settings.clone(), log.reader(), || {}).unwrap();
         let target = Target {
             endpoint: link.endpoints()[0].clone(),
-            credential: settings.credential.clone(),
+            credential: credential.map(String::from),
             silence_limit: PATIENCE,
         };
         let (link, sequences) = (Some(link), HashMap::new());

@@ -143,6 +143,7 @@ impl Driver {
             _ => {}
         }
         self.status.clock = clock;
+        self.status.config_error = self.shared.config_error.load().as_deref().cloned();
         self.status.roster_error = self.shared.roster_error.load().as_deref().cloned();
         self.status.totals = totals.latest(now).clone();
         self.board.store(Some(Arc::new((now, self.status.clone()))));

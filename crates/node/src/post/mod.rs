@@ -9,11 +9,12 @@ mod status;
 pub(crate) mod time_source;
 
 use std::net::TcpListener;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use evencast_api::Query;
+use evencast_api::{Credential, Query};
 use evencast_config::PostConfig;
 use evencast_distance::Estimator;
 use evencast_proto::post::{ClockState, Post, PostSetup};
@@ -28,6 +29,7 @@ pub use self::status::{Status, Totals};
 use self::time_source::TimeSource;
 pub use self::time_source::clock_error_now;
 use crate::chores::Chores;
+use crate::config_watch::{ConfigWatch, Reading};
 use crate::driver::read_clocks;
 use crate::network::Network;
 use crate::overload::Overload;
@@ -40,9 +42,11 @@ use crate::venue_watch::VenueWatch;
 const STALE_AFTER: Duration = Duration::from_secs(2);
 
 /// Runs a post until SIGTERM or SIGINT, on the terms of [`crate::run`]. It uses no estimator of `parts`.
-pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
+pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
     crate::abort_on_panic();
     let signals = Signals::catch()?;
+    let config = &PostConfig::read(config_file)?;
+    let config_watch = ConfigWatch::open(config_file, Reading::of_post)?;
     let secret = evencast_config::read_key(&config.key_file)?;
     std::fs::create_dir_all(&config.data_dir)
         .with_context(|| format!("cannot make {}", config.data_dir.display()))?;
@@ -59,7 +63,7 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
     let shared = Arc::new(Shared::new(wire)?);
     let sender =
         Sender::new(plan, Arc::clone(&shared.wire), |_| {}).context("cannot start a sending thread")?;
-    let board = serve_status(config)?;
+    let board = serve_status(config, config_watch.credential.clone())?;
 
     let now = read_clocks(&parts.wall_step_ns);
     let status = blank_status(config, &roster, secret.public());
@@ -94,9 +98,10 @@ pub fn run(config: &PostConfig, parts: Parts) -> anyhow::Result<()> {
         status,
         board,
     };
-    crate::supervise(&mut Chores { shared, signals, venue, letters, links, uplinks, node: None }, || {
-        driver.run()
-    })
+    crate::supervise(
+        &mut Chores { shared, signals, config: config_watch, venue, letters, links, uplinks, node: None },
+        || driver.run(),
+    )
 }
 
 fn estimator(config: &PostConfig, roster: &Arc<Roster>, now: Instant) -> Box<dyn Estimator> {
@@ -114,11 +119,12 @@ fn blank_status(config: &PostConfig, roster: &Roster, key: PublicKey) -> Status 
         clock: ClockState::default(),
         has_several_uplinks: false,
         roster_error: None,
+        config_error: None,
         totals: Totals::default(),
     }
 }
 
-fn serve_status(config: &PostConfig) -> anyhow::Result<Arc<Board>> {
+fn serve_status(config: &PostConfig, credential: Credential) -> anyhow::Result<Arc<Board>> {
     let listener =
         TcpListener::bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
     let board = Arc::<Board>::default();
@@ -131,6 +137,6 @@ fn serve_status(config: &PostConfig) -> anyhow::Result<Arc<Board>> {
         }
     };
     let trouble = move || judged.load().as_ref()?.1.trouble();
-    evencast_api::serve_pages(listener, config.credential()?.as_deref(), page, trouble)?;
+    evencast_api::serve_pages(listener, credential, page, trouble)?;
     Ok(board)
 }

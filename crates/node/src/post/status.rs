@@ -25,6 +25,8 @@ pub struct Status {
     pub is_listed: bool,
     /// Why the venue file as it stands is not in use.
     pub roster_error: Option<String>,
+    /// Why the config, as the last reload found it, is not wholly in use.
+    pub config_error: Option<String>,
     #[serde(flatten)]
     pub totals: Totals,
 }

@@ -545,6 +545,7 @@ impl<S: Suite, L: Store> Core<S, L> {
         let peer = self.context.roster.member(id).map(|_| self.context.peers[id.index()])?;
         Some(PeerInfo {
             up: peer.up,
+            other_wire: peer.other_wire,
             rtt_us: peer.rtt().map(|rtt| rtt.as_micros() as u64),
             locality: peer.locality,
             feeder: self.neighbours.feeders().any(|feeder| feeder == id),

@@ -38,7 +38,14 @@ impl<S: Suite, L: Store> Core<S, L> {
                 }
                 return;
             }
-            Some(Datagram::OtherVersion) => return self.context.counters.dropped_other_version += 1,
+            Some(Datagram::OtherVersion { version, from }) => {
+                self.context
+                    .peers
+                    .get_mut(from.index())
+                    .into_iter()
+                    .for_each(|it| it.other_wire = Some(version));
+                return self.context.counters.dropped_other_version += 1;
+            }
             None => return self.context.counters.dropped_malformed += 1,
         };
         let Some(opened) = self.sessions.open(&mut self.context, envelope, datagram) else {
@@ -55,6 +62,7 @@ impl<S: Suite, L: Store> Core<S, L> {
     }
 
     fn handle_session(&mut self, now: Instant, peer: NodeId) {
+        self.context.peers[peer.index()].other_wire = None;
         if self.locality.is_announced() {
             self.locality.tell(&mut self.context, [peer]);
         }

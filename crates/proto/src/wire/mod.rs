@@ -69,7 +69,11 @@ impl Envelope {
 pub enum Datagram {
     Hello(Hello),
     Sealed(Envelope),
-    OtherVersion,
+    /// Every version begins with its number, a kind and the sender's id.
+    OtherVersion {
+        version: u8,
+        from: NodeId,
+    },
 }
 
 impl Datagram {
@@ -79,10 +83,10 @@ impl Datagram {
             return None;
         }
         let bytes = &mut datagram.get(..datagram.len().checked_sub(TAG_BYTES)?)?;
-        if u8::get(bytes)? != WIRE_VERSION {
-            return Some(Self::OtherVersion);
+        let (version, kind, from) = (u8::get(bytes)?, u8::get(bytes)?, NodeId::get(bytes)?);
+        if version != WIRE_VERSION {
+            return Some(Self::OtherVersion { version, from });
         }
-        let (kind, from) = (u8::get(bytes)?, NodeId::get(bytes)?);
         let lane = match kind {
             HELLO_KIND => return Hello::decode(from, bytes).map(Self::Hello),
             1 => Lane::Control,

@@ -77,6 +77,9 @@ impl Args {
                     .seen(format!("the node does not use this venue file: {error}"))
                     .fix("mend the file")
             }
+            Ok(_) if let Some(error) = running.and_then(|status| status.config_error.as_ref()) => {
+                Grade::Warning.seen(format!("the node does not wholly use this config: {error}"))
+            }
             Ok(files) => Grade::Good.seen(files.summary()),
             Err(error) => Grade::Failure.seen(format!("{error:#}")).fix(
                 "mend the file; `evencast keygen`, `evencast venue` and `evencast config` write new ones",

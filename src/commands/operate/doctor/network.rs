@@ -10,7 +10,7 @@ use evencast_sys::host::checks::subnet_of;
 use evencast_types::Member;
 
 use super::super::setup::NodeFiles;
-use super::super::text::{counted, narrow};
+use super::super::text::{counted, narrow, other_wire};
 use super::sounding::{Flow, Plan, Sounding};
 use super::{Finding, Grade};
 
@@ -79,6 +79,12 @@ impl<'a> Network<'a> {
             });
         }
         let (grade, state) = match self.running {
+            Some(&Status { peers_up, peers_on_other_wire: others @ 1.., .. }) => {
+                let grade = if 2 * others > peers_up { Grade::Failure } else { Grade::Warning };
+                return grade
+                    .seen(other_wire(others))
+                    .fix("upgrade the nodes that are behind; `evencast peers` shows each peer's version");
+            }
             Some(&Status { peers_up, peers_narrow: peers_narrow @ 1.., .. }) => {
                 let grade = if 2 * peers_narrow > peers_up { Grade::Failure } else { Grade::Warning };
                 return grade.seen(narrow(peers_narrow)).fix(

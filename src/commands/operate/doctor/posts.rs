@@ -30,6 +30,9 @@ pub fn of_post(path: &Path) -> anyhow::Result<ExitCode> {
                 .seen(format!("the post does not use this venue file: {error}"))
                 .fix("mend the file")
         }
+        Ok(_) if let Some(error) = running.as_ref().and_then(|status| status.config_error.as_ref()) => {
+            Grade::Warning.seen(format!("the post does not wholly use this config: {error}"))
+        }
         Ok(summary) => Grade::Good.seen(summary),
         Err(error) => Grade::Failure
             .seen(format!("{error:#}"))
