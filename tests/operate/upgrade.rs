@@ -4,14 +4,19 @@ use std::fs;
 
 use evencast_config::{PostConfig, read_posts, read_venue};
 use evencast_types::NodeId;
+use serde_json::Value;
 
 use crate::venue::{Venue, wait_until};
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const NAMES: [&str; 3] = ["ams", "fra", "nyc"];
 
-fn orders(events: &str) -> Vec<&str> {
-    events.lines().filter(|line| line.starts_with(r#"{"type":"order""#)).collect()
+/// Without the hashes of their batches, which earlier releases did not print.
+fn orders(events: &str) -> Vec<Value> {
+    let events = events.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    let mut orders: Vec<_> = events.filter(|event| event["type"] == "order").collect();
+    orders.iter_mut().for_each(|order| drop(order.as_object_mut().unwrap().remove("batch")));
+    orders
 }
 
 fn left_by(release: &str) -> Venue {

@@ -116,7 +116,7 @@ impl Peer {
                     heartbeat,
                 ]
             }
-            Request::Terms(_) | Request::AskTime { .. } => return,
+            Request::Terms(_) | Request::History(_) | Request::AskTime { .. } => return,
             Request::Subscribe { .. } => {
                 self.subscribers.push(client.clone());
                 vec![Message::Subscribed { cursor: Cursor::default().positions() }]
@@ -196,7 +196,7 @@ impl Peer {
         let events = orders.into_iter().map(|(id, bytes)| {
             *next += 1;
             let order =
-                Order { publisher, sequence: *next - 1, id, instant, arrived, arrival, repeat: false, bytes };
+                Order { publisher, sequence: *next - 1, id, instant, arrived, arrival, batch: None, repeat: false, bytes };
             Message::Event(Event::Order(order))
         });
         tell(&mut self.subscribers, events);

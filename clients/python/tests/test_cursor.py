@@ -12,7 +12,9 @@ FIXTURES = Path(__file__).parents[3] / "crates/client/fixtures"
 
 
 def order(sequence: int, id: int, second: int = 0, data: bytes = b"x") -> Order:
-    return Order(7, sequence, id, second * 10**9, second * 10**9, Arrival.ON_TIME, data)
+    return Order(
+        7, sequence, id, second * 10**9, second * 10**9, Arrival.ON_TIME, data, batch=id.to_bytes(16)
+    )
 
 
 def is_new(cursor: Cursor, event: Order) -> bool:
@@ -110,3 +112,16 @@ def test_a_damaged_or_newer_cursor_is_refused() -> None:
     for old, new in [('"version":1', '"version":2'), ("AAAAAAAA", "AAAA"), ("jumps", "lumps")]:
         with pytest.raises(ValueError, match="the saved cursor"):
             Cursor(json.loads(sample.replace(old, new)))
+
+
+@pytest.mark.parametrize("name", ["cursor", "python-cursor", "python-brief"])
+def test_the_cursors_of_the_third_release_open_whole(name: str) -> None:
+    path = Path(__file__).parents[3] / f"tests/fixtures/release-0.3.0/unsigned/{name}.json"
+    assert Cursor(saved := json.loads(path.read_text())).save() == saved
+
+
+@pytest.mark.parametrize(("event", "is_kept"), [(Abandoned(7, 10, 11), False), (Restart(7, 50), True)])
+def test_a_position_names_its_last_order_while_that_stands(event: Abandoned | Restart, is_kept: bool) -> None:
+    cursor = Cursor({})
+    assert cursor.admit(order(10, 1)) and cursor.admit(event)
+    assert ("last" in reopened(cursor, brief=True).save()["memory"]["7"]) == is_kept

@@ -2,16 +2,17 @@
 
 import json
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 import pytest
 from venue import PATIENCE_S, Venue
-from websockets.exceptions import InvalidStatus
+from websockets.exceptions import ConnectionClosed, InvalidStatus
 from websockets.sync.client import ClientConnection, connect
 from websockets.typing import Origin
 
-from evencast import Subscriber
+from evencast import Rejected, Subscriber
 
 
 def stream(venue: Venue, node: int, origin: Origin | None = None) -> ClientConnection:
@@ -71,6 +72,32 @@ def test_the_command_and_the_library_resume_from_each_others_cursors(venue: Venu
         assert next(subscriber.orders()).data == b"b"
         path.write_text(json.dumps(subscriber.save()))
     assert run(venue, 1, *resume)[1][0].endswith(" c")
+
+
+def test_every_interface_is_refused_a_position_in_another_history(venue: Venue, tmp_path: Path) -> None:
+    with Subscriber(venue.unix(1)) as subscriber:
+        assert run(venue, 0, "publish", "buy")[0] == 0
+        order, saved = next(subscriber.orders()), subscriber.save()
+    assert order.batch and json.dumps(saved).count(order.batch.hex()) == 1
+    (path := tmp_path / "cursor.json").write_text(json.dumps(saved).replace(order.batch.hex(), "0" * 32))
+    with (
+        Subscriber(venue.unix(1), start=json.loads(path.read_text())) as subscriber,
+        pytest.raises(Rejected, match="diverged"),
+    ):
+        next(subscriber.orders())
+    assert run(venue, 1, "subscribe", "--cursor", str(path), "--until-live") == (1, [])
+
+    for name, batch, answer in [
+        (saved["venue"], order.batch.hex(), {"type": "live"}),
+        (saved["venue"], "0" * 32, {"type": "closed", "reason": "diverged", "publisher": order.publisher}),
+        ("staging", order.batch.hex(), {"type": "closed", "reason": "other_venue"}),
+    ]:
+        with stream(venue, 1) as socket:
+            last = {order.publisher: {"sequence": order.sequence, "batch": batch}}
+            socket.send(json.dumps({"type": "history", "venue": name, "last": last}))
+            with suppress(ConnectionClosed):
+                socket.send(json.dumps({"type": "subscribe", "cursor": saved["cursor"]}))
+            assert hear(socket, "live", "closed", "invalid") == answer
 
 
 def test_subscribe_ends_with_its_reader_though_the_venue_is_quiet(venue: Venue) -> None:

@@ -21,7 +21,7 @@ struct Slot {
 }
 
 /// No thread waits for a slot: one that finds it busy encodes the batch itself.
-pub struct Encoded([[RwLock<Slot>; 2]; SLOTS]);
+pub struct Encoded([[RwLock<Slot>; 3]; SLOTS]);
 
 impl Default for Encoded {
     fn default() -> Self {
@@ -33,7 +33,8 @@ impl Encoded {
     /// Sends every order of the batch.
     pub fn send(&self, wire: &mut Wire, batch: Batch, arrived: WallTime, arrival: Arrival) {
         let place = FxBuildHasher.hash_one((batch.header().publisher, batch.header().first));
-        let slot = &self.0[place as usize % SLOTS][usize::from(wire.is_websocket())];
+        let slot = &self.0[place as usize % SLOTS]
+            [if wire.is_websocket() { 2 } else { usize::from(wire.takes_hashes) }];
         // Two batches can have one header. They cannot have one address while the slot holds the first.
         let is_source = |source: &(Batch, WallTime, Arrival)| {
             std::ptr::eq(&source.0.bytes()[..], &batch.bytes()[..])

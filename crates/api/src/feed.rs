@@ -59,20 +59,6 @@ impl Feed {
         is_whole
     }
 
-    /// `header` is of a batch that was published after the subscription began. No subscriber of this venue can be far
-    /// past that, so such a position is from elsewhere, and it would hide every order.
-    pub(crate) fn check_against_news(&mut self, header: &Header, emit: impl FnOnce(Event)) {
-        let (publisher, to) = (header.publisher, header.previous.end.0);
-        let position = self.position(publisher);
-        // A later epoch is numbered from the microsecond of its start or higher, by the same clock as this instant.
-        let may_be_later = position >= header.instant.as_nanos() / 1000;
-        if position.saturating_sub(header.end().0) > MAX_UNCONFIRMED && !may_be_later {
-            self.next.insert(publisher, to);
-            self.jumped_from.remove(&publisher);
-            emit(Event::Gap { publisher, from: 0, to });
-        }
-    }
-
     /// The chain has gone back from `refused`, and now ends at `end`. The subscriber may have been away then, or have come
     /// onto that branch by another feed. True if it is taken back.
     pub(crate) fn check_refused(
@@ -81,14 +67,18 @@ impl Feed {
         (refused, end): (Refused, Sequence),
         emit: impl FnOnce(Event),
     ) -> bool {
-        let (from, next) = (refused.after.0, Sequence(self.position(publisher)));
+        let next = Sequence(self.position(publisher));
         let is_stranded = next > end && (refused.first..=refused.end).contains(&next);
         if is_stranded {
-            self.next.insert(publisher, from);
-            self.forget_jumps(publisher, from);
-            emit(Event::Abandoned { publisher, from, to: next.0 });
+            self.take_back(publisher, refused.after.0, emit);
         }
         is_stranded
+    }
+
+    pub(crate) fn take_back(&mut self, publisher: NodeId, from: u64, emit: impl FnOnce(Event)) {
+        let to = self.next.insert(publisher, from).unwrap_or(0);
+        self.forget_jumps(publisher, from);
+        emit(Event::Abandoned { publisher, from, to });
     }
 
     /// Call it before each record. If a gap lies before it, the gap may hold the opening that gave up the subscriber's
@@ -199,9 +189,7 @@ impl Feed {
             (lost.end()..survivor.first).contains(&Sequence(next))
         };
         if let Some(Sequence(from)) = rewind_to.filter(|end| is_stranded && end.0 < next) {
-            self.next.insert(publisher, from);
-            self.forget_jumps(publisher, from);
-            emit(Event::Abandoned { publisher, from, to: next });
+            self.take_back(publisher, from, emit);
         }
     }
 
@@ -223,6 +211,7 @@ impl Feed {
 
 pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl Iterator<Item = Order> {
     let Header { publisher, instant, .. } = *batch.header();
+    let hash = batch.receipt().hash().into();
     batch.orders().map(move |order| Order {
         publisher,
         sequence: order.sequence.0,
@@ -230,6 +219,7 @@ pub(crate) fn orders(batch: &Batch, arrived: WallTime, arrival: Arrival) -> impl
         instant,
         arrived,
         arrival,
+        batch: Some(hash),
         repeat: false,
         bytes: batch.bytes().slice_ref(order.bytes),
     })

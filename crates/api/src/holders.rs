@@ -61,6 +61,14 @@ impl Holders {
         holders
     }
 
+    /// The subscriber has been taken back to `next` before its replay.
+    pub fn go_back(&mut self, publisher: NodeId, next: Sequence) {
+        self.told.remove(&publisher);
+        self.doubts.remove(&publisher);
+        self.unread.retain(|it| it.0 != publisher);
+        self.unread.push((publisher, next));
+    }
+
     /// Learns the holders at the subscriber's cursor, as far as that has not been done.
     pub fn read_cursor(&mut self, log: &Reader) -> Result<(), Unreadable> {
         let mut unread = std::mem::take(&mut self.unread);

@@ -11,6 +11,7 @@ mod counters;
 mod credential;
 mod encoded;
 mod feed;
+mod history;
 mod holders;
 mod http;
 mod link;

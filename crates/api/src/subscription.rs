@@ -1,27 +1,23 @@
 //! One subscriber's way through the log: a replay, and then each record as it is appended.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
-use evencast_client::{CloseReason, Event, Message, Positions};
+use evencast_client::{CloseReason, Event, History, Message, Positions};
 use evencast_proto::fork::{Fork, ForkKind};
 use evencast_proto::store::Record;
 use evencast_store::{Halt, Reader, Tail};
 use evencast_sys::host::clock;
-use evencast_types::{Arrival, Sequence, WallTime};
+use evencast_types::{NodeId, Sequence};
 
 use crate::context::Context;
 use crate::counters::Tally;
 use crate::encoded::Encoded;
 use crate::feed::Feed;
+use crate::history::Checks;
 use crate::holders::Holders;
 use crate::silence::Told;
 use crate::wire::Wire;
-
-/// Less than a restart takes.
-const CLOCKS_AGREE_WITHIN: Duration = Duration::from_millis(100);
-/// Longer than a timed copy is on its way.
-const LONGEST_WAY: Duration = Duration::from_secs(30);
 
 pub struct Subscription {
     log: Reader,
@@ -29,8 +25,9 @@ pub struct Subscription {
     feed: Feed,
     records: Vec<Record>,
     silences: Told,
-    /// By the node's clock.
-    opened: WallTime,
+    checks: Checks,
+    /// The subscriber has read another version of this publisher's orders, so it gets no more.
+    diverged: Option<NodeId>,
     holders: Holders,
     encoded: Arc<Encoded>,
     /// When the subscriber last had everything. `None` until its replay is over.
@@ -40,7 +37,7 @@ pub struct Subscription {
 }
 
 impl Subscription {
-    pub fn open(from: Option<Positions>, context: &Context, wire: &mut Wire) -> Self {
+    pub fn open(from: Option<Positions>, history: History, context: &Context, wire: &mut Wire) -> Self {
         let log = &context.log;
         let is_from_now = from.is_none();
         let (cursor, mut tail) = match from {
@@ -84,6 +81,13 @@ impl Subscription {
             holders.recap(&cursor).for_each(|event| wire.send(&Message::Event(event)));
             wire.send(&Message::Event(Event::Live));
         }
+        let ends: Positions = log.tail().0.into_iter().map(|(publisher, end)| (publisher, end.0)).collect();
+        for (publisher, next) in feed.positions() {
+            let reached = ends.get(&publisher).copied().unwrap_or(0);
+            if reached < next {
+                wire.send(&Message::Event(Event::Ahead { publisher, next, reached }));
+            }
+        }
         let level_at = is_from_now.then(Instant::now);
         Self {
             log: log.clone(),
@@ -91,7 +95,8 @@ impl Subscription {
             feed,
             records: Vec::new(),
             silences: Told::default(),
-            opened: clock::wall(),
+            checks: Checks::new(if is_from_now { Default::default() } else { history.last }),
+            diverged: None,
             holders,
             encoded: Arc::clone(&context.encoded),
             level_at,
@@ -100,7 +105,7 @@ impl Subscription {
     }
 
     pub fn is_caught_up(&self) -> bool {
-        self.level_at.is_some() && self.tail.is_caught_up()
+        self.level_at.is_some() && self.tail.is_caught_up() && self.diverged.is_none()
     }
 
     pub fn can_be_fed(&self) -> bool {
@@ -110,6 +115,22 @@ impl Subscription {
     /// Whether it is live, at most `most_bytes` behind, and needs no disk for its next `feed`.
     pub fn is_at_hand(&self, most_bytes: u64) -> bool {
         self.level_at.is_some() && self.tail.behind_bytes() <= most_bytes && self.tail.is_in_memory()
+    }
+
+    /// A subscriber that has read a branch which the witnesses refused goes back to where that began. Of any other
+    /// version this node knows neither where it parts from its own, nor which is the true one.
+    fn check(&mut self, wire: &mut Wire) -> Result<(), Halt> {
+        let Some((publisher, sequence)) = self.checks.look_up(&self.log, &self.feed)? else { return Ok(()) };
+        match self.log.refused(publisher).filter(|(it, _)| (it.first..it.end).contains(&sequence)) {
+            Some((refused, _)) => {
+                self.feed.take_back(publisher, refused.after.0, |event| wire.send(&Message::Event(event)));
+                self.tail = self.log.replay(|publisher| Sequence(self.feed.position(publisher)));
+                self.holders.go_back(publisher, refused.after);
+                self.checks.look_again();
+            }
+            None => self.diverged = Some(publisher),
+        }
+        Ok(())
     }
 
     /// Gets the next records, and tries what a replay must read besides to tell of them.
@@ -133,7 +154,12 @@ impl Subscription {
 
     /// Encodes one read's worth of the log.
     pub fn feed(&mut self, wire: &mut Wire, now: Instant, tally: &Tally) -> Result<(), CloseReason> {
-        match self.read() {
+        if let Some(publisher) = self.diverged {
+            return Err(CloseReason::Diverged { publisher });
+        }
+        let is_checking = self.checks.has_unread();
+        match if is_checking { self.check(wire) } else { self.read() } {
+            Ok(()) if is_checking => return Ok(()),
             Ok(()) => {}
             Err(Halt::Unreadable) => {
                 self.is_held = true;
@@ -151,6 +177,13 @@ impl Subscription {
         let wall = clock::wall();
         let mut announcements = self.holders.announce(&self.records, &self.feed, &self.log);
         for (index, mut record) in self.records.drain(..).enumerate() {
+            if let Record::Batch { batch, .. } = &record
+                && self.checks.is_contradicted_by(batch, &self.feed)
+            {
+                // The core thread may be the caller, and leaves the closing to the server's.
+                let publisher = *self.diverged.insert(batch.header().publisher);
+                return Err(CloseReason::Diverged { publisher });
+            }
             self.feed.check_gap(
                 &record,
                 |publisher, next| self.log.jump_over(publisher, next),
@@ -158,9 +191,6 @@ impl Subscription {
             );
             let mut after_gap = None;
             if let Record::Batch { batch, arrived, arrival } = &mut record {
-                if is_news(batch.header().instant, *arrived, *arrival, self.opened) {
-                    self.feed.check_against_news(batch.header(), |event| emit(wire, event));
-                }
                 // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.
                 *arrival = arrival.when_had(wall, batch.header().instant, *arrived);
                 match announcements.pop_if(|it| it.index == index) {
@@ -222,11 +252,4 @@ impl Subscription {
         }
         self.level_at
     }
-}
-
-/// Whether a batch was published after `opened`. Its instant shows that only if its publisher's clock is right.
-fn is_news(instant: WallTime, arrived: WallTime, arrival: Arrival, opened: WallTime) -> bool {
-    let is_believed = (instant - arrived).max(arrived - instant) < CLOCKS_AGREE_WITHIN;
-    matches!(arrival, Arrival::OnTime | Arrival::Late)
-        && (is_believed && instant.min(arrived) > opened || arrived - opened > LONGEST_WAY)
 }

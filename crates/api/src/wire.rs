@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 
 use bytes::{Buf, BytesMut};
-use evencast_client::{CloseReason, MAX_FRAME_BYTES, Meant, Message, Request, binary, json};
+use evencast_client::{CloseReason, Event, MAX_FRAME_BYTES, Meant, Message, Request, binary, json};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext};
@@ -52,6 +52,8 @@ pub struct Wire {
     pub buffers: Buffers,
     /// `None` on the binary stream.
     websocket: Option<Box<WebSocket>>,
+    /// The client knows the binary frame that gives an order with its batch's hash.
+    pub takes_hashes: bool,
 }
 
 struct WebSocket {
@@ -111,7 +113,14 @@ impl Wire {
 
     pub fn send(&mut self, message: &Message) {
         let output = &mut self.buffers.output;
-        let Some(websocket) = &mut self.websocket else { return binary::encode_message(message, output) };
+        let Some(websocket) = &mut self.websocket else {
+            return match message {
+                Message::Event(Event::Order(order)) if !self.takes_hashes => {
+                    binary::encode_order(order, None, output)
+                }
+                _ => binary::encode_message(message, output),
+            };
+        };
         // The context would want an allocation for each message. It keeps no state about what is sent.
         websocket.text.clear();
         serde_json::to_writer(&mut websocket.text, message).expect("every message has a JSON form");

@@ -4,8 +4,8 @@ use bytes::{Buf, BufMut, Bytes, BytesMut, TryGetError};
 use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
 
 use crate::{
-    CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Meant, Message, Order, Positions, Request, Terms,
-    Welcome,
+    BatchHash, CloseReason, Event, Fairness, Health, History, LastOrder, MAX_FRAME_BYTES, Meant, Message,
+    Order, Positions, Request, Terms, Welcome,
 };
 
 /// A client's first bytes. No HTTP request starts so, which lets both share a port and keeps web pages out.
@@ -18,6 +18,7 @@ mod kind {
     pub const SUBSCRIBE_FROM: u8 = 0x04;
     pub const TERMS: u8 = 0x05;
     pub const ASK_TIME: u8 = 0x06;
+    pub const HISTORY: u8 = 0x07;
 
     pub const WELCOME: u8 = 0x10;
     pub const HEALTH: u8 = 0x11;
@@ -27,6 +28,7 @@ mod kind {
     /// A frame of its own, which a client that does not know it skips. It then tries again, as it should.
     pub const FULL: u8 = 0x15;
     pub const TIME: u8 = 0x16;
+    pub const DIVERGED: u8 = 0x17;
     pub const ACCEPTED: u8 = 0x20;
     pub const CONFIRMED: u8 = 0x21;
     pub const REFUSED: u8 = 0x22;
@@ -39,6 +41,8 @@ mod kind {
     pub const FORK: u8 = 0x36;
     pub const SILENT: u8 = 0x37;
     pub const KEY_REPLACED: u8 = 0x38;
+    pub const HASHED_ORDER: u8 = 0x39;
+    pub const AHEAD: u8 = 0x3a;
 }
 
 // A value's code is its place in its table, so these only ever grow at the end.
@@ -60,12 +64,13 @@ const REFUSALS: [Option<Refusal>; 13] = [
     Some(Refusal::Expired),
     Some(Refusal::OutOfTurn),
 ];
-const CLOSE_REASONS: [CloseReason; 5] = [
+const CLOSE_REASONS: [CloseReason; 6] = [
     CloseReason::SlowReader,
     CloseReason::ShuttingDown,
     CloseReason::Unauthorized,
     CloseReason::Version,
     CloseReason::BadStream,
+    CloseReason::OtherVenue,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -120,6 +125,15 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
             out.put_slice(order);
         }),
         Request::AskTime { asked } => frame(out, kind::ASK_TIME, |out| out.put_u64_le(asked.as_nanos())),
+        Request::History(History { venue, last }) => frame(out, kind::HISTORY, |out| {
+            out.put_u32_le(last.len() as u32);
+            for (publisher, order) in last {
+                out.put_u16_le(publisher.0);
+                out.put_u64_le(order.sequence);
+                out.put_u128(order.batch.0);
+            }
+            out.put_slice(venue.as_bytes());
+        }),
         Request::Subscribe { from: None } => frame(out, kind::SUBSCRIBE_NOW, |_| {}),
         Request::Subscribe { from: Some(positions) } => {
             frame(out, kind::SUBSCRIBE_FROM, |out| put_positions(out, positions));
@@ -147,6 +161,10 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
         }),
         kind::PUBLISH => Request::Publish { id: get_id(body)?, order: std::mem::take(body) },
         kind::ASK_TIME => Request::AskTime { asked: WallTime::from_nanos(body.try_get_u64_le()?) },
+        kind::HISTORY => {
+            let last = (0..body.try_get_u32_le()?).map(|_| get_last_order(body)).collect::<Result<_, _>>()?;
+            Request::History(History { last, venue: get_text(body)? })
+        }
         kind::SUBSCRIBE_NOW => Request::Subscribe { from: None },
         kind::SUBSCRIBE_FROM => Request::Subscribe { from: Some(get_positions(body)?) },
         other => return Err(DecodeError::UnknownType(other)),
@@ -180,6 +198,9 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
         }),
         Message::Invalid { detail } => frame(out, kind::INVALID, |out| out.put_slice(detail.as_bytes())),
         Message::Closed { reason: CloseReason::Full } => frame(out, kind::FULL, |_| ()),
+        Message::Closed { reason: CloseReason::Diverged { publisher } } => {
+            frame(out, kind::DIVERGED, |out| out.put_u16_le(publisher.0));
+        }
         Message::Closed { reason } => frame(out, kind::CLOSED, |out| put_code(out, &CLOSE_REASONS, *reason)),
         Message::Event(event) => encode_event(event, out),
     }
@@ -193,15 +214,7 @@ fn encode_event(event: &Event, out: &mut Vec<u8>) {
         });
     };
     match event {
-        Event::Order(order) => frame(out, kind::ORDER, |out| {
-            out.put_u16_le(order.publisher.0);
-            out.put_u64_le(order.sequence);
-            out.put_u128(order.id.0);
-            out.put_u64_le(order.instant.as_nanos());
-            out.put_u64_le(order.arrived.as_nanos());
-            put_code(out, &ARRIVALS, order.arrival);
-            out.put_slice(&order.bytes);
-        }),
+        Event::Order(order) => encode_order(order, order.batch, out),
         Event::Live => frame(out, kind::LIVE, |_| {}),
         Event::Gap { publisher, from, to } => numbers(out, kind::GAP, publisher, &[*from, *to]),
         Event::Restart { publisher, next } => numbers(out, kind::RESTART, publisher, &[*next]),
@@ -216,6 +229,7 @@ fn encode_event(event: &Event, out: &mut Vec<u8>) {
             out.put_u64_le(*next);
             out.put_u32_le(*roster);
         }),
+        Event::Ahead { publisher, next, reached } => numbers(out, kind::AHEAD, publisher, &[*next, *reached]),
         Event::Silent { publisher, quiet_ms } => frame(out, kind::SILENT, |out| {
             out.put_u16_le(publisher.0);
             out.put_u32_le(*quiet_ms);
@@ -230,6 +244,20 @@ fn encode_event(event: &Event, out: &mut Vec<u8>) {
         Event::Heartbeat { time } => frame(out, kind::HEARTBEAT, |out| out.put_u64_le(time.as_nanos())),
         Event::Disconnected { .. } => {}
     }
+}
+
+/// A client that has sent no [`History`] may not know the frame that has a `batch`.
+pub fn encode_order(order: &Order, batch: Option<BatchHash>, out: &mut Vec<u8>) {
+    frame(out, if batch.is_some() { kind::HASHED_ORDER } else { kind::ORDER }, |out| {
+        out.put_u16_le(order.publisher.0);
+        out.put_u64_le(order.sequence);
+        out.put_u128(order.id.0);
+        out.put_u64_le(order.instant.as_nanos());
+        out.put_u64_le(order.arrived.as_nanos());
+        put_code(out, &ARRIVALS, order.arrival);
+        batch.into_iter().for_each(|hash| out.put_u128(hash.0));
+        out.put_slice(&order.bytes);
+    });
 }
 
 /// Decodes one frame from [`split_frame`]. Bytes after the known fields are ignored, so that a later
@@ -255,6 +283,7 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
         },
         kind::INVALID => Message::Invalid { detail: get_text(body)? },
         kind::FULL => Message::Closed { reason: CloseReason::Full },
+        kind::DIVERGED => Message::Closed { reason: CloseReason::Diverged { publisher: get_node(body)? } },
         kind::CLOSED => Message::Closed { reason: get_code(body, &CLOSE_REASONS)? },
         other => Message::Event(decode_event(other, body)?),
     })
@@ -262,13 +291,14 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
 
 fn decode_event(kind: u8, body: &mut Bytes) -> Result<Event, DecodeError> {
     Ok(match kind {
-        kind::ORDER => Event::Order(Order {
+        kind::ORDER | kind::HASHED_ORDER => Event::Order(Order {
             publisher: get_node(body)?,
             sequence: body.try_get_u64_le()?,
             id: get_id(body)?,
             instant: WallTime::from_nanos(body.try_get_u64_le()?),
             arrived: WallTime::from_nanos(body.try_get_u64_le()?),
             arrival: get_code(body, &ARRIVALS)?,
+            batch: (kind == kind::HASHED_ORDER).then(|| body.try_get_u128()).transpose()?.map(BatchHash),
             repeat: false,
             bytes: std::mem::take(body),
         }),
@@ -293,6 +323,11 @@ fn decode_event(kind: u8, body: &mut Bytes) -> Result<Event, DecodeError> {
             publisher: get_node(body)?,
             next: body.try_get_u64_le()?,
             roster: body.try_get_u32_le()?,
+        },
+        kind::AHEAD => Event::Ahead {
+            publisher: get_node(body)?,
+            next: body.try_get_u64_le()?,
+            reached: body.try_get_u64_le()?,
         },
         kind::SILENT => Event::Silent { publisher: get_node(body)?, quiet_ms: body.try_get_u32_le()? },
         kind::HEALTH => Event::Health(Health {
@@ -331,6 +366,13 @@ fn get_node(body: &mut Bytes) -> Result<NodeId, DecodeError> {
 /// An id's bytes come in the order of its hex digits, as a UUID's do.
 fn get_id(body: &mut Bytes) -> Result<OrderId, DecodeError> {
     Ok(OrderId(body.try_get_u128()?))
+}
+
+fn get_last_order(body: &mut Bytes) -> Result<(NodeId, LastOrder), DecodeError> {
+    Ok((
+        get_node(body)?,
+        LastOrder { sequence: body.try_get_u64_le()?, batch: BatchHash(body.try_get_u128()?) },
+    ))
 }
 
 fn get_text(body: &mut Bytes) -> Result<String, DecodeError> {

@@ -37,10 +37,10 @@ pub enum Error {
 impl Error {
     /// Whether connecting again would end the same way.
     pub fn is_final(&self) -> bool {
-        use CloseReason::{BadStream, Unauthorized, Version};
+        use CloseReason::{BadStream, Diverged, OtherVenue, Unauthorized, Version};
         matches!(
             self,
-            Self::Closed(Unauthorized | Version | BadStream)
+            Self::Closed(Unauthorized | Version | BadStream | OtherVenue | Diverged { .. })
                 | Self::Decode(_)
                 | Self::Replaced
                 | Self::OtherVenue { .. }

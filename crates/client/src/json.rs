@@ -1,12 +1,14 @@
 //! The WebSocket's encoding: one JSON object for each message. A [`Message`](crate::Message) is
 //! written by its `Serialize`.
 
+use std::collections::BTreeMap;
+
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use evencast_types::{NodeId, OrderId, WallTime};
 use serde::Deserialize;
 
-use crate::{Meant, Positions, Request, Terms};
+use crate::{History, LastOrder, Meant, Positions, Request, Terms};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -20,6 +22,8 @@ pub enum DecodeError {
     Publish,
     #[error("`subscribe` takes `from` (\"now\" or \"beginning\") or `cursor`, and nothing else")]
     Subscribe,
+    #[error("`venue` and `last` go in a message of the type `history`, which needs a `venue`")]
+    History,
     #[error(
         "`deadline_ns`, `follows` and `retry` go in a message of the type `terms`, which takes nothing else"
     )]
@@ -35,10 +39,12 @@ struct Fields {
     text: Option<String>,
     base64: Option<String>,
     from: Option<Origin>,
-    cursor: Option<std::collections::BTreeMap<u16, u64>>,
+    cursor: Option<BTreeMap<u16, u64>>,
     deadline_ns: Option<WallTime>,
     follows: Option<bool>,
     retry: Option<bool>,
+    venue: Option<String>,
+    last: Option<BTreeMap<NodeId, LastOrder>>,
 }
 
 #[derive(Deserialize)]
@@ -47,6 +53,7 @@ enum Type {
     Terms,
     Publish,
     Subscribe,
+    History,
 }
 
 #[derive(Deserialize)]
@@ -75,6 +82,12 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
     let fields: Fields = serde_json::from_str(text)?;
     let Fields { deadline_ns: deadline, follows, retry, .. } = fields;
     match fields {
+        Fields { r#type: Type::History, venue: Some(venue), last, from: None, cursor: None, .. } => {
+            Ok(Request::History(History { venue, last: last.unwrap_or_default() }))
+        }
+        Fields { r#type: Type::History, .. }
+        | Fields { venue: Some(_), .. }
+        | Fields { last: Some(_), .. } => Err(DecodeError::History),
         Fields {
             r#type: Type::Terms, id: None, text: None, base64: None, from: None, cursor: None, ..
         } => {

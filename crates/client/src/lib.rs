@@ -25,6 +25,7 @@ pub mod binary;
 mod connection;
 mod cursor;
 mod evidence;
+mod history;
 pub mod http;
 pub mod json;
 mod message;
@@ -40,6 +41,7 @@ pub use evencast_types::{Arrival, MAX_ORDER_BYTES, NodeId, OrderId, Refusal, Wal
 pub use evidence::{EvidenceError, SignedBatch};
 #[cfg(feature = "verify")]
 pub use evidence::{SignedOrder, Verified};
+pub use history::{BatchHash, History, LastOrder};
 pub use message::{
     CloseReason, Event, Fairness, Health, MAX_FRAME_BYTES, Meant, Message, Order, Positions, Request, Terms,
     VERSION, Welcome,

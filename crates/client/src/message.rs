@@ -7,6 +7,7 @@ use evencast_types::{Arrival, NodeId, OrderId, Refusal, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::spelling::{base64_bytes, hex_id, order_body};
+use crate::{BatchHash, History};
 
 /// The next sequence number of each publisher. It means the same on every node and after any crash.
 pub type Positions = BTreeMap<NodeId, u64>;
@@ -29,6 +30,8 @@ pub enum Request {
         id: OrderId,
         order: Bytes,
     },
+    /// What the next `Subscribe` is checked against. On the binary stream, orders then come with their batches' hashes.
+    History(History),
     /// With no positions, from now. A publisher that they leave out is read from the beginning.
     Subscribe {
         from: Option<Positions>,
@@ -95,6 +98,7 @@ pub enum Message {
     },
     /// The last message of a connection that the node ends.
     Closed {
+        #[serde(flatten)]
         reason: CloseReason,
     },
     #[serde(untagged)]
@@ -148,6 +152,13 @@ pub enum Event {
         next: u64,
         roster: u32,
     },
+    /// The subscriber's position is `next`, but this node's chain has only `reached` a lower number. The publisher's
+    /// orders go on once the node has caught up.
+    Ahead {
+        publisher: NodeId,
+        next: u64,
+        reached: u64,
+    },
     /// Nothing has come from the publisher for much longer than is usual for it.
     Silent {
         publisher: NodeId,
@@ -178,6 +189,9 @@ pub struct Order {
     #[serde(rename = "arrived_ns")]
     pub arrived: WallTime,
     pub arrival: Arrival,
+    /// Of the batch that holds the order. A node of release 0.3.0 or earlier gives none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub batch: Option<BatchHash>,
     /// The order was shown before and then abandoned, and now it stands again. A program that did not undo it at
     /// [`Event::Abandoned`] passes over it. The library sets this, and a node never sends it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -233,7 +247,7 @@ impl Health {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
-#[serde(rename_all = "snake_case")]
+#[serde(tag = "reason", rename_all = "snake_case")]
 pub enum CloseReason {
     #[error("the client read too slowly")]
     SlowReader,
@@ -245,6 +259,12 @@ pub enum CloseReason {
     Version,
     #[error("a frame was too large, or the stream could not be understood")]
     BadStream,
+    #[error("the positions are of another venue")]
+    OtherVenue,
+    #[error(
+        "the last order that the subscriber read of node {publisher} is not the one that this node has under its number"
+    )]
+    Diverged { publisher: NodeId },
     #[error("the node has no room for another client: its limit is 256, or fewer if its `ulimit -n` is low")]
     Full,
 }

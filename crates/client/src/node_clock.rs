@@ -115,6 +115,7 @@ mod tests {
             instant,
             arrived: instant,
             arrival,
+            batch: None,
             repeat: false,
             bytes,
         });

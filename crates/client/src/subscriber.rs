@@ -49,7 +49,7 @@ impl Subscriber {
         {
             return Err(Error::OtherVenue { cursor: other, node: welcome.venue });
         }
-        connection.send(&Request::Subscribe { from: cursor.as_ref().map(Cursor::positions) });
+        subscribe(&mut connection, &welcome, cursor.as_ref());
         let (mut early, mut clock, mut own_clock) =
             (Vec::new(), NodeClock::default(), SteadyClock::default());
         let positions = loop {
@@ -114,7 +114,7 @@ impl Subscriber {
                     Ok((mut connection, welcome)) if self.cursor.venue.as_ref() == Some(&welcome.venue) => {
                         self.clock.must_time_again = true;
                         connection.send(&Request::AskTime { asked: self.own_clock.now() });
-                        connection.send(&Request::Subscribe { from: Some(self.cursor.positions()) });
+                        subscribe(&mut connection, &welcome, Some(&self.cursor));
                         self.state = State::Open(connection);
                     }
                     Ok(_) => break Error::Replaced,
@@ -144,4 +144,10 @@ impl Subscriber {
     pub fn into_cursor(self) -> Cursor {
         self.cursor
     }
+}
+
+/// With no cursor, from now.
+fn subscribe(connection: &mut Connection, welcome: &Welcome, cursor: Option<&Cursor>) {
+    connection.send(&Request::History(cursor.unwrap_or(&Cursor::default()).history(welcome.venue.clone())));
+    connection.send(&Request::Subscribe { from: cursor.map(Cursor::positions) });
 }

@@ -1,12 +1,16 @@
 //! Both encodings, against well-formed and arbitrary input.
 
 use bytes::{Bytes, BytesMut};
-use evencast_client::{NodeId, OrderId, Request, Terms, WallTime, binary, json};
+use evencast_client::{
+    BatchHash, History, LastOrder, NodeId, OrderId, Request, Terms, WallTime, binary, json,
+};
 use proptest::collection::{btree_map, vec};
 use proptest::prelude::*;
 
 fn requests() -> impl Strategy<Value = Request> {
     let positions = btree_map(any::<u16>().prop_map(NodeId), any::<u64>(), 0..20);
+    let last =
+        any::<(u64, u128)>().prop_map(|(sequence, hash)| LastOrder { sequence, batch: BatchHash(hash) });
     prop_oneof![
         (any::<u16>(), ".*").prop_map(|(version, credential)| Request::Hello { version, credential }),
         (any::<u128>(), vec(any::<u8>(), 0..300))
@@ -17,6 +21,8 @@ fn requests() -> impl Strategy<Value = Request> {
             }
         ),
         any::<u64>().prop_map(|nanos| Request::AskTime { asked: WallTime::from_nanos(nanos) }),
+        (".*", btree_map(any::<u16>().prop_map(NodeId), last, 0..20))
+            .prop_map(|(venue, last)| Request::History(History { venue, last })),
         proptest::option::of(positions).prop_map(|from| Request::Subscribe { from }),
     ]
 }
@@ -77,6 +83,8 @@ fn a_misspelt_or_contradictory_request_is_not_guessed_at() {
     for bad in [
         r#"{"type": "terms", "id": "1"}"#,
         r#"{"type": "publish", "id": "1", "text": "a", "deadline_ns": 5}"#,
+        r#"{"type": "subscribe", "venue": "kestrel"}"#,
+        r#"{"type": "history", "venue": "kestrel", "last": {"3": {"sequence": 5, "batch": "7f"}}}"#,
         r#"{"type": "subscribe", "form": "beginning"}"#,
         r#"{"type": "subscribe", "from": "now", "cursor": {}}"#,
         r#"{"type": "subscribe", "cursor": {"70000": 1}}"#,

@@ -162,7 +162,7 @@ impl Sight {
             Event::KeyReplaced { publisher, roster, .. } => {
                 Self::KeyReplaced { publisher, roster: Some(roster) }
             }
-            Event::Live | Event::Silent { .. } | Event::Heartbeat { .. } => {
+            Event::Live | Event::Ahead { .. } | Event::Silent { .. } | Event::Heartbeat { .. } => {
                 return None;
             }
         })

@@ -3,6 +3,7 @@
 from ._errors import EvencastError, NoEvidence, NotSent, OutcomeUnknown, Refused, Rejected
 from ._events import (
     Abandoned,
+    Ahead,
     Arrival,
     Disconnected,
     Event,
@@ -28,6 +29,7 @@ from ._wire import MAX_ORDER_BYTES
 __all__ = [
     "MAX_ORDER_BYTES",
     "Abandoned",
+    "Ahead",
     "Arrival",
     "Disconnected",
     "EvencastError",

@@ -10,6 +10,7 @@ from ._recent import MARK_BYTES, MAX_UNCONFIRMED, Recent, Stretch, mark, split
 
 _VERSION = 1
 _MAX_JUMPS = 16
+_NO_ORDER = (0, None)
 
 
 class Cursor:
@@ -23,6 +24,8 @@ class Cursor:
         self._abandoned: defaultdict[int, dict[bytes, None]] = defaultdict(dict)
         # The numbers that each publisher's latest restarts passed over.
         self._jumps: defaultdict[int, deque[range]] = defaultdict(lambda: deque(maxlen=_MAX_JUMPS))
+        # The number and batch of each publisher's last order, by which a node tells whether it has the same.
+        self.last: dict[int, tuple[int, bytes | None]] = {}
         # The roster that installed each publisher's last holder that was announced.
         self._holders: dict[int, int] = {}
         # A publisher that loses two disks in a row can build on orders that its first restart passed over.
@@ -45,11 +48,14 @@ class Cursor:
                 )
                 if "holder" in memory:
                     self._holders[int(key)] = int(memory["holder"])
+                if last := memory.get("last"):
+                    self.last[int(key)] = int(last["sequence"]), _decode_batch(last["batch"])
         except (AttributeError, KeyError, TypeError) as error:
             raise ValueError(f"the saved cursor is damaged: {error!r}") from error
 
     def save(self, brief: bool = False) -> dict[str, Any]:
         def memory(publisher: int) -> dict[str, Any]:
+            sequence, batch = self.last.get(publisher, _NO_ORDER)
             return {
                 "jumps": [[jump.start, jump.stop] for jump in self._jumps[publisher]],
                 "abandoned": b64encode(b"".join(sorted(self._abandoned[publisher]))).decode(),
@@ -58,6 +64,7 @@ class Cursor:
                     for it in (() if brief else self._recent[publisher].stretches)
                 ],
                 **({"holder": self._holders[publisher]} if publisher in self._holders else {}),
+                **({"last": {"sequence": sequence, "batch": batch.hex()}} if batch else {}),
             }
 
         return {
@@ -73,7 +80,7 @@ class Cursor:
             case Order():
                 return self.admit_order(event)
             case Gap(publisher, _, end):
-                self.positions[publisher] = end
+                self.positions[publisher], self.last[publisher] = end, _NO_ORDER
             case Restart(publisher, next):
                 self._jumps[publisher] += (range(self.positions.get(publisher, 0), next),)
                 self.positions[publisher] = next
@@ -95,6 +102,7 @@ class Cursor:
         # A repeat is remembered too, since it can be abandoned in its turn.
         self._recent[publisher].push(order, its_mark)
         self.positions[publisher] = order.sequence + 1
+        self.last[publisher] = order.sequence, order.batch
         if its_mark in abandoned:
             del abandoned[its_mark]
             order.repeat = True
@@ -106,8 +114,10 @@ class Cursor:
             position = min(position, jumps.pop().start)
         (recent, tail), earlier = self._recent[publisher].divide(start), self._abandoned[publisher]
         abandoned = (earlier if len(earlier) + len(tail) <= 2 * MAX_UNCONFIRMED else {}) | dict.fromkeys(tail)
+        last = self.last.get(publisher, _NO_ORDER)
         self.must_resubscribe = len(jumps) < len(self._jumps[publisher])
         self.positions[publisher], self._jumps[publisher] = position, jumps
+        self.last[publisher] = last if last[0] < position else _NO_ORDER
         self._recent[publisher], self._abandoned[publisher] = recent, abandoned
 
 
@@ -116,3 +126,9 @@ def _decode(text: str) -> bytearray:
     if len(marks) % MARK_BYTES:
         raise ValueError("the saved cursor is damaged: a list of orders is cut short")
     return marks
+
+
+def _decode_batch(text: str) -> bytes:
+    if len(batch := bytes.fromhex(text)) != 16:
+        raise ValueError("the saved cursor is damaged: a `batch` is 32 hex digits")
+    return batch

@@ -56,6 +56,8 @@ class Order:
     arrival: Arrival
     data: bytes
     repeat: bool = False
+    # The first 16 bytes of the hash of its batch. A node of release 0.3.0 or earlier gives none.
+    batch: bytes | None = None
 
 
 @dataclass(frozen=True)
@@ -108,6 +110,15 @@ class KeyReplaced:
 
 
 @dataclass(frozen=True)
+class Ahead:
+    """The node has only `reached` a number below the position `next`. Orders go on once it has caught up."""
+
+    publisher: int
+    next: int
+    reached: int
+
+
+@dataclass(frozen=True)
 class Silent:
     """Nothing has come from the publisher for much longer than is usual for it."""
 
@@ -142,5 +153,16 @@ class Disconnected:
 
 
 Event: TypeAlias = (
-    Order | Live | Gap | Restart | Abandoned | Fork | KeyReplaced | Silent | Health | Heartbeat | Disconnected
+    Order
+    | Live
+    | Gap
+    | Restart
+    | Abandoned
+    | Fork
+    | KeyReplaced
+    | Ahead
+    | Silent
+    | Health
+    | Heartbeat
+    | Disconnected
 )

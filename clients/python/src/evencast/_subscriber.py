@@ -48,7 +48,7 @@ class Subscriber:
                 raise Rejected(
                     f"the cursor is of the venue {self._cursor.venue!r}, but the node is of {venue!r}"
                 )
-            connection.send(request)
+            connection.send(_wire.history(venue, self._cursor.last) + request)
             while not isinstance(message := connection.receive(), _wire.Subscribed):
                 early.append(message)
                 if isinstance(message, Heartbeat):
@@ -158,7 +158,10 @@ class Subscriber:
             outcome = Rejected("a node of another venue now answers at this address")
         if isinstance(outcome, Connection):
             self._clock.must_time_again = True
-            outcome.output += _wire.ask_time(self._now_ns()) + _wire.subscribe(self._cursor.positions)
+            history = _wire.history(outcome.welcome.venue, self._cursor.last)
+            outcome.output += (
+                _wire.ask_time(self._now_ns()) + history + _wire.subscribe(self._cursor.positions)
+            )
             self._link = outcome
         elif outcome:
             self._reconnect(RECONNECT_PAUSE_S)

@@ -8,6 +8,7 @@ from typing import TypeAlias
 from ._errors import Rejected
 from ._events import (
     Abandoned,
+    Ahead,
     Arrival,
     Event,
     Fairness,
@@ -28,17 +29,20 @@ _MAX_FRAME_BYTES = 1 << 20
 _PREAMBLE = b"\xecEVC"
 _VERSION = 1
 
-_HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME = range(0x01, 0x07)
-_WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME = range(0x10, 0x17)
+_HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME, _HISTORY = range(0x01, 0x08)
+_WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED = range(0x10, 0x18)
 _ACCEPTED, _CONFIRMED, _REFUSED = range(0x20, 0x23)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
+_HASHED_ORDER, _AHEAD = range(0x39, 0x3B)
 
 _ARRIVALS = tuple(Arrival)
 _REFUSALS = tuple(Refusal)
-_CLOSE_REASONS = ("slow_reader", "shutting_down", "unauthorized", "version", "bad_stream")
+_CLOSE_REASONS = ("slow_reader", "shutting_down", "unauthorized", "version", "bad_stream", "other_venue")
 
 _HEAD = struct.Struct("<IB")
-_ORDER_HEAD = struct.Struct("<IBHQ16sQQB")
+_ORDER_HEAD = struct.Struct("<IBHQ16sQQB16s")
+_BARE_ORDER = struct.Struct("<HQ16sQQB")
+_LAST_ORDER = struct.Struct("<HQ16s")
 _ACKNOWLEDGEMENT = struct.Struct("<16sQ")
 _POSITION = struct.Struct("<HQ")
 _TERMS_BODY = struct.Struct("<Q??")
@@ -106,6 +110,11 @@ def no_terms() -> bytes:
     return _frame(_TERMS, _TERMS_BODY.pack(2**64 - 1, False, False))
 
 
+def history(venue: str, last: Mapping[int, tuple[int, bytes | None]]) -> bytes:
+    orders = [_LAST_ORDER.pack(publisher, *order) for publisher, order in last.items() if order[1]]
+    return _frame(_HISTORY, b"".join((len(orders).to_bytes(4, "little"), *orders, venue.encode())))
+
+
 def subscribe(cursor: Mapping[int, int] | None) -> bytes:
     if cursor is None:
         return _frame(_SUBSCRIBE_NOW, b"")
@@ -124,13 +133,23 @@ def decode(stream: bytes) -> tuple[list[Message], bytes]:
         while size - start >= _HEAD.size:
             # Nearly every frame is an order, so one call reads it as such before its type is known.
             if size - start >= _ORDER_HEAD_BYTES:
-                length, kind, publisher, sequence, id, instant_ns, arrived_ns, code = _order_head(
+                length, kind, publisher, sequence, id, instant_ns, arrived_ns, code, batch = _order_head(
                     stream, start
                 )
-                if kind == _ORDER and start + _ORDER_HEAD_BYTES <= (end := start + 4 + length) <= size:
+                if kind == _HASHED_ORDER and start + _ORDER_HEAD_BYTES <= (end := start + 4 + length) <= size:
                     id, data = _from_bytes(id), stream[start + _ORDER_HEAD_BYTES : end]
                     messages.append(
-                        Order(publisher, sequence, id, instant_ns, arrived_ns, _ARRIVALS[code], data)
+                        Order(
+                            publisher,
+                            sequence,
+                            id,
+                            instant_ns,
+                            arrived_ns,
+                            _ARRIVALS[code],
+                            data,
+                            False,
+                            batch,
+                        )
                     )
                     start = end
                     continue
@@ -153,6 +172,10 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         id, sequence = _ACKNOWLEDGEMENT.unpack_from(body)
         return Acknowledgement(int.from_bytes(id), sequence, kind == _CONFIRMED)
     if kind == _ORDER:
+        publisher, sequence, id, instant_ns, arrived_ns, code = _BARE_ORDER.unpack_from(body)
+        data = body[_BARE_ORDER.size :]
+        return Order(publisher, sequence, int.from_bytes(id), instant_ns, arrived_ns, _ARRIVALS[code], data)
+    if kind == _HASHED_ORDER:
         raise ValueError("an order is cut short")
     if kind == _REFUSED:
         return Refusing(int.from_bytes(body[:16]), _REFUSALS[body[16] - 1])
@@ -169,6 +192,9 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         return Closed(_CLOSE_REASONS[body[0]])
     if kind == _FULL:
         return Closed("full")
+    if kind == _DIVERGED:
+        (publisher,) = struct.unpack_from("<H", body)
+        return Closed(f"diverged, since it has another order of node {publisher} than the last one read")
     if kind == _SUBSCRIBED:
         return Subscribed(dict(_POSITION.iter_unpack(body)))
     if kind == _LIVE:
@@ -182,6 +208,8 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         return Fork(publisher, equivocated, body[3:])
     if kind == _KEY_REPLACED:
         return KeyReplaced(*struct.unpack_from("<HQI", body))
+    if kind == _AHEAD:
+        return Ahead(*struct.unpack_from("<HQQ", body))
     if kind == _SILENT:
         return Silent(*struct.unpack_from("<HI", body))
     return None

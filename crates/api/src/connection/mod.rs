@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
-use evencast_client::{CloseReason, Event, Health, Message, Positions, Terms};
+use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Terms};
 use evencast_types::WallTime;
 use mio::{Interest, Token};
 
@@ -80,6 +80,8 @@ pub struct Connection {
     /// The last order could not be decoded, which counts as a refusal.
     was_invalid: bool,
     was_refused: Arc<AtomicBool>,
+    /// For the subscription.
+    history: History,
     /// Where a subscription is to start, until it can.
     wanted_start: Option<Option<Positions>>,
     subscription: Option<Subscription>,
@@ -105,6 +107,7 @@ impl Connection {
             stale_until: None,
             was_invalid: false,
             was_refused: Arc::default(),
+            history: History::default(),
             wanted_start: None,
             subscription: None,
         })

@@ -185,6 +185,12 @@ impl Connection {
                 self.end_if_time_is_stale(context);
             }
             (Incoming::Request(Request::Publish { id, order }), _) => self.publish(id, order, context),
+            (Incoming::Request(Request::History(history)), _) if history.venue != context.welcome.venue => {
+                self.close(CloseReason::OtherVenue, context);
+            }
+            (Incoming::Request(Request::History(history)), _) => {
+                (self.history, self.wire.takes_hashes) = (history, true);
+            }
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
             (Incoming::Request(Request::AskTime { asked }), _) => {
                 self.wire.send(&Message::Time { asked, time: evencast_sys::host::clock::wall() });
@@ -282,7 +288,8 @@ impl Connection {
     pub(super) fn open_subscription(&mut self, context: &mut Context) {
         if let Some(from) = self.wanted_start.take_if(|_| !context.may_lack_rosters) {
             context.silences.listen(context.now, true);
-            self.subscription = Some(Subscription::open(from, context, &mut self.wire));
+            let history = std::mem::take(&mut self.history);
+            self.subscription = Some(Subscription::open(from, history, context, &mut self.wire));
             context.subscribers_changed = true;
         }
     }

@@ -187,12 +187,15 @@ async fn change_versions_behind_a_subscribers_back() -> (Rig, Start) {
 }
 
 #[tokio::test]
-#[should_panic(expected = "open bug 2.9")]
 async fn a_subscriber_that_has_read_a_refused_version_is_taken_back() {
     let (rig, saved) = change_versions_behind_a_subscribers_back().await;
     let mut subscriber = subscribe(&rig, saved).await;
     let ends = |event| matches!(event, Event::Abandoned { .. } | Event::Live).then_some(event);
-    assert_ne!(next_where(&mut subscriber, ends).await, Event::Live, "open bug 2.9");
+    assert_eq!(
+        next_where(&mut subscriber, ends).await,
+        Event::Abandoned { publisher: NodeId(1), from: 101, to: 203 }
+    );
+    expect(&mut subscriber, [(2, false), (3, false), (4, false)]).await;
 }
 
 #[tokio::test]
@@ -307,14 +310,52 @@ async fn a_late_subscriber_still_gets_the_proof_of_an_equivocation() {
 }
 
 #[tokio::test]
-async fn positions_from_another_venue_hide_no_order() {
+async fn a_node_that_is_far_behind_says_so_and_waits_however_fresh_its_orders_are() {
     let (rig, mut chain) = (Rig::unix(), Chain::new(1));
     rig.append(handed_over(chain.open(100, [1], b"x")));
     let mut subscriber = subscribe(&rig, Start::At(Positions::from([(NodeId(1), 9_000_000)]).into())).await;
+    let ahead = Event::Ahead { publisher: NodeId(1), next: 9_000_000, reached: 101 };
+    next_where(&mut subscriber, |event| (event == ahead).then_some(())).await;
     rig.append(handed_over(chain.next([2], b"x")));
-    let gap = Event::Gap { publisher: NodeId(1), from: 0, to: 101 };
-    next_where(&mut subscriber, |event| (event == gap).then_some(())).await;
-    expect(&mut subscriber, [(2, false)]).await;
+    rig.append(handed_over(chain.open(8_999_999, [3, 4], b"x")));
+    let is_news = |event| matches!(event, Event::Gap { .. } | Event::Order(_)).then_some(event);
+    assert!(matches!(next_where(&mut subscriber, is_news).await, Event::Order(order) if order.id.0 == 4));
+}
+
+/// One node shows a subscriber a version of number 101, and another has or later gets a version of its own.
+async fn move_between_versions(
+    theirs: u128,
+    ours: u128,
+    is_behind: bool,
+    is_retained: bool,
+) -> Result<u128, Error> {
+    let (first, second, mut chain) = (Rig::unix(), Rig::unix(), Chain::new(1));
+    let opening = chain.open(100, [1], b"x");
+    [&first, &second].iter().for_each(|rig| rig.append(handed_over(opening.clone())));
+    let mut subscriber = subscribe(&first, Start::Now).await;
+    first.append(handed_over(chain.clone().next([theirs], b"x")));
+    expect(&mut subscriber, [(theirs, false)]).await;
+
+    let mut batches = vec![chain.next([ours], b"x"), chain.next([9], b"x")];
+    batches.drain(..usize::from(!is_retained));
+    batches.extract_if(.., |_| !is_behind).for_each(|batch| second.append(handed_over(batch)));
+    let mut subscriber = subscribe(&second, save_and_load(subscriber)).await;
+    loop {
+        match subscriber.next().await? {
+            Event::Live => batches.drain(..).for_each(|batch| second.append(handed_over(batch))),
+            Event::Order(order) => return Ok(order.id.0),
+            _ => {}
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_subscriber_that_has_read_another_version_is_refused_though_no_node_has_a_proof() {
+    for (is_behind, is_retained) in [(false, true), (true, true), (false, false), (true, false)] {
+        assert_eq!(move_between_versions(2, 2, is_behind, is_retained).await.unwrap(), 9);
+        let error = move_between_versions(2, 3, is_behind, is_retained).await.unwrap_err();
+        assert!(matches!(error, Error::Closed(CloseReason::Diverged { publisher: NodeId(1) })), "{error}");
+    }
 }
 
 #[tokio::test]
@@ -386,10 +427,10 @@ async fn a_node_that_saw_a_lost_epoch_begin_tells_bare_positions_in_it_no_false_
     assert!(!is_told_a_false_gap(true, true).await && !is_told_a_false_gap(true, false).await);
 }
 
+/// The same positions could be those of a subscriber that does lack orders.
 #[tokio::test]
-#[should_panic(expected = "open bug 8.24")]
-async fn nor_does_a_node_that_never_saw_it() {
-    assert!(!is_told_a_false_gap(false, false).await, "open bug 8.24");
+async fn a_node_that_never_saw_it_tells_them_that_they_may_lack_orders() {
+    assert!(is_told_a_false_gap(false, false).await);
 }
 
 #[tokio::test]

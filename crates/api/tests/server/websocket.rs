@@ -38,11 +38,13 @@ fn converse(rig: &Rig) {
     assert_eq!(ask(socket, json!({"type": "publish", "text": "no id"}))["type"], "invalid");
 
     let mut chain = Chain::new(1);
-    rig.append(handed_over(chain.open(100, [1, 0xab], "käufe".as_bytes())));
+    let batch = chain.open(100, [1, 0xab], "käufe".as_bytes());
+    let hash = blake3::Hash::from(batch.receipt().hash()).to_hex();
+    rig.append(handed_over(batch));
     let subscribed = ask(socket, json!({"type": "subscribe", "cursor": {"1": 101}}));
     assert_eq!(subscribed, json!({"type": "subscribed", "cursor": {"1": 101}}));
     let replayed = json!({
-        "type": "order", "publisher": 1, "sequence": 101, "id": id,
+        "type": "order", "publisher": 1, "sequence": 101, "id": id, "batch": hash[..32],
         "instant_ns": INSTANT_NS, "arrived_ns": INSTANT_NS + 50, "arrival": "replayed", "text": "käufe",
     });
     assert_eq!(hear(socket), replayed);

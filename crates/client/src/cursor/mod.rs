@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use evencast_types::NodeId;
 use rustc_hash::FxHashMap;
 
-use crate::{Event, Order, Positions};
+use crate::{Event, History, LastOrder, Order, Positions};
 use mark::{Mark, mark};
 use recent::{MAX_UNCONFIRMED, Recent};
 pub use saved::CursorError;
@@ -28,6 +28,8 @@ pub struct Cursor {
 #[derive(Clone, Debug, Default)]
 struct Stream {
     next: u64,
+    /// By this a node tells whether it has the same orders before `next`.
+    last: Option<LastOrder>,
     recent: Recent,
     /// Orders that were shown and then abandoned. A retry would bring them again.
     abandoned: BTreeSet<Mark>,
@@ -44,11 +46,20 @@ impl Cursor {
         self.streams.iter().map(|(&publisher, stream)| (publisher, stream.next)).collect()
     }
 
+    /// What a node checks the positions against, when it is one of `venue`.
+    pub(crate) fn history(&self, venue: String) -> History {
+        let last = self.streams.iter().filter_map(|(&publisher, stream)| Some((publisher, stream.last?)));
+        History { venue, last: last.collect() }
+    }
+
     /// Moves past `event`, and marks it if it is an order that stands again. False if the cursor is already past it.
     pub fn admit(&mut self, event: &mut Event) -> bool {
         match *event {
             Event::Order(ref mut order) => return self.stream(order.publisher).admit(order),
-            Event::Gap { publisher, to, .. } => self.stream(publisher).next = to,
+            Event::Gap { publisher, to, .. } => {
+                let stream = self.stream(publisher);
+                (stream.next, stream.last) = (to, None);
+            }
             Event::Restart { publisher, next } => self.stream(publisher).jump(next),
             Event::Abandoned { publisher, from, .. } => {
                 self.has_stepped_back |= self.stream(publisher).abandon(from);
@@ -89,6 +100,7 @@ impl Stream {
             return false;
         }
         self.next = order.sequence.saturating_add(1);
+        self.last = order.batch.map(|batch| LastOrder { sequence: order.sequence, batch });
         let mark = mark(order);
         // A repeat is remembered too, since it can be abandoned in its turn.
         self.recent.push(order, mark);
@@ -111,6 +123,7 @@ impl Stream {
         while let Some((start, _)) = self.jumps.pop_back_if(|&mut (_, end)| from < end) {
             self.next = self.next.min(start);
         }
+        self.last.take_if(|last| last.sequence >= self.next);
         let tail = self.recent.split_off(from);
         if self.abandoned.len() + tail.len() > 2 * MAX_UNCONFIRMED {
             self.abandoned.clear();
@@ -139,6 +152,7 @@ mod tests {
             instant: arrived,
             arrived,
             arrival: Arrival::OnTime,
+            batch: Some(crate::BatchHash(id)),
             repeat: false,
             bytes: "x".into(),
         })

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::mark::{Mark, marks};
 use super::recent::Recent;
 use super::{Cursor, Positions, Stream};
+use crate::LastOrder;
 
 const VERSION: u64 = 1;
 
@@ -44,6 +45,8 @@ struct Memory<'a> {
     recent: Cow<'a, Recent>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     holder: Option<u32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    last: Option<LastOrder>,
 }
 
 impl Cursor {
@@ -60,14 +63,12 @@ impl Cursor {
     }
 
     fn save_with(&self, keep: fn(&Recent) -> Cow<'_, Recent>) -> String {
-        let memory =
-            self.streams.iter().map(|(&publisher, Stream { jumps, abandoned, recent, holder, .. })| {
-                let abandoned = abandoned.iter().copied().collect();
-                (
-                    publisher,
-                    Memory { jumps: Cow::Borrowed(jumps), abandoned, recent: keep(recent), holder: *holder },
-                )
-            });
+        let memory = self.streams.iter().map(|(&publisher, stream)| {
+            let Stream { holder, last, .. } = *stream;
+            let (jumps, abandoned) =
+                (Cow::Borrowed(&stream.jumps), stream.abandoned.iter().copied().collect());
+            (publisher, Memory { jumps, abandoned, recent: keep(&stream.recent), holder, last })
+        });
         let saved = Saved {
             version: VERSION,
             venue: self.venue.clone(),
@@ -84,10 +85,10 @@ impl Cursor {
         }
         let saved: Saved = serde_json::from_str(text)?;
         let mut cursor = Self { venue: saved.venue, ..Self::from(saved.cursor) };
-        for (publisher, Memory { jumps, abandoned, recent, holder }) in saved.memory {
+        for (publisher, Memory { jumps, abandoned, recent, holder, last }) in saved.memory {
             let stream = cursor.stream(publisher);
             (stream.jumps, stream.recent) = (jumps.into_owned(), recent.into_owned());
-            (stream.abandoned, stream.holder) = (BTreeSet::from_iter(abandoned), holder);
+            (stream.abandoned, stream.holder, stream.last) = (BTreeSet::from_iter(abandoned), holder, last);
         }
         Ok(cursor)
     }

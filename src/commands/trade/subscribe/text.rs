@@ -60,6 +60,9 @@ pub fn describe(event: &Event) -> String {
         Event::KeyReplaced { publisher, next, roster } => format!(
             "key replaced: from {next} on, node {publisher} is a new holder, whom roster {roster} installed"
         ),
+        Event::Ahead { publisher, next, reached } => format!(
+            "ahead: the node has node {publisher}'s orders only up to {reached}, and shows none until it has reached {next}"
+        ),
         Event::Silent { publisher, quiet_ms } => {
             format!("silent: nothing from node {publisher} for {quiet_ms} ms")
         }

@@ -54,6 +54,7 @@ pub fn message(object: &Value) -> anyhow::Result<Option<Message>> {
             instant: field(object, "instant_ns")?,
             arrived: field(object, "arrived_ns")?,
             arrival: field(object, "arrival")?,
+            batch: field(object, "batch")?,
             repeat: object["repeat"] == true,
             bytes: field::<String>(object, "text").map(Bytes::from).or_else(|_| decode("base64"))?,
         })),
