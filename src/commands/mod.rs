@@ -1,5 +1,6 @@
 //! One module for each group of subcommands.
 
+mod dice;
 pub mod node;
 pub mod operate;
 pub mod post;

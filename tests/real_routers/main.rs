@@ -3,7 +3,6 @@
 
 mod drawn;
 mod hold;
-mod liars;
 mod probe;
 mod pry;
 mod review;

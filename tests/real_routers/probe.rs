@@ -5,7 +5,7 @@ use std::process::{Command, Stdio};
 use std::time::Duration;
 
 use evencast_colluders::{Fiction, ForgedHop};
-use evencast_routers::{PORT, Rig};
+use evencast_routers::{DICE_VARIABLE, PORT, Rig, dice};
 
 use crate::rig::{ACCESS, Addresses, Site, in_isolation, star};
 
@@ -86,6 +86,7 @@ fn run_on_every_case(program: &[&str]) -> Vec<(&'static str, Site, String)> {
     let start = |index: usize| {
         let mut command = Command::new(program[0]);
         command.args(&program[1..]).arg(Addresses(index as u8).host().to_string()).stdout(Stdio::piped());
+        command.env(DICE_VARIABLE, hex::encode(dice(index, 0)));
         rig.namespace(world.members[CASES.len() + index].host).run(|| command.spawn()).flatten().unwrap()
     };
     let running: Vec<_> = (0..CASES.len()).map(start).collect();

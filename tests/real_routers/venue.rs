@@ -10,8 +10,8 @@ use evencast_routers::{Daemons, Rig};
 use crate::probe::{LIE, liar, site};
 use crate::rig::{ACCESS, Addresses, Site, in_isolation, star};
 
-/// Surveys wait out Linux's limit of one reply a second.
-const PATIENCE: Duration = Duration::from_secs(120);
+/// It only ends a test that hangs. Surveys wait out Linux's limit of one reply a second.
+const PATIENCE: Duration = Duration::from_secs(300);
 
 pub fn eventually<T>(what: &str, mut attempt: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();

@@ -42,6 +42,8 @@ pub struct Parts {
     pub wall_step_ns: Option<Arc<AtomicI64>>,
     /// In place of the time daemon's bound on the wall clock's error.
     pub clock_error: Option<Duration>,
+    /// In place of a fresh seed for the estimator. No key or nonce comes from it.
+    pub dice: Option<[u8; 32]>,
 }
 
 impl Parts {
@@ -70,6 +72,7 @@ impl Parts {
             spin,
             wall_step_ns,
             clock_error,
+            dice: None,
         }
     }
 }

@@ -67,7 +67,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let estimator = estimator(EstimatorSetup {
         me,
         roster: Arc::clone(&roster),
-        seed: rand::random(),
+        seed: parts.dice.unwrap_or_else(rand::random),
         saved,
         now: now.mono,
     });

@@ -24,7 +24,7 @@ impl Command {
         match self {
             Self::Node { config } => {
                 evencast_node::init_logging()?;
-                if let Err(error) = evencast_node::run(&config, evencast_node::Parts::production()) {
+                if let Err(error) = evencast_node::run(&config, crate::commands::dice::parts()) {
                     evencast_node::last_words(&format!("error: {error:#}\n"));
                     return Ok(ExitCode::FAILURE);
                 }

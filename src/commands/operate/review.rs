@@ -232,7 +232,8 @@ fn probe(applications: Vec<Application>, others: Vec<Application>) -> anyhow::Re
     // Holding the port keeps the errors that probes draw away from any other program's socket.
     let port_holder = UdpSocket::bind((source, 0))?;
     let source = SocketAddrV4::new(source, port_holder.local_addr()?.port());
-    let mut admission = Admission::new(source, applications, others, rand::random(), clock::mono());
+    let mut admission =
+        Admission::new(source, applications, others, crate::commands::dice::roll(), clock::mono());
     while let Some(timeout) = admission.poll_timeout() {
         while let Some(probe) = admission.poll_probe() {
             // The kernel refuses some addresses, such as this host's own broadcast address. They stay silent.

@@ -76,7 +76,7 @@ pub fn survey(target: SocketAddrV4, pin: Option<Ipv4Net>) -> anyhow::Result<Repo
     // Holding the port keeps the errors that probes draw away from any other program's socket.
     let port_holder = UdpSocket::bind((source, 0))?;
     let source = SocketAddrV4::new(source, port_holder.local_addr()?.port());
-    let mut survey = Survey::new(source, target, pin, rand::random(), clock::mono());
+    let mut survey = Survey::new(source, target, pin, super::dice::roll(), clock::mono());
     loop {
         while let Some(probe) = survey.poll_probe() {
             // The kernel refuses some candidates, such as this host's own broadcast address. They stay silent.

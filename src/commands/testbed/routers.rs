@@ -82,6 +82,9 @@ pub struct RunArgs {
     /// Judge lateness by the senders' credits, since this machine may delay every copy
     #[arg(long)]
     busy: bool,
+    /// Give the daemons these dice, so that a run can be repeated [default: they draw their own]
+    #[arg(long)]
+    luck: Option<u16>,
     /// Write every figure here, for each pair of members too
     #[arg(long)]
     json: Option<PathBuf>,
@@ -149,6 +152,7 @@ impl RunArgs {
             patience: Duration::from_secs(self.patience),
             settle: Duration::from_secs(self.settle),
             is_busy: self.busy,
+            luck: self.luck,
         };
         let recipes = self.worlds.recipes()?;
         let trials =

@@ -13,6 +13,8 @@ use evencast_node::{EstimatorSetup, Parts};
 use evencast_proto::{Burst, BurstId, Production};
 use evencast_sys::host::Signals;
 use evencast_types::NodeId;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use crate::files::Files;
@@ -64,6 +66,7 @@ pub fn run_host(directory: &Path, node: NodeId, colludes: bool) -> anyhow::Resul
         wall_step_ns: Some(wall_step_ns),
         clock_error: Some(clock_error),
         on_burst,
+        dice: Some(StdRng::seed_from_u64(script.options.seed ^ u64::from(node.0) << 48).random()),
         ..Parts::production()
     };
     if files.post_config(node).exists() {

@@ -26,8 +26,7 @@ struct Reviewed {
 /// Honest members with one uplink each, in as many different cities as there are.
 pub fn signers(world: &World) -> Vec<usize> {
     let (plan, mut cities) = (&world.plan, Vec::new());
-    let mut honest: Vec<_> =
-        (0..world.members.len()).filter(|&id| world.members[id].trick.is_none()).collect();
+    let mut honest: Vec<_> = world.honest().collect();
     honest.retain(|&id| plan.ports_of(world.members[id].host).count() == 1);
     honest.sort_by_cached_key(|&id| {
         let city = plan[plan.seat_of(world.members[id].host).0.router()].domain;

@@ -14,6 +14,15 @@ use serde_json::Value;
 use crate::rig::Rig;
 use crate::world::World;
 
+/// The environment variable in which a build with the test network takes the seed of its probes, as 64 hex digits.
+pub const DICE_VARIABLE: &str = "EVENCAST_TEST_DICE";
+
+/// The seed of one host's probes. They differ from one `luck` to another.
+pub fn dice(host: usize, luck: u16) -> [u8; 32] {
+    let luck = luck.to_le_bytes();
+    std::array::from_fn(|at| host as u8 ^ luck.get(at).unwrap_or(&0))
+}
+
 /// They and their files last until this is dropped.
 pub struct Daemons {
     program: PathBuf,
@@ -23,6 +32,8 @@ pub struct Daemons {
     running: Vec<Child>,
     /// Programs that are no member's node.
     beside: Vec<Child>,
+    /// Picks the [`dice`] of every program that is started from now on. With none, each draws its own.
+    pub luck: Option<u16>,
 }
 
 impl Daemons {
@@ -36,6 +47,7 @@ impl Daemons {
             spawner: Spawner::start(&dir)?,
             running: Vec::new(),
             beside: Vec::new(),
+            luck: Some(0),
             dir,
         };
         let mut keys = Vec::new();
@@ -53,7 +65,7 @@ impl Daemons {
 
     /// Its log goes to its `stderr` file.
     pub fn start(&mut self, id: usize, log_level: &str) -> anyhow::Result<()> {
-        let mut node = self.command(&["node", "--config"]);
+        let mut node = self.command(id, &["node", "--config"]);
         node.arg(self.file(id, "toml"))
             .env("EVENCAST_LOG", log_level)
             .stderr(File::create(self.file(id, "stderr"))?);
@@ -93,7 +105,7 @@ impl Daemons {
 
     /// Starts a command on the member's host, with pipes for its input and output.
     pub fn spawn(&self, id: usize, args: &[&str]) -> std::io::Result<Child> {
-        let mut command = self.command(args);
+        let mut command = self.command(id, args);
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null());
         self.spawner.spawn(&self.hosts[id], command)
     }
@@ -104,9 +116,10 @@ impl Daemons {
         output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned())
     }
 
-    pub(crate) fn command(&self, args: &[&str]) -> Command {
+    pub(crate) fn command(&self, host: usize, args: &[&str]) -> Command {
         let mut command = Command::new(&self.program);
         command.args(args).current_dir(&self.dir).env_remove("EVENCAST_API").stdin(Stdio::null());
+        command.envs(self.luck.map(|luck| (DICE_VARIABLE, hex::encode(dice(host, luck)))));
         command
     }
 }

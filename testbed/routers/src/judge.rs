@@ -72,11 +72,28 @@ fn quantile(mut values: Vec<i64>, share: f64) -> Option<i64> {
     values.get((values.len() as f64 * share) as usize).copied()
 }
 
+/// How each publisher of `readings` serves each member, and the worst of that. `account` gives a publisher's own
+/// verdict on a reader, and `is_told` says whether a member's node reports that it is served late.
+pub fn verdict(
+    world: &World,
+    facts: &[PrefixNote],
+    mut readings: Vec<Reading>,
+    is_busy: bool,
+    account: impl Fn(usize, usize) -> serde_json::Value,
+    is_told: impl Fn(usize) -> bool,
+) -> (Vec<Pair>, Figures) {
+    let mean_gain_us = crate::queues::centre(world, &mut readings);
+    let served = |publisher| pairs(world, facts, publisher, &readings, is_busy, |id| account(publisher, id));
+    let pairs: Vec<_> = world.honest().flat_map(served).collect();
+    let figures = Figures::of(world, &pairs, &readings, is_told);
+    (pairs, Figures { gain_us: figures.gain_us.max(mean_gain_us), ..figures })
+}
+
 /// How `publisher` serves each member that read its orders. `verdict` gives its account of one.
 ///
 /// If `is_busy`, a member reads when its copy came, or when its credit would have brought it if that is sooner.
 /// That hides a sender's own lateness, and any gain that this would have hidden shows.
-pub fn pairs(
+fn pairs(
     world: &World,
     facts: &[PrefixNote],
     publisher: usize,
@@ -143,8 +160,7 @@ pub fn pairs(
 }
 
 impl Figures {
-    /// `is_told` says whether a member's node reports that it is served late.
-    pub fn of(world: &World, pairs: &[Pair], readings: &[Reading], is_told: impl Fn(usize) -> bool) -> Self {
+    fn of(world: &World, pairs: &[Pair], readings: &[Reading], is_told: impl Fn(usize) -> bool) -> Self {
         let ahead = |pair: &Pair| pair.due_us - pair.late_us;
         let answering =
             || pairs.iter().filter(|pair| !pair.lies && pair.routers_answer && !pair.shares_queue);

@@ -6,6 +6,7 @@
 //! A [`World`] is drawn from a seed, a [`Rig`] builds its [`Plan`], and [`try_venue`] judges the daemons on it.
 
 mod admission;
+mod chosen;
 mod daemons;
 mod draw;
 mod inlet;
@@ -14,6 +15,7 @@ mod packets;
 mod plan;
 mod post;
 mod queues;
+mod recording;
 mod rig;
 mod routing;
 mod sounding;
@@ -23,10 +25,13 @@ mod wires;
 mod world;
 
 pub use admission::signers;
-pub use daemons::Daemons;
+pub use chosen::{Chosen, TRIALS};
+pub use daemons::{DICE_VARIABLE, Daemons, dice};
 pub use draw::{Layout, Recipe, stated_link};
-pub use judge::{Figures, Pair};
+pub use judge::{Figures, Pair, Reading, verdict};
+pub use packets::address_at;
 pub use plan::{Block, Flood, MachineId, Plan, SegmentId};
+pub use recording::{Answer, Journey, Recording};
 pub use rig::Rig;
 pub use routing::{Step, asymmetry, path, steps_toward};
 pub use sounding::{Leak, flood_leak};

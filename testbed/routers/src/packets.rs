@@ -11,10 +11,31 @@ const ARP: [u8; 2] = [0x08, 0x06];
 pub const FULL_TTL: u8 = 64;
 /// The source of a frame that the rig makes.
 pub const NOBODY: Mac = [0x02, 0, 0, 0, 0, 0];
+const ECHO_REPLY: u8 = 0;
 const ECHO_REQUEST: u8 = 8;
 
 pub fn frame(to: Mac, from: Mac, packet: &[u8]) -> Vec<u8> {
     [&to[..], &from, &IPV4, packet].concat()
+}
+
+/// Whether a port with this address takes the frame.
+pub fn is_for(frame: &[u8], mac: Mac) -> bool {
+    frame[0] & 1 == 1 || frame[..6] == mac
+}
+
+/// The source is at 12, and the destination at 16.
+pub fn address_at(packet: &[u8], at: usize) -> Ipv4Addr {
+    Ipv4Addr::new(packet[at], packet[at + 1], packet[at + 2], packet[at + 3])
+}
+
+/// The protocol and addresses, and then the ports or the kind of ICMP. An error's flow includes the one that it quotes.
+pub fn flow_of(packet: &[u8]) -> Vec<u8> {
+    let rest = match (IpNumber(packet[9]), packet[20]) {
+        (IpNumber::ICMP, kind @ (ECHO_REQUEST | ECHO_REPLY)) => vec![kind],
+        (IpNumber::ICMP, kind) => [vec![kind], flow_of(&packet[28..])].concat(),
+        _ => packet[20..24].to_vec(),
+    };
+    [&packet[9..10], &packet[12..20], &rest].concat()
 }
 
 /// The IPv4 packet in a frame, if it holds one.

@@ -26,12 +26,12 @@ pub struct Post {
 }
 
 impl Post {
-    fn owner_in(&self, world: &World) -> usize {
+    pub fn owner_in(&self, world: &World) -> usize {
         world.members.iter().position(|member| member.host == self.owner).expect("its owner is a member")
     }
 
     /// Sets it up as an operator would, and starts it. Call this before its owner starts.
-    pub(crate) fn start(&self, world: &World, rig: &Rig, daemons: &mut Daemons) -> anyhow::Result<()> {
+    pub fn start(&self, world: &World, rig: &Rig, daemons: &mut Daemons) -> anyhow::Result<()> {
         let owner = self.owner_in(world);
         let (key, config) = (daemons.file(owner, "key"), daemons.file(owner, "toml"));
         // A node's posts file lies beside its key, where no other node must find it.
@@ -60,7 +60,7 @@ impl Post {
                     .context("cannot run chronyd; install chrony")?;
             }
         }
-        Ok(daemons.start_beside(rig.namespace(self.host), daemons.command(&["post"]))?)
+        Ok(daemons.start_beside(rig.namespace(self.host), daemons.command(world.members.len(), &["post"]))?)
     }
 
     /// A trick against a post that never linked with its owner would show nothing.

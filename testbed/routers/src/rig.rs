@@ -13,20 +13,20 @@ use crate::plan::{Block, Machine, MachineId, Plan};
 use crate::routing::steps_toward;
 use crate::wires::{Carrier, Jack, Toll, Wires};
 
-/// It lasts until it is dropped.
-pub struct Rig {
-    wires: Wires,
-    machines: Vec<Namespace>,
-    _hub: Namespace,
+/// A plan's machines, with a link from each of their ports to a hub, where nothing carries frames yet.
+pub(crate) struct Machines {
+    pub hub: Namespace,
+    pub namespaces: Vec<Namespace>,
+    pub links: HashMap<Jack, LinkIndex>,
 }
 
-impl Rig {
+impl Machines {
     pub fn build(plan: &Plan) -> anyhow::Result<Self> {
         let hub = Namespace::create().context("cannot make a network namespace")?;
         let at_hub = Netlink::open(&hub)?;
-        let machines: Vec<_> = plan.machines.iter().zip(1..).map(boot).collect::<Result<_, _>>()?;
-        let (mut links, mut inlets) = (HashMap::new(), HashMap::new());
-        for ((index, namespace), script) in machines.iter().enumerate().zip(scripts(plan)) {
+        let namespaces: Vec<_> = plan.machines.iter().zip(1..).map(boot).collect::<Result<_, _>>()?;
+        let mut links = HashMap::new();
+        for ((index, namespace), script) in namespaces.iter().enumerate().zip(scripts(plan)) {
             let (machine, inside) = (MachineId(index), Netlink::open(namespace)?);
             inside.set_up(LinkIndex::LOOPBACK)?;
             for jack in Jack::all_of(plan, machine) {
@@ -39,17 +39,32 @@ impl Rig {
                 inside.set_up(inner)?;
                 links.insert(jack, outer);
             }
-            if !plan[machine].is_router {
-                inlets.insert(machine, Inlet::open(namespace, &inside)?);
-            }
             configure(namespace, &script).with_context(|| format!("cannot set up {}", plan[machine].name))?;
         }
-        let carrier = hub.run(|| Carrier::new(plan.clone(), links, inlets))??;
-        Ok(Self { wires: Wires::start(carrier), machines, _hub: hub })
+        Ok(Self { hub, namespaces, links })
+    }
+}
+
+/// It lasts until it is dropped.
+pub struct Rig {
+    wires: Wires,
+    machines: Machines,
+}
+
+impl Rig {
+    pub fn build(plan: &Plan) -> anyhow::Result<Self> {
+        let (machines, mut inlets) = (Machines::build(plan)?, HashMap::new());
+        for (machine, namespace) in (0..).map(MachineId).zip(&machines.namespaces) {
+            if !plan[machine].is_router {
+                inlets.insert(machine, Inlet::open(namespace, &Netlink::open(namespace)?)?);
+            }
+        }
+        let carrier = machines.hub.run(|| Carrier::new(plan.clone(), machines.links.clone(), inlets))??;
+        Ok(Self { wires: Wires::start(carrier), machines })
     }
 
     pub fn namespace(&self, machine: MachineId) -> &Namespace {
-        &self.machines[machine.0]
+        &self.machines.namespaces[machine.0]
     }
 
     pub fn finish(mut self) -> Toll {

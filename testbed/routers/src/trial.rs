@@ -49,6 +49,8 @@ pub struct Trial {
     pub settle: Duration,
     /// The machine may delay every copy, so lateness is judged by the credits.
     pub is_busy: bool,
+    /// Picks the daemons' dice. With none, they draw their own.
+    pub luck: Option<u16>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -81,7 +83,7 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
     let world = trial.recipe.draw();
     let rig = Rig::build(&world.plan)?;
     let rig_error = sounding::rig_error(&world, &rig)?;
-    let honest: Vec<_> = (0..world.members.len()).filter(|&id| world.members[id].trick.is_none()).collect();
+    let honest: Vec<_> = world.honest().collect();
     let (mut suggestions, mut objections) = (Value::Null, Vec::new());
     let facts = &match trial.facts {
         Facts::None => Vec::new(),
@@ -94,30 +96,26 @@ pub fn try_venue(trial: &Trial) -> anyhow::Result<Outcome> {
     };
 
     let mut daemons = Daemons::prepare(&trial.daemon, &world, &rig, facts)?;
+    daemons.luck = trial.luck;
     world.post.iter().try_for_each(|post| post.start(&world, &rig, &mut daemons))?;
     let [start, fair] = start(&mut daemons, &world, &honest, trial.patience)?;
     std::thread::sleep(trial.settle);
     let publishers: Vec<_> =
         honest.iter().copied().filter(|&id| takes_orders(&health(&daemons, id))).collect();
     publish(&daemons, &publishers, trial.orders)?;
-    let mut readings: Vec<_> = (0..world.members.len()).flat_map(|id| readings(&daemons, id)).collect();
-    let mean_gain_us = crate::queues::centre(&world, &mut readings);
+    let readings = (0..world.members.len()).flat_map(|id| readings(&daemons, id)).collect();
     daemons.check_alive()?;
 
-    let mut pairs = Vec::new();
-    for &publisher in &publishers {
-        let peers = daemons.page(publisher, "/peers").unwrap_or_default();
-        let verdict = |id: usize| peers.as_array()?.iter().find(|peer| peer["id"] == id).cloned();
-        pairs.extend(judge::pairs(&world, facts, publisher, &readings, trial.is_busy, |id| {
-            verdict(id).unwrap_or_default()
-        }));
-    }
-    let statuses: Vec<_> =
-        (0..world.members.len()).map(|id| daemons.page(id, "/status").unwrap_or_default()).collect();
+    let pages =
+        |path| Vec::from_iter((0..world.members.len()).map(|id| daemons.page(id, path).unwrap_or_default()));
+    let (peers, statuses) = (pages("/peers"), pages("/status"));
     world.post.iter().try_for_each(|post| post.check_linked(&world, &statuses))?;
+    let account = |publisher: usize, reader: usize| {
+        let mut peers = peers[publisher].as_array().into_iter().flatten();
+        peers.find(|peer| peer["id"] == reader).cloned().unwrap_or_default()
+    };
     let is_told = |id: usize| statuses[id]["served"]["late_because"].is_string();
-    let mut figures = Figures::of(&world, &pairs, &readings, is_told);
-    figures.gain_us = figures.gain_us.max(mean_gain_us);
+    let (pairs, figures) = judge::verdict(&world, facts, readings, trial.is_busy, account, is_told);
     let mut faults = figures.faults(trial.facts != Facts::None);
     if start.is_none_or(|start| start > START_LIMIT) {
         let idle = honest.iter().filter(|id| !publishers.contains(id));

@@ -14,6 +14,8 @@ use std::time::Duration;
 use evencast_colluders::Response;
 use evencast_netns::{FrameRing, FrameSender, LinkIndex, Mac};
 use evencast_sys::host::clock;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 
 use crate::inlet::Inlet;
 use crate::packets;
@@ -71,6 +73,7 @@ pub struct Carrier {
     floods_ns: Vec<u64>,
     /// For each router, the latest time at which a frame that it was handed was due.
     latest_due_ns: HashMap<MachineId, u64>,
+    lots: ChaCha8Rng,
     toll: Toll,
 }
 
@@ -139,6 +142,7 @@ impl Carrier {
             latest_due_ns: HashMap::new(),
             sent: VecDeque::new(),
             waiting: BinaryHeap::new(),
+            lots: ChaCha8Rng::seed_from_u64(0),
             toll: Toll::default(),
             plan,
             links,
@@ -202,7 +206,7 @@ impl Carrier {
             }
             let Flood { router, sources, toward, gap } = self.plan.floods[index].clone();
             // Uneven gaps, or a prober with a steady pace would always get through, or never.
-            self.floods_ns[index] = now_ns + nanos(gap.mul_f64(rand::random_range(0.5..1.5)));
+            self.floods_ns[index] = now_ns + nanos(gap.mul_f64(self.lots.random_range(0.5..1.5)));
             let to = Jack::all_of(&self.plan, router).next().expect("a router has a link");
             for source in sources {
                 let packet = packets::echo(source, toward, 1, 0);
@@ -213,9 +217,8 @@ impl Carrier {
 
     fn carry_all(&mut self) {
         while let Some(Sent { from, wall_ns, frame }) = self.sent.pop_front() {
-            let is_broadcast = frame[0] & 1 == 1;
             for to in (0..self.plan.segments[from.0].ports.len()).map(|place| Jack(from.0, place)) {
-                if to != from && (is_broadcast || frame[..6] == to.mac()) {
+                if to != from && packets::is_for(&frame, to.mac()) {
                     match packets::packet_in(&frame) {
                         Some(packet) => self.carry_packet(from, to, wall_ns, &frame, packet),
                         None => self.carry_arp(to, wall_ns, &frame),

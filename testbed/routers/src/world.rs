@@ -34,6 +34,11 @@ pub struct World {
 }
 
 impl World {
+    /// The ids of the members that play no trick.
+    pub fn honest(&self) -> impl Iterator<Item = usize> {
+        (0..self.members.len()).filter(|&id| self.members[id].trick.is_none())
+    }
+
     /// The venue file. Every release reads it if it has no gateways. `keys` has each member's public key.
     pub(crate) fn venue_file(&self, keys: &[String], facts: &[PrefixNote]) -> Result<String, fmt::Error> {
         let mut text =

@@ -34,6 +34,7 @@ pub struct Driver {
     /// The venue's longest delay.
     pub longest_hold: Duration,
     pub wall_step_ns: Option<Arc<AtomicI64>>,
+    pub dice: Option<[u8; 32]>,
     pub on_burst: Option<OnBurst>,
     pub time_source: TimeSource,
     pub sender: Sender<Burst<Production>>,
@@ -67,7 +68,7 @@ impl Driver {
                 self.status.is_listed = roster.site_at(*self.status.address.ip()).is_some();
                 self.post.set_roster(now, Arc::clone(&roster));
                 for owner in self.config.owners_in(&roster).unwrap_or_default() {
-                    self.post.add_owner(owner.id, || estimator(&self.config, &roster, now.mono));
+                    self.post.add_owner(owner.id, || estimator(&self.config, &roster, self.dice, now.mono));
                 }
             }
             shared

@@ -78,7 +78,10 @@ pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
     let setup = PostSetup {
         secret,
         address: config.address,
-        owners: owners.iter().map(|owner| (owner.id, estimator(config, &roster, now.mono))).collect(),
+        owners: owners
+            .iter()
+            .map(|owner| (owner.id, estimator(config, &roster, parts.dice, now.mono)))
+            .collect(),
         roster: Arc::clone(&roster),
         seed: rand::random(),
         costs: plan.costs,
@@ -90,6 +93,7 @@ pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
         overload: Overload::default(),
         longest_hold: roster.rules().max_delay,
         wall_step_ns: parts.wall_step_ns,
+        dice: parts.dice,
         on_burst: parts.on_burst,
         time_source: TimeSource::new(parts.clock_error),
         sender,
@@ -104,8 +108,13 @@ pub fn run(config_file: &Path, parts: Parts) -> anyhow::Result<()> {
     )
 }
 
-fn estimator(config: &PostConfig, roster: &Arc<Roster>, now: Instant) -> Box<dyn Estimator> {
-    Box::new(Distances::for_post(config.address, Arc::clone(roster), rand::random(), now))
+fn estimator(
+    config: &PostConfig,
+    roster: &Arc<Roster>,
+    dice: Option<[u8; 32]>,
+    now: Instant,
+) -> Box<dyn Estimator> {
+    Box::new(Distances::for_post(config.address, Arc::clone(roster), dice.unwrap_or_else(rand::random), now))
 }
 
 fn blank_status(config: &PostConfig, roster: &Roster, key: PublicKey) -> Status {

@@ -9,6 +9,7 @@
 mod dice;
 mod network;
 mod one_lan;
+mod trials;
 mod unlisted;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
@@ -19,7 +20,9 @@ use std::time::Duration;
 
 use evencast_distance::packet::parse_reply;
 use evencast_distance::{Estimator, Output, Readiness};
-use evencast_routers::{Layout, MachineId, PORT, Plan, Recipe, World, asymmetry, path, signers, stated_link};
+use evencast_routers::{
+    Layout, MachineId, PORT, Plan, Reading, Recipe, World, asymmetry, path, signers, stated_link,
+};
 use evencast_survey::admission::{Admission, Application, admitted};
 use evencast_survey::{Defence, Distances};
 use evencast_types::{Instant, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
@@ -33,6 +36,8 @@ const PATIENCE: Duration = Duration::from_secs(90);
 const FAIR_AIM: Duration = Duration::from_secs(30);
 const UNCUT: Range<u64> = 0..0;
 const THREADS: usize = 4;
+/// Between one member's orders, as in `evencast routers run`.
+const ORDER_GAP: Duration = Duration::from_millis(167);
 const NOTE_DELAY: Duration = Duration::from_millis(50);
 /// A cut spares the routers that are within this round trip.
 const NEARBY: Duration = Duration::from_millis(1);
@@ -43,6 +48,8 @@ enum Input {
     Wake,
     Icmp(Vec<u8>),
     Note(NodeId, Vec<u8>),
+    /// The node publishes an order with this number.
+    Order(u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,17 +64,26 @@ enum Mode {
 
 /// The stated facts, as the signers' reviews admit them.
 fn admit(world: &World) -> Vec<PrefixNote> {
+    admit_by(world, || Network::new(world, Fortune::default()))
+}
+
+fn admit_by<'a>(world: &World, network: impl Fn() -> Network<'a>) -> Vec<PrefixNote> {
     let application = |note: &PrefixNote| {
         let hosts = world.members.iter().map(|it| it.address).filter(|it| note.prefix.contains(it));
         Application { hosts: hosts.collect(), note: note.clone() }
     };
     let review = |signer: usize| {
-        let (member, mut network) = (&world.members[signer], Network::new(world, Fortune::default()));
+        let (member, mut network) = (&world.members[signer], network());
         let (mut now, mut replies, mut serial) = (Instant::from_nanos(1 << 40), BTreeMap::new(), 0);
         let (source, applications) =
             (SocketAddrV4::new(member.address, PORT), world.facts.iter().map(application));
-        let mut admission =
-            Admission::new(source, applications.collect(), Vec::new(), [signer as u8; 32], now);
+        let mut admission = Admission::new(
+            source,
+            applications.collect(),
+            Vec::new(),
+            network.fortune.dice(NodeId(signer as u16)),
+            now,
+        );
         while let Some(timeout) = admission.poll_timeout() {
             while let Some(probe) = admission.poll_probe() {
                 serial += 1;
@@ -76,7 +92,11 @@ fn admit(world: &World) -> Vec<PrefixNote> {
             }
             match replies.first_entry().filter(|first| first.key().0 <= timeout) {
                 Some(first) => {
-                    (now, ()) = (first.key().0, admission.handle_icmp(first.key().0, &first.remove()))
+                    let ((arrived, _), reply) = first.remove_entry();
+                    now = arrived;
+                    if network.has_sent(now, &reply) {
+                        admission.handle_icmp(now, &reply);
+                    }
                 }
                 None => (now, ()) = (timeout, admission.handle_timeout(timeout)),
             }
@@ -111,13 +131,6 @@ fn admit(world: &World) -> Vec<PrefixNote> {
 }
 
 fn roster(world: &World, mode: Mode) -> Arc<Roster> {
-    let members = world.members.iter().zip(0..).map(|(member, id)| Member {
-        id: NodeId(id),
-        name: id.to_string(),
-        keys: vec![PublicKey([id as u8; 32])],
-        address: SocketAddrV4::new(member.address, PORT),
-        gateway: member.gateway,
-    });
     let pin = |it: &PrefixNote| {
         let lan = world.plan.segments.iter().find(|lan| lan.prefix == it.prefix).unwrap();
         let last_link = world.plan.ways_into(lan.router()).into_iter().min();
@@ -128,16 +141,19 @@ fn roster(world: &World, mode: Mode) -> Arc<Roster> {
         Mode::Pinned => world.facts.iter().map(pin).collect(),
         Mode::Listed | Mode::Unequal => admit(world),
     };
-    Arc::new(
-        Roster::new(
-            "rehearsal".into(),
-            world.seed,
-            Rules { pinned_only: mode != Mode::Open, ..Rules::default() },
-            members.collect(),
-            notes,
-        )
-        .unwrap(),
-    )
+    roster_with(world, notes)
+}
+
+fn roster_with(world: &World, notes: Vec<PrefixNote>) -> Arc<Roster> {
+    let members = world.members.iter().zip(0..).map(|(member, id)| Member {
+        id: NodeId(id),
+        name: id.to_string(),
+        keys: vec![PublicKey([id as u8; 32])],
+        address: SocketAddrV4::new(member.address, PORT),
+        gateway: member.gateway,
+    });
+    let rules = Rules { pinned_only: !notes.is_empty(), ..Rules::default() };
+    Arc::new(Roster::new("rehearsal".into(), world.seed, rules, members.collect(), notes).unwrap())
 }
 
 fn log(at: Duration, probe: &[u8], reply: Option<&(Vec<u8>, Duration)>) {
@@ -156,6 +172,8 @@ struct Take {
     cut: Range<u64>,
     /// It is judged this long after every honest node says `fair`.
     after: Duration,
+    /// Each honest member then publishes this many, `fair` or not, and it is judged after the last.
+    orders: u32,
     /// It has this much longer to say so.
     overtime: Duration,
     without: Option<Defence>,
@@ -169,6 +187,8 @@ struct Started {
     /// When the last honest node took orders, and when they all said `fair`.
     started: Option<Duration>,
     fair: Option<Duration>,
+    /// Every copy of every order, if it leaves when its sender's credit says.
+    readings: Vec<Reading>,
 }
 
 /// Runs until the venue is judged, or the limit.
@@ -192,13 +212,33 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take
         roster.ids().iter().for_each(|&peer| node.handle_peer_up(began, peer));
     }
     let mut end = began + PATIENCE + take.overtime;
-    while let Some(((now, _, index), input)) = inputs.pop_first().filter(|it| it.0.0 <= end) {
+    let (mut orders, mut readings) = (0..take.orders, Vec::new());
+    loop {
+        if inputs.first_key_value().is_none_or(|it| it.0.0 > end) {
+            let Some(order) = orders.next() else { break };
+            (end, serial) = (end + ORDER_GAP, serial + 1);
+            inputs.extend(world.honest().map(|index| ((end, serial, index), Input::Order(order))));
+        }
+        let ((now, _, index), input) = inputs.pop_first().expect("one is due");
         let node = &mut nodes[index];
         match input {
             Input::Wake if wakes[index] != now => continue,
             Input::Wake => (wakes[index], ()) = (Instant::NEVER, node.handle_timeout(now)),
+            Input::Icmp(packet) if !network.has_sent(now, &packet) => continue,
             Input::Icmp(packet) => node.handle_icmp(now, &packet),
             Input::Note(from, note) => node.handle_note(now, from, &note),
+            Input::Order(order) => {
+                node.handle_demand(now);
+                let peers = || roster.ids().iter().copied().filter(|to| to.index() != index);
+                // An order's instant is when the copies with the widest margin land, if they meet no queue.
+                let widest = peers().map(|to| node.margin(to)).max().unwrap_or_default();
+                for to in peers() {
+                    let (reader, lead) = (to.index(), node.one_way(to).unwrap_or_default() + node.margin(to));
+                    let way = network.one_way(index, *ports.get(&(index, reader)).unwrap_or(&PORT), reader);
+                    let after_ns = (now + way + widest).nanos_after(now + lead);
+                    readings.push(Reading { publisher: index, reader, sequence: order.into(), after_ns });
+                }
+            }
         }
         while let Some(output) = node.poll_output() {
             serial += 1;
@@ -247,7 +287,7 @@ fn start(world: &World, network: &mut Network, roster: &Arc<Roster>, take: &Take
             (fair, end) = (Some(now - began), now + after);
         }
     }
-    Started { nodes, ports, started, fair }
+    Started { nodes, ports, started, fair, readings }
 }
 
 /// The routers between two hosts, with what is odd about each. A `~` follows one that has a private address,
@@ -294,7 +334,7 @@ fn misses_by(
     mode: Mode,
 ) -> (Vec<String>, Option<Duration>) {
     let (plan, mut network) = (&world.plan, Network::new(world, take.fortune));
-    let Started { nodes, ports, started, fair } = start(world, &mut network, roster, take);
+    let Started { nodes, ports, started, fair, .. } = start(world, &mut network, roster, take);
     let is_listed = mode >= Mode::Listed;
     let mut misses =
         Vec::from_iter(started.is_none_or(|it| it > START_LIMIT).then(|| format!("no start {started:.0?}")));

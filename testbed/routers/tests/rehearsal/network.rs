@@ -1,5 +1,6 @@
-//! What Linux would do with a probe on a plan, worked out on paper.
+//! What Linux would do with a probe on a plan: replayed from a recording of real routers, or worked out on paper.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::net::{Ipv4Addr, SocketAddrV4};
@@ -7,11 +8,14 @@ use std::time::Duration;
 
 use evencast_colluders::Response;
 use evencast_netmodel::packet::{self, IcmpError, Quote};
-use evencast_routers::{Block, MachineId, PORT, Step, World, steps_toward};
+pub use evencast_routers::address_at;
+use evencast_routers::{Answer, Block, Journey, MachineId, PORT, Recording, Step, World, steps_toward};
 use evencast_types::{Instant, NodeId};
 use ipnet::Ipv4Net;
 
 const SECOND: Duration = Duration::from_secs(1);
+/// Linux asks three times, a second apart, before it gives a neighbour up.
+const ARP_PATIENCE: Duration = Duration::from_secs(3);
 
 struct Route {
     prefix: Ipv4Net,
@@ -35,8 +39,7 @@ pub struct Fortune {
 
 impl Fortune {
     pub fn dice(self, id: NodeId) -> [u8; 32] {
-        let luck = self.luck.to_le_bytes();
-        std::array::from_fn(|at| id.0 as u8 ^ luck.get(at).unwrap_or(&0))
+        evencast_routers::dice(id.index(), self.luck)
     }
 }
 
@@ -54,16 +57,17 @@ pub struct Network<'a> {
     /// The IP id that each address last sent to each prober.
     serials: HashMap<(Ipv4Addr, MachineId), u16>,
     seconds: HashMap<(MachineId, u64), u32>,
+    linux: Option<&'a RefCell<Recording>>,
+    /// When each router gives up each neighbour that it is asking for.
+    arps: HashMap<(MachineId, Ipv4Addr), Instant>,
+    /// The errors that will then be due, each with its router and its probe.
+    awaited: HashMap<Vec<u8>, (MachineId, Vec<u8>)>,
 }
 
 fn lot(of: impl Hash) -> usize {
     let mut hasher = DefaultHasher::new();
     of.hash(&mut hasher);
     hasher.finish() as usize
-}
-
-pub fn address_at(packet: &[u8], at: usize) -> Ipv4Addr {
-    Ipv4Addr::new(packet[at], packet[at + 1], packet[at + 2], packet[at + 3])
 }
 
 impl<'a> Network<'a> {
@@ -88,8 +92,72 @@ impl<'a> Network<'a> {
             routes.push(route(prefix, vec![router], Some(block)));
         }
         routes.sort_by_key(|it| std::cmp::Reverse(it.prefix.prefix_len()));
-        let (buckets, leaks, serials, seconds) = Default::default();
-        Self { world, fortune, expiries_begin_high: false, routes, buckets, leaks, serials, seconds }
+        let (buckets, leaks, serials, seconds, linux, arps, awaited) = Default::default();
+        Self {
+            world,
+            fortune,
+            expiries_begin_high: false,
+            routes,
+            buckets,
+            leaks,
+            serials,
+            seconds,
+            linux,
+            arps,
+            awaited,
+        }
+    }
+
+    /// Real routers route and answer. Only their limits and timers are worked out here, in virtual time.
+    pub fn replaying(world: &'a World, fortune: Fortune, linux: &'a RefCell<Recording>) -> Self {
+        Self { linux: Some(linux), ..Self::new(world, fortune) }
+    }
+
+    fn replay(&mut self, now: Instant, host: MachineId, probe: &[u8]) -> Option<(Vec<u8>, Duration)> {
+        let Journey { answer, arrival } = self.linux?.borrow_mut().follow(host, probe);
+        let (mut reply, mut took) =
+            arrival.filter(|(packet, _)| address_at(packet, 16) == address_at(probe, 12))?;
+        match answer {
+            Some(Answer { by, .. }) if self.world.plan[by].is_silent => return None,
+            Some(Answer { by, after, awaits: Some(neighbour) }) => {
+                let given_up = self.arps.entry((by, neighbour)).or_default();
+                if *given_up <= now + after {
+                    *given_up = now + after + ARP_PATIENCE;
+                }
+                took += *given_up - (now + after);
+                self.number(by, host, &mut reply);
+                self.awaited.insert(reply.clone(), (by, probe.to_vec()));
+            }
+            Some(Answer { by, after, .. }) => {
+                self.afford(now + after, by, probe, &reply)?;
+                self.number(by, host, &mut reply);
+            }
+            None => {}
+        }
+        (!self.is_lost(now, &reply)).then_some((reply, took))
+    }
+
+    /// Whether a reply that is due now was sent. An error that waited for ARP needs a token only when it leaves.
+    pub fn has_sent(&mut self, now: Instant, reply: &[u8]) -> bool {
+        self.awaited.remove(reply).is_none_or(|(router, probe)| self.spend(now, router, &probe))
+    }
+
+    /// None if the machine has no token left for this reply.
+    fn afford(&mut self, now: Instant, machine: MachineId, probe: &[u8], reply: &[u8]) -> Option<()> {
+        // Linux counts an error for want of a route twice.
+        let tokens = usize::from(reply[20] != 0) + usize::from(reply[20] == 3 && reply[21] < 2);
+        (0..tokens).all(|_| self.spend(now, machine, probe)).then_some(())
+    }
+
+    /// Gives a reply its IP id.
+    fn number(&mut self, machine: MachineId, prober: MachineId, reply: &mut [u8]) {
+        let serial = self.serials.entry((address_at(reply, 12), prober)).or_insert(lot(machine) as u16);
+        *serial = serial.wrapping_add(1);
+        reply[4..6].copy_from_slice(&serial.to_be_bytes());
+    }
+
+    fn is_lost(&self, now: Instant, reply: &Vec<u8>) -> bool {
+        lot((now, reply)) % 1000 < self.fortune.loss_per_mille.into()
     }
 
     /// The most probes that ended at one router in a second. A flooded one has thousands of packets besides.
@@ -100,6 +168,9 @@ impl<'a> Network<'a> {
 
     /// The reply to a host's probe, and how much later it comes.
     pub fn answer(&mut self, now: Instant, host: MachineId, probe: &[u8]) -> Option<(Vec<u8>, Duration)> {
+        if self.linux.is_some() {
+            return self.replay(now, host, probe);
+        }
         let (plan, mut probe) = (&self.world.plan, probe.to_vec());
         let (end, out) = self.carry(host, &mut probe)?;
         let (from, mut reply, making) = match end {
@@ -117,14 +188,11 @@ impl<'a> Network<'a> {
                 })?;
                 let is_echo = reply[20] == 0;
                 let is_mute = plan[router].is_silent || (is_echo && plan[router].ignores_ping);
-                // Linux counts an error for want of a route twice.
-                let tokens = usize::from(!is_echo) + usize::from(reply[20] == 3 && reply[21] < 2);
-                if is_mute || !(0..tokens).all(|_| self.spend(now + out, router, &probe)) {
+                if is_mute {
                     return None;
                 }
-                let serial = self.serials.entry((address_at(&reply, 12), host)).or_insert(lot(router) as u16);
-                *serial = serial.wrapping_add(1);
-                reply[4..6].copy_from_slice(&serial.to_be_bytes());
+                self.afford(now + out, router, &probe, &reply)?;
+                self.number(router, host, &mut reply);
                 if self.expiries_begin_high && reply[20] == 11 {
                     packet::set_ttl(&mut reply, 255);
                 }
@@ -132,8 +200,7 @@ impl<'a> Network<'a> {
             }
         };
         let (end, back) = self.carry(from, &mut reply)?;
-        let is_lost = lot((now, &reply)) % 1000 < self.fortune.loss_per_mille.into();
-        (matches!(end, End::Host(_)) && !is_lost).then_some((reply, out + making + back))
+        (matches!(end, End::Host(_)) && !self.is_lost(now, &reply)).then_some((reply, out + making + back))
     }
 
     /// The host's own router says that it has no route for the probe.
@@ -148,7 +215,11 @@ impl<'a> Network<'a> {
         let [from, to] = [from, to].map(|id| &self.world.members[id]);
         let ends = [(from.address, port), (to.address, PORT)].map(|it| SocketAddrV4::new(it.0, it.1));
         let mut datagram = packet::udp(ends[0], ends[1], 64, &[]);
-        self.carry(from.host, &mut datagram).expect("members reach each other").1
+        let took = match self.linux {
+            Some(linux) => linux.borrow_mut().follow(from.host, &datagram).arrival.map(|it| it.1),
+            None => self.carry(from.host, &mut datagram).map(|it| it.1),
+        };
+        took.expect("members reach each other")
     }
 
     fn spend(&mut self, now: Instant, router: MachineId, probe: &[u8]) -> bool {
