@@ -43,7 +43,7 @@ fn refusal_of(command: &mut Command) -> String {
 
 fn run(arguments: &str, scratch: &TempDir) -> Value {
     let out = scratch.path().join("out");
-    stdout_of(evencast(&format!("lab run --settle 0.5 {arguments} --out")).arg(&out));
+    stdout_of(evencast(&format!("lab run --relaxed --settle 0.5 {arguments} --out")).arg(&out));
     assert!(out.join("report.html").exists());
     serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap()
 }
@@ -266,7 +266,8 @@ impl Hubs {
         let address = Ipv4Addr::from_bits(127 << 24 | own);
         let ports: Vec<_> = (0..count).map(|_| TcpListener::bind((address, 0)).unwrap()).collect();
         let list: Vec<_> = ports.iter().map(|port| port.local_addr().unwrap().to_string()).collect();
-        let command = format!("lab run --settle 0.5 {arguments} --machines {} --out out", list.join(","));
+        let command =
+            format!("lab run --relaxed --settle 0.5 {arguments} --machines {} --out out", list.join(","));
         Self { command, scratch: tempfile::tempdir().unwrap() }
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use evencast_checker::campaign::lab_run;
-use evencast_lab::{Machines, Patience, Progress, Recording, Script, Setup};
+use evencast_lab::{Machines, Pace, Patience, Progress, Recording, Script, Setup};
 use evencast_measure::{Micros, Report};
 use evencast_world::RunOptions;
 use serde_json::Value;
@@ -58,6 +58,9 @@ pub struct Args {
     /// Threads that hand packets to the hosts [default: a quarter of the cores, at most 6; 12 for a light load on 32 cores]
     #[arg(long, value_name = "THREADS")]
     couriers: Option<usize>,
+    /// Share the machine: keep no core for the hub, and rank no daemon behind other programs. Times are then less exact
+    #[arg(long)]
+    relaxed: bool,
     /// Keep the daemons to this many cores of their own, so that they are overloaded before the lab is
     #[arg(long, value_name = "CORES")]
     daemon_cores: Option<usize>,
@@ -94,6 +97,7 @@ impl Args {
             dir,
             state,
             couriers,
+            relaxed,
             daemon_cores,
             link_mbit_s,
             peer,
@@ -106,6 +110,7 @@ impl Args {
             peer: Some(peer).filter(|peer| !peer.is_empty()),
             directory: dir,
             state,
+            pace: if relaxed { Pace::Relaxed } else { Pace::Exact },
             couriers,
             daemon_cores,
             link_mbit_s,
