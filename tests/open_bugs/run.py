@@ -2,7 +2,8 @@
 
     python3 tests/open_bugs/run.py target/debug/evencast [--all] [SCRIPT...]
 
-It fails if a set-up does. A script whose docstring has a line "Not in CI:" runs only with --all.
+It fails unless each bug shows, and each control passes. A script whose docstring has a line
+"Not in CI:" runs only with --all.
 """
 
 import argparse
@@ -16,12 +17,15 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 LIMIT_S = 600
-VERDICTS = {1: "fails as expected", 0: "PASSED this time"}
+BEHAVES, SHOWS = 0, 1
 
 
-def run(script: Path, binary: Path) -> bool:
-    bug = re.search(r"Bug (\d+\.\d+)", script.read_text())
+def run(script: Path, binary: Path, is_control: bool) -> tuple[int | None, str]:
+    """Its exit code, or None if it crashed, and what it printed."""
     env = os.environ | {"PYTHONPATH": str(HERE.parents[1] / "clients/python/src")}
+    env.pop("CONTROL", None)
+    if is_control:
+        env["CONTROL"] = "1"
     with subprocess.Popen(
         [sys.executable, "-B", script, binary],
         env=env,
@@ -38,13 +42,27 @@ def run(script: Path, binary: Path) -> bool:
             printed = child.communicate()[0]
     # Python exits with 1 for an exception too, which is a fault of the script and not the bug.
     has_crashed = "Traceback (most recent call last)" in "".join(printed.splitlines()[-30:])
-    verdict = VERDICTS.get(child.returncode) if bug and not has_crashed else None
-    name = f"{script.parent.name}/{script.name}"
-    if bug and verdict:
-        print(f"open bug {bug[1]}, {name}: {verdict}", flush=True)
-    else:
-        print(f"{printed}FAILED set-up: {name} ended with {child.returncode}", flush=True)
-    return verdict is not None
+    return None if has_crashed else child.returncode, printed
+
+
+def check(script: Path, binary: Path) -> bool:
+    text, name = script.read_text(), f"{script.parent.name}/{script.name}"
+    bug = re.search(r"Bug (\d+\.\d+)", text)
+    if not bug:
+        print(f"FAILED {name}: it names no bug", flush=True)
+        return False
+    for is_control in [False, True] if "CONTROL" in text else [False]:
+        code, printed = run(script, binary, is_control)
+        if code == (BEHAVES if is_control else SHOWS):
+            continue
+        if code == BEHAVES:
+            fault = "the bug no longer shows, so give its fix a test and delete the script"
+        else:
+            fault = f"its {'control' if is_control else 'set-up'} ended with {code}"
+        print(f"{printed}FAILED open bug {bug[1]}, {name}: {fault}", flush=True)
+        return False
+    print(f"open bug {bug[1]}, {name}: fails as expected", flush=True)
+    return True
 
 
 def main() -> int:
@@ -57,7 +75,7 @@ def main() -> int:
     found = [it for it in sorted(HERE.glob("*/*.py")) if os.access(it, os.X_OK)]
     scripts = args.scripts or [it for it in found if args.all or "\nNot in CI:" not in it.read_text()]
     with ThreadPoolExecutor(args.jobs) as pool:
-        sound = list(pool.map(lambda it: run(it.resolve(), args.binary.resolve()), scripts))
+        sound = list(pool.map(lambda it: check(it.resolve(), args.binary.resolve()), scripts))
     return int(not all(sound))
 
 
