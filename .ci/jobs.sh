@@ -26,8 +26,8 @@ job() {
 
 # Prints each failed step and test of a log, with the first lines of its assertion.
 failures_in() {
-    awk '/^thread .* panicked/ { left = 5 } /^(stack backtrace|note: )/ { left = 0 }
-        left-- > 0 || /^(FAILED |ERROR |error(\[|:)|test .* FAILED)/ { if (!seen[$0]++) print substr($0, 1, 300) }' "$1"
+    awk '/^ *thread .* panicked/ { left = 5 } /^ *(stack backtrace|note: )/ { left = 0 }
+        left-- > 0 || /^(FAILED |ERROR |error(\[|:)|test .* FAILED| +(FAIL|TIMEOUT|SIG[A-Z]+) \[)/ { if (!seen[$0]++) print substr($0, 1, 300) }' "$1"
 }
 
 # Waits for every job, and fails if any did.
@@ -38,13 +38,7 @@ finish() {
     echo "=== What failed"
     for log in "${failed[@]}"; do
         echo "FAILED job: ${log##*/}"
-        failures_in "$log" | sed -n 1,60p
+        failures_in "$log" | sed -n 1,120p
     done
     return 1
-}
-
-# Lets the rest of this job run only on cores that the tests of real daemons leave idle. Unlike a nice
-# thread, an idle one gives its core up as soon as a daemon wakes.
-give_way() {
-    chrt --idle --pid 0 $BASHPID
 }
