@@ -69,8 +69,7 @@ impl Args {
             Some(Action::Doctor) => return doctor::of_post(&self.config),
             None => {
                 evencast_node::init_logging()?;
-                if let Err(error) = evencast_node::post::run(&self.config, crate::commands::dice::parts())
-                {
+                if let Err(error) = evencast_node::post::run(&self.config, crate::commands::dice::parts()) {
                     evencast_node::last_words(&format!("error: {error:#}\n"));
                     return Ok(ExitCode::FAILURE);
                 }
