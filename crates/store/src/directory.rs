@@ -12,6 +12,7 @@ use crate::checkpoint::{Checkpoint, POSITION_LIMIT};
 use crate::disk::is_full;
 use crate::entry::Salt;
 use crate::gaps::Gaps;
+use crate::history::History;
 use crate::index::Index;
 use crate::segment::{OPEN_SEGMENTS, Segment, has_lost_name};
 
@@ -24,6 +25,7 @@ const CHECKPOINT: &str = "checkpoint";
 const SPARE_CHECKPOINT: &str = "checkpoint-spare";
 const AGES: &str = "ages";
 const GAPS: &str = "gaps";
+const HISTORY: &str = "history";
 const SEGMENT_SUFFIX: &str = ".log";
 
 #[derive(Debug, thiserror::Error)]
@@ -235,6 +237,15 @@ impl Directory {
 
     pub fn write_gaps(&self, bytes: &[u8]) -> io::Result<()> {
         self.replace(GAPS, bytes)
+    }
+
+    pub fn read_history(&self) -> Option<History> {
+        History::decode(self.salt, &fs::read(self.path.join(HISTORY)).ok()?)
+    }
+
+    /// With no sync, since the segments can give it again.
+    pub fn write_history(&self, bytes: &[u8]) -> io::Result<()> {
+        fs::write(self.path.join(HISTORY), bytes)
     }
 
     pub fn sync(&self) -> io::Result<()> {

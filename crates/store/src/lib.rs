@@ -16,6 +16,7 @@ mod directory;
 mod disk;
 mod entry;
 mod gaps;
+mod history;
 mod index;
 mod log;
 mod own;

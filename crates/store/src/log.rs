@@ -24,7 +24,7 @@ use crate::reader::Reader;
 use crate::recover::{Recovered, recover};
 use crate::retention::Retention;
 use crate::shared::{Shared, State};
-use crate::writer::{LAZY_COMMIT_BYTES, MAX_PENDING_BYTES, Writer};
+use crate::writer::{LAZY_COMMIT_BYTES, Writer};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -32,7 +32,7 @@ pub struct Options {
     pub venue: String,
     pub node: NodeId,
     /// The segments stay within about this size. The oldest go first, a sixteenth at a time, but
-    /// none before it is [`ID_MEMORY`] old.
+    /// none before it is [`ID_MEMORY`] old. After a catch-up they can take twice as much, if the disk has room.
     pub retention_bytes: u64,
 }
 
@@ -41,6 +41,8 @@ pub struct Options {
 pub(crate) struct Patience {
     /// No record goes before it is this old.
     pub least_age: Duration,
+    /// Whether a record stays until what follows it is known to be younger.
+    pub heeds_history: bool,
     /// No retry needs the id of an order that is this old.
     pub ids: Duration,
     /// A read that has failed for this long has met damage.
@@ -52,6 +54,7 @@ pub(crate) struct Patience {
 impl Patience {
     pub const USUAL: Self = Self {
         least_age: ID_MEMORY,
+        heeds_history: true,
         ids: RETRY_MEMORY,
         reading: Duration::from_secs(3),
         writing: Duration::from_secs(5),
@@ -134,25 +137,8 @@ impl Log {
         self.writer.iter().for_each(|writer| writer.thread().unpark());
     }
 
-    fn push(&self, mut state: MutexGuard<'_, State>, entry: Entry) {
-        let shared = self.shared();
-        let State { index, damage, .. } = &mut *state;
-        match entry.batch().map(Batch::header) {
-            Some(header) if entry.is_mend => damage.gaps.handle_mend(header),
-            Some(header) => damage.gaps.handle_head(index, header, entry.position),
-            None => {}
-        }
-        state.end = entry.after();
-        state.recent.push_back(entry.clone());
-        state.index.apply(entry);
-        shared.end.store(state.end, Ordering::Release);
-        let pending_bytes = state.pending_bytes();
-        if pending_bytes > MAX_PENDING_BYTES {
-            shared.has_room.store(false, Ordering::Relaxed);
-        }
-        drop(state);
-
-        if pending_bytes >= LAZY_COMMIT_BYTES {
+    fn push(&self, state: MutexGuard<'_, State>, entry: Entry) {
+        if self.shared().push(state, entry) >= LAZY_COMMIT_BYTES {
             self.wake_writer();
         }
     }

@@ -8,10 +8,12 @@ use std::time::{Duration, Instant};
 
 use evencast_proto::store::MAX_UNCONFIRMED_BYTES;
 use evencast_types::NodeId;
+use parking_lot::Mutex;
 
 use crate::ages::{Ages, Progress};
 use crate::checkpoint::Checkpoint;
 use crate::directory::Directory;
+use crate::history::{History, Limits};
 use crate::index::Index;
 use crate::log::Patience;
 use crate::recover::advance;
@@ -20,6 +22,8 @@ use crate::shared::{RECORDS_PER_HOLD, Shared, State};
 
 /// A log that is larger than this gives way to a disk that runs short.
 const ASSURED_BYTES: u64 = 1 << 30;
+/// A log grows to so many times its retention while its order is not known to be that of the venue's history.
+const MOST_RETENTIONS: u64 = 2;
 const LEAST_UNCONFIRMED_BYTES: u64 = 64 << 10;
 /// An own batch is confirmed late if that takes one part in this many of the least age.
 const OVERDUE_PARTS: u32 = 9;
@@ -33,6 +37,8 @@ pub struct Retention {
     segment_bytes: u64,
     patience: Patience,
     ages: Ages,
+    /// Only a round of work locks it.
+    history: Arc<Mutex<History>>,
     /// When `ages` was last saved, and whether it has changed since.
     saved: (Instant, bool),
     progress: Progress,
@@ -52,7 +58,10 @@ struct Job {
     directory: Arc<Directory>,
     /// The start of the segment that is being written.
     active: u64,
+    /// The position of the last checkpoint.
+    covered: u64,
     keep_from: u64,
+    history: Option<(Arc<Mutex<History>>, Limits)>,
     snapshot: Option<Checkpoint>,
 }
 
@@ -70,6 +79,7 @@ impl Retention {
         let (now, progress) = (Instant::now(), progress(&shared.state.lock()));
         let mut retention = Self {
             patience,
+            history: Arc::new(directory.read_history().unwrap_or_default().into()),
             shared,
             directory,
             retention_bytes,
@@ -181,10 +191,12 @@ impl Retention {
         self.segment_bytes = segment_bytes(limit.max(active - state.young_from.clamp(start, active)));
         // A checkpoint holds the unconfirmed batches, and so does the next while it is written.
         let needed = self.segment_bytes.max(state.durable_end - active) + 2 * unconfirmed_bytes;
-        let size_limit = (active + needed).saturating_sub(limit).min(active);
+        let most = (MOST_RETENTIONS * self.retention_bytes).min(room_bytes.map_or(u64::MAX, usable_bytes));
+        let [usual, forced] = [limit, most.max(limit)].map(|it| (active + needed).saturating_sub(it));
+        let limits = Limits { usual, forced, slack_bytes: self.segment_bytes };
         let young =
             segment::locate(&state.segments, state.young_from).map_or(start, |(young, _)| young.start);
-        let keep_from = size_limit.min(young);
+        let keep_from = usual.min(active).min(young);
         let snapshot = self.snapshot.take_if(|snapshot| snapshot.position <= state.durable_end);
         let has_work =
             snapshot.is_some() || self.snapshot.is_none() && (self.covered < active || keep_from > start);
@@ -192,7 +204,9 @@ impl Retention {
             shared: self.shared.clone(),
             directory: self.directory.clone(),
             active,
+            covered: self.covered,
             keep_from,
+            history: self.patience.heeds_history.then(|| (self.history.clone(), limits)),
             snapshot,
         })
     }
@@ -222,7 +236,11 @@ fn progress(state: &State) -> Progress {
 
 /// How large a log grows. It leaves a ninth of the room that it has, if that is known.
 pub fn allowed_bytes(retention_bytes: u64, room_bytes: Option<u64>) -> u64 {
-    room_bytes.map_or(retention_bytes, |room| retention_bytes.min((room / 9 * 8).max(ASSURED_BYTES)))
+    room_bytes.map_or(retention_bytes, |room| retention_bytes.min(usable_bytes(room).max(ASSURED_BYTES)))
+}
+
+fn usable_bytes(room_bytes: u64) -> u64 {
+    room_bytes / 9 * 8
 }
 
 /// A disk must hold them in two checkpoints, and still have room for the segments that the older does not cover.
@@ -251,7 +269,12 @@ impl Job {
     /// The new checkpoint is made from the disk, as at a start, so the core never waits for a copy of the index.
     /// Only damage calls for such a copy, since the disk then lacks records that must be kept.
     fn run(mut self) -> Outcome {
+        if let Some((history, limits)) = &self.history {
+            self.keep_from = history.lock().release(&self.shared, &self.directory, *limits, self.keep_from);
+        }
+        let start = self.shared.state.lock().start();
         let mut checkpoint = match self.snapshot.take() {
+            None if self.covered >= self.active && self.keep_from <= start => return Ok(Some(self.covered)),
             Some(snapshot) => snapshot,
             None => {
                 let Some(mut checkpoint) = self.last_checkpoint() else { return Ok(None) };

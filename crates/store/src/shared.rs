@@ -5,14 +5,16 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use evencast_proto::batch::Batch;
 use evencast_proto::store::{MAX_UNCONFIRMED_BYTES, Mark};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::checkpoint::Checkpoint;
 use crate::damage::Damage;
 use crate::entry::Entry;
 use crate::index::Index;
 use crate::segment::{self, Fault, RUN_BYTES, Segment};
+use crate::writer::MAX_PENDING_BYTES;
 
 /// The most records that are copied or dropped under one hold of the lock, for which `append` may wait.
 pub const RECORDS_PER_HOLD: usize = 128;
@@ -132,6 +134,24 @@ impl Shared {
             opened: Instant::now(),
             hung_at_ms: IDLE.into(),
         }
+    }
+
+    /// Appends `entry`, whose position is the log's end, and returns how much now waits for the disk.
+    pub fn push(&self, mut state: MutexGuard<'_, State>, entry: Entry) -> u64 {
+        let State { index, damage, .. } = &mut *state;
+        match entry.batch().map(Batch::header) {
+            Some(header) if entry.is_mend => damage.gaps.handle_mend(header),
+            Some(header) => damage.gaps.handle_head(index, header, entry.position),
+            None => {}
+        }
+        state.end = entry.after();
+        state.recent.push_back(entry.clone());
+        state.index.apply(entry);
+        self.end.store(state.end, Ordering::Release);
+        if state.pending_bytes() > MAX_PENDING_BYTES {
+            self.has_room.store(false, Ordering::Relaxed);
+        }
+        state.pending_bytes()
     }
 
     /// Does the writer's `work`, and counts the disk as hung once that has taken `limit`.

@@ -5,6 +5,7 @@ mod damage;
 mod disks;
 mod format;
 mod gaps;
+mod history;
 mod model;
 mod readers;
 mod refills;
@@ -28,9 +29,10 @@ use crate::{Log, Options, Tail};
 
 const ME: NodeId = NodeId(0);
 const AMPLE_BYTES: u64 = 1 << 30;
-/// Every record is old at once.
+/// Every record is old at once, however it came.
 const HASTY: Patience = Patience {
     least_age: Duration::ZERO,
+    heeds_history: false,
     ids: Duration::ZERO,
     reading: Duration::ZERO,
     writing: Duration::from_secs(3600),

@@ -55,6 +55,8 @@ pub fn steps(count: std::ops::Range<usize>) -> impl Strategy<Value = Vec<Step>> 
 #[derive(Clone, Default)]
 pub struct Script {
     pub records: Vec<Record>,
+    /// How the next batches come. By default they take each way in turn.
+    pub arrival: Option<Arrival>,
     pub chains: BTreeMap<NodeId, Vec<Batch>>,
     unsent: Vec<Batch>,
     forks: BTreeMap<NodeId, Fork>,
@@ -181,6 +183,7 @@ impl Script {
     fn handed_over(&self, batch: Batch) -> Record {
         let serial = self.records.len();
         let arrival = [Arrival::OnTime, Arrival::Late, Arrival::Repaired, Arrival::Replayed][serial % 4];
+        let arrival = self.arrival.unwrap_or(arrival);
         Record::Batch { batch, arrived: WallTime::from_nanos(1000 + serial as u64), arrival }
     }
 

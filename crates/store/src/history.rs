@@ -1,0 +1,212 @@
+//! A batch's place in the venue's history, as far as the log can prove it. See `journal/ageing-by-history.md`.
+//!
+//! A node that catches up fetches all chains side by side, so what follows a batch in its log may be older than it. Only
+//! a timed copy, or a later batch of the same chain, is known to be younger. That rests on no clock and on no peer's word.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::{Buf, BufMut};
+use evencast_proto::store::{Record, Unreadable};
+use evencast_types::{Arrival, NodeId, Sequence};
+
+use crate::directory::Directory;
+use crate::entry::{Entry, Salt};
+use crate::segment::Segment;
+use crate::shared::Shared;
+
+/// The writer may have to wait for a round of retention, so one reads no more segments than this.
+const TALLIES_PER_ROUND: usize = 2;
+/// A segment's young batches are copied to the log's end if they are at most one part in this many of it.
+const CARRIED_PARTS: u64 = 8;
+const MOST_CARRIED_BYTES: u64 = 4 << 20;
+
+/// What a segment holds of one chain.
+#[derive(Clone, Copy, Default)]
+struct Share {
+    bytes: u32,
+    /// The part that extended the chain and came in no timed copy.
+    fetched_bytes: u32,
+}
+
+#[derive(Default)]
+struct Tally {
+    /// The bytes of all batches that came in no timed copy, mends included.
+    fetched_bytes: u64,
+    shares: BTreeMap<NodeId, Share>,
+}
+
+impl Tally {
+    /// What cannot be read counts for nothing.
+    fn of(segment: &Segment, mut unread: Range<u64>) -> Self {
+        let mut tally = Self::default();
+        while !unread.is_empty() {
+            match segment.scan(unread.clone()) {
+                Ok(run) => {
+                    run.iter().for_each(|entry| tally.add(entry));
+                    unread.start = run.last().map_or(unread.end, Entry::after);
+                }
+                Err(skip) => unread.start = skip.to,
+            }
+        }
+        tally
+    }
+
+    fn add(&mut self, entry: &Entry) {
+        let Record::Batch { arrival, .. } = entry.record else { return };
+        let (share, bytes) = (self.shares.entry(entry.publisher()).or_default(), entry.frame_bytes() as u32);
+        share.bytes += bytes;
+        if matches!(arrival, Arrival::Repaired | Arrival::Replayed) {
+            self.fetched_bytes += u64::from(bytes);
+            share.fetched_bytes += if entry.is_mend { 0 } else { bytes };
+        }
+    }
+}
+
+/// The segments that start before each of these positions may go.
+#[derive(Clone, Copy)]
+pub struct Limits {
+    /// If the log were in the order of the venue's history.
+    pub usual: u64,
+    /// Whatever they hold, since the log may grow no further.
+    pub forced: u64,
+    /// The size of a segment, which is as exact as retention is.
+    pub slack_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct History {
+    /// By the start and the end of each closed segment.
+    tallies: BTreeMap<(u64, u64), Tally>,
+    /// The start of the segment whose young batches were last copied, and where the copies end.
+    carried: Option<(u64, u64)>,
+}
+
+impl History {
+    /// Returns the position before which segments may go, which is at most `until`. It reads the disk.
+    pub fn release(&mut self, shared: &Shared, directory: &Directory, limits: Limits, until: u64) -> u64 {
+        let segments = shared.state.lock().segments.clone();
+        let closed: Vec<_> = segments.windows(2).map(|it| (&it[0], (it[0].start, it[1].start))).collect();
+        self.tallies.retain(|span, _| closed.binary_search_by_key(span, |it| it.1).is_ok());
+        let unknown = closed.iter().rev().filter(|(_, span)| !self.tallies.contains_key(span));
+        let unknown: Vec<_> = unknown.take(TALLIES_PER_ROUND).collect();
+        self.tallies.extend(unknown.iter().map(|&&(it, span)| (span, Tally::of(it, span.0..span.1))));
+        if !unknown.is_empty() {
+            drop(directory.write_history(&self.encode(directory.salt)));
+        }
+        for &(_, (start, end)) in closed.iter().take_while(|(segment, _)| segment.start < until) {
+            let (young, is_forced) = (self.young_chains(start..end, limits), start < limits.forced);
+            if young.is_empty() {
+                continue;
+            }
+            match self.carried.filter(|&(from, _)| from == start) {
+                Some((_, copies_end)) if is_forced || copies_end <= shared.state.lock().durable_end => {}
+                Some(_) => return start,
+                None => {
+                    self.carried = carry(shared, start..end, young, is_forced).map(|it| (start, it));
+                    // A full disk takes no copy until this segment has gone.
+                    return if is_forced { end.min(until) } else { start };
+                }
+            }
+        }
+        until
+    }
+
+    /// The chains whose batches in `segment` have too little after them that is known to be younger, each with their size.
+    fn young_chains(&self, segment: Range<u64>, limits: Limits) -> Vec<(u64, NodeId)> {
+        let Some(tally) = self.tallies.get(&(segment.start, segment.end)) else { return Vec::new() };
+        let later = || self.tallies.range((segment.end, 0)..).map(|(_, tally)| tally);
+        let fetched_bytes: u64 = later().map(|it| it.fetched_bytes).sum();
+        let is_young = |publisher| {
+            let own = later().filter_map(|it| it.shares.get(publisher)).map(|it| u64::from(it.fetched_bytes));
+            segment.start + fetched_bytes.saturating_sub(own.sum::<u64>() + limits.slack_bytes)
+                >= limits.usual
+        };
+        let young = tally.shares.iter().filter(|(publisher, _)| is_young(publisher));
+        young.map(|(&publisher, share)| (share.bytes.into(), publisher)).collect()
+    }
+
+    fn encode(&self, salt: Salt) -> Vec<u8> {
+        let mut out = Vec::new();
+        for (&(start, end), Tally { fetched_bytes, shares }) in &self.tallies {
+            [start, end, *fetched_bytes, shares.len() as u64].into_iter().for_each(|it| out.put_u64_le(it));
+            for (publisher, share) in shares {
+                out.put_u16_le(publisher.0);
+                [share.bytes, share.fetched_bytes].into_iter().for_each(|it| out.put_u32_le(it));
+            }
+        }
+        out.put_u32_le(salt.checksum(0, &out));
+        out
+    }
+
+    pub fn decode(salt: Salt, bytes: &[u8]) -> Option<Self> {
+        let (mut bytes, mut history) = (salt.checked(bytes)?, Self::default());
+        while !bytes.is_empty() {
+            let mut number = || bytes.try_get_u64_le().ok();
+            let [start, end, fetched_bytes, count] = [number()?, number()?, number()?, number()?];
+            let share = |_| {
+                let publisher = NodeId(bytes.try_get_u16_le().ok()?);
+                let mut size = || bytes.try_get_u32_le().ok();
+                Some((publisher, Share { bytes: size()?, fetched_bytes: size()? }))
+            };
+            let shares = (0..count).map(share).collect::<Option<_>>()?;
+            history.tallies.insert((start, end), Tally { fetched_bytes, shares });
+        }
+        Some(history)
+    }
+}
+
+/// Copies the `young` chains' batches in `segment` to the log's end, and says where the copies end. None if they are too
+/// many or cannot be read. If the segment must go anyway, it saves the smallest chains.
+fn carry(
+    shared: &Shared,
+    segment: Range<u64>,
+    mut young: Vec<(u64, NodeId)>,
+    is_forced: bool,
+) -> Option<u64> {
+    let most_bytes = ((segment.end - segment.start) / CARRIED_PARTS).min(MOST_CARRIED_BYTES);
+    young.sort_unstable();
+    let (count, mut total_bytes) = (young.len(), 0);
+    young.retain(|(bytes, _)| {
+        total_bytes += bytes;
+        total_bytes <= most_bytes
+    });
+    if young.len() < count && !is_forced {
+        return None;
+    }
+    let (read_at, mut entries) = (shared.state.lock().end, Vec::new());
+    for (_, publisher) in young {
+        if gather(shared, publisher, &segment, &mut entries).is_err() && !is_forced {
+            return None;
+        }
+    }
+    for entry in entries {
+        let (state, publisher, end) = (shared.state.lock(), entry.publisher(), entry.header().end());
+        // The core may have taken the chain back since it was read.
+        let stands = state.index.jumps.over(publisher, end).is_none()
+            && state.index.forks.get(&publisher).is_none_or(|fork| fork.position < read_at);
+        if let (Record::Batch { batch, arrived, .. }, true) = (entry.record, stands) {
+            let copy = Entry::mend(state.end, batch, arrived);
+            shared.push(state, copy);
+        }
+    }
+    Some(shared.state.lock().end)
+}
+
+/// Adds to `out` the batches of `publisher`'s chain that lie in `segment`, which is the oldest that still counts.
+fn gather(
+    shared: &Shared,
+    publisher: NodeId,
+    segment: &Range<u64>,
+    out: &mut Vec<Entry>,
+) -> Result<(), Unreadable> {
+    let mut after = Sequence::ZERO;
+    loop {
+        let stretch = shared.standing_stretch(publisher, after)?;
+        out.extend(stretch.iter().filter(|entry| segment.contains(&entry.position)).cloned());
+        match stretch.last().filter(|last| last.is_mend || last.position < segment.end) {
+            Some(last) => after = last.header().end(),
+            None => return Ok(()),
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! A batch goes by its place in the venue's history, though a catch-up writes the log in another order.
+
+use evencast_types::Arrival;
+use proptest::prelude::*;
+
+use super::script::{PUBLISHERS, Script, Step, steps};
+use super::*;
+
+const RETENTION_BYTES: u64 = 1 << 20;
+const ORDER_BYTES: usize = 4000;
+/// So many batches fill the log.
+const FULL: usize = 250;
+
+/// Plays `runs` of (publisher, batches) on the log in `dir`, and lets retention finish.
+fn write(dir: &Path, script: &mut Script, arrival: Arrival, runs: &[(u16, usize)]) {
+    let mut log = open_heeding(dir, RETENTION_BYTES);
+    script.arrival = Some(arrival);
+    runs.iter().for_each(|&(publisher, batches)| script.extend(&mut log, publisher, ORDER_BYTES, batches));
+    drop(log);
+    // Each start has a round, and a round may stop at one segment.
+    (0..4).for_each(|_| drop(open_heeding(dir, RETENTION_BYTES)));
+}
+
+fn open_heeding(dir: &Path, retention_bytes: u64) -> Log {
+    let patience = Patience { heeds_history: true, ..HASTY };
+    Log::open_on(options(dir, retention_bytes), patience, RealDisk, |_| ()).unwrap()
+}
+
+/// How many batches of each of three publishers a replay gives, and the log's size in tenths of its retention.
+fn held(dir: &Path) -> ([usize; 3], u64) {
+    let log = open(dir, AMPLE_BYTES);
+    let replayed = drain(&mut log.reader().replay(|_| Sequence::ZERO));
+    let counts = [1, 2, 3].map(|publisher| batches_of(&replayed, NodeId(publisher)).len());
+    (counts, log.reader().stats().retained_bytes * 10 / RETENTION_BYTES)
+}
+
+#[test]
+fn a_quiet_chain_that_was_fetched_first_outlives_the_busy_ones_oldest_batches() {
+    let (dir, script) = (tempfile::tempdir().unwrap(), &mut Script::default());
+    script.arrival = Some(Arrival::Replayed);
+    script.extend(&mut open_heeding(dir.path(), RETENTION_BYTES), 2, 10, 20);
+    write(dir.path(), script, Arrival::Replayed, &[(1, FULL * 8 / 10)]);
+    write(dir.path(), script, Arrival::OnTime, &[(1, FULL / 2), (2, 1)]);
+    let ([busy, quiet, _], tenths) = held(dir.path());
+    assert!(busy < FULL && quiet == 21 && tenths < 10, "{busy} {quiet} {tenths}");
+    assert!(chain(&open(dir.path(), AMPLE_BYTES), NodeId(2), Sequence::ZERO) == script.chain(NodeId(2)));
+
+    write(dir.path(), script, Arrival::OnTime, &[(1, FULL * 3 / 2)]);
+    assert_eq!(held(dir.path()).0[1], 1);
+}
+
+#[test]
+fn busy_chains_that_were_fetched_side_by_side_stay_until_enough_is_known_to_be_younger() {
+    let (dir, script) = (tempfile::tempdir().unwrap(), &mut Script::default());
+    write(dir.path(), script, Arrival::Replayed, &[(1, 2), (2, 2)].repeat(FULL / 5));
+    write(dir.path(), script, Arrival::OnTime, &[(3, FULL * 4 / 10)]);
+    assert_eq!(held(dir.path()), ([100, 100, 100], 11));
+
+    write(dir.path(), script, Arrival::OnTime, &[(3, FULL * 6 / 10)]);
+    let ([first, second, _], tenths) = held(dir.path());
+    assert!(first + second < 20 && tenths <= 10, "{first} {second} {tenths}");
+}
+
+#[test]
+fn a_timed_batch_outlives_the_older_ones_that_were_fetched_after_it() {
+    for loses_tallies in [false, true] {
+        let (dir, script) = (tempfile::tempdir().unwrap(), &mut Script::default());
+        write(dir.path(), script, Arrival::OnTime, &[(2, 5)]);
+        write(dir.path(), script, Arrival::Repaired, &[(1, FULL * 8 / 10)]);
+        if loses_tallies {
+            fs::remove_file(dir.path().join("history")).unwrap();
+            write(dir.path(), script, Arrival::OnTime, &[]);
+        }
+        write(dir.path(), script, Arrival::OnTime, &[(3, FULL / 2)]);
+        assert_eq!(held(dir.path()).0[1], 5);
+    }
+}
+
+#[test]
+fn a_log_stops_at_twice_its_retention_and_saves_its_smallest_chains() {
+    let (dir, script) = (tempfile::tempdir().unwrap(), &mut Script::default());
+    write(dir.path(), script, Arrival::Replayed, &[(3, 1), (1, FULL * 3 / 4)]);
+    write(dir.path(), script, Arrival::Replayed, &[(2, FULL * 3 / 4), (4, FULL * 3 / 4), (3, 1)]);
+    let ([first, _, quiet], tenths) = held(dir.path());
+    assert!(first < FULL * 3 / 4 && quiet == 2 && (18..20).contains(&tenths), "{first} {quiet} {tenths}");
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(30))]
+
+    #[test]
+    fn copies_bring_back_nothing_that_a_chain_has_gone_back_from(runs in prop::collection::vec(steps(100..300), 1..4)) {
+        let (dir, mut script) = (tempfile::tempdir().unwrap(), Script::default());
+        for run in runs {
+            let mut log = open_heeding(dir.path(), 64 << 10);
+            let steps = run.into_iter().filter(|step| !matches!(step, Step::Afresh { .. }));
+            steps.for_each(|step| script.play(&mut log, step));
+            drop(log);
+            let log = open(dir.path(), AMPLE_BYTES);
+            script.assert_kept(&log);
+            for publisher in (0..PUBLISHERS).map(NodeId) {
+                let (mut rest, mut after) = (script.chain(publisher).iter(), Sequence::ZERO);
+                while let Some(batch) = log.reader().batch_after(publisher, after).unwrap() {
+                    prop_assert!(rest.any(|it| *it == batch));
+                    after = batch.header().end();
+                }
+                prop_assert!(rest.next().is_none());
+            }
+            prop_assert!(log.is_whole());
+        }
+    }
+}
