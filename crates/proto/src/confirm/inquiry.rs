@@ -282,7 +282,8 @@ impl Inquiry {
         is_unknown: bool,
     ) -> Vec<Jury> {
         let (roster, publisher, round) = (&*context.roster, self.publisher, &self.round);
-        if round.count(|it| it.goes_on) >= round.needed {
+        // Silence is no sign that no later key has built on the chain. A node that has just started reaches few.
+        if round.count(|it| it.goes_on) + round.unanswered.len() >= round.needed {
             return Vec::new();
         }
         let mut elders = elders_of(roster, publisher);

@@ -67,7 +67,10 @@ fn founded(keeper: Keeper) -> (Net, Vec<(Sequence, u128)>) {
 }
 
 fn founded_with(orders: usize, keeper: Keeper) -> (Net, Vec<(Sequence, u128)>) {
-    let mut net = Net::new(11, 6);
+    founded_in(Net::new(11, 6), orders, keeper)
+}
+
+fn founded_in(mut net: Net, orders: usize, keeper: Keeper) -> (Net, Vec<(Sequence, u128)>) {
     net.roster = after(&[], keeper);
     (0..4).for_each(|node| net.start(node));
     net.wait_until_open();
@@ -161,23 +164,29 @@ fn forge(net: &mut Net, node: usize, forged: Batch) {
     net.core(node).set_conduct(Box::new(Forger(forged)));
 }
 
+/// Node 1 forges an order after node 0's last, and node 5 starts on a new disk. Returns the true orders.
+fn beside_a_false_founder(seed: u64, has_the_key: bool) -> (Net, Vec<(Sequence, u128)>) {
+    let (mut net, mut orders) = founded_in(Net::new(11, seed), 3, Keeper::Signers);
+    grow(&mut net, &[Revoke, Admit], Keeper::Signers);
+    if has_the_key {
+        net.nodes[0].secret = key(NEW_KEY);
+        net.start(0);
+        net.wait_until_open();
+        orders.extend(net.publish(0, 1, 10, ms(500)));
+    }
+    let previous = head(&mut net, 1);
+    let forged = batch(&net, previous, previous.end, b"forged");
+    forge(&mut net, 1, if has_the_key { forged } else { forged.with_signature(&[7; 64]) });
+    replace_disk(&mut net, 5);
+    net.run(ms(20_000));
+    net.kill(1);
+    (net, orders)
+}
+
 #[test]
 fn a_false_founder_adds_nothing_without_the_ended_key_or_after_the_new_one() {
-    for has_the_key in [false, true] {
-        let (mut net, mut orders) = founded(Keeper::Signers);
-        grow(&mut net, &[Revoke, Admit], Keeper::Signers);
-        if has_the_key {
-            net.nodes[0].secret = key(NEW_KEY);
-            net.start(0);
-            net.wait_until_open();
-            orders.extend(net.publish(0, 1, 10, ms(500)));
-        }
-        let previous = head(&mut net, 1);
-        let forged = batch(&net, previous, previous.end, b"forged");
-        forge(&mut net, 1, if has_the_key { forged } else { forged.with_signature(&[7; 64]) });
-        replace_disk(&mut net, 5);
-        net.run(ms(20_000));
-        net.kill(1);
+    for (seed, has_the_key) in (1..=6).map(|seed| (seed, true)).chain([(6, false)]) {
+        let (net, orders) = beside_a_false_founder(seed, has_the_key);
         net.assert_everyone_has(0, &orders);
     }
 }
