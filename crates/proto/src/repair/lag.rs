@@ -29,10 +29,10 @@ struct Question {
 impl Question {
     /// How much of the chain most of those that answered hold, if they are over a third of those asked.
     /// A node that is catching up may lose the answers, and their loss does not show that it is level.
-    fn held_by_most(&mut self) -> Sequence {
+    fn held_by_most(&mut self) -> Option<Sequence> {
         self.heads.sort_unstable();
         let too_few = (self.heads.len() / 2).max((self.heads.len() + self.unanswered.len()) / 3);
-        self.heads.iter().rev().nth(too_few).copied().unwrap_or(self.held_before)
+        self.heads.iter().rev().nth(too_few).copied()
     }
 }
 
@@ -41,7 +41,7 @@ pub(super) struct Lag {
     questions: Vec<Question>,
     /// The chains on which the last questions found this node behind.
     pub behind: Vec<NodeId>,
-    /// A little after the last questions that found it behind on any.
+    /// A little after the last questions that found it behind on any, or that too few answered.
     pub remembered_until: Instant,
     pub due: Instant,
 }
@@ -67,10 +67,13 @@ impl Lag {
     ) {
         let mut behind = Vec::new();
         for mut question in self.questions.drain(..) {
-            let held = question.held_by_most();
+            let found = question.held_by_most();
+            let held = found.unwrap_or(question.held_before);
             streams.set_held_by_most(question.publisher, held);
             if held > streams.head(question.publisher).end {
                 behind.push((question.publisher, held));
+            }
+            if found.is_none_or(|held| held > streams.head(question.publisher).end) {
                 self.remembered_until = now + REMEMBERED;
             }
         }
