@@ -68,6 +68,7 @@ pub(crate) fn of_frame(frame: &Frame<'_>) -> Cost {
         Frame::Closing { .. } | Frame::Stance { .. } | Frame::Objection { .. } => Requests.pays(2_000),
         Frame::Settle { .. } | Frame::Canvass { .. } | Frame::Canvassed { .. } => Requests.pays(30_000),
         Frame::AskBar { .. } | Frame::Bar { .. } => Requests.pays(2_000),
+        Frame::AskAged {} | Frame::Aged { .. } => Requests.pays(6_000),
         Frame::Compare { .. } | Frame::Compared { .. } => Requests.pays(60_000),
         Frame::Contest { .. } | Frame::Inquire { .. } | Frame::Refill { .. } => Requests.pays(60_000),
         Frame::Fork { .. } => Proofs.pays(6_000),

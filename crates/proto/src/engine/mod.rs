@@ -382,6 +382,9 @@ impl<S: Suite, L: Store> Core<S, L> {
 
     fn try_to_open(&mut self, now: Now) {
         self.publisher.end_rest();
+        if !self.publisher.is_open() {
+            self.publisher.aged_at_peers.ask(now.mono, &mut self.context);
+        }
         let may_open = !self.publisher.is_open()
             && self.has_started
             && self.listed

@@ -198,6 +198,8 @@ impl<S: Suite, L: Store> Core<S, L> {
             Frame::Refill { after } => {
                 self.repair.mender.refills.handle_request(&mut self.streams, from, after)
             }
+            Frame::AskAged {} => self.context.send(from, &Frame::Aged { end: self.streams.store.aged(from) }),
+            Frame::Aged { end } => self.publisher.aged_at_peers.handle_answer(from, end),
             Frame::Inquire { question } => self.handle_inquire(now, from, question),
             Frame::Closing { closing } => self.repair.handle_closing(now, &self.context, from, closing),
             Frame::Contest { opening, stray } => self.handle_contest(now, from, &opening, stray),

@@ -1,5 +1,6 @@
 //! An order's way out: batch, log, calendar and burst.
 
+mod aged;
 pub(crate) mod audience;
 pub(crate) mod booking;
 pub(crate) mod burst;

@@ -26,12 +26,14 @@ pub(super) struct Past {
 
 impl Past {
     /// Reads on towards `tip`, and says whether it is there. It keeps its place if the log cannot be read, or the chain grows.
+    /// No retry needs the ids up to `aged`.
     pub fn read_to<L: Store>(
         &mut self,
         now: Now,
         me: NodeId,
         streams: &Streams<L>,
         tip: Place,
+        aged: Sequence,
     ) -> Result<bool, Unreadable> {
         if self.reached == tip {
             return Ok(true);
@@ -40,8 +42,8 @@ impl Past {
             *self = Self::default();
         }
         let mut after = self.reached.end;
-        if after == Sequence::ZERO {
-            after = first_needed(me, &streams.store, tip.end);
+        if after < aged {
+            after = after.max(first_needed(me, &streams.store, aged.min(tip.end)));
         }
         // A gap ends a visit.
         let mut orders = 0;
@@ -74,8 +76,8 @@ impl Past {
 }
 
 /// Where the ids begin that a node would still know had it not stopped. Damage to the old ones does not hold it up.
-fn first_needed<L: Store>(me: NodeId, store: &L, end: Sequence) -> Sequence {
-    let (mut after, mut orders) = (store.aged(me).min(end), 0);
+fn first_needed<L: Store>(me: NodeId, store: &L, aged: Sequence) -> Sequence {
+    let (mut after, mut orders) = (aged, 0);
     // A gap ends a visit.
     let mut before = Sequence::MAX;
     while orders < IDS_KEPT && after < before {

@@ -11,6 +11,7 @@ use crate::admission::pace::{Pace, rate_cost};
 use crate::confirm::witnesses::MAX_UNCONFIRMED;
 use crate::context::Context;
 use crate::crypto::{Hash, SecretKey, Suite};
+use crate::publish::aged::AgedAtPeers;
 use crate::publish::audience::RELEASE_GUARD;
 use crate::publish::booking::{Booked, Booking};
 use crate::publish::burst::BurstId;
@@ -79,6 +80,7 @@ pub(crate) struct Publisher {
     uplink_lag: Duration,
     pub ids: OrderIds,
     past: Past,
+    pub aged_at_peers: AgedAtPeers,
     rate: Pace,
     /// A running mean, by which a batch's instant allows for its sync.
     sync_time: Duration,
@@ -116,6 +118,7 @@ impl Publisher {
             uplink_lag: Duration::ZERO,
             ids: OrderIds::default(),
             past: Past::default(),
+            aged_at_peers: AgedAtPeers::default(),
             rate: Pace::default(),
             sync_time: Duration::ZERO,
             accepted: Sequence::ZERO,
@@ -178,7 +181,8 @@ impl Publisher {
                 break;
             }
         }
-        self.past.read_to(now, me, streams, tip).ok()?.then_some(tip)
+        let aged = streams.store.aged(me).max(self.aged_at_peers.end());
+        self.past.read_to(now, me, streams, tip, aged).ok()?.then_some(tip)
     }
 
     /// The turn that `read_past` asked for has come, whether or not it gets it.

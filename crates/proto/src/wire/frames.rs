@@ -80,6 +80,10 @@ frames! {
     17 Ack { end: Sequence, whole_from: Sequence, ration: Ration, jury: u32 }
     /// The receiver's gap keeps the sender's orders from being confirmed. The sender has all that follow `after`.
     70 Refill { after: Sequence }
+    /// The sender is starting, and asks how much of its own chain is too old for any retry.
+    71 AskAged {}
+    /// The sender has had the receiver's chain up to `end` for so long.
+    72 Aged { end: Sequence }
     /// The sender has started, and proposes to number its orders from `proposal`.
     18 Recover { proposal: Sequence, head: Sequence }
     19 Recovered { answer: Recovered }

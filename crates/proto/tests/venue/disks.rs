@@ -6,6 +6,7 @@ use evencast_proto::Store;
 use evencast_proto::store::MAX_UNCONFIRMED_BYTES;
 use evencast_types::{MAX_ORDER_BYTES, Refusal, Sequence};
 
+use crate::faults::replace_disk;
 use crate::net::{Net, id, ms};
 
 fn damage(net: &mut Net, node: usize, orders: &[(Sequence, u128)]) {
@@ -160,4 +161,22 @@ fn a_start_reads_no_more_old_ids_than_a_running_node_keeps() {
     let going_on = turns.iter().filter(|&&(first, last)| last.since(first) > 500);
     assert!(going_on.count() >= 4, "it reads in turns: {turns:?}");
     assert!((5000..10_000).all(|order| net.submit(0, order, b"") == Ok(numbers[order as usize])));
+}
+
+#[test]
+fn a_new_disk_leaves_unread_only_the_ids_that_two_thirds_of_its_peers_call_old() {
+    for (calling_old, is_known) in [(1, true), (2, false)] {
+        let mut net = Net::new(4, 6).started();
+        let mut submit = |order| {
+            net.run(ms(u64::from(order % 10 == 0)));
+            net.submit(0, order, b"").unwrap()
+        };
+        let numbers: Vec<_> = (0..10_000).map(&mut submit).collect();
+        net.run(ms(1000));
+        (1..=calling_old).for_each(|node| net.core(node).store_mut().aged = numbers[9000]);
+        replace_disk(&mut net, 0);
+        net.wait_until_open();
+        assert!((5000..10_000).all(|order| net.submit(0, order, b"") == Ok(numbers[order as usize])));
+        assert_eq!(net.submit(0, 4000, b"") == Ok(numbers[4000]), is_known);
+    }
 }
