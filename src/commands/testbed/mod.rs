@@ -3,13 +3,15 @@
 mod attacks;
 mod bench;
 mod check;
-mod heap;
 mod lab;
 mod routers;
 mod sim;
 mod world;
 
 use std::process::ExitCode;
+
+#[global_allocator]
+static HEAP: evencast_heap::Heap = evencast_heap::Heap;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -41,7 +43,7 @@ pub enum SimCommand {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         if matches!(self, Self::Sim(_)) {
-            heap::tune();
+            evencast_heap::restart_for_a_simulation();
         }
         match self {
             Self::Bench(command) => command.run(),
