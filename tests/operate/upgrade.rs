@@ -139,6 +139,9 @@ fn third_release(folder: &str, names: &[&str], orders_in_all: usize, orders_save
     assert_eq!(orders(&before).len(), orders_in_all);
     let replay = "subscribe --api unix:ams.sock --json --until-live";
     assert_eq!(orders(&venue.ok(&format!("{replay} --from beginning"))), orders(&before));
+    venue.shell("cp cursor.json appending.json");
+    venue.ok(&format!("{replay} --cursor appending.json --output appended.jsonl"));
+    assert_eq!(orders(&fs::read_to_string(venue.path("appended.jsonl")).unwrap()), orders(&before));
     venue.shell(r#"echo "{\"version\":1,\"cursor\":$(cat positions.json)}" >bare.json"#);
     for cursor in ["cursor.json", "python-cursor.json", "python-brief.json", "bare.json"] {
         let resumed = venue.ok(&format!("{replay} --cursor {cursor}"));

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use evencast_types::{NodeId, OrderId, WallTime};
+use evencast_types::{Arrival, NodeId, OrderId, WallTime};
 use serde::Deserialize;
 
-use crate::{History, LastOrder, Meant, Positions, Request, Terms};
+use crate::{BatchHash, Event, History, LastOrder, Meant, Order, Positions, Request, Terms};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -118,6 +118,81 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
         }
         Fields { r#type: Type::Subscribe, .. } => Err(DecodeError::Subscribe),
     }
+}
+
+/// The events that move a cursor.
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Move {
+    Order {
+        publisher: NodeId,
+        sequence: u64,
+        id: String,
+        instant_ns: WallTime,
+        arrived_ns: WallTime,
+        arrival: Arrival,
+        batch: Option<BatchHash>,
+        text: Option<String>,
+        #[serde(default)]
+        base64: String,
+    },
+    Gap {
+        publisher: NodeId,
+        from: u64,
+        to: u64,
+    },
+    Restart {
+        publisher: NodeId,
+        next: u64,
+    },
+    Abandoned {
+        publisher: NodeId,
+        from: u64,
+        to: u64,
+    },
+    KeyReplaced {
+        publisher: NodeId,
+        next: u64,
+        roster: u32,
+    },
+    #[serde(other)]
+    Other,
+}
+
+/// Reads an event back, to [`admit`](crate::Cursor::admit) it. `None` if it is of a type that moves no cursor.
+pub fn decode_event(json: &[u8]) -> Result<Option<Event>, DecodeError> {
+    Ok(Some(match serde_json::from_slice(json)? {
+        Move::Order {
+            publisher,
+            sequence,
+            id,
+            instant_ns: instant,
+            arrived_ns: arrived,
+            arrival,
+            batch,
+            text,
+            base64,
+        } => {
+            let bytes = text.map_or_else(|| STANDARD.decode(base64), |text| Ok(text.into_bytes()));
+            let (id, bytes) = (parse_id(&id)?, bytes.map_err(|_| DecodeError::Base64)?.into());
+            Event::Order(Order {
+                publisher,
+                sequence,
+                id,
+                instant,
+                arrived,
+                arrival,
+                batch,
+                repeat: false,
+                bytes,
+            })
+        }
+        Move::Gap { publisher, from, to } => Event::Gap { publisher, from, to },
+        Move::Restart { publisher, next } => Event::Restart { publisher, next },
+        Move::Abandoned { publisher, from, to } => Event::Abandoned { publisher, from, to },
+        Move::KeyReplaced { publisher, next, roster } => Event::KeyReplaced { publisher, next, roster },
+        Move::Other => return Ok(None),
+    }))
 }
 
 /// Reads an order id as people write it: up to 32 hex digits, or a UUID.

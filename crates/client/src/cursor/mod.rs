@@ -52,14 +52,17 @@ impl Cursor {
         History { venue, last: last.collect() }
     }
 
+    /// Puts one publisher at a bare position, which no node can check.
+    pub fn move_to(&mut self, publisher: NodeId, next: u64) {
+        let stream = self.stream(publisher);
+        (stream.next, stream.last) = (next, None);
+    }
+
     /// Moves past `event`, and marks it if it is an order that stands again. False if the cursor is already past it.
     pub fn admit(&mut self, event: &mut Event) -> bool {
         match *event {
             Event::Order(ref mut order) => return self.stream(order.publisher).admit(order),
-            Event::Gap { publisher, to, .. } => {
-                let stream = self.stream(publisher);
-                (stream.next, stream.last) = (to, None);
-            }
+            Event::Gap { publisher, to, .. } => self.move_to(publisher, to),
             Event::Restart { publisher, next } => self.stream(publisher).jump(next),
             Event::Abandoned { publisher, from, .. } => {
                 self.has_stepped_back |= self.stream(publisher).abandon(from);

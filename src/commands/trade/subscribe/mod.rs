@@ -1,11 +1,12 @@
 //! `evencast subscribe`. One thread prints, and may block on the reader. Another keeps the cursor and hears signals.
 
+mod lines;
 mod output;
 mod place;
-mod shown;
 mod text;
 
 use std::io::{self, BufWriter, Write};
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::{Arc, mpsc};
@@ -17,13 +18,12 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{NodeArgs, STALLED_READER, StopRequests, runtime, unless_closed};
-use output::{Output, Pace, WRITE_BYTES, has_room, join_writers};
+use output::{Output, Pace, WRITE_BYTES, has_room};
 use place::{Place, Printed};
-use shown::Shown;
 
 const SAVE_PERIOD: Duration = Duration::from_millis(250);
 const LAST_WRITE: Duration = Duration::from_secs(2);
-/// For a reader that is still reading, since not every output lets lines be taken back.
+/// After a second signal, for a reader that is still reading.
 const LAST_READ: Duration = Duration::from_millis(200);
 const LAST_POLL_PERIOD: Duration = Duration::from_millis(2);
 
@@ -33,17 +33,17 @@ const EXAMPLES: &str = "\
 Examples:
   evencast subscribe                              from now on, until Ctrl-C
   evencast subscribe --from beginning --until-live   all that the node has kept
-  evencast subscribe --json --cursor place.json   carry on where the last run stopped
+  evencast subscribe --cursor place.json --output orders.jsonl   each order once, even after a crash
+  evencast subscribe --cursor place.json | bot    carry on where the last run stopped
 
 Orders go to standard output, as: publisher, sequence, id, arrival, microseconds
 after the instant, text. Other events go to standard error. With --json, all go
 to standard output, as on the WebSocket.
 
-The cursor moves only past what has been read from the output. So with --cursor,
-the command does not end until a pipe's reader has taken everything, or has gone.
-If a signal ends it sooner, it takes the unread lines back. Where it cannot, as from
-a socket, it exits with 3, and the next run shows those lines again. A file that
-the output is appended to gets each order once, even after a crash.";
+On standard output, the cursor passes a line only once it has been read, so a crash
+can repeat lines. The command does not end until a pipe's reader has taken everything,
+or has gone. If it leaves lines unread, it exits with 3, and the next run shows them
+again. A reader that may die with lines in a buffer of its own should use --after.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -54,6 +54,13 @@ pub struct Args {
     /// Resume from this file, and keep it up to date
     #[arg(long, value_name = "FILE")]
     cursor: Option<PathBuf>,
+    /// Append the events to this file as JSON, each once. Nothing else may write to it
+    #[arg(long, value_name = "FILE", requires = "cursor")]
+    output: Option<PathBuf>,
+    /// Resume after these lines, which the reader has handled. The last order of each publisher is
+    /// enough. The cursor file then only notes where the first run began
+    #[arg(long, value_name = "FILE", requires = "cursor", conflicts_with = "output")]
+    after: Option<PathBuf>,
     /// Stop after this many orders
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     count: Option<u64>,
@@ -76,45 +83,16 @@ enum Origin {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let saved = self.cursor.as_deref().map(place::load).transpose()?.flatten();
-        let (start, read_back_to) = match (saved, self.from) {
-            (Some((cursor, read_back_to)), _) => (Start::At(cursor), read_back_to),
-            (None, Origin::Now) => (Start::Now, None),
-            (None, Origin::Beginning) => (Start::Beginning, None),
-        };
-        let (printing, keeping, out) = (runtime()?, runtime()?, Arc::new(Output::standard()?));
-        ensure!(
-            self.cursor.is_none() || !out.is_remote(),
-            "--cursor cannot see what the reader of a network socket has taken; write to a pipe or a file, or use a library"
-        );
-        let writing = out.open_file();
-        let is_alone = writing.as_ref().is_some_and(join_writers);
-        let mut shown = Shown::default();
-        if let (Start::At(cursor), Some(file)) = (&start, &writing) {
-            shown = Shown::in_output(file, &cursor.positions(), read_back_to).context("standard output")?;
-            if is_alone && shown.has_unended_line() {
-                let scout = printing.block_on(Subscriber::connect(self.node.target()?, start.clone()));
-                let next =
-                    self.node.explain(scout).map(|it| printing.block_on(shown.first_missing(it, self.json)));
-                // An error that is written behind a cut line would damage it for good.
-                if next.is_ok() || out.is_standard_error_too().unwrap_or(false) {
-                    let next = next.as_ref().ok().cloned().flatten();
-                    shown
-                        .end_line(&out.file, &cursor.positions(), next, self.json)
-                        .context("standard output")?;
-                }
-                next?;
-            }
-        }
+        let (start, out, start_bytes) = self.open()?;
+        let (printing, keeping, out) = (runtime()?, runtime()?, Arc::new(out));
         let mut subscriber =
             self.node.explain(printing.block_on(Subscriber::connect(self.node.target()?, start)))?;
         let signals = keeping.block_on(async { StopRequests::new() })?;
         let (log, printed) = mpsc::channel();
-        let place = self
-            .cursor
-            .clone()
-            .map(|path| Place::new(path, subscriber.cursor().clone(), printed, shown.extent()));
-        place.iter().try_for_each(|place| place.save_whole(&out.file))?;
+        let path = self.cursor.clone().filter(|path| self.after.is_none() || !path.exists());
+        let mut place = path.map(|path| Place::new(path, subscriber.cursor().clone(), printed, start_bytes));
+        place.iter_mut().try_for_each(|place| place.save_whole(&out))?;
+        let place = place.filter(|_| self.after.is_none());
 
         let ((stop, stopped), (end, ended)) = (watch::channel(()), oneshot::channel());
         let (printer_out, log) = (Arc::clone(&out), place.is_some().then_some(log));
@@ -125,10 +103,10 @@ impl Args {
                 tokio::select! {
                     biased;
                     _ = stopping.changed() => Ok(()),
-                    printed = self.print_events(&mut subscriber, &mut out, shown, log, stopped) => printed,
+                    printed = self.print_events(&mut subscriber, &mut out, log, stopped) => printed,
                 }
             });
-            let flushed = unless_closed(out.flush()).context("standard output");
+            let flushed = unless_closed(out.flush()).context("cannot write the output");
             // Dropping it would try again to write what is left.
             drop(out.into_parts());
             let _ = end.send(printed.and(flushed.map(drop)));
@@ -136,33 +114,60 @@ impl Args {
         keeping.block_on(keep(&out, place, signals, stop, ended))
     }
 
+    /// Where to start, where the lines go, and how long the file of `--output` is.
+    fn open(&self) -> anyhow::Result<(Start, Output, Option<u64>)> {
+        let saved = self.cursor.as_deref().map(place::load).transpose()?.flatten();
+        let mut resumes = saved.is_some();
+        let (mut cursor, saved_bytes) = saved.unwrap_or_default();
+        let about = |path: &PathBuf| format!("cannot resume from {}", path.display());
+        let (out, start_bytes) = if let Some(path) = &self.output {
+            let file = lines::open_output(path, &mut cursor, saved_bytes).with_context(|| about(path))?;
+            let start_bytes = file.metadata()?.len();
+            resumes |= start_bytes > 0;
+            (Output::new(file)?, Some(start_bytes))
+        } else {
+            let out = Output::new(io::stdout().as_fd().try_clone_to_owned()?.into())?;
+            match &self.after {
+                Some(path) => {
+                    resumes |= lines::pass_handled(path, &mut cursor).with_context(|| about(path))?
+                }
+                None => ensure!(
+                    self.cursor.is_none() || !out.hides_unread_lines(),
+                    "--cursor cannot see what has been read from a terminal or a network socket; \
+                     add --output or --after, or write to a pipe, as with `| cat`"
+                ),
+            }
+            if resumes {
+                out.begin_on_a_new_line()?;
+            }
+            (out, None)
+        };
+        let start =
+            if resumes || matches!(self.from, Origin::Beginning) { Start::At(cursor) } else { Start::Now };
+        Ok((start, out, start_bytes))
+    }
+
     async fn print_events(
         &self,
         subscriber: &mut Subscriber,
         out: &mut BufWriter<&Output>,
-        mut shown: Shown,
         log: Option<mpsc::Sender<Printed>>,
         stopped: watch::Receiver<()>,
     ) -> anyhow::Result<()> {
         let (mut orders, mut line, mut printed_bytes, mut pace) = (0, Vec::new(), 0, Pace::default());
-        // Everything in the output must be counted, or it could not be taken back.
-        let has_one_output = out.get_ref().is_standard_error_too().unwrap_or(false);
+        let is_json = self.json || self.output.is_some();
         // A backlog never waits, so it would not hear the stop otherwise.
         while self.count != Some(orders) && stopped.has_changed().is_ok() {
-            let Some((mut event, is_shown)) = shown.poll_event() else {
-                let event = tokio::select! {
-                    biased;
-                    event = subscriber.next() => Some(event),
-                    () = std::future::ready(()) => None,
-                };
-                let event = match event {
-                    Some(event) => event,
-                    None if unless_closed(out.flush())? => subscriber.next().await,
-                    None => break,
-                };
-                shown.handle_event(self.node.explain(event)?).context("standard output")?;
-                continue;
+            let event = tokio::select! {
+                biased;
+                event = subscriber.next() => Some(event),
+                () = std::future::ready(()) => None,
             };
+            let mut event = self.node.explain(match event {
+                Some(event) => event,
+                None if unless_closed(out.flush())? => subscriber.next().await,
+                None => break,
+            })?;
             let now = std::time::Instant::now();
             if pace.is_behind(now, || out.get_ref().taken_bytes())
                 && let Event::Order(order) = &mut event
@@ -173,11 +178,9 @@ impl Args {
             line.clear();
             match &event {
                 Event::Heartbeat { .. } => continue,
-                _ if is_shown => {}
-                _ if self.json => text::print_json(&event, &mut line)?,
+                _ if is_json => text::print_json(&event, &mut line)?,
                 // A repeat goes where its abandonment went, so that the orders alone come once each.
                 Event::Order(order) if !order.repeat => text::print_order(order, &mut line)?,
-                other if has_one_output => writeln!(line, "{}", text::describe(other))?,
                 other
                     if unless_closed(
                         out.flush().and_then(|()| writeln!(io::stderr(), "{}", text::describe(other))),
@@ -185,11 +188,10 @@ impl Args {
                 _ => break,
             }
             printed_bytes += line.len() as u64;
-            orders +=
-                u64::from(matches!(&event, Event::Order(order) if !is_shown && (self.json || !order.repeat)));
+            orders += u64::from(matches!(&event, Event::Order(order) if is_json || !order.repeat));
             let is_last = self.until_live && event == Event::Live;
             // It is noted first, since the write may end in the middle of it.
-            let printed = || Printed { event, line: line.clone(), end_bytes: printed_bytes };
+            let printed = || Printed { event, end_bytes: printed_bytes };
             if log.as_ref().is_some_and(|log| log.send(printed()).is_err()) {
                 break;
             }
@@ -213,14 +215,17 @@ async fn keep(
 ) -> anyhow::Result<ExitCode> {
     let (mut stop, mut outcome) = (Some(stop), None);
     let (mut taken_bytes, mut moved, mut saved) = (0, Instant::now(), Instant::now());
-    let (mut is_over, mut saving) = (false, Ok(()));
+    let (mut is_over, mut saving, mut urged) = (false, Ok(()), None);
     while !is_over {
         let is_ending = stop.is_none() || outcome.is_some();
         tokio::select! {
-            () = signals.next() => (is_over, moved) = (stop.take().is_none(), Instant::now()),
-            end = &mut ended, if outcome.is_none() => outcome = Some(end.context("the printing failed")?),
-            () = sleep(if is_ending { LAST_POLL_PERIOD } else { SAVE_PERIOD }) => {}
+                    () = signals.next() => {
+         moved = Instant::now();
+         urged = urged.or(stop.take().is_none().then_some(moved));
         }
+                    end = &mut ended, if outcome.is_none() => outcome = Some(end.context("the printing failed")?),
+                    () = sleep(if is_ending { LAST_POLL_PERIOD } else { SAVE_PERIOD }) => {}
+                }
         // In a quiet venue no write would fail, and `evencast subscribe | head` would wait for the next order.
         let is_unread = out.has_lost_its_reader();
         stop.take_if(|_| is_unread);
@@ -229,33 +234,19 @@ async fn keep(
         }
         is_over |= outcome.is_some() && (place.is_none() || is_unread || taken_bytes == out.written_bytes());
         is_over |= stop.is_none() && moved.elapsed() > STALLED_READER;
+        is_over |= urged.is_some_and(|at| at.elapsed() > LAST_READ);
         if let Some(place) = &mut place {
-            place.advance(taken_bytes.saturating_sub(out.hidden_bytes()));
+            place.advance(taken_bytes);
             if saved.elapsed() >= SAVE_PERIOD {
                 saved = Instant::now();
-                saving = place.save_brief(&out.file);
+                saving = place.save_if_due(out);
                 is_over |= saving.is_err();
             }
         }
     }
     drop(stop);
     let mut status = ExitCode::SUCCESS;
-    if let Some(mut place) = place {
-        out.give_up();
-        // Printing that does not end now is held up by standard error, and has flushed the output.
-        if outcome.is_none() {
-            outcome = timeout(LAST_WRITE, ended).await.ok().and_then(Result::ok);
-        }
-        let settled = settle(&mut place, out).await;
-        place.save_whole(&out.file)?;
-        if let Err(cause) = settled {
-            status = MAY_REPEAT.into();
-            if has_room(io::stderr()) {
-                let _ =
-                    writeln!(io::stderr(), "the next run repeats lines that cannot be taken back: {cause}");
-            }
-        }
-    } else if outcome.is_none() && out.is_mid_line() {
+    if outcome.is_none() && out.is_mid_line() {
         if out.enlarge_pipe().is_ok() {
             outcome = timeout(LAST_WRITE, ended).await.ok().and_then(Result::ok);
         }
@@ -264,24 +255,18 @@ async fn keep(
             status = ExitCode::FAILURE;
         }
     }
+    if let Some(mut place) = place {
+        let taken_bytes = out.taken_bytes();
+        place.advance(taken_bytes);
+        place.save_whole(out)?;
+        // The next run reads the file of `--output`, and nobody can read a plain pipe whose reader has gone.
+        let is_exact = place.owns_its_output() || out.has_lost_its_reader() && out.is_unnamed_pipe();
+        if (outcome.is_none() || taken_bytes < out.written_bytes()) && !is_exact {
+            status = MAY_REPEAT.into();
+            if has_room(io::stderr()) {
+                let _ = writeln!(io::stderr(), "the next run repeats the lines that have not been read");
+            }
+        }
+    }
     saving.and(outcome.unwrap_or(Ok(()))).map(|()| status)
-}
-
-/// Brings the cursor to the last line that the reader will ever get, since one that was given up on may yet read on.
-async fn settle(place: &mut Place, out: &Output) -> io::Result<()> {
-    let began = Instant::now();
-    while out.taken_bytes() < out.written_bytes() && !out.has_lost_its_reader() && began.elapsed() < LAST_READ
-    {
-        sleep(LAST_POLL_PERIOD).await;
-    }
-    if !out.has_lost_its_reader() || out.is_named_pipe() {
-        place.advance(out.taken_bytes());
-        return place.take_back(out);
-    }
-    place.advance(out.taken_bytes().saturating_sub(out.hidden_bytes()));
-    // Only a pipe still says how much its reader left.
-    if place.has_untaken_orders() && !out.is_pipe() {
-        return Err(io::Error::other("their reader has gone, and may have read them"));
-    }
-    Ok(())
 }

@@ -1,0 +1,258 @@
+"""What `evencast subscribe` does when it, its reader or its disk fails."""
+
+import json
+import os
+import signal
+import socket
+import struct
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+from stand_in import StandIn, frame, order, stand_in
+from venue import BINARY, PATIENCE_S
+
+LIVE, RESTART = frame(0x32, b""), frame(0x34, struct.pack("<HQ", 7, 50))
+ABANDONED = frame(0x35, struct.pack("<HQQ", 7, 1, 2))
+LONG_ORDER = frame(0x31, order(0, 0)[5:-100] + b"\1" * 4096)
+CURSOR, OUTPUT, HANDLED = Path("cursor.json"), Path("orders.jsonl"), Path("handled")
+INTO_FILE = f"--output={OUTPUT}"
+
+
+@pytest.fixture
+def node(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[StandIn]:
+    monkeypatch.chdir(tmp_path)
+    with stand_in() as running:
+        running.feed = [(number + 1, order(number, number)) for number in range(20_000)]
+        yield running
+
+
+def command(node: StandIn, *more: str) -> list:
+    return [BINARY, "subscribe", "--from=beginning", f"--cursor={CURSOR}", "--api", node.endpoint, *more]
+
+
+def run(node: StandIn, *more: str, status: int = 0, stdout=subprocess.PIPE) -> subprocess.CompletedProcess:
+    done = subprocess.run(command(node, *more), stdout=stdout, stderr=subprocess.PIPE, timeout=PATIENCE_S)
+    assert done.returncode == status, done.stderr
+    return done
+
+
+@contextmanager
+def running(words: list, **options) -> Iterator[subprocess.Popen]:
+    with subprocess.Popen(words, **{"stdout": subprocess.PIPE, "bufsize": 0, **options}) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def until(holds) -> None:
+    deadline = time.monotonic() + PATIENCE_S
+    while not holds():
+        assert time.monotonic() < deadline
+        time.sleep(0.001)
+
+
+def stop_at_once(process: subprocess.Popen) -> None:
+    process.send_signal(signal.SIGINT)
+    process.terminate()
+
+
+def position() -> int:
+    return json.loads(CURSOR.read_text())["cursor"].get("7", 0)
+
+
+def told() -> list:
+    """The file's orders by number, its repeats and its abandonments."""
+    events = map(json.loads, OUTPUT.read_text().splitlines())
+    kept = (it for it in events if it["type"] in ("order", "abandoned"))
+    return ["repeat" if it.get("repeat") else it.get("sequence", "abandoned") for it in kept]
+
+
+def replay(node: StandIn, *frames: bytes) -> None:
+    """One run into the file, which crashes before it saves its cursor."""
+    saved, node.feed = CURSOR.read_text(), [(99, it) for it in (*frames, LIVE)]
+    run(node, INTO_FILE, "--until-live")
+    CURSOR.write_text(saved)
+
+
+def test_the_cursor_is_where_a_reader_died(node: StandIn) -> None:
+    with running(command(node)) as process:
+        assert all(process.stdout.readline() for _ in range(50))
+        process.stdout.close()
+        assert process.wait(PATIENCE_S) == 0
+    assert position() == 50
+
+
+def test_a_backlog_is_saved_as_it_is_read(node: StandIn) -> None:
+    with running(command(node)) as process:
+        assert all(process.stdout.readline() for _ in range(1000))
+        until(lambda: position() == 1000)
+
+
+def test_a_stop_repeats_nothing_for_a_reader_that_reads_on(node: StandIn) -> None:
+    with running(command(node), bufsize=-1) as process:
+        assert process.stdout.readline()
+        process.terminate()
+        lines = 1 + len(process.stdout.readlines())
+        assert process.wait(PATIENCE_S) == 0
+    assert position() == lines
+
+
+@pytest.mark.parametrize("options", [{}, {"stderr": subprocess.STDOUT}, {"pipesize": 1 << 20}])
+def test_a_stop_skips_no_unread_line_and_leaves_it_whole(node: StandIn, options: dict) -> None:
+    with running(command(node), **options) as process:
+        assert any(line.startswith(b"7 49 ") for line in process.stdout) and process.stdout.read(5)
+        stop_at_once(process)
+        assert process.wait(PATIENCE_S) == 3
+        assert process.stdout.read().endswith(b"\n")
+    assert position() == 50 or ("stderr" in options and position() < 50)
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_lines_that_are_left_in_a_socket_come_again(node: StandIn, is_closed: bool) -> None:
+    ours, theirs = socket.socketpair()
+    with ours, theirs, running(command(node), stdout=theirs) as process:
+        assert ours.recv(1)
+        ours.close() if is_closed else stop_at_once(process)
+        assert process.wait(PATIENCE_S) in ((1, 3) if is_closed else (3,))
+    assert position() == 0
+
+
+@pytest.mark.parametrize("has_cursor", [False, True])
+def test_a_stop_finishes_a_line_that_is_longer_than_the_pipe(node: StandIn, has_cursor: bool) -> None:
+    node.feed = [(1, LONG_ORDER)]
+    words = [it for it in command(node) if has_cursor or "--cursor" not in str(it)]
+    with running(words, pipesize=4096) as process:
+        assert process.stdout.read(1)
+        stop_at_once(process)
+        assert process.wait(PATIENCE_S) == 3 * has_cursor
+        assert process.stdout.read().endswith(rb"\u{1}" * 4096 + b"\n")
+
+
+def test_a_cursor_alone_is_refused_where_unread_lines_cannot_be_seen(node: StandIn) -> None:
+    with (
+        socket.create_server(("127.0.0.1", 0)) as server,
+        socket.create_connection(server.getsockname()) as remote,
+        open((ends := os.openpty())[0]),
+        open(ends[1]) as terminal,
+    ):
+        for out in remote, terminal:
+            assert b"--output or --after" in run(node, stdout=out, status=1).stderr
+            run(node, f"--after={HANDLED}", "--count=1", stdout=out)
+
+
+def test_a_subscriber_that_is_turned_away_saves_its_whole_cursor(node: StandIn) -> None:
+    unauthorized = frame(0x14, bytes([2]))
+    node.feed = [(1, order(0, 0)), (1, unauthorized)]
+    run(node, status=1)
+    assert json.loads(CURSOR.read_text())["memory"]["7"]["recent"]
+
+
+def test_a_cursor_that_cannot_be_saved_ends_the_command(node: StandIn) -> None:
+    Path("home").mkdir()
+    with running([str(it).replace("--cursor=", "--cursor=home/") for it in command(node)]) as process:
+        assert process.stdout.readline()
+        Path("home").rename("gone")
+        process.stdout.readline()
+        assert process.wait(PATIENCE_S) == 1
+
+
+def test_a_cut_line_on_standard_output_does_not_swallow_the_next(node: StandIn) -> None:
+    with OUTPUT.open("a") as file:
+        run(node, "--count=1", stdout=file)
+        print("7 1 000", end="", file=file, flush=True)
+        run(node, "--count=1", stdout=file)
+    assert OUTPUT.read_text().splitlines()[2].startswith(f"7 1 {1:032x} ")
+
+
+@pytest.mark.parametrize("options", [[], ["--json"]])
+@pytest.mark.parametrize("kept_by", ["appending", "replacing", "dying", "an editor"])
+def test_a_reader_resumes_from_its_own_last_line(node: StandIn, options: list[str], kept_by: str) -> None:
+    """It has read far more than it has handled."""
+    numbers = []
+    for _ in range(3):
+        printed = run(node, f"--after={HANDLED}", "--count=100", *options).stdout.splitlines(keepends=True)
+        lines = [it for it in printed if b"xxx" in it]
+        numbers += [json.loads(it)["sequence"] if options else int(it.split()[1]) for it in lines[:10]]
+        kept = {
+            "appending": (HANDLED.read_bytes() if HANDLED.exists() else b"") + b"".join(lines[:10]),
+            "replacing": lines[9].rstrip(),
+            "dying": lines[9] + lines[10][:20],
+            "an editor": b"\xef\xbb\xbf" + lines[9].rstrip() + b"\r\n\r\n",
+        }
+        HANDLED.write_bytes(kept[kept_by])
+    assert numbers == list(range(30)) and position() == 0
+    HANDLED.write_text("7 5\n")
+    assert b"line 1" in run(node, f"--after={HANDLED}", status=1).stderr
+
+
+def test_a_file_gets_each_order_once_however_often_the_command_is_killed(node: StandIn) -> None:
+    OUTPUT.touch()
+    for size in range(300_000, 4_000_000, 300_000):
+        if OUTPUT.stat().st_size < size:
+            with running(command(node, INTO_FILE)):
+                until(lambda size=size: OUTPUT.stat().st_size >= size)
+    node.feed.append((20_001, LIVE))
+    run(node, INTO_FILE, "--until-live")
+    assert told() == list(range(20_000)) and position() == 20_000
+
+
+@pytest.mark.parametrize("cut_bytes", [0, 1, 2, 60, 200])
+@pytest.mark.parametrize("damage", ["none", "zeros", "lost cursor"])
+def test_a_file_gets_each_order_once_after_a_power_cut(node: StandIn, cut_bytes: int, damage: str) -> None:
+    run(node, INTO_FILE, "--count=100")
+    saved = CURSOR.read_text()
+    run(node, INTO_FILE, "--count=100")
+    CURSOR.unlink() if damage == "lost cursor" else CURSOR.write_text(saved)
+    left = OUTPUT.read_bytes()[: -cut_bytes or None]
+    OUTPUT.write_bytes(left + (bytes(4096) + left[-900:] if damage == "zeros" else b""))
+    run(node, INTO_FILE, "--count=50")
+    assert told() == list(range(position())) and position() >= 249
+    # A program that follows the file finds every whole line where it was, and the file no shorter.
+    assert OUTPUT.read_bytes().startswith(left[: left.rindex(b"\n")])
+    assert damage == "zeros" or cut_bytes < 2 or OUTPUT.read_bytes()[len(left) :].startswith(b'{"type":"disc')
+
+
+def test_a_full_disk_cuts_no_line(node: StandIn) -> None:
+    Path("disk").mkdir()
+    script = 'mount -t tmpfs -o size=32k none disk && ! "$@" && cat disk/orders'
+    words = ["unshare", "-rm", "sh", "-c", script, "sh", *command(node, "--output=disk/orders")]
+    done = subprocess.run(words, capture_output=True, timeout=PATIENCE_S)
+    assert b"No space left" in done.stderr and done.stdout.endswith(b'x"}\n')
+
+
+@pytest.mark.parametrize("addition", ["a note\n", "a note", '{"type":"order","publisher":7,"sa note\n'])
+def test_a_file_that_something_else_has_written_to_is_left_as_it_is(node: StandIn, addition: str) -> None:
+    run(node, INTO_FILE, "--count=5")
+    OUTPUT.write_text(text := OUTPUT.read_text() + addition)
+    assert f"at byte {len(text) - len(addition)} " in run(node, INTO_FILE, status=1).stderr.decode()
+    assert OUTPUT.read_text() == text
+
+
+def test_a_file_has_one_writer_and_may_be_rotated_between_runs(node: StandIn) -> None:
+    node.feed = node.feed[:5]
+    with running(command(node, INTO_FILE)) as process:
+        until(lambda: OUTPUT.exists() and OUTPUT.read_text().count('x"}\n') == 5)
+        assert b"locked" in run(node, INTO_FILE, status=1).stderr
+        process.terminate()
+        assert process.wait(PATIENCE_S) == 0
+    os.truncate(OUTPUT, 10)
+    assert b"it has 10 bytes" in run(node, INTO_FILE, status=1).stderr
+    OUTPUT.unlink()
+    node.feed = [(6, order(5, 5))]
+    run(node, INTO_FILE, "--count=1")
+    assert told() == [5]
+
+
+def test_the_file_remembers_its_orders_and_abandonments_through_any_crash(node: StandIn) -> None:
+    run(node, INTO_FILE, "--count=1")
+    replay(node, order(1, 1))
+    replay(node, ABANDONED, RESTART)
+    # This node has not heard of the abandonment.
+    replay(node, order(1, 1))
+    replay(node, order(50, 1), order(51, 2))
+    assert told() == [0, 1, "abandoned", "repeat", 51]
