@@ -39,3 +39,7 @@ for the reader would hang one that waits for the command. So the command keeps i
 `tests/open_bugs/client_finds/socket-keeps-its-unread-lines.py` shows that they still come twice.
 
 `test_unread_lines_are_taken_back_from_any_pipe` and `test_lines_that_are_left_in_a_socket_are_told_by_the_exit_status` in clients/python/tests show the fix.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. Nothing is taken back. A reader that needs each order once resumes from its own lines, as `test_a_reader_resumes_from_its_own_last_line` in clients/python/tests/test_subscribe.py shows.

@@ -24,3 +24,7 @@ things then go wrong:
 
 Every stop now ends the same way. The command tells the printing to give up, waits for it, takes back what is unread, and counts again before it saves. An empty pipe holds no unread
 lines. None of the script's 40 stops then repeated an order. `test_two_signals_leave_the_cursor_where_a_quick_reader_ends` in clients/python/tests shows it.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

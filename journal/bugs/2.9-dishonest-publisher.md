@@ -36,3 +36,7 @@ so that one which reads a few orders at a time would never get past them. That w
 A fix needs the hash of the last batch in each order's event and in the cursor, which is a new protocol for every client. It would also mend bug 23.6.
 
 **Tests.** `withdrawals.rs` and `disputes.rs` in `crates/proto/tests/venue`, and `crates/api/tests/rewinds.rs`.
+
+## Since then
+
+It is closed. [A position now names its batch](../positions.md), so the two subscribers' requests differ, and both tests pass.

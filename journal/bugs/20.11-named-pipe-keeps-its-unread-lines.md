@@ -20,3 +20,7 @@ If the command is stopped before the reader dies, none does.
 The command takes its unread lines back out of a named pipe even after the reader has gone. A line that such a reader had begun counts as unread.
 
 `test_a_named_pipe_keeps_no_unread_line_for_its_next_reader` in clients/python/tests shows it. The tester's script passed.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

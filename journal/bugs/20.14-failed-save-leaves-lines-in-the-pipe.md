@@ -19,3 +19,7 @@ A program has read one line of 50 when the disk under the cursor fills. The comm
 A failed save now ends the command by the same way as a signal, so the unread lines are taken back before it exits with 1.
 
 `test_a_cursor_that_cannot_be_saved_leaves_no_unread_line` in clients/python/tests shows it. The tester's script passed.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

@@ -25,3 +25,7 @@ two cases then both showed no error and an empty queue. So its absence proves no
 `test_a_socket_that_closes_on_unread_lines_is_told_by_the_exit_status` in clients/python/tests shows it. The tester's script passed.
 
 `tests/open_bugs/client_finds/closed-socket-repeats-what-was-read.py` now asks for no repeats whatever the exit status, and shows what is left.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. Nothing is taken back. A reader that needs each order once resumes from its own lines, as `test_a_reader_resumes_from_its_own_last_line` in clients/python/tests/test_subscribe.py shows.

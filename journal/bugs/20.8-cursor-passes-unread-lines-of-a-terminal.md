@@ -29,3 +29,7 @@ A terminal that is still open at the end counts as having shown everything. A pr
 `tests/open_bugs/client_finds/cursor-passes-unread-lines-of-a-terminal.py` now stops the command first, and shows what is left.
 
 A pseudo-terminal was tried with 50 lines unread, and with all of them read. Both gave zero for `TIOCOUTQ` and `FIONREAD`, were ready for writing, and ended `tcdrain` at once. `tcflush` took none of the unread lines back.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. A terminal is now refused unless `--output` or `--after` keeps the record. `test_a_cursor_alone_is_refused_where_unread_lines_cannot_be_seen` in clients/python/tests/test_subscribe.py shows that.

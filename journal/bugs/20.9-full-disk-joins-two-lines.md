@@ -20,3 +20,7 @@ A write to a full disk is cut short, and the command ends with part of a line in
 A run that resumes from a cursor first reads the end of its output file, for [3.12](3.12-cursor-repeats-too-much.md). It [finishes](24.4-cut-file-makes-tail-repeat-all.md) a last line that has no end. If it cannot, and the line is [plainly the start of a new order](24.1-resume-cuts-off-a-users-line.md), it is cut off, and its order comes again whole. Any other is given a line end.
 
 `test_a_file_gets_each_order_once_after_a_crash` in clients/python/tests shows it. The tester's script passed.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

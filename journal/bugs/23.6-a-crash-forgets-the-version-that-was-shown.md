@@ -34,3 +34,7 @@ Committing every record at once, in place of after 2 s, was tried on real daemon
 
 That only narrows the window, and every node would sync without pause, with its own orders waiting behind those syncs. It was undone.
 To show a batch only once it is on disk would close the window for a crash and not for a lost disk, and would put a sync in the path of every order. That was not built.
+
+## Since then
+
+It is closed. [A position now names its batch](../positions.md), and the node refuses this subscriber as `diverged`. `a_subscriber_that_has_read_another_version_is_refused_though_no_node_has_a_proof` in crates/api/tests/server replaces the script.

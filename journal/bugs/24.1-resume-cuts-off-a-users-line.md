@@ -22,3 +22,7 @@ A last line is cut off only if it has the exact form of an order that the cursor
 So a full disk that cuts a line within its first few bytes, or cuts another event, leaves that scrap on a line of its own. It cannot pass for an order.
 
 `test_a_last_line_that_is_no_part_of_a_new_order_is_kept` in clients/python/tests shows it. The tester's script passed.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

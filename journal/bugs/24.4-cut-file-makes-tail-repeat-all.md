@@ -26,3 +26,7 @@ as when the command resumes at another node. `tail -f` then still starts again.
 A full disk [no longer cuts a line](29.6-own-error-ends-a-cut-line.md) where the file system can reserve room, so the file is then never cut.
 
 `tests/open_bugs/client_finds/cut-line-makes-tail-repeat-all.py` shows what is left, for a line that was cut in another way. To leave that line in the file would give its order a wrong text.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. The command opens the file of `--output` itself, and does not shorten it for a cut line. `test_a_file_gets_each_order_once_after_a_power_cut` in clients/python/tests/test_subscribe.py shows that.

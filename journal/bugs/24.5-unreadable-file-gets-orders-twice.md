@@ -35,3 +35,7 @@ The tester's script passed. These are the extra lines in a file of 40,000 orders
 So it failed whenever anything else wrote to the file, the command's own errors included. To accept a longer file instead would lose orders, since a kill can fall between the two writes.
 By reading, even the exact length loses an order if such a kill is followed by a note as long as its line. One try to show that did not. It also needs a second file, whose old lines only a file system that punches holes can drop.
 A repeat is better than a loss, so it was undone. `tests/open_bugs/client_finds/unreadable-file-gets-orders-twice.py` still shows the bug.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. The command opens the file of `--output` itself, and does not shorten it for a cut line. `test_a_file_gets_each_order_once_after_a_power_cut` in clients/python/tests/test_subscribe.py shows that.

@@ -19,3 +19,7 @@ The first command exits with 0, and its cursor has passed them. Before the fix, 
 
 Each command that writes to a file holds a shared lock on it, and one that starts touches the last line only if it can have the lock alone.
 `test_a_line_that_another_command_is_writing_is_left_alone` in clients/python/tests shows it. The tester's script passed.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

@@ -25,3 +25,7 @@ Anything else that is appended behind a cut line still makes it pass for a whole
 [Since then](29.6-own-error-ends-a-cut-line.md) a full disk cuts no line, and one that was cut in another way no longer passes for its order.
 
 `tests/open_bugs/client_finds/writing-behind-a-cut-line-damages-it.py` shows what is left. To mend such a line, the command would have to rewrite or cut off what others have written.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. The file of `--output` is JSON and has one writer. The command refuses a line that it did not write, as `test_a_file_that_something_else_has_written_to_is_left_as_it_is` in clients/python/tests/test_subscribe.py shows.

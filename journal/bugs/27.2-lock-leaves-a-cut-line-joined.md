@@ -24,3 +24,7 @@ A command that is writing holds a shared lock. If somebody else has the lock alo
 The lock is now [one that no other program takes](29.3-readers-lock-leaves-a-cut-line-joined.md), and a full disk [cuts no line](29.6-own-error-ends-a-cut-line.md).
 
 `tests/open_bugs/client_finds/writing-behind-a-cut-line-damages-it.py` shows what is left. To mend such a line, the command would have to rewrite or cut off what others have written.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. The file of `--output` is JSON and has one writer. The command refuses a line that it did not write, as `test_a_file_that_something_else_has_written_to_is_left_as_it_is` in clients/python/tests/test_subscribe.py shows.

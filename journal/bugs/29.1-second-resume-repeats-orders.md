@@ -26,3 +26,7 @@ While the cursor has yet to pass an order that a start found in the file, it is 
 To save no cursor until all those orders had come again would have needed no field, but one that never comes would have stopped the cursor for good. That was not built.
 
 `test_a_run_that_stops_early_at_another_node_forgets_no_order_of_the_file` in clients/python/tests fails without the fix. The tester's script passed.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

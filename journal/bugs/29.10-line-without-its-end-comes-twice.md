@@ -20,3 +20,7 @@ If the disk fills five bytes sooner, the file is right.
 A last line that is given its line end counts as any other. A full disk also [no longer cuts a line](29.6-own-error-ends-a-cut-line.md), so the tester's script can no longer reach its set-up.
 
 `test_json_that_lacks_only_its_line_end_is_not_printed_again` in clients/python/tests cuts the line itself, and fails without the fix.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

@@ -21,3 +21,7 @@ A lock that only this command takes, such as an `F_OFD_SETLK` lock on one byte f
 The command marks itself by such a lock, and takes no other for a writer's. A full disk also [no longer cuts a line](29.6-own-error-ends-a-cut-line.md), so the tester's script can no longer reach its set-up.
 
 `test_a_cut_line_is_finished_under_a_jobs_own_lock` in clients/python/tests cuts the line itself, and now has a reader's locks too. It fails without the fix.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

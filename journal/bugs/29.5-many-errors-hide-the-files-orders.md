@@ -20,3 +20,7 @@ The next run prints again the orders that the file had past the saved cursor, an
 The limit is gone. A start now reads back to the last order that its cursor has passed, however much lies between, so it is slower on a large file that holds no such order.
 
 `test_lines_that_follow_a_cut_order_hide_neither_it_nor_those_before` in clients/python/tests fails without the fix. The tester's script passed.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

@@ -25,3 +25,7 @@ A power cut can still cut a line, and so can a kill in the middle of a write, a 
 If something has ended such a line meanwhile, it no longer passes for its order, because the next run compares the text. The order is then printed again whole, and the damaged line stays.
 
 `test_a_full_disk_cuts_no_line` and `test_lines_that_follow_a_cut_order_hide_neither_it_nor_those_before` in clients/python/tests fail without the fix. The tester's script passed, with no damage in 839 failed runs.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

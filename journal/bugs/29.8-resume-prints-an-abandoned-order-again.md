@@ -24,3 +24,7 @@ It is still printed again at a node that has not yet heard of the abandonment, o
 `test_an_order_that_the_file_abandons_is_printed_again_only_if_it_stands` in clients/python/tests fails without the fix. The tester's script passed.
 
 `tests/open_bugs/client_finds/late-node-prints-an-abandoned-order-again.py` shows the first of those. To withhold the order there would lose one that does stand again.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. The next run now passes the file's lines through its cursor, so it stands exactly where the crashed one did. `test_the_file_remembers_its_orders_and_abandonments_through_any_crash` in clients/python/tests/test_subscribe.py shows that.

@@ -25,3 +25,7 @@ That memory lasts for the run, so a further stop between `abandoned` and the ret
 `test_a_plain_file_gets_no_retry_of_an_order_from_before_a_crash` in clients/python/tests fails without the fix. The tester's script passed.
 
 `tests/open_bugs/client_finds/stop-forgets-a-repeat-from-before-a-crash.py` shows what is left.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. The next run now passes the file's lines through its cursor, so it stands exactly where the crashed one did. `test_the_file_remembers_its_orders_and_abandonments_through_any_crash` in clients/python/tests/test_subscribe.py shows that.

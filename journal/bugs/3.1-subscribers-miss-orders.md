@@ -66,3 +66,7 @@ In the simulator, four seeds with a revival and bare positions now miss no order
 `test_the_cursor_is_where_the_reader_is` and `test_an_interrupted_subscriber_loses_no_event` in clients/python/tests. In crates/api/tests/server:
 `a_cursor_of_another_venue_is_refused`, `positions_from_another_venue_hide_no_order` and
 `only_bare_positions_get_a_gap_where_orders_may_have_been_revived`.
+
+## Since then
+
+The `gap` for positions of another venue rested on times, and moved true positions back. [It is gone](../positions.md). What bare positions cannot know is now stated in the manual as a limit of that form, since no node can mend it.

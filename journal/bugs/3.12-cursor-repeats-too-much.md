@@ -28,3 +28,7 @@ does not, the second never has it. A program that needs each order once must hav
 
 `test_a_backlog_is_saved_as_it_is_read` and `test_a_file_gets_each_order_once_after_a_crash` in clients/python/tests. The power cut was checked with the tester's script, which needs a loop device.
 `tests/open_bugs/client_finds/crash-repeats-orders.py` shows what is left.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. Nothing is taken back. A reader that needs each order once resumes from its own lines, as `test_a_reader_resumes_from_its_own_last_line` in clients/python/tests/test_subscribe.py shows.

@@ -23,3 +23,7 @@ An order of a plain file that a `restart` jumps over now counts as abandoned, so
 `test_nor_of_one_that_the_replay_leaves_out` in clients/python/tests fails without the fix. The tester's script passed. No tester has tried the fix.
 
 A `--json` file still gets no `abandoned` line for such an order, as `tests/open_bugs/client_finds/json-file-keeps-a-lost-order.py` shows. The command would have to make that event up from the `restart`, which was not tried.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism, and the script and tests named above went with it. The next run now passes the file's lines through its cursor, so it stands exactly where the crashed one did. `test_the_file_remembers_its_orders_and_abandonments_through_any_crash` in clients/python/tests/test_subscribe.py shows that.

@@ -25,3 +25,7 @@ says by its status that the cursor is behind its output.
 When the command gives up on its reader, it reads the unread lines back out of the pipe, and puts back only the rest of a line that the reader has begun.
 If the pipe holds anything that it did not write, it puts everything back, and the next run repeats those lines. So it does if its output is a socket. It then exits with 3 (see 12.1).
 `test_a_stop_leaves_a_busy_reader_only_the_line_that_it_has_begun` shows it.
+
+## Since then
+
+[The command's record](../resuming-the-command.md) replaced this mechanism. Its tests are in clients/python/tests/test_subscribe.py.

@@ -30,3 +30,7 @@ learns from them which ones led to its positions. `a_node_that_saw_a_lost_epoch_
 
 A node that never saw the lost restart, or has itself restarted since, still tells the gap. The client's positions are then the same as those of one that has really missed orders (see 3.1), so
 the node errs towards telling. I tried keeping every position out of lost epochs, which would mend both. [3.1](3.1-subscribers-miss-orders.md) has the figures, and why it was undone. The test after that one shows it.
+
+## Since then
+
+It is now a stated limit of bare positions, for the reason above: a `gap` says that you *may* lack orders. `a_node_that_never_saw_it_tells_them_that_they_may_lack_orders` bounds it. [Hashes](../positions.md) do not help, since these clients send none.

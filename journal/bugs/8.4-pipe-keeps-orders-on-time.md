@@ -28,3 +28,7 @@ part.
 One way to see the reader was tried: write the line's first byte, wait up to 5 ms for it to be taken, and judge the order only then. The script passed, with 0 of 20. But a line was no longer
 written in one piece, so with two commands on one pipe, 414 of 2,006 lines came mixed up, against none before. A container's processes share such a pipe, and a garbled order is worse than a
 stale flag, so it was dropped. Taking a stale line back out of the pipe would reorder the other writer's lines in the same way.
+
+## Since then
+
+It is now a stated limit: the command judges an order as it writes the line. The script is gone, and `a_reader_is_behind_until_it_has_taken_every_stale_line` in src/commands/trade/subscribe/output.rs bounds it.
