@@ -27,7 +27,7 @@ def describe(event: evencast.Event) -> dict[str, Any]:
     for field in dataclasses.fields(event):
         value = getattr(event, field.name)
         if isinstance(value, bytes):
-            value = b64encode(value).decode()
+            value = value.hex() if field.name == "batch" else b64encode(value).decode()
         fields[NAMES.get(field.name, field.name)] = (
             f"{value:x}" if field.name == "id" else value
         )
