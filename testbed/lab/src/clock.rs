@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use evencast_netns::monotonic_ns;
+use evencast_netns::{monotonic_ns, wall_minus_monotonic_ns};
 
 /// Counts nanoseconds from the start of one lab, alike on all its machines. On any but the first it may
 /// step back by a few microseconds.
@@ -29,6 +29,13 @@ impl Clock {
     /// What this clock reads when the machine's monotonic clock reads `ns`.
     pub fn at_monotonic(self, ns: u64) -> u64 {
         ns.saturating_add_signed(self.offset_ns.load(Ordering::Relaxed)).saturating_sub(self.origin_ns)
+    }
+
+    /// What the machine's wall clock reads when this one reads `at_ns`.
+    pub(crate) fn wall_ns_at(self, at_ns: u64) -> u64 {
+        let monotonic_ns =
+            (at_ns + self.origin_ns).saturating_sub_signed(self.offset_ns.load(Ordering::Relaxed));
+        monotonic_ns.wrapping_add(wall_minus_monotonic_ns())
     }
 
     pub fn until(self, at_ns: u64) -> Duration {

@@ -48,6 +48,9 @@ pub enum Pace {
     Exact,
     /// It sleeps, and is late by tens of microseconds. An idle venue then costs next to nothing.
     Relaxed,
+    /// As `Relaxed`, but a host's sockets see when a frame was due, and not when it came. So the nodes do not take a
+    /// busy machine for a queue in every link. The lab's own figures still count the hub's lateness.
+    Stamped,
 }
 
 #[derive(Clone, Debug)]

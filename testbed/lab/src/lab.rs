@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use evencast_client::Target;
-use evencast_netns::{self as sys, HostLink, Namespace, Netlink, Spawner};
+use evencast_netns::{self as sys, HostLink, Inlet, Namespace, Netlink, Spawner};
 use evencast_types::NodeId;
 use evencast_world::{Action, Disk, Venue};
 
@@ -30,8 +30,8 @@ use crate::script::{Cast, Script};
 use crate::times::Times;
 use crate::traders::Traders;
 
-/// Each host takes a namespace, a pipe to its process and up to two clients' sockets.
-const DESCRIPTORS_PER_NODE: u64 = 4;
+/// Each host takes a namespace, a pipe to its process, perhaps an inlet, and up to two clients' sockets.
+const DESCRIPTORS_PER_NODE: u64 = 5;
 const SPARE_DESCRIPTORS: u64 = 256;
 /// A daemon would start a sending thread for each core, as if it had the machine to itself. One sends, and the
 /// other takes over when the first is stalled.
@@ -176,7 +176,8 @@ impl Lab {
             let post = venue.post_at(node);
             let colluder =
                 cast.coalition.as_ref().filter(|_| post.is_none()).and_then(|coalition| coalition.host(node));
-            attachments.push(Attachment { link, colluder });
+            let inlet = (setup.pace == Pace::Stamped).then(|| Inlet::open(&namespace)).transpose()?;
+            attachments.push(Attachment { link, inlet, colluder });
             let wall_step_ns = wall_skew_ns + venue.kept_clock_error_ns(node.into()).unwrap_or(0);
             let withholds = cast.coalition.is_some() && venue.traitors().contains(&venue.principal(node));
             let cue = Cue { attacking: None, wall_step_ns, disk_full: false, withholds };

@@ -6,6 +6,7 @@
 
 mod faults;
 mod frames;
+mod inlet;
 mod namespace;
 mod netlink;
 mod rerun;
@@ -14,6 +15,7 @@ mod spawner;
 
 pub use faults::{fail_file_writes, pause, resume};
 pub use frames::{ETHERNET_HEADER_BYTES, Fanout, Frame, FrameRing, FrameSender};
+pub use inlet::Inlet;
 pub use namespace::{Namespace, descriptor_limit, isolate, isolate_child, join};
 pub use netlink::{GATEWAY_MAC, HOST_MAC, HostLink, LinkIndex, Mac, Netlink, attach_host};
 pub use rerun::in_isolation;

@@ -9,7 +9,6 @@ mod admission;
 mod chosen;
 mod daemons;
 mod draw;
-mod inlet;
 mod judge;
 mod packets;
 mod plan;

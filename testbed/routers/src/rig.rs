@@ -5,10 +5,9 @@ use std::io::Write;
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, ensure};
-use evencast_netns::{LinkIndex, Namespace, Netlink};
+use evencast_netns::{Inlet, LinkIndex, Namespace, Netlink};
 use ipnet::Ipv4Net;
 
-use crate::inlet::Inlet;
 use crate::plan::{Block, Machine, MachineId, Plan};
 use crate::routing::steps_toward;
 use crate::wires::{Carrier, Jack, Toll, Wires};
@@ -56,7 +55,7 @@ impl Rig {
         let (machines, mut inlets) = (Machines::build(plan)?, HashMap::new());
         for (machine, namespace) in (0..).map(MachineId).zip(&machines.namespaces) {
             if !plan[machine].is_router {
-                inlets.insert(machine, Inlet::open(namespace, &Netlink::open(namespace)?)?);
+                inlets.insert(machine, Inlet::open(namespace)?);
             }
         }
         let carrier = machines.hub.run(|| Carrier::new(plan.clone(), machines.links.clone(), inlets))??;

@@ -12,12 +12,11 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use evencast_colluders::Response;
-use evencast_netns::{FrameRing, FrameSender, LinkIndex, Mac};
+use evencast_netns::{FrameRing, FrameSender, Inlet, LinkIndex, Mac};
 use evencast_sys::host::clock;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::inlet::Inlet;
 use crate::packets;
 use crate::plan::{Flood, MachineId, Plan, Port, Segment};
 

@@ -58,7 +58,7 @@ pub struct Args {
     /// Threads that hand packets to the hosts [default: a quarter of the cores, at most 6; 12 for a light load on 32 cores]
     #[arg(long, value_name = "THREADS")]
     couriers: Option<usize>,
-    /// Share the machine: keep no core for the hub, and rank no daemon behind other programs. Times are then less exact
+    /// Share the machine: keep no core for the hub, and hide its lateness from the nodes. The figures are then less exact
     #[arg(long)]
     relaxed: bool,
     /// Keep the daemons to this many cores of their own, so that they are overloaded before the lab is
@@ -110,7 +110,7 @@ impl Args {
             peer: Some(peer).filter(|peer| !peer.is_empty()),
             directory: dir,
             state,
-            pace: if relaxed { Pace::Relaxed } else { Pace::Exact },
+            pace: if relaxed { Pace::Stamped } else { Pace::Exact },
             couriers,
             daemon_cores,
             link_mbit_s,

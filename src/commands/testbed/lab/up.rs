@@ -132,7 +132,7 @@ impl UpArgs {
             ..RunOptions::default()
         };
         let setup = Setup {
-            pace: if exact { Pace::Exact } else { Pace::Relaxed },
+            pace: if exact { Pace::Exact } else { Pace::Stamped },
             directory: Some(place.directory()?),
             link_mbit_s,
             ..Setup::new(Script::single(options))

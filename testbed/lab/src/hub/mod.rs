@@ -23,7 +23,7 @@ use std::thread::JoinHandle;
 use evencast_colluders::Host as Colluder;
 use evencast_measure::ProbeCounter;
 use evencast_netmodel::Change;
-use evencast_netns::{Fanout, FrameRing, FrameSender, LinkIndex, Namespace, pin_thread};
+use evencast_netns::{Fanout, FrameRing, FrameSender, Inlet, LinkIndex, Namespace, pin_thread};
 use evencast_sys::host::clock::{ask_for_short_turns, tighten_timer_slack};
 use evencast_world::Venue;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,8 @@ struct Shared {
     clock: Clock,
     hosted: Hosted,
     spin: bool,
+    /// By a host's rank.
+    inlets: Vec<Option<Inlet>>,
     stopping: AtomicBool,
     measuring_ns: [AtomicU64; 2],
 }
@@ -67,6 +69,8 @@ impl Shared {
 /// One member's link to the hub.
 pub(crate) struct Attachment {
     pub link: LinkIndex,
+    /// With one, the host gets its frames by this, and not by its link.
+    pub inlet: Option<Inlet>,
     pub colluder: Option<Box<dyn Colluder>>,
 }
 
@@ -110,12 +114,14 @@ impl Hub {
     pub fn start(
         namespace: &Namespace,
         (venue, hosted): (&Venue, &Hosted),
-        members: Vec<Attachment>,
+        mut members: Vec<Attachment>,
         (machines, clock): (&Machines, Clock),
         cores: &Cores,
     ) -> io::Result<(Self, Vec<CaptureFeed>)> {
         let (hosted, spin) = (hosted.clone(), cores.spin);
-        let shared = Shared { clock, hosted, spin, stopping: false.into(), measuring_ns: Default::default() };
+        let inlets = members.iter_mut().map(|member| member.inlet.take()).collect();
+        let shared =
+            Shared { clock, hosted, spin, inlets, stopping: false.into(), measuring_ns: Default::default() };
         let shared = Arc::new(shared);
         let (changes, changes_out) = sync_channel(QUEUE_CHANGES);
         let mut hub =

@@ -194,7 +194,14 @@ impl Bag {
 
     /// One frame to a call, so that each has a time of its own. The call is a twentieth of the cost.
     fn hand_over(&mut self, due_ns: u64, Parcel { host, frame }: Parcel) {
-        let refused = self.sender.send([(self.links[self.shared.hosted.rank(host)], &frame[..])]);
+        let rank = self.shared.hosted.rank(host);
+        let refused = match &self.shared.inlets[rank] {
+            Some(inlet) => {
+                let wall_ns = self.shared.clock.wall_ns_at(due_ns);
+                usize::from(!inlet.deliver(&frame[ETHERNET_HEADER_BYTES..], wall_ns))
+            }
+            None => self.sender.send([(self.links[rank], &frame[..])]),
+        };
         let handed_ns = self.shared.clock.now_ns().max(due_ns);
         self.tally.dropped += refused as u64;
         if self.shared.is_measuring(due_ns) {
