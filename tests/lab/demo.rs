@@ -2,7 +2,7 @@
 
 use serde_json::Value;
 
-use super::{assert_all_delivered, evencast, succeeded};
+use crate::harness::{assert_all_delivered, evencast, succeeded};
 
 /// The reports of the ping and of Evencast.
 fn demo(arguments: &str) -> [Value; 2] {

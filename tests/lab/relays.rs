@@ -6,12 +6,23 @@ use evencast_node::status::Status;
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{Up, assert_all_delivered, eventually, run};
+use crate::harness::{Up, assert_all_delivered, evencast, eventually, run, stdout_of};
 
 const FAMINE: &str = "crowd-city:form=total-famine";
 
+const LAB: &str = "--link-mbit-s 50";
+
+/// How many of the orders that honest members in Sao Paulo are to get may come by repair, and how many those are.
+const DESPITE_WITHHOLDERS: [u64; 2] = [480, 960];
+const DESPITE_FAMINE: [u64; 2] = [120, 160];
+
+/// A busy machine makes copies late, which are then repaired. So there it is asked only that some need no repair.
+fn on_real_daemons([most, all]: [u64; 2]) -> u64 {
+    if crate::IS_QUIET { most } else { all }
+}
+
 /// Two nodes in London publish far more than their links could send whole, the second only once the first has
-/// stopped. Of the nine in Sao Paulo, so many collude. Returns the lab's options.
+/// stopped. Of the nine in Sao Paulo, so many collude. Returns the run's options.
 fn venue(scratch: &TempDir, colluders: usize, access_us: &str) -> String {
     let mut nodes = String::from("node,city,subnet,access_us,colluder\n");
     (0..5).for_each(|node| writeln!(nodes, "london{node},London,ld{node},,0").unwrap());
@@ -22,14 +33,14 @@ fn venue(scratch: &TempDir, colluders: usize, access_us: &str) -> String {
     (0..160).for_each(|count| writeln!(orders, "{},london{},4000", count * 25_000, count / 80).unwrap());
     std::fs::write(scratch.path().join("nodes.csv"), nodes).unwrap();
     std::fs::write(scratch.path().join("orders.csv"), orders).unwrap();
-    format!("--workload {} --link-mbit-s 50 --estimator direct-ping", scratch.path().display())
+    format!("--workload {} --estimator direct-ping", scratch.path().display())
 }
 
 /// Returns the honest nodes' counters.
 fn counters_under(attack: &str, colluders: usize) -> Value {
     let scratch = tempfile::tempdir().unwrap();
     let venue = venue(&scratch, colluders, "");
-    let mut report = run(&format!("{venue} --attack {attack} --no-twin --check 6"), &scratch);
+    let mut report = run(&format!("{venue} {LAB} --attack {attack} --no-twin --check 6"), &scratch);
     assert_all_delivered(&report);
     assert_eq!(report["extra"]["promises"]["broken"], serde_json::json!({}));
     let counters = report["extra"]["nodes_own_totals"]["protocol"].take();
@@ -41,17 +52,39 @@ fn counters_under(attack: &str, colluders: usize) -> Value {
 }
 
 #[test]
+fn in_virtual_time_few_orders_need_repair() {
+    let cases = [
+        ("withhold", 3, "", DESPITE_WITHHOLDERS),
+        (FAMINE, 8, "", DESPITE_FAMINE),
+        (FAMINE, 8, "150", DESPITE_FAMINE),
+    ];
+    for (attack, colluders, access_us, [most, _]) in cases {
+        let scratch = tempfile::tempdir().unwrap();
+        let (venue, out) = (venue(&scratch, colluders, access_us), scratch.path().join("out"));
+        stdout_of(
+            evencast(&format!("sim run {venue} --route relayed --attack {attack} --no-twin --out")).arg(&out),
+        );
+        let report: Value = serde_json::from_slice(&std::fs::read(out.join("report.json")).unwrap()).unwrap();
+        assert_all_delivered(&report);
+        let counters = &report["extra"]["counters"];
+        assert_eq!(counters["batches_direct"], 0);
+        assert!(counters["orders_repaired"].as_u64().unwrap() < most, "{counters}");
+    }
+}
+
+#[test]
 fn relays_carry_every_order_past_those_that_withhold() {
     let counters = counters_under("withhold", 3);
-    // Of the 960 that honest members in Sao Paulo were to get.
-    assert!(counters["orders_repaired"].as_u64().unwrap() < 480, "{counters}");
+    assert!(
+        counters["orders_repaired"].as_u64().unwrap() < on_real_daemons(DESPITE_WITHHOLDERS),
+        "{counters}"
+    );
 }
 
 #[test]
 fn a_peer_that_its_city_starves_misses_nothing() {
     let counters = counters_under(FAMINE, 8);
-    // Its relays could bring it none of the 160.
-    assert!(counters["orders_repaired"].as_u64().unwrap() < 120, "{counters}");
+    assert!(counters["orders_repaired"].as_u64().unwrap() < on_real_daemons(DESPITE_FAMINE), "{counters}");
 }
 
 /// Members take each other for neighbours once they have timed a short round trip, which a busy machine puts off.
@@ -59,7 +92,7 @@ fn a_peer_that_its_city_starves_misses_nothing() {
 #[test]
 fn a_peer_that_its_city_starves_leaves_its_relays() {
     let scratch = tempfile::tempdir().unwrap();
-    let up = Up::start(&format!("{} --attack {FAMINE}", venue(&scratch, 8, "150")));
+    let up = Up::start(&format!("{} {LAB} --attack {FAMINE}", venue(&scratch, 8, "150")));
     let order = "x".repeat(4000);
     for publisher in ["london0", "london1"] {
         eventually("the city is one group", || {
@@ -83,5 +116,5 @@ fn a_peer_that_its_city_starves_leaves_its_relays() {
     });
     let counters = counters();
     assert!(counters.keys_without_body > 0 && counters.bypasses_asked > 0, "{counters:?}");
-    assert!(counters.orders_repaired < 120, "{counters:?}");
+    assert!(counters.orders_repaired < on_real_daemons(DESPITE_FAMINE), "{counters:?}");
 }

@@ -8,11 +8,11 @@ use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
+use evencast_netns::in_isolation;
+use evencast_routers::star::LIE;
 use evencast_routers::{Daemons, Facts, Rig, TRIALS, World, asymmetry, path};
 use serde_json::Value;
 
-use crate::probe::LIE;
-use crate::rig::in_isolation;
 use crate::venue::eventually;
 
 const ORDERS: usize = 20;

@@ -9,12 +9,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use evencast_client::{Event, Publisher, Start, Subscriber, Target, http};
-use evencast_netns::Namespace;
+use evencast_netns::{Namespace, in_isolation};
+use evencast_routers::star::{Site, site};
 use evencast_types::NodeId;
 
-use crate::probe::site;
 use crate::pry::Pryer;
-use crate::rig::{Site, in_isolation};
 use crate::venue::{Venue, eventually};
 
 /// The farthest peer is beyond this, so every order is held for at least as long. A busy machine can

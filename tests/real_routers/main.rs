@@ -6,7 +6,9 @@ mod hold;
 mod probe;
 mod pry;
 mod review;
-mod rig;
 mod suggest;
 mod uplinks;
 mod venue;
+
+/// Whether limits that a busy machine can break apply. They do where `bench/real_time` takes in these tests.
+const IS_QUIET: bool = false;

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use evencast_colluders::{Fiction, ForgedHop};
 use evencast_config::{generate_key, write_key};
+use evencast_netns::in_isolation;
+use evencast_routers::star::ACCESS;
 use evencast_routers::{Block, Daemons, Flood, MachineId, Member, PORT, Plan, Rig, SegmentId, World};
 use evencast_types::{Anchor, PrefixNote};
 use ipnet::Ipv4Net;
-
-use crate::rig::{ACCESS, in_isolation};
 
 const LIE: Duration = Duration::from_millis(30);
 

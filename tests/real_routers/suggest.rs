@@ -4,14 +4,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use evencast_config::{generate_key, write_key};
+use evencast_netns::in_isolation;
+use evencast_routers::star::{Addresses, Site, site, star};
 use evencast_routers::{Daemons, Rig};
 use evencast_types::{Date, PrefixNote};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use serde_json::{Value, json};
 
-use crate::probe::site;
-use crate::rig::{Addresses, Site, in_isolation, star};
 use crate::venue::eventually;
 
 #[test]

@@ -5,11 +5,11 @@ use std::os::fd::AsFd;
 use std::time::Duration;
 
 use evencast_distance::packet::{Tag, echo_probe, parse_reply};
+use evencast_netns::in_isolation;
+use evencast_routers::star::ACCESS;
 use evencast_routers::{Plan, Rig};
 use evencast_sys::host::{ProbeSocket, clock, wait_readable};
 use ipnet::Ipv4Net;
-
-use crate::rig::{ACCESS, in_isolation};
 
 #[test]
 fn a_probe_leaves_by_the_uplink_of_its_source_address() {

@@ -4,11 +4,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use evencast_config::NodeConfig;
+use evencast_netns::in_isolation;
 use evencast_node::status::PeerStatus;
+use evencast_routers::star::{ACCESS, Addresses, LIE, Site, liar, site, star};
 use evencast_routers::{Daemons, Rig};
-
-use crate::probe::{LIE, liar, site};
-use crate::rig::{ACCESS, Addresses, Site, in_isolation, star};
 
 /// It only ends a test that hangs. Surveys wait out Linux's limit of one reply a second.
 const PATIENCE: Duration = Duration::from_secs(300);

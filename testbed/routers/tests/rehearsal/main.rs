@@ -9,6 +9,7 @@
 mod dice;
 mod network;
 mod one_lan;
+mod probe;
 mod trials;
 mod unlisted;
 

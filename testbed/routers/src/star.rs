@@ -4,11 +4,12 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use evencast_colluders::Fiction;
-pub use evencast_netns::in_isolation;
-use evencast_routers::{Block, Member, World};
+use evencast_colluders::{Fiction, ForgedHop};
 use evencast_types::PrefixNote;
 use ipnet::Ipv4Net;
+
+use crate::plan::Block;
+use crate::world::{Member, PORT, World};
 
 pub const ACCESS: Duration = Duration::from_micros(100);
 pub const HOST_NUMBER: u8 = 10;
@@ -111,4 +112,29 @@ pub fn star(sites: &[Site]) -> World {
         }));
     }
     world
+}
+
+/// The round trip that liars add.
+pub const LIE: Duration = Duration::from_millis(30);
+
+pub fn site(prefix_len: u8) -> Site {
+    let (trunk, uplink) = (Duration::from_millis(5), Duration::from_micros(300));
+    Site { prefix_len, gateway: 1, trunk, uplink, routed_block: false, liar: None }
+}
+
+/// A host at `at` that forges `hops`, the last of them [`LIE`] away.
+pub fn liar(at: Addresses, prefix_len: u8, hops: &[Ipv4Addr]) -> Site {
+    let behind = |depth: usize| if depth + 1 == hops.len() { LIE } else { Duration::from_micros(200) };
+    let hops = hops.iter().enumerate().map(|(depth, &address)| ForgedHop { address, behind: behind(depth) });
+    let fiction = Fiction {
+        address: at.host(),
+        port: PORT,
+        behind: LIE + ACCESS * 2,
+        hops: hops.collect(),
+        // The narrowest subnet that it can pose as, whose broadcast address it can claim.
+        subnet: format!("{}/29", at.in_subnet(8)).parse().unwrap(),
+        gateway: Some(at.in_subnet(9)),
+        has_neighbours: false,
+    };
+    Site { liar: Some(fiction), ..site(prefix_len) }
 }
