@@ -31,3 +31,7 @@ a right clock reads the same log and the same time, and there [3.3](3.3-confirme
 `a_start_with_a_fast_clock_forgets_no_id_early` in crates/proto shows it. The tester's script passed.
 
 `nor_does_it_call_a_recent_id_old` beside it shows what is left.
+
+## Since then
+
+It is closed. [No id's age rests on the wall clock](../steady-clocks.md) any more. `test_a_repeat_gets_its_number_though_the_node_restarts_with_its_clock_ahead` in clients/python/tests/test_node_clock.py shows that.

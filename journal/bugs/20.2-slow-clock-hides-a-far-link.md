@@ -34,3 +34,7 @@ A trader's clock that was set back still made stale orders `on_time` until the n
 `test_a_stale_order_is_late_though_the_traders_clock_has_just_been_set_back` in Python, and `this_hosts_clock_follows_a_sleep_and_no_step_back` in Rust, show it.
 
 A step forward of the node's clock is still seen only by its next heartbeat. The node's own orders of that half second can be `on_time` though they have waited, as `tests/open_bugs/client_finds/step-forward-makes-a-stale-order-on-time.py` shows. No fix was tried for that.
+
+## Since then
+
+It is closed, by a [steady clock](../steady-clocks.md). `test_an_order_that_waited_is_late_though_the_nodes_clock_has_just_been_set_forward` in clients/python/tests/test_node_clock.py replaces the script.

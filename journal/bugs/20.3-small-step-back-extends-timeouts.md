@@ -30,3 +30,7 @@ The other was an order that the node had read, and that waited for its core at t
 `test_a_first_order_is_not_taken_after_its_deadline_once_the_nodes_clock_is_set_back` in clients/python/tests fails without the first fix, on a real node. The second has only the test in crates/api/src/steps.rs. The tester's script passed.
 
 A slew is no step, and a client learns of it only afterwards. So while the node's clock is slewed back by over a thousandth, a timeout is longer by what is slewed meanwhile. `a_slew_extends_no_timeout` in crates/client/src/publisher/deadlines.rs shows that.
+
+## Since then
+
+It is closed for the libraries, and for any client that asks for a [steady clock](../steady-clocks.md). `neither_a_slew_nor_a_step_changes_a_timeout` in crates/api/src/steady.rs and `test_a_timeout_stays_as_it_is_when_the_nodes_clock_is_set_back` in clients/python/tests/test_node_clock.py show that.

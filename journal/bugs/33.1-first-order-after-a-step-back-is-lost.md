@@ -21,3 +21,7 @@ If the libraries sent empty terms as they connect, the node would close the conn
 Both libraries do that. For other clients, the node closes a connection at its first terms only within a minute of the step, which is the libraries' longest timeout.
 
 `test_an_idle_publisher_connects_again_as_soon_as_the_nodes_clock_is_set_back` in clients/python/tests fails without the fix. The tester's script passed.
+
+## Since then
+
+The libraries now ask for a [steady clock](../steady-clocks.md), so a step back closes none of their connections. `test_a_timeout_stays_as_it_is_when_the_nodes_clock_is_set_back` in clients/python/tests/test_node_clock.py replaces the test.

@@ -116,7 +116,7 @@ impl Peer {
                     heartbeat,
                 ]
             }
-            Request::Terms(_) | Request::History(_) | Request::AskTime { .. } => return,
+            Request::Terms(_) | Request::History(_) | Request::Steady | Request::AskTime { .. } => return,
             Request::Subscribe { .. } => {
                 self.subscribers.push(client.clone());
                 vec![Message::Subscribed { cursor: Cursor::default().positions() }]

@@ -11,7 +11,7 @@ import pytest
 from stand_in import frame, stand_in
 from venue import PATIENCE_S, ROOT, Venue
 
-from evencast import Arrival, Heartbeat, Order, Publisher, Subscriber, _wire
+from evencast import Arrival, Heartbeat, Live, Order, Publisher, Refusal, Subscriber, _wire
 from evencast._connection import Connection, Target
 from evencast._node_clock import NodeClock
 
@@ -113,38 +113,62 @@ def test_a_stale_order_is_late_though_the_traders_clock_has_just_been_set_back(
 
 
 @pytest.fixture
-def set_back(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Callable[[], None]:
-    """Sets back the clock of the nodes that the test starts."""
+def step(monkeypatch: pytest.MonkeyPatch, tmp_path: Path) -> Callable[[int], None]:
+    """Sets the clock of the nodes that the test starts, so many hours ahead."""
     subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "shim.so", SHIM], check=True)
     (fault := tmp_path / "fault").write_bytes(bytes(16))
     monkeypatch.setenv("LD_PRELOAD", str(tmp_path / "shim.so"))
     monkeypatch.setenv("FAULT_FILE", str(fault))
 
-    def step() -> None:
+    def step(hours: int) -> None:
         with fault.open("r+b") as file:
-            file.write(struct.pack("<q", -3_600_000 * MS))
+            file.write(struct.pack("<q", hours * 3_600_000 * MS))
 
     return step
 
 
-def test_an_idle_publisher_connects_again_as_soon_as_the_nodes_clock_is_set_back(
-    set_back: Callable[[], None],
+def test_a_timeout_stays_as_it_is_when_the_nodes_clock_is_set_back(step: Callable[[int], None]) -> None:
+    with (
+        Venue(1) as venue,
+        Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher,
+        closing(Connection(Target(venue.unix(0), None, PATIENCE_S))) as connection,
+    ):
+        messages, link = iter(connection.receive, None), publisher._link
+        publisher.publish(b"before")
+        connection.send(_wire.steady() + _wire.ask_time(0))
+        passed_ns = next(it.time_ns for it in messages if isinstance(it, _wire.Time))
+        step(-1)
+        assert any(isinstance(it, _wire.Skew) and it.skew_ns < -3_500_000 * MS for it in messages)
+        assert next(it.time_ns for it in messages if isinstance(it, Heartbeat)) > passed_ns
+        connection.send(_wire.publish(1, b"buy", passed_ns, False, False))
+        answer = next(it for it in messages if isinstance(it, _wire.Refusing | _wire.Acknowledgement))
+        assert answer == _wire.Refusing(1, Refusal.EXPIRED)
+        publisher.publish(b"after")
+        assert publisher._link is link
+
+
+def test_an_order_that_waited_is_late_though_the_nodes_clock_has_just_been_set_forward(
+    step: Callable[[int], None],
 ) -> None:
-    with Venue(1) as venue, Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
-        first, deadline = publisher._link, time.monotonic() + PATIENCE_S
-        set_back()
-        while publisher._link is first:
-            assert time.monotonic() < deadline
-            time.sleep(0.01)
+    with Venue(1) as venue, Subscriber(venue.unix(0), silence_limit_s=PATIENCE_S) as subscriber:
+        next(it for it in subscriber if isinstance(it, Live))
+        next(it for it in subscriber if isinstance(it, Heartbeat))
+        step(1)
+        with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
+            publisher.publish(b"quote")
+        time.sleep(0.3)
+        assert next(subscriber.orders()).arrival is Arrival.LATE
+        beat = next(it for it in subscriber if isinstance(it, Heartbeat))
+        assert beat.time_ns - time.time_ns() > 3_500_000 * MS
 
 
 def test_a_first_order_is_not_taken_after_its_deadline_once_the_nodes_clock_is_set_back(
-    set_back: Callable[[], None],
+    step: Callable[[int], None],
 ) -> None:
     with Venue(1) as venue, closing(Connection(Target(venue.unix(0), None, PATIENCE_S))) as connection:
         times = (it.time_ns for it in iter(connection.receive, None) if isinstance(it, Heartbeat))
         deadline_ns = next(times)
-        set_back()
+        step(-1)
         assert any(it < deadline_ns for it in times)
         connection.send(_wire.publish(1, b"buy", deadline_ns, False, False))
         with pytest.raises(ConnectionError):
@@ -152,3 +176,17 @@ def test_a_first_order_is_not_taken_after_its_deadline_once_the_nodes_clock_is_s
                 pass
         with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
             publisher.publish(b"sell", id=1)
+
+
+def test_a_repeat_gets_its_number_though_the_node_restarts_with_its_clock_ahead(
+    step: Callable[[int], None],
+) -> None:
+    with Venue(1) as venue:
+        with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
+            first = publisher.publish(b"buy", id=1)
+        venue.kill(0)
+        step(1)
+        venue.start(0)
+        venue.await_ready(0)
+        with Publisher(venue.unix(0), silence_limit_s=PATIENCE_S) as publisher:
+            assert publisher.publish(b"buy", id=1) == first

@@ -6,7 +6,7 @@ use std::time::Instant;
 use arc_swap::ArcSwap;
 use evencast_client::{Health, Welcome};
 use evencast_store::Reader;
-use evencast_types::Roster;
+use evencast_types::{Now, Roster};
 use mio::Registry;
 
 use crate::acks::Watermarks;
@@ -31,6 +31,8 @@ pub struct Context {
     pub health: Health,
     pub marks: Watermarks,
     pub now: Instant,
+    /// As this turn began.
+    pub clocks: Now,
     pub steps: Steps,
     /// For the core, once this turn ends.
     pub submissions: Vec<Submission>,

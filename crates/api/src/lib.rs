@@ -25,6 +25,7 @@ mod settings;
 mod shared;
 mod silence;
 mod socket;
+mod steady;
 mod steps;
 mod subscription;
 mod wire;

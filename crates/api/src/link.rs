@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::thread::JoinHandle;
-use std::time::Instant;
 
 use evencast_client::{Endpoint, Fairness, Health, tells_its_age};
 use evencast_distance::Readiness;
@@ -107,7 +106,7 @@ impl Link {
         for Submission { connection, id, order, terms, expires, finding, was_refused } in self.taken.drain(..)
         {
             let is_expired = terms.deadline.is_some_and(|deadline| deadline < clock::wall())
-                || expires.is_some_and(|moment| moment < Instant::now());
+                || expires.is_some_and(|moment| moment < clock::mono());
             let outcome = if terms.follows && was_refused.load(Relaxed) {
                 Err(Refusal::OutOfTurn)
             } else {

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Instant;
 
 use bytes::Bytes;
 use evencast_client::Terms;
-use evencast_types::{OrderId, Refusal};
+use evencast_types::{Instant, OrderId, Refusal};
 
 use crate::old_orders::Finding;
 
@@ -41,7 +40,7 @@ pub(crate) struct Submission {
     /// A refusal of the server's own takes its turn too, so that the orders that follow it are refused.
     pub order: Result<Bytes, Refusal>,
     pub terms: Terms,
-    /// Its deadline by the monotonic clock, since the wall clock may be set back while it waits for the core.
+    /// Its deadline by the monotonic clock, since the wall clock may be set or slewed back.
     pub expires: Option<Instant>,
     pub finding: Finding,
     /// Whether the connection's last order was refused. Only the core thread uses it.

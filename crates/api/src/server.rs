@@ -78,6 +78,7 @@ impl Server {
             health: Health::STARTING,
             marks: Watermarks::default(),
             now: Instant::now(),
+            clocks: evencast_sys::host::clock::now(),
             steps: Steps::default(),
             submissions: Vec::new(),
             questions: Vec::new(),
@@ -149,12 +150,12 @@ impl Server {
         self.follow_credential();
         let mut is_busy = self.may_accept && self.accept();
         let context = &mut self.context;
-        let wall = evencast_sys::host::clock::wall();
-        if context.steps.has_gone_back(context.now, wall, Instant::now()) {
+        context.clocks = evencast_sys::host::clock::now();
+        if context.steps.has_gone_back(context.now, context.clocks.wall, Instant::now()) {
             self.connections.values().for_each(|connection| lock(connection).handle_step_back(context));
         }
-        let tick = (context.now >= self.next_tick).then_some(wall);
-        if tick.is_some() {
+        let is_tick = context.now >= self.next_tick;
+        if is_tick {
             self.next_tick = context.now + TICK;
             context.silences.listen(context.now, true);
             context.old_orders.handle_tick(context.now);
@@ -164,8 +165,8 @@ impl Server {
             let mut connection = lock(connection);
             is_busy |= connection.take_turn(context);
             // After the turn, so that a pause of this process is not taken for the client's.
-            if let Some(time) = tick {
-                connection.handle_tick(time, context);
+            if is_tick {
+                connection.handle_tick(context);
                 is_busy = true;
             }
             streams += usize::from(connection.is_streaming());

@@ -1,4 +1,5 @@
-//! Notices that the wall clock has been set back, which lengthens every deadline that clients have reckoned by it.
+//! Notices that the wall clock has been set back, which lengthens the deadlines of clients that have not asked for
+//! a steady clock.
 
 use std::time::{Duration, Instant};
 
@@ -14,11 +15,6 @@ pub struct Steps {
 }
 
 impl Steps {
-    /// When the wall clock would show `time`, if it did not step after the last call. It errs late.
-    pub fn moment_of(&self, time: WallTime) -> Option<Instant> {
-        self.last.and_then(|(wall, by)| by.checked_add(time - wall + LEAST_STEP))
-    }
-
     /// Whether it has been set back since the last call. It showed `wall` between `before` and `after`.
     pub fn has_gone_back(&mut self, before: Instant, wall: WallTime, after: Instant) -> bool {
         self.last
@@ -40,6 +36,5 @@ mod tests {
             steps.has_gone_back(start + ms(before), WallTime::ZERO + ms(wall), start + ms(after))
         });
         assert_eq!(noticed, [false, false, false, true, false]);
-        assert_eq!(steps.moment_of(WallTime::ZERO + ms(6090)), Some(start + ms(6101)));
     }
 }

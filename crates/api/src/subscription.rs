@@ -174,7 +174,8 @@ impl Subscription {
         };
         // What arrives during a replay waits behind it, so it is no more timely than the replay is.
         let is_replay = self.level_at.is_none();
-        let wall = clock::wall();
+        let clocks = clock::now();
+        wire.send_skew(clocks, false);
         let mut announcements = self.holders.announce(&self.records, &self.feed, &self.log);
         for (index, mut record) in self.records.drain(..).enumerate() {
             if let Record::Batch { batch, .. } = &record
@@ -192,7 +193,7 @@ impl Subscription {
             let mut after_gap = None;
             if let Record::Batch { batch, arrived, arrival } = &mut record {
                 // The log says how it reached the host. It may have waited since, in the socket or for this subscriber.
-                *arrival = arrival.when_had(wall, batch.header().instant, *arrived);
+                *arrival = arrival.when_had(clocks.wall, batch.header().instant, *arrived);
                 match announcements.pop_if(|it| it.index == index) {
                     Some(it) if it.follows_gap => after_gap = Some(it.event),
                     Some(it) => emit(wire, it.event),

@@ -4,9 +4,12 @@ use std::io::{self, Read, Write};
 
 use bytes::{Buf, BytesMut};
 use evencast_client::{CloseReason, Event, MAX_FRAME_BYTES, Meant, Message, Request, binary, json};
+use evencast_types::{Now, WallTime};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{CloseCode, Data, OpCode};
 use tungstenite::protocol::{CloseFrame, Role, WebSocketConfig, WebSocketContext};
+
+use crate::steady::SteadyClock;
 
 #[derive(Default)]
 pub struct Buffers {
@@ -54,6 +57,8 @@ pub struct Wire {
     websocket: Option<Box<WebSocket>>,
     /// The client knows the binary frame that gives an order with its batch's hash.
     pub takes_hashes: bool,
+    /// What the client is told the time by, if it has asked for that.
+    pub steady: Option<SteadyClock>,
 }
 
 struct WebSocket {
@@ -127,6 +132,16 @@ impl Wire {
         let header = FrameHeader { opcode: OpCode::Data(Data::Text), ..FrameHeader::default() };
         header.format(websocket.text.len() as u64, output).expect("a vector takes any write");
         output.extend_from_slice(&websocket.text);
+    }
+
+    pub fn time(&self, now: Now) -> WallTime {
+        self.steady.map_or(now.wall, |clock| clock.time(now))
+    }
+
+    pub fn send_skew(&mut self, now: Now, may_fall: bool) {
+        if let Some(skew_ns) = self.steady.as_mut().and_then(|clock| clock.poll_skew(now, may_fall)) {
+            self.send(&Message::Skew { skew_ns });
+        }
     }
 
     pub fn close(&mut self, reason: CloseReason) {

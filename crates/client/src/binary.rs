@@ -19,6 +19,7 @@ mod kind {
     pub const TERMS: u8 = 0x05;
     pub const ASK_TIME: u8 = 0x06;
     pub const HISTORY: u8 = 0x07;
+    pub const STEADY: u8 = 0x08;
 
     pub const WELCOME: u8 = 0x10;
     pub const HEALTH: u8 = 0x11;
@@ -29,6 +30,7 @@ mod kind {
     pub const FULL: u8 = 0x15;
     pub const TIME: u8 = 0x16;
     pub const DIVERGED: u8 = 0x17;
+    pub const SKEW: u8 = 0x18;
     pub const ACCEPTED: u8 = 0x20;
     pub const CONFIRMED: u8 = 0x21;
     pub const REFUSED: u8 = 0x22;
@@ -134,6 +136,7 @@ pub fn encode_request(request: &Request, out: &mut Vec<u8>) {
             }
             out.put_slice(venue.as_bytes());
         }),
+        Request::Steady => frame(out, kind::STEADY, |_| {}),
         Request::Subscribe { from: None } => frame(out, kind::SUBSCRIBE_NOW, |_| {}),
         Request::Subscribe { from: Some(positions) } => {
             frame(out, kind::SUBSCRIBE_FROM, |out| put_positions(out, positions));
@@ -165,6 +168,7 @@ pub fn decode_request(mut frame: Bytes) -> Result<Request, DecodeError> {
             let last = (0..body.try_get_u32_le()?).map(|_| get_last_order(body)).collect::<Result<_, _>>()?;
             Request::History(History { last, venue: get_text(body)? })
         }
+        kind::STEADY => Request::Steady,
         kind::SUBSCRIBE_NOW => Request::Subscribe { from: None },
         kind::SUBSCRIBE_FROM => Request::Subscribe { from: Some(get_positions(body)?) },
         other => return Err(DecodeError::UnknownType(other)),
@@ -196,6 +200,7 @@ pub fn encode_message(message: &Message, out: &mut Vec<u8>) {
             out.put_u64_le(asked.as_nanos());
             out.put_u64_le(time.as_nanos());
         }),
+        Message::Skew { skew_ns } => frame(out, kind::SKEW, |out| out.put_i64_le(*skew_ns)),
         Message::Invalid { detail } => frame(out, kind::INVALID, |out| out.put_slice(detail.as_bytes())),
         Message::Closed { reason: CloseReason::Full } => frame(out, kind::FULL, |_| ()),
         Message::Closed { reason: CloseReason::Diverged { publisher } } => {
@@ -281,6 +286,7 @@ pub fn decode_message(mut frame: Bytes) -> Result<Message, DecodeError> {
             asked: WallTime::from_nanos(body.try_get_u64_le()?),
             time: WallTime::from_nanos(body.try_get_u64_le()?),
         },
+        kind::SKEW => Message::Skew { skew_ns: body.try_get_i64_le()? },
         kind::INVALID => Message::Invalid { detail: get_text(body)? },
         kind::FULL => Message::Closed { reason: CloseReason::Full },
         kind::DIVERGED => Message::Closed { reason: CloseReason::Diverged { publisher: get_node(body)? } },

@@ -54,6 +54,7 @@ enum Type {
     Publish,
     Subscribe,
     History,
+    Steady,
 }
 
 #[derive(Deserialize)]
@@ -96,6 +97,7 @@ pub fn decode_request(text: &str) -> Result<Request, DecodeError> {
         }
         Fields { r#type: Type::Terms, .. } => Err(DecodeError::Terms),
         _ if deadline.is_some() || follows.or(retry).is_some() => Err(DecodeError::Terms),
+        Fields { r#type: Type::Steady, .. } => Ok(Request::Steady),
         Fields { r#type: Type::Publish, id: Some(id), text, base64, from: None, cursor: None, .. } => {
             let order = match (text, base64) {
                 (Some(text), None) => text.into_bytes(),

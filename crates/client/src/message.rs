@@ -36,6 +36,9 @@ pub enum Request {
     Subscribe {
         from: Option<Positions>,
     },
+    /// From now on, this connection's heartbeats, answers about the time and deadlines go by a clock that is never stepped
+    /// or slewed. It began at the first heartbeat's time.
+    Steady,
     /// For the binary stream only. `asked` is by the client's clock, and comes back in the answer.
     AskTime {
         asked: WallTime,
@@ -91,6 +94,10 @@ pub enum Message {
     Time {
         asked: WallTime,
         time: WallTime,
+    },
+    /// After [`Request::Steady`]: the node's wall clock, which orders' times go by, is now so far ahead of the heartbeats.
+    Skew {
+        skew_ns: i64,
     },
     /// A frame made no sense and was dropped. The connection goes on.
     Invalid {

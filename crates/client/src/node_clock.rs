@@ -21,6 +21,8 @@ pub(crate) struct NodeClock {
     pub must_time_again: bool,
     /// The lead when the round trip was last timed afresh.
     timed_lead_ns: Option<i64>,
+    /// How far the node's wall clock is ahead of its heartbeats.
+    pub skew_ns: i64,
 }
 
 pub(crate) fn wall_clock() -> WallTime {
@@ -48,11 +50,19 @@ impl SteadyClock {
 }
 
 impl NodeClock {
+    /// A new connection's heartbeats begin at the wall clock's time.
+    pub fn handle_reconnection(&mut self) {
+        let skew_ns = std::mem::take(&mut self.skew_ns);
+        self.lead_ns = self.lead_ns.map(|lead_ns| lead_ns.saturating_sub(skew_ns));
+        self.must_time_again = true;
+    }
+
     /// Call it as the trader gets `event`, which is `now` by this host's clock. True if the node should be asked the time.
     pub fn handle_event(&mut self, now: WallTime, event: &mut Event) -> bool {
         match (event, self.lead_ns) {
             (Event::Heartbeat { time }, known_ns) => {
                 let seen_ns = now.nanos_after(*time);
+                *time = WallTime::from_nanos(time.as_nanos().saturating_add_signed(self.skew_ns));
                 let lead_ns = *self.lead_ns.insert(seen_ns.min(known_ns.unwrap_or(i64::MAX)));
                 self.must_time_again |=
                     self.timed_lead_ns.get_or_insert(lead_ns).saturating_sub(lead_ns) > MOMENT_NS;
@@ -61,7 +71,8 @@ impl NodeClock {
                     || self.seems_far();
             }
             (Event::Order(order), Some(lead_ns)) => {
-                let at_node = now.as_nanos().saturating_sub_signed(lead_ns.saturating_sub(self.way_ns()));
+                let ahead_ns = lead_ns.saturating_sub(self.way_ns()).saturating_sub(self.skew_ns);
+                let at_node = now.as_nanos().saturating_sub_signed(ahead_ns);
                 order.arrival =
                     order.arrival.when_had(WallTime::from_nanos(at_node), order.instant, order.arrived);
             }
@@ -106,6 +117,11 @@ mod tests {
 
     /// The node wrote a heartbeat and an order at `node_ms`, and the trader has them at `local_ms`.
     fn arrival(clock: &mut NodeClock, node_ms: u64, local_ms: u64) -> Arrival {
+        clock.handle_event(at(local_ms), &mut Event::Heartbeat { time: at(node_ms) });
+        judged(clock, node_ms, local_ms)
+    }
+
+    fn judged(clock: &mut NodeClock, node_ms: u64, local_ms: u64) -> Arrival {
         let (publisher, id, instant) = (NodeId(1), OrderId(1), at(node_ms));
         let (arrival, bytes) = (Arrival::OnTime, Default::default());
         let mut order = Event::Order(Order {
@@ -119,7 +135,6 @@ mod tests {
             repeat: false,
             bytes,
         });
-        clock.handle_event(at(local_ms), &mut Event::Heartbeat { time: at(node_ms) });
         clock.handle_event(at(local_ms), &mut order);
         let Event::Order(order) = order else { unreachable!() };
         order.arrival
@@ -144,6 +159,23 @@ mod tests {
         clock.handle_time(at(10_400), at(10_000), at(1000));
         assert_eq!(arrival(clock, 1500, 10_500), Arrival::OnTime);
         assert_eq!(arrival(clock, 2000, 11_006), Arrival::Late);
+    }
+
+    #[test]
+    fn a_step_of_the_nodes_wall_clock_neither_hides_a_wait_nor_makes_one() {
+        for (skew_ms, reconnects) in [(2000, false), (-2000, false), (2000, true), (-2000, true)] {
+            let clock = &mut NodeClock::default();
+            arrival(clock, 5000, 5000);
+            clock.skew_ns = skew_ms * 1_000_000;
+            if reconnects {
+                clock.handle_reconnection();
+            }
+            let wall_ms = (5100 + skew_ms) as u64;
+            assert_eq!(
+                [5104, 6100].map(|local_ms| judged(clock, wall_ms, local_ms)),
+                [Arrival::OnTime, Arrival::Late]
+            );
+        }
     }
 
     #[test]

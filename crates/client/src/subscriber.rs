@@ -49,12 +49,14 @@ impl Subscriber {
         {
             return Err(Error::OtherVenue { cursor: other, node: welcome.venue });
         }
+        connection.send(&Request::Steady);
         subscribe(&mut connection, &welcome, cursor.as_ref());
         let (mut early, mut clock, mut own_clock) =
             (Vec::new(), NodeClock::default(), SteadyClock::default());
         let positions = loop {
             match connection.receive().await? {
                 Message::Subscribed { cursor } => break cursor,
+                Message::Skew { skew_ns } => clock.skew_ns = skew_ns,
                 Message::Event(mut event) => {
                     clock.handle_event(own_clock.now(), &mut event);
                     early.push(event);
@@ -107,12 +109,14 @@ impl Subscriber {
                             connection.send(&Request::AskTime { asked: now });
                         }
                     }
+                    Ok(Message::Skew { skew_ns }) => self.clock.skew_ns = skew_ns,
                     Ok(_) => {}
                     Err(error) => break error,
                 },
                 State::Reopening(reopening) => match reopening.await {
                     Ok((mut connection, welcome)) if self.cursor.venue.as_ref() == Some(&welcome.venue) => {
-                        self.clock.must_time_again = true;
+                        self.clock.handle_reconnection();
+                        connection.send(&Request::Steady);
                         connection.send(&Request::AskTime { asked: self.own_clock.now() });
                         subscribe(&mut connection, &welcome, Some(&self.cursor));
                         self.state = State::Open(connection);

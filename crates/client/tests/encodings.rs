@@ -23,6 +23,7 @@ fn requests() -> impl Strategy<Value = Request> {
         any::<u64>().prop_map(|nanos| Request::AskTime { asked: WallTime::from_nanos(nanos) }),
         (".*", btree_map(any::<u16>().prop_map(NodeId), last, 0..20))
             .prop_map(|(venue, last)| Request::History(History { venue, last })),
+        Just(Request::Steady),
         proptest::option::of(positions).prop_map(|from| Request::Subscribe { from }),
     ]
 }

@@ -41,6 +41,14 @@ class NodeClock:
         self.must_time_again = False
         # The lead when the round trip was last timed afresh.
         self._timed_lead_ns: int | None = None
+        # How far the node's wall clock is ahead of its heartbeats.
+        self.skew_ns = 0
+
+    def handle_reconnection(self) -> None:
+        """A new connection's heartbeats begin at the wall clock's time."""
+        if self._lead_ns is not None:
+            self._lead_ns -= self.skew_ns
+        self.skew_ns, self.must_time_again = 0, True
 
     def handle_heartbeat(self, now_ns: int, heartbeat: Heartbeat) -> bool:
         """True if the node should be asked the time."""
@@ -71,6 +79,6 @@ class NodeClock:
         """Call it as the trader gets `order`."""
         if order.arrival is Arrival.ON_TIME and self._lead_ns is not None:
             # Half a round trip of the lead is the way from the node, and no difference between the clocks.
-            at_node_ns = now_ns - self._lead_ns + self.round_trip_ns // 2
+            at_node_ns = now_ns - self._lead_ns + self.round_trip_ns // 2 + self.skew_ns
             if at_node_ns - min(order.instant_ns, order.arrived_ns) > LATE_AFTER_NS:
                 order.arrival = Arrival.LATE

@@ -19,7 +19,7 @@ from ._errors import OutcomeUnknown, Rejected
 from ._events import Health
 from ._ledger import Ledger
 from ._pending import ID_TAG, Pending, State, shut_gate
-from ._wire import no_terms
+from ._wire import steady
 
 _MAX_PENDING_ORDERS = 1 << 16
 _SWEEP_PERIOD_S = 0.1
@@ -39,7 +39,7 @@ class Publisher:
     ) -> None:
         self._target = Target(endpoint, credential, silence_limit_s)
         connection = Connection(self._target)
-        connection.send(no_terms())
+        connection.send(steady())
         self._link: Connection | Attempt = connection
         self._venue = connection.welcome.venue
         self._ledger = Ledger(connection.welcome.node)
@@ -193,7 +193,7 @@ class Publisher:
             and self._ledger.follow(outcome.welcome.node)
         ):
             outcome.wake_on(self._bell)
-            outcome.output += no_terms()
+            outcome.output += steady()
             self._link, self._ledger.must_reconnect = outcome, False
         else:
             self._disconnect(RECONNECT_PAUSE_S)

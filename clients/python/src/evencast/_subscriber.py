@@ -48,7 +48,7 @@ class Subscriber:
                 raise Rejected(
                     f"the cursor is of the venue {self._cursor.venue!r}, but the node is of {venue!r}"
                 )
-            connection.send(_wire.history(venue, self._cursor.last) + request)
+            connection.send(_wire.steady() + _wire.history(venue, self._cursor.last) + request)
             while not isinstance(message := connection.receive(), _wire.Subscribed):
                 early.append(message)
                 if isinstance(message, Heartbeat):
@@ -115,6 +115,10 @@ class Subscriber:
                     is_news = self._cursor.admit_order(event)
                 else:
                     self._wants_time |= self._should_ask_time(event)
+                    if isinstance(event, _wire.Skew):
+                        self._clock.skew_ns = event.skew_ns
+                    elif isinstance(event, Heartbeat):
+                        event = Heartbeat(event.time_ns + self._clock.skew_ns)
                     is_news = isinstance(event, Event) and self._cursor.admit(event)
                 del link.messages[0]
                 if is_news:
@@ -157,11 +161,10 @@ class Subscriber:
         if isinstance(outcome, Connection) and outcome.welcome.venue != self._cursor.venue:
             outcome = Rejected("a node of another venue now answers at this address")
         if isinstance(outcome, Connection):
-            self._clock.must_time_again = True
+            self._clock.handle_reconnection()
             history = _wire.history(outcome.welcome.venue, self._cursor.last)
-            outcome.output += (
-                _wire.ask_time(self._now_ns()) + history + _wire.subscribe(self._cursor.positions)
-            )
+            outcome.output += _wire.steady() + _wire.ask_time(self._now_ns())
+            outcome.output += history + _wire.subscribe(self._cursor.positions)
             self._link = outcome
         elif outcome:
             self._reconnect(RECONNECT_PAUSE_S)

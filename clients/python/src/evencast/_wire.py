@@ -29,8 +29,8 @@ _MAX_FRAME_BYTES = 1 << 20
 _PREAMBLE = b"\xecEVC"
 _VERSION = 1
 
-_HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME, _HISTORY = range(0x01, 0x08)
-_WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED = range(0x10, 0x18)
+_HELLO, _PUBLISH, _SUBSCRIBE_NOW, _SUBSCRIBE_FROM, _TERMS, _ASK_TIME, _HISTORY, _STEADY = range(0x01, 0x09)
+_WELCOME, _HEALTH, _HEARTBEAT, _INVALID, _CLOSED, _FULL, _TIME, _DIVERGED, _SKEW = range(0x10, 0x19)
 _ACCEPTED, _CONFIRMED, _REFUSED = range(0x20, 0x23)
 _SUBSCRIBED, _ORDER, _LIVE, _GAP, _RESTART, _ABANDONED, _FORK, _SILENT, _KEY_REPLACED = range(0x30, 0x39)
 _HASHED_ORDER, _AHEAD = range(0x39, 0x3B)
@@ -81,6 +81,11 @@ class Time:
 
 
 @dataclass(frozen=True)
+class Skew:
+    skew_ns: int
+
+
+@dataclass(frozen=True)
 class Closed:
     reason: str
 
@@ -89,7 +94,7 @@ class Closed:
         return (ConnectionError if may_pass else Rejected)(f"the node closed the connection: {self.reason}")
 
 
-Message: TypeAlias = Event | Welcome | Acknowledgement | Refusing | Subscribed | Time | Closed
+Message: TypeAlias = Event | Welcome | Acknowledgement | Refusing | Subscribed | Time | Skew | Closed
 
 
 def _frame(kind: int, body: bytes) -> bytes:
@@ -105,9 +110,9 @@ def publish(id: int, data: bytes, deadline_ns: int, follows: bool, is_retry: boo
     return terms + _frame(_PUBLISH, id.to_bytes(16) + data)
 
 
-def no_terms() -> bytes:
-    """With these, a node whose clock is set back closes the connection at once, and not under an order."""
-    return _frame(_TERMS, _TERMS_BODY.pack(2**64 - 1, False, False))
+def steady() -> bytes:
+    """Heartbeats and deadlines then go by a clock of the node's that nothing steps or slews."""
+    return _frame(_STEADY, b"")
 
 
 def history(venue: str, last: Mapping[int, tuple[int, bytes | None]]) -> bytes:
@@ -188,6 +193,8 @@ def _decode_other(kind: int, body: bytes) -> Message | None:
         return Heartbeat(*struct.unpack_from("<Q", body))
     if kind == _TIME:
         return Time(*struct.unpack_from("<QQ", body))
+    if kind == _SKEW:
+        return Skew(*struct.unpack_from("<q", body))
     if kind == _CLOSED:
         return Closed(_CLOSE_REASONS[body[0]])
     if kind == _FULL:

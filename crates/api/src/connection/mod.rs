@@ -9,7 +9,6 @@ use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use evencast_client::{CloseReason, Event, Health, History, Message, Positions, Terms};
-use evencast_types::WallTime;
 use mio::{Interest, Token};
 
 use crate::acks::Acks;
@@ -19,6 +18,7 @@ use crate::credential::Gate;
 use crate::http;
 use crate::mail::{Answer, Query, Question};
 use crate::socket::Stream;
+use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
 use crate::wire::Wire;
 
@@ -75,6 +75,8 @@ pub struct Connection {
     /// For the next order.
     terms: Terms,
     has_sent_terms: bool,
+    /// It began with the first heartbeat, and counts once the client asks for it.
+    steady: SteadyClock,
     /// Until then, its orders may have deadlines by a time that the clock has been set back from.
     stale_until: Option<Instant>,
     /// The last order could not be decoded, which counts as a refusal.
@@ -104,6 +106,7 @@ impl Connection {
             acks: Acks::default(),
             terms: Terms::default(),
             has_sent_terms: false,
+            steady: SteadyClock::new(context.clocks),
             stale_until: None,
             was_invalid: false,
             was_refused: Arc::default(),
@@ -220,7 +223,11 @@ impl Connection {
 
     /// It sends its orders again on a new connection.
     fn end_if_time_is_stale(&mut self, context: &mut Context) {
-        if self.has_sent_terms && self.is_streaming() && Some(context.now) < self.stale_until {
+        if self.has_sent_terms
+            && self.wire.steady.is_none()
+            && self.is_streaming()
+            && Some(context.now) < self.stale_until
+        {
             self.acks.release(context.marks, |message| self.wire.send(&message));
             self.stop_streaming(context);
         }
@@ -252,7 +259,7 @@ impl Connection {
         }
     }
 
-    pub fn handle_tick(&mut self, time: WallTime, context: &mut Context) {
+    pub fn handle_tick(&mut self, context: &mut Context) {
         let now = context.now;
         let age = now - self.phase_began;
         match self.phase {
@@ -277,7 +284,11 @@ impl Connection {
                 {
                     self.close(CloseReason::SlowReader, context);
                 } else {
-                    self.wire.send(&Message::Event(Event::Heartbeat { time }));
+                    // Orders from before a step back may be unwritten while the subscriber is behind.
+                    let is_level = self.subscription.as_ref().is_none_or(Subscription::is_caught_up);
+                    self.wire.send_skew(context.clocks, is_level);
+                    self.wire
+                        .send(&Message::Event(Event::Heartbeat { time: self.wire.time(context.clocks) }));
                 }
             }
             _ => {}

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use evencast_client::binary::PREAMBLE;
 use evencast_client::{CloseReason, Event, Meant, Message, Positions, Request, Terms, VERSION};
+use evencast_sys::host::clock;
 use evencast_types::{MAX_ORDER_BYTES, OrderId, Refusal, Sequence, WallTime};
 
 use super::{Connection, Input, Phase};
@@ -14,6 +15,7 @@ use crate::http::{self, Route};
 use crate::mail::{SUBMISSIONS_PER_TURN, Submission};
 use crate::old_orders::Finding;
 use crate::room;
+use crate::steady::SteadyClock;
 use crate::subscription::Subscription;
 use crate::wire::Incoming;
 
@@ -193,7 +195,10 @@ impl Connection {
             }
             (Incoming::Request(Request::Subscribe { from }), _) => self.subscribe(from, context),
             (Incoming::Request(Request::AskTime { asked }), _) => {
-                self.wire.send(&Message::Time { asked, time: evencast_sys::host::clock::wall() });
+                self.wire.send(&Message::Time { asked, time: self.wire.time(clock::now()) });
+            }
+            (Incoming::Request(Request::Steady), _) => {
+                self.wire.steady = self.wire.steady.or(Some(self.steady))
             }
             (Incoming::Request(Request::Hello { .. }), _) => self.reject("hello comes only once", context),
             (Incoming::Invalid(detail, meant), _) => {
@@ -231,7 +236,9 @@ impl Connection {
         self.wire.send(&Message::Welcome(context.welcome.clone()));
         self.wire.send(&Message::Event(Event::Health(context.health)));
         // A subscriber needs the node's time before its first order, to tell whether that is stale.
-        self.wire.send(&Message::Event(Event::Heartbeat { time: evencast_sys::host::clock::wall() }));
+        let now = clock::now();
+        self.steady = SteadyClock::new(now);
+        self.wire.send(&Message::Event(Event::Heartbeat { time: now.wall }));
     }
 
     fn publish(&mut self, id: OrderId, order: Bytes, context: &mut Context) {
@@ -254,7 +261,9 @@ impl Connection {
             }
             _ => Finding::Absent,
         };
-        let expires = terms.deadline.and_then(|deadline| context.steps.moment_of(deadline));
+        let clock = self.wire.steady.unwrap_or(SteadyClock::new(context.clocks));
+        let (expires, deadline) = terms.deadline.map(|deadline| clock.deadline(deadline)).unzip();
+        let terms = Terms { deadline, ..terms };
         context.submissions.push(Submission {
             connection: self.key,
             id,

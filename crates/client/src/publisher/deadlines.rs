@@ -112,17 +112,6 @@ mod tests {
         assert_eq!(deadlines.at_node(start + ms(5100)), WallTime::ZERO + ms(4896));
     }
 
-    /// The node's clock is slewed back by a twentieth, as chrony may do.
-    #[test]
-    #[should_panic(expected = "open bug 20.3")]
-    fn a_slew_extends_no_timeout() {
-        let (start, ms) = (Instant::now(), Duration::from_millis);
-        let mut deadlines = after_heartbeats(start, &[(0, 0), (500, 475)]);
-        assert!(deadlines.ask(start + ms(500)));
-        deadlines.handle_time(start + ms(500), WallTime::ZERO + ms(475));
-        assert!(deadlines.at_node(start + ms(1000)) <= WallTime::ZERO + ms(950), "open bug 20.3");
-    }
-
     #[test]
     fn heartbeats_and_answers_that_waited_for_a_stall_shorten_no_deadline() {
         let (start, ms) = (Instant::now(), Duration::from_millis);

@@ -17,7 +17,7 @@ use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep_until};
 
 use crate::node_clock::wall_clock;
-use crate::{Connection, Error, Event, Health, Message, Request, Target, Terms, Welcome};
+use crate::{Connection, Error, Event, Health, Message, Request, Target, Welcome};
 pub use ids::tells_its_age;
 use ledger::{Entry, Ledger, Waiter};
 use submission::Outcome;
@@ -160,7 +160,7 @@ struct Submitter {
 
 impl Submitter {
     async fn run(mut self, connection: Connection) {
-        let mut connection = Some(with_terms(connection));
+        let mut connection = Some(with_steady_clock(connection));
         let mut reopening = Box::pin(reopen(self.target.clone(), Duration::ZERO));
         let mut sweeps = interval(SWEEP_PERIOD);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -191,7 +191,7 @@ impl Submitter {
                 reopened = &mut reopening, if connection.is_none() => {
                     let is_fit = |welcome: &Welcome| welcome.venue == self.venue;
                     let reopened = reopened.ok().filter(|(_, it)| is_fit(it) && self.ledger.follow(it.node));
-                    connection = reopened.map(|(connection, _)| with_terms(connection));
+                    connection = reopened.map(|(connection, _)| with_steady_clock(connection));
                     let pause = if connection.is_some() { Duration::ZERO } else { UNFIT_PAUSE };
                     reopening.set(reopen(self.target.clone(), pause));
                 }
@@ -207,9 +207,9 @@ impl Submitter {
     }
 }
 
-/// A node whose clock is set back then closes the connection at once, and not under its first order.
-fn with_terms(mut connection: Connection) -> Connection {
-    connection.send(&Request::Terms(Terms::default()));
+/// Deadlines then go by a clock of the node's that nothing steps or slews.
+fn with_steady_clock(mut connection: Connection) -> Connection {
+    connection.send(&Request::Steady);
     connection
 }
 

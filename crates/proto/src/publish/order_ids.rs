@@ -23,7 +23,6 @@ pub(crate) struct OrderIds {
     /// Each id, with its number and the end of its [`ID_MEMORY`], in the order of their numbers.
     ages: VecDeque<(Instant, Sequence, [u8; 16])>,
     earlier: EarlierIds,
-    /// The age of an order from before this start rests on the wall clock, so none is forgotten by it.
     keeps_earlier_until: Instant,
 }
 
@@ -47,12 +46,21 @@ impl OrderIds {
         Some(Known { sequence, old_at, is_same_order: sum == checksum(order) })
     }
 
-    /// `age` is zero, except for an order from before this start.
-    pub fn insert(&mut self, now: Instant, age: Duration, id: OrderId, order: &[u8], sequence: Sequence) {
-        if !age.is_zero() {
-            self.keeps_earlier_until = now + RETRY_MEMORY;
-            return self.earlier.insert(id, order, sequence, now + ID_MEMORY.saturating_sub(age));
-        }
+    /// For an order from before this start. No clock says how long the node was down, so an id that is not known to
+    /// be old counts as just used.
+    pub fn insert_earlier(
+        &mut self,
+        now: Instant,
+        is_old: bool,
+        id: OrderId,
+        order: &[u8],
+        sequence: Sequence,
+    ) {
+        self.keeps_earlier_until = now + RETRY_MEMORY;
+        self.earlier.insert(id, order, sequence, if is_old { Instant::ZERO } else { now + ID_MEMORY });
+    }
+
+    pub fn insert(&mut self, now: Instant, id: OrderId, order: &[u8], sequence: Sequence) {
         if self.ages.len() >= IDS_KEPT && now >= self.keeps_earlier_until {
             self.earlier.forget();
         }
@@ -90,9 +98,13 @@ mod tests {
 
     #[test]
     fn an_old_id_gets_its_number_only_for_an_order_that_says_it_is_a_retry() {
-        for age_at_start_s in [0, 50] {
+        for is_earlier in [false, true] {
             let mut ids = OrderIds::default();
-            ids.insert(at(age_at_start_s), Duration::from_secs(age_at_start_s), ID, b"cancel", Sequence(7));
+            if is_earlier {
+                ids.insert_earlier(at(0), false, ID, b"cancel", Sequence(7));
+            } else {
+                ids.insert(at(0), ID, b"cancel", Sequence(7));
+            }
             assert_eq!(ids.find(at(89), ID, b"cancel"), Some(Ok(Sequence(7))));
             assert_eq!(ids.find(at(91), ID, b"cancel"), Some(Err(Refusal::OldId)));
             assert_eq!(ids.find(at(91), ID, b"other"), Some(Err(Refusal::IdReused)));
@@ -101,11 +113,11 @@ mod tests {
     }
 
     #[test]
-    fn a_start_with_a_fast_clock_forgets_no_id_early() {
+    fn a_start_forgets_no_id_early() {
         let mut ids = OrderIds::default();
-        ids.insert(at(0), Duration::from_secs(3600), ID, b"buy", Sequence(0));
+        ids.insert_earlier(at(0), true, ID, b"buy", Sequence(0));
         for number in 1..20_000 {
-            ids.insert(at(number / 100), Duration::ZERO, OrderId(number.into()), b"", Sequence(number));
+            ids.insert(at(number / 100), OrderId(number.into()), b"", Sequence(number));
             assert_eq!(ids.recall(ID, b"buy").is_some(), number / 100 < 160, "{number}");
         }
     }
@@ -114,15 +126,14 @@ mod tests {
     fn ids_from_before_a_start_keep_their_numbers_and_ages_and_stay_out_of_the_tree() {
         // Batches of ten, with a jump after every seventh.
         let (mut ids, number) = (OrderIds::default(), |it: u64| Sequence(it + it / 70 * 1000));
-        let age_s = |it: u64| 120 - it / 1000;
+        let is_old = |it: u64| it < 41_000;
         for it in 0..100_000 {
-            let age = Duration::from_secs(age_s(it));
-            ids.insert(at(0), age, OrderId(it.into()), &it.to_le_bytes(), number(it));
+            ids.insert_earlier(at(0), is_old(it), OrderId(it.into()), &it.to_le_bytes(), number(it));
         }
         assert!(ids.known.is_empty() && ids.ages.is_empty());
         for it in 0..100_000u64 {
             let (id, order) = (OrderId(it.into()), it.to_le_bytes());
-            let unmarked = if age_s(it) < 80 { Ok(number(it)) } else { Err(Refusal::OldId) };
+            let unmarked = if is_old(it) { Err(Refusal::OldId) } else { Ok(number(it)) };
             assert_eq!(
                 (ids.recall(id, &order), ids.find(at(10), id, &order)),
                 (Some(Ok(number(it))), Some(unmarked))
@@ -130,25 +141,17 @@ mod tests {
             assert_eq!(ids.recall(id, b"other"), Some(Err(Refusal::IdReused)));
             assert_eq!(ids.recall(OrderId((it + 100_000).into()), &order), None);
         }
-        ids.insert(at(0), Duration::from_secs(1), OrderId(5), b"again", number(100_000));
-        ids.insert(at(9000), Duration::ZERO, ID, b"", number(100_001));
+        ids.insert_earlier(at(0), false, OrderId(5), b"again", number(100_000));
+        ids.insert(at(9000), ID, b"", number(100_001));
         assert_eq!(ids.recall(OrderId(5), b"again"), Some(Ok(number(100_000))));
-    }
-
-    #[test]
-    #[should_panic(expected = "open bug 20.1")]
-    fn nor_does_it_call_a_recent_id_old() {
-        let (mut ids, clock_error) = (OrderIds::default(), Duration::from_secs(120));
-        ids.insert(at(0), clock_error, ID, b"buy", Sequence(0));
-        assert_eq!(ids.find(at(1), ID, b"buy"), Some(Ok(Sequence(0))), "open bug 20.1");
     }
 
     #[test]
     fn a_busy_node_knows_an_id_until_its_last_retry_has_timed_out() {
         let mut ids = OrderIds::default();
-        ids.insert(at(0), Duration::ZERO, ID, b"buy", Sequence(0));
+        ids.insert(at(0), ID, b"buy", Sequence(0));
         for number in 1..20_000 {
-            ids.insert(at(number / 100), Duration::ZERO, OrderId(number.into()), b"", Sequence(number));
+            ids.insert(at(number / 100), OrderId(number.into()), b"", Sequence(number));
             assert_eq!(ids.recall(ID, b"buy").is_some(), number / 100 <= 160, "{number}");
         }
     }

@@ -58,7 +58,7 @@ impl Past {
                     return ControlFlow::Break(());
                 }
                 orders += usize::from(batch.header().count.max(1));
-                self.remember(now, last.insert(batch));
+                self.remember(now.mono, last.insert(batch), aged);
                 if orders < ORDERS_PER_TURN { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
             });
             self.reached = last.as_ref().map_or(self.reached, |last| last.receipt().place());
@@ -68,10 +68,9 @@ impl Past {
         Ok(true)
     }
 
-    pub fn remember(&mut self, now: Now, batch: &Batch) {
-        // It is from before this start, whatever the clock says.
-        let age = (now.wall - batch.header().instant).max(Duration::from_nanos(1));
-        batch.orders().for_each(|it| self.ids.insert(now.mono, age, it.id, it.bytes, it.sequence));
+    pub fn remember(&mut self, now: Instant, batch: &Batch, aged: Sequence) {
+        let is_old = batch.header().end() <= aged;
+        batch.orders().for_each(|it| self.ids.insert_earlier(now, is_old, it.id, it.bytes, it.sequence));
     }
 }
 

@@ -202,7 +202,7 @@ impl Publisher {
         let mut held_back = Vec::new();
         for batch in std::mem::take(&mut self.unsent) {
             if batch.header().previous == self.tip {
-                past.remember(signing.now, &batch);
+                past.remember(now, &batch, Sequence::ZERO);
                 self.tip = batch.receipt().place();
                 // The key may have been replaced since, and peers take a timed copy under no other.
                 let signature = S::sign(&self.secret, &batch.receipt().digest(signing.context.roster.name()));
@@ -278,7 +278,7 @@ impl Publisher {
         self.throttle.charge(now, cost::of_batch_bytes(bytes));
         self.rate.charge(now, rate_cost(signing.context.roster.rules(), 1, bytes));
         self.draft.push(id, order);
-        self.ids.insert(now, Duration::ZERO, id, order, sequence);
+        self.ids.insert(now, id, order, sequence);
         Ok(sequence)
     }
 
