@@ -30,3 +30,7 @@ two thirds of [the elders](16.2-joiners-miss-a-revoked-keys-orders.md) can name 
 With no signers, that takes the entry in `departures` that `venue revoke` writes. If the key was revoked by hand, joiners that are over two thirds still lift the bar, though they do not say `caught_up`.
 
 `joiners_get_a_barred_members_orders_and_take_its_bar` in `crates/proto/tests/venue/elders.rs` shows it.
+
+## Since rosters are always signed
+
+Now that [every change is a signed roster](../signed-history.md), no key can be revoked by hand, so the form that was left is closed.

@@ -28,3 +28,7 @@ of a key that such a roster listed. To forge an order takes the stolen key, a th
 With no signers, nothing says which of the listed members ran, and [no rule is safe](7.3-joiners-never-get-a-leavers-orders.md#with-no-entry). The joiners then do not say `caught_up`, and their logs name the publisher, until `last_id` is corrected.
 
 `crates/proto/tests/venue/elders.rs` shows both.
+
+## Since rosters are always signed
+
+Now that [every change is a signed roster](../signed-history.md), only the signed form can arise, and it is fixed. The doubt that held joiners back is gone. So if release 0.3.0 listed the joiners before the key ended, and they first run after the upgrade, they miss its orders and say `caught_up`. The upgrade steps have every member catch up first. A lower `last_id` in the founding that names the signers also mends it. In `crates/proto/tests/venue/elders.rs`, `joiners_that_an_earlier_release_listed_before_a_key_ended_get_its_orders` is expected to fail, and the test after it shows the remedy.

@@ -37,3 +37,7 @@ With no signers they must also be two ninths of the witnesses, since the first p
 The ninth core tester then found a stall, [34.2](34.2-leavers-last-stray-keeps-new-disks-from-caught-up.md), and a way round, [34.3](34.3-joiners-that-restart-never-ask-for-the-rest.md), whose entry has the cost.
 
 **Tests.** The tests of a founder that missed an order, in `crates/proto/tests/venue/elders.rs`, fail without the fix. Two more there guard against a stray and against false founders. The tester's script now passes on real daemons, with signers and without.
+
+## Since rosters are always signed
+
+Now that [every change is a signed roster](../signed-history.md), only the signed form can arise. Its tests stay, and those of the doubt went with it.

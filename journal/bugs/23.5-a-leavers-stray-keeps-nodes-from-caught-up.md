@@ -29,3 +29,7 @@ Those nodes [hear what joiners would hear](7.3-joiners-never-get-a-leavers-order
 To lower the entry's `last_id` to the highest holder gives everyone the order, and ends the doubt.
 
 `a_leavers_stray_at_the_lowest_id_keeps_nobody_from_being_caught_up` in `crates/proto/tests/venue/elders.rs` shows it.
+
+## Since rosters are always signed
+
+It is closed. Now that [every change is a signed roster](../signed-history.md), the doubt is gone, and the test that was expected to fail passes unchanged.

@@ -18,4 +18,8 @@ It no longer serves a member that a later roster moves. Once the signers have re
 ## What was done
 
 A post is like a member here. Nothing that it holds could prove a founding which came over the network, so it needs the file once, by hand. The manual left it out, and now names it in both places. No code has changed,
-so a post that is still forgotten says nothing of it. `tests/open_bugs/core_finds/a-post-never-hears-of-the-founding.py` shows that.
+so a post that is still forgotten says nothing of it.
+
+## Since rosters are always signed
+
+It is closed. A post or a node on a file with no signers now logs an error and reports `roster_error` once a member offers it signed rosters. It still needs the file by hand, since one owner of a shared post must not be able to choose its signers. `a_node_that_is_not_given_the_signed_founding_says_so` and `a_post_that_is_not_given_the_signed_founding_says_so` in `tests/operate` replace the script.

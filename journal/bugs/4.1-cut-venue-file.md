@@ -30,3 +30,7 @@ if it is written by hand. A stranger who forges datagrams can prolong that start
 **Tests.** In `crates/config/tests/in_force.rs`, `no_first_part_of_a_file_shrinks_the_venue_wherever_its_comments_stand` and
 `a_new_disk_refuses_a_file_of_one_member_that_does_not_show_that_it_is_whole`. In the node, `a_running_node_refuses_a_file_that_drops_a_member_even_if_its_disk_takes_nothing`.
 In `crates/proto/tests/venue/old_rosters.rs`, `a_new_disk_whose_file_lists_it_alone_waits_while_the_other_members_call_it`, and the test of the open part after it.
+
+## Since rosters are always signed
+
+Now that [every change is a signed roster](../signed-history.md), a node refuses any file that differs from the venue it has run, and `members` and its rules are gone. `a_venue_that_has_run_takes_no_change_that_nobody_signed_however_its_file_is_laid_out` in `crates/config/tests/in_force.rs` shows it. What could not be fixed for an empty disk still cannot.

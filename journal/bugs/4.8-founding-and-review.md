@@ -29,3 +29,7 @@ Probes also still cannot prove a fact, as [the admission's limits](../../docs/ad
 `a_long_last_link_that_a_signer_nearby_does_not_pass_stands_against_signing` in `testbed/world/tests/admission.rs`.
 `in_a_new_venue_whoever_edits_the_file_cannot_replace_a_members_key` in `crates/config/tests/in_force.rs` shows what is left, and
 `the_commands_write_configs_that_are_safe_from_a_proxy_and_from_an_unsigned_file` in `tests/operate/founding.rs` shows the configs.
+
+## Since rosters are always signed
+
+Now that [every change is a signed roster](../signed-history.md), no edit replaces a member's key. It takes a signed roster, which every node logs and every subscriber is told of. The expected failure became a case of `a_venue_that_has_run_takes_no_change_that_nobody_signed_however_its_file_is_laid_out`. A venue that has not yet named signers takes them from whoever writes the node's file, and docs/rosters.md states that limit.

@@ -55,3 +55,7 @@ it stays out of `caught_up`, never calls the chain final, and names the publishe
 
 The cost is that the second venue is not `caught_up` either, until a false member is removed. That takes two thirds of all ids below the publisher's, and a publisher that is down and that few witnesses know.
 `joiners_are_not_caught_up_until_the_venue_file_says_who_was_there` in `crates/proto/tests/venue/elders.rs` shows it.
+
+## Since rosters are always signed
+
+Now that [every change is a signed roster](../signed-history.md), the rosters always say who was there. The commands write no `departures`, and the doubt of the lowest ids is gone. What is left is in [21.4](21.4-leaver-removed-after-the-joiners-were-added.md).

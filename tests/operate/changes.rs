@@ -55,19 +55,18 @@ fn a_key_rotates_through_the_roster() {
     let mut venue = Venue::started(&NAMES[..3]);
     venue.publish("ams", "old-key");
 
-    let new = venue.ok("keygen new.key");
-    venue.ok(&format!("venue rotate ams {new}"));
+    let old = venue.ok("pubkey ams.key");
+    venue.ok("venue found");
+    venue.rekey("ams", "", "rekey");
+    venue.ok("venue rekey --config ams.toml --finish");
     venue.stop("ams", "TERM");
-    fs::rename(venue.path("ams.key"), venue.path("old.key")).unwrap();
-    fs::rename(venue.path("new.key"), venue.path("ams.key")).unwrap();
     venue.start("ams");
     venue.wait_until_healthy("ams");
     venue.publish("ams", "both-keys");
 
-    venue.ok("venue rotate ams --finish");
+    venue.enact_alone("requests ams-rekey-finish.request");
     let listed = venue.ok("venue list");
     let (present, ended) = listed.split_once("ENDED KEY").unwrap();
-    let old = venue.ok("pubkey old.key");
     assert!(!present.contains(&old) && ended.contains(&old), "{listed}");
     // It has never seen the old key, and must still get what that key signed.
     venue.add("sin");

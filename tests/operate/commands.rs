@@ -98,7 +98,7 @@ fn mistakes_are_named() {
     let mut venue = Venue::new(&["ams", "fra"]);
     assert_has(&venue.fails("keygen ams.key"), "never overwritten");
     assert_has(&venue.fails("config ams.toml"), "exists already");
-    assert_has(&venue.fails("venue rotate ams --finish"), "only one key");
+    assert_has(&venue.fails("venue rekey --config ams.toml"), "`evencast venue found`");
     assert_has(&venue.fails("venue remove lon"), r#"no member has the name or id "lon""#);
     assert_has(&venue.fails("config open.toml --listen 192.0.2.1:7411"), "needs a credential_file");
 

@@ -198,7 +198,8 @@ fn an_open_port_is_never_said_to_be_shut() {
     site.finds("FAIL", "firewall, UDP", "their hosts say that no node is running");
     // The peers have another key for this member.
     site.0.shell("cp venue.toml theirs.toml && sed -i 's/venue.toml/theirs.toml/' one.toml two.toml");
-    site.0.ok(&format!("venue revoke --venue theirs.toml home {}", site.0.ok("keygen other.key")));
+    let [ours, theirs] = [site.0.ok("pubkey home.key"), site.0.ok("keygen other.key")];
+    site.0.shell(&format!("sed -i s/{ours}/{theirs}/ theirs.toml"));
     site.start(&["one", "two"]).finds("FAIL", "firewall, UDP", "the port is open");
 }
 

@@ -51,8 +51,9 @@ fn a_third_party_verifies_the_batch_behind_an_order() {
     fs::write(venue.path("altered.batch"), altered.to_string()).unwrap();
     assert!(venue.fails("verify altered.batch").contains("no key that this venue file has ever listed"));
 
-    venue.ok(&format!("venue rotate ams {}", venue.ok("keygen new.key")));
-    venue.ok("venue rotate ams --finish");
+    venue.ok("venue found");
+    venue.rekey("ams", "", "rekey");
+    venue.rekey("ams", "--finish", "rekey-finish");
     let verdict = venue.run("verify order.batch --json");
     assert_eq!(verdict.status.code(), Some(3));
     assert!(String::from_utf8_lossy(&verdict.stdout).contains(r#""is_former_key":true"#));

@@ -14,5 +14,6 @@ mod posts;
 mod proposals;
 mod signers;
 mod sites;
+mod trials;
 mod upgrade;
 mod venue;

@@ -94,6 +94,20 @@ fn a_post_hears_of_signed_rosters_from_its_owner() {
 }
 
 #[test]
+fn a_post_that_is_not_given_the_signed_founding_says_so() {
+    let mut venue = Venue::new(&["a", "b"]);
+    venue.shell("cp venue.toml post-venue.toml");
+    let init = venue.ok("post init 127.0.0.1:7100 --owner a --venue-file post-venue.toml");
+    venue.ok(&format!("{} --config a.toml", init.rsplit_once("evencast ").unwrap().1));
+    venue.ok("venue found");
+    venue.start("a");
+    venue.start_with("post", venue.command("post"));
+    wait_until(|| {
+        String::from_utf8_lossy(&venue.run("post doctor").stdout).contains("offers signed rosters")
+    });
+}
+
+#[test]
 fn a_post_follows_a_change_of_key_or_a_move_that_it_missed() {
     let mut venue = Venue::new(&["a", "b"]);
     venue.ok(&format!("venue signers --threshold 1 --pinned-only false {}", venue.ok("keygen s.key")));

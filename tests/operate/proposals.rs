@@ -25,7 +25,7 @@ fn a_revocation_to_a_key_that_the_member_has_or_had_is_refused() {
     assert!(
         unsigned
             .fails(&format!("venue revoke a {}", unsigned.ok("pubkey a.key")))
-            .contains("shut nobody out")
+            .contains("has or had the key")
     );
 }
 
@@ -179,7 +179,9 @@ fn a_founding_that_hides_an_earlier_roster_is_refused() {
 
 #[test]
 fn a_founding_from_an_old_copy_undoes_no_later_change() {
-    for change in ["revoke b", "add c 127.0.0.1:7003"] {
+    for (change, cause) in
+        [("revoke b", "another draft"), ("add c 127.0.0.1:7003", "would undo what has changed")]
+    {
         let venue = Venue::new(&["a", "b"]);
         venue.shell("cp venue.toml copy.toml");
         let signer = venue.ok("keygen signer.key");
@@ -187,7 +189,7 @@ fn a_founding_from_an_old_copy_undoes_no_later_change() {
         venue.ok("venue --venue copy.toml propose founding");
         venue.ok("venue sign");
         venue.ok(&format!("venue {change} {}", venue.ok("keygen new.key")));
-        assert!(venue.fails("venue submit").contains("would undo what has changed since"));
+        assert!(venue.fails("venue submit").contains(cause));
     }
 }
 

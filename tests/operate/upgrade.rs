@@ -22,7 +22,7 @@ fn orders(events: &str) -> Vec<Value> {
 fn left_by(release: &str) -> Venue {
     let venue = Venue::new(&[]);
     venue.shell(&format!(
-        "cp -r '{FIXTURES}/release-{release}/.' . && find . -name '*.key' | xargs chmod 600"
+        "rm venue.toml.key && cp -r '{FIXTURES}/release-{release}/.' . && find . -name '*.key' | xargs chmod 600"
     ));
     venue
 }
@@ -160,6 +160,35 @@ fn an_unsigned_venue_of_the_third_release_goes_on_from_its_files() {
     venue.publish("nyc", "upgraded");
     let all = "first old-key leaver old-disk new-key restarted new-disk last upgraded";
     NAMES.iter().for_each(|name| venue.wait_for_orders(name, &all.split(' ').collect::<Vec<_>>()));
+}
+
+#[test]
+fn an_unsigned_venue_of_the_third_release_names_signers_before_its_next_change() {
+    let mut venue = third_release("unsigned", &NAMES, 8, 4);
+    let key = venue.ok("keygen lon.key");
+    let admit = format!("add lon 127.0.5.7:7005 {key} --subnet 127.0.5.0/24");
+    assert!(venue.fails(&format!("venue {admit}")).contains("its members name signers"));
+
+    let signers = ["s1", "s2"].map(|name| venue.ok(&format!("keygen {name}.key"))).join(" ");
+    venue.shell("cp venue.toml copy.toml");
+    venue.ok(&format!("venue --venue copy.toml signers --threshold 2 {signers}"));
+    venue.ok("venue --venue copy.toml propose founding");
+    for change in [None, Some(&admit)] {
+        change.iter().for_each(|it| drop(venue.ok(&format!("venue propose {it}"))));
+        ["s1", "s2"]
+            .iter()
+            .for_each(|it| drop(venue.ok(&format!("venue sign --key {it}.key --provider-asked"))));
+        venue.ok("venue submit");
+    }
+    NAMES.iter().for_each(|name| wait_until(|| venue.status(name)["roster_number"] == 2));
+    assert!(!venue.path("ams/members").exists());
+
+    venue.ok("config lon.toml --key-file lon.key --data-dir lon --listen unix:lon.sock");
+    venue.start("lon");
+    venue.wait_until_healthy("lon");
+    venue.publish("lon", "joined");
+    let all = "first old-key leaver old-disk new-key restarted new-disk last joined";
+    ["ams", "lon"].iter().for_each(|name| venue.wait_for_orders(name, &all.split(' ').collect::<Vec<_>>()));
 }
 
 #[test]

@@ -60,6 +60,18 @@ impl Venue {
         ));
     }
 
+    /// Runs one step of a member's change of key, and signs its request with the key beside the venue file.
+    pub fn rekey(&self, name: &str, options: &str, request: &str) {
+        self.ok(&format!("venue rekey --config {name}.toml {options}"));
+        self.enact_alone(&format!("requests {name}-{request}.request"));
+    }
+
+    pub fn enact_alone(&self, change: &str) {
+        self.ok(&format!("venue propose {change}"));
+        self.ok("venue sign --key venue.toml.key");
+        self.ok("venue submit");
+    }
+
     pub fn path(&self, file: impl AsRef<Path>) -> PathBuf {
         self.dir.path().join(file)
     }

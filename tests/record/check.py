@@ -38,8 +38,8 @@ def judge(record):
     def lost_disk(n, since, until=1e18):
         return any(since - 1 <= t <= until for t in disks[n])
 
-    rekeyed, is_signed = {it[2] for it in rows("key")}, rows("options")[0][2]["signed"] == "1"
-    revoked = collections.Counter(it[2] for it in rows("key") if it[3] == "revoke" and is_signed)
+    rekeyed = {it[2] for it in rows("key")}
+    revoked = collections.Counter(it[2] for it in rows("key") if it[3] == "revoke")
     for name, lines in record.items():
         for it in lines:
             if it[1] == "crashed":

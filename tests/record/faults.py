@@ -24,7 +24,7 @@ from rig import (
     start,
     wipe,
 )
-from run import IS_SIGNED, KEEPER, OPTIONS, N, now, recorder, rng
+from run import KEEPER, OPTIONS, N, now, recorder, rng
 
 log, members, bare, backups, absent = recorder("faults", 1), list(range(1, N + 1)), set(), set(), {}
 
@@ -65,7 +65,7 @@ def net(pairs=(), loss=0):
 
 def come_back(by):
     for n in [n for n, at in absent.items() if at < by]:
-        absent.pop(n), members.append(n), members.sort(), IS_SIGNED or hand_out(n), up(n)
+        absent.pop(n), members.append(n), members.sort(), up(n)
 
 
 def look():
@@ -99,21 +99,12 @@ def hand_out(*some):
         shutil.copy("venue.toml", "next.toml"), os.rename("next.toml", f"venue{n}.toml")
 
 
-def enact(*words):
-    (
-        ec("venue", "propose", *words),
-        ec("venue", "sign", "--provider-asked", "--accept-late"),
-        ec("venue", "submit"),
-    )
-
-
 def change(*words, but=None, away=None):
-    """A signed roster goes to one member, which passes it on. Otherwise every member that is not `away` gets
-    the file."""
-    if IS_SIGNED:
-        enact(*words), hand_out(rng.choice(rest(but, away)))
-    else:
-        ec("venue", *words), hand_out(*{*nodes, *members} - {away})
+    """The signed roster goes to one member, which passes it on."""
+    ec("venue", "propose", *words)
+    ec("venue", "sign", "--key", "venue.toml.key", "--provider-asked", "--accept-late")
+    ec("venue", "submit")
+    hand_out(rng.choice(rest(but, away)))
 
 
 def next_id():
@@ -272,7 +263,7 @@ def play(kind):
     elif kind == "away" and not absent and n > 2 and may_lose(0):  # for longer than a small log retains
         down(n), members.remove(n), absent.update({n: now() + rng.uniform(95, 120)})
     elif kind == "hidden-key":  # a key changes while its holder's last orders are on one side of a partition
-        net(apart(few, rest(*few))), play("revoke" if IS_SIGNED else rng.choice(("rotate", "revoke"))), net()
+        net(apart(few, rest(*few))), play("revoke"), net()
     elif kind == "backup" and n not in bare:
         (
             fault("pause", [n]),
@@ -284,7 +275,7 @@ def play(kind):
         resume(n), fault("resume", [n]), backups.add(n)
     elif kind == "restore" and (old := sorted(backups & set(members))) and may_lose(n := rng.choice(old)):
         down(n), lose(n, True), up(n)
-    elif kind == "rotate" and IS_SIGNED:
+    elif kind == "rotate":
         rekey = ("venue", "rekey", "--config", f"{n}.toml")
         (
             fault("key", n, kind),
@@ -302,11 +293,9 @@ def play(kind):
             change("requests", f"n{n}-rekey-finish.request"),
         )
         [it.unlink() for it in Path().glob("*.request")]
-    elif kind in ("rotate", "revoke"):
+    elif kind == "revoke":
         fault("key", n, kind), change(kind, f"n{n}", ec("keygen", "new.key"), but=n), time.sleep(2.5)
         down(n), hand_out(n), os.rename("new.key", f"{n}.key"), up(n)
-        if kind == "rotate":
-            ready(n, limit=10), change("rotate", f"n{n}", "--finish")
     elif kind == "join" and may_lose(n := next_id()) and len(members) < N + 2:
         join(n)
     elif kind == "leave" and len(members) > N and may_lose(0):

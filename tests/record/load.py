@@ -33,17 +33,13 @@ from rig import (
 
 # isort: split
 from clients import command_reader, kids, library_reader, note_message, serve, spawn
-from faults import admit, come_back, enact, fault, hand_out, log, look, members, nap, play, up
-from run import IS_SIGNED, OPTIONS, OUT, now, recorder, rng
+from faults import admit, come_back, fault, hand_out, log, look, members, nap, play, up
+from run import OPTIONS, OUT, now, recorder, rng
 
 ec("venue", "new", "case")
 for n in members:
     admit(n, lambda *words: ec("venue", *words))
-if IS_SIGNED:
-    (
-        ec("venue", "signers", "--threshold", 1, "--pinned-only", "false", ec("keygen", "signer.key")),
-        enact("founding"),
-    )
+ec("venue", "found")
 hand_out(*members)
 if most_s := float(OPTIONS["delay"]) / 1000:  # nodes lie on a line, and one datagram in fifty is overtaken
     places, jitter = [rng.choice((0, 0.01, 0.3, 0.5, 1)) * most_s for _ in range(256)], random.Random(1)

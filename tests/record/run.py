@@ -16,7 +16,6 @@ ALL += ",disk,power-cut,starve,reseed,hidden-key"
 ALL += ",unreadable,damage,hot-backup,stale"  # and revive, away, move, clock, long-split
 OPTIONS = {
     "seed": "1",
-    "signed": "0",
     "delay": "0",
     "nodes": "7",
     "seconds": "60",
@@ -32,7 +31,7 @@ OUT, N, RATE, rng = (
     float(OPTIONS["rate"]),
     random.Random(OPTIONS["seed"]),
 )
-IS_SIGNED, KEEPER = OPTIONS["signed"] == "1", int(OPTIONS["keeper"])
+KEEPER = int(OPTIONS["keeper"])
 OUT.mkdir(parents=True, exist_ok=True), [it.unlink() for it in OUT.iterdir()]
 now = time.monotonic
 

@@ -2,13 +2,14 @@
 
 import base64
 import json
+import subprocess
 import tomllib
 from contextlib import nullcontext
 from pathlib import Path
 
 import pytest
 from test_client import publish, take
-from venue import Venue
+from venue import BINARY, Venue
 
 from evencast import (
     KeyEnd,
@@ -72,7 +73,7 @@ def test_the_rosters_that_a_node_beside_the_venue_file_has_heard_of_count(tmp_pa
         verify_batch(stolen, tmp_path / "venue.toml")
 
 
-@pytest.mark.parametrize("witness", ["running node", "rosters.toml", "members"])
+@pytest.mark.parametrize("witness", ["running node", "signed rosters", "unsigned roster"])
 def test_an_old_file_passes_no_key_that_the_node_beside_it_knows_to_have_ended(
     tmp_path, monkeypatch, witness: str
 ) -> None:
@@ -85,9 +86,9 @@ def test_an_old_file_passes_no_key_that_the_node_beside_it_knows_to_have_ended(
         file.write_text(f'name = "{name}"\n[[member]]\nid = {verified.publisher}\nkeys = ["{verified.key}"]')
     status = {"venue": name, "roster_number": 9 if witness == "running node" else None}
     monkeypatch.setattr(_in_force, "get_page", lambda *_: (200, json.dumps(status)))
-    holders = {verified.publisher: {"keys": [], "ended_keys": [verified.key]}}
-    seats = json.dumps({"venue": name, "holders": holders, "retired": []})
-    (tmp_path / witness).write_text(seats if witness == "members" else whole)
+    if witness != "running node":
+        revoked = file.read_text().replace(verified.key, "0" * 64)
+        (tmp_path / "rosters.toml").write_text(whole if witness == "signed rosters" else revoked)
     verify_batch(stolen, file)
     (tmp_path / "node.toml").write_text('data_dir = "."')
     with pytest.raises(NoEvidence, match="may hold newer rosters"):
@@ -105,3 +106,10 @@ def test_with_no_signers_a_trader_need_not_read_the_nodes_data(tmp_path, monkeyp
     monkeypatch.setattr(_in_force, "get_page", lambda *_: (200, json.dumps({"venue": "test", trouble: 1})))
     with pytest.raises(NoEvidence) if trouble else nullcontext():
         _in_force.read_keys(file)
+
+
+def test_a_founding_with_departures_has_the_digest_that_its_signers_signed(tmp_path) -> None:
+    file = tmp_path / "venue.toml"
+    file.write_text((VECTORS.parent / "release-0.3.0/unsigned/venue.toml").read_text())
+    subprocess.run([BINARY, "venue", "found"], cwd=tmp_path, check=True, capture_output=True)
+    assert "departures" in file.read_text() and _in_force.read_keys(file).number == 1

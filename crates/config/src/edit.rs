@@ -4,18 +4,16 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::path::{Path, PathBuf};
 
 use evencast_roster::{Founding, Signers};
-use evencast_types::{Anchor, Departure, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
+use evencast_types::{Anchor, Member, NodeId, PrefixNote, PublicKey, Roster, Rules};
 use ipnet::Ipv4Net;
 use toml_edit::{Array, ArrayOfTables, DocumentMut, InlineTable, Item, Table, Value};
 use unicode_normalization::UnicodeNormalization;
 
 use crate::file::{self, FileError, Source};
-use crate::in_force::judge;
 use crate::lock::{DirectoryLock, lock_directory_of};
-use crate::node::log_dir_in;
 use crate::site::Site;
 use crate::venue::{marked_whole, parse_file};
-use crate::written::{WrittenDeparture, WrittenMember, WrittenSigners, venue_text};
+use crate::written::{WrittenMember, WrittenSigners, venue_text};
 
 /// One change to a venue file. Nothing is written unless the result is a valid file.
 pub struct VenueEdit {
@@ -24,8 +22,6 @@ pub struct VenueEdit {
     roster: Roster,
     /// How the venue began, or would.
     founding: Founding,
-    /// Of a node that reads the file.
-    data_dir: Option<PathBuf>,
     /// Two edits at once would each drop the other's change.
     _lock: DirectoryLock,
 }
@@ -37,7 +33,7 @@ impl VenueEdit {
             return Err(FileError::new(path, "the file exists already"));
         }
         let roster = Roster::new(name.to_owned(), rand::random(), Rules::default(), Vec::new(), Vec::new());
-        save(path, &venue_text(&roster.expect("an empty roster with the default rules is valid")), None)
+        save(path, &venue_text(&roster.expect("an empty roster with the default rules is valid")))
     }
 
     pub fn open(path: &Path) -> Result<Self, FileError> {
@@ -64,16 +60,7 @@ impl VenueEdit {
         }
         let is_founded = venue.chain.is_some() && !venue.is_draft();
         let founding = venue.chain.map_or(Founding::Signed, |it| it.founding().founding());
-        Ok((
-            Self { path: path.to_owned(), document, roster: venue.roster, founding, data_dir: None, _lock },
-            is_founded,
-        ))
-    }
-
-    /// Nothing is then written unless the node with this data directory would take it.
-    #[must_use]
-    pub fn for_node(self, data_dir: Option<&Path>) -> Self {
-        Self { data_dir: data_dir.map(Path::to_owned), ..self }
+        Ok((Self { path: path.to_owned(), document, roster: venue.roster, founding, _lock }, is_founded))
     }
 
     pub fn roster(&self) -> &Roster {
@@ -98,17 +85,12 @@ impl VenueEdit {
         gateway: Option<Ipv4Addr>,
         site: Site,
     ) -> Result<NodeId, FileError> {
-        self.check_has_not_ended(key)?;
         let retired = self.document.get("retired_ids").and_then(Item::as_array).into_iter().flatten();
         let used =
             retired.filter_map(Value::as_integer).chain(self.roster.ids().iter().map(|id| id.0.into()));
         let id = u16::try_from(used.max().unwrap_or(0) + 1)
             .map(NodeId)
             .map_err(|_| FileError::new(&self.path, "the venue has used every id"))?;
-        // Those that an earlier release or an editor took out have left before this one joins, at least.
-        let mut unnoted = self.roster.retired_ids().to_vec();
-        unnoted.retain(|&id| !self.roster.departures().iter().any(|it| it.id == id && it.key.is_none()));
-        unnoted.into_iter().for_each(|id| self.note_departure(id, None));
         let member = Member { id, name: name.to_owned(), keys: vec![key], address, gateway };
         self.members().push(table_of(&WrittenMember::from(&member)));
         self.set_site(address, &site)?;
@@ -132,51 +114,14 @@ impl VenueEdit {
         self.members().retain(|table| !has_id(table, id));
         let retired = self.document.entry("retired_ids").or_insert(Array::new().into());
         retired.as_array_mut().expect("the file was valid").push(i64::from(id.0));
-        self.note_departure(id, None);
         self.save()
     }
 
-    /// Notes who is here as the member, or this key of its, leaves.
-    fn note_departure(&mut self, id: NodeId, key: Option<PublicKey>) {
-        let last_id = self.roster.ids().last().copied().unwrap_or(id);
-        let departure = table_of(&WrittenDeparture::from(&Departure { id, last_id, key }));
-        match self.document.entry("departures").or_insert(Array::new().into()) {
-            Item::ArrayOfTables(tables) => tables.push(departure),
-            list => list.as_array_mut().expect("the file was valid").push(departure.into_inline_table()),
-        }
-    }
-
-    /// `former` joins the member's former keys.
-    pub fn set_keys(
-        mut self,
-        id: NodeId,
-        keys: &[PublicKey],
-        former: Option<PublicKey>,
-    ) -> Result<(), FileError> {
+    pub fn set_key(mut self, id: NodeId, key: PublicKey) -> Result<(), FileError> {
         for table in self.members().iter_mut().filter(|table| has_id(table, id)) {
-            set(&mut table["keys"], keys.iter().map(PublicKey::to_string).collect());
-            if let Some(former) = former {
-                let listed = table.entry("former_keys").or_insert(Array::new().into());
-                listed.as_array_mut().expect("the file was valid").push(former.to_string());
-            }
-        }
-        let before = self.roster.member(id).map(|member| member.keys.clone()).unwrap_or_default();
-        keys.iter().filter(|key| !before.contains(key)).try_for_each(|&key| self.check_has_not_ended(key))?;
-        for ended in before.into_iter().filter(|key| !keys.contains(key)) {
-            self.note_departure(id, Some(ended));
+            set(&mut table["keys"], [key.to_string()].into_iter().collect());
         }
         self.save()
-    }
-
-    fn check_has_not_ended(&self, key: PublicKey) -> Result<(), FileError> {
-        self.roster.departures().iter().find(|it| it.key == Some(key)).map_or(
-            Ok(()),
-            |Departure { id, .. }| {
-                let cause =
-                    format!("the key {key} was node {id}'s and has ended, and a key never comes back");
-                Err(FileError::new(&self.path, cause))
-            },
-        )
     }
 
     /// What the file says of exactly this prefix.
@@ -203,13 +148,7 @@ impl VenueEdit {
 
     /// With `pinned_only`, it sets that rule too.
     pub fn set_signers(mut self, signers: &Signers, pinned_only: Option<bool>) -> Result<(), FileError> {
-        self.document["signers"] = table_of(&WrittenSigners::new(signers, self.founding)).into();
-        if let Some(pinned_only) = pinned_only {
-            set(
-                &mut self.document.entry("rules").or_insert(Table::new().into())["pinned_only"],
-                pinned_only.into(),
-            );
-        }
+        name_signers(&mut self.document, &WrittenSigners::new(signers, self.founding), pinned_only);
         self.save()
     }
 
@@ -261,7 +200,14 @@ impl VenueEdit {
     }
 
     fn save(self) -> Result<(), FileError> {
-        save(&self.path, &self.document.to_string(), self.data_dir.as_deref())
+        save(&self.path, &self.document.to_string())
+    }
+}
+
+pub(crate) fn name_signers(document: &mut DocumentMut, signers: &WrittenSigners, pinned_only: Option<bool>) {
+    document["signers"] = table_of(signers).into();
+    if let Some(pinned_only) = pinned_only {
+        set(&mut document.entry("rules").or_insert(Table::new().into())["pinned_only"], pinned_only.into());
     }
 }
 
@@ -293,17 +239,9 @@ fn set(item: &mut Item, mut value: Value) {
     *item = value.into();
 }
 
-fn save(path: &Path, text: &str, data_dir: Option<&Path>) -> Result<(), FileError> {
+fn save(path: &Path, text: &str) -> Result<(), FileError> {
     let text = &marked_whole(text);
-    let check = || {
-        let venue = parse_file(Source { path, text })?;
-        if venue.is_draft() && data_dir.is_some_and(|it| log_dir_in(it).exists()) {
-            let cause = "a node has run on this file, and takes no draft; name signers in a copy, as `--venue COPY` does";
-            return Err(FileError::new(path, cause));
-        }
-        let judged = data_dir.map(|data_dir| judge(venue, path, data_dir)).transpose()?;
-        judged.and_then(|(_, passed_over)| passed_over).map_or(Ok(()), Err)
-    };
-    check().map_err(|error| FileError::new(&error.path, format!("left unchanged: {}", error.cause)))?;
+    parse_file(Source { path, text })
+        .map_err(|error| FileError::new(&error.path, format!("left unchanged: {}", error.cause)))?;
     file::replace(path, text)
 }

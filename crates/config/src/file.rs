@@ -177,6 +177,12 @@ pub fn replace(path: &Path, text: &str) -> Result<(), FileError> {
     write().map_err(|error| FileError::new(path, error))
 }
 
+/// The file whose name is that of `path`, or of a link's target, with one more extension.
+pub fn beside(path: &Path, extension: &str) -> PathBuf {
+    let target = fs::canonicalize(path).ok().filter(|_| path.is_symlink());
+    target.as_deref().unwrap_or(path).with_added_extension(extension)
+}
+
 pub(crate) fn directory_of(path: &Path) -> &Path {
     path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

@@ -1,15 +1,17 @@
 //! The roster in force at a node or a post: its venue file, judged by what its data directory remembers. Daemons
 //! and commands all read it here, so what a command passes, the daemon accepts.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 
-use evencast_roster::{Chain, History, Refusal};
+use evencast_roster::{Chain, Founding, History, Refusal, differing_member, differing_terms};
+use evencast_types::Roster;
 
-use crate::file::FileError;
+use crate::file::{self, FileError, beside};
 use crate::node::log_dir_in;
-use crate::seats::Seats;
+use crate::old_members;
 use crate::signed::write_bare_chain;
-use crate::venue::{Venue, check_first_sight, read_venue_file};
+use crate::venue::{Venue, check_first_sight, fingerprint, read_venue_file, write_venue};
 
 /// Where a node keeps the newest roster that it has seen. It is a venue file like any other.
 pub fn kept_venue_file(data_dir: &Path) -> PathBuf {
@@ -17,20 +19,60 @@ pub fn kept_venue_file(data_dir: &Path) -> PathBuf {
 }
 
 pub fn keep_chain(data_dir: &Path, chain: &Chain) -> Result<(), FileError> {
-    write_bare_chain(&kept_venue_file(data_dir), chain)?;
-    Seats::forget(data_dir)
+    write_bare_chain(&kept_venue_file(data_dir), chain)
+        .inspect(|()| drop(fs::remove_file(old_members::file_in(data_dir))))
 }
 
-/// What a node keeps, if it has ever run in a venue that names signers.
-fn read_kept_chain(path: &Path) -> Result<Option<Chain>, FileError> {
+/// As `keep_chain`, in a venue that has named no signers.
+pub fn keep_founding(data_dir: &Path, roster: &Roster) -> Result<(), FileError> {
+    let kept = kept_venue_file(data_dir);
+    if kept.exists() { Ok(()) } else { write_venue(&kept, roster) }
+        .inspect(|()| drop(fs::remove_file(old_members::file_in(data_dir))))
+}
+
+pub fn has_run(data_dir: &Path) -> bool {
+    [kept_venue_file, log_dir_in, old_members::file_in].iter().any(|file_in| file_in(data_dir).exists())
+}
+
+/// Tells the commands that edit the file at `path`, and know of no node, that `roster` has run.
+pub fn mark_as_run(path: &Path, roster: &Roster) -> Result<(), FileError> {
+    if is_marked_as_run(path, roster) { Ok(()) } else { file::replace(&beside(path, "ran"), &mark(roster)) }
+}
+
+pub fn is_marked_as_run(path: &Path, roster: &Roster) -> bool {
+    file::read_text(&beside(path, "ran")).is_ok_and(|text| text == mark(roster))
+}
+
+fn mark(roster: &Roster) -> String {
+    format!("A node has run the venue {}, so only a signed roster can change it.\n", fingerprint(roster))
+}
+
+/// What a node keeps, if it has ever run.
+fn read_kept(path: &Path) -> Result<Option<Venue>, FileError> {
     let unreadable =
         |error| FileError::new(path, format!("{error}; it may hold newer rosters, so run this as root"));
     if !path.try_exists().map_err(unreadable)? {
         return Ok(None);
     }
     let advice = "replace it with another member's, or delete it and the node will fetch the rosters again";
-    let kept = read_venue_file(path);
-    Ok(kept.map_err(|error| FileError { cause: format!("{}; {advice}", error.cause), ..error })?.chain)
+    let kept = read_venue_file(path).map(Some);
+    kept.map_err(|error| FileError { cause: format!("{}; {advice}", error.cause), ..error })
+}
+
+/// The one change that a venue with no signers can make once it has run on `ran`. Its signers then answer for the sites
+/// and the rules, but the members must be those that ran, or the venue's history would have a hole.
+pub fn check_only_names_signers(ran: &Roster, offered: &Venue, path: &Path) -> Result<(), FileError> {
+    let founding = offered.chain.as_ref().map(Chain::founding);
+    let first = founding.map_or_else(|| offered.roster.clone(), |it| it.roster());
+    let is_signed = founding.is_some_and(|it| it.founding() == Founding::Signed);
+    let terms = || differing_terms(ran, &first).filter(|_| !is_signed || ran.digest() != first.digest());
+    let Some(difference) = differing_member(ran, &first).or_else(terms) else { return Ok(()) };
+    let cause = format!(
+        "it is cut short, out of date or edited: {difference} from the venue that this node has run, which only a \
+         signed roster can change. Put back the rosters.toml in the node's data_dir, and make the change with `evencast \
+         venue`. Delete that copy only if it is the wrong one, as another member's fingerprint shows"
+    );
+    Err(FileError::new(path, cause))
 }
 
 /// What `offered` adds to `chain`. An error if it is of another founding.
@@ -48,27 +90,18 @@ pub fn history_for(chain: &Chain, offered: &Venue, path: &Path) -> Result<Histor
 /// file, and run on the signed rosters that it has kept.
 pub fn read_venue_at_start(path: &Path, data_dir: &Path) -> Result<(Venue, Option<FileError>), FileError> {
     let offered = read_venue_file(path)?;
-    // Release 0.1.0 kept a log, and no seats.
-    let has_run = kept_venue_file(data_dir).exists() || log_dir_in(data_dir).exists();
-    let judged = judge(offered, path, data_dir)?;
-    if !has_run && Seats::read(data_dir, &judged.0.roster)? == Seats::default() {
-        check_first_sight(path, &judged.0.roster)?;
-    }
-    Ok(judged)
-}
-
-/// As `read_venue_at_start`, for what the file at `path` holds or is about to hold.
-pub(crate) fn judge(
-    offered: Venue,
-    path: &Path,
-    data_dir: &Path,
-) -> Result<(Venue, Option<FileError>), FileError> {
     let kept_file = kept_venue_file(data_dir);
-    let Some(mut chain) = read_kept_chain(&kept_file)? else {
-        Seats::read(data_dir, &offered.roster)?.check(&offered.roster, path)?;
+    let Some(kept) = read_kept(&kept_file)? else {
+        old_members::check(data_dir, &offered.roster, path)?;
+        if !has_run(data_dir) {
+            check_first_sight(path, &offered.roster)?;
+        }
         return Ok((offered, None));
     };
-    check_same_venue(&chain, &offered, path).map_err(|cause| FileError::new(&kept_file, cause))?;
+    check_same_venue(&kept, &offered, path).map_err(|cause| FileError::new(&kept_file, cause))?;
+    let Some(mut chain) = kept.chain else {
+        return check_only_names_signers(&kept.roster, &offered, path).map(|()| (offered, None));
+    };
     let merged = history_for(&chain, &offered, path).and_then(|history| take_in(&mut chain, &history, path));
     Ok((chain.into(), merged.err()))
 }
@@ -81,8 +114,8 @@ pub fn read_newest_venue(path: &Path, data_dir: &Path) -> Result<Venue, FileErro
 
 /// Any venue file, with the later rosters of that venue which a node has kept.
 pub fn with_kept_rosters(path: &Path, data_dir: &Path) -> Result<Venue, FileError> {
-    let (offered, kept) = (read_venue_file(path)?, read_kept_chain(&kept_venue_file(data_dir))?);
-    let Some((mut chain, history)) = kept.and_then(|kept| {
+    let (offered, kept) = (read_venue_file(path)?, read_kept(&kept_venue_file(data_dir))?);
+    let Some((mut chain, history)) = kept.and_then(|it| it.chain).and_then(|kept| {
         let history = history_for(&kept, &offered, path).ok()?;
         Some((kept, history))
     }) else {
@@ -102,15 +135,16 @@ fn take_in(chain: &mut Chain, history: &History, path: &Path) -> Result<(), File
 
 /// Kept rosters outrank a file of another founding only if signatures show them to be whole, and the file has no
 /// signers. Otherwise either could be the right one, and a node that guessed would trade in the wrong venue.
-fn check_same_venue(kept: &Chain, offered: &Venue, path: &Path) -> Result<(), String> {
-    let (founding, path) = (kept.founding().roster(), path.display());
-    if founding.name() != offered.roster.name() {
+fn check_same_venue(kept: &Venue, offered: &Venue, path: &Path) -> Result<(), String> {
+    let path = path.display();
+    if kept.roster.name() != offered.roster.name() {
         return Err(format!(
             "it is of the venue {:?}, and {path} of {:?}; give each venue a data_dir of its own",
-            founding.name(),
+            kept.roster.name(),
             offered.roster.name()
         ));
     }
+    let Some(kept) = &kept.chain else { return Ok(()) };
     let is_clear =
         offered.chain.as_ref().map_or(kept.number() > 0, |it| it.founding_digest() == kept.founding_digest());
     is_clear.then_some(()).ok_or_else(|| {

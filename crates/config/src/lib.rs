@@ -7,19 +7,20 @@ mod in_force;
 mod key;
 mod lock;
 mod node;
+mod old_members;
 mod post;
 mod posts;
 mod request;
-mod seats;
 mod signed;
 mod site;
 mod venue;
 mod written;
 
 pub use edit::VenueEdit;
-pub use file::{FileError, replace};
+pub use file::{FileError, beside, replace};
 pub use in_force::{
-    history_for, keep_chain, kept_venue_file, read_newest_venue, read_venue_at_start, with_kept_rosters,
+    check_only_names_signers, has_run, history_for, is_marked_as_run, keep_chain, keep_founding,
+    kept_venue_file, mark_as_run, read_newest_venue, read_venue_at_start, with_kept_rosters,
 };
 pub use key::{generate_key, read_key, replace_key, write_key, write_key_like};
 pub use lock::{DirectoryLock, lock_directory_of, try_lock_directory_of};
@@ -27,7 +28,6 @@ pub use node::{ApiConfig, LogConfig, NodeConfig, SendPath, SenderConfig, write_n
 pub use post::PostConfig;
 pub use posts::{add_post, day_of, lend_posts, read_posts, renew_posts, revoke_post, set_lenders};
 pub use request::{Asked, Requests, write_join_request, write_rekey_request};
-pub use seats::Seats;
 pub use signed::{Proposal, check_terms, exported_from, write_chain, write_draft, write_editable};
 pub use site::{Site, missing_facts};
 pub use venue::{Venue, fingerprint, parse_venue, read_venue, read_venue_file, write_venue};

@@ -8,20 +8,27 @@ use serde::{Deserialize, Serialize};
 use toml::Spanned;
 use toml_edit::DocumentMut;
 
+use crate::edit::name_signers;
 use crate::file::{self, FileError, Source, VERSION};
 use crate::venue::{blame, marked_whole, parse_file};
-use crate::written::founding_text;
+use crate::written::{WrittenSigners, founding_text};
 
 const EXPORTED_FROM: &str = "# Keep this line. Exported from roster ";
 
-/// Replaces the file in one step, and syncs it. If it already holds this founding, its comments are kept.
+/// Replaces the file in one step, and syncs it. If it already holds this founding, or lacks only its signers, its
+/// comments are kept.
 pub fn write_chain(path: &Path, chain: &Chain) -> Result<(), FileError> {
-    let is_same = |text: &String| {
-        let held = parse_file(Source { path, text }).ok().and_then(|venue| venue.chain);
+    let (terms, mut held) = (chain.founding(), file::read_text(path).ok().and_then(|it| it.parse().ok()));
+    for document in held.iter_mut().filter(|it: &&mut DocumentMut| !it.contains_key("signers")) {
+        let signers = WrittenSigners::new(terms.signers(), terms.founding());
+        let is_valid = parse_file(Source { path, text: &document.to_string() }).is_ok();
+        name_signers(document, &signers, is_valid.then(|| terms.roster().rules().pinned_only));
+    }
+    let founding = held.filter(|document| {
+        let held =
+            parse_file(Source { path, text: &document.to_string() }).ok().and_then(|venue| venue.chain);
         held.is_some_and(|held| held.founding_digest() == chain.founding_digest())
-    };
-    let founding =
-        file::read_text(path).ok().filter(is_same).and_then(|text| text.parse::<DocumentMut>().ok());
+    });
     let founding = founding.map_or_else(|| founding_text(chain.founding()), without_history);
     write_with_history(path, &founding, chain)
 }

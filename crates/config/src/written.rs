@@ -69,6 +69,7 @@ pub(crate) struct WrittenVenue {
     /// An id names a stream of orders for ever, so a new member must not take an old one's.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     retired_ids: Vec<NodeId>,
+    /// Release 0.3.0 wrote these, and a founding's digest covers them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     departures: Vec<WrittenDeparture>,
     #[serde(default)]
@@ -86,7 +87,7 @@ pub(crate) struct WrittenVenue {
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct WrittenDeparture {
+struct WrittenDeparture {
     id: NodeId,
     last_id: NodeId,
     key: Option<Key>,

@@ -284,18 +284,13 @@ fn edits_keep_comments_and_never_use_an_id_again() {
     let leaving = edit().find("sin").unwrap().id;
     edit().remove(leaving).unwrap();
     assert_eq!(edit().add("nyc", key(3), address, None, Default::default()).unwrap(), NodeId(3));
-    edit().set_keys(NodeId(1), &[key(1), key(4)], Some(key(6))).unwrap();
+    edit().set_key(NodeId(1), key(4)).unwrap();
     edit().reseed().unwrap();
     let (text, roster) = (fs::read_to_string(&path).unwrap(), read_venue(&path).unwrap());
     assert!(text.contains("# The founder.") && text.contains("] # since the start"), "{text}");
     assert_eq!(roster.ids(), [NodeId(1), NodeId(3)]);
     assert_eq!(roster.retired_ids(), [leaving]);
-    assert_eq!(
-        roster.departures(),
-        [evencast_types::Departure { id: leaving, last_id: NodeId(2), key: None }]
-    );
-    assert_eq!(edit().find("1").unwrap().keys, [key(1), key(4)]);
-    assert!(roster.former_keys(NodeId(1)).eq([&key(6)]));
+    assert_eq!(edit().find("1").unwrap().keys, [key(4)]);
     assert_ne!(roster.seed(), &[0xab; 32]);
 
     assert!(
@@ -376,19 +371,4 @@ fn no_first_part_of_a_venue_file_passes_for_the_whole() {
     assert!((0..whole.trim_end().len()).all(|length| parse_venue(&path, &whole[..length]).is_err()));
     let resaved = format!("\u{feff}{}", whole.replace('\n', "\r\n"));
     assert!(parse_venue(&path, &resaved).unwrap() == read_venue(&path).unwrap());
-}
-
-#[test]
-fn edits_note_who_was_there_when_a_key_ended_or_a_member_was_taken_out_by_hand() {
-    let dir = tempfile::tempdir().unwrap();
-    let path = dir.path().join("venue.toml");
-    fs::write(&path, format!("retired_ids = [7]\n{}", venue())).unwrap();
-    let edit = || VenueEdit::open(&path).unwrap();
-    edit().set_keys(NodeId(1), &[key(4)], None).unwrap();
-    for (name, port) in [("nyc", 5), ("chi", 6)] {
-        let address = format!("203.0.113.1:{port}").parse().unwrap();
-        edit().add(name, key(port), address, None, Default::default()).unwrap();
-    }
-    let departure = |id, key| evencast_types::Departure { id: NodeId(id), last_id: NodeId(2), key };
-    assert_eq!(read_venue(&path).unwrap().departures(), [departure(1, Some(key(1))), departure(7, None)]);
 }

@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use evencast_config::*;
 use evencast_proto::crypto::SecretKey;
-use evencast_types::NodeId;
+use evencast_roster::{Chain, Founding, Signers, Terms};
 use tempfile::TempDir;
 
 const RELEASE_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/release-0.2.0");
+const RELEASE_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures/release-0.3.0/unsigned");
 const ENDING: &str = "# end of venue file\n";
 
 fn member(id: u8, name: &str, key: u8) -> String {
@@ -43,9 +44,7 @@ impl Node {
         let (venue, _) = read_venue_at_start(&path, data_dir).map_err(|error| error.to_string())?;
         match &venue.chain {
             Some(chain) => keep_chain(data_dir, chain).unwrap(),
-            None => {
-                Seats::read(data_dir, &venue.roster).unwrap().with(&venue.roster).write(data_dir).unwrap()
-            }
+            None => keep_founding(data_dir, &venue.roster).unwrap(),
         }
         Ok(venue)
     }
@@ -70,68 +69,65 @@ fn no_first_part_of_a_file_shrinks_the_venue_wherever_its_comments_stand() {
 }
 
 #[test]
-fn a_member_leaves_only_through_retired_ids_and_stays_there() {
+fn a_venue_that_has_run_takes_no_change_that_nobody_signed_however_its_file_is_laid_out() {
     let node = Node::new();
-    let rest = node.heading() + &member(1, "a", 1);
-    node.start(&format!("{rest}{}{ENDING}", member(2, "b", 2))).unwrap();
-    node.refuses(&format!("{rest}{ENDING}"), "member 2 is gone");
-    assert_eq!(node.start(&format!("retired_ids = [2]\n{rest}{ENDING}")).unwrap().roster.ids(), [NodeId(1)]);
-    node.refuses(&format!("{rest}{ENDING}"), "member 2 is gone");
-}
-
-#[test]
-fn an_older_file_does_not_bring_a_removed_member_back() {
-    for has_seen_it in [true, false] {
-        let node = Node::new();
-        let rest = node.heading() + &member(1, "a", 1);
-        let old = format!("{rest}{}{ENDING}", member(2, "b", 2));
-        if has_seen_it {
-            node.start(&old).unwrap();
-        }
-        node.start(&format!("retired_ids = [2]\n{rest}{ENDING}")).unwrap();
-        node.refuses(&old, "member 2 has left");
+    let (heading, first, second) = (node.heading(), member(1, "a", 1), member(2, "b", 2));
+    let sites = ["192.0.2.0/25", "198.51.100.0/25"].map(|it| format!("[[prefix]]\nprefix = '{it}'\n"));
+    let ran = format!("{heading}{first}{second}{}{}{ENDING}", sites[0], sites[1]);
+    node.start(&ran).unwrap();
+    for changed in [
+        ran.replace(&second, ""),
+        format!("retired_ids = [2]\n{}", ran.replace(&second, "")),
+        format!("retired_ids = [7]\n{ran}"),
+        ran.replace(&second, &member(2, "b", 9)),
+        ran.replace(&second, &member(2, "other", 2)),
+        ran.replace(&second, &(second.clone() + &member(3, "c", 3))),
+        ran.replace("2.2:7400", "2.9:7400"),
+        ran.replace(&sites[1], ""),
+        ran.replace("pinned_only = false", "pinned_only = true"),
+    ] {
+        node.refuses(&changed, "only a signed roster can change");
     }
+    node.start(&format!("{heading}{}{second}# A comment\n{first}{}{ENDING}", sites[1], sites[0])).unwrap();
+}
+
+fn founded(text: &str, founding: Founding) -> String {
+    let (node, signer) = (Node::new(), SecretKey::from_bytes([9; 32]));
+    let signers = Signers { threshold: 1, keys: vec![signer.public().into()] };
+    let mut chain = Chain::found(Terms::new(&node.start(text).unwrap().roster, signers, founding));
+    let mut amendment = chain.propose(Vec::new()).unwrap();
+    amendment.sign(&signer);
+    chain.enact(&amendment).unwrap();
+    write_chain(&node.path("founded.toml"), &chain).unwrap();
+    fs::read_to_string(node.path("founded.toml")).unwrap()
 }
 
 #[test]
-fn an_id_never_goes_to_another_firm() {
+fn a_venue_that_has_run_names_signers_only_with_the_members_that_ran() {
     let node = Node::new();
-    let rest = node.heading() + &member(1, "a", 1);
-    let with = |name, key| format!("{rest}{}{ENDING}", member(2, name, key));
-    node.start(&with("b", 2)).unwrap();
-    node.refuses(&with("other", 9), "the id 2 names the orders of \"b\"");
-    node.start(&with("renamed", 2)).unwrap();
-    node.start(&with("renamed", 3)).unwrap();
-    node.start(&format!("retired_ids = [2]\n{rest}{ENDING}")).unwrap();
-    node.refuses(&with("other", 9), "the id 2 names the orders of \"renamed\"");
+    let ran =
+        format!("retired_ids = [3]\n{}{}{}{ENDING}", node.heading(), member(1, "a", 1), member(2, "b", 2));
+    node.start(&ran).unwrap();
+    for other in [ran.replace(&member(2, "b", 2), &member(2, "b", 8)), ran.replace("[3]", "[]")] {
+        node.refuses(&founded(&other, Founding::Signed), "differs from the venue that this node has run");
+    }
+    let slower = ran.replace("max_delay_ms = 175", "max_delay_ms = 200");
+    node.refuses(&founded(&slower, Founding::Unsigned), "a site, a rule or the seed differs");
+    assert_eq!(node.start(&founded(&slower, Founding::Signed)).unwrap().roster.number(), 1);
+    assert_eq!(node.start(&ran).unwrap().roster.number(), 1);
 }
 
 #[test]
-fn an_older_file_does_not_bring_a_revoked_key_back() {
-    let node = Node::new();
-    let heading = node.heading();
-    let with = |key| format!("{heading}{}{ENDING}", member(1, "a", key));
-    [1, 2, 3].into_iter().for_each(|key| drop(node.start(&with(key)).unwrap()));
-    node.refuses(&with(1), "a key never comes back");
-}
-
-#[test]
-fn an_older_file_does_not_bring_back_a_key_that_was_rotated_away_before_the_node_first_ran() {
-    let node = Node::new();
-    let (heading, old) = (node.heading(), SecretKey::from_bytes([1; 32]).public());
-    node.start(&format!("{heading}{}former_keys = ['{old}']\n{ENDING}", member(1, "a", 2))).unwrap();
-    node.refuses(&format!("{heading}{}{ENDING}", member(1, "a", 1)), "a key never comes back");
-}
-
-#[test]
-fn a_node_that_missed_a_new_name_and_a_revocation_is_told_how_to_go_on() {
-    let node = Node::new();
-    let heading = node.heading();
-    let with = |name, key| format!("{heading}{}{ENDING}", member(1, name, key));
-    node.start(&with("a", 1)).unwrap();
-    node.refuses(&with("renamed", 2), "delete the file `members`");
-    fs::remove_file(node.path("members")).unwrap();
-    node.start(&with("renamed", 2)).unwrap();
+fn the_members_that_the_third_release_kept_guard_the_first_start_and_then_go() {
+    let (node, whole) = (Node::new(), fs::read_to_string(format!("{RELEASE_3}/venue.toml")).unwrap());
+    fs::copy(format!("{RELEASE_3}/ams/members"), node.path("members")).unwrap();
+    let revoked = whole.split_once("key = \"").unwrap().1.split_once('"').unwrap().0;
+    let present = &whole[whole.rfind("keys = [").unwrap() + 9..][..64];
+    node.refuses(&whole.replace(present, revoked), "member 3 has an ended key again");
+    node.refuses(&whole.replace("retired_ids = [4]", ""), "member 4 is gone");
+    node.refuses(&(whole.replace("retired_ids = [4]", "") + &member(4, "sin", 4)), "member 4 has left");
+    node.start(&whole).unwrap();
+    assert!(!node.path("members").exists());
 }
 
 #[test]
@@ -188,62 +184,4 @@ fn a_new_disk_refuses_a_file_of_one_member_that_does_not_show_that_it_is_whole()
     let of_release_1 = Node::new();
     fs::create_dir(of_release_1.path("log")).unwrap();
     of_release_1.start(first_part).unwrap();
-}
-
-#[test]
-#[should_panic(expected = "open bug 4.8")]
-fn in_a_new_venue_whoever_edits_the_file_cannot_replace_a_members_key() {
-    let node = Node::new();
-    let rest = node.heading() + &member(1, "a", 1);
-    node.start(&format!("{rest}{}{ENDING}", member(2, "b", 2))).unwrap();
-    assert!(node.start(&format!("{rest}{}{ENDING}", member(2, "b", 9))).is_err(), "open bug 4.8");
-}
-
-#[test]
-fn a_revoked_key_does_not_come_back_under_another_id_and_no_edit_writes_such_a_file() {
-    let node = Node::new();
-    let rest = node.heading() + &member(1, "a", 1);
-    node.start(&format!("{rest}{}{ENDING}", member(2, "b", 2))).unwrap();
-    let revoked = format!("{rest}{}", member(2, "b", 9));
-    node.start(&format!("{revoked}{ENDING}")).unwrap();
-    node.refuses(&format!("{revoked}{}{ENDING}", member(3, "c", 2)), "ended key");
-
-    let edit = VenueEdit::open(&node.path("venue.toml")).unwrap().for_node(Some(node.0.path()));
-    assert!(edit.reseed().unwrap_err().cause.starts_with("left unchanged"));
-    let edit = VenueEdit::open(&node.path("venue.toml")).unwrap().for_node(Some(node.0.path()));
-    edit.remove(NodeId(3)).unwrap();
-}
-
-#[test]
-fn no_edit_leaves_a_draft_for_a_node_that_has_run() {
-    let node = Node::new();
-    node.start(&format!("{}{}{ENDING}", node.heading(), member(1, "a", 1))).unwrap();
-    fs::create_dir(node.path("log")).unwrap();
-    let signers =
-        evencast_roster::Signers { threshold: 1, keys: vec![SecretKey::from_bytes([9; 32]).public().into()] };
-    let edit = VenueEdit::open(&node.path("venue.toml")).unwrap().for_node(Some(node.0.path()));
-    assert!(edit.set_signers(&signers, None).unwrap_err().cause.contains("takes no draft"));
-}
-
-#[test]
-fn a_revoked_key_comes_back_neither_by_an_edit_nor_at_a_node_that_came_later() {
-    let (keeper, key) = (Node::new(), |number| SecretKey::from_bytes([number; 32]).public());
-    let (path, old) =
-        (keeper.path("venue.toml"), format!("{}{}{ENDING}", keeper.heading(), member(1, "a", 1)));
-    fs::write(&path, &old).unwrap();
-    let edit = || VenueEdit::open(&path).unwrap();
-    edit().set_keys(NodeId(1), &[key(2)], None).unwrap();
-    let (node, right) = (Node::new(), fs::read_to_string(&path).unwrap());
-    node.start(&right).unwrap();
-    node.refuses(&old, "a key never comes back");
-    node.start(&right).unwrap();
-
-    let address = "192.0.2.2:7400".parse().unwrap();
-    for outcome in [
-        edit().set_keys(NodeId(1), &[key(1)], None),
-        edit().set_keys(NodeId(1), &[key(2), key(1)], None),
-        edit().add("b", key(1), address, None, Site::default()).map(drop),
-    ] {
-        assert!(outcome.unwrap_err().to_string().contains("a key never comes back"));
-    }
 }

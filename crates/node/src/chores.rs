@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use evencast_roster::{Contact, Letters};
+use evencast_roster::{Contact, Letters, has_rosters_question};
 use evencast_sys::host::{Request, Signals, clock, unresolved_neighbours, wait_readable};
-use evencast_types::{Instant, Member, PublicKey};
+use evencast_types::{Instant, Member, NodeId, PublicKey};
 
 use crate::config_watch::ConfigWatch;
 use crate::estimates::EstimatesFile;
@@ -116,7 +116,16 @@ impl Chores {
         self.shared.chores_waker.clear();
         let (notes, now) = (self.shared.roster_notes_in.take(), clock::mono());
         let letters = self.shared.letters.take();
-        let Some(succession) = &mut self.venue.succession else { return };
+        let Some(succession) = &mut self.venue.succession else {
+            // Nothing that this host holds could prove a founding that came over the network.
+            let cause = "a member offers signed rosters, and the venue file names no signers; take a newer file from \
+                         `evencast venue export` at a member whom you trust";
+            if !notes.is_empty() && self.shared.roster_error.load().is_none() {
+                tracing::error!("{cause}");
+                self.shared.roster_error.store(Some(Arc::new(cause.into())));
+            }
+            return;
+        };
         match &self.node {
             Some(NodeChores { fleet, .. }) => {
                 let posts = fleet.plan().posts.iter().map(|it| Contact { key: it.key, address: it.address });
@@ -137,7 +146,14 @@ impl Chores {
     /// Once a round, however many changes members make.
     fn follow_chain(&mut self) {
         let has_news = self.venue.follow_chain();
-        let Some(succession) = &mut self.venue.succession else { return };
+        let Some(succession) = &mut self.venue.succession else {
+            // Members offer rosters to each other, but a post must ask. An id that is no owner's reaches them all.
+            let mut question = self.node.is_none().then(|| (NodeId(u16::MAX), has_rosters_question()));
+            if self.shared.roster_notes_out.post(|| question.take()) {
+                self.shared.waker.wake();
+            }
+            return;
+        };
         let unkept = succession.keep().err().map(|error| format!("{error:#}"));
         let alarm = succession.alarm.as_ref().map(ToString::to_string).or(unkept);
         self.shared.roster_alarm.store(alarm.map(Arc::new));

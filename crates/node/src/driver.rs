@@ -327,12 +327,6 @@ impl Driver {
                 "its witnesses hold orders that this node has passed over; restart it to fetch them"
             );
         }
-        for id in self.pieces.core.unvouched() {
-            tracing::error!(
-                "the earliest members hold orders of node {id} under an ended key, and this node cannot prove them; \
-                 keep those members' disks, and see \"When a key ends\" in docs/guarantees.md"
-            );
-        }
         // A crash soon after the first survey should not cost another.
         let is_first_fair =
             health.fairness == Readiness::Fair && !std::mem::replace(&mut self.was_fair, true);

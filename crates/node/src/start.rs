@@ -31,7 +31,7 @@ pub fn assemble(config_file: &Path, parts: Parts) -> anyhow::Result<(Driver, Cho
     let config = &NodeConfig::read(config_file)?;
     let secret = config.secret()?;
     let config_watch = ConfigWatch::open(config_file, Reading::of_node)?;
-    let mut venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
+    let venue = VenueWatch::open(&config.venue_file, &config.data_dir, config.signed_only)?;
     let roster = Arc::clone(venue.roster());
     let member = roster.member_with_key(&secret.public()).cloned().with_context(|| {
         let (venue_file, key_file) = (config.venue_file.display(), config.key_file.display());

@@ -52,7 +52,7 @@ pub struct Status {
     pub roster_error: Option<String>,
     /// Why the config, as the last reload found it, is not wholly in use.
     pub config_error: Option<String>,
-    /// The number of the signed roster in force. None if the venue names no signers, and one party can rewrite it.
+    /// The number of the signed roster in force. None until the venue names signers.
     #[serde(default)]
     pub roster_number: Option<u32>,
     /// The last of its rosters that some peer is known to hold too.

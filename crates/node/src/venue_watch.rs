@@ -4,10 +4,11 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::ensure;
 use evencast_config::{
-    FileError, Seats, Venue, read_venue_at_start, read_venue_file, try_lock_directory_of, write_chain,
+    FileError, check_only_names_signers, keep_founding, mark_as_run, read_venue_at_start, read_venue_file,
+    try_lock_directory_of, write_chain,
 };
+use evencast_roster::Chain;
 use evencast_sys::host::clock;
 use evencast_types::{Member, Roster};
 
@@ -26,8 +27,6 @@ pub struct VenueWatch {
     roster: Arc<Roster>,
     /// Present if the venue names signers.
     pub succession: Option<Succession>,
-    /// Present while the disk does not take them.
-    unsaved: Option<Seats>,
     read: Stamp,
     seen: Stamp,
 }
@@ -42,24 +41,20 @@ impl VenueWatch {
             data_dir: data_dir.to_owned(),
             roster: Arc::new(venue.roster),
             succession: venue.chain.map(|chain| Succession::new(clock::mono(), chain, data_dir)),
-            unsaved: None,
             // A file that was passed over is read again, which reports why.
             read: seen.filter(|_| passed_over.is_none()),
             seen,
         })
     }
 
-    /// Call it once the data directory is this node's own.
-    pub fn remember(&mut self) {
-        if self.succession.is_some() {
-            return;
-        }
-        let saved = self
-            .seats(&self.roster)
-            .and_then(|seats| self.unsaved.insert(seats.with(&self.roster)).write(&self.data_dir));
-        match saved {
-            Ok(()) => self.unsaved = None,
-            Err(error) => tracing::warn!("cannot save {error}"),
+    /// Call it once the data directory is this node's own. A chain is kept by its [`Succession`].
+    pub fn remember(&self) {
+        if self.succession.is_none() {
+            // The shipped unit may not write there. Commands then learn it from the config beside the file.
+            drop(mark_as_run(&self.path, &self.roster));
+            if let Err(error) = keep_founding(&self.data_dir, &self.roster) {
+                tracing::warn!("cannot save {error}");
+            }
         }
     }
 
@@ -78,10 +73,6 @@ impl VenueWatch {
         if let Err(error) = update() {
             tracing::warn!("cannot put this node's present key and address in {error}");
         }
-    }
-
-    fn seats(&self, roster: &Roster) -> Result<Seats, FileError> {
-        self.unsaved.clone().map_or_else(|| Seats::read(&self.data_dir, roster), Ok)
     }
 
     /// Says whether the signed rosters have changed the one in force.
@@ -105,25 +96,14 @@ impl VenueWatch {
         // A file that cannot be opened is tried again, since the cause may lie in this process.
         self.read = stamp(&self.path).filter(|_| std::fs::File::open(&self.path).is_ok());
         let venue = read_venue_file(&self.path)?;
-        if let Some(succession) = &mut self.succession {
-            return succession.offer(&venue, &self.path).map(|()| self.follow_chain());
+        if self.succession.is_none() {
+            venue.check_in_force(&self.path, false)?;
+            check_only_names_signers(&self.roster, &venue, &self.path)?;
+            let founding = venue.chain.as_ref().map(|it| Chain::found(it.founding().clone()));
+            self.succession = founding.map(|chain| Succession::new(clock::mono(), chain, &self.data_dir));
         }
-        venue.check_in_force(&self.path, false)?;
-        let Venue { roster, chain } = venue;
-        ensure!(
-            roster.name() == self.roster.name(),
-            "{}: the venue's name cannot change from {:?}, since keys and signatures are bound to it",
-            self.path.display(),
-            self.roster.name()
-        );
-        self.seats(&roster)?.check(&roster, &self.path)?;
-        self.succession = chain.map(|chain| Succession::new(clock::mono(), chain, &self.data_dir));
-        let is_new = roster != *self.roster;
-        if is_new {
-            self.roster = Arc::new(roster);
-            self.remember();
-        }
-        Ok(is_new)
+        let Some(succession) = &mut self.succession else { return Ok(false) };
+        succession.offer(&venue, &self.path).map(|()| self.follow_chain())
     }
 }
 
@@ -133,6 +113,7 @@ mod tests {
 
     use evencast_config::write_venue;
     use evencast_proto::SecretKey;
+    use evencast_roster::{Founding, Signers, Terms};
     use evencast_types::{NodeId, Rules};
 
     use super::*;
@@ -149,40 +130,45 @@ mod tests {
             .unwrap()
     }
 
-    #[test]
-    fn a_change_is_taken_once_it_has_settled_and_a_bad_one_never() {
-        let dir = tempfile::tempdir().unwrap();
-        let path = dir.path().join("venue.toml");
-        write_venue(&path, &roster("venue", 2)).unwrap();
-        let mut watch = VenueWatch::open(&path, dir.path(), false).unwrap();
-        assert!(!watch.has_settled_change());
-
-        write_venue(&path, &roster("venue", 3)).unwrap();
-        assert_eq!([watch.has_settled_change(), watch.has_settled_change()], [false, true]);
-        assert!(watch.reload().unwrap());
-        assert!(!watch.has_settled_change() && !watch.reload().unwrap());
-
-        write_venue(&path, &roster("another", 4)).unwrap();
-        assert!(watch.reload().unwrap_err().to_string().contains("name cannot change"));
-        std::fs::write(&path, "[[member").unwrap();
-        assert!(watch.reload().is_err());
-        std::fs::remove_file(&path).unwrap();
-        assert!(watch.reload().is_err());
-        assert_eq!(**watch.roster(), roster("venue", 3));
+    /// The venue of two names a signer, who then admits a third member.
+    fn signed() -> Chain {
+        let signer = SecretKey::from_bytes([9; 32]);
+        let signers = Signers { threshold: 1, keys: vec![signer.public().into()] };
+        let mut chain = Chain::found(Terms::new(&roster("venue", 2), signers, Founding::Signed));
+        for members in [2, 3] {
+            let changes = chain.terms().changes_to(&chain.terms().with_members_of(&roster("venue", members)));
+            let mut amendment = chain.propose(changes.unwrap()).unwrap();
+            amendment.sign(&signer);
+            chain.enact(&amendment).unwrap();
+        }
+        chain
     }
 
     #[test]
-    fn a_running_node_refuses_a_file_that_drops_a_member_even_if_its_disk_takes_nothing() {
+    fn a_signed_change_is_taken_once_it_has_settled_and_no_other_even_if_the_disk_takes_nothing() {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("venue.toml");
         for data_dir in [dir.path(), &dir.path().join("missing")] {
-            write_venue(&path, &roster("venue", 3)).unwrap();
+            write_venue(&path, &roster("venue", 2)).unwrap();
             let mut watch = VenueWatch::open(&path, data_dir, false).unwrap();
             watch.remember();
-            write_venue(&path, &roster("venue", 2)).unwrap();
-            assert!(watch.reload().unwrap_err().to_string().contains("member 2 is gone"));
-            write_venue(&path, &roster("venue", 2).with_retired_ids(vec![NodeId(2)])).unwrap();
+            assert!(!watch.has_settled_change());
+            for unsigned in [roster("venue", 1), roster("venue", 3), roster("another", 2)] {
+                write_venue(&path, &unsigned).unwrap();
+                assert!(watch.reload().unwrap_err().to_string().contains("only a signed roster"));
+            }
+            std::fs::write(&path, "[[member").unwrap();
+            assert!(watch.reload().is_err());
+            std::fs::remove_file(&path).unwrap();
+            assert!(watch.reload().is_err());
+            assert_eq!(**watch.roster(), roster("venue", 2));
+
+            write_chain(&path, &signed()).unwrap();
+            assert_eq!([watch.has_settled_change(), watch.has_settled_change()], [false, true]);
             assert!(watch.reload().unwrap());
+            assert!(!watch.has_settled_change() && !watch.reload().unwrap());
+            assert_eq!((watch.roster().ids().len(), watch.roster().clerks().len()), (3, 2));
+            assert_eq!(watch.roster().digest_of(0), Some(roster("venue", 2).digest()));
         }
     }
 

@@ -1,6 +1,5 @@
 //! A venue's rosters from the first to the newest.
 
-use evencast_types::Member;
 use serde::{Deserialize, Serialize};
 
 use crate::amendment::Amendment;
@@ -341,15 +340,7 @@ impl Chain {
         if number != self.number() + 1 || amendment.previous != self.digest() {
             return Err(Refusal::Detached { number, newest: self.number() });
         }
-        check_size(amendment, MAX_AMENDMENT_BYTES)?;
-        let has_two_keys = |member: &&Member| member.keys.len() > 1;
-        if let Some(Member { name, .. }) =
-            self.founding.members().filter(|_| self.is_draft()).find(has_two_keys)
-        {
-            let cause = format!("{name:?} has two keys; finish its rotation before the venue is founded");
-            return Err(Refusal::invalid(number, cause));
-        }
-        Ok(())
+        check_size(amendment, MAX_AMENDMENT_BYTES)
     }
 
     fn take_unnumbered(&mut self, rotation: &Rotation) -> Result<(), Refusal> {

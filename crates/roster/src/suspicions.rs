@@ -21,7 +21,7 @@ impl Chain {
         .collect()
     }
 
-    /// Members that are [made late](Self::made_late), keys that come back after their end, former keys in a founding, and
+    /// Members that are [made late](Self::made_late), keys that come back after their end, former and second keys in a founding, and
     /// names that could be taken for another member's.
     pub fn suspicions(&self, amendment: &Amendment) -> Vec<String> {
         let (founders, roster) = (self.founding().roster(), self.terms().roster());
@@ -38,6 +38,10 @@ impl Chain {
             roster.all_key_spans().iter().filter(|it| self.is_draft() && it.end.is_some())
         {
             found.push(format!("the founding lists {key} as a former key of node {member}; ask that member"));
+        }
+        for member in roster.members().filter(|it| self.is_draft() && it.keys.len() > 1) {
+            let (id, key) = (member.id, member.keys[1]);
+            found.push(format!("the founding lists {key} as a second key of node {id}; ask that member"));
         }
         for Departure { id, last_id, .. } in roster.departures().iter().filter(|_| self.is_draft()) {
             let (all, there) = (roster.ids().len(), roster.ids().partition_point(|it| it <= last_id));

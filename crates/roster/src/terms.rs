@@ -13,6 +13,7 @@ use ipnet::Ipv4Net;
 use crate::amendment::Amendment;
 use crate::change::{Change, Signers, micros};
 use crate::clerks::Clerks;
+use crate::difference::{differing_member, differing_terms};
 use crate::rotation::Rotation;
 use crate::signature::{Digest, Key};
 use crate::site_faults::site_faults;
@@ -104,15 +105,9 @@ impl Terms {
 
     /// One way in which these founding terms are not `roster` with signers named, which may set `pinned_only`.
     pub fn difference_from(&self, roster: &Roster) -> Option<String> {
-        let other = Self::new(roster, self.signers.clone(), self.founding);
-        let differs = |id: &NodeId| self.entries.get(id) != other.entries.get(id);
-        let retired = self.retired.symmetric_difference(&other.retired).copied();
-        let id = self.ids().chain(other.ids()).filter(differs).chain(retired).next();
-        let rules = Rules { pinned_only: self.rules.pinned_only, ..other.rules };
-        let is_same = (&self.prefixes, self.rules, self.seed) == (&other.prefixes, rules, other.seed);
-        id.map(|id| format!("member {id} differs"))
-            .or((!is_same).then(|| "the sites, the rules or the seed differ".into()))
-            .or((self.departures != other.departures).then(|| "the departures differ".into()))
+        let rules = Rules { pinned_only: roster.rules().pinned_only, ..self.rules };
+        let ours = Self { rules, ..self.clone() }.roster();
+        differing_member(&ours, roster).or_else(|| differing_terms(&ours, roster))
     }
 
     pub fn has_member(&self, id: NodeId) -> bool {
@@ -200,7 +195,7 @@ impl Terms {
         }
     }
 
-    /// Founding terms as a signer reviews them. Each member has one key.
+    /// Founding terms as a signer reviews them. A second key is among the [suspicions](crate::Chain::suspicions).
     pub(crate) fn as_changes(&self) -> Vec<Change> {
         let mut changes = Vec::new();
         for member in self.members() {

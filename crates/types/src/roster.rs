@@ -66,7 +66,8 @@ pub struct Replacement {
     pub keys: Vec<PublicKey>,
 }
 
-/// Who was there when a member or a key left a venue with no signers, which keeps no other history.
+/// Who was there when a member or a key left before roster 0, as release 0.3.0 noted it in a venue with no signers.
+/// Nothing makes a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Departure {
     pub id: NodeId,

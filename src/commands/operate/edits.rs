@@ -48,17 +48,6 @@ pub enum Edit {
         /// A name or an id
         member: String,
     },
-    /// Give a member a second key; later, with --finish, drop the first. With signers, the member runs `rekey`
-    Rotate {
-        /// A name or an id
-        member: String,
-        /// The new public key
-        #[arg(value_parser = public_key, required_unless_present = "finish")]
-        key: Option<PublicKey>,
-        /// Drop the old key, once the member's node runs with the new one
-        #[arg(long, conflicts_with = "key")]
-        finish: bool,
-    },
     /// Replace a member's stolen key at once. Its confirmed orders stand
     Revoke {
         /// A name or an id
@@ -187,15 +176,9 @@ impl Edit {
                 edit.remove(id)?;
                 format!("removed node {id} {name:?}")
             }
-            Self::Rotate { member, key, .. } => rotate(edit, &member, key)?,
             Self::Revoke { member, key } => {
-                let Member { id, name, keys, .. } = edit.find(&member)?;
-                let is_old = key == keys[0] || edit.roster().former_keys(id).any(|it| *it == key);
-                ensure!(
-                    !is_old,
-                    "{name:?} has or had that key, so this would shut nobody out; make a new one"
-                );
-                edit.set_keys(id, &[key], None)?;
+                let Member { id, name, .. } = edit.find(&member)?;
+                edit.set_key(id, key)?;
                 format!("{name:?} has only the new key; restart its node with it")
             }
             Self::Vouch { prefix, facts } => {
@@ -273,22 +256,6 @@ fn vouched(roster: &Roster, prefix: Ipv4Net) -> String {
     let hidden = roster.prefixes().iter().filter(is_hidden);
     lines.extend(hidden.map(|note| format!("the anchors of {} do not count inside it", note.prefix)));
     lines.join("\n")
-}
-
-fn rotate(edit: VenueEdit, member: &str, new: Option<PublicKey>) -> anyhow::Result<String> {
-    let Member { id, name, keys, .. } = edit.find(member)?;
-    if let Some(new) = new {
-        ensure!(keys.len() == 1, "{name:?} has two keys already; --finish drops the older");
-        ensure!(new != keys[0], "that is the key that {name:?} has now");
-        edit.set_keys(id, &[keys[0], new], None)?;
-        Ok(format!(
-            "{name:?} has two keys; once every member has this file, restart its node with the new one"
-        ))
-    } else {
-        ensure!(keys.len() == 2, "{name:?} has only one key, so there is no rotation to finish");
-        edit.set_keys(id, &keys[1..], Some(keys[0]))?;
-        Ok(format!("{name:?}'s old key now only verifies the orders that it signed before"))
-    }
 }
 
 fn public_key(text: &str) -> Result<PublicKey, &'static str> {

@@ -91,7 +91,7 @@ impl VenueFiles {
         let path = self.venue.display();
         self.newest()?
             .chain
-            .with_context(|| format!("{path} names no signers; `evencast venue signers` names them"))
+            .with_context(|| format!("{path} names no signers; `evencast venue signers` names them, and `evencast venue found` makes you the only one"))
     }
 }
 

@@ -15,6 +15,7 @@ mod signing;
 pub mod status;
 mod suggest;
 pub mod text;
+mod trial;
 mod venue;
 
 use std::process::ExitCode;

@@ -9,7 +9,7 @@ use evencast_config::{
     Asked, FileError, Proposal, Requests, VenueEdit, check_terms, exported_from, lock_directory_of,
     read_venue_file, write_draft,
 };
-use evencast_roster::{Chain, Change, Signers, Terms};
+use evencast_roster::{Amendment, Chain, Change, Signers, Terms};
 use evencast_types::{Member, PrefixNote};
 use serde_json::{Value, json};
 
@@ -41,7 +41,7 @@ pub enum Proposed {
 }
 
 /// A proposal that nobody has signed yet.
-struct Open {
+pub struct Open {
     chain: Chain,
     changes: Vec<Change>,
 }
@@ -64,7 +64,7 @@ impl Proposed {
                 ensure!(chain.is_draft(), "this venue has been founded already");
                 Open::read(chain, out)?
             }
-            Self::Edit(edit) => Open::read(files.required_chain_for(out)?, out)?.with_edit(edit)?,
+            Self::Edit(edit) => Open::read(files.required_chain_for(out)?, out)?.with_edit(edit)?.0,
             Self::From { file } => Open::read(files.required_chain_for(out)?, out)?.with_file(&file)?,
         };
         open.write(out)
@@ -72,10 +72,14 @@ impl Proposed {
 }
 
 impl Open {
+    pub fn new(chain: Chain) -> Self {
+        Self { chain, changes: Vec::new() }
+    }
+
     fn read(mut chain: Chain, file: &Path) -> anyhow::Result<Self> {
         let earlier = file.exists().then(|| Proposal::read(file, &mut chain)).transpose()?;
         let Some(open) = earlier.filter(|it| !chain.holds(&it.amendment)) else {
-            return Ok(Self { chain, changes: Vec::new() });
+            return Ok(Self::new(chain));
         };
         ensure!(
             open.amendment.number > chain.number(),
@@ -95,18 +99,23 @@ impl Open {
         Ok(self.chain.preview(&self.chain.propose(self.changes.clone())?)?)
     }
 
-    fn with_edit(mut self, edit: Edit) -> anyhow::Result<Self> {
+    /// The changes that make the edit, and what it does in words.
+    pub fn changes_for(self, edit: Edit) -> anyhow::Result<(Vec<Change>, String)> {
+        self.with_edit(edit).map(|(open, done)| (open.changes, done))
+    }
+
+    fn with_edit(mut self, edit: Edit) -> anyhow::Result<(Self, String)> {
         let (start, scratch) = (self.terms()?, tempfile::tempdir()?);
         let draft = scratch.path().join("draft.toml");
         write_draft(&draft, &start)?;
-        if let Edit::Revoke { member, key } = edit {
-            // A difference would pass over any key that the member has or had, and so revoke nothing.
-            let member = VenueEdit::open_draft(&draft)?.find(&member).map_err(|it| anyhow!(it.cause))?;
-            self.changes.push(Change::ReplaceKey { id: member.id.0, key: key.into() });
-            return Ok(self);
+        // A difference would pass over any key that the member has or had, and so revoke nothing.
+        if let Edit::Revoke { member, key } = &edit {
+            let member = VenueEdit::open_draft(&draft)?.find(member).map_err(|it| anyhow!(it.cause))?;
+            self.changes.push(Change::ReplaceKey { id: member.id.0, key: (*key).into() });
+            return Ok((self, format!("{:?} has only the new key; restart its node with it", member.name)));
         }
-        edit.apply(&draft, VenueEdit::open_draft).map_err(without_path)?;
-        self.with_difference(changes_to(&start, &draft)?)
+        let done = edit.apply(&draft, VenueEdit::open_draft).map_err(without_path)?;
+        Ok((self.with_difference(changes_to(&start, &draft)?)?, done))
     }
 
     /// The file knows nothing of this proposal. So it is compared with the roster in force, or it would undo the
@@ -207,15 +216,21 @@ impl Open {
         Ok(self)
     }
 
-    fn write(self, file: &Path) -> anyhow::Result<()> {
-        let amendment = self.chain.propose(self.changes)?;
-        ensure!(!amendment.change.is_empty() || self.chain.is_draft(), "this would change nothing");
+    /// The next roster, not yet signed, and its terms.
+    pub fn checked(chain: &Chain, changes: Vec<Change>) -> anyhow::Result<(Amendment, Terms)> {
+        let amendment = chain.propose(changes)?;
+        ensure!(!amendment.change.is_empty() || chain.is_draft(), "this would change nothing");
         for change in &amendment.change {
             let Change::SetPrefix(listing) = change else { continue };
             check_date(listing.checked).with_context(|| listing.prefix)?;
         }
-        let terms = self.chain.preview(&amendment)?;
+        let terms = chain.preview(&amendment)?;
         check_terms(&terms).map_err(|cause| anyhow!(cause))?;
+        Ok((amendment, terms))
+    }
+
+    fn write(self, file: &Path) -> anyhow::Result<()> {
+        let (amendment, terms) = Self::checked(&self.chain, self.changes)?;
         let (described, missing) = (describe(&self.chain, &amendment), list::missing(&terms.roster()));
         Proposal::new(&self.chain, amendment).write(file)?;
         let next = format!("wrote {}; each signer runs `evencast venue review`, then `sign`", file.display());

@@ -36,10 +36,12 @@ impl VenueFiles {
         if let Some(NodeConfig { venue_file, .. }) = &self.node
             && chain.is_draft()
             && venue_file.exists()
-            && let Venue { roster, chain: None } = read_venue_file(venue_file)?
-            && roster.name() == chain.founding().roster().name()
+            && let held = read_venue_file(venue_file)?
+            && !held.is_draft()
+            && held.roster.name() == chain.founding().roster().name()
         {
-            check_drafted_from(&chain, proposal, &roster, venue_file)?;
+            check_drafted_from(&chain, proposal, &held.roster, venue_file)?;
+            ensure!(held.chain.is_none(), "{} has named signers meanwhile", venue_file.display());
         }
         Ok(Some(chain))
     }
@@ -187,7 +189,7 @@ fn check_can_pass_on(node: &NodeConfig, before: &Roster, after: &Roster) -> anyh
 }
 
 /// Two rosters of one number would split the venue, so a file beside the key lists what it has signed.
-fn remember_signing(
+pub fn remember_signing(
     key_file: &Path,
     chain: &Chain,
     amendment: &Amendment,

@@ -135,7 +135,7 @@ fn render(status: &Status, before: Option<(&Totals, Duration)>) -> String {
         (
             "roster",
             status.roster_number.map_or(
-                "unsigned, so whoever holds the venue file can rewrite the venue".into(),
+                "unsigned, so whoever holds the venue file can name the signers".into(),
                 |number| {
                     format!(
                         "number {number}, {}",

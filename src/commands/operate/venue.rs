@@ -15,6 +15,7 @@ use super::rekey::Rekeying;
 use super::review;
 use super::signing::{Signing, describe};
 use super::text::print;
+use super::trial;
 
 pub const PROPOSAL: &str = "proposal.toml";
 
@@ -29,12 +30,14 @@ Any other change goes the same way:
   evencast venue propose remove amsterdam
   evencast venue propose vouch 192.0.2.0/25 --gateway 192.0.2.1 --last-link-us 2400
 
-A venue with no signers is edited directly:
+A venue that one party keeps, such as a trial, is edited directly:
   evencast venue new my-exchange
   evencast venue add amsterdam 192.0.2.7:7400 $(evencast pubkey node.key) --subnet 192.0.2.0/25
 
-Comments in the file are kept, and a running node takes up a changed file by itself. With signers, it also
-passes the change on. Without, give every member the file.";
+Once a node has run on the file, each such edit is a roster that the key beside it signs. If the nodes run on copies
+of the file, run `evencast venue found` before you hand it out.
+
+Comments in the file are kept. A running node takes up a signed roster by itself, and passes it on.";
 
 #[derive(clap::Args)]
 #[command(after_help = HELP)]
@@ -47,11 +50,13 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Start a venue file with no members
+    /// Start a venue file with no members, and a key beside it that signs its changes once it has run
     New {
         /// It can never change, since signatures are bound to it
         name: String,
     },
+    /// Make a key beside the venue file its only signer, so that each later edit is a signed roster
+    Found,
     #[command(flatten)]
     Edit(Edit),
     /// Print the members, every fact about their sites, the rules and the signers, and say what is missing
@@ -130,18 +135,16 @@ impl Args {
         let text = match self.action {
             Action::New { name } => {
                 VenueEdit::create(path, &name)?;
+                trial::make_key(path)?;
                 changed(format!("wrote {}", path.display()), false)?
             }
+            Action::Found => changed(files.found_alone()?, false)?,
             Action::Edit(mut edit) => {
                 if let Edit::Signers { pinned_only, .. } = &mut edit {
                     pinned_only.get_or_insert(true);
                 }
                 let tells_missing = matches!(edit, Edit::Signers { .. } | Edit::Unvouch { .. });
-                let data_dir = files.reader().map(|node| &*node.data_dir);
-                changed(
-                    edit.apply(path, |path| Ok(VenueEdit::open(path)?.for_node(data_dir)))?,
-                    tells_missing,
-                )?
+                changed(files.edit(edit)?, tells_missing)?
             }
             Action::List => list::everything(&files.newest()?),
             Action::Export { file, editable } => {

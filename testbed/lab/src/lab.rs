@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use evencast_client::Target;
+use evencast_config::write_chain;
 use evencast_netns::{self as sys, HostLink, Inlet, Namespace, Netlink, Spawner};
-use evencast_types::NodeId;
-use evencast_world::{Action, Disk, Venue};
+use evencast_types::{NodeId, Roster};
+use evencast_world::{Action, Disk, Notary, Venue};
 
 use crate::clock::Clock;
 use crate::cores::{Cores, Couriers, Pace};
@@ -111,8 +112,9 @@ pub struct Lab {
     /// Those of this machine.
     members: BTreeMap<NodeId, Member>,
     /// By id: who is in the venue file.
-    listed: Vec<bool>,
-    leavers: Vec<NodeId>,
+    pub(crate) listed: Vec<bool>,
+    /// Present from the first join or leave.
+    notary: Option<Notary>,
     wall_skew_ns: i64,
     spawner: Spawner,
     pub(crate) cores: Cores,
@@ -127,7 +129,17 @@ impl Lab {
     /// Builds the network and starts the founders, without waiting for them. The hosts run this same
     /// executable, which must answer `lab host` with [`crate::run_host`].
     pub fn start(entered: Entered, setup: Setup) -> anyhow::Result<Self> {
+        Self::start_without(entered, setup, |_| None)
+    }
+
+    /// As `start`, but the node that `joiner` picks is neither listed nor started.
+    pub fn start_without(
+        entered: Entered,
+        setup: Setup,
+        joiner: impl Fn(&Venue) -> Option<NodeId>,
+    ) -> anyhow::Result<Self> {
         let mut lab = Self::build(entered, setup)?;
+        joiner(lab.venue()).into_iter().for_each(|node| lab.listed[node.index()] = false);
         lab.feeds.clear();
         lab.start_founders()?;
         Ok(lab)
@@ -205,7 +217,7 @@ impl Lab {
                 .context("starting the hub")?;
         Ok(Self {
             listed: cast.venue.ids().map(|node| node.index() < cast.venue.founders).collect(),
-            leavers: Vec::new(),
+            notary: None,
             cast,
             clock,
             machines,
@@ -231,12 +243,9 @@ impl Lab {
     }
 
     pub(crate) fn start_founders(&mut self) -> anyhow::Result<()> {
-        self.write_venue()?;
-        let joiners = self.venue().founders..self.venue().colludes.len();
-        self.hosted
-            .hosts()
-            .filter(|node| !joiners.contains(&node.index()))
-            .try_for_each(|node| self.spawn(node))
+        self.files.write_venue(&self.listed_roster())?;
+        let founders = self.hosted.hosts().filter(|node| self.listed.get(node.index()) != Some(&false));
+        Vec::from_iter(founders).into_iter().try_for_each(|node| self.spawn(node))
     }
 
     pub fn cast(&self) -> &Cast {
@@ -432,15 +441,14 @@ impl Lab {
 
     /// The nodes notice that the venue file has changed, as they do in production.
     fn list(&mut self, node: NodeId, listed: bool) -> anyhow::Result<()> {
+        let mut notary = self.notary.take().map_or_else(|| Notary::found(&self.listed_roster()), Ok)?;
         self.listed[node.index()] = listed;
-        self.leavers.retain(|&it| it != node);
-        self.leavers.extend((!listed).then_some(node));
-        self.write_venue()
+        notary.follow(&self.listed_roster())?;
+        Ok(write_chain(&self.files.venue(), self.notary.insert(notary).chain())?)
     }
 
-    fn write_venue(&self) -> anyhow::Result<()> {
-        let listed = self.cast.venue.ids().filter(|node| self.listed[node.index()]);
-        self.files.write_venue(&self.cast.roster(listed).with_retired_ids(self.leavers.clone()))
+    fn listed_roster(&self) -> Roster {
+        self.cast.roster(self.cast.venue.ids().filter(|node| self.listed[node.index()]))
     }
 
     pub(crate) fn spawn(&mut self, node: NodeId) -> anyhow::Result<()> {

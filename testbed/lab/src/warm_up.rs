@@ -50,8 +50,7 @@ pub(crate) fn await_ready(
     patience: Patience,
     progress: &dyn Fn(Progress),
 ) -> anyhow::Result<Started> {
-    let is_honest_founder =
-        |node: &NodeId| node.index() < lab.venue().founders && !lab.venue().colludes[node.index()];
+    let is_honest_founder = |node: &NodeId| lab.listed[node.index()] && !lab.venue().colludes[node.index()];
     let honest: Vec<_> = lab.hosted.nodes().filter(is_honest_founder).collect();
     let (mut strangers, mut greeted, mut rolls) = (honest.clone(), None, 0..);
     loop {
@@ -91,7 +90,7 @@ pub(crate) fn await_ready(
 }
 
 fn call_roll(lab: &Lab, book: &Book, honest: &[NodeId], limit: Duration) -> Roll {
-    let founders = lab.hosted.nodes().filter(|node| node.index() < lab.venue().founders);
+    let founders = lab.hosted.nodes().filter(|node| lab.listed[node.index()]);
     let is_ready =
         |node: NodeId| nodes::has_settled_fleet(lab, node).unwrap_or(book.desks[node.index()].is_ready());
     let unready: Vec<_> = honest.iter().copied().filter(|&node| !is_ready(node)).collect();

@@ -8,7 +8,7 @@ use evencast_netmodel::mix;
 use evencast_proto::crypto::{SecretKey, Suite};
 use evencast_proto::{Core, Setup};
 use evencast_types::{NodeId, Roster};
-use evencast_world::{Action, Disk, PostFault, Venue};
+use evencast_world::{Action, Disk, Notary, PostFault, Venue};
 
 use crate::damage::ReadFault;
 use crate::host::{Host, State};
@@ -27,6 +27,8 @@ struct Starter {
     secrets: BTreeMap<NodeId, SecretKey>,
     old_rosters: BTreeMap<NodeId, Arc<Roster>>,
 }
+
+const VALID: &str = "the test network makes only rosters that signers could";
 
 impl Starter {
     /// Does nothing unless the node is down, and a member.
@@ -196,7 +198,10 @@ impl<S: Suite> Simulation<S> {
             }
         }
         if is_roster_stale {
-            self.set_roster(self.venue.roster_of(self.members.values().cloned()));
+            let mut notary = self.notary.take().map_or_else(|| Notary::found(&self.roster), Ok).expect(VALID);
+            notary.follow(&self.venue.roster_of(self.members.values().cloned())).expect(VALID);
+            self.set_roster(notary.roster());
+            self.notary = Some(notary);
         }
         joiners.into_iter().for_each(|node| self.restart(node, Disk::Kept));
     }

@@ -44,6 +44,8 @@ pub struct Simulation<S: Suite> {
     pub(crate) archive: Arc<Archive>,
     pub(crate) members: BTreeMap<NodeId, Member>,
     pub(crate) roster: Arc<Roster>,
+    /// Present from the first join or leave.
+    pub(crate) notary: Option<evencast_world::Notary>,
     /// For members that no longer hold their first key.
     pub(crate) secrets: BTreeMap<NodeId, SecretKey>,
     /// The rosters of nodes that have yet to get the newest.
@@ -138,6 +140,7 @@ impl<S: Suite> Simulation<S> {
             revoked: Vec::new(),
             secrets: BTreeMap::new(),
             old_rosters: BTreeMap::new(),
+            notary: None,
             pool: Arc::new(pool),
             now_ns: 0,
             venue: Arc::new(venue),

@@ -4,6 +4,7 @@
 mod districts;
 mod facts;
 mod files;
+mod notary;
 mod options;
 mod order;
 mod posts;
@@ -14,6 +15,7 @@ mod traffic;
 mod venue;
 
 pub use files::matrix::{Comparison, RttMatrix};
+pub use notary::Notary;
 pub use options::{EstimatorName, Flow, MAX_NODES, ProfileName, RunOptions, Vouch};
 pub use order::Order;
 pub use posts::PostSeat;

@@ -45,8 +45,10 @@ def _with_kept(keys: Keys, data_dir: Path, is_own: bool) -> Keys:
     try:
         kept = read_file(data_dir / "rosters.toml")
     except FileNotFoundError:
-        if is_own:
-            _check_seats(keys, data_dir / "members")
+        return keys
+    if not kept.digests:
+        if is_own and _first_keys(kept) != _first_keys(keys):
+            raise ValueError("it has run with other members or keys than the venue file begins with")
         return keys
     if kept.digests[:1] != keys.digests[:1]:
         if not is_own:
@@ -57,20 +59,8 @@ def _with_kept(keys: Keys, data_dir: Path, is_own: bool) -> Keys:
     return max(keys, kept, key=lambda it: (it.number, len(it.spans), sum(bool(s.end) for s in it.spans)))
 
 
-def _check_seats(keys: Keys, path: Path) -> None:
-    """With no signers, a node remembers the members that have left and the keys that have ended."""
-    try:
-        seats = json.loads(path.read_bytes())
-    except (FileNotFoundError, ValueError):
-        return
-    # Release 0.2.0 kept only the ids.
-    if not isinstance(seats, dict) or seats["venue"] != keys.venue:
-        return
-    ended = {key for holder in seats["holders"].values() if holder for key in holder["ended_keys"]}
-    for span in keys.spans:
-        held = (seats["holders"].get(str(span.member)) or {}).get("keys", [])
-        if not span.end and (span.member in seats["retired"] or (span.key in ended and span.key not in held)):
-            raise ValueError(f"it knows that the key {span.key} has ended")
+def _first_keys(keys: Keys) -> set[tuple[int, str]]:
+    return {(it.member, it.key) for it in keys.spans if it.first == 0 and (not it.end or it.end.roster > 0)}
 
 
 def _status(home: Path, api: Table, venue: str) -> Table:

@@ -162,7 +162,12 @@ def _founding_digest(venue: Table, name: str, is_signed_founding: bool) -> bytes
     ]
     facts += [{"do": "set_prefix", **_listing(_in_usual_form(it))} for it in prefixes]
     value = [name, _signers(venue["signers"]), seats, facts, sorted(set(venue.get("retired_ids", [])))]
-    return _digest(f"evencast founding roster {2 if is_signed_founding else 1}", value)
+    departures = [
+        [it["id"], it["last_id"], it["key"].lower() if "key" in it else None]
+        for it in venue.get("departures", [])
+    ]
+    purpose = f"evencast founding roster {2 if is_signed_founding else 1}"
+    return _digest(purpose, [value, departures] if departures else value)
 
 
 def _in_usual_form(prefix: Table) -> Table:

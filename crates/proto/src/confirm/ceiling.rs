@@ -7,17 +7,12 @@ use evencast_types::{NodeId, Roster, Sequence};
 const LOWEST: Sequence = Sequence(Sequence::LIMIT.0 / 4 * 3);
 /// Eleven years of orders at the default rate.
 const STEP: u64 = 1 << 44;
-/// A venue that names signers forgets its earlier revocations, so its ceilings begin above any that those have raised.
-const MOST_UNSIGNED_STEPS: usize = 32;
+/// Release 0.3.0 raised the ceiling by up to so many steps for revocations that no roster records.
+const UNRECORDED_STEPS: usize = 32;
 
 /// The highest number that a thief can have left `id` to outbid. It is the ceiling that its last revoked key had.
 pub(crate) fn highest_to_clear(roster: &Roster, id: NodeId) -> Sequence {
-    let steps = if roster.has_signers() {
-        MOST_UNSIGNED_STEPS + roster.replacements(id).count()
-    } else {
-        let ended = roster.departures().iter().filter(|it| it.id == id).filter_map(|it| it.key);
-        ended.filter(|key| roster.former_keys(id).all(|it| it != key)).count().min(MOST_UNSIGNED_STEPS)
-    };
+    let steps = UNRECORDED_STEPS + roster.replacements(id).count();
     (LOWEST + steps as u64 * STEP).min(Sequence::LIMIT - 2 * STEP)
 }
 

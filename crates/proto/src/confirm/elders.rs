@@ -83,7 +83,7 @@ pub(crate) fn keys_of(roster: &Roster, id: NodeId) -> impl Iterator<Item = Publi
 /// The earliest comes first.
 fn ends_of(roster: &Roster, publisher: NodeId) -> Vec<End<'_>> {
     let has_left = roster.member(publisher).is_none();
-    // With signers, these are from before the founding.
+    // These are from before roster 0.
     let all = roster.departures();
     let places = (0..all.len()).filter(|&at| all[at].id == publisher && (has_left || all[at].key.is_some()));
     let departure = |at: usize| {
@@ -96,10 +96,7 @@ fn ends_of(roster: &Roster, publisher: NodeId) -> Vec<End<'_>> {
             keys: all[at].key.map(|_| keys.collect()),
         }
     };
-    if !roster.has_signers() {
-        return places.map(departure).collect();
-    }
-    // Of what ended before the venue had signers, the founders know most.
+    // Of what ended before roster 0, the founders know most.
     let end_of = |span: &KeySpan| span.end.map(|end| end.roster.max(1));
     let spans = roster.key_spans(publisher);
     let mut numbers: Vec<_> = spans.iter().filter_map(end_of).collect();

@@ -14,7 +14,7 @@ use evencast_types::{Instant, NodeId, PublicKey, Sequence};
 use rand::seq::IndexedRandom;
 
 use crate::confirm::elders::{Elders, earlier_elders_of, elders_of, keys_of};
-use crate::confirm::jury::{MOST_WITNESSES, believable, blocking, decisive, witnesses_of};
+use crate::confirm::jury::{believable, blocking, decisive, witnesses_of};
 use crate::context::{Context, quorum};
 use crate::crypto::Suite;
 use crate::session::seal::first_word;
@@ -55,10 +55,6 @@ enum Jury {
     /// A barred member's chain has two versions, so it also takes enough witnesses to rule the other out.
     OfBarred(Split),
     Elders(Elders),
-    /// The lowest ids, where the roster does not say who the elders are. They are not believed, but so many holders raise a doubt.
-    Earliest {
-        holders: usize,
-    },
 }
 
 /// The search for a batch of a barred member's whose rivals cannot have been confirmed.
@@ -91,18 +87,7 @@ pub(crate) enum Finding {
     Unclosed,
     /// Nor will they ever.
     Final,
-    /// Most never ran with the publisher. The earliest members hold more, but the roster does not say that they were once all.
-    Unvouched(Doubt),
     Unanswered,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Doubt {
-    /// The holder with the lowest id, and where the chain ends there.
-    pub holder: NodeId,
-    pub end: Sequence,
-    /// It is not the only one.
-    pub is_firm: bool,
 }
 
 impl Split {
@@ -127,7 +112,6 @@ impl Round {
                 let others = ids.iter().filter(|&&elder| elder != context.me).count();
                 (ids.clone(), *needed, (others + 1).saturating_sub(*needed))
             }
-            Jury::Earliest { .. } => (earliest(context, publisher).collect(), usize::MAX, usize::MAX),
             Jury::Present | Jury::OfBarred(_) => {
                 let witnesses = witnesses_of(&context.roster, publisher);
                 let count = witnesses.len();
@@ -242,7 +226,7 @@ impl Inquiry {
         }
         let found = self.conclude_with_this_jury::<S>(context)?;
         let finding = match (self.finding, found) {
-            (None, _) | (_, Finding::Closed(_) | Finding::Unvouched(_)) => found,
+            (None, _) | (_, Finding::Closed(_)) => found,
             (Some(Finding::Final), Finding::Unclosed | Finding::Unanswered) => Finding::Unclosed,
             (Some(finding), _) => finding,
         };
@@ -314,18 +298,10 @@ impl Inquiry {
         if matches!(round.jury, Jury::OfBarred(_)) {
             elders = elders.into_iter().map(Elders::by_two_thirds).collect();
         }
-        let has_history =
-            roster.has_signers() && roster.key_spans(publisher).iter().any(|it| it.end.is_some());
-        // A node that was there needs no other sign of how many were, since the run that it doubts reaches its own id.
-        let holders = holders.map(|it| if self.was_there { it.min(2) } else { it.max(floor) });
-        let earliest = holders.filter(|_| !has_history).map(|holders| Jury::Earliest { holders });
-        elders.into_iter().map(Jury::Elders).chain(earliest).rev().collect()
+        elders.into_iter().map(Jury::Elders).rev().collect()
     }
 
     fn conclude_with_this_jury<S: Suite>(&mut self, context: &mut Context) -> Option<Finding> {
-        if let Jury::Earliest { holders } = self.round.jury {
-            return Some(self.doubt(context, holders).map_or(Finding::Unclosed, Finding::Unvouched));
-        }
         self.round.answers.sort_unstable_by_key(|(_, answer)| std::cmp::Reverse(answer.place.end));
         let Round { jury, answers, needed, questions, until, short_of_final, .. } = &self.round;
         let is_signed = |Closing { place, signature, .. }: &Closing| match jury {
@@ -362,34 +338,11 @@ impl Inquiry {
         };
         None
     }
-
-    /// Ids rise as members join, so the elders are some run of the lowest. It reaches the publisher's own, and this node's if
-    /// that was there.
-    fn doubt(&self, context: &Context, fewest: usize) -> Option<Doubt> {
-        let mut holders: Vec<_> =
-            self.round.answers.iter().filter(|(_, it)| it.place.end > self.after).collect();
-        holders.sort_unstable_by_key(|(from, _)| from);
-        let ids: Vec<_> = earliest(context, self.publisher).collect();
-        let reached = if self.was_there { self.publisher.max(context.me) } else { self.publisher };
-        // One holder alone has a stray if others ran with the publisher too, unless the file says nothing.
-        let is_recorded = context.roster.departures().iter().any(|it| it.id == self.publisher);
-        let has_company = is_recorded && self.round.count(|it| !it.is_new && !holds_some(it)) > 0;
-        let shortest = ids.partition_point(|&id| id <= reached).max(1 + usize::from(has_company));
-        let is_held =
-            |&run: &usize| holders.partition_point(|(id, _)| *id <= ids[run - 1]) >= quorum(run).max(fewest);
-        let run = (shortest..=ids.len()).rfind(is_held)?;
-        let (holder, Closing { place, .. }) = *holders[0];
-        Some(Doubt { holder, end: place.end, is_firm: run > 1 })
-    }
 }
 
 /// Whether an answer tells of anything past the asker's head.
 fn holds_some(answer: &Closing) -> bool {
     answer.goes_on || answer.place.end > Sequence::ZERO
-}
-
-fn earliest(context: &Context, publisher: NodeId) -> impl Iterator<Item = NodeId> {
-    context.roster.ids().iter().copied().filter(move |&id| id != publisher).take(MOST_WITNESSES)
 }
 
 /// The number of the last signed roster that this node knows of. It is zero in a venue with no signers.

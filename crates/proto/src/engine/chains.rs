@@ -196,7 +196,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         if self.has_started
             && is_under_ceiling(&self.context.roster, publisher, proposal)
             && !self.repair.is_behind(publisher, head.max(after))
-            && !self.repair.unvouched.reach_past(publisher, after)
             && !self.reviews.holds_up_promise(now.mono, self.streams.word(publisher), head)
         {
             self.streams.untime_waiting(publisher);

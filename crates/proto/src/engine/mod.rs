@@ -523,11 +523,6 @@ impl<S: Suite, L: Store> Core<S, L> {
         self.appeals.is_own_refused && !self.witnesses.is_confirming()
     }
 
-    /// Members whose orders the earliest members hold, under an ended key, with nothing in the roster to vouch for them.
-    pub fn unvouched(&self) -> impl Iterator<Item = NodeId> {
-        self.repair.unvouched.publishers()
-    }
-
     pub fn health(&self) -> Health {
         let roster_agreed = !self.anti_entropy.rosters.differs(&self.context);
         Health {
@@ -535,7 +530,6 @@ impl<S: Suite, L: Store> Core<S, L> {
             fairness: self.claimed_fairness(),
             caught_up: self.has_started
                 && roster_agreed
-                && self.unvouched().next().is_none()
                 && !(self.repair.is_lagging() || self.anti_entropy.is_cut_off()),
             roster_agreed,
             cut_off: self.anti_entropy.is_cut_off(),

@@ -3,13 +3,13 @@
 //! The witnesses are asked for the closing. If they know of none, it may be that the key ended with orders that only
 //! their publisher had. Its next batch under the new key then names the closing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Sequence};
 
 use crate::admission::cost;
-use crate::confirm::inquiry::{Doubt, Finding, Inquiry};
+use crate::confirm::inquiry::{Finding, Inquiry};
 use crate::context::Context;
 use crate::crypto::Suite;
 use crate::repair::want::Want;
@@ -35,35 +35,6 @@ pub(super) struct EndedKeys {
     pub trusted_at: Instant,
 }
 
-#[derive(Default)]
-pub(crate) struct Unvouched {
-    /// The chains of which this node may lack orders that it has no way to prove, each with its head then.
-    doubts: BTreeMap<NodeId, (Sequence, Doubt)>,
-    /// The publishers that most witnesses have been found not to know, and that have not run since.
-    unknown: BTreeSet<NodeId>,
-}
-
-impl Unvouched {
-    pub fn publishers(&self) -> impl Iterator<Item = NodeId> {
-        self.doubts.keys().copied()
-    }
-
-    /// Whether an opening that builds on `end` may pass over confirmed orders which this node cannot prove.
-    pub fn reach_past(&self, publisher: NodeId, end: Sequence) -> bool {
-        self.doubts.get(&publisher).is_some_and(|(_, doubt)| doubt.is_firm && doubt.end > end)
-    }
-
-    /// A publisher that runs outweighs a lone holder.
-    pub fn review<L: Store>(&mut self, context: &Context, streams: &Streams<L>) {
-        self.doubts.retain(|&id, (head, doubt)| {
-            (streams.head(id).end == *head && !streams.has_ended(id))
-                && (doubt.is_firm || !context.is_up(id))
-                && context.roster.member(doubt.holder).is_some()
-        });
-        self.unknown.retain(|&id| !context.is_up(id));
-    }
-}
-
 impl Want {
     /// Acts on the witnesses' answers. Returns when more are due, if they have been asked again.
     pub fn conclude_inquiry<S: Suite, L: Store>(
@@ -72,10 +43,10 @@ impl Want {
         context: &mut Context,
         streams: &mut Streams<L>,
         publisher: NodeId,
-        unvouched: &mut Unvouched,
+        unknown: &mut BTreeSet<NodeId>,
     ) -> Option<Instant> {
         let inquiry = self.ended_keys.inquiry.as_mut()?;
-        let Some(finding) = inquiry.conclude::<S, L>(now, context, streams, &mut unvouched.unknown) else {
+        let Some(finding) = inquiry.conclude::<S, L>(now, context, streams, unknown) else {
             return Some(inquiry.due);
         };
         // New disks pass that on, or the last of them could not tell a stray from a confirmed order.
@@ -99,11 +70,6 @@ impl Want {
             Finding::Final => {
                 streams.make_final(publisher);
                 return None;
-            }
-            Finding::Unvouched(doubt) => {
-                unvouched.doubts.insert(publisher, (streams.head(publisher).end, doubt));
-                streams.forget_walk(publisher);
-                streams.rest_if_barred(now, publisher);
             }
             Finding::Unclosed => {
                 source.into_iter().for_each(|source| self.retention.find_useless(source));

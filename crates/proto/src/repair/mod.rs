@@ -26,7 +26,7 @@ mod spacer;
 mod want;
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::time::Duration;
 
 use evencast_types::{Instant, NodeId, Now, Sequence};
@@ -41,7 +41,6 @@ use crate::wire::{Closing, Fetched, Head, Jump};
 
 pub(crate) use claims::Grounds;
 use claims::Trust;
-use ended_keys::Unvouched;
 use lag::Lag;
 use mend::Mender;
 pub(crate) use serve::{Server, Way};
@@ -64,7 +63,8 @@ pub(crate) struct Repair {
     trust: Trust,
     lag: Lag,
     pub mender: Mender,
-    pub unvouched: Unvouched,
+    /// The publishers that most witnesses have been found not to know, and that have not run since.
+    unknown: BTreeSet<NodeId>,
 }
 
 impl Repair {
@@ -226,7 +226,7 @@ impl Repair {
             }
             self.in_flight_bytes -= std::mem::take(&mut want.in_flight_bytes);
             let inquiry =
-                want.conclude_inquiry::<S, L>(now.mono, context, streams, publisher, &mut self.unvouched);
+                want.conclude_inquiry::<S, L>(now.mono, context, streams, publisher, &mut self.unknown);
             match inquiry.or_else(|| self.advance::<S, L>(now, context, streams, neighbours, publisher)) {
                 Some(due) => self.wake(due, publisher),
                 None => {
@@ -235,7 +235,7 @@ impl Repair {
                 }
             }
         }
-        self.unvouched.review(context, streams);
+        self.unknown.retain(|&id| !context.is_up(id));
         self.mender.handle_timeout(now.mono, context, &mut streams.store);
         if self.lag.due <= now.mono {
             let wanted = self.wants.iter().map(|(&publisher, want)| (publisher, want.since));

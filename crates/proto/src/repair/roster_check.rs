@@ -75,8 +75,8 @@ impl RosterCheck {
         self.others = self.answers.iter().filter(|it| it.print.terms != context.roster_print.terms).count();
     }
 
-    /// A member that is alone has nobody to ask, so it listens. Without signers the venue file is the roster, and is
-    /// doubted only if it lists no peer and the log is empty, since it may then be old or cut short.
+    /// A member that is alone has nobody to ask, so it listens. A venue with no signers has had only one roster, which is
+    /// doubted only if it lists no peer and the log is empty, since the file may then be cut short.
     fn listens(&self, context: &Context) -> bool {
         let is_alone = context.peer_count() == 0;
         if context.roster.has_signers() {

@@ -25,8 +25,8 @@ use Step::{Admit, Remove, Revoke};
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Keeper {
     Signers,
+    /// Those of release 0.3.0, in a venue that had no signers.
     Commands,
-    Hand,
 }
 
 fn after(steps: &[Step], keeper: Keeper) -> Arc<Roster> {
@@ -58,7 +58,6 @@ fn after_admitting(joiners: Range<usize>, steps: &[Step], keeper: Keeper) -> Arc
     Arc::new(match keeper {
         Keeper::Signers => plain.with_history(steps.len() as u32, spans),
         Keeper::Commands => plain.with_departures(departures),
-        Keeper::Hand => plain,
     })
 }
 
@@ -114,21 +113,28 @@ fn joiners_that_were_signed_in_before_the_key_ended_get_its_orders() {
     }
 }
 
+/// The seven were listed before the key ended, and first run after the upgrade.
+fn upgraded_with_joiners_that_never_ran(end: Step) -> (Net, Vec<(Sequence, u128)>) {
+    let (mut net, orders) = founded(Keeper::Commands);
+    grow(&mut net, &[Admit, end], Keeper::Commands);
+    (net, orders)
+}
+
 #[test]
-fn joiners_are_not_caught_up_until_the_venue_file_says_who_was_there() {
+#[should_panic(expected = "open bug 21.4")]
+fn joiners_that_an_earlier_release_listed_before_a_key_ended_get_its_orders() {
+    let (net, orders) = upgraded_with_joiners_that_never_ran(Remove);
+    assert!(net.handed_over(4, 0) == orders, "open bug 21.4");
+}
+
+#[test]
+fn a_departure_that_says_who_ran_gives_those_joiners_the_orders() {
     for end in [Revoke, Remove] {
-        for (steps, keeper) in [([end, Admit], Keeper::Hand), ([Admit, end], Keeper::Commands)] {
-            let (mut net, orders) = founded(keeper);
-            grow(&mut net, &steps, keeper);
-            replace_disk(&mut net, 1);
-            net.run(ms(10_000));
-            assert_eq!(are_caught_up(&mut net), [false; 7], "{steps:?} by {keeper:?}");
-            assert!(net.core(1).unvouched().eq([id(0)]) && net.handed_over(1, 0).is_empty());
-            net.set_roster(after(&[end, Admit], Keeper::Commands));
-            net.run(ms(10_000));
-            net.assert_everyone_has(0, &orders);
-            assert_eq!(are_caught_up(&mut net), [true; 7]);
-        }
+        let (mut net, orders) = upgraded_with_joiners_that_never_ran(end);
+        net.set_roster(after(&[end, Admit], Keeper::Commands));
+        net.run(ms(10_000));
+        net.assert_everyone_has(0, &orders);
+        assert_eq!(are_caught_up(&mut net), [true; 7]);
     }
 }
 
@@ -224,18 +230,15 @@ fn a_new_holder_that_starts_on_a_new_disk_with_the_joiners_builds_on_the_confirm
 }
 
 #[test]
-fn joiners_that_cannot_prove_the_orders_let_no_new_disk_open_past_them() {
+fn a_new_holder_builds_on_the_orders_of_a_key_that_ended_after_the_joiners_were_listed() {
     for keeps_its_disk in [false, true] {
-        let (mut net, mut orders) = founded(Keeper::Commands);
-        grow(&mut net, &[Admit, Revoke], Keeper::Commands);
+        let (mut net, mut orders) = founded(Keeper::Signers);
+        grow(&mut net, &[Admit, Revoke], Keeper::Signers);
         net.nodes[0].secret = key(NEW_KEY);
         if keeps_its_disk {
             net.start(0);
         } else {
             replace_disk(&mut net, 0);
-            net.run(ms(20_000));
-            assert!(net.core(0).health().refusal.is_some());
-            net.set_roster(after(&[Revoke, Admit], Keeper::Commands));
         }
         net.wait_until_open();
         orders.extend(net.publish(0, 1, 10, ms(10_000)));
@@ -322,31 +325,10 @@ fn signed_joiners_get_the_last_order_of_an_ended_key_though_a_founder_missed_it(
 }
 
 #[test]
-fn joiners_are_not_caught_up_without_the_last_order_of_an_ended_key_though_a_founder_missed_it() {
-    for keeper in [Keeper::Commands, Keeper::Hand] {
-        for (end, earlier) in [(Remove, 3), (Revoke, 3), (Remove, 0), (Revoke, 0)] {
-            let (mut net, orders) = grow_past_a_missed_order(end, keeper, earlier);
-            net.kill(4);
-            net.start(4);
-            net.run(ms(10_000));
-            let caught_up: Vec<_> = (1..10).filter(|&node| net.core(node).health().caught_up).collect();
-            assert_eq!(caught_up, [1, 2], "{end:?} after {earlier} by {keeper:?}");
-            net.set_roster(after_admitting(SIX, &[end, Admit], Keeper::Commands));
-            net.run(ms(10_000));
-            net.assert_everyone_has(0, &orders);
-            assert!((1..10).all(|node| net.core(node).health().caught_up));
-        }
-    }
-}
-
-#[test]
 fn no_new_disk_opens_past_a_confirmed_order_that_a_founder_missed() {
-    let (mut net, mut orders) = grow_past_a_missed_order(Revoke, Keeper::Commands, 3);
+    let (mut net, mut orders) = grow_past_a_missed_order(Revoke, Keeper::Signers, 3);
     net.nodes[0].secret = key(NEW_KEY);
     replace_disk(&mut net, 0);
-    net.run(ms(20_000));
-    assert!(net.core(0).health().refusal.is_some());
-    net.set_roster(after_admitting(SIX, &[Revoke, Admit], Keeper::Commands));
     net.wait_until_open();
     orders.extend(net.publish(0, 1, 10, ms(10_000)));
     net.assert_everyone_has(0, &orders);
@@ -411,25 +393,22 @@ fn two_false_founders_add_nothing_with_the_ended_key_once_nobody_remembers_its_p
 }
 
 #[test]
-fn joiners_are_not_caught_up_without_the_orders_of_one_of_two_founders() {
+fn joiners_get_the_orders_of_one_of_two_founders() {
     let mut net = Net::new(6, 1);
     net.roster = roster((0..2).map(member).collect(), Rules::default());
     (0..2).for_each(|node| net.start(node));
     net.wait_until_open();
     let orders = net.publish(0, 3, 10, ms(500));
     net.kill(0);
-    let left = |last: usize| {
-        let rest = Roster::clone(&roster((1..6).map(member).collect(), Rules::default()));
-        let departure = Departure { id: id(0), last_id: id(last), key: None };
-        Arc::new(rest.with_retired_ids(vec![id(0)]).with_departures(vec![departure]))
+    let span = |node| KeySpan {
+        end: (node == 0).then_some(KeyEnd { roster: 2, cause: Ending::Removed }),
+        ..KeySpan::open(id(node), key(node).public(), u32::from(node > 1))
     };
-    net.set_roster(left(5));
+    let rest = Roster::clone(&roster((1..6).map(member).collect(), Rules::default()));
+    net.set_roster(rest.with_retired_ids(vec![id(0)]).with_history(2, (0..6).map(span).collect()).into());
     net.run(ms(4000));
     (2..6).for_each(|node| net.start(node));
     net.run(ms(15_000));
-    assert!((2..6).all(|node| !net.core(node).health().caught_up));
-    net.set_roster(left(1));
-    net.run(ms(10_000));
     net.assert_everyone_has(0, &orders);
 }
 
@@ -488,7 +467,6 @@ fn signed_joiners_that_restart_with_a_first_part_still_ask_for_the_rest() {
 }
 
 #[test]
-#[should_panic(expected = "open bug 23.5")]
 fn a_stray_whose_holders_were_away_while_all_other_disks_were_replaced_raises_no_doubt() {
     let (mut net, _) = grown_while_trading(Keeper::Commands);
     split(&mut net, &[&[0, 1, 2], &Vec::from_iter(3..10)]);
@@ -502,5 +480,5 @@ fn a_stray_whose_holders_were_away_while_all_other_disks_were_replaced_raises_no
     }
     heal(&mut net);
     net.run(ms(15_000));
-    assert!((1..10).all(|node| net.core(node).health().caught_up), "open bug 23.5");
+    assert!((1..10).all(|node| net.core(node).health().caught_up));
 }

@@ -2,7 +2,7 @@
 
 use evencast_proto::Store;
 use evencast_proto::wire::Frame;
-use evencast_types::{Departure, Replacement, Roster, Sequence};
+use evencast_types::{Replacement, Roster, Sequence};
 
 use crate::faults::{heal, replace_disk, split};
 use crate::keys::{NEW_KEY, revoke, with_keys};
@@ -44,7 +44,7 @@ fn follow_a_thief_to_the_ceiling(has_unfinished_starts: bool) {
         }
         let mut net = net.started();
         net.publish(0, 1, 10, ms(500));
-        let ceiling = Sequence(Sequence::LIMIT.0 / 4 * 3 + (if has_signers { 33 << 44 } else { 1 << 44 }));
+        let ceiling = Sequence(Sequence::LIMIT.0 / 4 * 3 + (33 << 44));
         for number in [ceiling - 1, Sequence::LIMIT - (1 << 17)] {
             let previous = head(&mut net, 1);
             let (stolen, recover) = (
@@ -62,23 +62,8 @@ fn follow_a_thief_to_the_ceiling(has_unfinished_starts: bool) {
         }
         net.kill(0);
         let revoked = Roster::clone(&with_keys(&net, &[NEW_KEY]));
-        net.set_roster(
-            if has_signers {
-                let keys = vec![key(NEW_KEY).public()];
-                revoked.with_history(1, Vec::new()).with_replacements(vec![Replacement {
-                    member: id(0),
-                    roster: 1,
-                    keys,
-                }])
-            } else {
-                revoked.with_departures(vec![Departure {
-                    id: id(0),
-                    last_id: id(4),
-                    key: Some(key(0).public()),
-                }])
-            }
-            .into(),
-        );
+        let replacement = Replacement { member: id(0), roster: 1, keys: vec![key(NEW_KEY).public()] };
+        net.set_roster(revoked.with_history(1, Vec::new()).with_replacements(vec![replacement]).into());
         net.nodes[0].secret = key(NEW_KEY);
         replace_disk(&mut net, 0);
         for _ in 0..2 {

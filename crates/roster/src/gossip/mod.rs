@@ -64,6 +64,11 @@ enum Note<'a> {
     },
 }
 
+/// A note that any peer with signed rosters answers, and that asks nothing more of it.
+pub fn has_rosters_question() -> Vec<u8> {
+    encode(&Note::Ask { number: 0 })
+}
+
 pub struct Gossip {
     chain: Chain,
     shelf: Shelf,

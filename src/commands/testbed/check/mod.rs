@@ -139,7 +139,7 @@ pub struct LabVenue {
     /// Have each node keep only this much log, so that there are gaps
     #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..=1024))]
     retention_mib: Option<u32>,
-    /// Have signers sign each roster, and nodes pass it on
+    /// Give each signed roster to only two nodes, which must pass it on
     #[arg(long)]
     signers: bool,
     #[command(flatten)]
@@ -295,7 +295,7 @@ impl LabVenue {
         let Self { nodes, seed, estimator, vouch, retention_mib, clients, signers, ways, .. } = self;
         let setup = lab::Setup {
             interfaces: clients,
-            has_signers: signers,
+            has_own_files: signers,
             has_relays: ways.relays,
             posts: ways.posts,
             is_rolling: ways.rolling,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use evencast_lab::{Entered, Lab, Pace, Script};
 use evencast_netmodel::{Change, CityId, Detour, Place};
 use evencast_types::NodeId;
-use evencast_world::{Action, Disk, EstimatorName, ProfileName, RunOptions, Vouch};
+use evencast_world::{Action, Disk, EstimatorName, ProfileName, RunOptions, Venue, Vouch};
 
 use super::clients::{self, Clients};
 use super::keeper::Keeper;
@@ -31,8 +31,8 @@ pub struct Setup {
     pub vouch: Vouch,
     /// With none, logs hold the whole run.
     pub retention_mib: Option<u32>,
-    /// Rosters are signed, and nodes pass them to each other.
-    pub has_signers: bool,
+    /// Each node has its own venue file, so nodes must pass the rosters to each other.
+    pub has_own_files: bool,
     /// Half of the venue is in one city, and links are so thin that busy publishers need relays.
     pub has_relays: bool,
     /// In each round the nodes also restart one at a time, between two starts of a publisher whose clock goes back.
@@ -57,10 +57,12 @@ pub fn storm(
     has_roster_changes: bool,
     progress: &dyn Fn(u64, u64),
 ) -> anyhow::Result<Outcome> {
-    let (lab, keeper, nodes) = start(entered, &setup, |_| Vec::new())?;
-    let rounds = (length.as_millis() as u64).div_ceil(ROUND_MS).max(1);
-    let room = if has_roster_changes { plan::most_fragile(lab.venue()) - 1 } else { 0 };
-    let turnover = Turnover::draw(setup.seed, &nodes, room);
+    let turnover = |venue: &Venue| {
+        let room = if has_roster_changes { plan::most_fragile(venue) - 1 } else { 0 };
+        Turnover::draw(setup.seed, &Vec::from_iter(venue.ids()), room)
+    };
+    let (lab, keeper, nodes) = start(entered, &setup, |venue| turnover(venue).joiner, |_| Vec::new())?;
+    let (rounds, turnover) = ((length.as_millis() as u64).div_ceil(ROUND_MS).max(1), turnover(lab.venue()));
     let mut cues = plan::draw(
         lab.venue(),
         &nodes[nodes.len() - SPARED..],
@@ -81,7 +83,7 @@ pub fn storm(
 
 /// One node is cut off for 2 s. Later another is killed, and comes back after 30 s.
 pub fn absence(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> anyhow::Result<Outcome> {
-    let (lab, keeper, nodes) = start(entered, &setup, |_| Vec::new())?;
+    let (lab, keeper, nodes) = start(entered, &setup, |_| None, |_| Vec::new())?;
     let [ref others @ .., lonely, away] = nodes[..] else { anyhow::bail!("the venue is too small") };
     let (cut_ms, killed_ms) = (2_000, 7_000);
     let returned_ms = killed_ms + AWAY_MS;
@@ -120,7 +122,7 @@ pub fn reroute(entered: Entered, setup: Setup, progress: &dyn Fn(u64, u64)) -> a
         let place = |city: CityId| Place::Trunk(home.min(city), home.max(city));
         away.map(|city| Action::Network(Change::Route { place: place(city), detour })).collect::<Vec<_>>()
     };
-    let (lab, keeper, nodes) = start(entered, &setup, |lab| routes(lab, DETOUR))?;
+    let (lab, keeper, nodes) = start(entered, &setup, |_| None, |lab| routes(lab, DETOUR))?;
     let node = nodes[0];
     let mut cues = vec![(5_000, Move::Do(Action::Kill(node)))];
     cues.extend(routes(&lab, Detour::default()).into_iter().map(|action| (6_000, Move::Do(action))));
@@ -158,6 +160,7 @@ fn everywhere(
 fn start(
     entered: Entered,
     setup: &Setup,
+    joiner: impl Fn(&Venue) -> Option<NodeId>,
     first: impl Fn(&Lab) -> Vec<Action>,
 ) -> anyhow::Result<(Lab, Keeper, Vec<NodeId>)> {
     let Setup { nodes, seed, estimator, vouch, posts, .. } = *setup;
@@ -167,13 +170,16 @@ fn start(
         RunOptions { nodes, seed, profile, estimator, vouch, posts, colluders: 0.0, ..RunOptions::default() };
     let lab_setup =
         evencast_lab::Setup { pace: Pace::Relaxed, ..evencast_lab::Setup::new(Script::single(options)) };
-    let mut lab = Lab::start(entered, lab_setup)?;
+    let mut lab = Lab::start_without(entered, lab_setup, &joiner)?;
     first(&lab).iter().try_for_each(|action| lab.apply(action))?;
-    let keeper = Keeper::new(&lab, setup)?;
+    let joiner = joiner(lab.venue());
+    let keeper = Keeper::new(&lab, setup, joiner)?;
     let nodes: Vec<_> = lab.venue().ids().collect();
-    if setup.retention_mib.is_some() || setup.has_signers || setup.has_relays {
-        nodes.iter().try_for_each(|&node| lab.apply(&Action::Restart { node, disk: Disk::Kept }))?;
+    if setup.retention_mib.is_some() || setup.has_own_files || setup.has_relays {
+        let mut founders = nodes.iter().filter(|&&it| Some(it) != joiner);
+        founders.try_for_each(|&node| lab.apply(&Action::Restart { node, disk: Disk::Kept }))?;
     }
+    joiner.into_iter().try_for_each(|node| lab.apply(&Action::Restart { node, disk: Disk::Kept }))?;
     lab.await_ready(READY_LIMIT, &|_| ())?;
     Ok((lab, keeper, nodes))
 }
@@ -203,7 +209,7 @@ fn play(
                     clients.note(note);
                 }
                 Move::Roster(node, change) => {
-                    let is_replacement = change == RosterChange::Revoke && keeper.has_signers();
+                    let is_replacement = change == RosterChange::Revoke;
                     if is_replacement {
                         clients.note(Note::KeyReplaced(node));
                     }

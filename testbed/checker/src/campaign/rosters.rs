@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use evencast_proto::SecretKey;
-use evencast_types::{Member, NodeId, PublicKey, Roster};
-use evencast_world::{Action, Disk};
+use evencast_roster::{Chain, Change, Rotation};
+use evencast_types::{Member, NodeId, Roster};
+use evencast_world::{Action, Disk, Notary};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -86,46 +87,62 @@ pub fn weave(cues: &mut Vec<Cue>, seed: u64, turnover: Turnover, from_ms: u64, r
 
 /// Keeps the roster through a campaign.
 pub struct Registrar {
-    first: Roster,
-    members: BTreeMap<NodeId, Member>,
-    retired_ids: Vec<NodeId>,
-    former_keys: Vec<(NodeId, PublicKey)>,
+    /// With the joiner.
+    all: Roster,
+    founding: Roster,
+    /// Present from the first change.
+    notary: Option<Notary>,
+    /// The newest of each node, by id.
+    secrets: Vec<SecretKey>,
     keys: ChaCha8Rng,
 }
 
 impl Registrar {
-    pub fn new(first: Roster) -> Self {
-        Self {
-            members: first.members().map(|member| (member.id, member.clone())).collect(),
-            retired_ids: Vec::new(),
-            former_keys: Vec::new(),
-            keys: ChaCha8Rng::from_seed(*first.seed()),
-            first,
-        }
+    pub fn new(all: Roster, secrets: Vec<SecretKey>) -> Self {
+        Self { founding: all.clone(), notary: None, secrets, keys: ChaCha8Rng::from_seed(*all.seed()), all }
+    }
+
+    pub fn chain(&self) -> Option<&Chain> {
+        self.notary.as_ref().map(Notary::chain)
     }
 
     /// Returns the new roster, and the key that the node is to start with from now on, if that is new.
-    pub fn apply(&mut self, node: NodeId, change: RosterChange) -> (Roster, Option<SecretKey>) {
+    pub fn apply(
+        &mut self,
+        node: NodeId,
+        change: RosterChange,
+    ) -> anyhow::Result<(Roster, Option<SecretKey>)> {
+        let all = &self.all;
+        if change == RosterChange::Omit {
+            let members = all.members().filter(|it| it.id != node).cloned().collect();
+            self.founding =
+                Roster::new(all.name().into(), *all.seed(), all.rules(), members, all.prefixes().into())?;
+            return Ok((self.founding.clone(), None));
+        }
+        let notary = self.notary.take().map_or_else(|| Notary::found(&self.founding), Ok)?;
+        let notary = self.notary.insert(notary);
         let is_new_key = matches!(change, RosterChange::Rotate | RosterChange::Revoke);
-        let secret = is_new_key.then(|| SecretKey::from_bytes(self.keys.random()));
-        if let Some(Member { keys, .. }) = self.members.get_mut(&node) {
-            match change {
-                RosterChange::Revoke => keys.clear(),
-                RosterChange::FinishRotation => self.former_keys.push((node, keys.remove(0))),
-                _ => {}
+        let new = is_new_key.then(|| SecretKey::from_bytes(self.keys.random()));
+        let (id, founding, held) = (node.0, notary.chain().founding_digest(), &self.secrets[node.index()]);
+        let listed = notary.roster().member(node).cloned();
+        let signed = match (change, &new, listed) {
+            (RosterChange::Join, ..) => {
+                let Member { name, keys, address, gateway, .. } =
+                    all.member(node).expect("it was cast").clone();
+                vec![Change::Admit { id, name, key: keys[0].into(), address, gateway }]
             }
-            keys.extend(secret.as_ref().map(SecretKey::public));
-        }
-        match change {
-            RosterChange::Join => self.members.extend(self.first.member(node).map(|it| (node, it.clone()))),
-            RosterChange::Omit | RosterChange::Remove => drop(self.members.remove(&node)),
-            _ => {}
-        }
-        self.retired_ids.extend((change == RosterChange::Remove).then_some(node));
-        let (first, members) = (&self.first, self.members.values().cloned().collect());
-        let roster =
-            Roster::new(first.name().into(), *first.seed(), first.rules(), members, first.prefixes().into());
-        let roster = roster.expect("members are distinct").with_former_keys(self.former_keys.clone());
-        (roster.with_retired_ids(self.retired_ids.clone()), secret)
+            (.., None) => Vec::new(),
+            (RosterChange::Revoke, Some(new), _) => vec![Change::ReplaceKey { id, key: new.public().into() }],
+            (_, Some(new), _) => {
+                vec![Change::Rotate { rotation: Rotation::begin(founding, node, held, new) }]
+            }
+            (RosterChange::FinishRotation, _, Some(member)) => {
+                vec![Change::Rotate { rotation: Rotation::finish(founding, node, member.keys[0], held) }]
+            }
+            _ => vec![Change::Remove { id }],
+        };
+        notary.enact(signed)?;
+        new.iter().for_each(|secret| self.secrets[node.index()] = secret.clone());
+        Ok((notary.roster(), new))
     }
 }

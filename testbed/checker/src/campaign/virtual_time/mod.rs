@@ -236,6 +236,7 @@ impl Run {
         let restarter =
             |(home, number): (Option<_>, _)| (Subscriber::new(number, home.unwrap_or(nodes[0])), home);
         let restarters = homes.into_iter().zip(FIRST_RESTARTER..).map(restarter).collect();
+        let secrets = venue.ids().map(|node| venue.secret(node)).collect();
         let mut simulation = Simulation::new(venue, coalition, config);
         anyhow::ensure!(
             simulation.warm_up(if setup.has_surveys { 300 } else { 60 }, |_, _| ()).all_fair_s.is_some(),
@@ -251,7 +252,7 @@ impl Run {
             restarters,
             restarters_rng: ChaCha8Rng::seed_from_u64(!seed),
             revival,
-            registrar: Registrar::new(Roster::clone(simulation.roster())),
+            registrar: Registrar::new(Roster::clone(simulation.roster()), secrets),
             courier: Courier::new(seed),
             log,
             simulation,
@@ -298,7 +299,8 @@ impl Run {
                 self.note_isolation(&action);
             }
             Move::Roster(node, change) => {
-                let (roster, secret) = self.registrar.apply(node, change);
+                let (roster, secret) =
+                    self.registrar.apply(node, change).expect("the plan's changes are valid");
                 secret.into_iter().for_each(|secret| self.simulation.set_secret(node, secret));
                 self.courier.hand_out(self.log.now_ms, &mut self.simulation, roster);
             }
