@@ -6,6 +6,7 @@ use evencast_types::{NodeId, Sequence, WallTime};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::Row;
 use crate::codec::hash_of;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -58,6 +59,10 @@ impl Block {
     /// It covers every block before too.
     pub fn hash(&self) -> Hash {
         hash_of("evencast tape block", self)
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = Row> {
+        self.entries.iter().map(|&Entry { publisher, end, hash, .. }| Row { publisher, end, hash })
     }
 
     /// Picks this block's batches from `batches`, in the tape's order. None if one is missing.

@@ -1,22 +1,39 @@
 //! The tape: one final sequence of orders, in numbered blocks.
 //!
-//! The clerks agree on each [`Block`], and a [`Certificate`] proves that they did. A member needs only those two, and
-//! keeps its place in a [`Ledger`].
+//! Each clerk's [`Desk`] notes when batches come, and the clerk signs a [`Report`] on each slot. A leader takes a
+//! quorum's reports from its [`Tray`] as a [`Bundle`], and one [`Block`] follows from that by fixed rules. The clerks
+//! agree on a [`Proposal`] of such blocks, and a [`Certificate`] proves that they did.
+//!
+//! A member needs only the blocks and their certificates, and keeps its place in a [`Ledger`].
 
 mod bench;
 mod block;
 mod brief;
+mod bundle;
 mod certificate;
+mod chain;
 mod codec;
 mod cut;
+mod desk;
 mod ledger;
+mod patience;
+mod proposal;
+mod report;
 pub mod slot;
+mod tray;
 
 pub use bench::{Bench, Seat};
 pub use block::{Block, Entry, Placed, RosterMark};
 pub use brief::Brief;
+pub use bundle::{Bundle, Counted};
 pub use certificate::{Ballot, Certificate, Certified, Handover, Tip, Vote};
+pub use chain::{Links, MOST_CARRIED};
 pub use codec::{Signature, decode, encode};
 pub use cut::Cut;
+pub use desk::Desk;
 pub use evencast_proto::crypto::Hash;
 pub use ledger::{Ledger, Rejection};
+pub use patience::Patience;
+pub use proposal::{MOST_BLOCKS, MOST_PROPOSAL_BYTES, Parent, Proposal};
+pub use report::{Report, Row, Sighting, Stance, Wish, most_rows};
+pub use tray::{Series, Tray};

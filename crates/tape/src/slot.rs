@@ -21,3 +21,17 @@ pub fn start(slot: Slot) -> WallTime {
 pub fn end(slot: Slot) -> WallTime {
     start(slot.saturating_add(1))
 }
+
+/// How long after its instant a batch may reach a clerk and still be on time. It must cover honest copies' lateness.
+pub const GRACE: Duration = Duration::from_millis(25);
+
+/// A clerk with nothing to report still reports once in so many slots, so that an idle tape has a block each 500 ms.
+pub const HEARTBEAT: Slot = 10;
+
+/// A tape that is so many slots behind the clock is stuck.
+pub const STUCK: Slot = 40;
+
+/// The first slot that a clerk cannot yet report on.
+pub fn open(now: WallTime) -> Slot {
+    of(now - GRACE)
+}

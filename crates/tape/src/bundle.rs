@@ -1,0 +1,160 @@
+//! A bundle: a quorum's reports, from which one block follows. A leader chooses the reports, and never the batches.
+
+use std::collections::BTreeMap;
+
+use evencast_proto::Suite;
+use evencast_proto::crypto::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::report::{digest, most_rows, rows_hash};
+use crate::slot::Slot;
+use crate::{Bench, Report, RosterMark, Row, Signature, Stance};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Rows {
+    /// The report is for the bundle's own slot. One bit for each of the bundle's rows, and the places of the late ones.
+    Named { on_time: Vec<u8>, late: Vec<u32> },
+    /// The report is for a later slot, so it says only that it saw nothing in this one. This is its rows' hash.
+    Later(Hash),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Packed {
+    seat: u8,
+    since: Slot,
+    slot: Slot,
+    stance: Stance,
+    rows: Rows,
+    signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bundle {
+    /// Every row that a report names, in rising order.
+    pub(crate) rows: Vec<Row>,
+    reports: Vec<Packed>,
+}
+
+/// A row that a third of the clerks name, so that an honest one holds its batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Counted {
+    pub row: Row,
+    /// A third say so.
+    pub on_time: bool,
+}
+
+fn ones(bits: &[u8]) -> impl Iterator<Item = usize> {
+    (0..bits.len() * 8).filter(|at| bits[at / 8] >> (at % 8) & 1 == 1)
+}
+
+impl Bundle {
+    /// `reports` must be sound, and in order of seat.
+    pub fn of(reports: &[(usize, &Report)]) -> Self {
+        let slot = reports.iter().map(|it| it.1.sighting.slot).min();
+        let own = reports.iter().map(|it| &it.1.sighting).filter(|it| Some(it.slot) == slot);
+        let mut rows: Vec<Row> = own.flat_map(|it| it.on_time.iter().chain(&it.late)).copied().collect();
+        rows.sort();
+        rows.dedup();
+        let place = |row: &Row| rows.binary_search(row).expect("every row was listed");
+        let packed = reports.iter().map(|&(seat, Report { sighting, stance, signature })| {
+            let named = if Some(sighting.slot) == slot {
+                let mut on_time = vec![0; rows.len().div_ceil(8)];
+                sighting.on_time.iter().map(place).for_each(|at| on_time[at / 8] |= 1 << (at % 8));
+                Rows::Named { on_time, late: sighting.late.iter().map(|it| place(it) as u32).collect() }
+            } else {
+                Rows::Later(rows_hash(&sighting.on_time, &sighting.late))
+            };
+            let (since, slot) = (sighting.since, sighting.slot);
+            Packed { seat: seat as u8, since, slot, stance: *stance, rows: named, signature: *signature }
+        });
+        Self { reports: packed.collect(), rows }
+    }
+
+    /// The slot of its block: the first of which any report speaks.
+    pub fn slot(&self) -> Slot {
+        self.reports.iter().map(|it| it.slot).min().unwrap_or(0)
+    }
+
+    /// Whether it holds a quorum's signed reports, and each covers every slot from `first` to the bundle's own.
+    pub fn is_sound<S: Suite>(&self, bench: &Bench, first: Slot) -> bool {
+        let (slot, mut is_named) = (self.slot(), vec![false; self.rows.len()]);
+        let mut is_signed = |report: &Packed| {
+            let rows = match &report.rows {
+                Rows::Later(hash) if report.slot > slot => *hash,
+                Rows::Named { on_time, late } if report.slot == slot => {
+                    if on_time.len() != self.rows.len().div_ceil(8) || !late.is_sorted_by(|a, b| a < b) {
+                        return false;
+                    }
+                    let all: Vec<_> = ones(on_time).chain(late.iter().map(|&at| at as usize)).collect();
+                    if all.len() > most_rows(bench) || all.iter().any(|&at| at >= self.rows.len()) {
+                        return false;
+                    }
+                    all.iter().for_each(|&at| is_named[at] = true);
+                    let (on_time, late) = all.split_at(all.len() - late.len());
+                    let row = |at: &usize| &self.rows[*at];
+                    rows_hash(on_time.iter().map(row), late.iter().map(row))
+                }
+                _ => return false,
+            };
+            let digest = digest(bench, (report.since, report.slot), &report.stance, rows);
+            report.since <= first && bench.is_signed::<S>(report.seat.into(), &digest, report.signature)
+        };
+        slot >= first
+            && self.rows.is_sorted_by(|a, b| a < b)
+            && bench.is_quorum(self.reports.iter().map(|it| it.seat.into()))
+            && self.reports.iter().all(&mut is_signed)
+            && is_named.iter().all(|it| *it)
+    }
+
+    /// So many of the reports include an honest one. It is less than a third of the bench only when clerks have left.
+    fn third(&self, bench: &Bench) -> usize {
+        bench.third().min(self.reports.len().div_ceil(2))
+    }
+
+    /// The rows that count, in rising order. The bundle must be sound.
+    pub fn tally(&self, bench: &Bench) -> Vec<Counted> {
+        let mut votes = vec![(0, 0); self.rows.len()];
+        for report in &self.reports {
+            let Rows::Named { on_time, late } = &report.rows else { continue };
+            ones(on_time).for_each(|at| votes[at].0 += 1);
+            let only_late =
+                late.iter().map(|&at| at as usize).filter(|at| on_time[at / 8] >> (at % 8) & 1 == 0);
+            only_late.for_each(|at| votes[at].1 += 1);
+        }
+        let third = self.third(bench);
+        let counted = self.rows.iter().zip(votes).filter(|(_, (on_time, late))| on_time + late >= third);
+        counted.map(|(&row, (on_time, _))| Counted { row, on_time: on_time >= third }).collect()
+    }
+
+    /// The highest of the values that a third of the reports give.
+    fn agreed<T: Ord>(&self, bench: &Bench, value: impl Fn(&Stance) -> Option<T>) -> Option<T> {
+        let mut votes = BTreeMap::new();
+        for value in self.reports.iter().filter_map(|it| value(&it.stance)) {
+            *votes.entry(value).or_insert(0) += 1;
+        }
+        votes.into_iter().rfind(|it| it.1 >= self.third(bench)).map(|it| it.0)
+    }
+
+    pub(crate) fn roster(&self, bench: &Bench, before: RosterMark) -> RosterMark {
+        self.agreed(bench, |it| Some(it.roster).filter(|it| it.number > before.number)).unwrap_or(before)
+    }
+
+    /// The committee to which a third wish to hand over.
+    pub(crate) fn successor(&self, bench: &Bench, epoch: u64) -> Option<u32> {
+        let wished = self.agreed(bench, |it| it.wish.filter(|it| it.epoch == epoch).map(|it| it.committee));
+        wished.filter(|&committee| committee >= bench.committee())
+    }
+
+    /// An honest clerk asks for at least this much.
+    pub(crate) fn hold_us(&self, bench: &Bench) -> u32 {
+        let mut holds: Vec<_> = self.reports.iter().map(|it| it.stance.hold_us).collect();
+        holds.sort_unstable();
+        holds[holds.len() - self.third(bench)]
+    }
+
+    /// The same bundle without the rows that `is_known` says can be had elsewhere.
+    pub(crate) fn without(&self, is_known: impl Fn(&Row) -> bool) -> Self {
+        let rows = self.rows.iter().filter(|it| !is_known(it)).copied().collect();
+        Self { rows, reports: self.reports.clone() }
+    }
+}

@@ -1,0 +1,102 @@
+//! How counted rows become entries. A row is appended if it leads back by hashes to its publisher's head, so the first
+//! version of a batch to be final wins everywhere.
+
+use evencast_proto::batch::{Header, Place};
+use evencast_types::WallTime;
+
+use crate::{Counted, Cut, Entry, Row};
+
+/// The most batches in one block that no counted row names. The publishers in the block share them equally.
+pub const MOST_CARRIED: usize = 16_384;
+
+/// The headers of the batches that a clerk holds.
+pub trait Links {
+    fn header(&self, row: &Row) -> Option<Header>;
+}
+
+/// Whether the batch may come straight after `head`. An opening may, whatever it builds on, since the tape outranks
+/// the stream: final batches stay even if their publisher has passed over them.
+pub(crate) fn attaches(header: &Header, head: Place) -> bool {
+    header.previous == head || header.is_opening() && header.first >= head.end
+}
+
+/// Whether a walk back from this batch needs no earlier one. A publisher with no head starts at an opening.
+pub(crate) fn is_last_needed(header: &Header, head: Option<Place>) -> bool {
+    header.previous.end <= head.unwrap_or_default().end || head.is_none() && header.is_opening()
+}
+
+/// The batches that lead from `head` to `row`, and their instants. There are none if it is behind the head, or on
+/// another fork. The error is a batch that must be fetched before we can tell.
+fn path(row: Row, head: Option<Place>, links: &impl Links) -> Result<Vec<(Row, WallTime)>, Row> {
+    let (mut path, mut sound) = (Vec::new(), 0);
+    let mut next = Some(row).filter(|it| it.end > head.unwrap_or_default().end);
+    while let Some(row) = next {
+        let header = links.header(&row).ok_or(row)?;
+        path.push((row, header.instant));
+        if attaches(&header, head.unwrap_or_default()) {
+            sound = path.len();
+        }
+        let Place { end, hash } = header.previous;
+        next = (!is_last_needed(&header, head)).then_some(Row { end, hash, ..row });
+    }
+    path.truncate(sound);
+    path.reverse();
+    Ok(path)
+}
+
+/// The entries of the block that ends at `end`, by publisher. The error lists batches that must be fetched first.
+pub(crate) fn entries(
+    counted: &[Counted],
+    cut: &Cut,
+    end: WallTime,
+    links: &impl Links,
+) -> Result<Vec<Entry>, Vec<Row>> {
+    let by_publisher = || counted.chunk_by(|a, b| a.row.publisher == b.row.publisher);
+    let share = MOST_CARRIED.div_ceil(by_publisher().count().max(1));
+    let (mut entries, mut missing) = (Vec::new(), Vec::new());
+    for rows in by_publisher() {
+        let (mut head, mut room, first) = (cut.head(rows[0].row.publisher), share, entries.len());
+        for (at, counted) in rows.iter().enumerate() {
+            let path = match path(counted.row, head, links) {
+                Ok(path) => path,
+                Err(row) => {
+                    let rest = rows[at + 1..].iter().map(|it| it.row).filter(|it| links.header(it).is_none());
+                    missing.extend(std::iter::once(row).chain(rest));
+                    break;
+                }
+            };
+            let Some(&(last, instant)) = path.last() else { continue };
+            // A batch that only its successor proves takes that successor's time.
+            let fits = path.len() - 1 <= room;
+            let time = if counted.on_time && fits { instant.min(end) } else { end };
+            let placed = path.iter().take(if fits { path.len() } else { room });
+            entries.extend(placed.map(|&(Row { publisher, end, hash }, _)| Entry {
+                publisher,
+                end,
+                hash,
+                time,
+            }));
+            if !fits {
+                break;
+            }
+            (head, room) = (Some(last.place()), room + 1 - path.len());
+        }
+        keep_in_sequence(&mut entries[first..], end);
+    }
+    if missing.is_empty() { Ok(entries) } else { Err(missing) }
+}
+
+/// Makes one publisher's times rise with its sequence.
+fn keep_in_sequence(entries: &mut [Entry], end: WallTime) {
+    // A late batch is proved by the next that is on time, which must not lose its own place for it.
+    let mut next = end;
+    for entry in entries.iter_mut().rev() {
+        next = if entry.time == end { next } else { entry.time };
+        entry.time = next;
+    }
+    let mut floor = WallTime::ZERO;
+    for entry in entries {
+        floor = floor.max(entry.time);
+        entry.time = floor;
+    }
+}

@@ -1,0 +1,208 @@
+//! A clerk's desk: the batches that are not yet final, when each came, and what to report about them.
+
+mod pending;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use evencast_proto::batch::{Batch, Header, Place};
+use evencast_proto::crypto::Hash;
+use evencast_types::{NodeId, Sequence, WallTime};
+
+use crate::slot::{self, GRACE, HEARTBEAT, STUCK, Slot};
+use crate::{Block, Ledger, Links, Row, Sighting};
+use pending::Pending;
+
+/// A desk that holds so much takes no more from its node until the tape has moved on.
+const MOST_BYTES: usize = 256 << 20;
+/// What the desk's own tables take for one batch.
+const BYTES_PER_BATCH: usize = 256;
+/// A batch or a notice that is dated further ahead than this comes from a wrong clock, and cannot be on time.
+const FARTHEST_AHEAD: Duration = Duration::from_secs(5);
+
+pub struct Desk {
+    publishers: BTreeMap<NodeId, Pending>,
+    bytes: usize,
+    /// The batches that came in time, by the slot of their instant. A slot with only a notice has an empty list.
+    timely: BTreeMap<Slot, Vec<Row>>,
+    /// How long before its instant a notice must come.
+    lead: Duration,
+    /// The first slot that the tape has not decided.
+    taped: Slot,
+    /// The first slot that this desk has not looked at.
+    next: Slot,
+    /// The slot after the last for which it reported a row.
+    quiet_since: Slot,
+    /// By this clerk's own clock, the heartbeat in which it last reported.
+    beat: Slot,
+}
+
+impl Desk {
+    /// A desk needs no log. One that starts afresh has seen nothing on time, as if its clerk had been away.
+    pub fn new(ledger: &Ledger, lead: Duration) -> Self {
+        let (publishers, timely) = Default::default();
+        let mut desk =
+            Self { publishers, bytes: 0, timely, lead, taped: 0, next: 0, quiet_since: 0, beat: 0 };
+        desk.jump(ledger);
+        desk
+    }
+
+    pub fn set_lead(&mut self, lead: Duration) {
+        self.lead = lead;
+    }
+
+    /// `seal` is the salted hash of a batch that is yet to come.
+    pub fn notice(&mut self, publisher: NodeId, instant: WallTime, seal: Hash, arrived: WallTime) {
+        if self.is_ahead(instant, arrived) {
+            self.publishers.entry(publisher).or_default().notice(instant, seal, arrived);
+            self.timely.entry(slot::of(instant)).or_default();
+        }
+    }
+
+    fn is_ahead(&self, instant: WallTime, arrived: WallTime) -> bool {
+        (arrived + self.lead..=arrived + FARTHEST_AHEAD).contains(&instant)
+    }
+
+    /// Takes a batch as the node hands it over, which is in its publisher's sequence.
+    pub fn see(&mut self, batch: Batch, hash: Hash, seal: Hash, arrived: WallTime) {
+        let Header { publisher, instant, .. } = *batch.header();
+        let row = Row { publisher, end: batch.header().end(), hash };
+        let is_own_notice = self.is_ahead(instant, arrived);
+        let pending = self.publishers.entry(publisher).or_default();
+        let was_noticed = pending.reveal(batch.header(), hash, seal, arrived);
+        if self.bytes > MOST_BYTES {
+            return pending.refuse(batch.header());
+        }
+        let is_timely = (was_noticed || is_own_notice) && arrived <= instant + GRACE;
+        if self.keep(batch, hash, arrived, is_timely) && is_timely {
+            self.timely.entry(slot::of(instant)).or_default().push(row);
+        }
+    }
+
+    /// Takes a batch that was fetched, or read from the disk. It is not on time here.
+    pub fn hold(&mut self, batch: Batch, hash: Hash, now: WallTime) {
+        self.keep(batch, hash, now, false);
+    }
+
+    fn keep(&mut self, batch: Batch, hash: Hash, arrived: WallTime, is_timely: bool) -> bool {
+        let Header { publisher, instant, .. } = *batch.header();
+        // A late batch takes the end of its block for its time, so that block must not end before the batch came.
+        let earliest = if is_timely { instant } else { arrived + self.lead };
+        let due = slot::of(if instant > arrived + FARTHEST_AHEAD { earliest } else { earliest.max(instant) });
+        let pending = self.publishers.entry(publisher).or_default();
+        self.bytes -= pending.bytes();
+        let is_kept = pending.keep(batch, hash, due, is_timely);
+        self.bytes += pending.bytes();
+        is_kept
+    }
+
+    /// A batch that is not yet final.
+    pub fn batch(&self, row: &Row) -> Option<&Batch> {
+        self.publishers.get(&row.publisher)?.batch(row).map(|it| it.0)
+    }
+
+    /// The same, if another clerk may see it by now without reading it early.
+    pub fn shown(&self, row: &Row) -> Option<&Batch> {
+        self.publishers.get(&row.publisher)?.batch(row).filter(|it| it.1 < self.next).map(|it| it.0)
+    }
+
+    /// Publishers whose batches were refused while the desk was full, and where to go on from. Each is listed once.
+    pub fn take_wants(&mut self) -> Vec<(NodeId, Sequence)> {
+        let all = self.publishers.iter_mut().take(if self.bytes > MOST_BYTES / 2 { 0 } else { usize::MAX });
+        all.filter_map(|(&publisher, pending)| Some((publisher, pending.take_want()?))).collect()
+    }
+
+    /// Drops what a final block has settled.
+    pub fn advance(&mut self, block: &Block) {
+        for entry in &block.entries {
+            self.set_head(entry.publisher, entry.place());
+        }
+        self.taped = slot::of(block.end);
+    }
+
+    /// Goes on from a checkpoint.
+    pub fn jump(&mut self, ledger: &Ledger) {
+        ledger.cut().heads().for_each(|(publisher, head)| self.set_head(publisher, head));
+        self.taped = slot::of(ledger.tip().end);
+    }
+
+    fn set_head(&mut self, publisher: NodeId, head: Place) {
+        let pending = self.publishers.entry(publisher).or_default();
+        self.bytes -= pending.bytes();
+        pending.set_head(head);
+        self.bytes += pending.bytes();
+    }
+
+    /// When [`Self::sighting`] may next have something to say.
+    pub fn next_look(&self, now: WallTime) -> WallTime {
+        let open = slot::open(now);
+        let is_idle = self.bytes == 0 && self.timely.is_empty();
+        slot::start(if is_idle { (open / HEARTBEAT + 1) * HEARTBEAT } else { open + 1 }) + GRACE
+    }
+
+    /// The next thing to report, of at most `most_rows`. Call it until it has nothing.
+    pub fn sighting(&mut self, now: WallTime, most_rows: usize) -> Option<Sighting> {
+        let open = slot::open(now);
+        let is_new_beat = open / HEARTBEAT != self.beat;
+        if self.taped > open + STUCK {
+            // This clock is far behind the tape, or the clocks that made the tape were far ahead. The tape then goes
+            // on by one slot a heartbeat, with every batch late, until the clock has caught up.
+            self.timely.clear();
+            let slot = self.next.max(self.taped);
+            return is_new_beat.then(|| self.sight(slot, open, Vec::new(), most_rows));
+        }
+        if self.next > open + STUCK {
+            (self.next, self.quiet_since) = (open.max(self.taped), 0);
+        }
+        while let Some(missed) = self.timely.first_entry().filter(|it| *it.key() < self.next) {
+            missed.remove();
+        }
+        if let Some(due) = self.timely.first_entry().filter(|it| *it.key() < open) {
+            let (slot, rows) = due.remove_entry();
+            return Some(self.sight(slot, open, rows, most_rows));
+        }
+        if self.next >= open {
+            return None;
+        }
+        Some(self.sight(open - 1, open, Vec::new(), most_rows)).filter(|it| it.rows() > 0 || is_new_beat)
+    }
+
+    fn sight(&mut self, slot: Slot, open: Slot, mut on_time: Vec<Row>, most_rows: usize) -> Sighting {
+        on_time.retain(|row| self.publishers.get(&row.publisher).is_some_and(|it| it.vouches_for(row)));
+        on_time.sort_unstable();
+        on_time.dedup();
+        share_out(&mut on_time, most_rows);
+        // Reports that repeated their late rows while the tape was stuck would grow until it could not recover.
+        let mut late = Vec::new();
+        if slot < self.taped + STUCK && slot + 1 >= open && self.bytes > 0 {
+            self.publishers.iter().for_each(|(&id, it)| it.add_late_rows(id, slot, self.taped, &mut late));
+            share_out(&mut late, most_rows - on_time.len());
+        }
+        let sighting = Sighting { since: self.quiet_since.min(slot), slot, on_time, late };
+        self.next = slot + 1;
+        if sighting.rows() > 0 {
+            self.quiet_since = slot + 1;
+        }
+        if slot + 1 >= open {
+            self.beat = open / HEARTBEAT;
+        }
+        sighting
+    }
+}
+
+impl Links for Desk {
+    fn header(&self, row: &Row) -> Option<Header> {
+        self.batch(row).map(|it| *it.header())
+    }
+}
+
+/// Cuts sorted rows down to `most`, at the cost of the publishers that have the most.
+fn share_out(rows: &mut Vec<Row>, most: usize) {
+    if rows.len() > most {
+        let by_publisher = rows.chunk_by(|a, b| a.publisher == b.publisher);
+        let mut ranked: Vec<_> = by_publisher.flat_map(|it| it.iter().copied().enumerate()).collect();
+        ranked.sort_unstable();
+        *rows = ranked.into_iter().take(most).map(|it| it.1).collect();
+        rows.sort_unstable();
+    }
+}

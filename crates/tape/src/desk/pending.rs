@@ -1,0 +1,173 @@
+//! What a desk holds of one publisher.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use evencast_proto::batch::{Batch, Header, Place};
+use evencast_proto::crypto::Hash;
+use evencast_types::{NodeId, Sequence, WallTime};
+
+use super::BYTES_PER_BATCH;
+use crate::Row;
+use crate::chain::{attaches, is_last_needed};
+use crate::slot::{self, GRACE, Slot};
+
+/// Notices this close together are rivals for one race, since a body may come as late as `GRACE`.
+const RIVALRY: Duration = GRACE.saturating_mul(2);
+const MOST_NOTICES: usize = 4096;
+/// A notice is kept so long after its instant, by when its slot has been reported.
+const NOTICE_LIFE: Duration = Duration::from_secs(2);
+/// Every clerk has a batch that is so many slots old, so all pick the same one as the newest.
+const SETTLED: Slot = 6;
+/// How far past the head a late row may reach.
+const FARTHEST_LATE: usize = 4096;
+
+type Key = (Sequence, Hash);
+
+struct Held {
+    batch: Batch,
+    /// The first slot in which it may be reported.
+    due: Slot,
+    is_timely: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Pending {
+    head: Option<Place>,
+    held: BTreeMap<Key, Held>,
+    bytes: usize,
+    /// Those of `held` that have an ancestor missing. They are not reported, since their row could not be decided.
+    orphans: BTreeSet<Key>,
+    /// The notices that came in time, and whose batches have not come.
+    notices: BTreeSet<(WallTime, Hash)>,
+    /// The batch that the node handed over last, and when.
+    last: Option<(Place, WallTime)>,
+    /// Two branches came together, so nothing that is dated before this is on time.
+    tangled_until: WallTime,
+    /// The end before the first batch that the desk had no room for.
+    refused_after: Option<Sequence>,
+}
+
+impl Pending {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn notice(&mut self, instant: WallTime, seal: Hash, arrived: WallTime) {
+        while self.notices.first().is_some_and(|it| it.0 + NOTICE_LIFE < arrived) {
+            self.notices.pop_first();
+        }
+        if self.notices.len() < MOST_NOTICES {
+            self.notices.insert((instant, seal));
+        }
+    }
+
+    /// Whether the batch had a notice.
+    pub fn reveal(&mut self, header: &Header, hash: Hash, seal: Hash, arrived: WallTime) -> bool {
+        let place = Place { end: header.end(), hash };
+        let last = self.last.replace((place, arrived));
+        if last.is_some_and(|(it, at)| it != header.previous && it != place && arrived < at + RIVALRY * 2) {
+            self.tangled_until = arrived + RIVALRY;
+        }
+        self.notices.remove(&(header.instant, seal))
+    }
+
+    pub fn refuse(&mut self, header: &Header) {
+        self.refused_after.get_or_insert(header.previous.end);
+    }
+
+    pub fn take_want(&mut self) -> Option<Sequence> {
+        self.refused_after.take().map(|it| it.max(self.head.unwrap_or_default().end))
+    }
+
+    /// False if the tape is past it.
+    pub fn keep(&mut self, batch: Batch, hash: Hash, due: Slot, is_timely: bool) -> bool {
+        let key = (batch.header().end(), hash);
+        if key.0 <= self.head.unwrap_or_default().end {
+            return false;
+        }
+        if let Some(held) = self.held.get_mut(&key) {
+            held.is_timely |= is_timely;
+            return true;
+        }
+        self.bytes += batch.bytes().len() + BYTES_PER_BATCH;
+        self.held.insert(key, Held { batch, due, is_timely });
+        self.orphans.insert(key);
+        self.adopt(key);
+        true
+    }
+
+    /// Looks again at the orphans from `first` on, for as long as they find their parents.
+    fn adopt(&mut self, first: Key) {
+        let mut misses = 0;
+        let mut next = self.orphans.range(first..).next().copied();
+        while let Some(key) = next.filter(|_| misses < 64) {
+            next = self.orphans.range(key..).nth(1).copied();
+            let header = self.held[&key].batch.header();
+            let parent = (header.previous.end, header.previous.hash);
+            if is_last_needed(header, self.head)
+                || self.held.contains_key(&parent) && !self.orphans.contains(&parent)
+            {
+                self.orphans.remove(&key);
+            } else {
+                misses += 1;
+            }
+        }
+    }
+
+    pub fn set_head(&mut self, head: Place) {
+        // Once there is a head, an opening needs the batches between the two.
+        if self.head.replace(head).is_none() {
+            self.orphans = self.held.keys().copied().collect();
+        }
+        while let Some(settled) = self.held.first_entry().filter(|it| it.key().0 <= head.end) {
+            self.orphans.remove(settled.key());
+            self.bytes -= settled.remove().batch.bytes().len() + BYTES_PER_BATCH;
+        }
+        self.adopt(Key::default());
+    }
+
+    /// With the slot in which it is due.
+    pub fn batch(&self, row: &Row) -> Option<(&Batch, Slot)> {
+        self.held.get(&(row.end, row.hash)).map(|it| (&it.batch, it.due))
+    }
+
+    /// Whether a batch that came in time is on time. A publisher could give notice of many batches, and show only the
+    /// one that suits it once it has read the others' orders. So every rival notice must have had its batch too, on
+    /// the same chain.
+    pub fn vouches_for(&self, row: &Row) -> bool {
+        let key = (row.end, row.hash);
+        let Some(held) = self.held.get(&key).filter(|_| !self.orphans.contains(&key)) else { return false };
+        let instant = held.batch.header().instant;
+        let mut rivals = self.notices.range((instant - RIVALRY, [0; 32])..=(instant, [u8::MAX; 32]));
+        instant >= self.tangled_until && rivals.next().is_none() && !self.would_skip_an_epoch(key)
+    }
+
+    /// A publisher with no head starts at the opening before its first counted row.
+    fn would_skip_an_epoch(&self, key: Key) -> bool {
+        let mut earlier = self.held.range(..=key).filter(|it| !self.orphans.contains(it.0)).skip(1);
+        self.head.is_none() && earlier.any(|it| it.1.batch.header().is_opening())
+    }
+
+    /// Adds the oldest batch that has missed its block, and the newest that every clerk will have by now.
+    pub fn add_late_rows(&self, publisher: NodeId, slot: Slot, taped: Slot, rows: &mut Vec<Row>) {
+        let (mut head, mut oldest, mut newest) = (self.head.unwrap_or_default(), None, None);
+        for (&(end, hash), held) in self.held.iter().take(FARTHEST_LATE) {
+            let header = held.batch.header();
+            if self.orphans.contains(&(end, hash)) || !attaches(header, head) {
+                continue;
+            }
+            if held.due > slot || held.is_timely && held.due >= taped {
+                break;
+            }
+            head = Place { end, hash };
+            let row = Row { publisher, end, hash };
+            if oldest.is_none() {
+                oldest = Some(row);
+            } else if slot::of(header.instant).min(held.due) + SETTLED <= slot {
+                newest = Some(row);
+            }
+        }
+        rows.extend(oldest.into_iter().chain(newest));
+    }
+}

@@ -1,0 +1,157 @@
+//! A proposal: some bundles in a row, and the blocks that follow from them. Every clerk works the blocks out again
+//! before it votes, so a certificate vouches for the blocks themselves.
+
+use evencast_proto::Suite;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::hash_of;
+use crate::{Ballot, Bench, Block, Bundle, Cut, Handover, Ledger, Links, Row, Tip, chain, slot};
+
+/// After a stall the tape catches up by so many blocks a proposal.
+pub const MOST_BLOCKS: usize = 40;
+/// A leader adds no further bundle to a proposal that has so many rows.
+pub const FULL_ROWS: usize = 16_384;
+/// The most that a proposal may take when encoded.
+pub const MOST_PROPOSAL_BYTES: usize = 16 << 20;
+
+/// A block and its bundle. Most rows are entries too, and those are written only once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Round {
+    block: Block,
+    rest: Bundle,
+    /// The places of the entries that no report names.
+    unnamed: Vec<u32>,
+}
+
+impl Round {
+    fn new(block: Block, bundle: &Bundle) -> Self {
+        let taped: FxHashSet<Row> = block.rows().collect();
+        let unnamed = (0..).zip(block.rows()).filter(|(_, row)| bundle.rows.binary_search(row).is_err());
+        Self {
+            unnamed: unnamed.map(|it| it.0).collect(),
+            rest: bundle.without(|it| taped.contains(it)),
+            block,
+        }
+    }
+
+    fn bundle(&self) -> Bundle {
+        let named = (0..).zip(self.block.rows()).filter(|(at, _)| self.unnamed.binary_search(at).is_err());
+        let mut bundle = self.rest.clone();
+        bundle.rows.extend(named.map(|it| it.1));
+        bundle.rows.sort_unstable();
+        bundle
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    pub ballot: Ballot,
+    rounds: Vec<Round>,
+}
+
+/// What a proposal builds on.
+#[derive(Clone, Copy)]
+pub struct Parent<'a> {
+    pub bench: &'a Bench,
+    pub ballot: &'a Ballot,
+    /// As it is after that ballot's blocks.
+    pub cut: &'a Cut,
+}
+
+impl Proposal {
+    /// The ballot from which `bench` goes on after `ledger`, if it has made no block yet in this epoch.
+    pub fn opening(ledger: &Ledger, bench: &Bench) -> Ballot {
+        let (epoch, committee) = (ledger.tip().term().0, bench.committee());
+        let tip = Tip { epoch, committee, next: None, ..ledger.tip().clone() };
+        Ballot { height: 0, parent: [0; 32], grounds: [0; 32], tip }
+    }
+
+    /// Stands in for a final proposal, of which only the ballot is kept.
+    pub fn stub(ballot: Ballot) -> Self {
+        Self { ballot, rounds: Vec::new() }
+    }
+
+    /// Whether it holds what its ballot says. A stub does not.
+    pub fn is_whole(&self) -> bool {
+        self.ballot.grounds == grounds_of(&self.rounds)
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = &Block> {
+        self.rounds.iter().map(|it| &it.block)
+    }
+
+    /// Its leader could not have put more in it.
+    pub fn is_full(&self) -> bool {
+        let rows = self.rounds.iter().map(|it| it.rest.rows.len() + it.block.entries.len());
+        self.rounds.len() == MOST_BLOCKS || rows.sum::<usize>() >= FULL_ROWS
+    }
+
+    /// Uses as many of `bundles` as come before the epoch's end. They must be sound, and in a row. After the epoch's
+    /// end a proposal is empty, and serves only to make its parent final. The error lists batches to fetch.
+    pub fn build(
+        parent: Parent<'_>,
+        bundles: &[Bundle],
+        welcomed: &[u64],
+        links: &impl Links,
+    ) -> Result<Self, Vec<Row>> {
+        let (bench, mut tip, mut cut) = (parent.bench, parent.ballot.tip.clone(), parent.cut.clone());
+        let mut rounds = Vec::new();
+        for bundle in bundles {
+            if tip.next.is_some() {
+                break;
+            }
+            let end = slot::end(bundle.slot());
+            let mut block = Block {
+                number: tip.blocks,
+                end,
+                parent: tip.hash,
+                roster: bundle.roster(bench, tip.roster),
+                hold_us: bundle.hold_us(bench),
+                entries: chain::entries(&bundle.tally(bench), &cut, end, links)?,
+            };
+            block.sort();
+            cut.advance(&block);
+            let next = bundle.successor(bench, tip.epoch);
+            let next = next.map(|committee| Handover { committee, welcomed: welcomed.to_vec() });
+            tip = Tip { blocks: tip.blocks + 1, hash: block.hash(), end, roster: block.roster, next, ..tip };
+            rounds.push(Round::new(block, bundle));
+        }
+        tip.cut = cut.hash();
+        let (height, grounds) = (parent.ballot.height + 1, grounds_of(&rounds));
+        Ok(Self { ballot: Ballot { height, parent: parent.ballot.digest(), grounds, tip }, rounds })
+    }
+
+    /// Its bundles, if they are sound and follow `parent`.
+    pub fn bundles<S: Suite>(&self, bench: &Bench, parent: &Ballot) -> Option<Vec<Bundle>> {
+        let allowed = if parent.tip.next.is_some() { 0..=0 } else { 1..=MOST_BLOCKS };
+        if !allowed.contains(&self.rounds.len()) || self.welcomed().len() > evencast_types::MAX_CLERKS * 2 {
+            return None;
+        }
+        let mut first = slot::of(parent.tip.end);
+        let bundles = self.rounds.iter().map(|round| {
+            let bundle = Some(round.bundle()).filter(|it| it.is_sound::<S>(bench, first))?;
+            first = bundle.slot().saturating_add(1);
+            Some(bundle)
+        });
+        bundles.collect()
+    }
+
+    /// Whether this is just what follows from its [`bundles`](Self::bundles). The error lists batches to fetch.
+    pub fn follows(
+        &self,
+        parent: Parent<'_>,
+        bundles: &[Bundle],
+        links: &impl Links,
+    ) -> Result<bool, Vec<Row>> {
+        Self::build(parent, bundles, self.welcomed(), links).map(|it| it == *self)
+    }
+
+    fn welcomed(&self) -> &[u64] {
+        self.ballot.tip.next.as_ref().map_or(&[], |it| &it.welcomed)
+    }
+}
+
+fn grounds_of(rounds: &[Round]) -> crate::Hash {
+    hash_of("evencast tape grounds", &rounds)
+}

@@ -1,0 +1,116 @@
+//! A report: what one clerk saw in one slot.
+
+use evencast_proto::batch::Place;
+use evencast_proto::crypto::Hash;
+use evencast_proto::{SecretKey, Suite};
+use evencast_types::{NodeId, Sequence};
+use serde::{Deserialize, Serialize};
+
+use crate::codec::encode;
+use crate::slot::Slot;
+use crate::{Bench, RosterMark, Signature};
+
+/// Names one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Row {
+    pub publisher: NodeId,
+    pub end: Sequence,
+    pub hash: Hash,
+}
+
+impl Row {
+    pub fn place(&self) -> Place {
+        Place { end: self.end, hash: self.hash }
+    }
+}
+
+/// Asks to end `epoch`, and to give the next to `committee`. That may be the same committee again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Wish {
+    pub epoch: u64,
+    pub committee: u32,
+}
+
+/// What a clerk says about the venue, apart from its batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stance {
+    pub roster: RosterMark,
+    pub hold_us: u32,
+    pub wish: Option<Wish>,
+}
+
+/// What a clerk saw in `slot`. It also says that it has nothing to report for the slots from `since` until then, so
+/// one report covers an idle stretch or an outage of any length.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub since: Slot,
+    pub slot: Slot,
+    /// Both lists are in rising order.
+    pub on_time: Vec<Row>,
+    pub late: Vec<Row>,
+}
+
+impl Sighting {
+    pub fn rows(&self) -> usize {
+        self.on_time.len() + self.late.len()
+    }
+
+    pub fn covers(&self, slot: Slot) -> bool {
+        (self.since..=self.slot).contains(&slot)
+    }
+}
+
+/// The most rows in one report. A third of the clerks may stuff theirs, and a proposal must still have room.
+pub fn most_rows(bench: &Bench) -> usize {
+    (131_072 / bench.third()).min(16_384)
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    pub sighting: Sighting,
+    pub stance: Stance,
+    pub signature: Signature,
+}
+
+impl Report {
+    /// It holds in any epoch, so the slots that a change of clerks finds undecided keep their reports.
+    pub fn sign<S: Suite>(sighting: Sighting, stance: Stance, bench: &Bench, key: &SecretKey) -> Self {
+        let signature = S::sign(key, &Self::digest_of(&sighting, &stance, bench)).into();
+        Self { sighting, stance, signature }
+    }
+
+    pub fn is_sound<S: Suite>(&self, bench: &Bench, seat: usize) -> bool {
+        let Sighting { since, slot, on_time, late } = &self.sighting;
+        since <= slot
+            && self.sighting.rows() <= most_rows(bench)
+            && [on_time, late].iter().all(|rows| rows.is_sorted_by(|a, b| a < b))
+            && bench.is_signed::<S>(
+                seat,
+                &Self::digest_of(&self.sighting, &self.stance, bench),
+                self.signature,
+            )
+    }
+
+    fn digest_of(sighting: &Sighting, stance: &Stance, bench: &Bench) -> Hash {
+        let Sighting { since, slot, on_time, late } = sighting;
+        digest(bench, (*since, *slot), stance, rows_hash(on_time, late))
+    }
+}
+
+pub(crate) fn digest(bench: &Bench, span: (Slot, Slot), stance: &Stance, rows: Hash) -> Hash {
+    blake3::derive_key("evencast tape report", &encode(&(bench.venue(), span, stance, rows)))
+}
+
+pub(crate) fn rows_hash<'a>(
+    on_time: impl IntoIterator<Item = &'a Row>,
+    late: impl IntoIterator<Item = &'a Row>,
+) -> Hash {
+    let mut bytes = Vec::new();
+    for (is_late, row) in on_time.into_iter().map(|it| (0, it)).chain(late.into_iter().map(|it| (1, it))) {
+        bytes.push(is_late);
+        bytes.extend_from_slice(&row.publisher.0.to_le_bytes());
+        bytes.extend_from_slice(&row.end.0.to_le_bytes());
+        bytes.extend_from_slice(&row.hash);
+    }
+    blake3::hash(&bytes).into()
+}

@@ -1,0 +1,115 @@
+//! The reports that a clerk holds for slots that are not yet final, from which it bundles when it leads.
+
+use std::collections::BTreeMap;
+
+use evencast_types::NodeId;
+
+use crate::proposal::{FULL_ROWS, MOST_BLOCKS};
+use crate::slot::Slot;
+use crate::{Bench, Bundle, Report};
+
+/// What is kept of one other clerk's reports. The earliest stay, and the rest are asked for again.
+const MOST_REPORTS: usize = 1024;
+const MOST_ROWS: usize = 1 << 18;
+
+/// One clerk's reports, by slot.
+#[derive(Clone, Debug, Default)]
+pub struct Series {
+    reports: BTreeMap<Slot, Report>,
+    rows: usize,
+}
+
+impl Series {
+    pub fn add(&mut self, report: Report) {
+        let sighting = &report.sighting;
+        // An empty report is dropped once a later one covers all of its slots, which keeps an idle stall small.
+        if let Some((&slot, earlier)) = self.reports.range(..sighting.slot).next_back()
+            && earlier.sighting.rows() == 0
+            && earlier.sighting.since >= sighting.since
+        {
+            self.reports.remove(&slot);
+        }
+        self.rows += sighting.rows();
+        self.rows -= self.reports.insert(sighting.slot, report).map_or(0, |it| it.sighting.rows());
+    }
+
+    pub fn from(&self, slot: Slot) -> impl Iterator<Item = &Report> {
+        self.reports.range(slot..).map(|it| it.1)
+    }
+
+    pub fn forget_before(&mut self, slot: Slot) {
+        while let Some(entry) = self.reports.first_entry().filter(|it| *it.key() < slot) {
+            self.rows -= entry.remove().sighting.rows();
+        }
+    }
+
+    fn covering(&self, slot: Slot) -> Option<&Report> {
+        self.from(slot).find(|it| it.sighting.covers(slot))
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Tray(BTreeMap<NodeId, Series>);
+
+impl Tray {
+    /// The report must be sound.
+    pub fn add(&mut self, clerk: NodeId, report: Report) {
+        let series = self.0.entry(clerk).or_default();
+        series.add(report);
+        while series.reports.len() > MOST_REPORTS || series.rows > MOST_ROWS {
+            series.rows -= series.reports.pop_last().map_or(0, |it| it.1.sighting.rows());
+        }
+    }
+
+    pub fn forget_before(&mut self, slot: Slot) {
+        self.0.values_mut().for_each(|it| it.forget_before(slot));
+    }
+
+    pub fn covers(&self, clerk: NodeId, slot: Slot) -> bool {
+        self.0.get(&clerk).is_some_and(|it| it.covering(slot).is_some())
+    }
+
+    /// Bundles for as many slots from `first` on as have a quorum, up to a full proposal. A report of over twice the
+    /// median size is used only if there is no quorum without it, and only when `is_pressed`.
+    pub fn bundles(
+        &self,
+        bench: &Bench,
+        (me, own): (NodeId, &Series),
+        mut first: Slot,
+        is_pressed: bool,
+    ) -> Vec<Bundle> {
+        let (mut bundles, mut rows) = (Vec::new(), 0);
+        while bundles.len() < MOST_BLOCKS && rows < FULL_ROWS {
+            let staying = bench.seats().iter().enumerate().filter(|it| !it.1.has_left);
+            let covering = staying.filter_map(|(at, seat)| {
+                let series = if seat.id == me { own } else { self.0.get(&seat.id)? };
+                Some((at, series.covering(first)?))
+            });
+            let Some(bundle) = choose(bench, covering.collect(), is_pressed) else { break };
+            (first, rows) = (bundle.slot().saturating_add(1), rows + bundle.rows.len());
+            bundles.push(bundle);
+        }
+        bundles
+    }
+}
+
+fn choose(bench: &Bench, mut reports: Vec<(usize, &Report)>, is_pressed: bool) -> Option<Bundle> {
+    reports.sort_by_key(|it| it.1.sighting.rows());
+    let needed = reports.get(bench.quorum() - 1)?.1.sighting.rows();
+    let usual = 2 * reports[reports.len() / 2].1.sighting.rows() + 256;
+    if needed > usual && !is_pressed {
+        return None;
+    }
+    reports.retain(|it| it.1.sighting.rows() <= usual.max(needed));
+    // An empty report for an early slot would only cut the block short, so it goes if the quorum can spare it.
+    reports.sort_by_key(|it| std::cmp::Reverse(it.1.sighting.slot));
+    while reports.len() > bench.quorum() && reports.last().is_some_and(|it| is_brake(it.1, &reports)) {
+        reports.pop();
+    }
+    reports.sort_by_key(|it| it.0);
+    Some(Bundle::of(&reports))
+}
+
+fn is_brake(report: &Report, latest_first: &[(usize, &Report)]) -> bool {
+    report.sighting.rows() == 0 && report.sighting.slot < latest_first[0].1.sighting.slot
+}
