@@ -117,6 +117,12 @@ impl Bench {
         all >= self.full_quorum() || staying >= self.quorum()
     }
 
+    /// Whether a quorum has signed the digest.
+    pub fn is_certified<S: Suite>(&self, digest: &Hash, signatures: &[(u8, Signature)]) -> bool {
+        self.is_quorum(signatures.iter().map(|it| it.0.into()))
+            && signatures.iter().all(|&(seat, it)| self.is_signed::<S>(seat.into(), digest, it))
+    }
+
     pub fn is_signed<S: Suite>(&self, seat: usize, digest: &Hash, signature: Signature) -> bool {
         let mut keys = self.seats.get(seat).into_iter().flat_map(|it| &it.keys);
         keys.any(|key| S::verify(key, digest, &signature.into()))

@@ -71,7 +71,7 @@ impl Ballot {
 }
 
 /// The three things that a clerk can say in one view of the engine.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Vote {
     Notarize { view: u64, parent_view: u64, ballot: Hash },
     Nullify { view: u64 },
@@ -79,6 +79,11 @@ pub enum Vote {
 }
 
 impl Vote {
+    pub fn view(&self) -> u64 {
+        let (Self::Notarize { view, .. } | Self::Nullify { view } | Self::Finalize { view, .. }) = self;
+        *view
+    }
+
     /// What a clerk signs.
     pub fn digest(&self, bench: &Bench, epoch: u64) -> Hash {
         hash_of("evencast tape vote", &(bench.venue(), bench.committee(), epoch, self))
@@ -104,9 +109,7 @@ impl Certificate {
         let Some(bench) = Bench::of(roster, self.tip().committee) else { return false };
         let vote =
             Vote::Finalize { view: self.view, parent_view: self.parent_view, ballot: self.ballot.digest() };
-        let digest = vote.digest(&bench, self.tip().epoch);
-        bench.is_quorum(self.signatures.iter().map(|it| it.0.into()))
-            && self.signatures.iter().all(|&(seat, it)| bench.is_signed::<S>(seat.into(), &digest, it))
+        bench.is_certified::<S>(&vote.digest(&bench, self.tip().epoch), &self.signatures)
     }
 }
 

@@ -43,6 +43,12 @@ impl Series {
         }
     }
 
+    pub fn forget_after(&mut self, slot: Slot) {
+        while let Some(entry) = self.reports.last_entry().filter(|it| *it.key() > slot) {
+            self.rows -= entry.remove().sighting.rows();
+        }
+    }
+
     fn covering(&self, slot: Slot) -> Option<&Report> {
         self.from(slot).find(|it| it.sighting.covers(slot))
     }

@@ -23,6 +23,7 @@ const FARTHEST_AHEAD: Duration = Duration::from_secs(5);
 pub struct Desk {
     publishers: BTreeMap<NodeId, Pending>,
     bytes: usize,
+    has_refused: bool,
     /// The batches that came in time, by the slot of their instant. A slot with only a notice has an empty list.
     timely: BTreeMap<Slot, Vec<Row>>,
     /// How long before its instant a notice must come.
@@ -41,8 +42,17 @@ impl Desk {
     /// A desk needs no log. One that starts afresh has seen nothing on time, as if its clerk had been away.
     pub fn new(ledger: &Ledger, lead: Duration) -> Self {
         let (publishers, timely) = Default::default();
-        let mut desk =
-            Self { publishers, bytes: 0, timely, lead, taped: 0, next: 0, quiet_since: 0, beat: 0 };
+        let mut desk = Self {
+            publishers,
+            bytes: 0,
+            has_refused: false,
+            timely,
+            lead,
+            taped: 0,
+            next: 0,
+            quiet_since: 0,
+            beat: 0,
+        };
         desk.jump(ledger);
         desk
     }
@@ -71,6 +81,7 @@ impl Desk {
         let pending = self.publishers.entry(publisher).or_default();
         let was_noticed = pending.reveal(batch.header(), hash, seal, arrived);
         if self.bytes > MOST_BYTES {
+            self.has_refused = true;
             return pending.refuse(batch.header());
         }
         let is_timely = (was_noticed || is_own_notice) && arrived <= instant + GRACE;
@@ -106,9 +117,22 @@ impl Desk {
         self.publishers.get(&row.publisher)?.batch(row).filter(|it| it.1 < self.next).map(|it| it.0)
     }
 
+    /// The batch is not here, and the tape is not past it.
+    pub fn lacks(&self, row: &Row) -> bool {
+        self.publishers.get(&row.publisher).is_none_or(|it| it.lacks(row))
+    }
+
+    /// The end of the publisher's last batch before this one that need not be fetched.
+    pub fn held_before(&self, row: &Row) -> Sequence {
+        self.publishers.get(&row.publisher).map_or(Sequence::ZERO, |it| it.held_before(row.end))
+    }
+
     /// Publishers whose batches were refused while the desk was full, and where to go on from. Each is listed once.
     pub fn take_wants(&mut self) -> Vec<(NodeId, Sequence)> {
-        let all = self.publishers.iter_mut().take(if self.bytes > MOST_BYTES / 2 { 0 } else { usize::MAX });
+        if self.bytes > MOST_BYTES / 2 || !std::mem::take(&mut self.has_refused) {
+            return Vec::new();
+        }
+        let all = self.publishers.iter_mut();
         all.filter_map(|(&publisher, pending)| Some((publisher, pending.take_want()?))).collect()
     }
 

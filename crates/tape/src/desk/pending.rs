@@ -132,6 +132,15 @@ impl Pending {
         self.held.get(&(row.end, row.hash)).map(|it| (&it.batch, it.due))
     }
 
+    pub fn lacks(&self, row: &Row) -> bool {
+        row.end > self.head.unwrap_or_default().end && self.batch(row).is_none()
+    }
+
+    pub fn held_before(&self, end: Sequence) -> Sequence {
+        let held = self.held.range(..(end, Hash::default())).next_back();
+        held.map_or(self.head.unwrap_or_default().end, |it| it.0.0)
+    }
+
     /// Whether a batch that came in time is on time. A publisher could give notice of many batches, and show only the
     /// one that suits it once it has read the others' orders. So every rival notice must have had its batch too, on
     /// the same chain.

@@ -1,0 +1,142 @@
+//! Answers the engine's two questions: what to propose, and whether to vote for a proposal.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_proto::Suite;
+use evencast_tape::{Bench, Bundle, Cut, Ledger, Parent, Proposal, Row, Tray, slot};
+use evencast_types::{Instant, Now};
+
+use super::Clerk;
+use super::reports::ASK_EVERY;
+use crate::engine::{Job, Question, term_of};
+use crate::message::Message;
+use crate::store::Disk;
+
+/// A leader waits so long for reports that are better than those it has.
+const CHOOSY: Duration = Duration::from_millis(200);
+/// A leader that cannot get a counted batch in this time asks for the reports again. Their clerks may have restarted
+/// and lost the batch, in which case they no longer name it.
+const GIVE_UP: Duration = Duration::from_millis(500);
+
+pub struct Task {
+    job: Job,
+    began: Instant,
+    asked: Instant,
+    /// The sound bundles of a proposal that is being verified.
+    bundles: Option<Vec<Bundle>>,
+    /// The batches that it waits for, and since when.
+    pub missing: Vec<Row>,
+    missing_since: Instant,
+}
+
+impl Task {
+    pub fn new(job: Job, now: Instant) -> Self {
+        Self { job, began: now, asked: Instant::ZERO, bundles: None, missing: Vec::new(), missing_since: now }
+    }
+
+    fn lacks(&mut self, rows: Vec<Row>, now: Instant) {
+        if self.missing.first() != rows.first() {
+            self.missing_since = now;
+        }
+        self.missing = rows;
+    }
+}
+
+/// The cut after the first of `ancestors`. None if the ledger has passed it, or is on another branch.
+fn cut_after(ancestors: &[Arc<Proposal>], ledger: &Ledger) -> Option<Cut> {
+    let blocks = ancestors.iter().rev().flat_map(|it| it.blocks());
+    let mut unsettled = blocks.skip_while(|it| it.number < ledger.blocks()).peekable();
+    let joint = unsettled.peek().map_or(ancestors[0].ballot.tip.hash, |it| it.parent);
+    let mut cut = (joint == ledger.tip().hash).then(|| ledger.cut().clone())?;
+    unsettled.for_each(|block| cut.advance(block));
+    Some(cut)
+}
+
+impl<S: Suite, D: Disk> Clerk<S, D> {
+    /// Answers the jobs that can be answered.
+    pub(super) fn work(&mut self, now: Now) {
+        let Some(engine) = &self.engine else { return self.tasks.clear() };
+        let bench = engine.bench().clone();
+        self.tasks.extend(engine.take_jobs().into_iter().map(|job| Task::new(job, now.mono)));
+        for mut task in std::mem::take(&mut self.tasks) {
+            if task.job.is_withdrawn() {
+                continue;
+            }
+            let is_waiting = task.missing.iter().any(|row| self.desk.lacks(row));
+            match &task.job.question {
+                Question::Propose(_) => {
+                    if is_waiting && now.mono > task.missing_since + GIVE_UP {
+                        (self.reports.tray, task.missing) = (Tray::default(), Vec::new());
+                    } else if !is_waiting && let Some(proposal) = self.propose(&bench, &mut task, now) {
+                        self.shelf.save(&proposal, &self.desk);
+                        if let Question::Propose(answer) = task.job.question {
+                            _ = answer.send(proposal);
+                        }
+                        continue;
+                    }
+                }
+                Question::Verify(proposal, _) => {
+                    let proposal = proposal.clone();
+                    if !is_waiting && let Some(verdict) = self.verify(&bench, &proposal, &mut task, now) {
+                        if let Question::Verify(_, answer) = task.job.question {
+                            _ = answer.send(verdict);
+                        }
+                        continue;
+                    }
+                }
+            }
+            self.tasks.push(task);
+        }
+    }
+
+    fn propose(&mut self, bench: &Bench, task: &mut Task, now: Now) -> Option<Proposal> {
+        let parent = task.job.ancestors[0].clone();
+        let (tip, is_pressed) = (&parent.ballot.tip, now.mono >= task.began + CHOOSY);
+        let first = slot::of(tip.end);
+        let bundles = match tip.next {
+            // The epoch's last proposal will most likely be final without a successor.
+            Some(_) => is_pressed.then(Vec::new)?,
+            None => {
+                let own = (self.me, &self.reports.own);
+                let bundles = self.reports.tray.bundles(bench, own, first, is_pressed);
+                let next = bundles.last().map_or(first, |it| it.slot() + 1);
+                let is_behind = self.reports.is_overdue(next, slot::open(now.wall), self.usual_age());
+                if (is_behind || is_pressed && self.reports.own.from(next).next().is_some())
+                    && now.mono >= task.asked + ASK_EVERY
+                {
+                    task.asked = now.mono;
+                    for id in bench.ids().filter(|&id| !self.reports.tray.covers(id, next)) {
+                        self.links.send(id, Message::WantReports(next).encode(), now.mono);
+                    }
+                }
+                Some(bundles).filter(|it| !it.is_empty())?
+            }
+        };
+        let cut = cut_after(&task.job.ancestors, &self.ledger)?;
+        let parent = Parent { bench, ballot: &parent.ballot, cut: &cut };
+        let built = Proposal::build(parent, &bundles, &self.recall.nonces(now.mono), &self.desk);
+        built.map_err(|rows| task.lacks(rows, now.mono)).ok()
+    }
+
+    fn verify(&mut self, bench: &Bench, proposal: &Proposal, task: &mut Task, now: Now) -> Option<bool> {
+        let parent = task.job.ancestors[0].clone();
+        if task.bundles.is_none() {
+            task.bundles = proposal.bundles::<S>(bench, &parent.ballot);
+            let usual = self.usual_age();
+            if task.bundles.is_none()
+                || !self.patience.bears(term_of(task.job.view), proposal, now.wall, usual)
+            {
+                return Some(false);
+            }
+        }
+        let cut = cut_after(&task.job.ancestors, &self.ledger)?;
+        let parent = Parent { bench, ballot: &parent.ballot, cut: &cut };
+        let follows = proposal.follows(parent, task.bundles.as_ref()?, &self.desk);
+        let is_right = follows.map_err(|rows| task.lacks(rows, now.mono)).ok()?;
+        if is_right {
+            self.shelf.save(proposal, &self.desk);
+        }
+        Some(is_right)
+    }
+}

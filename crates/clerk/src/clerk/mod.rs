@@ -1,0 +1,386 @@
+//! One clerk, with no socket, clock or thread of its own.
+
+mod early;
+mod jobs;
+mod office;
+mod recall;
+mod reports;
+mod shelf;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_proto::notice::Notice;
+use evencast_proto::{SecretKey, Suite};
+use evencast_tape::{
+    Bench, Block, Certified, Desk, Ledger, Patience, Rejection, Report, RosterMark, Row, Stance, most_rows,
+    slot,
+};
+use evencast_types::{Instant, NodeId, Now, PublicKey, Roster};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+
+use crate::engine::{Channel, Delivery, Engine, Outgoing, SignedVote};
+use crate::link::Links;
+use crate::message::{Message, Office};
+use crate::store::{Disk, Log, Store};
+use crate::{Input, Output, Setup, Standing, Status};
+use early::Early;
+use jobs::Task;
+use recall::Recall;
+use reports::Reports;
+use shelf::Shelf;
+
+const HELLO_EVERY: Duration = Duration::from_secs(1);
+/// While the clerk does not vote.
+const EAGER_HELLO_EVERY: Duration = Duration::from_millis(250);
+/// How often missing batches are asked for, each time from other peers.
+const FETCH_EVERY: Duration = Duration::from_millis(50);
+/// Changes that no vote waits for are saved when there are so many bytes of them.
+const MOST_UNSAVED: usize = 4 << 20;
+
+pub struct Clerk<S, D> {
+    me: NodeId,
+    secret: SecretKey,
+    public: PublicKey,
+    roster: Arc<Roster>,
+    rng: ChaCha20Rng,
+    hold_us: u32,
+    is_caught_up: bool,
+
+    /// All that this clerk knows to be final, and when that last grew.
+    ledger: Ledger,
+    moved: Instant,
+    /// How many blocks the node has on its disk.
+    stored: u64,
+    /// Final blocks whose certificate is still to come.
+    uncertified: Vec<Block>,
+    bench: Option<Bench>,
+
+    desk: Desk,
+    reports: Reports,
+    shelf: Shelf,
+    next_fetch: Instant,
+    fetches: usize,
+
+    store: Store,
+    log: Log<D>,
+    /// The store has a vote that the disk does not.
+    must_save: bool,
+    links: Links,
+    recall: Recall,
+    next_hello: Instant,
+
+    engine: Option<Engine<S>>,
+    early: Early,
+    tasks: Vec<Task>,
+    patience: Patience,
+    /// What the engine has said since it voted. It waits until the store is saved.
+    held: Vec<(Vec<NodeId>, Bytes)>,
+    standing: Standing,
+    paused_until: Instant,
+    failures: u32,
+}
+
+impl<S: Suite, D: Disk> Clerk<S, D> {
+    pub fn new(Setup { me, secret, roster, ledger, seed }: Setup, disk: D, now: Now) -> Self {
+        let mut rng = ChaCha20Rng::from_seed(seed);
+        let (log, store, found) = Log::open(disk);
+        let mut desk = Desk::new(&ledger, roster.tape().receipt_lead);
+        let mut clerk = Self {
+            me,
+            public: secret.public(),
+            secret,
+            roster,
+            hold_us: 0,
+            is_caught_up: false,
+            stored: ledger.blocks(),
+            ledger,
+            moved: now.mono,
+            uncertified: Vec::new(),
+            bench: None,
+            shelf: Shelf::open(store.clone(), &mut desk, now.wall),
+            desk,
+            reports: Reports::default(),
+            next_fetch: Instant::ZERO,
+            fetches: 0,
+            recall: Recall::new(store.clone(), found, rng.random()),
+            store,
+            log,
+            must_save: true,
+            links: Links::new(rng.random()),
+            next_hello: Instant::ZERO,
+            engine: None,
+            early: Early::default(),
+            tasks: Vec::new(),
+            patience: Patience::default(),
+            held: Vec::new(),
+            standing: Standing::CatchingUp,
+            paused_until: Instant::ZERO,
+            failures: 0,
+            rng,
+        };
+        clerk.reseat();
+        clerk
+    }
+
+    pub fn status(&self, now: Instant) -> Status {
+        let clerks = || self.bench.iter().flat_map(Bench::ids);
+        Status {
+            standing: self.standing.clone(),
+            epoch: self.office().epoch,
+            blocks: self.ledger.blocks(),
+            clerks: clerks().count(),
+            live: clerks().filter(|&id| id == self.me || self.links.is_live(id, now)).count(),
+            quorum: self.bench.as_ref().map_or(0, Bench::quorum),
+            leader: self.leaders(now).first().copied(),
+        }
+    }
+
+    /// Call [`Self::poll`] soon after.
+    pub fn take(&mut self, input: Input, now: Now) {
+        match input {
+            Input::Note { from, bytes } => {
+                for message in self.links.receive(from, bytes, now.mono) {
+                    if let Some(message) = Message::decode(&message) {
+                        self.take_message(from, message, now);
+                    }
+                }
+            }
+            Input::Notice { publisher, instant, seal, arrived } => {
+                self.desk.notice(publisher, instant, seal, arrived)
+            }
+            Input::Batch { batch, arrived } => {
+                let (receipt, header) = (batch.receipt(), batch.header());
+                let row = Row { publisher: header.publisher, end: header.end(), hash: receipt.hash() };
+                self.shelf.offer(&row, &batch);
+                self.desk.see(batch, row.hash, Notice::seal_of(&receipt), arrived);
+            }
+            Input::Roster(roster) => {
+                self.roster = roster;
+                self.reseat();
+            }
+            Input::Stored(certified) => self.take_stored(&certified, now.mono),
+            Input::CaughtUp(is_caught_up) => self.is_caught_up = is_caught_up,
+            Input::Hold { us } => self.hold_us = us,
+        }
+    }
+
+    fn take_message(&mut self, from: NodeId, message: Message, now: Now) {
+        match message {
+            Message::Hello(hello) => {
+                if self.recall.hear(from, hello, now.mono) {
+                    self.greet(from);
+                }
+            }
+            Message::Report(report) => {
+                let is_sound =
+                    |bench: &Bench| bench.seat_of(from).is_some_and(|it| report.is_sound::<S>(bench, it));
+                if report.sighting.slot >= slot::of(self.ledger.tip().end)
+                    && self.bench.as_ref().is_some_and(is_sound)
+                {
+                    self.reports.tray.add(from, report);
+                }
+            }
+            Message::WantReports(first) => self.reports.answer(from, first, &mut self.links, now.mono),
+            Message::WantBatches(wanted) => {
+                let batches = self.shelf.answer(&wanted, &self.desk);
+                if !batches.is_empty() {
+                    self.links.send(from, Message::Batches(batches).encode(), now.mono);
+                }
+            }
+            Message::Batches(batches) => {
+                self.shelf.take_answer::<S>(batches, &mut self.desk, &self.roster, now.wall)
+            }
+            Message::Engine(office, channel, bytes) => {
+                self.take_engine_message(from, office, channel, bytes, now.mono)
+            }
+        }
+    }
+
+    fn take_engine_message(
+        &mut self,
+        from: NodeId,
+        office: Office,
+        channel: Channel,
+        bytes: Bytes,
+        now: Instant,
+    ) {
+        if channel == Channel::Votes
+            && let Some(vote) = SignedVote::read::<S>(&bytes).filter(|it| it.epoch == self.office().epoch)
+        {
+            self.recall.saw_vote(from, vote, now);
+        }
+        match &self.engine {
+            Some(engine)
+                if (engine.epoch(), engine.bench().committee()) == (office.epoch, office.committee) =>
+            {
+                if let Some(seat) = engine.bench().seat_of(from) {
+                    engine.receive(seat, channel, bytes);
+                }
+            }
+            _ if office >= self.office() => self.early.keep(from, office, channel, bytes),
+            _ => {}
+        }
+    }
+
+    fn take_stored(&mut self, certified: &Certified, now: Instant) {
+        if self.advance(certified, now).is_ok() && certified.tip().blocks > self.stored {
+            self.stored = certified.tip().blocks;
+            self.recall.stored(self.stored);
+            self.shelf.stored(self.stored, now);
+            self.engine.iter().for_each(|it| it.stored(&certified.certificate));
+        }
+    }
+
+    /// Returns the blocks that were news.
+    fn advance<'a>(&mut self, certified: &'a Certified, now: Instant) -> Result<&'a [Block], Rejection> {
+        let blocks = self.ledger.replay(certified)?;
+        if blocks.is_empty() {
+            return Ok(blocks);
+        }
+        for block in blocks {
+            self.shelf.shelve(block, &self.desk, now);
+            self.desk.advance(block);
+        }
+        (self.moved, self.failures) = (now, 0);
+        self.reports.forget_before(slot::of(self.ledger.tip().end));
+        self.engine.iter().for_each(|it| it.set_final_blocks(self.ledger.blocks()));
+        if let Some(handover) = &certified.tip().next {
+            self.recall.handed_over(&handover.welcomed, now);
+            self.reseat();
+        }
+        Ok(blocks)
+    }
+
+    /// Does all that is due, and returns when to call again at the latest. It may wait for the disk.
+    pub fn poll(&mut self, now: Now, out: &mut impl FnMut(Output)) -> Instant {
+        self.report(now);
+        self.keep_office(now.mono);
+        self.run_engine(now);
+        let (leaders, taped) = (self.leaders(now.mono), slot::of(self.ledger.tip().end));
+        self.reports.push(&leaders, taped, &mut self.links, now.mono);
+        self.fetch(now.mono);
+        if now.mono >= self.next_hello {
+            self.links.peers().collect::<Vec<_>>().into_iter().for_each(|id| self.greet(id));
+            self.next_hello = now.mono + if self.engine.is_some() { HELLO_EVERY } else { EAGER_HELLO_EVERY };
+        }
+        if self.must_save && now.mono >= self.paused_until || self.store.unsaved() > MOST_UNSAVED {
+            if self.links.has_long_messages() {
+                self.links.flush(now.mono, &mut |to, bytes| out(Output::Note { to, bytes }));
+            }
+            self.save(now.mono);
+        }
+        for (ids, message) in self.held.drain(..) {
+            ids.into_iter().for_each(|id| self.links.send(id, message.clone(), now.mono));
+        }
+        let next_note = self.links.flush(now.mono, &mut |to, bytes| out(Output::Note { to, bytes }));
+        if !self.must_save {
+            std::iter::from_fn(|| self.shelf.take_final()).for_each(&mut *out);
+        }
+        for (publisher, after) in self.desk.take_wants() {
+            out(Output::Want { publisher, after });
+        }
+        let is_waiting = !self.tasks.is_empty() || self.shelf.is_waiting();
+        let times = [
+            next_note,
+            self.next_hello,
+            now.mono + (self.desk.next_look(now.wall) - now.wall),
+            self.engine.as_ref().map_or(Instant::NEVER, Engine::next_timer),
+            if is_waiting { now.mono + FETCH_EVERY } else { Instant::NEVER },
+        ];
+        times.into_iter().fold(Instant::NEVER, Instant::min)
+    }
+
+    fn greet(&mut self, id: NodeId) {
+        let hello = self.recall.hello_to(id, self.office(), self.ledger.blocks());
+        self.links.knock(id, Message::Hello(hello).encode());
+    }
+
+    fn report(&mut self, now: Now) {
+        let Some(bench) = &self.bench else { return };
+        while let Some(sighting) = self.desk.sighting(now.wall, most_rows(bench)) {
+            let roster = RosterMark { number: self.roster.number(), digest: self.roster.digest() };
+            let stance = Stance { roster, hold_us: self.hold_us, wish: self.wish(bench, now.mono) };
+            self.reports.add_own(Report::sign::<S>(sighting, stance, bench, &self.secret));
+        }
+    }
+
+    fn save(&mut self, now: Instant) {
+        let saved = self.log.save(&self.store);
+        self.must_save = saved.is_err();
+        if let Err(error) = saved {
+            self.pause(format!("its disk failed: {error}"), now);
+        }
+    }
+
+    fn run_engine(&mut self, now: Now) {
+        while let Some(engine) = &mut self.engine {
+            engine.acknowledge(self.stored);
+            if let Err(why) = engine.run(now.mono) {
+                self.engine_failed(&why, now.mono);
+                break;
+            }
+            let (bench, deliveries) = (engine.bench(), engine.take_deliveries());
+            let office = Office { epoch: engine.epoch(), committee: bench.committee() };
+            for Outgoing { channel, seats, bytes } in engine.take_outgoing() {
+                if let Some(vote) =
+                    (channel == Channel::Votes).then(|| SignedVote::read::<S>(&bytes)).flatten()
+                {
+                    self.recall.voted(&vote);
+                    self.must_save = true;
+                }
+                let ids = seats.into_iter().map(|it| bench.seats()[it].id);
+                let message = Message::Engine(office, channel, bytes).encode();
+                if channel == Channel::Proposals {
+                    // It binds the leader to nothing, and so can travel while the disk syncs.
+                    ids.for_each(|id| self.links.send(id, message.clone(), now.mono));
+                } else {
+                    self.held.push((ids.collect(), message));
+                }
+            }
+            deliveries.into_iter().for_each(|it| self.deliver(it, now.mono));
+            self.work(now);
+            if !self.engine.as_ref().is_some_and(Engine::is_woken) {
+                break;
+            }
+        }
+    }
+
+    fn deliver(&mut self, Delivery { proposal, certificate }: Delivery, now: Instant) {
+        let mut blocks = std::mem::take(&mut self.uncertified);
+        if proposal.blocks().next().zip(blocks.last()).is_some_and(|(new, last)| new.parent != last.hash()) {
+            blocks.clear();
+        }
+        blocks.extend(proposal.blocks().cloned());
+        blocks.retain(|it| it.number >= self.ledger.blocks());
+        let Some(certificate) =
+            certificate.filter(|it| blocks.last().is_some_and(|last| last.hash() == it.tip().hash))
+        else {
+            return self.uncertified = blocks;
+        };
+        let certified = Certified { blocks, certificate };
+        match self.advance(&certified, now) {
+            Ok(_) => self.shelf.deliver(certified),
+            Err(_) => self.uncertified = certified.blocks,
+        }
+    }
+
+    /// Asks for missing batches: first the two nearest peers, and then the others in turn.
+    fn fetch(&mut self, now: Instant) {
+        if now < self.next_fetch {
+            return;
+        }
+        let lacking = self.tasks.iter().flat_map(|it| &it.missing).copied().filter(|it| self.desk.lacks(it));
+        let rows: Vec<_> = self.shelf.missing().chain(lacking).collect();
+        if rows.is_empty() {
+            return self.fetches = 0;
+        }
+        let message = Message::WantBatches(self.shelf.want(rows.into_iter(), &self.desk)).encode();
+        let nearest = self.links.nearest(now);
+        let in_turn = nearest.iter().cycle().skip(self.fetches * 2).take(nearest.len().min(2));
+        in_turn.for_each(|&id| self.links.send(id, message.clone(), now));
+        (self.fetches, self.next_fetch) = (self.fetches + 1, now + FETCH_EVERY);
+    }
+}

@@ -1,0 +1,159 @@
+//! Starts the engine when the clerk may vote, and a new one for each epoch.
+
+use std::time::Duration;
+
+use evencast_proto::Suite;
+use evencast_tape::{Bench, Hash, Patience, Proposal, Wish, decode, encode};
+use evencast_types::{Instant, NodeId};
+use rand::Rng;
+
+use super::Clerk;
+use super::recall::Wait;
+use crate::Standing;
+use crate::engine::{self, Engine, Start};
+use crate::message::Office;
+use crate::store::Disk;
+
+/// When so many clerks have left that they may have made blocks on their own, the rest first wait so long for those.
+const INTERREGNUM: Duration = Duration::from_secs(10);
+/// After a failure, the engine is started again so much later.
+const PAUSE: Duration = Duration::from_secs(1);
+/// An engine that fails so often without making a block has files that it cannot use.
+const MOST_FAILURES: u32 = 3;
+
+impl<S: Suite, D: Disk> Clerk<S, D> {
+    pub(super) fn office(&self) -> Office {
+        let (epoch, named) = self.ledger.tip().term();
+        Office { epoch, committee: self.bench.as_ref().map_or(named, Bench::committee) }
+    }
+
+    /// How old an honest leader's blocks are at most when its proposal comes: the reports' way and its own.
+    pub(super) fn usual_age(&self) -> Duration {
+        Duration::from_millis(150) + self.roster.rules().max_delay * 2
+    }
+
+    /// Call it when the roster or the epoch has changed.
+    pub(super) fn reseat(&mut self) {
+        self.bench = self.ledger.bench(&self.roster);
+        let clerks = self.bench.iter().flat_map(Bench::ids).chain(self.roster.clerks().iter().copied());
+        self.links.set_peers(&clerks.filter(|&id| id != self.me).collect::<Vec<_>>());
+        self.desk.set_lead(self.roster.tape().receipt_lead);
+        self.next_hello = Instant::ZERO;
+    }
+
+    pub(super) fn keep_office(&mut self, now: Instant) {
+        let is_current =
+            |it: &Engine<S>| it.epoch() == self.office().epoch && Some(it.bench()) == self.bench.as_ref();
+        if self.engine.as_ref().is_some_and(is_current) || now < self.paused_until || self.must_save {
+            return;
+        }
+        self.standing = match self.seat(now) {
+            Ok((bench, seat)) => {
+                self.start_engine(bench, seat, now);
+                Standing::Voting
+            }
+            // The last epoch's engine runs on meanwhile, for the clerks that have not seen it end.
+            Err(Standing::Voting) => Standing::Voting,
+            Err(standing) => {
+                self.engine = None;
+                standing
+            }
+        };
+    }
+
+    fn seat(&mut self, now: Instant) -> Result<(Bench, usize), Standing> {
+        let bench = self.bench.clone().ok_or(Standing::CatchingUp)?;
+        let is_mine =
+            |&at: &usize| !bench.seats()[at].has_left && bench.seats()[at].keys.contains(&self.public);
+        let seat = bench.seat_of(self.me).filter(is_mine).ok_or(Standing::Unseated)?;
+        let idle = now - self.moved;
+        let may_have_rivals = bench.committee() != self.ledger.tip().term().1
+            || bench.full_quorum() + bench.quorum() <= bench.seats().len();
+        if !self.recall.is_sure() && !self.is_caught_up || may_have_rivals && idle < INTERREGNUM {
+            return Err(Standing::CatchingUp);
+        }
+        self.recall.decide::<S>((&bench, seat), &self.ledger, idle, now).map_err(|wait| match wait {
+            Wait::LostBlocks => Standing::LostBlocks,
+            Wait::NewEpoch => Standing::AwaitingEpoch,
+            Wait::Quorum => Standing::AwaitingQuorum,
+            Wait::Everyone => Standing::AwaitingEveryone,
+        })?;
+        // An engine starts from the ledger and forgets all before, so the node must have that on its disk.
+        if self.stored < self.ledger.blocks() {
+            return Err(if self.engine.is_some() { Standing::Voting } else { Standing::CatchingUp });
+        }
+        Ok((bench, seat))
+    }
+
+    fn start_engine(&mut self, bench: Bench, seat: usize, now: Instant) {
+        self.engine = None;
+        let office = self.office();
+        let is_ours = |epoch, committee| office == Office { epoch, committee };
+        let latest = self.ledger.certificate().filter(|it| is_ours(it.tip().epoch, it.tip().committee));
+        let opening = Proposal::opening(&self.ledger, &bench);
+        let kept: Option<(Office, Hash)> = self.store.get("office", b"").and_then(|it| decode(&it));
+        if !kept
+            .is_some_and(|(kept, digest)| kept == office && (latest.is_some() || digest == opening.digest()))
+        {
+            self.store.remove_folders(engine::FOLDERS);
+            self.store.put("office", b"", &encode(&(office, opening.digest())));
+        }
+        let start = latest.cloned().map_or(Start::Opening(opening), Start::After);
+        let timeout = (self.roster.rules().max_delay * 4).max(Duration::from_millis(700));
+        let setup = engine::Setup {
+            bench,
+            seat,
+            secret: self.secret.clone(),
+            start,
+            timeout,
+            seed: self.rng.random(),
+        };
+        self.engine = Some(Engine::new(setup, self.store.clone(), now));
+        (self.patience, self.uncertified, self.next_hello) = (Patience::default(), Vec::new(), Instant::ZERO);
+        for (from, office, channel, bytes) in self.early.take() {
+            self.take_engine_message(from, office, channel, bytes, now);
+        }
+    }
+
+    pub(super) fn engine_failed(&mut self, why: &str, now: Instant) {
+        self.failures += 1;
+        if self.failures >= MOST_FAILURES {
+            self.store.remove_folders(engine::FOLDERS);
+            self.recall.forget(self.rng.random());
+            self.failures = 0;
+        }
+        self.pause(format!("its consensus engine stopped: {why}"), now);
+    }
+
+    pub(super) fn pause(&mut self, why: String, now: Instant) {
+        (self.engine, self.standing, self.paused_until) = (None, Standing::Failed(why), now + PAUSE);
+        self.held.clear();
+    }
+
+    /// The roster's clerks take over once a quorum of them has caught up. Failing that, a clerk that has started again
+    /// is given a new epoch.
+    pub(super) fn wish(&self, bench: &Bench, now: Instant) -> Option<Wish> {
+        let (office, blocks) = (self.office(), self.ledger.blocks());
+        let is_ready = |&id: &NodeId| id == self.me || self.recall.is_caught_up(id, blocks, now);
+        let named = self.roster.committees().last().filter(|it| it.from > office.committee);
+        let successor = named.and_then(|it| Bench::of(&self.roster, it.from));
+        let committee = match successor.filter(|it| it.ids().filter(is_ready).count() >= it.quorum()) {
+            Some(successor) => successor.committee(),
+            None => bench
+                .ids()
+                .any(|id| self.recall.deserves_epoch(id, office, blocks, now))
+                .then_some(office.committee)?,
+        };
+        Some(Wish { epoch: office.epoch, committee })
+    }
+
+    /// The leader, and the next one that is alive.
+    pub(super) fn leaders(&self, now: Instant) -> Vec<NodeId> {
+        let Some(engine) = &self.engine else { return Vec::new() };
+        let (bench, term) = (engine.bench(), engine::term_of(engine.view()));
+        let rota = (term..).take(bench.seats().len());
+        let mut rota = rota.map(|it| bench.seats()[engine::leader(bench, engine.epoch(), it)].id);
+        let present = rota.next();
+        present.into_iter().chain(rota.find(|&id| id == self.me || self.recall.is_voting(id, now))).collect()
+    }
+}

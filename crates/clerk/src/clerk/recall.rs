@@ -1,0 +1,239 @@
+//! Whether a clerk that has just started may vote. It might have voted before and forgotten it, and no check of its
+//! own disk can rule that out, since the disk may be an old copy.
+//!
+//! So it asks the others for a new epoch, in which it cannot have voted. Only if they cannot go on without it does it
+//! vote in the old one: with a quorum's word that its disk lacks nothing, or else with every clerk present.
+//! journal/tape-clerk-recovery.md says why each of those is safe.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use evencast_proto::Suite;
+use evencast_tape::{Bench, Ledger, decode, encode};
+use evencast_types::{Instant, NodeId};
+use serde::{Deserialize, Serialize};
+
+use crate::engine::SignedVote;
+use crate::link::SILENCE;
+use crate::message::{Hello, Office};
+use crate::store::{Found, Store};
+
+const FOLDER: &str = "recall";
+/// A tape that has not moved for so long will not bring a new epoch.
+const STUCK: Duration = Duration::from_millis(1500);
+/// A clerk that has forgotten votes waits so long for the others, if they seem to be a quorum.
+const LAST_RESORT: Duration = Duration::from_secs(10);
+/// A clerk is caught up if it is within so many blocks.
+const NEAR: u64 = 40;
+/// A clerk that keeps asking for new epochs waits twice as long for each, up to the second of these.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
+const MOST_WAIT: Duration = Duration::from_secs(256);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum Health {
+    /// This disk has never voted.
+    #[default]
+    Fresh,
+    Whole,
+    /// It has lost votes, or may have.
+    Forgetful,
+}
+
+/// What a clerk keeps about itself.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Own {
+    health: Health,
+    /// The epoch and view of its highest vote.
+    voted: (u64, u64),
+    /// How many blocks the node has said that it stored.
+    stored: u64,
+}
+
+/// Why a clerk does not vote yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wait {
+    /// Its node has fewer blocks than it once had.
+    LostBlocks,
+    NewEpoch,
+    Quorum,
+    Everyone,
+}
+
+#[derive(Default)]
+struct Peer {
+    hello: Option<(Hello, Instant)>,
+    /// How long it had to wait for its last new epoch, and when it may have another.
+    wait: (Duration, Instant),
+}
+
+pub struct Recall {
+    store: Store,
+    own: Own,
+    /// None once it is safe to vote.
+    nonce: Option<u64>,
+    peers: BTreeMap<NodeId, Peer>,
+    /// The highest vote that has come from each other clerk.
+    votes: BTreeMap<NodeId, SignedVote>,
+    votes_saved: Instant,
+}
+
+fn rank(vote: &SignedVote) -> (u64, u64) {
+    (vote.epoch, vote.vote.view())
+}
+
+impl Recall {
+    pub fn new(store: Store, found: Found, nonce: u64) -> Self {
+        let own = store.get(FOLDER, b"own").and_then(|it| decode(&it)).unwrap_or_default();
+        let votes = store.get(FOLDER, b"votes").and_then(|it| decode(&it)).unwrap_or_default();
+        let peers = BTreeMap::new();
+        let mut recall = Self { store, own, nonce: Some(nonce), peers, votes, votes_saved: Instant::ZERO };
+        if found == Found::Damaged {
+            recall.forget(nonce);
+        }
+        recall
+    }
+
+    fn change(&mut self, own: Own) {
+        if std::mem::replace(&mut self.own, own) != own {
+            self.store.put(FOLDER, b"own", &encode(&own));
+        }
+    }
+
+    /// Votes have been lost.
+    pub fn forget(&mut self, nonce: u64) {
+        self.nonce = Some(nonce);
+        self.change(Own { health: Health::Forgetful, ..self.own });
+    }
+
+    pub fn is_sure(&self) -> bool {
+        self.nonce.is_none()
+    }
+
+    fn assure(&mut self) {
+        self.nonce = None;
+        self.change(Own { health: Health::Whole, ..self.own });
+    }
+
+    pub fn voted(&mut self, vote: &SignedVote) {
+        self.change(Own { voted: self.own.voted.max(rank(vote)), ..self.own });
+    }
+
+    pub fn stored(&mut self, blocks: u64) {
+        self.change(Own { stored: self.own.stored.max(blocks), ..self.own });
+    }
+
+    /// The vote is not checked here, since a false one harms only the clerk that sent it.
+    pub fn saw_vote(&mut self, from: NodeId, vote: SignedVote, now: Instant) {
+        if self.votes.get(&from).is_none_or(|it| rank(it) < rank(&vote)) {
+            let is_news = self.votes.insert(from, vote).is_none_or(|it| it.epoch < vote.epoch);
+            if is_news || now >= self.votes_saved + Duration::from_secs(1) {
+                self.votes.retain(|_, it| it.epoch + 1 >= self.own.voted.0);
+                self.store.put(FOLDER, b"votes", &encode(&self.votes));
+                self.votes_saved = now;
+            }
+        }
+    }
+
+    pub fn hello_to(&self, id: NodeId, office: Office, blocks: u64) -> Hello {
+        let asked = self.peers.get(&id).and_then(|it| it.hello.as_ref()?.0.nonce);
+        let answer = asked.map(|nonce| (nonce, self.votes.get(&id).copied()));
+        Hello { office, blocks, nonce: self.nonce, is_witness: self.own.health == Health::Whole, answer }
+    }
+
+    /// True if it asks something new, and so should be answered at once.
+    pub fn hear(&mut self, from: NodeId, hello: Hello, now: Instant) -> bool {
+        let (nonce, peer) = (hello.nonce, self.peers.entry(from).or_default());
+        peer.hello.replace((hello, now)).is_none_or(|it| nonce.is_some() && it.0.nonce != nonce)
+    }
+
+    fn hello(&self, id: NodeId, now: Instant) -> Option<&Hello> {
+        self.peers.get(&id)?.hello.as_ref().filter(|it| now < it.1 + SILENCE).map(|it| &it.0)
+    }
+
+    pub fn is_voting(&self, id: NodeId, now: Instant) -> bool {
+        self.hello(id, now).is_some_and(|it| it.nonce.is_none())
+    }
+
+    pub fn is_caught_up(&self, id: NodeId, blocks: u64, now: Instant) -> bool {
+        self.hello(id, now)
+            .is_some_and(|it| it.blocks.saturating_add(NEAR) >= blocks && (it.blocks > 0 || blocks == 0))
+    }
+
+    /// Whether that clerk waits for a new epoch, and should have one now.
+    pub fn deserves_epoch(&self, id: NodeId, office: Office, blocks: u64, now: Instant) -> bool {
+        self.hello(id, now).is_some_and(|it| it.nonce.is_some() && it.office == office)
+            && self.is_caught_up(id, blocks, now)
+            && self.peers[&id].wait.1 <= now
+    }
+
+    /// The nonces that a handover should name.
+    pub fn nonces(&self, now: Instant) -> Vec<u64> {
+        self.peers.keys().filter_map(|&id| self.hello(id, now)?.nonce).collect()
+    }
+
+    /// An epoch has ended.
+    pub fn handed_over(&mut self, welcomed: &[u64], now: Instant) {
+        if self.nonce.is_some_and(|it| welcomed.contains(&it)) {
+            self.assure();
+        }
+        for Peer { hello, wait } in self.peers.values_mut() {
+            if hello.as_ref().is_some_and(|it| it.0.nonce.is_some()) && wait.1 <= now {
+                let is_forgiven = now > wait.1 + wait.0.max(LEAST_WAIT * 16);
+                let next = if is_forgiven { LEAST_WAIT } else { (wait.0 * 2).clamp(LEAST_WAIT, MOST_WAIT) };
+                *wait = (next, now + next);
+            }
+        }
+    }
+
+    /// Whether the clerk in `seat` may vote in the ledger's present office. The tape has not moved for `idle`.
+    pub fn decide<S: Suite>(
+        &mut self,
+        (bench, seat): (&Bench, usize),
+        ledger: &Ledger,
+        idle: Duration,
+        now: Instant,
+    ) -> Result<(), Wait> {
+        if ledger.blocks() < self.own.stored {
+            return Err(Wait::LostBlocks);
+        }
+        let Some(nonce) = self.nonce else { return Ok(()) };
+        let office = Office { epoch: ledger.tip().term().0, committee: bench.committee() };
+        let others = || bench.ids().filter(|&id| id != bench.seats()[seat].id);
+        let hellos = others().filter_map(|id| self.hello(id, now)).filter(|it| it.office == office);
+        let answers: Vec<_> =
+            hellos.filter(|it| it.answer.is_some_and(|it| it.0 == nonce)).cloned().collect();
+
+        let certificate = ledger.certificate().filter(|it| it.tip().epoch == office.epoch);
+        let signed = certificate.filter(|it| it.signatures.iter().any(|it| usize::from(it.0) == seat));
+        let mut shown = answers.iter().filter_map(|it| it.answer?.1).filter(|it| it.epoch == office.epoch);
+        let is_mine =
+            |it: &SignedVote| bench.is_signed::<S>(seat, &it.vote.digest(bench, it.epoch), it.signature);
+        if signed.is_some_and(|it| (office.epoch, it.view) > self.own.voted)
+            || shown.any(|it| rank(&it) > self.own.voted && is_mine(&it))
+        {
+            self.forget(nonce);
+        }
+
+        let count = |is_counted: fn(&Hello) -> bool| answers.iter().filter(|it| is_counted(it)).count();
+        let (witnesses, waiting) = (count(|it| it.is_witness), count(|it| it.nonce.is_some()));
+        let is_level = answers.iter().all(|it| it.blocks <= ledger.blocks());
+        let is_needed = others().count() - waiting < bench.quorum();
+        if idle < STUCK && !(is_level && (is_needed || ledger.certificate().is_none())) {
+            return Err(Wait::NewEpoch);
+        }
+        let is_everyone = answers.len() == others().count() && is_level;
+        if self.own.health == Health::Forgetful {
+            if witnesses >= bench.quorum() && idle < LAST_RESORT {
+                return Err(Wait::NewEpoch);
+            } else if !is_everyone {
+                return Err(Wait::Everyone);
+            }
+        } else if 1 + if certificate.is_some() { witnesses } else { answers.len() } < bench.quorum()
+            && !is_everyone
+        {
+            return Err(if answers.len() + 1 < bench.quorum() { Wait::Quorum } else { Wait::Everyone });
+        }
+        self.assure();
+        Ok(())
+    }
+}

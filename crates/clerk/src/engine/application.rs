@@ -1,0 +1,177 @@
+//! What the engine asks of the tape. Each question becomes a [`Job`], which the clerk answers when it can.
+
+use std::marker::PhantomData;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::{BufMut, Bytes};
+use commonware_codec::{Buf, EncodeSize, Error, RangeCfg, Read, Write};
+use commonware_consensus::marshal::ancestry::Ancestry;
+use commonware_consensus::simplex::types::Context;
+use commonware_consensus::types::Height;
+use commonware_consensus::{Application, Handoff, Heightable};
+use commonware_cryptography::blake3::Digest;
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_cryptography::{Digested, Digestible};
+use evencast_proto::Suite;
+use evencast_tape::{MOST_PROPOSAL_BYTES, Proposal, decode, encode};
+use futures_util::StreamExt;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::runtime;
+use super::scheme::Scheme;
+
+/// A proposal with its bytes, so that it is encoded only once.
+#[derive(Clone, Debug)]
+pub struct Encoded {
+    pub proposal: Arc<Proposal>,
+    bytes: Bytes,
+}
+
+impl Encoded {
+    pub fn of(proposal: Proposal) -> Digested<Self> {
+        let digest = Digest(proposal.ballot.digest());
+        Digested::precomputed(Self { bytes: encode(&proposal).into(), proposal: Arc::new(proposal) }, digest)
+    }
+}
+
+impl Write for Encoded {
+    fn write(&self, out: &mut impl BufMut) {
+        self.bytes.write(out);
+    }
+}
+
+impl EncodeSize for Encoded {
+    fn encode_size(&self) -> usize {
+        self.bytes.encode_size()
+    }
+}
+
+impl Read for Encoded {
+    /// The height up to which the node has stored the tape. Only there may a stub stand in for a proposal.
+    type Cfg = Arc<AtomicU64>;
+
+    fn read_cfg(from: &mut impl Buf, floor: &Self::Cfg) -> Result<Self, Error> {
+        let bytes = Bytes::read_cfg(from, &RangeCfg::from(..=MOST_PROPOSAL_BYTES))?;
+        let proposal = decode::<Proposal>(&bytes)
+            .filter(|it| it.ballot.height <= floor.load(Ordering::Relaxed) || it.is_whole())
+            .ok_or(Error::Invalid("proposal", "malformed"))?;
+        Ok(Self { proposal: Arc::new(proposal), bytes })
+    }
+}
+
+impl Digestible for Encoded {
+    type Digest = Digest;
+
+    fn digest(&self) -> Digest {
+        Digest(self.proposal.ballot.digest())
+    }
+}
+
+impl Heightable for Encoded {
+    fn height(&self) -> Height {
+        Height::new(self.proposal.ballot.height)
+    }
+}
+
+impl commonware_consensus::Block for Encoded {
+    fn parent(&self) -> Digest {
+        Digest(self.proposal.ballot.parent)
+    }
+}
+
+pub enum Question {
+    Propose(oneshot::Sender<Proposal>),
+    Verify(Arc<Proposal>, oneshot::Sender<bool>),
+}
+
+pub struct Job {
+    pub view: u64,
+    /// The parent first, and back to a proposal that has nothing beyond the final blocks.
+    pub ancestors: Vec<Arc<Proposal>>,
+    pub question: Question,
+}
+
+impl Job {
+    /// The engine has moved on.
+    pub fn is_withdrawn(&self) -> bool {
+        match &self.question {
+            Question::Propose(answer) => answer.is_closed(),
+            Question::Verify(_, answer) => answer.is_closed(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Questions {
+    pub jobs: Vec<Job>,
+    /// How many blocks are final.
+    pub blocks: u64,
+}
+
+pub struct Asker<S>(pub Arc<Mutex<Questions>>, pub PhantomData<fn() -> S>);
+
+impl<S> Clone for Asker<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone(), PhantomData)
+    }
+}
+
+impl<S> Asker<S> {
+    async fn ask(&self, view: u64, mut ancestry: impl Ancestry<Encoded>, question: Question) {
+        let mut ancestors = Vec::new();
+        while let Some(ancestor) = ancestry.next().await {
+            let proposal = ancestor.inner().proposal.clone();
+            let first = proposal.blocks().next().map_or(proposal.ballot.tip.blocks, |it| it.number);
+            ancestors.push(proposal);
+            if first <= self.0.lock().blocks {
+                return self.0.lock().jobs.push(Job { view, ancestors, question });
+            }
+        }
+    }
+}
+
+type Occasion = (runtime::Context, Context<Digest, PublicKey>);
+
+impl<S: Suite> Application<runtime::Context> for Asker<S> {
+    type SigningScheme = Scheme<S>;
+    type Context = Context<Digest, PublicKey>;
+    type Block = Encoded;
+    type Input = ();
+
+    async fn prepare(
+        &mut self,
+        occasion: Occasion,
+        ancestry: impl Ancestry<Encoded>,
+        (): (),
+    ) -> Handoff<Digested<Encoded>> {
+        self.propose(occasion, ancestry, ()).await.map_or(Handoff::Wait, Handoff::Stage)
+    }
+
+    async fn propose(
+        &mut self,
+        (_, context): Occasion,
+        ancestry: impl Ancestry<Encoded>,
+        (): (),
+    ) -> Option<Digested<Encoded>> {
+        let (answer, answered) = oneshot::channel();
+        self.ask(context.round.view().get(), ancestry, Question::Propose(answer)).await;
+        answered.await.ok().map(Encoded::of)
+    }
+
+    async fn verify(&mut self, (_, context): Occasion, mut ancestry: impl Ancestry<Encoded>) -> bool {
+        let (answer, answered) = oneshot::channel();
+        if let Some(new) = ancestry.next().await {
+            let question = Question::Verify(new.inner().proposal.clone(), answer);
+            self.ask(context.round.view().get(), ancestry, question).await;
+        } else {
+            drop(answer);
+        }
+        match answered.await {
+            Ok(verdict) => verdict,
+            // To abstain, the engine must be left waiting.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}

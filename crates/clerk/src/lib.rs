@@ -1,0 +1,128 @@
+//! A clerk of the tape. This is the only crate that knows the consensus engine, which is commonware's.
+//!
+//! A [`Clerk`] takes [`Input`]s from its node and gives it [`Output`]s. It has no socket, clock or thread, so it runs
+//! in virtual time too. [`Running`] puts one on a thread.
+
+mod clerk;
+mod engine;
+mod link;
+mod message;
+mod running;
+mod store;
+#[cfg(feature = "testbed")]
+pub mod wiretap;
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use evencast_proto::SecretKey;
+use evencast_proto::batch::Batch;
+use evencast_tape::{Certified, Hash, Ledger};
+use evencast_types::{NodeId, Roster, Sequence, WallTime};
+
+pub use clerk::Clerk;
+pub use link::MOST_NOTE_BYTES;
+pub use running::{Hooks, Running};
+pub use store::{Disk, FileDisk};
+
+pub struct Setup {
+    pub me: NodeId,
+    pub secret: SecretKey,
+    pub roster: Arc<Roster>,
+    /// The end of the tape on the node's disk.
+    pub ledger: Ledger,
+    /// It must be drawn afresh at every start.
+    pub seed: [u8; 32],
+}
+
+/// Times are the venue's.
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// From another clerk, over an authenticated session.
+    Note {
+        from: NodeId,
+        bytes: Bytes,
+    },
+    Notice {
+        publisher: NodeId,
+        instant: WallTime,
+        seal: Hash,
+        arrived: WallTime,
+    },
+    /// Each publisher's come in sequence, and their signatures have been checked.
+    Batch {
+        batch: Batch,
+        arrived: WallTime,
+    },
+    Roster(Arc<Roster>),
+    /// The node has synced these blocks, whoever gave them to it. They come in order.
+    Stored(Arc<Certified>),
+    /// The node has asked the members that it can reach for newer blocks.
+    CaughtUp(bool),
+    /// The hold that this clerk asks for.
+    Hold {
+        us: u32,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    /// It may be lost.
+    Note { to: NodeId, bytes: Bytes },
+    /// The node may have some of these blocks already. The batches are in the tape's order.
+    Final { certified: Arc<Certified>, batches: Vec<Batch> },
+    /// The clerk had no room for this publisher's batches after that end, and wants them now.
+    Want { publisher: NodeId, after: Sequence },
+}
+
+/// Whether a clerk votes, or why not.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Standing {
+    Voting,
+    /// The tape has not handed over to a committee that has this node.
+    Unseated,
+    #[default]
+    CatchingUp,
+    LostBlocks,
+    AwaitingEpoch,
+    AwaitingQuorum,
+    AwaitingEveryone,
+    Failed(String),
+}
+
+impl fmt::Display for Standing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::Voting => "it votes",
+            Self::Unseated => "it is not among the clerks in office",
+            Self::CatchingUp => "it is catching up with the tape",
+            Self::LostBlocks => "this node has lost blocks, and waits for a peer that has them",
+            Self::AwaitingEpoch => "it has just started, and waits for the other clerks to begin a new epoch",
+            Self::AwaitingQuorum => "it waits to hear from a quorum of the clerks",
+            Self::AwaitingEveryone => {
+                "votes have been lost from a disk, so it waits to hear from every clerk"
+            }
+            Self::Failed(why) => why,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Status {
+    pub standing: Standing,
+    pub epoch: u64,
+    /// How many blocks the clerk knows to be final.
+    pub blocks: u64,
+    /// The clerks in office, those of them that this one hears, itself included, and how many must vote.
+    pub clerks: usize,
+    pub live: usize,
+    pub quorum: usize,
+    pub leader: Option<NodeId>,
+}
+
+impl Status {
+    pub fn is_voting(&self) -> bool {
+        self.standing == Standing::Voting
+    }
+}

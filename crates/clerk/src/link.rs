@@ -1,0 +1,336 @@
+//! Carries messages of any size between clerks, in notes that each fit one datagram. Lost notes are sent again.
+//! Messages may arrive out of order or twice, and those for a peer that has gone silent are dropped.
+//!
+//! A note is its number, the highest number received and a map of the 64 up to that, and then pieces of messages.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use evencast_tape::MOST_PROPOSAL_BYTES;
+use evencast_types::{Instant, NodeId};
+
+pub const MOST_NOTE_BYTES: usize = 1180;
+const HEAD_BYTES: usize = 16;
+const PIECE_HEAD_BYTES: usize = 10;
+const PIECE_BYTES: usize = MOST_NOTE_BYTES - HEAD_BYTES - PIECE_HEAD_BYTES;
+/// For each peer, both in the queue to it and in its unfinished messages.
+const MOST_BYTES: usize = MOST_PROPOSAL_BYTES * 3 / 2;
+/// The most notes to one peer that are not yet acknowledged.
+const WINDOW: usize = 1024;
+/// All peers together get so many notes in each step, which is about 1 Gbit/s.
+const NOTES_PER_STEP: usize = 100;
+const STEP: Duration = Duration::from_millis(1);
+/// An acknowledgement waits so long for a note to ride on, or until so many notes need one.
+const ACK_DELAY: Duration = Duration::from_millis(30);
+const ACK_EVERY: usize = 24;
+pub const SILENCE: Duration = Duration::from_millis(2500);
+/// Two numbers that are further apart are from different runs of the sender.
+const SAME_RUN: u32 = 1 << 20;
+
+struct Queued {
+    id: u32,
+    bytes: Bytes,
+    next_piece: usize,
+}
+
+struct InFlight {
+    number: u32,
+    pieces: Bytes,
+    sent: Instant,
+}
+
+struct Unfinished {
+    pieces: BTreeMap<u16, Bytes>,
+    touched: Instant,
+}
+
+#[derive(Default)]
+struct Peer {
+    heard: Option<Instant>,
+    next_number: u32,
+    next_id: u32,
+    /// Messages of one piece go ahead of longer ones.
+    short: VecDeque<Queued>,
+    long: VecDeque<Queued>,
+    queued_bytes: usize,
+    in_flight: VecDeque<InFlight>,
+    lost: VecDeque<Bytes>,
+    round_trip: Option<Duration>,
+    /// How often the timer has run out since the last acknowledgement.
+    timeouts: u32,
+    received: (u32, u64),
+    unacknowledged: usize,
+    ack_due: Option<Instant>,
+    acks: Vec<Bytes>,
+    unfinished: BTreeMap<u32, Unfinished>,
+    unfinished_bytes: usize,
+}
+
+pub struct Links {
+    peers: BTreeMap<NodeId, Peer>,
+    /// Drawn at each start, so that this run's numbers are not taken for the last one's.
+    first_number: u32,
+    step: (Instant, usize),
+}
+
+impl Links {
+    pub fn new(first_number: u32) -> Self {
+        Self { peers: BTreeMap::new(), first_number, step: (Instant::ZERO, 0) }
+    }
+
+    pub fn set_peers(&mut self, ids: &[NodeId]) {
+        self.peers.retain(|id, _| ids.contains(id));
+        for &id in ids {
+            let first = self.first_number;
+            self.peers.entry(id).or_insert_with(|| Peer {
+                next_number: first,
+                next_id: first,
+                ..Peer::default()
+            });
+        }
+    }
+
+    pub fn peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.keys().copied()
+    }
+
+    pub fn is_live(&self, id: NodeId, now: Instant) -> bool {
+        self.peers.get(&id).is_some_and(|it| it.is_live(now))
+    }
+
+    /// The live peers, the nearest first.
+    pub fn nearest(&self, now: Instant) -> Vec<NodeId> {
+        let mut live: Vec<_> = self.peers.iter().filter(|it| it.1.is_live(now)).collect();
+        live.sort_by_key(|it| it.1.round_trip.unwrap_or(Duration::MAX));
+        live.into_iter().map(|it| *it.0).collect()
+    }
+
+    pub fn has_long_messages(&self) -> bool {
+        self.peers.values().any(|it| !it.long.is_empty())
+    }
+
+    /// Only a live peer gets it, so that a dead one costs nothing.
+    pub fn send(&mut self, to: NodeId, message: Bytes, now: Instant) {
+        if self.is_live(to, now) {
+            self.knock(to, message);
+        }
+    }
+
+    /// Sends to a silent peer too, but then only once.
+    pub fn knock(&mut self, to: NodeId, bytes: Bytes) {
+        let Some(peer) = self.peers.get_mut(&to).filter(|it| it.queued_bytes + bytes.len() <= MOST_BYTES)
+        else {
+            return;
+        };
+        peer.queued_bytes += bytes.len();
+        peer.next_id = peer.next_id.wrapping_add(1);
+        let queue = if bytes.len() <= PIECE_BYTES { &mut peer.short } else { &mut peer.long };
+        queue.push_back(Queued { id: peer.next_id, bytes, next_piece: 0 });
+    }
+
+    /// Returns the messages that the note completes.
+    pub fn receive(&mut self, from: NodeId, mut note: Bytes, now: Instant) -> Vec<Bytes> {
+        let Some(peer) = self.peers.get_mut(&from).filter(|_| note.len() >= HEAD_BYTES) else {
+            return Vec::new();
+        };
+        let (number, highest, map) = (note.get_u32_le(), note.get_u32_le(), note.get_u64_le());
+        peer.heard = Some(now);
+        peer.acknowledged(highest, map, now);
+        if !note.is_empty() {
+            peer.note_received(number, now);
+        }
+        let mut messages = Vec::new();
+        while note.len() >= PIECE_HEAD_BYTES {
+            let (id, index, count) = (note.get_u32_le(), note.get_u16_le(), note.get_u16_le());
+            let length = usize::from(note.get_u16_le());
+            if length > note.len() || index >= count {
+                break;
+            }
+            messages.extend(peer.add_piece(id, (index, count), note.split_to(length), now));
+        }
+        messages
+    }
+
+    /// Sends what is due, and returns when to call again.
+    pub fn flush(&mut self, now: Instant, send: &mut impl FnMut(NodeId, Bytes)) -> Instant {
+        if now >= self.step.0 + STEP {
+            self.step = (now, NOTES_PER_STEP);
+        }
+        for (&id, peer) in &mut self.peers {
+            peer.expire(now);
+            peer.acks.drain(..).for_each(|ack| send(id, ack));
+        }
+        let mut is_busy = true;
+        while self.step.1 > 0 && std::mem::take(&mut is_busy) {
+            for (&id, peer) in &mut self.peers {
+                if let Some(note) = peer.next_note(now) {
+                    send(id, note);
+                    (self.step.1, is_busy) = (self.step.1.saturating_sub(1), true);
+                }
+            }
+        }
+        let mut next = Instant::NEVER;
+        for (&id, peer) in &mut self.peers {
+            if peer.ack_due.is_some_and(|it| it <= now) {
+                send(id, peer.head(0).freeze());
+            }
+            let paced = peer.has_notes().then_some(self.step.0 + STEP);
+            next = [peer.ack_due, peer.timeout(), paced].into_iter().flatten().fold(next, Instant::min);
+        }
+        next
+    }
+}
+
+impl Peer {
+    fn is_live(&self, now: Instant) -> bool {
+        self.heard.is_some_and(|it| now < it + SILENCE)
+    }
+
+    fn head(&mut self, number: u32) -> BytesMut {
+        (self.unacknowledged, self.ack_due) = (0, None);
+        let mut note = BytesMut::with_capacity(HEAD_BYTES);
+        note.put_u32_le(number);
+        note.put_u32_le(self.received.0);
+        note.put_u64_le(self.received.1);
+        note
+    }
+
+    fn has_notes(&self) -> bool {
+        self.in_flight.len() < WINDOW
+            && !(self.lost.is_empty() && self.short.is_empty() && self.long.is_empty())
+    }
+
+    fn next_note(&mut self, now: Instant) -> Option<Bytes> {
+        if !self.has_notes() {
+            return None;
+        }
+        self.next_number = self.next_number.wrapping_add(1);
+        let mut note = self.head(self.next_number);
+        match self.lost.pop_front() {
+            Some(pieces) => note.put_slice(&pieces),
+            None => {
+                for queue in [&mut self.short, &mut self.long] {
+                    self.queued_bytes -= fill(&mut note, queue);
+                }
+            }
+        }
+        let note = note.freeze();
+        self.in_flight.push_back(InFlight {
+            number: self.next_number,
+            pieces: note.slice(HEAD_BYTES..),
+            sent: now,
+        });
+        Some(note)
+    }
+
+    fn acknowledged(&mut self, highest: u32, map: u64, now: Instant) {
+        let behind = |it: &InFlight| highest.wrapping_sub(it.number);
+        let covered = self.in_flight.iter().take_while(|it| map != 0 && behind(it) < SAME_RUN).count();
+        let mut undecided = Vec::new();
+        for note in self.in_flight.drain(..covered) {
+            match behind(&note) {
+                0 => {
+                    let sample = now - note.sent;
+                    self.round_trip = Some(self.round_trip.map_or(sample, |it| (it * 7 + sample) / 8));
+                    self.timeouts = 0;
+                }
+                behind @ ..64 if map >> behind & 1 == 1 => {}
+                ..3 => undecided.push(note),
+                _ => self.lost.push_back(note.pieces),
+            }
+        }
+        undecided.into_iter().rev().for_each(|it| self.in_flight.push_front(it));
+    }
+
+    fn timeout(&self) -> Option<Instant> {
+        let usual = self.round_trip.map_or(Duration::from_millis(400), |it| it * 5 / 4) + ACK_DELAY * 3 / 2;
+        self.in_flight.front().map(|it| it.sent + usual * (1 << self.timeouts.min(3)))
+    }
+
+    fn expire(&mut self, now: Instant) {
+        if self.timeout().is_none_or(|it| now < it) {
+            return;
+        }
+        while self.timeout().is_some_and(|it| it <= now) {
+            self.lost.extend(self.in_flight.pop_front().map(|it| it.pieces));
+        }
+        self.timeouts += 1;
+        if !self.is_live(now) {
+            // The latest knock stays, since it has not been sent.
+            (self.in_flight, self.lost, self.long, self.timeouts) = Default::default();
+            self.short.drain(..self.short.len().saturating_sub(1));
+            self.queued_bytes = self.short.iter().map(|it| it.bytes.len()).sum();
+        }
+    }
+
+    fn note_received(&mut self, number: u32, now: Instant) {
+        let (highest, map) = self.received;
+        let (ahead, behind) = (number.wrapping_sub(highest), highest.wrapping_sub(number));
+        self.received = if ahead < SAME_RUN {
+            (number, map.checked_shl(ahead).unwrap_or(0) | 1)
+        } else if behind < SAME_RUN && map != 0 {
+            (highest, map | 1u64.checked_shl(behind).unwrap_or(0))
+        } else {
+            (number, 1)
+        };
+        self.unacknowledged += 1;
+        self.ack_due.get_or_insert(now + ACK_DELAY);
+        if self.unacknowledged >= ACK_EVERY {
+            let ack = self.head(0).freeze();
+            self.acks.push(ack);
+        }
+    }
+
+    fn add_piece(
+        &mut self,
+        id: u32,
+        (index, count): (u16, u16),
+        piece: Bytes,
+        now: Instant,
+    ) -> Option<Bytes> {
+        if count == 1 {
+            return Some(piece);
+        }
+        if !self.unfinished.contains_key(&id) || self.unfinished_bytes > MOST_BYTES {
+            let is_over = self.unfinished_bytes > MOST_BYTES || self.unfinished.len() > WINDOW;
+            self.unfinished.retain(|_, it| !is_over && now < it.touched + SILENCE * 2);
+            self.unfinished_bytes = self.unfinished.values().map(|it| it.pieces.len() * PIECE_BYTES).sum();
+        }
+        let message =
+            self.unfinished.entry(id).or_insert(Unfinished { pieces: BTreeMap::new(), touched: now });
+        message.touched = now;
+        if message.pieces.insert(index, piece).is_none() {
+            self.unfinished_bytes += PIECE_BYTES;
+        }
+        if message.pieces.len() < usize::from(count) {
+            return None;
+        }
+        let pieces: Vec<_> = self.unfinished.remove(&id)?.pieces.into_values().collect();
+        self.unfinished_bytes -= pieces.len() * PIECE_BYTES;
+        Some(pieces.concat().into())
+    }
+}
+
+/// Adds as many of the queue's next pieces as fit. Returns the size of the messages that this finished.
+fn fill(note: &mut BytesMut, queue: &mut VecDeque<Queued>) -> usize {
+    let mut finished = 0;
+    while let Some(message) = queue.front_mut() {
+        let rest = &message.bytes[message.next_piece * PIECE_BYTES..];
+        let piece = &rest[..rest.len().min(PIECE_BYTES)];
+        if note.len() + PIECE_HEAD_BYTES + piece.len() > MOST_NOTE_BYTES {
+            break;
+        }
+        note.put_u32_le(message.id);
+        note.put_u16_le(message.next_piece as u16);
+        note.put_u16_le(message.bytes.len().div_ceil(PIECE_BYTES).max(1) as u16);
+        note.put_u16_le(piece.len() as u16);
+        note.put_slice(piece);
+        message.next_piece += 1;
+        if piece.len() == rest.len() {
+            finished += message.bytes.len();
+            queue.pop_front();
+        }
+    }
+    finished
+}

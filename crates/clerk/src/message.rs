@@ -1,0 +1,51 @@
+//! What clerks say to each other.
+
+use bytes::Bytes;
+use evencast_tape::slot::Slot;
+use evencast_tape::{Report, Row, decode, encode};
+use evencast_types::Sequence;
+use serde::{Deserialize, Serialize};
+
+use crate::engine::{Channel, SignedVote};
+
+/// One committee's time in office. Each has an engine of its own.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Office {
+    pub epoch: u64,
+    pub committee: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub office: Office,
+    pub blocks: u64,
+    /// The number that the sender drew at its start, for as long as it does not dare to vote.
+    pub nonce: Option<u64>,
+    /// The sender has forgotten nothing that it knows of, so its silence about a vote means something.
+    pub is_witness: bool,
+    /// The receiver's own nonce, and the latest vote that the sender has had from it.
+    pub answer: Option<(u64, Option<SignedVote>)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    Hello(Hello),
+    Report(Report),
+    /// A leader lacks the receiver's reports from this slot on.
+    WantReports(Slot),
+    /// Each row's batch, and its ancestors that end after the sequence number.
+    WantBatches(Vec<(Row, Sequence)>),
+    /// Each comes before its ancestors.
+    Batches(Vec<Bytes>),
+    Engine(Office, Channel, Bytes),
+}
+
+impl Message {
+    pub fn encode(&self) -> Bytes {
+        encode(self).into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        decode(bytes)
+    }
+}

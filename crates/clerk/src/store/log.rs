@@ -1,0 +1,112 @@
+//! The log of a [`Store`], which can tell a write that a power cut tore from one that was synced and then damaged.
+//!
+//! It is a head and then records. The head has the length that was last synced. Each record has its length, a checksum
+//! that covers the records before it too, and some changes.
+
+use std::io;
+
+use super::{Disk, Store};
+
+const MAGIC: &[u8; 8] = b"EVCLERK1";
+const HEAD_BYTES: usize = 24;
+/// The log is written afresh when it is so many times the size of the files, and over the least size.
+const GROWTH: u64 = 8;
+const LEAST_LIMIT: u64 = 1 << 20;
+
+type Checksum = [u8; 8];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Found {
+    Nothing,
+    /// All that was synced. It may still be an old copy.
+    Whole,
+    /// Less than was synced. The files are as they were at some earlier moment.
+    Damaged,
+}
+
+pub struct Log<D> {
+    disk: D,
+    length: u64,
+    /// Zero if the next save must write the log afresh.
+    limit: u64,
+    checksum: Checksum,
+}
+
+fn checksum_of(before: &[u8], bytes: &[u8]) -> Checksum {
+    *blake3::Hasher::new().update(before).update(bytes).finalize().as_bytes().first_chunk().expect("32 bytes")
+}
+
+fn head(synced: u64) -> Vec<u8> {
+    [*MAGIC, synced.to_le_bytes(), checksum_of(MAGIC, &synced.to_le_bytes())].concat()
+}
+
+fn synced_length(bytes: &[u8]) -> Option<u64> {
+    let synced = u64::from_le_bytes(*bytes.get(MAGIC.len()..)?.first_chunk()?);
+    bytes.starts_with(&head(synced)).then_some(synced)
+}
+
+/// The record's changes and checksum, and what follows it.
+fn record<'a>(bytes: &'a [u8], before: &Checksum) -> Option<(&'a [u8], Checksum, &'a [u8])> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (checksum, rest) = rest.split_first_chunk()?;
+    let (changes, rest) = rest.split_at_checked(usize::try_from(u64::from_le_bytes(*length)).ok()?)?;
+    (checksum_of(before, changes) == *checksum).then_some((changes, *checksum, rest))
+}
+
+impl<D: Disk> Log<D> {
+    /// It writes nothing, so that what it found is not forgotten before the caller has noted it in the store.
+    pub fn open(mut disk: D) -> (Self, Store, Found) {
+        let store = Store::default();
+        let found = match disk.read() {
+            Ok(None) => Found::Nothing,
+            Err(_) => Found::Damaged,
+            Ok(Some(bytes)) => {
+                let (mut rest, mut checksum) =
+                    (bytes.get(HEAD_BYTES..).unwrap_or_default(), Checksum::default());
+                while let Some((changes, next, after)) = record(rest, &checksum) {
+                    store.replay(changes);
+                    (rest, checksum) = (after, next);
+                }
+                let sound = (bytes.len() - rest.len()) as u64;
+                if synced_length(&bytes).is_some_and(|it| it <= sound) {
+                    Found::Whole
+                } else {
+                    Found::Damaged
+                }
+            }
+        };
+        (Self { disk, length: 0, limit: 0, checksum: Checksum::default() }, store, found)
+    }
+
+    /// When it succeeds, the store as it is now will survive a power cut.
+    pub fn save(&mut self, store: &Store) -> io::Result<()> {
+        // A failed sync may have dropped any page, so only a new file can be trusted after one.
+        let limit = std::mem::take(&mut self.limit);
+        if self.length + store.unsaved() as u64 >= limit {
+            let mut bytes = head(0);
+            self.checksum = Checksum::default();
+            self.add_record(&store.take_snapshot(), &mut bytes);
+            self.length = bytes.len() as u64;
+            bytes[..HEAD_BYTES].copy_from_slice(&head(self.length));
+            self.disk.replace(&bytes)?;
+            self.limit = (self.length * GROWTH).max(LEAST_LIMIT);
+            return Ok(());
+        }
+        let mut bytes = Vec::new();
+        self.add_record(&store.take_changes(), &mut bytes);
+        self.disk.write_at(self.length, &bytes)?;
+        self.disk.sync()?;
+        self.length += bytes.len() as u64;
+        // The next sync carries this. Until then a power cut leaves the head one record behind, but never ahead.
+        self.disk.write_at(0, &head(self.length))?;
+        self.limit = limit;
+        Ok(())
+    }
+
+    fn add_record(&mut self, changes: &[u8], bytes: &mut Vec<u8>) {
+        self.checksum = checksum_of(&self.checksum, changes);
+        bytes.extend((changes.len() as u64).to_le_bytes());
+        bytes.extend(self.checksum);
+        bytes.extend_from_slice(changes);
+    }
+}

@@ -1,0 +1,118 @@
+//! One machine: a real clerk, and a model of the node beside it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use evencast_clerk::{Clerk, Input, Status};
+use evencast_proto::Production;
+use evencast_tape::{Certified, Ledger};
+use evencast_types::{Instant, NodeId, Now, Roster, WallTime};
+
+use crate::SimDisk;
+
+/// The venue's time when a run begins.
+pub const BEGINNING: WallTime = WallTime::from_nanos(1_800_000_000_000_000_000);
+
+/// Every hostile clerk also denies that honest batches were on time, and says that backdated ones were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Conduct {
+    Honest,
+    /// One of two machines with the same key, each of which talks to half of the clerks. Only the first censors.
+    Twin(u16),
+    /// Sends its votes, but no proposal.
+    Mute,
+    /// Acts only once in so many ms.
+    Slow(u64),
+    /// Sends a mangled copy beside each note.
+    Garbling,
+}
+
+pub enum Event {
+    Input(Input),
+    /// That publisher's batch with that place in its chain.
+    Batch(NodeId, usize),
+    Fed(Arc<Certified>),
+    /// So many stretches of the node's tape are on its disk.
+    Synced(usize),
+}
+
+pub struct Host {
+    pub id: NodeId,
+    pub conduct: Conduct,
+    pub disk: SimDisk,
+    /// How far its clock is ahead.
+    pub skew_ms: i64,
+    /// Hosts reach each other only on the same side. The publishers are on side 0.
+    pub side: u8,
+    /// The node's tape, and how many of its stretches are synced.
+    pub tape: Vec<Arc<Certified>>,
+    pub(crate) synced: usize,
+    pub ledger: Ledger,
+    pub(crate) roster: Arc<Roster>,
+    pub(crate) clerk: Option<Clerk<Production, SimDisk>>,
+    /// By time, and then in the order of posting.
+    pub(crate) inbox: BTreeMap<(u64, u64), Event>,
+    pub(crate) due: u64,
+    pub(crate) busy_until: u64,
+    pub(crate) last_block: u64,
+    /// For each publisher, how many of its batches have come, and when the last that is on its way will.
+    pub(crate) handed: Vec<(usize, u64)>,
+    pub(crate) has_missed_batches: bool,
+    /// Its disk has lost votes, through no fault of the clerk's.
+    pub(crate) incarnation: u32,
+    pub cpu: Duration,
+    pub notes_sent: u64,
+    pub bytes_sent: u64,
+}
+
+impl Host {
+    pub(crate) fn new(id: NodeId, conduct: Conduct, roster: Arc<Roster>) -> Self {
+        Self {
+            id,
+            conduct,
+            disk: SimDisk::default(),
+            skew_ms: 0,
+            side: 0,
+            tape: Vec::new(),
+            synced: 0,
+            ledger: Ledger::genesis(&roster),
+            handed: vec![(0, 0); roster.id_limit()],
+            roster,
+            clerk: None,
+            inbox: BTreeMap::new(),
+            due: 0,
+            busy_until: 0,
+            last_block: 0,
+            has_missed_batches: true,
+            incarnation: 0,
+            cpu: Duration::ZERO,
+            notes_sent: 0,
+            bytes_sent: 0,
+        }
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.clerk.is_some()
+    }
+
+    pub(crate) fn clocks(&self, ms: u64) -> Now {
+        let wall = (BEGINNING + Duration::from_millis(ms))
+            .as_nanos()
+            .saturating_add_signed(self.skew_ms * 1_000_000);
+        Now { mono: Instant::ZERO + Duration::from_millis(ms), wall: WallTime::from_nanos(wall) }
+    }
+
+    pub(crate) fn status(&self, ms: u64) -> Option<Status> {
+        self.clerk.as_ref().map(|it| it.status(self.clocks(ms).mono))
+    }
+
+    /// Keeps only the first stretches of the node's tape.
+    pub fn cut_tape(&mut self, stretches: usize) {
+        self.tape.truncate(stretches);
+        (self.synced, self.ledger) = (self.tape.len(), Ledger::genesis(&self.roster));
+        for certified in &self.tape {
+            self.ledger.replay(certified).expect("it was appended once");
+        }
+    }
+}

@@ -1,0 +1,408 @@
+//! A venue that goes forward a millisecond at a time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use evencast_clerk::{Clerk, Input, Output, Setup, Status, wiretap};
+use evencast_proto::{BATCH_EVERY, Production};
+use evencast_tape::{Certified, Rejection};
+use evencast_types::{NodeId, Roster, TapeRules};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::flow::Publisher;
+use crate::host::{BEGINNING, Event};
+use crate::{Conduct, Host, Record, Signers, SimDisk};
+
+/// A node asks its peers for blocks when its own clerk has given it none for so long.
+const QUIET_MS: u64 = 300;
+/// A colluder reads an order so much before the honest do.
+const HEAD_START_MS: u64 = 3;
+
+pub struct Plan {
+    pub seed: u64,
+    pub members: usize,
+    /// The members with the lowest ids have a host each, and the lowest of those are the first clerks.
+    pub hosts: usize,
+    pub clerks: usize,
+    /// One way, between two members.
+    pub delay_ms: Box<dyn Fn(NodeId, NodeId) -> f64>,
+    /// How long a publisher holds an order. It must cover the longest delay and the notices' lead.
+    pub hold_ms: u64,
+    /// The share of notes, notices and copies that is lost. A lost copy is repaired 10-100 ms later.
+    pub loss: f64,
+    pub sync_ms: u64,
+    pub terms: TapeRules,
+}
+
+pub struct Venue {
+    plan: Plan,
+    rng: ChaCha8Rng,
+    posted: u64,
+    /// In ms of the run.
+    pub now: u64,
+    pub hosts: Vec<Host>,
+    pub signers: Signers,
+    roster: Arc<Roster>,
+    publishers: Vec<Publisher>,
+    /// The members that publish, with the running total of their shares.
+    shares: Vec<(NodeId, f64)>,
+    waiting: Vec<NodeId>,
+    pub orders_per_s: f64,
+    owed: f64,
+    /// These take turns to react to one honest batch in ten. They sit beside every clerk, and date their own first.
+    pub backdaters: Vec<NodeId>,
+    pub record: Record,
+}
+
+impl Venue {
+    /// No host is up yet.
+    pub fn new(plan: Plan) -> Self {
+        let mut signers = Signers::found(plan.members, plan.clerks, plan.terms);
+        let roster = signers.sign();
+        let ids = || (0..plan.members as u16).map(NodeId);
+        Self {
+            rng: ChaCha8Rng::seed_from_u64(plan.seed),
+            posted: 0,
+            now: 0,
+            hosts: ids().take(plan.hosts).map(|id| Host::new(id, Conduct::Honest, roster.clone())).collect(),
+            publishers: ids().map(|id| Publisher::new(id, signers.key(id))).collect(),
+            signers,
+            roster,
+            shares: Vec::new(),
+            waiting: Vec::new(),
+            orders_per_s: 0.0,
+            owed: 0.0,
+            backdaters: Vec::new(),
+            record: Record::default(),
+            plan,
+        }
+    }
+
+    pub fn rng(&mut self) -> &mut impl Rng {
+        &mut self.rng
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn delay_ms(&self, from: NodeId, to: NodeId) -> f64 {
+        (self.plan.delay_ms)(from, to)
+    }
+
+    pub fn set_publishers(&mut self, weights: impl IntoIterator<Item = (NodeId, f64)>) {
+        let totals = weights.into_iter().scan(0.0, |total, (id, weight)| {
+            *total += weight;
+            Some((id, *total))
+        });
+        self.shares = totals.collect();
+    }
+
+    /// Gives the host's key to a second machine, and returns that one's place.
+    pub fn add_twin(&mut self, at: usize) -> usize {
+        self.hosts[at].conduct = Conduct::Twin(0);
+        self.hosts.push(Host::new(self.hosts[at].id, Conduct::Twin(1), self.roster.clone()));
+        self.hosts.len() - 1
+    }
+
+    pub fn start(&mut self, at: usize) {
+        let (host, now) = (&mut self.hosts[at], self.now);
+        (host.roster, host.synced, host.due, host.has_missed_batches) =
+            (self.roster.clone(), host.tape.len(), now, true);
+        for (publisher, handed) in self.publishers.iter().zip(&mut host.handed) {
+            *handed = (
+                publisher.chain.partition_point(|it| it.place.end <= host.ledger.cut().end(publisher.id)),
+                0,
+            );
+        }
+        let (me, secret, roster) = (host.id, self.signers.key(host.id), host.roster.clone());
+        let setup = Setup { me, secret, roster, ledger: host.ledger.clone(), seed: self.rng.random() };
+        host.inbox.clear();
+        host.clerk = Some(Clerk::new(setup, host.disk.clone(), host.clocks(now)));
+        self.post(at, now + 2 * self.plan.hold_ms + 100, Event::Input(Input::CaughtUp(true)));
+    }
+
+    pub fn start_all(&mut self) {
+        (0..self.hosts.len()).for_each(|at| self.start(at));
+    }
+
+    /// The process dies, and the machine keeps what it wrote.
+    pub fn kill(&mut self, at: usize) {
+        self.hosts[at].clerk = None;
+    }
+
+    pub fn cut_power(&mut self, at: usize) {
+        self.kill(at);
+        let host = &mut self.hosts[at];
+        host.disk.cut_power(&mut self.rng);
+        host.cut_tape(host.synced);
+    }
+
+    /// The power fails in the middle of the clerk's next sync.
+    pub fn cut_power_in_sync(&mut self, at: usize) {
+        self.hosts[at].disk.doom();
+    }
+
+    /// Gives a host that is down a disk which lacks some of its votes.
+    pub fn swap_disk(&mut self, at: usize, disk: SimDisk) {
+        let host = &mut self.hosts[at];
+        (host.disk, host.incarnation) = (disk, host.incarnation + 1);
+    }
+
+    /// Signs the changes made through [`Self::signers`]. Each host has the roster within 300 ms.
+    pub fn sign_roster(&mut self) {
+        self.roster = self.signers.sign();
+        for at in 0..self.hosts.len() {
+            let when = self.now + self.rng.random_range(1..300);
+            self.post(at, when, Event::Input(Input::Roster(self.roster.clone())));
+        }
+    }
+
+    pub fn status(&self, at: usize) -> Option<Status> {
+        self.hosts[at].status(self.now)
+    }
+
+    /// How many batches that landed before `ms` are not on the tape.
+    pub fn untaped(&self, ms: u64) -> usize {
+        let landed = self.publishers.iter().flat_map(|it| &it.chain).filter(|it| it.lands < ms);
+        landed.filter(|it| !self.record.batches.contains_key(&it.place.hash)).count()
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now += 1;
+            self.publish();
+            for at in 0..self.hosts.len() {
+                if (self.now + at as u64).is_multiple_of(100) && self.hosts[at].is_up() {
+                    self.repair(at);
+                }
+                self.step(at);
+            }
+        }
+    }
+
+    fn post(&mut self, at: usize, when: u64, event: Event) {
+        self.posted += 1;
+        if self.hosts[at].is_up() {
+            self.hosts[at].inbox.insert((when, self.posted), event);
+        }
+    }
+
+    fn publish(&mut self) {
+        self.owed += self.orders_per_s / 1000.0;
+        while self.owed >= 1.0 {
+            self.owed -= 1.0;
+            let lot = self.rng.random_range(0.0..self.shares.last().expect("someone publishes").1);
+            let publisher =
+                &mut self.publishers[self.shares[self.shares.partition_point(|it| it.1 <= lot)].0.index()];
+            self.waiting.extend((publisher.waiting == 0).then_some(publisher.id));
+            publisher.waiting += 1;
+        }
+        for id in std::mem::take(&mut self.waiting) {
+            if self.publishers[id.index()].free_at <= self.now {
+                self.publishers[id.index()].free_at = self.now + BATCH_EVERY.as_millis() as u64;
+                let honest = self.send(id, None);
+                if !self.backdaters.is_empty() && self.rng.random_bool(0.1) {
+                    let backdater = self.backdaters[self.record.races.len() % self.backdaters.len()];
+                    self.publishers[backdater.index()].waiting = 1;
+                    let reaction = self.send(backdater, Some(HEAD_START_MS));
+                    self.record.races.push((honest, reaction));
+                }
+            }
+            self.waiting.extend((self.publishers[id.index()].waiting > 0).then_some(id));
+        }
+    }
+
+    /// A reaction is made `early` before the batches that are signed now will land, and is dated just before them.
+    fn send(&mut self, id: NodeId, early: Option<u64>) -> evencast_tape::Hash {
+        let lands = self.now + self.plan.hold_ms;
+        let instant =
+            BEGINNING + Duration::from_millis(lands) + Duration::from_micros(early.map_or(500, |_| 499));
+        let sent = self.publishers[id.index()].sign(self.roster.name(), instant, lands);
+        let (seal, hash, index) = (sent.seal, sent.place.hash, self.publishers[id.index()].chain.len() - 1);
+        for at in 0..self.hosts.len() {
+            let (to, conduct) = (self.hosts[at].id, self.hosts[at].conduct);
+            if self.hosts[at].side != 0 {
+                self.hosts[at].has_missed_batches = true;
+                continue;
+            }
+            let (mut notice, mut body) = match early {
+                None => (self.now + self.delay_ms(id, to).ceil() as u64, lands + self.rng.random_range(0..3)),
+                Some(early) => {
+                    (if conduct == Conduct::Honest { lands - early } else { self.now + 1 }, lands - early)
+                }
+            };
+            if self.rng.random_bool(self.plan.loss) {
+                body += self.rng.random_range(10..100);
+            }
+            let is_censored = early.is_none() && !matches!(conduct, Conduct::Honest | Conduct::Twin(1));
+            if !is_censored && !self.rng.random_bool(self.plan.loss) {
+                notice = notice.max(self.now + 1);
+                let arrived = self.hosts[at].clocks(notice).wall;
+                self.post(at, notice, Event::Input(Input::Notice { publisher: id, instant, seal, arrived }));
+            }
+            // A node hands a publisher's batches over in sequence, so a lost copy holds up those behind it.
+            let handed = &mut self.hosts[at].handed[id.index()];
+            handed.1 = handed.1.max(body);
+            let when = handed.1;
+            self.post(at, when, Event::Batch(id, index));
+        }
+        hash
+    }
+
+    fn reaches(&self, from: usize, to: usize) -> bool {
+        let (from, to) = (&self.hosts[from], &self.hosts[to]);
+        let knows = |host: &Host, other: &Host| host.roster.member(other.id).is_some();
+        from.id != to.id && from.side == to.side && to.is_up() && knows(from, to) && knows(to, from)
+    }
+
+    /// Fetches the batches and the blocks that the node has missed.
+    fn repair(&mut self, at: usize) {
+        let (host, now) = (&self.hosts[at], self.now);
+        if host.has_missed_batches && host.side == 0 {
+            for id in (0..self.publishers.len() as u16).map(NodeId) {
+                let landed = self.publishers[id.index()].chain.partition_point(|it| it.lands + 100 <= now);
+                if landed > self.hosts[at].handed[id.index()].0 {
+                    self.post(at, now, Event::Batch(id, landed - 1));
+                }
+            }
+            // Those that were on their way when it came back are fetched later.
+            self.hosts[at].has_missed_batches =
+                self.hosts[at].handed.iter().zip(&self.publishers).any(|(handed, it)| {
+                    handed.0 < it.chain.len() && handed.1 < it.chain[it.chain.len() - 1].lands - HEAD_START_MS
+                });
+        }
+        let host = &self.hosts[at];
+        if now < host.last_block + QUIET_MS && host.status(now).is_some_and(|it| it.is_voting()) {
+            return;
+        }
+        let honest = (0..self.hosts.len())
+            .filter(|&it| self.reaches(at, it) && self.hosts[it].conduct == Conduct::Honest);
+        let Some(peer) = honest.map(|it| &self.hosts[it]).max_by_key(|it| it.ledger.blocks()) else { return };
+        let first = peer.tape.partition_point(|it| it.tip().blocks <= host.ledger.blocks());
+        let (missed, when) =
+            (peer.tape[first..].to_vec(), now + 1 + 2 * self.delay_ms(host.id, peer.id) as u64);
+        missed.into_iter().take(200).for_each(|it| self.post(at, when, Event::Fed(it)));
+    }
+
+    fn step(&mut self, at: usize) {
+        let (host, now) = (&self.hosts[at], self.now);
+        let has_mail = host.inbox.first_key_value().is_some_and(|it| it.0.0 <= now);
+        if !host.is_up() || now < host.busy_until || !has_mail && now < host.due {
+            return;
+        }
+        let mut inputs = Vec::new();
+        while let Some(entry) = self.hosts[at].inbox.first_entry().filter(|it| it.key().0 <= now) {
+            let ((when, _), event) = entry.remove_entry();
+            self.open(at, when, event, &mut inputs);
+        }
+        let host = &mut self.hosts[at];
+        let (clocks, disk, began) = (host.clocks(now), host.disk.clone(), std::time::Instant::now());
+        let (clerk, syncs, mut outputs) = (host.clerk.as_mut().expect("it is up"), disk.syncs(), Vec::new());
+        let synced_at = || now + (disk.syncs() - syncs) * self.plan.sync_ms;
+        inputs.into_iter().for_each(|input| clerk.take(input, clocks));
+        let due =
+            clerk.poll(clocks, &mut |output| outputs.extend((!disk.is_off()).then(|| (synced_at(), output))));
+        host.cpu += began.elapsed();
+        host.due = now + (due - clocks.mono).as_micros().div_ceil(1000) as u64;
+        host.busy_until = synced_at().max(if let Conduct::Slow(ms) = host.conduct { now + ms } else { 0 });
+        outputs.into_iter().for_each(|(when, output)| self.carry(at, when, output));
+        if disk.is_off() {
+            self.cut_power(at);
+        }
+    }
+
+    fn open(&mut self, at: usize, when: u64, event: Event, inputs: &mut Vec<Input>) {
+        let host = &mut self.hosts[at];
+        match event {
+            Event::Input(Input::Roster(roster)) if roster.number() < host.roster.number() => {}
+            Event::Input(input) => {
+                if let Input::Roster(roster) = &input {
+                    host.roster = roster.clone();
+                }
+                inputs.push(input);
+            }
+            Event::Batch(id, index) => {
+                let (arrived, handed) = (host.clocks(when).wall, &mut host.handed[id.index()].0);
+                let unseen = self.publishers[id.index()].chain[..=index].iter().skip(*handed);
+                inputs.extend(unseen.map(|it| Input::Batch { batch: it.batch.clone(), arrived }));
+                *handed = (*handed).max(index + 1);
+            }
+            Event::Fed(certified) => self.append(at, when, certified),
+            Event::Synced(stretches) => {
+                inputs.extend(host.tape[..stretches].iter().skip(host.synced).cloned().map(Input::Stored));
+                host.synced = host.synced.max(stretches);
+            }
+        }
+    }
+
+    fn append(&mut self, at: usize, when: u64, certified: Arc<Certified>) {
+        let host = &mut self.hosts[at];
+        let blocks = match host.ledger.append::<Production>(&certified, &host.roster) {
+            Ok([]) | Err(Rejection::Gap | Rejection::RosterBehind) => return,
+            Err(Rejection::Uncertified) if host.roster.number() < self.roster.number() => return,
+            appended => appended.unwrap_or_else(|why| panic!("host {at} refused blocks: {why}")),
+        };
+        if host.conduct == Conduct::Honest {
+            blocks.iter().for_each(|block| self.record.block(block, &self.publishers, host.id, when));
+        }
+        host.tape.push(certified);
+        host.last_block = when;
+        let synced = Event::Synced(host.tape.len());
+        self.post(at, when + 2 * self.plan.sync_ms + 1, synced);
+    }
+
+    fn carry(&mut self, at: usize, when: u64, output: Output) {
+        match output {
+            Output::Note { to, bytes } => self.transmit(at, when, to, bytes),
+            Output::Final { certified, batches } => {
+                let hashes =
+                    certified.blocks.iter().flat_map(|it| &it.entries).map(|it| (it.publisher, it.end));
+                assert!(hashes.eq(batches.iter().map(|it| (it.header().publisher, it.header().end()))));
+                self.append(at, when, certified);
+            }
+            Output::Want { publisher, after } => {
+                let host = &mut self.hosts[at];
+                let kept =
+                    self.publishers[publisher.index()].chain.partition_point(|it| it.place.end <= after);
+                (host.handed[publisher.index()].0, host.has_missed_batches) = (kept, true);
+            }
+        }
+    }
+
+    fn transmit(&mut self, at: usize, when: u64, to: NodeId, bytes: Bytes) {
+        let host = &mut self.hosts[at];
+        (host.notes_sent, host.bytes_sent) = (host.notes_sent + 1, host.bytes_sent + bytes.len() as u64);
+        let (from, mut notes) = (host.id, vec![bytes.clone()]);
+        let is_long = bytes.len() == evencast_clerk::MOST_NOTE_BYTES;
+        match host.conduct {
+            Conduct::Honest if !is_long => {
+                wiretap::votes(&bytes)
+                    .into_iter()
+                    .for_each(|it| self.record.vote((from, host.incarnation), it, when));
+            }
+            Conduct::Twin(half) if to.0 % 2 != half => return,
+            Conduct::Mute if is_long || wiretap::has_proposal(&bytes) => return,
+            Conduct::Garbling if bytes.len() > 16 => {
+                let mut mangled = bytes.to_vec();
+                for _ in 0..self.rng.random_range(1..4) {
+                    mangled[self.rng.random_range(16..bytes.len())] = self.rng.random();
+                }
+                notes.insert(0, mangled.into());
+            }
+            _ => {}
+        }
+        let when = when + (self.delay_ms(from, to) + self.rng.random::<f64>()).max(1.0) as u64;
+        let twins = (self.plan.hosts..self.hosts.len()).filter(|&it| self.hosts[it].id == to);
+        for target in std::iter::once(to.index()).chain(twins).collect::<Vec<_>>() {
+            if target < self.hosts.len() && self.reaches(at, target) && !self.rng.random_bool(self.plan.loss)
+            {
+                for bytes in notes.iter().cloned() {
+                    self.post(target, when, Event::Input(Input::Note { from, bytes }));
+                }
+            }
+        }
+    }
+}
