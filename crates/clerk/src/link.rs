@@ -236,7 +236,7 @@ impl Peer {
                     self.timeouts = 0;
                 }
                 behind @ ..64 if map >> behind & 1 == 1 => {}
-                ..3 => undecided.push(note),
+                1 | 2 => undecided.push(note),
                 _ => self.lost.push_back(note.pieces),
             }
         }
